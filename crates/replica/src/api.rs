@@ -1,0 +1,180 @@
+//! What a user of this crate supplies, and what it is told.
+
+use std::error::Error;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rustls::{ClientConfig, ServerConfig};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+/// The most that one command, or one reply, may take once encoded.
+pub const MAX_COMMAND_BYTES: usize = 32 << 20;
+
+/// The state that a group keeps identical on all its machines.
+pub trait StateMachine: Send + Sync + Sized + 'static {
+    /// Fixed configuration, the same on every replica.
+    type Context: Clone + Send + Sync + 'static;
+    /// A change to the state. Bulk data should ride in [`Bytes`].
+    type Command: Serialize + DeserializeOwned + Clone + Send + Sync + 'static;
+    /// What the proposer of a command is told.
+    type Reply: Serialize + DeserializeOwned + Send + Sync + 'static;
+
+    /// The state before any command.
+    fn new(context: &Self::Context) -> Self;
+
+    /// Must be deterministic, and may be given the same command twice.
+    fn apply(&mut self, command: Self::Command) -> Self::Reply;
+
+    /// Applied in log order at the start of each generation, the very first included.
+    ///
+    /// `may_have_lost` is true if empty and lost machines were a majority. That is so at a group's
+    /// first start too, which nothing here can tell from the loss of every disk.
+    fn cold_started(&mut self, may_have_lost: bool);
+
+    /// Must be quick: the slow work goes in [`Part::bytes`], which runs in the background.
+    fn checkpoint(&self) -> Vec<Part>;
+
+    /// Rebuilds the state from the parts of a checkpoint, in the order in which they were given.
+    fn restore(
+        context: &Self::Context,
+        parts: Vec<(String, Bytes)>,
+    ) -> Result<Self, Box<dyn Error + Send + Sync>>;
+}
+
+/// One file of a checkpoint.
+pub struct Part {
+    /// What the part holds. Unique within a checkpoint.
+    pub role: String,
+    /// This role always has these bytes, so it is written once and a learner that has it does not
+    /// fetch it. Other parts are always rewritten and always sent, so that no file name, size or
+    /// skipped transfer reveals whether their contents changed.
+    pub frozen: bool,
+    /// Produces the contents. Not called for a frozen part that is already on disk.
+    pub bytes: Box<dyn FnOnce() -> Bytes + Send>,
+}
+
+/// Everything that one replica needs to know.
+pub struct Config {
+    /// The deployment's name.
+    pub deployment: String,
+    /// The group's name within the deployment.
+    pub group: String,
+    /// Every machine of the group, this one included.
+    pub machines: Vec<Machine>,
+    /// This machine's name.
+    pub me: String,
+    /// Where the log and checkpoints are kept. Made if it is missing; nothing else may write there.
+    pub folder: PathBuf,
+    /// The key from which the key of every file is derived.
+    pub sealing_key: Zeroizing<[u8; 32]>,
+    /// Dials peers. Its verifier alone decides who is one.
+    pub tls_client: Arc<ClientConfig>,
+    /// Accepts peers. It must demand a client certificate.
+    pub tls_server: Arc<ServerConfig>,
+    /// How much log is written between checkpoints.
+    pub checkpoint_every_bytes: u64,
+}
+
+/// One machine of a group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Machine {
+    /// Its name, the same in every replica's configuration. A replacement takes over the name.
+    pub name: String,
+    /// Where this process dials it, as `host:port`. May differ between processes.
+    pub address: String,
+}
+
+/// What a replica is doing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// Its part in the group.
+    pub role: Role,
+    /// Rises with every cold start. Zero until the replica has joined one.
+    pub generation: u64,
+    /// Raft's term within the generation.
+    pub term: u64,
+    /// The index of the last log entry applied.
+    pub applied: u64,
+    /// The leader's machine, if one is known.
+    pub leader: Option<String>,
+    /// The machines that vote.
+    pub voters: Vec<String>,
+    /// Whether it has heard from a leader, or as leader from a quorum, within about a second.
+    pub in_touch: bool,
+    /// What it is waiting for, in words, unless it is serving normally.
+    pub waiting_for: Option<String>,
+}
+
+/// A replica's part in its group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// Looking for its group, or taking part in a cold start.
+    Starting,
+    /// Receives the log, but does not vote.
+    Learner,
+    /// Votes.
+    Follower,
+    /// Orders the log.
+    Leader,
+}
+
+/// The group cannot answer now. A command that was proposed may still take effect.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum Unavailable {
+    /// This process has not caught up since it started.
+    #[error("this replica is still catching up with its group; try another, or again shortly")]
+    CatchingUp,
+    /// No leader with a quorum answered in time.
+    #[error("the group has no leader with a quorum; try again shortly")]
+    NoQuorum,
+    /// Too many commands are already waiting.
+    #[error("the group is overloaded; try again shortly")]
+    Busy,
+    /// The command cannot be encoded in [`MAX_COMMAND_BYTES`].
+    #[error("the command is too large to replicate; split it")]
+    TooLarge,
+    /// The machine cannot be declared lost.
+    #[error("{0}")]
+    NotLost(String),
+    /// The replica has stopped for good.
+    #[error("this replica has stopped because its disk failed; try another")]
+    Stopped,
+}
+
+/// Why a replica could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// The list of machines makes no sense.
+    #[error("the group's machines are misconfigured: {0}")]
+    Machines(String),
+    /// The folder is labelled as another's, and was left untouched.
+    #[error("{} belongs to {found}, not to {expected}; use another folder, or move that one away", folder.display())]
+    Foreign {
+        /// The folder.
+        folder: PathBuf,
+        /// Whom its label names.
+        found: String,
+        /// Whom the configuration names.
+        expected: String,
+    },
+    /// Another process holds the folder.
+    #[error("{} is in use by another process; stop that one first", .0.display())]
+    Locked(PathBuf),
+    /// The folder cannot be read or written.
+    #[error("cannot use {}: {source}; check the disk and its permissions", folder.display())]
+    Disk {
+        /// The folder.
+        folder: PathBuf,
+        /// What the system said.
+        source: std::io::Error,
+    },
+}
+
+/// Why a replica stopped for good.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("the replica has stopped: {0}; check its disk, then start it again")]
+pub struct Failure(pub(crate) String);
