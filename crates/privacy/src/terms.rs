@@ -1,0 +1,167 @@
+//! From what a job publishes to the integers that govern its releases.
+
+use crate::calibration::gate;
+use crate::{Budget, Calibration, Fraction, MAX_VARIANCE};
+
+/// Logarithms differ in their last bits between platforms, so a verifier forgives this relative shortfall.
+const SLACK: f64 = 1e-9;
+
+/// All that the noise depends on. A column is one number per cohort; column 0 counts uploads.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Terms {
+    /// The total over the job's life.
+    pub budget: Budget,
+    /// The days that the job lasts. A phone uploads at most once in each.
+    pub days: u32,
+    /// The most cohorts that one upload may name.
+    pub max_cohorts: u32,
+    /// A cohort with fewer contributing phones is always withheld.
+    pub k: u64,
+    /// The most that one upload may add to each column of a cohort. The first is 1.
+    pub caps: Vec<u32>,
+    /// Each column's part of the budget. They sum to at most 1.
+    pub weights: Vec<Fraction>,
+}
+
+/// Why terms are unusable, or a calibration does not honour them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum PrivacyError {
+    #[error("epsilon must be positive and finite, and delta must lie between 0 and 1")]
+    Budget,
+    #[error("{0} must be at least 1")]
+    Zero(&'static str),
+    #[error("a release cannot touch {touched} days of a job that lasts {days}")]
+    TooManyDays { touched: u32, days: u32 },
+    #[error("the first column counts uploads, so its cap must be 1")]
+    UploadCap,
+    #[error("there must be one cap, one weight and one variance for each column")]
+    Columns,
+    #[error("the columns' weights must sum to at most 1")]
+    Weights,
+    #[error(
+        "column {column} needs more noise than can be drawn: raise epsilon, or lower its cap or the days"
+    )]
+    TooMuchNoise { column: usize },
+    #[error("k is too large: no cohort could ever be released")]
+    HugeK,
+    #[error("column {column} has less noise than the published budget needs")]
+    TooLittleNoise { column: usize },
+    #[error("the gate is not the one that the published k needs")]
+    WrongGate,
+    #[error("the threshold is lower than the published k and delta need")]
+    LowThreshold,
+}
+
+impl Terms {
+    /// The least noise for a release that spends `share` of each window in a range touching that many days.
+    ///
+    /// Platforms may round differently. Compute this once, log it, and let everyone else [`Terms::check`] it.
+    pub fn calibrate(&self, share: Fraction, days_touched: u32) -> Result<Calibration, PrivacyError> {
+        let needs = Needs::new(self, share, days_touched)?;
+        let variances = (needs.variances().enumerate())
+            .map(|(column, least)| drawable(column, (least.ceil() as u64).max(1)))
+            .collect::<Result<Vec<_>, _>>()?;
+        let margin = needs.margin(variances[0]).ceil() as u64;
+        let threshold = needs.most_when_lifted.checked_add(margin).ok_or(PrivacyError::HugeK)?;
+        Ok(Calibration { variances, gate: needs.gate, threshold })
+    }
+
+    /// Whether `claimed` keeps these terms. It may be more cautious than [`Terms::calibrate`], never less.
+    pub fn check(
+        &self,
+        share: Fraction,
+        days_touched: u32,
+        claimed: &Calibration,
+    ) -> Result<(), PrivacyError> {
+        let needs = Needs::new(self, share, days_touched)?;
+        let reaches = |value: u64, least: f64| value > 0 && value as f64 >= least * (1.0 - SLACK);
+        if claimed.variances.len() != self.caps.len() {
+            return Err(PrivacyError::Columns);
+        }
+        for (column, (&variance, least)) in claimed.variances.iter().zip(needs.variances()).enumerate() {
+            if !reaches(drawable(column, variance)?, least) {
+                return Err(PrivacyError::TooLittleNoise { column });
+            }
+        }
+        if claimed.gate != needs.gate {
+            return Err(PrivacyError::WrongGate);
+        }
+        // By the claimed variance, not the least: extra noise carries a small cohort further.
+        let margin = needs.margin(claimed.variances[0]);
+        if !reaches(claimed.threshold.saturating_sub(needs.most_when_lifted), margin) {
+            return Err(PrivacyError::LowThreshold);
+        }
+        Ok(())
+    }
+
+    fn check_shape(&self, days_touched: u32) -> Result<(), PrivacyError> {
+        let counts = [
+            ("days", self.days.into()),
+            ("the days that a release touches", days_touched.into()),
+            ("the cohorts per upload", self.max_cohorts.into()),
+            ("k", self.k),
+            ("every cap", self.caps.iter().copied().min().unwrap_or(1).into()),
+        ];
+        if let Some((name, _)) = counts.into_iter().find(|&(_, count)| count == 0) {
+            Err(PrivacyError::Zero(name))
+        } else if days_touched > self.days {
+            Err(PrivacyError::TooManyDays { touched: days_touched, days: self.days })
+        } else if self.caps.first() != Some(&1) {
+            Err(PrivacyError::UploadCap)
+        } else if self.weights.len() != self.caps.len() {
+            Err(PrivacyError::Columns)
+        } else if !Fraction::sum_is_at_most_one(self.weights.iter().copied()) {
+            Err(PrivacyError::Weights)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+fn drawable(column: usize, variance: u64) -> Result<u64, PrivacyError> {
+    if variance <= MAX_VARIANCE { Ok(variance) } else { Err(PrivacyError::TooMuchNoise { column }) }
+}
+
+/// What valid terms demand of one kind of release, before rounding. They have at least one column.
+struct Needs<'a> {
+    terms: &'a Terms,
+    /// The variance for a column with cap 1 and weight 1.
+    unit_variance: f64,
+    /// ln(1/δ₀), where δ₀ bounds the chance that a cohort appears which one phone lifted over the gate.
+    surprise: f64,
+    gate: u64,
+    /// The largest true count of such a cohort.
+    most_when_lifted: u64,
+}
+
+impl<'a> Needs<'a> {
+    fn new(terms: &'a Terms, share: Fraction, days_touched: u32) -> Result<Self, PrivacyError> {
+        terms.check_shape(days_touched)?;
+        let rho = terms.budget.rho();
+        if !rho.is_finite() {
+            return Err(PrivacyError::Budget);
+        }
+        // The budget is split evenly over every cohort that one phone can name in the job's life, and this
+        // release has its share of each part.
+        let parts = f64::from(terms.days) * f64::from(terms.max_cohorts) / share.to_f64();
+        Ok(Self {
+            terms,
+            // A phone's u uploads to one range cost u² times as much as one, and u <= days_touched.
+            unit_variance: f64::from(days_touched) * parts / 2.0 / rho,
+            surprise: parts.ln() - (terms.budget.delta / 2.0).ln(),
+            gate: gate(terms.k, days_touched),
+            most_when_lifted: terms.k.checked_mul(days_touched.into()).ok_or(PrivacyError::HugeK)?,
+        })
+    }
+
+    fn variances(&self) -> impl Iterator<Item = f64> {
+        let columns = self.terms.caps.iter().zip(&self.terms.weights);
+        columns.map(|(&cap, weight)| self.unit_variance * f64::from(cap).powi(2) / weight.to_f64())
+    }
+
+    /// The height that noise reaches with probability at most δ₀, from P[Z ≥ t] ≤ exp(−t²/2σ²).
+    fn margin(&self, variance: u64) -> f64 {
+        (2.0 * variance as f64 * self.surprise).sqrt()
+    }
+}
