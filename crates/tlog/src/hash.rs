@@ -37,6 +37,11 @@ impl Hash {
         Self::of_parts(&[&[1], &left.0, &right.0])
     }
 
+    /// The root of a tree with no leaves (RFC 6962).
+    pub fn empty_root() -> Self {
+        Self::of(&[])
+    }
+
     /// The first twelve hex digits, for people to read.
     pub fn short(&self) -> String {
         hex::encode(&self.0[..6])
