@@ -1,0 +1,15 @@
+//! What every untrusted role needs from its machine: a [`Clock`], a [`DataFolder`], logs and signals.
+//!
+//! No aggregator links this crate. They take their time from the witnesses, not from a host.
+
+mod clock;
+mod folder;
+mod plan;
+mod process;
+mod seed;
+
+pub use clock::{Clock, real_ms};
+pub use folder::{DataFolder, replace_file};
+pub use plan::{ClockPlan, Leg};
+pub use process::{init_logging, shutdown_signal};
+pub use seed::Seed;
