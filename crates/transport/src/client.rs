@@ -1,0 +1,200 @@
+//! Calling a server, over connections that are kept for the next call.
+
+use std::{
+    collections::HashMap,
+    error::Error,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use http::{
+    HeaderMap, HeaderValue, Method, Request, StatusCode,
+    header::{AUTHORIZATION, HOST},
+};
+use rustls::ClientConfig;
+use tokio_rustls::TlsConnector;
+
+use crate::{
+    PeerCertificate, Problem, Token,
+    link::{Failure, Link},
+};
+
+const DEFAULT_RESPONSE_LIMIT: usize = 64 << 20;
+const DEFAULT_POOL_SIZE: usize = 1024;
+/// Half of a server's default idle timeout, so that we seldom pick a link that it is closing.
+const KEEP_IDLE: Duration = Duration::from_secs(30);
+
+/// Makes calls. Clones share their connections, as do the clients made by the `with_` methods.
+#[derive(Clone)]
+pub struct Client {
+    tls: Option<TlsConnector>,
+    authorization: Option<HeaderValue>,
+    response_limit: usize,
+    pool_size: usize,
+    pool: Arc<Mutex<Pool>>,
+}
+
+/// For each address, its idle links and when each was last used, oldest first.
+type Pool = HashMap<String, Vec<(Instant, Link)>>;
+
+/// A server's whole answer, of any status.
+#[derive(Clone, Debug)]
+pub struct Response {
+    /// The status.
+    pub status: StatusCode,
+    /// The headers.
+    pub headers: HeaderMap,
+    /// The body.
+    pub body: Bytes,
+    /// Who answered, if over TLS.
+    pub peer: Option<PeerCertificate>,
+}
+
+/// A call got no whole answer. Whatever the reason, the server may have acted on it.
+#[derive(Clone, Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says what its fields are")]
+pub enum CallError {
+    #[error("cannot connect to {address}: {cause}")]
+    Unreachable { address: String, cause: String },
+    #[error("the connection to {address} broke before it had answered: {cause}")]
+    Broken { address: String, cause: String },
+    #[error("{address} did not answer within {timeout:?}")]
+    TimedOut { address: String, timeout: Duration },
+    #[error("{address} answered with more than the {limit} bytes allowed")]
+    TooLarge { address: String, limit: usize },
+    #[error("cannot make the request: {0}")]
+    Invalid(String),
+}
+
+impl Client {
+    /// A client for plain HTTP.
+    pub fn plain() -> Self {
+        Self {
+            tls: None,
+            authorization: None,
+            response_limit: DEFAULT_RESPONSE_LIMIT,
+            pool_size: DEFAULT_POOL_SIZE,
+            pool: Arc::default(),
+        }
+    }
+
+    /// A client for HTTPS. The server's name is the host in each call's address.
+    pub fn tls(config: Arc<ClientConfig>) -> Self {
+        Self { tls: Some(config.into()), ..Self::plain() }
+    }
+
+    /// Sends `token` with every call.
+    pub fn with_token(self, token: Token) -> Self {
+        Self { authorization: Some(token.header()), ..self }
+    }
+
+    /// Refuses answers longer than `bytes`, in place of the default 64 MiB.
+    pub fn with_response_limit(self, bytes: usize) -> Self {
+        Self { response_limit: bytes, ..self }
+    }
+
+    /// Keeps at most this many idle connections to each address, in place of the default 1,024.
+    pub fn with_pool_size(self, connections: usize) -> Self {
+        Self { pool_size: connections, ..self }
+    }
+
+    /// Calls `host:port`. The timeout covers everything from connecting to the answer's last byte.
+    /// If a kept connection turns out to be dead, the request is sent once more on a new one.
+    pub async fn call(
+        &self,
+        method: Method,
+        address: &str,
+        path: &str,
+        body: Bytes,
+        timeout: Duration,
+    ) -> Result<Response, CallError> {
+        let request = Request::builder().method(method).uri(path).body(body);
+        let request = request.map_err(|error| CallError::Invalid(format!("{error} in {path:?}")))?;
+        self.send(address, request, timeout).await
+    }
+
+    /// As [`Client::call`], for a request with headers of its own. Its URI is only the path.
+    pub async fn send(
+        &self,
+        address: &str,
+        mut request: Request<Bytes>,
+        timeout: Duration,
+    ) -> Result<Response, CallError> {
+        let host = HeaderValue::from_str(address);
+        let host = host.map_err(|_| CallError::Invalid(format!("{address:?} is not host:port")))?;
+        request.headers_mut().entry(HOST).or_insert(host);
+        if let Some(authorization) = &self.authorization {
+            request.headers_mut().insert(AUTHORIZATION, authorization.clone());
+        }
+        let outcome = tokio::time::timeout(timeout, self.deliver(address, request)).await;
+        outcome.unwrap_or_else(|_| Err(CallError::TimedOut { address: address.to_owned(), timeout }))
+    }
+
+    async fn deliver(&self, address: &str, request: Request<Bytes>) -> Result<Response, CallError> {
+        if let Some(link) = self.take(address) {
+            match self.exchange(address, link, request.clone()).await {
+                // The others have been idle for longer, so they are likely dead too.
+                Err(Failure::Unanswered(_)) => drop(self.pool().remove(address)),
+                outcome => return outcome.map_err(|failure| self.explain(address, failure)),
+            }
+        }
+        // Boxed, so that the many calls that make no handshake do not carry room for one.
+        let link = Box::pin(Link::open(address, self.tls.as_ref())).await;
+        let link = link
+            .map_err(|error| CallError::Unreachable { address: address.to_owned(), cause: root(&error) })?;
+        self.exchange(address, link, request).await.map_err(|failure| self.explain(address, failure))
+    }
+
+    /// Only here does a link enter the pool, and only after a whole answer.
+    async fn exchange(
+        &self,
+        address: &str,
+        mut link: Link,
+        request: Request<Bytes>,
+    ) -> Result<Response, Failure> {
+        let response = link.exchange(request, self.response_limit).await?;
+        if link.is_open() {
+            let mut pool = self.pool();
+            let idle = pool.entry(address.to_owned()).or_default();
+            if idle.len() < self.pool_size {
+                idle.push((Instant::now(), link));
+            }
+        }
+        Ok(response)
+    }
+
+    fn take(&self, address: &str) -> Option<Link> {
+        let mut pool = self.pool();
+        let idle = pool.get_mut(address)?;
+        let stale = idle.iter().take_while(|(used, _)| used.elapsed() > KEEP_IDLE).count();
+        idle.drain(..stale);
+        idle.pop().map(|(_, link)| link)
+    }
+
+    fn pool(&self) -> MutexGuard<'_, Pool> {
+        self.pool.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn explain(&self, address: &str, failure: Failure) -> CallError {
+        let address = address.to_owned();
+        match failure {
+            Failure::Unanswered(error) | Failure::CutShort(error) => {
+                CallError::Broken { address, cause: root(&*error) }
+            }
+            Failure::TooLarge => CallError::TooLarge { address, limit: self.response_limit },
+        }
+    }
+}
+
+impl Response {
+    /// This answer if its status is 2xx, and otherwise the server's reason.
+    pub fn ok(self) -> Result<Self, Problem> {
+        if self.status.is_success() { Ok(self) } else { Err(Problem::from_answer(self.status, &self.body)) }
+    }
+}
+
+/// The innermost cause, which says "connection reset" where the outermost says "connection error".
+fn root(error: &dyn Error) -> String {
+    error.source().map_or_else(|| error.to_string(), root)
+}

@@ -1,0 +1,101 @@
+//! A server's open connections: how many there may be, and which must go.
+
+use std::{
+    cmp::Reverse,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use tokio::task::JoinHandle;
+
+use crate::activity::{Activity, Turn};
+
+/// Shedding closes one connection in this many, so that a flood pays for one sort many times over.
+const SHED_ONE_IN: usize = 16;
+/// Ended connections are forgotten whenever the list has doubled, and has at least this many.
+const MIN_TIDY: usize = 64;
+
+/// How much a server puts up with. Each byte moved extends a timeout by a millisecond, so large
+/// transfers need only keep up 1 kB/s. Handlers are not timed: each bounds its own waits.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Open connections; never more than half the process's file limit. At the cap, the connections
+    /// that have kept us waiting longest make way for new ones.
+    pub connections: usize,
+    /// For the handshake and headers, and again for the body.
+    pub request_timeout: Duration,
+    /// For taking an answer and beginning the next request.
+    pub idle_timeout: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            connections: 32_768,
+            request_timeout: Duration::from_secs(15),
+            idle_timeout: Duration::from_secs(60),
+        }
+    }
+}
+
+pub(crate) struct Connections {
+    limits: Limits,
+    open: Vec<Connection>,
+    tidy_at: usize,
+}
+
+/// Dropping it closes the connection.
+struct Connection {
+    activity: Arc<Activity>,
+    task: JoinHandle<()>,
+}
+
+impl Connections {
+    pub fn new(limits: Limits) -> Self {
+        Self { limits, open: Vec::new(), tidy_at: MIN_TIDY }
+    }
+
+    /// Runs a new connection, making room for it if need be.
+    pub fn admit(&mut self, activity: Arc<Activity>, work: impl Future<Output = ()> + Send + 'static) {
+        let cap = self.limits.connections;
+        if self.open.len() >= self.tidy_at.min(cap) {
+            self.sweep();
+            self.shed_to(cap.saturating_sub(cap.div_ceil(SHED_ONE_IN)));
+        }
+        self.open.push(Connection { activity, task: tokio::spawn(work) });
+    }
+
+    /// Forgets the connections that have ended, and closes those that have timed out.
+    pub fn sweep(&mut self) {
+        let (now, limits) = (Instant::now(), self.limits);
+        self.open.retain(|Connection { activity, task }| {
+            let timeout = if activity.is(Turn::Idle) { limits.idle_timeout } else { limits.request_timeout };
+            !task.is_finished() && (activity.is(Turn::Handler) || activity.waited(now) < timeout)
+        });
+        self.tidy_at = MIN_TIDY.max(2 * self.open.len());
+    }
+
+    /// Gives some sockets back to the system.
+    pub fn shed(&mut self) {
+        self.sweep();
+        self.shed_to(self.open.len() - self.open.len().div_ceil(SHED_ONE_IN));
+    }
+
+    /// Keeps those that wait for us, and then those that we have waited for least.
+    fn shed_to(&mut self, keep: usize) {
+        if self.open.len() > keep {
+            let now = Instant::now();
+            // Cached, because the connections go on changing while we sort.
+            self.open.sort_by_cached_key(|Connection { activity, .. }| {
+                (Reverse(activity.is(Turn::Handler)), activity.waited(now))
+            });
+            self.open.truncate(keep);
+        }
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}

@@ -1,0 +1,47 @@
+//! HTTP/1.1 between all of Tally's parts, plain or over TLS, with a bound and a timeout on everything.
+//!
+//! A server is [`listen`] and then [`serve`] or [`serve_tls`], and refuses with a [`Problem`]. A caller
+//! uses a [`Client`], or [`Replicas`] when any of several addresses will do.
+//!
+//! Both callers may deliver a request more than once, so every request must be safe to repeat. A
+//! handler is dropped where it stands when its connection ends, so it must be safe to cancel.
+
+mod activity;
+mod body;
+mod client;
+mod connections;
+mod link;
+mod listen;
+mod problem;
+mod replicas;
+mod server;
+mod token;
+
+pub use body::{RequestBody, read_body};
+pub use bytes::Bytes;
+pub use client::{CallError, Client, Response};
+pub use connections::Limits;
+pub use http::{HeaderMap, Method, StatusCode};
+pub use listen::{ListenError, listen, raise_file_limit};
+pub use problem::Problem;
+pub use replicas::Replicas;
+pub use server::{Handler, serve, serve_service, serve_tls, serve_tls_service};
+pub use token::{NotAToken, Token};
+
+/// What the other end of a TLS connection showed in the handshake, and proved that it holds the key of.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PeerCertificate(std::sync::Arc<rustls::pki_types::CertificateDer<'static>>);
+
+impl PeerCertificate {
+    fn of(session: &rustls::CommonState) -> Option<Self> {
+        Some(Self(session.peer_certificates()?.first()?.clone().into()))
+    }
+}
+
+impl std::ops::Deref for PeerCertificate {
+    type Target = rustls::pki_types::CertificateDer<'static>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}

@@ -1,0 +1,178 @@
+//! Accepting connections and answering their requests.
+
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
+
+use axum::{BoxError, Router};
+use http::Request;
+use hyper::{
+    body::{Body, Incoming},
+    server::conn::http1,
+    service::{Service, service_fn},
+};
+use hyper_util::{rt::TokioIo, service::TowerToHyperService};
+use rustls::ServerConfig;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpListener,
+    time::{MissedTickBehavior, interval, sleep, timeout},
+};
+use tokio_rustls::TlsAcceptor;
+
+use crate::{
+    Limits, PeerCertificate, RequestBody,
+    activity::{Activity, Turn, Watched},
+    connections::Connections,
+    raise_file_limit,
+};
+
+/// How often timeouts are looked for, and so how late one may be.
+const SWEEP_EVERY: Duration = Duration::from_millis(500);
+/// The rest after a failed accept, in which shed connections close.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
+/// The most that a connection buffers in either direction, and so the longest headers.
+const MAX_BUFFER: usize = 64 << 10;
+/// How long we go on discarding a refused request's body.
+const LINGER: Duration = Duration::from_secs(5);
+
+/// Any hyper service that can answer our requests, such as a [`service_fn`] that takes a
+/// `Request<RequestBody>`. It is cloned once for each connection.
+pub trait Handler:
+    Service<
+        Request<RequestBody>,
+        Response = http::Response<Self::Answer>,
+        Error: Into<BoxError>,
+        Future: Send,
+    > + Clone
+    + Send
+    + 'static
+{
+    /// The body of its responses.
+    type Answer: Body<Data: Send, Error: Into<BoxError>> + Send + 'static;
+}
+
+impl<S, B> Handler for S
+where
+    S: Service<Request<RequestBody>, Response = http::Response<B>> + Clone + Send + 'static,
+    S::Error: Into<BoxError>,
+    S::Future: Send,
+    B: Body<Data: Send, Error: Into<BoxError>> + Send + 'static,
+{
+    type Answer = B;
+}
+
+/// Serves plain HTTP within the default [`Limits`]. Dropping the future closes every connection.
+pub async fn serve(listener: TcpListener, router: Router) -> Infallible {
+    serve_service(listener, handler(router), Limits::default()).await
+}
+
+/// As [`serve`], over TLS. A client's certificate, if it showed one, is in each request's extensions
+/// as a [`PeerCertificate`].
+pub async fn serve_tls(listener: TcpListener, tls: Arc<ServerConfig>, router: Router) -> Infallible {
+    serve_tls_service(listener, tls, handler(router), Limits::default()).await
+}
+
+/// As [`serve`], without the cost of a router.
+pub async fn serve_service(listener: TcpListener, service: impl Handler, limits: Limits) -> Infallible {
+    accept(listener, limits, move |stream, activity| converse(stream, activity, None, service.clone())).await
+}
+
+/// As [`serve_tls`], without the cost of a router.
+pub async fn serve_tls_service(
+    listener: TcpListener,
+    tls: Arc<ServerConfig>,
+    service: impl Handler,
+    limits: Limits,
+) -> Infallible {
+    let acceptor = TlsAcceptor::from(tls);
+    accept(listener, limits, move |stream, activity| {
+        let (acceptor, service) = (acceptor.clone(), service.clone());
+        async move {
+            if let Ok(stream) = acceptor.accept(stream).await {
+                let peer = PeerCertificate::of(stream.get_ref().1);
+                converse(stream, activity, peer, service).await;
+            }
+        }
+    })
+    .await
+}
+
+fn handler(router: Router) -> impl Handler {
+    // `with_state` builds each route now, where otherwise it would be built for each request.
+    TowerToHyperService::new(router.with_state::<()>(()))
+}
+
+async fn accept<F>(
+    listener: TcpListener,
+    limits: Limits,
+    mut start: impl FnMut(Watched, Arc<Activity>) -> F,
+) -> Infallible
+where
+    F: Future<Output = ()> + Send + 'static,
+{
+    // Strangers may never take the descriptors that this process needs for its files and its own calls.
+    let cap = limits.connections.min(raise_file_limit() / 2);
+    let mut connections = Connections::new(Limits { connections: cap, ..limits });
+    let mut sweeps = interval(SWEEP_EVERY);
+    sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            _ = sweeps.tick() => connections.sweep(),
+            accepted = listener.accept() => match accepted {
+                Ok((socket, _)) => {
+                    // This fails only if the client has already gone, which the first read will find.
+                    let _ = socket.set_nodelay(true);
+                    let activity = Arc::new(Activity::new());
+                    let work = start(Watched { socket, activity: activity.clone() }, activity.clone());
+                    connections.admit(activity, work);
+                }
+                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+                // Out of descriptors or memory.
+                Err(_) => {
+                    connections.shed();
+                    sleep(ACCEPT_PAUSE).await;
+                }
+            },
+        }
+    }
+}
+
+/// Answers one connection's requests until it ends. How it ends is the client's business, not an error.
+async fn converse(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin + Send,
+    activity: Arc<Activity>,
+    peer: Option<PeerCertificate>,
+    service: impl Handler,
+) {
+    let watched = watch(service, activity.clone(), peer);
+    let _ = http1::Builder::new()
+        .header_read_timeout(None)
+        .max_buf_size(MAX_BUFFER)
+        .serve_connection(TokioIo::new(&mut stream), watched)
+        .await;
+    // Closing on unread bytes resets the connection, and the client might never hear why it was refused.
+    if activity.was_left_unread() {
+        let _ = timeout(LINGER, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
+    }
+}
+
+/// Wraps `service` so that it notes when each request begins and ends.
+fn watch<S: Handler>(
+    service: S,
+    activity: Arc<Activity>,
+    peer: Option<PeerCertificate>,
+) -> impl Service<Request<Incoming>, Response = http::Response<S::Answer>, Error = BoxError, Future: Send> + Send
+{
+    service_fn(move |request: Request<Incoming>| {
+        activity.begin(Turn::Handler);
+        let mut request = request.map(|body| RequestBody::new(body, activity.clone()));
+        if let Some(peer) = &peer {
+            request.extensions_mut().insert(peer.clone());
+        }
+        let (answer, activity) = (service.call(request), activity.clone());
+        async move {
+            let answer = answer.await.map_err(Into::into);
+            activity.begin(Turn::Idle);
+            answer
+        }
+    })
+}
