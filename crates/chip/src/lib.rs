@@ -1,5 +1,15 @@
 //! Emulated hardware: a [`Vendor`] makes each [`Chip`], and a chip vouches for the program that it runs.
+//!
+//! [`run`] is one chip at work. It loads a binary into sealed memory, hashes it, executes exactly those
+//! bytes, and answers the program's `attest::Hardware` over a socket.
+//!
+//! It is an emulation. Root can read a chip's secret and its program's memory, and the system's
+//! loader and C library are not measured.
 
+mod answer;
+mod image;
+mod launch;
 mod silicon;
 
+pub use launch::{Config, run};
 pub use silicon::{Chip, Vendor};
