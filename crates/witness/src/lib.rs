@@ -1,0 +1,24 @@
+//! A witness (c2sp.org/tlog-witness): it cosigns a log's checkpoint only if that extends the last one
+//! it cosigned. [`run`] is the server, [`Judge`] its rules, and [`client`] the log's side.
+//!
+//! A process cannot tell whether its disk is the latest, so after every start it also asks its peers
+//! what they hold, and cosigns nothing that has not been proven to extend enough of their answers.
+//!
+//! | Request | Answer |
+//! |---|---|
+//! | `POST /add-checkpoint` | As the specification says, or 503 while too few peers have answered |
+//! | `GET /{SHA-256 of the origin}/checkpoint` | The checkpoint last cosigned, for monitors |
+//! | `GET /report/{nonce}` | Our addition: what is stored, even nothing, signed with the nonce |
+//! | `GET /status` | A [`Status`] as JSON |
+
+pub mod client;
+mod config;
+mod cosigner;
+mod judge;
+mod report;
+mod server;
+
+pub use config::Config;
+pub use cosigner::Status;
+pub use judge::{Approved, Judge, Refusal};
+pub use server::{run, serve};

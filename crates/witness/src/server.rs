@@ -1,0 +1,134 @@
+//! The witness on the network.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Result;
+use axum::{
+    Router,
+    body::Body,
+    extract::{Path, State},
+    http::header::{CACHE_CONTROL, CONTENT_TYPE},
+    response::{IntoResponse, Response},
+    routing::{get, post},
+};
+use serde::Serialize;
+use tlog::{AddCheckpoint, Ed25519, Hash, MAX_NOTE_BYTES, NoteError, Signed, VerifierKey};
+use tokio::{
+    net::TcpListener,
+    sync::Mutex,
+    task::{JoinSet, spawn_blocking},
+};
+use transport::{Problem, StatusCode};
+
+use crate::{Config, Refusal, client::Witness, cosigner::Cosigner};
+
+/// A note, and a proof of 63 hashes with room to spare.
+const MAX_REQUEST_BYTES: usize = MAX_NOTE_BYTES + (4 << 10);
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Short, since at a first start the peers come up within moments of each other.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
+
+/// How many failures to reach a peer pass before one is logged, and between two that are.
+const COMPLAIN_EVERY: u64 = 100;
+
+#[derive(Clone)]
+struct Shared {
+    log: VerifierKey,
+    cosigner: Arc<Mutex<Cosigner>>,
+}
+
+/// Runs a witness until the future is dropped. It returns only if it cannot start.
+pub async fn run(config: Config) -> Result<()> {
+    let listener = transport::listen(&config.listen).await?;
+    serve(config, listener).await
+}
+
+/// As [`run`], on a socket that the caller has bound in place of `config.listen`.
+pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
+    let peers = config.checked_peers()?;
+    let log = config.policy.log.clone();
+    let cosigner = Arc::new(Mutex::new(spawn_blocking(move || Cosigner::open(&config)).await??));
+    let size = cosigner.lock().await.status().size;
+    tracing::info!("witnessing {} on {}, with size {size} on disk", log.name(), listener.local_addr()?);
+
+    let _asking: JoinSet<()> = peers.into_iter().map(|peer| ask(peer, cosigner.clone())).collect();
+    let router = Router::new()
+        .route("/add-checkpoint", post(add_checkpoint))
+        .route(&format!("/{}/checkpoint", Hash::of(log.name().as_bytes())), get(checkpoint))
+        .route("/report/{nonce}", get(report))
+        .route("/status", get(status))
+        .with_state(Shared { log, cosigner });
+    match transport::serve(listener, router).await {}
+}
+
+/// Goes on after the judge is ready, because one of the first answers may prove to be a fork.
+async fn ask(peer: Witness, cosigner: Arc<Mutex<Cosigner>>) {
+    let mut failures = 0u64;
+    while !cosigner.lock().await.judge.is_caught_up() {
+        match peer.last_cosigned().await {
+            Ok(stored) => return cosigner.lock().await.judge.hear(peer.key(), stored.as_ref()),
+            Err(error) => {
+                failures += 1;
+                if failures.is_multiple_of(COMPLAIN_EVERY) {
+                    tracing::warn!("still asking {} what it last cosigned: {error}", peer.key().name());
+                }
+            }
+        }
+        tokio::time::sleep(ASK_AGAIN_AFTER).await;
+    }
+}
+
+async fn add_checkpoint(State(shared): State<Shared>, body: Body) -> Result<Response, Problem> {
+    let body = transport::read_body(body, MAX_REQUEST_BYTES, BODY_TIMEOUT).await?;
+    let text = str::from_utf8(&body).map_err(|error| Problem::bad_request("malformed", error))?;
+    let request = AddCheckpoint::parse(text).map_err(|error| Problem::bad_request("malformed", error))?;
+    let signed = Signed::verify(&request.note, &shared.log, &Ed25519).map_err(|error| match error {
+        NoteError::Malformed(_) => Problem::bad_request("malformed", error),
+        NoteError::WrongOrigin(_) => Problem::not_found("unknown_log", error),
+        _ => Problem::new(StatusCode::FORBIDDEN, "unsigned", error),
+    })?;
+
+    let mut cosigner = shared.cosigner.lock_owned().await;
+    let approved = match cosigner.judge.judge(request.old, &request.proof, signed) {
+        Ok(approved) => approved,
+        Err(refusal) => return Ok(refuse(refusal)),
+    };
+    // The lock goes with the work, so a caller that hangs up cannot part the verdict from the write.
+    let line = spawn_blocking(move || cosigner.cosign(&approved)).await.unwrap_or_else(|e| Err(e.into()));
+    line.map(String::into_response).map_err(|error| {
+        tracing::error!("cannot cosign: {error:#}");
+        Problem::unavailable("disk", "this witness cannot write to its disk")
+    })
+}
+
+fn refuse(refusal: Refusal) -> Response {
+    match refusal {
+        Refusal::Backwards => Problem::bad_request("backwards", refusal).into_response(),
+        Refusal::ProveFrom(size) => {
+            (StatusCode::CONFLICT, [(CONTENT_TYPE, "text/x.tlog.size")], format!("{size}\n")).into_response()
+        }
+        Refusal::Inconsistent => {
+            Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "inconsistent", refusal).into_response()
+        }
+        Refusal::AwaitingPeers => Problem::unavailable("awaiting_peers", refusal).into_response(),
+    }
+}
+
+async fn checkpoint(State(shared): State<Shared>) -> Result<String, Problem> {
+    let note = shared.cosigner.lock().await.note();
+    note.ok_or_else(|| Problem::not_found("nothing_cosigned", "this witness has cosigned nothing yet"))
+}
+
+async fn report(State(shared): State<Shared>, Path(nonce): Path<Hash>) -> Response {
+    json(&shared.cosigner.lock().await.report(&nonce))
+}
+
+async fn status(State(shared): State<Shared>) -> Response {
+    json(&shared.cosigner.lock().await.status())
+}
+
+fn json(value: &impl Serialize) -> Response {
+    let body = serde_json::to_vec(value).expect("strings and numbers always encode");
+    ([(CONTENT_TYPE, "application/json"), (CACHE_CONTROL, "no-store")], body).into_response()
+}
