@@ -1,0 +1,132 @@
+//! The ledger's private interface, as its followers and writers use it. Nothing that it answers is trusted.
+//!
+//! Every request carries the operator's bearer token. A replica that cannot answer says 503, and the next is tried.
+//!
+//! | Request | Answer |
+//! |---|---|
+//! | `GET /v1/follow/{size}/{time}` | A [`LogUpdate`], as soon as there is a witnessed checkpoint with more entries or a later time, or else after [`FOLLOW_WAIT`]. It may hold only the first of the new entries |
+//! | `POST /v1/entries` | The body is a list of encoded entries, appended in order unless already logged. Answers once a witnessed checkpoint holds them all |
+//! | `PUT /v1/blobs/{public or private}` | Answers once the body is on a majority of disks |
+//! | `GET /v1/blobs/{public or private}/{hash}` | The blob, or 404 |
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::{Method, StatusCode};
+use protocol::{Advance, Entry, FollowError, LogPosition, LogUpdate, Malformed, decode, encode};
+use tlog::{Hash, Policy, Witnessed};
+use transport::{CallError, Client, Replicas, Token};
+
+/// How long a replica holds a follower's request when it has nothing new.
+pub const FOLLOW_WAIT: Duration = Duration::from_millis(500);
+/// How long a replica waits for appended entries to be witnessed before it says 503.
+pub const APPEND_WAIT: Duration = Duration::from_secs(2);
+/// The largest blob.
+pub const MAX_BLOB_BYTES: usize = 64 << 20;
+
+/// Added to the waits above, after which a replica is taken to be gone.
+const MARGIN: Duration = Duration::from_secs(1);
+/// The slowest transfer of a blob that is waited for.
+const BLOB_BYTES_PER_SECOND: usize = 1 << 20;
+const BLOB_READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// The most new entries held in memory before they have been checked.
+const MAX_UNCHECKED_BYTES: usize = 1 << 30;
+
+/// The ledger's replicas.
+#[derive(Clone)]
+pub struct Ledger(Replicas);
+
+/// Who may read a blob.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Shelf {
+    /// Anyone: builds, models and long lists of names.
+    Public,
+    /// Engineers: releases.
+    Private,
+}
+
+/// Why the ledger was of no use this time. Every request is safe to repeat.
+#[derive(Debug, thiserror::Error)]
+pub enum LedgerError {
+    /// No replica answered, or one refused.
+    #[error("the ledger did not serve the request: {0}")]
+    Call(#[from] CallError),
+    /// The answer was not what was asked for.
+    #[error("the ledger's answer is unusable: {0}")]
+    Malformed(#[from] Malformed),
+    /// The answer failed its proof.
+    #[error(transparent)]
+    Follow(#[from] FollowError),
+}
+
+impl Ledger {
+    /// The ledger at `addresses`, each `host:port`.
+    pub fn new(addresses: Vec<String>, token: Token) -> Self {
+        Self(Replicas::new(Client::plain().with_token(token), addresses))
+    }
+
+    /// Waits a little for news after `position`, and checks what comes. There may be nothing new in it.
+    pub async fn follow(
+        &self,
+        position: LogPosition,
+        policy: &Policy,
+    ) -> Result<(Advance, Witnessed), LedgerError> {
+        let (mut entries, mut held) = (Vec::new(), 0);
+        loop {
+            let size = position.size() + entries.len() as u64;
+            let path = format!("/v1/follow/{size}/{}", position.time());
+            let answer = self.0.call(Method::GET, &path, Bytes::new(), FOLLOW_WAIT + MARGIN).await?.ok()?;
+            let page: LogUpdate = decode(&answer.body)?;
+            let done = page.entries.is_empty() || size + page.entries.len() as u64 >= page.size;
+            held += answer.body.len();
+            entries.extend(page.entries);
+            if done || held > MAX_UNCHECKED_BYTES {
+                return Ok(position.check(LogUpdate { entries, ..page }, policy)?);
+            }
+        }
+    }
+
+    /// Logs `entries`, and returns once the ledger says that they are witnessed.
+    pub async fn append(&self, entries: &[Entry]) -> Result<(), LedgerError> {
+        let entries: Vec<Bytes> = entries.iter().map(|entry| encode(entry).into()).collect();
+        self.0
+            .call(Method::POST, "/v1/entries", encode(&entries).into(), APPEND_WAIT + MARGIN)
+            .await?
+            .ok()?;
+        Ok(())
+    }
+
+    /// Stores `blob` for good, and returns its name.
+    pub async fn put_blob(&self, shelf: Shelf, blob: Bytes) -> Result<Hash, LedgerError> {
+        let timeout = APPEND_WAIT + MARGIN + Duration::from_secs((blob.len() / BLOB_BYTES_PER_SECOND) as u64);
+        self.0
+            .call(Method::PUT, &format!("/v1/blobs/{}", shelf.name()), blob.clone(), timeout)
+            .await?
+            .ok()?;
+        Ok(Hash::of(&blob))
+    }
+
+    /// The blob named `hash`, checked against its name, or `None` if it has not been stored.
+    pub async fn blob(&self, shelf: Shelf, hash: &Hash) -> Result<Option<Bytes>, LedgerError> {
+        let path = format!("/v1/blobs/{}/{hash}", shelf.name());
+        let answer = self.0.call(Method::GET, &path, Bytes::new(), BLOB_READ_TIMEOUT).await?;
+        if answer.status == StatusCode::NOT_FOUND {
+            return Ok(None);
+        }
+        let blob = answer.ok()?.body;
+        if Hash::of(&blob) != *hash {
+            return Err(Malformed("copy of the blob").into());
+        }
+        Ok(Some(blob))
+    }
+}
+
+impl Shelf {
+    /// Its name in paths.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Public => "public",
+            Self::Private => "private",
+        }
+    }
+}

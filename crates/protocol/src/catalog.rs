@@ -1,0 +1,246 @@
+//! What the ledger's entries add up to. Everyone who replays the same log gets the same catalog.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use privacy::{Accountant, Charge};
+use tlog::{Ed25519, Hash};
+
+use crate::{
+    Advance, Build, CheckedJob, CheckedKey, CheckedOffer, Close, Closing, Day, Entry, JobError, Key,
+    KeyError, LogPosition, Malformed, Model, Offer, OfferError, PublicKey, ReleaseEntry, Slot, Slots, Trust,
+    decode, offer::find_all,
+};
+
+/// The log, replayed. An entry that fails its check stays in the log and has no effect.
+#[derive(Clone)]
+pub struct Catalog {
+    trust: Arc<Trust>,
+    position: LogPosition,
+    entries: Vec<Bytes>,
+    indexes: HashMap<Hash, u64>,
+    builds: BTreeMap<Hash, Build>,
+    models: BTreeMap<Hash, Model>,
+    jobs: BTreeMap<Hash, LoggedJob>,
+    key_entries: HashMap<Hash, Arc<CheckedKey>>,
+    keys: BTreeMap<PublicKey, LoggedKey>,
+    offers: HashMap<Hash, Arc<CheckedOffer>>,
+    /// In the order logged.
+    offers_by_day: BTreeMap<Day, Vec<Arc<CheckedOffer>>>,
+}
+
+/// A job and what it has spent.
+#[derive(Clone)]
+pub struct LoggedJob {
+    /// The job.
+    pub job: Arc<CheckedJob>,
+    /// The entries that were charged: for each range, the first that fitted the budget.
+    pub releases: BTreeMap<Slots, ReleaseEntry>,
+    pub(crate) accountant: Accountant,
+}
+
+#[derive(Clone)]
+struct LoggedKey {
+    entry: Hash,
+    key: Arc<CheckedKey>,
+    closings: BTreeMap<Slot, Closing>,
+}
+
+/// Why an entry has no effect.
+#[derive(Debug, thiserror::Error)]
+pub enum Ignored {
+    /// It does not decode.
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+    /// It is a bad job.
+    #[error(transparent)]
+    Job(#[from] JobError),
+    /// It is a bad key.
+    #[error(transparent)]
+    Key(#[from] KeyError),
+    /// It is a bad offer.
+    #[error(transparent)]
+    Offer(#[from] OfferError),
+    /// It does not fit the entries before it, for the reason given.
+    #[error("{0}")]
+    Conflict(&'static str),
+}
+
+impl Catalog {
+    /// The catalog of an empty log.
+    pub fn new(trust: Arc<Trust>) -> Self {
+        Self {
+            trust,
+            position: LogPosition::default(),
+            entries: Vec::new(),
+            indexes: HashMap::new(),
+            builds: BTreeMap::new(),
+            models: BTreeMap::new(),
+            jobs: BTreeMap::new(),
+            key_entries: HashMap::new(),
+            keys: BTreeMap::new(),
+            offers: HashMap::new(),
+            offers_by_day: BTreeMap::new(),
+        }
+    }
+
+    /// Takes in a checked update, unless the catalog has moved on since the check. Returns whether it did.
+    pub fn advance(&mut self, advance: Advance) -> bool {
+        let follows = advance.from == self.position.size();
+        if follows {
+            advance.entries.into_iter().for_each(|entry| drop(self.push(entry)));
+            self.witness(advance.time);
+        }
+        follows
+    }
+
+    /// Appends the log's next entry, on the caller's word, and says if it has no effect.
+    pub fn push(&mut self, entry: Bytes) -> Result<(), Ignored> {
+        let (id, index) = (Hash::leaf(&entry), self.position.size());
+        self.position.frontier.push(id);
+        self.entries.push(entry.clone());
+        if *self.indexes.entry(id).or_insert(index) != index {
+            return Err(Ignored::Conflict("the same entry was logged before"));
+        }
+        match decode(&entry)? {
+            Entry::Build(build) => drop(self.builds.insert(id, build)),
+            Entry::Model(model) => drop(self.models.insert(id, model)),
+            Entry::Job(job) => drop(self.jobs.insert(id, LoggedJob::new(job.check(&self.trust)?))),
+            Entry::Key(key) => self.add_key(id, key)?,
+            Entry::Offer(offer) => self.add_offer(offer)?,
+            Entry::Close(close) => self.add_close(close)?,
+            Entry::Release(release) => self.add_release(release)?,
+        }
+        Ok(())
+    }
+
+    /// Moves witnessed time forward to `time`, on the caller's word.
+    pub fn witness(&mut self, time: u64) {
+        self.position.time = self.position.time.max(time);
+    }
+
+    /// The trust configuration under which entries are checked.
+    pub fn trust(&self) -> &Arc<Trust> {
+        &self.trust
+    }
+
+    /// How far the log has been read.
+    pub fn position(&self) -> &LogPosition {
+        &self.position
+    }
+
+    /// Every entry, as logged.
+    pub fn entries(&self) -> &[Bytes] {
+        &self.entries
+    }
+
+    /// Where the entry `id` is in the log.
+    pub fn index_of(&self, id: &Hash) -> Option<u64> {
+        self.indexes.get(id).copied()
+    }
+
+    /// Builds, by id.
+    pub fn builds(&self) -> &BTreeMap<Hash, Build> {
+        &self.builds
+    }
+
+    /// Models, by id.
+    pub fn models(&self) -> &BTreeMap<Hash, Model> {
+        &self.models
+    }
+
+    /// Jobs, by id.
+    pub fn jobs(&self) -> &BTreeMap<Hash, LoggedJob> {
+        &self.jobs
+    }
+
+    /// Every distinct key.
+    pub fn keys(&self) -> impl Iterator<Item = &Arc<CheckedKey>> {
+        self.keys.values().map(|logged| &logged.key)
+    }
+
+    /// A key, and the id of its first entry.
+    pub fn key(&self, public: &PublicKey) -> Option<(&Arc<CheckedKey>, Hash)> {
+        self.keys.get(public).map(|logged| (&logged.key, logged.entry))
+    }
+
+    /// How `key` closed `slot`, if it has.
+    pub fn closing(&self, key: &PublicKey, slot: Slot) -> Option<Closing> {
+        self.keys.get(key)?.closings.get(&slot).copied()
+    }
+
+    /// The offer `id`.
+    pub fn offer(&self, id: &Hash) -> Option<&Arc<CheckedOffer>> {
+        self.offers.get(id)
+    }
+
+    /// How many offers there are.
+    pub fn offer_count(&self) -> u64 {
+        self.offers.len() as u64
+    }
+
+    /// The offer that is current for `slot`.
+    pub fn current_offer(&self, slot: Slot) -> Option<&Arc<CheckedOffer>> {
+        self.offers_during(Slots::starting(slot, 1)).next_back()
+    }
+
+    /// Every offer that applies to any of `slots`, current or not.
+    pub fn offers_during(&self, slots: Slots) -> impl DoubleEndedIterator<Item = &Arc<CheckedOffer>> {
+        let days = self.offers_by_day.range(slots.start.day()..=slots.end.max(slots.start).day());
+        days.flat_map(|(_, offers)| offers).filter(move |offer| offer.slots().overlaps(slots))
+    }
+
+    fn add_key(&mut self, id: Hash, key: Key) -> Result<(), Ignored> {
+        let key = Arc::new(key.check(&self.trust, &Ed25519)?);
+        let first = LoggedKey { entry: id, key: key.clone(), closings: BTreeMap::new() };
+        // Each replica's chip quotes a key differently, so one key can have several entries. It is still one key.
+        if self.keys.entry(key.public).or_insert(first).key != key {
+            return Err(Ignored::Conflict("the key was logged before with other terms"));
+        }
+        self.key_entries.insert(id, key);
+        Ok(())
+    }
+
+    fn add_offer(&mut self, offer: Offer) -> Result<(), Ignored> {
+        let keys = find_all(&offer.keys, |id| self.key_entries.get(id).cloned())?;
+        let job = |id: &Hash| self.jobs.get(id).map(|logged| logged.job.clone());
+        let offer = Arc::new(offer.check(keys, |id| self.builds.get(id).cloned(), job)?);
+        self.offers_by_day.entry(offer.slots().start.day()).or_default().push(offer.clone());
+        self.offers.insert(offer.id(), offer);
+        Ok(())
+    }
+
+    fn add_close(&mut self, close: Close) -> Result<(), Ignored> {
+        let logged = self.keys.get_mut(&close.key).ok_or(Ignored::Conflict("it closes an unknown key"))?;
+        for slot in close.slots.within(logged.key.slots).iter() {
+            let closing = logged.closings.entry(slot).or_insert(close.closing);
+            if close.closing == Closing::Lost {
+                *closing = Closing::Lost;
+            }
+        }
+        Ok(())
+    }
+
+    fn add_release(&mut self, release: ReleaseEntry) -> Result<(), Ignored> {
+        let logged =
+            self.jobs.get_mut(&release.job).ok_or(Ignored::Conflict("it releases an unknown job"))?;
+        let windows = logged.job.windows_in(release.slots);
+        let windows = windows.ok_or(Ignored::Conflict("it does not cover whole windows of its job"))?;
+        match logged.accountant.charge(windows, release.share) {
+            Charge::Accepted => drop(logged.releases.insert(release.slots, release)),
+            Charge::Replayed => return Err(Ignored::Conflict("its range was released before")),
+            Charge::Refused => return Err(Ignored::Conflict("it does not fit its job's budget")),
+        }
+        Ok(())
+    }
+}
+
+impl LoggedJob {
+    fn new(job: CheckedJob) -> Self {
+        let accountant = Accountant::new(job.slots.len() / job.window());
+        Self { job: Arc::new(job), releases: BTreeMap::new(), accountant }
+    }
+}

@@ -1,0 +1,276 @@
+//! A job: what phones count, within which bounds, and at what cost in privacy.
+
+use std::{collections::BTreeSet, ops::Deref};
+
+use privacy::{Budget, PrivacyError};
+use serde::{Deserialize, Serialize};
+use tlog::Hash;
+
+use crate::{Entry, ReleaseKind, Slots, Trust};
+
+const MAX_COHORTS: u64 = 1 << 63;
+const MAX_COHORTS_PER_UPLOAD: u32 = 64;
+pub(crate) const MAX_COUNTERS: usize = 16;
+/// Keeps every sum far below 2^63, whatever the size of the fleet.
+const MAX_CAP: u32 = u16::MAX as u32;
+const MAX_K: u64 = 1 << 32;
+const MAX_DAYS: u32 = 400;
+
+/// A question put to the fleet. Its id is the id of its entry.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Job {
+    /// For people. Not unique.
+    pub name: String,
+    /// What a phone looks at.
+    pub rows: Rows,
+    /// A row is left out unless it meets all of these.
+    pub filter: Vec<Condition>,
+    /// Each combination of their values is a cohort. With none there is one cohort.
+    pub dimensions: Vec<Dimension>,
+    /// What is summed in each cohort, besides the number of uploads that name it.
+    pub counters: Vec<Counter>,
+    /// The most cohorts that one upload may name.
+    pub max_cohorts: u32,
+    /// A cohort to which fewer phones contributed is withheld.
+    pub k: u64,
+    /// When it collects.
+    pub slots: Slots,
+    /// The most that one phone loses over the job's life. `None` means no noise: see [`Trust::no_noise_jobs`].
+    pub budget: Option<Budget>,
+    /// Its kinds of release, shortest first. The first one's length is the job's window.
+    pub releases: Vec<ReleaseKind>,
+}
+
+/// What a job counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Rows {
+    /// One row for each warning since the phone's last upload.
+    Warnings,
+    /// One row for the upload itself, with the columns that describe the phone.
+    CheckIns,
+}
+
+/// What one column of a row holds.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Value {
+    /// Such as a region.
+    Name(String),
+    /// Such as a model's version.
+    Integer(i64),
+}
+
+/// A test of one column. A row that lacks the column fails it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Condition {
+    /// Which column.
+    pub column: String,
+    /// What its value must be.
+    pub test: Test,
+}
+
+/// What a [`Condition`] asks of a value.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Test {
+    /// It is one of these.
+    In(Vec<Value>),
+    /// It is none of these.
+    NotIn(Vec<Value>),
+    /// It is an integer between these two, both included.
+    Between(i64, i64),
+}
+
+/// A column to group by. A row whose value is outside `domain` is left out of the job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dimension {
+    /// Which column.
+    pub column: String,
+    /// Its values, in order.
+    pub domain: Domain,
+}
+
+/// The values of a [`Dimension`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Domain {
+    /// These names.
+    Names(Vec<String>),
+    /// Consecutive integers.
+    Range {
+        /// The least.
+        first: i64,
+        /// How many.
+        count: u64,
+    },
+    /// Names too many for an entry.
+    Listed {
+        /// The public blob that holds them, as an encoded list of strings.
+        blob: Hash,
+        /// How many.
+        count: u64,
+    },
+}
+
+/// Counts the rows that meet `filter`, up to `cap` in each cohort of one upload.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counter {
+    /// The name of its column in a release.
+    pub name: String,
+    /// With no conditions, every row counts.
+    pub filter: Vec<Condition>,
+    /// The most that one upload adds to one cohort.
+    pub cap: u32,
+}
+
+/// A job that is well formed, and whose noise is enough for its published budget.
+#[derive(Clone, Debug, PartialEq)]
+pub struct CheckedJob {
+    id: Hash,
+    job: Job,
+    cohorts: u64,
+}
+
+/// Why a job is refused.
+#[derive(Debug, thiserror::Error)]
+pub enum JobError {
+    /// It breaks the rule given.
+    #[error("{0}")]
+    Shape(&'static str),
+    /// Its budget and its noise do not go together.
+    #[error(transparent)]
+    Privacy(#[from] PrivacyError),
+    /// It has no noise.
+    #[error("only a test deployment runs jobs without noise; give the job an epsilon and a delta")]
+    NoNoise,
+}
+
+impl Job {
+    /// Checks everything that phones and aggregators demand of any job. A phone adds its own limits.
+    pub fn check(self, trust: &Trust) -> Result<CheckedJob, JobError> {
+        let cohorts = self.check_shape()?;
+        require_noise(&self, trust)?;
+        self.check_calibrations()?;
+        Ok(CheckedJob { id: Entry::Job(self.clone()).id(), job: self, cohorts })
+    }
+
+    /// Returns the number of cohorts.
+    pub(crate) fn check_shape(&self) -> Result<u64, JobError> {
+        require(
+            (1..=MAX_DAYS).contains(&self.slots.days_touched()),
+            "a job must run for 1 hour to 400 days",
+        )?;
+        require((1..=MAX_K).contains(&self.k), "k must be between 1 and 2^32")?;
+        require(
+            (1..=MAX_COHORTS_PER_UPLOAD).contains(&self.max_cohorts),
+            "the cohorts that one upload may name must number 1 to 64",
+        )?;
+        require(self.counters.len() <= MAX_COUNTERS, "a job may have at most 16 counters")?;
+        require(
+            self.counters.iter().all(|counter| (1..=MAX_CAP).contains(&counter.cap)),
+            "each counter's cap must be between 1 and 65535",
+        )?;
+        let dimensions = self.dimensions.iter().map(|dimension| &dimension.column);
+        require(
+            distinct(dimensions.chain(self.counters.iter().map(|counter| &counter.name))),
+            "dimensions and counters must all have different names",
+        )?;
+        require(
+            self.dimensions.iter().all(|dimension| dimension.domain.is_sound()),
+            "each dimension needs at least one value, and may not repeat one",
+        )?;
+        self.check_schedule()?;
+        let cohorts =
+            self.dimensions.iter().try_fold(1u64, |product, d| product.checked_mul(d.domain.size()));
+        let too_many =
+            JobError::Shape("a job may have at most 2^63 cohorts; use fewer or smaller dimensions");
+        cohorts.filter(|cohorts| *cohorts <= MAX_COHORTS).ok_or(too_many)
+    }
+}
+
+impl CheckedJob {
+    /// The id of its entry.
+    pub fn id(&self) -> Hash {
+        self.id
+    }
+
+    /// How many cohorts it has. They are numbered from 0.
+    pub fn cohorts(&self) -> u64 {
+        self.cohorts
+    }
+
+    /// How many numbers each cohort has: the uploads that name it, then each counter.
+    pub fn columns(&self) -> usize {
+        1 + self.counters.len()
+    }
+
+    /// The cohort with these positions in the dimensions' domains. The first dimension varies slowest.
+    pub fn cohort(&self, positions: &[u64]) -> u64 {
+        self.dimensions
+            .iter()
+            .zip(positions)
+            .fold(0, |cohort, (d, position)| cohort * d.domain.size() + position)
+    }
+
+    /// The inverse of [`cohort`](Self::cohort).
+    pub fn positions(&self, mut cohort: u64) -> Vec<u64> {
+        let mut positions = vec![0; self.dimensions.len()];
+        for (position, dimension) in positions.iter_mut().zip(&self.dimensions).rev() {
+            *position = cohort % dimension.domain.size();
+            cohort /= dimension.domain.size();
+        }
+        positions
+    }
+}
+
+impl Deref for CheckedJob {
+    type Target = Job;
+
+    fn deref(&self) -> &Job {
+        &self.job
+    }
+}
+
+impl Condition {
+    /// Whether a row passes whose column holds `value`.
+    pub fn holds(&self, value: Option<&Value>) -> bool {
+        value.is_some_and(|value| match &self.test {
+            Test::In(values) => values.contains(value),
+            Test::NotIn(values) => !values.contains(value),
+            Test::Between(low, high) => matches!(value, Value::Integer(n) if (low..=high).contains(&n)),
+        })
+    }
+}
+
+impl Domain {
+    /// How many values there are.
+    pub fn size(&self) -> u64 {
+        match self {
+            Self::Names(names) => names.len() as u64,
+            Self::Range { count, .. } | Self::Listed { count, .. } => *count,
+        }
+    }
+
+    fn is_sound(&self) -> bool {
+        self.size() > 0
+            && match self {
+                Self::Names(names) => distinct(names.iter()),
+                Self::Range { first, count } => first.checked_add_unsigned(count - 1).is_some(),
+                Self::Listed { .. } => true,
+            }
+    }
+}
+
+pub(crate) fn require(holds: bool, rule: &'static str) -> Result<(), JobError> {
+    holds.then_some(()).ok_or(JobError::Shape(rule))
+}
+
+pub(crate) fn distinct<T: Ord>(mut items: impl Iterator<Item = T>) -> bool {
+    let mut seen = BTreeSet::new();
+    items.all(|item| seen.insert(item))
+}
+
+fn require_noise(job: &Job, trust: &Trust) -> Result<(), JobError> {
+    (job.budget.is_some() || trust.no_noise_jobs).then_some(()).ok_or(JobError::NoNoise)
+}

@@ -1,0 +1,99 @@
+//! A group's upload key, and the quote that says who holds it.
+
+use std::{collections::BTreeSet, fmt, ops::Deref};
+
+use attest::{Quote, QuoteError};
+use serde::{Deserialize, Serialize};
+use tlog::{Hash, SignatureCheck};
+
+use crate::{PublicKey, Slots, Trust, encode};
+
+/// A group of aggregator replicas. It says where to send things, and is never a reason to trust them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GroupId(pub u32);
+
+/// What is fixed about a key when it is born.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyTerms {
+    /// What phones seal to. It also names the key.
+    pub public: PublicKey,
+    /// Who holds the secret.
+    pub group: GroupId,
+    /// When it may be used: within one day.
+    pub slots: Slots,
+    /// The measurements of the only builds that may ever see what is sent to it.
+    pub readers: BTreeSet<Hash>,
+}
+
+/// A `key` entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Key {
+    /// What the quote vouches for.
+    pub terms: KeyTerms,
+    /// By the chip of one of the group's replicas, over [`KeyTerms::digest`].
+    pub quote: Quote,
+}
+
+/// A key that was born in an aggregator on a genuine chip, under our own trust configuration.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CheckedKey {
+    terms: KeyTerms,
+    build: Hash,
+}
+
+/// Why a key is refused.
+#[derive(Debug, thiserror::Error)]
+pub enum KeyError {
+    /// The quote is not genuine, or is for something else.
+    #[error("the key's quote is refused: {0}")]
+    Quote(#[from] QuoteError),
+    /// See the message.
+    #[error("a key's slots must lie within one day")]
+    Slots,
+    /// See the message.
+    #[error("the build that holds the key is not among its readers")]
+    HolderIsNoReader,
+}
+
+impl KeyTerms {
+    /// The data that the key's quote covers.
+    pub fn digest(&self) -> Hash {
+        Hash::of_parts(&[b"tally upload key v1\n", &encode(self)])
+    }
+}
+
+impl Key {
+    /// Checks the quote. Whether the readers are logged builds is for the offer's check.
+    pub fn check(self, trust: &Trust, signatures: &dyn SignatureCheck) -> Result<CheckedKey, KeyError> {
+        let Self { terms, quote } = self;
+        let build = quote.verify(&trust.vendor, &trust.digest(), &terms.digest(), signatures)?.measurement();
+        if terms.slots.days_touched() != 1 {
+            return Err(KeyError::Slots);
+        }
+        if !terms.readers.contains(&build) {
+            return Err(KeyError::HolderIsNoReader);
+        }
+        Ok(CheckedKey { terms, build })
+    }
+}
+
+impl CheckedKey {
+    /// The measurement of the build that holds the secret.
+    pub fn build(&self) -> Hash {
+        self.build
+    }
+}
+
+impl Deref for CheckedKey {
+    type Target = KeyTerms;
+
+    fn deref(&self) -> &KeyTerms {
+        &self.terms
+    }
+}
+
+impl fmt::Display for GroupId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}

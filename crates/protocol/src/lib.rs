@@ -1,0 +1,46 @@
+//! What Tally's parts say to each other, and the checks on it. No I/O.
+//!
+//! The ledger holds [`Entry`]s. A [`Catalog`] replays them and knows what they add up to. A phone reads a
+//! [`View`] of the ledger, packs its counts by the offer's [`Layout`], and seals them into an [`Upload`].
+//! The answer is a [`Receipt`], and the outcome, hours later, a [`Release`].
+//!
+//! A type named `Checked…` can only be made by passing its check. `docs/protocol.md` gives the bytes.
+
+mod catalog;
+mod codec;
+mod entry;
+mod follow;
+mod hpke;
+mod job;
+mod key;
+mod offer;
+mod record;
+mod release;
+mod schedule;
+pub mod service;
+mod standing;
+mod time;
+mod trust;
+mod upload;
+mod view;
+
+pub use catalog::{Catalog, Ignored, LoggedJob};
+pub use codec::{Malformed, decode, encode};
+pub use entry::{Build, Close, Closing, Entry, MAX_ENTRY_BYTES, Model, ReleaseEntry};
+pub use follow::{Advance, FollowError, LogPosition, LogUpdate};
+pub use hpke::{PublicKey, SecretKey};
+pub use job::{CheckedJob, Condition, Counter, Dimension, Domain, Job, JobError, Rows, Test, Value};
+pub use key::{CheckedKey, GroupId, Key, KeyError, KeyTerms};
+pub use offer::{CheckedOffer, Offer, OfferError};
+pub use record::{Cell, Layout, MAX_RECORD_BYTES};
+pub use release::{Release, Row};
+pub use schedule::{ReleaseKind, Scheduled};
+pub use standing::Standing;
+pub use time::{Day, GRACE_SECONDS, Slot, Slots};
+pub use tlog::Hash;
+pub use trust::Trust;
+pub use upload::{
+    Header, MAX_UPLOAD_BYTES, Opened, Opener, Receipt, ReceiptKey, Unreadable, Upload, UploadId, Verdict,
+    seal,
+};
+pub use view::{ProvenEntry, View};

@@ -1,0 +1,121 @@
+//! An offer: all that is current for a range of slots, and so the shape of every upload sealed under it.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tlog::Hash;
+
+use crate::{Build, CheckedJob, CheckedKey, Entry, Layout, Slots, job::distinct};
+
+/// An `offer` entry. It names other entries by id. For each slot, the last offer logged is the current one;
+/// uploads sealed under an earlier one still count.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    /// How many offers came before, so that a return to earlier contents is still a new entry.
+    pub serial: u64,
+    /// When it applies: within one day.
+    pub slots: Slots,
+    /// Every build that may read an upload.
+    pub builds: Vec<Hash>,
+    /// A phone picks one at random.
+    pub keys: Vec<Hash>,
+    /// In the order of an upload's sections.
+    pub jobs: Vec<Hash>,
+    /// The models that a phone may run.
+    pub models: Vec<Hash>,
+}
+
+/// An offer with its jobs and those of its keys that were checked: one on a phone, all in a [`Catalog`].
+///
+/// [`Catalog`]: crate::Catalog
+#[derive(Debug)]
+pub struct CheckedOffer {
+    id: Hash,
+    offer: Offer,
+    keys: Vec<Arc<CheckedKey>>,
+    layout: Layout,
+}
+
+/// Why an offer is refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OfferError {
+    /// See the message.
+    #[error("an offer's slots must lie within one day")]
+    Slots,
+    /// A repeated job would spend its budget twice, and a repeated key be summed twice.
+    #[error("the offer names something twice")]
+    Repeats,
+    /// See the message.
+    #[error("the offer names entry {0}, which is missing, refused or of another kind")]
+    Missing(Hash),
+    /// See the message.
+    #[error("the offer has no key, or one that does not cover its slots")]
+    Keys,
+    /// See the message.
+    #[error("build {0} may read uploads, but has no verified entry in the offer")]
+    UnloggedReader(Hash),
+    /// See the message.
+    #[error("the offer's jobs make an upload too large")]
+    TooLarge,
+}
+
+impl Offer {
+    /// Checks the offer and `keys`, which the caller took from the entries that [`Offer::keys`] names.
+    /// `build` and `job` look up entries that the caller has verified to be in the ledger.
+    pub fn check(
+        self,
+        keys: Vec<Arc<CheckedKey>>,
+        build: impl Fn(&Hash) -> Option<Build>,
+        job: impl Fn(&Hash) -> Option<Arc<CheckedJob>>,
+    ) -> Result<CheckedOffer, OfferError> {
+        if self.slots.days_touched() != 1 {
+            return Err(OfferError::Slots);
+        }
+        let named = self.builds.iter().chain(&self.keys).chain(&self.jobs).chain(&self.models);
+        if !distinct(named) || !distinct(keys.iter().map(|key| key.public)) {
+            return Err(OfferError::Repeats);
+        }
+        if keys.is_empty() || !keys.iter().all(|key| key.slots.covers(self.slots)) {
+            return Err(OfferError::Keys);
+        }
+        let builds = find_all(&self.builds, build)?;
+        let mut readers = keys.iter().flat_map(|key| &key.readers);
+        if let Some(reader) = readers.find(|reader| !builds.iter().any(|build| build.measurement == **reader))
+        {
+            return Err(OfferError::UnloggedReader(*reader));
+        }
+        let layout = Layout::new(find_all(&self.jobs, job)?).ok_or(OfferError::TooLarge)?;
+        Ok(CheckedOffer { id: Entry::Offer(self.clone()).id(), offer: self, keys, layout })
+    }
+}
+
+impl CheckedOffer {
+    /// The id of its entry.
+    pub fn id(&self) -> Hash {
+        self.id
+    }
+
+    /// The entry.
+    pub fn offer(&self) -> &Offer {
+        &self.offer
+    }
+
+    /// When it applies.
+    pub fn slots(&self) -> Slots {
+        self.offer.slots
+    }
+
+    /// The keys that were checked; at least one.
+    pub fn keys(&self) -> &[Arc<CheckedKey>] {
+        &self.keys
+    }
+
+    /// Its jobs, and where each lies in an upload.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+}
+
+pub(crate) fn find_all<T>(ids: &[Hash], find: impl Fn(&Hash) -> Option<T>) -> Result<Vec<T>, OfferError> {
+    ids.iter().map(|id| find(id).ok_or(OfferError::Missing(*id))).collect()
+}

@@ -1,0 +1,47 @@
+//! What the operator's own processes send to an aggregator. Each request carries the operator's bearer token,
+//! which keeps outsiders away; the aggregator does not trust the sender for it.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tlog::Hash;
+
+use crate::{Receipt, Slots};
+
+/// `POST` a [`Batch`]; the answer is one [`Outcome`] for each upload, in order.
+pub const UPLOADS_PATH: &str = "/v1/uploads";
+/// `POST` a [`KeyRequest`]; the answer is a [`Key`](crate::Key).
+pub const KEYS_PATH: &str = "/v1/keys";
+/// `GET` the node's state as JSON. Every role answers it.
+pub const STATUS_PATH: &str = "/status";
+
+/// The most uploads in one batch.
+pub const MAX_BATCH_UPLOADS: usize = 4096;
+/// The largest encoded batch.
+pub const MAX_BATCH_BYTES: usize = 2 << 20;
+
+/// Uploads, as phones sent them. Sending a batch twice, or to two replicas at once, is harmless.
+pub type Batch = Vec<Bytes>;
+
+/// What became of one upload. It never depends on what the phone counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// For the phone.
+    Receipt(Receipt),
+    /// The group has not seen this offer, or does not hold this key. It may yet.
+    Unknown,
+    /// It is malformed, does not fit its offer or does not open, and never will.
+    Invalid,
+    /// The group cannot decide just now.
+    Retry,
+}
+
+/// Asks a group for its key for `slots`. Asking again gives the same key, for as long as the group holds it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyRequest {
+    /// Within one day.
+    pub slots: Slots,
+    /// Measurements of the builds that may read what is sent to it. The group adds its own.
+    pub readers: BTreeSet<Hash>,
+}

@@ -1,0 +1,70 @@
+//! Where a scheduled release stands, judged from the ledger alone.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use privacy::Charge;
+
+use crate::{Catalog, CheckedKey, Closing, LoggedJob, ReleaseEntry, Scheduled, Slot};
+
+/// Where a scheduled release stands.
+#[derive(Clone, Debug)]
+pub enum Standing {
+    /// Some key may still take uploads for it.
+    Open,
+    /// It can be computed, from one partial of each of these keys.
+    Ready(Vec<Arc<CheckedKey>>),
+    /// It has been charged, for the numbers that this entry names.
+    Charged(ReleaseEntry),
+    /// Some of its uploads may be lost, so it will never be released.
+    Lost,
+    /// Phones were never offered the job in its slots.
+    NotCollected,
+    /// Entries that the schedule did not call for have used up its share.
+    Unaffordable,
+}
+
+impl Standing {
+    /// Whether the exact counts may still be needed for this release.
+    pub fn needs_counts(&self) -> bool {
+        matches!(self, Self::Open | Self::Ready(_))
+    }
+}
+
+impl Catalog {
+    /// Where `release`, from the schedule of `logged`, stands.
+    pub fn standing(&self, logged: &LoggedJob, release: &Scheduled<'_>) -> Standing {
+        let slots = release.slots;
+        if let Some(entry) = logged.releases.get(&slots) {
+            return Standing::Charged(*entry);
+        }
+        // Until then, a new offer may still name another key for these slots.
+        if Slot::first_not_due(self.position().time()) < slots.end {
+            return Standing::Open;
+        }
+        // Keyed by the public key, so that a key is summed once however often it was logged or offered.
+        let offers = self.offers_during(slots).filter(|offer| offer.offer().jobs.contains(&logged.job.id()));
+        let keys: BTreeMap<_, _> =
+            offers.flat_map(|offer| offer.keys()).map(|key| (key.public, key)).collect();
+        let closings = |key: &CheckedKey| -> Vec<_> {
+            key.slots.within(slots).iter().map(|slot| self.closing(&key.public, slot)).collect()
+        };
+        let any = |closing| keys.values().any(|key| closings(key).contains(&closing));
+        if any(Some(Closing::Lost)) {
+            return Standing::Lost;
+        }
+        if any(None) {
+            return Standing::Open;
+        }
+        let used =
+            |key: &&Arc<CheckedKey>| closings(key).iter().any(|closing| *closing != Some(Closing::Unused));
+        let used: Vec<_> = keys.values().copied().filter(used).cloned().collect();
+        if used.is_empty() {
+            return Standing::NotCollected;
+        }
+        let windows = logged.job.windows_in(slots).expect("a scheduled release covers whole windows");
+        match logged.accountant.clone().charge(windows, release.share) {
+            Charge::Accepted => Standing::Ready(used),
+            Charge::Replayed | Charge::Refused => Standing::Unaffordable,
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! The trust configuration: everything that a phone, an auditor or an aggregator takes on faith.
+
+use attest::VendorKey;
+use serde::{Deserialize, Serialize};
+use tlog::{Hash, Policy};
+
+use crate::encode;
+
+/// A deployment's roots of trust. A chip hashes their encoding into every quote, so an aggregator that was
+/// started with any other roots is refused by phones and peers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Trust {
+    /// The deployment's name.
+    pub deployment: String,
+    /// Whether jobs without noise exist. True only where the phones are simulated.
+    pub no_noise_jobs: bool,
+    /// Certifies chips.
+    pub vendor: VendorKey,
+    /// The log's key, its witnesses and their quorum.
+    pub ledger: Policy,
+}
+
+impl Trust {
+    /// The digest that quotes must carry.
+    pub fn digest(&self) -> Hash {
+        Hash::of(&encode(self))
+    }
+}

@@ -1,0 +1,169 @@
+//! An upload and its receipt.
+//!
+//! ```text
+//! upload  = version (1) | offer (32) | key (32) | slot (4, little-endian) | ephemeral key (32) | sealed record
+//! receipt = verdict (1) | tag (16)
+//! ```
+
+use aws_lc_rs::constant_time::verify_slices_are_equal;
+use serde::{Deserialize, Serialize};
+use tlog::Hash;
+use zeroize::Zeroizing;
+
+use crate::{
+    MAX_RECORD_BYTES, Malformed, PublicKey, SecretKey, Slot,
+    hpke::{Exporter, Schedule, TAG_BYTES},
+};
+
+const VERSION: u8 = 1;
+const OVERHEAD_BYTES: usize = 1 + 32 + 32 + 4 + 32 + TAG_BYTES;
+
+/// The largest upload that an offer may call for.
+pub const MAX_UPLOAD_BYTES: usize = OVERHEAD_BYTES + MAX_RECORD_BYTES;
+
+/// The part of an upload that is in the clear. It is bound into the encryption, so it cannot be changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Header {
+    /// The offer that gives the record its meaning.
+    pub offer: Hash,
+    /// The key that it is sealed to.
+    pub key: PublicKey,
+    /// When it was sealed.
+    pub slot: Slot,
+}
+
+/// An upload, split into its parts but not yet opened.
+#[derive(Clone, Copy)]
+pub struct Upload<'a> {
+    /// See [`Header`].
+    pub header: Header,
+    ephemeral: PublicKey,
+    sealed: &'a [u8],
+}
+
+/// Names an upload but no phone. It is derived from the encryption's secrets, so nobody but the sender can
+/// make a second upload with the same id.
+pub type UploadId = [u8; 16];
+
+/// Opens uploads that share a header.
+pub struct Opener<'a> {
+    key: &'a SecretKey,
+    schedule: Schedule,
+}
+
+/// An upload in the clear.
+pub struct Opened {
+    /// The same for every retry.
+    pub id: UploadId,
+    /// See [`Layout`](crate::Layout).
+    pub record: Zeroizing<Vec<u8>>,
+    /// For the answer.
+    pub receipt_key: ReceiptKey,
+}
+
+/// The upload is damaged, or was sealed for something other than its header says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the upload does not open")]
+pub struct Unreadable;
+
+/// The final answers to an upload. Anything else means that the phone should send it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    /// It is on a majority of disks and counts once, however often it was sent.
+    Saved,
+    /// Its slot takes no more uploads. An earlier copy may have been counted.
+    Closed,
+}
+
+/// A [`Verdict`] that only the aggregator could have written.
+pub type Receipt = [u8; 17];
+
+/// Writes and checks the receipts of one upload. A phone stores it beside the upload; it does not open it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReceiptKey(Exporter);
+
+/// Seals `record` for the deployment whose trust digest is `trust`. `random` must be fresh and secret.
+/// `None` if the header's key has low order.
+pub fn seal(
+    trust: &Hash,
+    header: &Header,
+    record: &[u8],
+    random: &[u8; 32],
+) -> Option<(Vec<u8>, ReceiptKey)> {
+    let ephemeral = SecretKey::new(random);
+    let dh = ephemeral.agree(&header.key)?;
+    let context = header.schedule(trust).context(&dh, &ephemeral.public(), &header.key);
+    let upload = [&header.bytes()[..], &ephemeral.public().0, &context.seal(record)].concat();
+    Some((upload, ReceiptKey(context.exporter)))
+}
+
+impl Header {
+    fn bytes(&self) -> Vec<u8> {
+        [&[VERSION][..], &self.offer.0, &self.key.0, &self.slot.0.to_le_bytes()].concat()
+    }
+
+    fn schedule(&self, trust: &Hash) -> Schedule {
+        Schedule::new(&[b"tally upload\n", &trust.0[..], &self.bytes()].concat())
+    }
+}
+
+impl<'a> Upload<'a> {
+    /// Splits `bytes`, without authenticating anything.
+    pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
+        let split = || {
+            let (offer, rest) = bytes.strip_prefix(&[VERSION])?.split_first_chunk()?;
+            let (key, rest) = rest.split_first_chunk()?;
+            let (slot, rest) = rest.split_first_chunk()?;
+            let (ephemeral, sealed) = rest.split_first_chunk()?;
+            let header =
+                Header { offer: Hash(*offer), key: PublicKey(*key), slot: Slot(u32::from_le_bytes(*slot)) };
+            Some(Self { header, ephemeral: PublicKey(*ephemeral), sealed })
+        };
+        let fits = (OVERHEAD_BYTES..=MAX_UPLOAD_BYTES).contains(&bytes.len());
+        split().filter(|_| fits).ok_or(Malformed("upload"))
+    }
+
+    /// The size of the record inside.
+    pub fn record_bytes(&self) -> usize {
+        self.sealed.len() - TAG_BYTES
+    }
+}
+
+impl<'a> Opener<'a> {
+    /// For uploads with `header`, in the deployment whose trust digest is `trust`.
+    pub fn new(key: &'a SecretKey, trust: &Hash, header: &Header) -> Self {
+        Self { key, schedule: header.schedule(trust) }
+    }
+
+    /// Opens each of `uploads`, in order.
+    pub fn open_all(&self, uploads: &[Upload<'_>]) -> Vec<Result<Opened, Unreadable>> {
+        uploads.iter().map(|upload| self.open(upload).ok_or(Unreadable)).collect()
+    }
+
+    fn open(&self, upload: &Upload<'_>) -> Option<Opened> {
+        let dh = self.key.agree(&upload.ephemeral)?;
+        let context = self.schedule.context(&dh, &upload.ephemeral, &self.key.public());
+        let record = context.open(upload.sealed)?;
+        Some(Opened { id: context.exporter.export(b"id"), record, receipt_key: ReceiptKey(context.exporter) })
+    }
+}
+
+impl ReceiptKey {
+    /// The receipt that says `verdict`.
+    pub fn write(&self, verdict: Verdict) -> Receipt {
+        let (code, context) = match verdict {
+            Verdict::Saved => (0, &b"saved"[..]),
+            Verdict::Closed => (1, &b"closed"[..]),
+        };
+        let mut receipt = [code; 17];
+        receipt[1..].copy_from_slice(&self.0.export(context));
+        receipt
+    }
+
+    /// What `receipt` says, unless it is forged or is for another upload.
+    pub fn check(&self, receipt: &[u8]) -> Option<Verdict> {
+        let says = |verdict: &Verdict| verify_slices_are_equal(&self.write(*verdict), receipt).is_ok();
+        [Verdict::Saved, Verdict::Closed].into_iter().find(says)
+    }
+}
