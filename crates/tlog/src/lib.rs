@@ -39,7 +39,7 @@ pub use hash::{Hash, NotAHash};
 pub use key::{KeyKind, Signer, VerifierKey};
 pub use note::{MAX_NOTE_BYTES, NoteError, Signed};
 pub use policy::{Policy, PolicyError, Witnessed};
-pub use proof::{ProofError, verify_consistency, verify_inclusion};
+pub use proof::{ProofError, proven_old_root, verify_consistency, verify_inclusion};
 pub use signature::{Ed25519, SignatureCheck};
 pub use text::Malformed;
 pub use tile::{EntryTooLong, MAX_ENTRY_BYTES, TILE_WIDTH, TileId, TilePath, decode_bundle, encode_bundle};

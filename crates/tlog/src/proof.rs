@@ -60,6 +60,21 @@ pub fn verify_consistency(old: &Checkpoint, new: &Checkpoint, proof: &[Hash]) ->
     same(new_root, new.root)
 }
 
+/// The root of the first `old_size` entries of `new`, as a consistency `proof` shows it. If the log signed
+/// another root for that size, the proof convicts it. A proof from a power of two leaves that root out.
+pub fn proven_old_root(old_size: u64, new: &Checkpoint, proof: &[Hash]) -> Option<Hash> {
+    if old_size == new.size {
+        return Some(new.root);
+    }
+    if old_size == 0 || old_size > new.size || old_size.is_power_of_two() {
+        return None;
+    }
+    let (level, (start, siblings)) = (old_size.trailing_zeros(), proof.split_first()?);
+    let (old_root, new_root) =
+        climb(*start, (old_size - 1) >> level, (new.size - 1) >> level, siblings).ok()?;
+    (new_root == new.root).then_some(old_root)
+}
+
 /// Climbs from `node`, which is number `index` on a level whose last node is number `last`. Returns
 /// the root of the tree that ends at `node`, and the root of the whole tree.
 fn climb(node: Hash, mut index: u64, mut last: u64, siblings: &[Hash]) -> Result<(Hash, Hash), ProofError> {
