@@ -1,0 +1,222 @@
+//! A check-in, as a state machine that asks for requests and is given their responses.
+//!
+//! ```text
+//!          nothing pending                    all proven
+//! start ───────────────────▶ view ──▶ fetch ─────────────▶ seal ──▶ send ──▶ receipt
+//!   │                         ▲ │
+//!   │ pending       no receipt│ └──▶ stop, unless witnessed time lets the pending upload go
+//!   └────────────▶ resend ────┘
+//! ```
+
+use std::sync::Arc;
+
+use protocol::{Header, OfferError, Slot, Verdict, View, decode};
+
+use crate::{
+    File, Phone, Refusal, Request, Response, Storage, StorageError, count, random,
+    reading::{Reading, Verified, Want},
+    request::bounded,
+    state::Pending,
+};
+
+/// What a phone wants next.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Step {
+    /// Make these requests, at once if you like, and give their responses to [`Phone::resume`] in this order.
+    Send(Vec<Request>),
+    /// Nothing more.
+    Done(Outcome),
+}
+
+/// How a check-in or a refresh succeeded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// An upload got its receipt. If it was left over from an earlier day, today's takes another check-in.
+    Answered {
+        /// What the receipt says.
+        verdict: Verdict,
+        /// When the upload was sealed.
+        slot: Slot,
+    },
+    /// The phone has verified the current offer.
+    Refreshed,
+}
+
+/// The requests that are out, and what their responses are for.
+pub(crate) struct Waiting {
+    requests: Vec<Request>,
+    stage: Stage,
+}
+
+enum Stage {
+    View { goal: Goal, now: u64 },
+    Fetch { goal: Goal, reading: Box<Reading>, wants: Vec<Want> },
+    Send,
+    Resend { now: u64 },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Goal {
+    Refresh,
+    Upload,
+}
+
+impl<S: Storage> Phone<S> {
+    /// Begins a check-in, abandoning any that was under way. `now` is the phone's clock in Unix seconds, and
+    /// serves only to refuse a stale view. To retry after a [`Refusal`], call this again.
+    pub fn check_in(&mut self, now: u64) -> Result<Step, Refusal> {
+        self.waiting = None;
+        if self.state.opted_out {
+            return Err(Refusal::OptedOut);
+        }
+        self.discard_expired()?;
+        let Some(upload) = self.pending().cloned() else { return Ok(self.ask_for_view(Goal::Upload, now)) };
+        // An upload found at a restart may come from a write that never finished, which a power cut could yet
+        // undo, freeing the day. So it is written again before it leaves.
+        self.commit(|_| ())?;
+        Ok(self.ask(vec![Request::upload(upload)], Stage::Resend { now }))
+    }
+
+    /// Begins to read the ledger without uploading, to learn of new models. It works after an opt-out too.
+    pub fn refresh(&mut self, now: u64) -> Result<Step, Refusal> {
+        Ok(self.ask_for_view(Goal::Refresh, now))
+    }
+
+    /// Takes one response for each request of the last [`Step::Send`].
+    pub fn resume(&mut self, responses: Vec<Response>) -> Result<Step, Refusal> {
+        let waiting = self.waiting.take().filter(|waiting| waiting.requests.len() == responses.len());
+        let Waiting { requests, stage } = *waiting.ok_or(Refusal::OutOfStep)?;
+        let mut responses =
+            responses.into_iter().zip(&requests).map(|(response, request)| bounded(response, request));
+        let mut next = || responses.next().flatten();
+        match stage {
+            Stage::View { goal, now } => self.take_view(next(), goal, now),
+            Stage::Fetch { goal, mut reading, wants } => {
+                for want in wants {
+                    reading.take(want, next().ok_or(Refusal::Unreachable)?)?;
+                }
+                self.read_on(reading, goal)
+            }
+            Stage::Send => self.take_receipt(next()),
+            // Its key may be gone for good, and only a view can show that the time has come to give up.
+            Stage::Resend { now } => match self.take_receipt(next()) {
+                Err(Refusal::Unanswered | Refusal::ForgedReceipt) => Ok(self.ask_for_view(Goal::Upload, now)),
+                answered => answered,
+            },
+        }
+    }
+
+    /// A whole [`check_in`](Self::check_in), for an app that can block on `https`.
+    pub fn check_in_with(
+        &mut self,
+        now: u64,
+        https: impl FnMut(&Request) -> Response,
+    ) -> Result<Outcome, Refusal> {
+        let step = self.check_in(now)?;
+        self.run(step, https)
+    }
+
+    /// A whole [`refresh`](Self::refresh), for an app that can block on `https`.
+    pub fn refresh_with(
+        &mut self,
+        now: u64,
+        https: impl FnMut(&Request) -> Response,
+    ) -> Result<Outcome, Refusal> {
+        let step = self.refresh(now)?;
+        self.run(step, https)
+    }
+
+    fn run(
+        &mut self,
+        mut step: Step,
+        mut https: impl FnMut(&Request) -> Response,
+    ) -> Result<Outcome, Refusal> {
+        loop {
+            match step {
+                Step::Send(requests) => step = self.resume(requests.iter().map(&mut https).collect())?,
+                Step::Done(outcome) => return Ok(outcome),
+            }
+        }
+    }
+
+    fn ask(&mut self, requests: Vec<Request>, stage: Stage) -> Step {
+        self.waiting = Some(Box::new(Waiting { requests: requests.clone(), stage }));
+        Step::Send(requests)
+    }
+
+    fn ask_for_view(&mut self, goal: Goal, now: u64) -> Step {
+        let since = self.head.as_ref().map_or(0, |head| head.checkpoint.size);
+        self.ask(vec![Request::view(since)], Stage::View { goal, now })
+    }
+
+    fn take_view(&mut self, response: Response, goal: Goal, now: u64) -> Result<Step, Refusal> {
+        let blocked = |phone: &Self| goal == Goal::Upload && phone.state.pending.is_some();
+        let body = response.ok_or(if blocked(self) { Refusal::Unanswered } else { Refusal::Unreachable })?;
+        let view: View = decode(&body).map_err(|_| Refusal::Malformed)?;
+        let head = self.advance(&view)?;
+        self.discard_expired()?;
+        if blocked(self) {
+            return Err(Refusal::Unanswered);
+        }
+        let behind = now.saturating_sub(head.time);
+        if behind > self.config.limits().max_staleness_seconds {
+            return Err(Refusal::Stale { hours: behind / 3600 });
+        }
+        self.read_on(Box::new(Reading::begin(view, head, self.known.clone())?), goal)
+    }
+
+    fn read_on(&mut self, reading: Box<Reading>, goal: Goal) -> Result<Step, Refusal> {
+        let wants = reading.wants(&self.config)?;
+        if !wants.is_empty() {
+            let requests = wants.iter().map(|want| reading.request(*want)).collect();
+            return Ok(self.ask(requests, Stage::Fetch { goal, reading, wants }));
+        }
+        let verified = reading.finish(&self.config)?;
+        if !Arc::ptr_eq(&verified.known, &self.known) {
+            File::Entries.write(&mut self.storage, verified.known.file.clone())?;
+            self.known = verified.known.clone();
+        }
+        match goal {
+            Goal::Refresh => Ok(Step::Done(Outcome::Refreshed)),
+            Goal::Upload => self.seal(&verified),
+        }
+    }
+
+    fn seal(&mut self, verified: &Verified) -> Result<Step, Refusal> {
+        let slot = verified.slot;
+        if self.state.last_day >= Some(slot.day()) {
+            return Err(Refusal::DayUsed);
+        }
+        let header = Header { offer: verified.offer.id(), key: verified.offer.keys()[0].public, slot };
+        let record = count::record(verified, &self.state, self.config.limits());
+        let sealed = protocol::seal(self.config.digest(), &header, &record, &random());
+        let (upload, receipt_key) = sealed.ok_or(OfferError::Keys)?;
+        let pending = Pending { slot, upload: upload.into(), receipt_key };
+        let request = Request::upload(pending.upload.clone());
+        // Commit point. Crash earlier: these bytes never left, and the warnings are still there. Crash later: the
+        // warnings are gone, the day is used, and only these bytes can be sent.
+        self.commit(|state| {
+            (state.last_day, state.pending, state.warnings) = (Some(slot.day()), Some(pending), Vec::new());
+        })?;
+        Ok(self.ask(vec![request], Stage::Send))
+    }
+
+    fn take_receipt(&mut self, response: Response) -> Result<Step, Refusal> {
+        let pending = self.state.pending.as_ref().ok_or(Refusal::OutOfStep)?;
+        let receipt = response.ok_or(Refusal::Unanswered)?;
+        let verdict = pending.receipt_key.check(&receipt).ok_or(Refusal::ForgedReceipt)?;
+        let slot = pending.slot;
+        self.commit(|state| state.pending = None)?;
+        Ok(Step::Done(Outcome::Answered { verdict, slot }))
+    }
+
+    fn discard_expired(&mut self) -> Result<(), StorageError> {
+        match (&self.state.pending, &self.head) {
+            (Some(pending), Some(head)) if pending.has_expired(head.time) => {
+                self.commit(|state| state.pending = None)
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! From warnings to a record.
+
+use std::cmp::Reverse;
+
+use protocol::{Cell, CheckedJob, Condition, Domain, Rows, Value};
+use zeroize::Zeroizing;
+
+use crate::{Action, Columns, Limits, known::Known, reading::Verified, state::State};
+
+/// One thing that a job may count.
+struct Row<'a> {
+    columns: &'a Columns,
+    action: Option<Value>,
+}
+
+/// The record for all the offer's jobs. Those that run in the slot draw on the day's allowance in the offer's
+/// order, whether or not the phone has anything to tell them; the rest get empty sections.
+pub(crate) fn record(verified: &Verified, state: &State, limits: &Limits) -> Zeroizing<Vec<u8>> {
+    let check_in = [Row { columns: &state.columns, action: None }];
+    let warnings: Vec<_> = (state.warnings.iter())
+        .map(|(_, warning)| Row {
+            columns: &warning.columns,
+            action: Some(Value::Name(warning.action.name().into())),
+        })
+        .collect();
+    let mut allowance = limits.allowance();
+    verified.offer.layout().pack(|job| {
+        let (_, cost) = verified.known.jobs[&job.id()];
+        if !job.slots.contains(verified.slot) || allowance.spend(job, cost).is_err() {
+            return Vec::new();
+        }
+        match job.rows {
+            Rows::Warnings => cells(job, &warnings, &verified.known),
+            Rows::CheckIns => cells(job, &check_in, &verified.known),
+        }
+    })
+}
+
+/// The cohorts that `rows` touch: those with the most rows first, and among equals the one seen first. A row
+/// that adds to none of the job's counters is not a reason to name its cohort.
+fn cells(job: &CheckedJob, rows: &[Row<'_>], known: &Known) -> Vec<Cell> {
+    let mut touched: Vec<(usize, Cell)> = Vec::new();
+    for row in rows.iter().filter(|row| row.meets(&job.filter)) {
+        let counted =
+            job.counters.is_empty() || job.counters.iter().any(|counter| row.meets(&counter.filter));
+        let Some(cohort) = row.cohort(job, known).filter(|_| counted) else { continue };
+        let place = touched.iter().position(|(_, cell)| cell.cohort == cohort).unwrap_or_else(|| {
+            touched.push((0, Cell { cohort, counts: vec![0; job.counters.len()] }));
+            touched.len() - 1
+        });
+        let (row_count, cell) = &mut touched[place];
+        *row_count += 1;
+        for (count, counter) in cell.counts.iter_mut().zip(&job.counters) {
+            *count += u32::from(row.meets(&counter.filter));
+        }
+    }
+    touched.sort_by_key(|(row_count, _)| Reverse(*row_count));
+    touched.into_iter().map(|(_, cell)| cell).collect()
+}
+
+impl Row<'_> {
+    fn get(&self, column: &str) -> Option<&Value> {
+        if column == Action::COLUMN { self.action.as_ref() } else { self.columns.get(column) }
+    }
+
+    fn meets(&self, filter: &[Condition]) -> bool {
+        filter.iter().all(|condition| condition.holds(self.get(&condition.column)))
+    }
+
+    /// `None` if the row lies outside the job's dimensions.
+    fn cohort(&self, job: &CheckedJob, known: &Known) -> Option<u64> {
+        let positions = job.dimensions.iter().map(|d| position(&d.domain, self.get(&d.column)?, known));
+        Some(job.cohort(&Zeroizing::new(positions.collect::<Option<Vec<_>>>()?)))
+    }
+}
+
+fn position(domain: &Domain, value: &Value, known: &Known) -> Option<u64> {
+    match (domain, value) {
+        (Domain::Names(names), Value::Name(name)) => {
+            names.iter().position(|each| each == name).map(|at| at as u64)
+        }
+        (Domain::Listed { blob, .. }, Value::Name(name)) => known.lists.get(blob)?.get(name).copied(),
+        (Domain::Range { first, count }, Value::Integer(integer)) => {
+            Some(integer.abs_diff(*first)).filter(|offset| integer >= first && offset < count)
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,75 @@
+//! The phone's checkpoint, which only ever moves forward along one history (P3).
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use protocol::{ProvenEntry, View};
+use tlog::{Checkpoint, Hash, verify_consistency, verify_inclusion};
+
+use crate::{Config, Evidence, File, Finding, Phone, Refusal, Storage, StorageError};
+
+/// A witnessed checkpoint that extends every earlier one that the phone accepted.
+pub(crate) struct Head {
+    pub checkpoint: Checkpoint,
+    /// Witnessed time.
+    pub time: u64,
+    note: String,
+    file: Bytes,
+}
+
+impl Head {
+    pub fn load(file: Bytes, config: &Config) -> Result<Arc<Self>, StorageError> {
+        config.cache().heads.try_get(&[&file], || {
+            let (checkpoint, time, note) = File::Checkpoint.unframe(&file)?;
+            Ok(Arc::new(Self { checkpoint, time, note, file: file.clone() }))
+        })
+    }
+
+    /// The id of `entry`, if its proof shows it to be in this checkpoint.
+    pub fn includes(&self, entry: &ProvenEntry) -> Result<Hash, Refusal> {
+        let id = Hash::leaf(&entry.entry);
+        verify_inclusion(&id, entry.index, &entry.proof, &self.checkpoint)
+            .map_err(|_| Refusal::NotLogged(id))?;
+        Ok(id)
+    }
+}
+
+impl<S: Storage> Phone<S> {
+    /// Verifies the view's checkpoint and durably makes it the phone's, before anything relies on it.
+    pub(crate) fn advance(&mut self, view: &View) -> Result<Arc<Head>, Refusal> {
+        let witnessed = match self.config.trust().ledger.verify(&view.checkpoint, self.config.cache()) {
+            Ok(witnessed) => witnessed,
+            Err(error) => return Err(self.accuse(view, error.into())),
+        };
+        let (theirs, time) = (witnessed.checkpoint(), witnessed.time());
+        if let Some(ours) = &self.head {
+            if theirs.size < ours.checkpoint.size {
+                return Err(Refusal::Older);
+            }
+            if verify_consistency(&ours.checkpoint, theirs, &view.consistency).is_err() {
+                return Err(self.accuse(view, Refusal::Inconsistent));
+            }
+            if time < ours.time {
+                return Err(Refusal::Older);
+            }
+        }
+        let head = Head::load(File::Checkpoint.frame(&(theirs, time, witnessed.note())), &self.config)?;
+        File::Checkpoint.write(&mut self.storage, head.file.clone())?;
+        self.head = Some(head.clone());
+        Ok(head)
+    }
+
+    /// Keeps a refused checkpoint if the log signed it. The refusal is `otherwise` unless a fork is proven.
+    fn accuse(&mut self, view: &View, otherwise: Refusal) -> Refusal {
+        let Some(ours) = &self.head else { return otherwise };
+        let evidence = Evidence::new(&ours.note, &view.checkpoint, &view.consistency);
+        let Ok(finding) = evidence.judge(&self.config.trust().ledger, self.config.cache()) else {
+            return otherwise;
+        };
+        match (evidence.keep(finding, &mut self.storage), finding) {
+            (Err(error), _) => error.into(),
+            (Ok(()), Finding::Fork) => Refusal::Fork,
+            (Ok(()), Finding::Undecided) => otherwise,
+        }
+    }
+}

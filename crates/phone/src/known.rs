@@ -1,0 +1,90 @@
+//! The builds, jobs and models of the last offer that the phone verified, with the jobs' lists.
+//!
+//! Each was proven to be in a checkpoint that had already been stored. Every later checkpoint extends that one,
+//! so none needs proving again.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use protocol::{Build, CheckedJob, Domain, Entry, JobError, Model, OfferError, decode};
+use serde::{Deserialize, Serialize};
+use tlog::Hash;
+
+use crate::{Config, File, Refusal, limits::Cost};
+
+/// Entries and lists as they were served, by hash. This is what is stored.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Sources {
+    pub entries: BTreeMap<Hash, Bytes>,
+    pub lists: BTreeMap<Hash, Bytes>,
+}
+
+/// [`Sources`], decoded and checked.
+#[derive(Default)]
+pub(crate) struct Known {
+    pub file: Bytes,
+    pub sources: Sources,
+    pub builds: BTreeMap<Hash, Build>,
+    pub jobs: BTreeMap<Hash, (Arc<CheckedJob>, Cost)>,
+    pub models: BTreeMap<Hash, Model>,
+    /// The position of each name, by list.
+    pub lists: BTreeMap<Hash, HashMap<String, u64>>,
+}
+
+impl Known {
+    pub fn load(file: Bytes, config: &Config) -> Result<Arc<Self>, Refusal> {
+        config.cache().known.try_get(&[&file], || {
+            let sources: Sources = File::Entries.unframe(&file)?;
+            let mut known = Self { file: file.clone(), ..Self::default() };
+            for (blob, list) in &sources.lists {
+                known.lists.insert(*blob, positions(list)?);
+            }
+            for (id, entry) in &sources.entries {
+                known.add(*id, entry, config)?;
+            }
+            Ok(Arc::new(Self { sources, ..known }))
+        })
+    }
+
+    fn add(&mut self, id: Hash, entry: &[u8], config: &Config) -> Result<(), Refusal> {
+        match decode(entry) {
+            Ok(Entry::Build(build)) => drop(self.builds.insert(id, build)),
+            Ok(Entry::Model(model)) => drop(self.models.insert(id, model)),
+            _ => {
+                let job = check_job(id, entry, config)?;
+                let whole =
+                    |(blob, count)| self.lists.get(&blob).is_some_and(|list| list.len() as u64 == count);
+                if !lists_of(&job).all(whole) {
+                    return Err(JobError::Shape("a list does not hold as many names as its job says").into());
+                }
+                self.jobs.insert(id, (job.clone(), Cost::of(&job)));
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn check_job(id: Hash, entry: &[u8], config: &Config) -> Result<Arc<CheckedJob>, Refusal> {
+    config.cache().jobs.try_get(&[entry], || match decode(entry) {
+        Ok(Entry::Job(job)) => Ok(Arc::new(job.check(config.trust())?)),
+        _ => Err(OfferError::Missing(id).into()),
+    })
+}
+
+/// The blob and the number of names of each list that `job` uses.
+pub(crate) fn lists_of(job: &CheckedJob) -> impl Iterator<Item = (Hash, u64)> {
+    job.dimensions.iter().filter_map(|dimension| match dimension.domain {
+        Domain::Listed { blob, count } => Some((blob, count)),
+        _ => None,
+    })
+}
+
+fn positions(list: &[u8]) -> Result<HashMap<String, u64>, JobError> {
+    let names: Vec<String> = decode(list).map_err(|_| JobError::Shape("a list is malformed"))?;
+    let count = names.len();
+    let positions: HashMap<_, _> = names.into_iter().zip(0..).collect();
+    (positions.len() == count).then_some(positions).ok_or(JobError::Shape("a list repeats a name"))
+}

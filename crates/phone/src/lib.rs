@@ -1,0 +1,62 @@
+//! The phone's side of Tally. No I/O: the app supplies the network, the [`Storage`] and the clock.
+//!
+//! A [`Phone`] records [`Warning`]s. Once a day it checks in: it verifies the ledger and an aggregator's
+//! attestation, seals one upload for all jobs, and sends those same bytes until it gets a receipt.
+//!
+//! ```
+//! use phone::{Columns, Config, MemoryStorage, Outcome, Phone, Refusal, Request, Step, Warning};
+//!
+//! # fn https(_: &Request) -> Option<bytes::Bytes> { None }
+//! fn one_day(config: Config, now: u64) -> Result<Outcome, Refusal> {
+//!     let mut phone = Phone::open(config, MemoryStorage::default())?;
+//!     phone.describe(Columns::default().name("region", "PT"))?;
+//!     let warning = phone.record(Warning::new(Columns::default().integer("model_version", 2)))?;
+//!     phone.record_action(warning, phone::Action::Blocked)?;
+//!
+//!     let mut step = phone.check_in(now)?;
+//!     loop {
+//!         match step {
+//!             Step::Send(requests) => step = phone.resume(requests.iter().map(https).collect())?,
+//!             Step::Done(outcome) => return Ok(outcome),
+//!         }
+//!     }
+//! }
+//! ```
+//!
+//! The app must check in on a schedule that does not depend on what it recorded, and also when it recorded
+//! nothing: the operator sees who uploads when.
+
+mod cache;
+mod check_in;
+mod config;
+mod count;
+mod evidence;
+mod head;
+mod known;
+mod limits;
+mod model;
+mod phone;
+mod reading;
+mod refusal;
+mod request;
+mod state;
+mod storage;
+mod warning;
+
+pub use check_in::{Outcome, Step};
+pub use config::Config;
+pub use evidence::{Evidence, Finding};
+pub use limits::{Excess, Limits};
+pub use model::{CheckedModel, ModelError};
+pub use phone::Phone;
+pub use protocol::{Value, Verdict};
+pub use refusal::{Advice, Refusal};
+pub use request::{Request, Response};
+pub use storage::{File, MemoryStorage, Storage, StorageError};
+pub use warning::{Action, Columns, MAX_COLUMNS_BYTES, MAX_WARNINGS, Warning, WarningId};
+
+fn random<const N: usize>() -> zeroize::Zeroizing<[u8; N]> {
+    let mut bytes = zeroize::Zeroizing::new([0; N]);
+    aws_lc_rs::rand::fill(&mut *bytes).expect("the system has randomness");
+    bytes
+}

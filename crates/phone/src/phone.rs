@@ -1,0 +1,152 @@
+//! A phone's memory, and the calls that need no network.
+//!
+//! One rule makes crashes and failed writes harmless: a change is written first and believed afterwards, and
+//! every write replaces a whole file. A write that failed may have landed, but the phone acted on neither
+//! version, so a restart may find either.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use protocol::Day;
+use tlog::Checkpoint;
+
+use crate::{
+    Action, Columns, Config, Evidence, File, MAX_WARNINGS, MemoryStorage, Storage, StorageError, Warning,
+    WarningId,
+    check_in::Waiting,
+    evidence,
+    head::Head,
+    known::{Known, Sources},
+    random,
+    state::State,
+};
+
+/// One phone. It may be dropped, or its process killed, at any moment.
+pub struct Phone<S> {
+    pub(crate) config: Config,
+    pub(crate) storage: S,
+    pub(crate) state: State,
+    pub(crate) head: Option<Arc<Head>>,
+    pub(crate) known: Arc<Known>,
+    pub(crate) waiting: Option<Box<Waiting>>,
+}
+
+impl<S: Storage> Phone<S> {
+    /// Carries on from `storage`, which is empty on a new phone.
+    pub fn open(config: Config, mut storage: S) -> Result<Self, StorageError> {
+        let state = File::State.read(&mut storage)?.map(|file| File::State.unframe(&file)).transpose()?;
+        let head = File::Checkpoint.read(&mut storage)?.map(|file| Head::load(file, &config)).transpose()?;
+        // Entries can be fetched again, and are worth nothing without the checkpoint that they were proven in.
+        let entries = File::Entries.read(&mut storage)?.filter(|_| head.is_some());
+        let known = entries.and_then(|file| Known::load(file, &config).ok()).unwrap_or_default();
+        Ok(Self { config, storage, state: state.unwrap_or_default(), head, known, waiting: None })
+    }
+
+    /// Sets the columns that describe the phone, such as its region. Jobs that count check-ins see them, and
+    /// warnings recorded from now on take from them any column that they lack.
+    pub fn describe(&mut self, columns: Columns) -> Result<(), StorageError> {
+        self.note(|state| state.columns = columns)
+    }
+
+    /// Keeps `warning` for the next upload.
+    pub fn record(&mut self, warning: Warning) -> Result<WarningId, StorageError> {
+        Ok(self.record_all(vec![warning])?[0])
+    }
+
+    /// Keeps `warnings`, in order, with one write.
+    pub fn record_all(&mut self, warnings: Vec<Warning>) -> Result<Vec<WarningId>, StorageError> {
+        let ids: Vec<_> = warnings.iter().map(|_| WarningId(u64::from_le_bytes(*random()))).collect();
+        self.note(|state| {
+            for (id, Warning { columns, action }) in ids.iter().zip(warnings) {
+                state.warnings.push((*id, Warning { columns: columns.or(&state.columns), action }));
+            }
+            state.warnings.drain(..state.warnings.len().saturating_sub(MAX_WARNINGS));
+        })?;
+        Ok(ids)
+    }
+
+    /// Sets what the user did about a warning. Returns false if that is too late, because the warning has been
+    /// sealed with its earlier action, or dropped.
+    pub fn record_action(&mut self, warning: WarningId, action: Action) -> Result<bool, StorageError> {
+        let Some(place) = self.state.warnings.iter().position(|(id, _)| *id == warning) else {
+            return Ok(false);
+        };
+        self.note(|state| state.warnings[place].1.action = action)?;
+        Ok(true)
+    }
+
+    /// Stops recording and uploading, and wipes all but the checkpoint, its time and the last day used. Those
+    /// stay so that opting in again allows neither a second history nor a second upload that day.
+    ///
+    /// This phone stops at once even if a write fails; call again until it succeeds. Models need a
+    /// [`refresh`](Self::refresh) before they load again.
+    pub fn opt_out(&mut self) -> Result<(), StorageError> {
+        self.state = State { opted_out: true, last_day: self.state.last_day, ..State::default() };
+        (self.known, self.waiting) = (Arc::default(), None);
+        self.commit(|_| ())?;
+        File::Entries.write(&mut self.storage, File::Entries.frame(&Sources::default()))?;
+        evidence::store(&mut self.storage, &[])
+    }
+
+    /// Takes part again. A new phone takes part from the start.
+    pub fn opt_in(&mut self) -> Result<(), StorageError> {
+        self.commit(|state| state.opted_out = false)
+    }
+
+    /// Whether the user has opted out.
+    pub fn is_opted_out(&self) -> bool {
+        self.state.opted_out
+    }
+
+    /// The upload that awaits its receipt. Sending these bytes more than once, anywhere, is harmless.
+    pub fn pending(&self) -> Option<&Bytes> {
+        self.state.pending.as_ref().map(|pending| &pending.upload)
+    }
+
+    /// The witnessed day on which the phone last sealed an upload.
+    pub fn last_day(&self) -> Option<Day> {
+        self.state.last_day
+    }
+
+    /// The latest checkpoint that the phone accepted, and its witnessed time.
+    pub fn checkpoint(&self) -> Option<(&Checkpoint, u64)> {
+        self.head.as_ref().map(|head| (&head.checkpoint, head.time))
+    }
+
+    /// Signed checkpoints that the phone refused, proven forks first. They say nothing of what it counted.
+    pub fn evidence(&mut self) -> Result<Vec<Evidence>, StorageError> {
+        Ok(evidence::load(&mut self.storage)?.into_iter().map(|(_, evidence)| evidence).collect())
+    }
+
+    /// Closes the phone. It writes nothing on the way out, so to reopen the result is to simulate a crash.
+    pub fn into_storage(self) -> S {
+        self.storage
+    }
+
+    pub(crate) fn commit(&mut self, change: impl FnOnce(&mut State)) -> Result<(), StorageError> {
+        let mut state = self.state.clone();
+        change(&mut state);
+        File::State.write(&mut self.storage, File::State.frame(&state))?;
+        self.state = state;
+        Ok(())
+    }
+
+    fn note(&mut self, change: impl FnOnce(&mut State)) -> Result<(), StorageError> {
+        if self.state.opted_out { Ok(()) } else { self.commit(change) }
+    }
+}
+
+/// Only a simulated phone can be copied: a real one and its copy would each upload the same warnings.
+/// The copy has no check-in under way.
+impl Clone for Phone<MemoryStorage> {
+    fn clone(&self) -> Self {
+        Self {
+            config: self.config.clone(),
+            storage: self.storage.clone(),
+            state: self.state.clone(),
+            head: self.head.clone(),
+            known: self.known.clone(),
+            waiting: None,
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! From a view to a checked offer: gathering what the offer names, each piece proven against the checkpoint.
+//!
+//! Nothing here can see the phone's warnings, so no request depends on them (P7).
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use protocol::{CheckedOffer, Entry, Offer, OfferError, ProvenEntry, Slot, View, decode};
+use tlog::Hash;
+
+use crate::{
+    Config, File, Refusal, Request,
+    head::Head,
+    known::{Known, Sources, check_job, lists_of},
+    random,
+};
+
+/// The most requests in one step.
+const MAX_REQUESTS: usize = 32;
+/// The most that one offer may make a phone download, besides the view.
+const MAX_FETCHED_BYTES: usize = 32 << 20;
+
+/// An offer that is proven to be in the ledger, and as much of what it names as the phone has so far.
+pub(crate) struct Reading {
+    head: Arc<Head>,
+    offer: Offer,
+    key: Hash,
+    known: Arc<Known>,
+    new: Sources,
+    fetched_bytes: usize,
+}
+
+/// Something that a [`Reading`] lacks.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Want {
+    Entry(Hash),
+    List(Hash),
+}
+
+/// An offer that passed every check. Nothing else can be sealed to.
+pub(crate) struct Verified {
+    pub slot: Slot,
+    pub offer: CheckedOffer,
+    pub known: Arc<Known>,
+}
+
+impl Reading {
+    pub fn begin(view: View, head: Arc<Head>, known: Arc<Known>) -> Result<Self, Refusal> {
+        let id = head.includes(&view.offer)?;
+        let Ok(Entry::Offer(offer)) = decode(&view.offer.entry) else {
+            return Err(OfferError::Missing(id).into());
+        };
+        if !offer.slots.contains(Slot::at(head.time)) {
+            return Err(Refusal::OutOfDate);
+        }
+        // Before looking at what the view holds, so that a front cannot steer the phone by what it leaves out.
+        let key = pick(&offer.keys).ok_or(OfferError::Keys)?;
+        let mut reading = Self { head, offer, key, known, new: Sources::default(), fetched_bytes: 0 };
+        let mut lacking: BTreeSet<_> = reading.lacking_entries().collect();
+        for inlined in view.entries {
+            if lacking.remove(&Hash::leaf(&inlined.entry)) {
+                reading.new.entries.insert(reading.head.includes(&inlined)?, inlined.entry);
+            }
+        }
+        Ok(reading)
+    }
+
+    /// What to fetch next: entries, and once they are all here the lists that they name.
+    pub fn wants(&self, config: &Config) -> Result<Vec<Want>, Refusal> {
+        let mut wants: BTreeSet<_> = self.lacking_entries().map(Want::Entry).collect();
+        if wants.is_empty() {
+            let lists = self.lists(config)?.into_iter();
+            wants.extend(lists.filter(|blob| self.list(blob).is_none()).map(Want::List));
+        }
+        Ok(wants.into_iter().take(MAX_REQUESTS).collect())
+    }
+
+    pub fn request(&self, want: Want) -> Request {
+        match want {
+            Want::Entry(id) => Request::entry(&id, self.head.checkpoint.size),
+            Want::List(blob) => Request::list(&blob),
+        }
+    }
+
+    pub fn take(&mut self, want: Want, body: Bytes) -> Result<(), Refusal> {
+        self.fetched_bytes += body.len();
+        if self.fetched_bytes > MAX_FETCHED_BYTES {
+            return Err(OfferError::TooLarge.into());
+        }
+        match want {
+            Want::Entry(id) => {
+                let proven: ProvenEntry = decode(&body).map_err(|_| Refusal::Malformed)?;
+                if self.head.includes(&proven)? != id {
+                    return Err(Refusal::NotLogged(id));
+                }
+                self.new.entries.insert(id, proven.entry);
+            }
+            Want::List(blob) if Hash::of(&body) == blob => drop(self.new.lists.insert(blob, body)),
+            Want::List(blob) => return Err(Refusal::NotLogged(blob)),
+        }
+        Ok(())
+    }
+
+    /// Checks the offer, once the reading wants nothing more.
+    pub fn finish(self, config: &Config) -> Result<Verified, Refusal> {
+        let Some(Ok(Entry::Key(key))) = self.entry(&self.key).map(|entry| decode(entry)) else {
+            return Err(OfferError::Missing(self.key).into());
+        };
+        let key = Arc::new(key.check(config.trust(), config.cache())?);
+        let known = self.known_now(config)?;
+        if let Some(id) = self.offer.models.iter().find(|id| !known.models.contains_key(id)) {
+            return Err(OfferError::Missing(*id).into());
+        }
+        let job = |id: &Hash| known.jobs.get(id).map(|(job, _)| job.clone());
+        let offer = self.offer.check(vec![key], |id| known.builds.get(id).cloned(), job)?;
+        Ok(Verified { slot: Slot::at(self.head.time), offer, known })
+    }
+
+    /// Exactly what this offer names. Whatever it leaves out is retired.
+    fn known_now(&self, config: &Config) -> Result<Arc<Known>, Refusal> {
+        let named: BTreeSet<_> = self.lasting().collect();
+        if named.iter().eq(self.known.sources.entries.keys()) {
+            return Ok(self.known.clone());
+        }
+        let entries = gather(named, |id| self.entry(id));
+        let lists = gather(self.lists(config)?, |blob| self.list(blob));
+        Known::load(File::Entries.frame(&Sources { entries, lists }), config)
+    }
+
+    /// The entries worth keeping. A key lasts only a day.
+    fn lasting(&self) -> impl Iterator<Item = Hash> {
+        self.offer.builds.iter().chain(&self.offer.jobs).chain(&self.offer.models).copied()
+    }
+
+    fn lacking_entries(&self) -> impl Iterator<Item = Hash> {
+        self.lasting().chain([self.key]).filter(|id| self.entry(id).is_none())
+    }
+
+    fn lists(&self, config: &Config) -> Result<BTreeSet<Hash>, Refusal> {
+        let mut lists = BTreeSet::new();
+        for id in &self.offer.jobs {
+            let job = match self.known.jobs.get(id) {
+                Some((job, _)) => job.clone(),
+                None => check_job(*id, self.entry(id).ok_or(OfferError::Missing(*id))?, config)?,
+            };
+            lists.extend(lists_of(&job).map(|(blob, _)| blob));
+        }
+        Ok(lists)
+    }
+
+    fn entry(&self, id: &Hash) -> Option<&Bytes> {
+        self.known.sources.entries.get(id).or_else(|| self.new.entries.get(id))
+    }
+
+    fn list(&self, blob: &Hash) -> Option<&Bytes> {
+        self.known.sources.lists.get(blob).or_else(|| self.new.lists.get(blob))
+    }
+}
+
+fn gather<'a>(hashes: BTreeSet<Hash>, find: impl Fn(&Hash) -> Option<&'a Bytes>) -> BTreeMap<Hash, Bytes> {
+    hashes.into_iter().filter_map(|hash| Some((hash, find(&hash)?.clone()))).collect()
+}
+
+/// Uniform to within 2^-117, since an offer has room for fewer than 2^11 keys.
+fn pick(keys: &[Hash]) -> Option<Hash> {
+    let index = u128::from_le_bytes(*random()).checked_rem(keys.len() as u128)?;
+    Some(keys[index as usize])
+}

@@ -1,0 +1,98 @@
+//! Why a check-in ended without a receipt, and what the app does about it.
+
+use protocol::{JobError, KeyError, OfferError};
+use tlog::{Hash, NoteError};
+
+use crate::StorageError;
+
+/// Why a check-in or a refresh stopped. None of it depends on what the phone counted, and nothing counted is
+/// lost by it.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Refusal {
+    #[error("the user has opted out")]
+    OptedOut,
+    #[error("the phone has already sealed an upload today")]
+    DayUsed,
+    #[error("the front did not answer")]
+    Unreachable,
+    #[error("the upload has no receipt yet; the next check-in sends it again")]
+    Unanswered,
+    #[error("the answer to the upload is not a genuine receipt; the next check-in sends it again")]
+    ForgedReceipt,
+    #[error("the front's answer is malformed")]
+    Malformed,
+    #[error("the ledger's checkpoint is refused: {0}")]
+    Unwitnessed(#[from] NoteError),
+    #[error("the ledger's checkpoint is older than one that the phone has seen")]
+    Older,
+    #[error("the ledger's checkpoint is {hours} hours behind the phone's clock")]
+    Stale { hours: u64 },
+    #[error("the ledger's checkpoint is not proven to extend the phone's; the phone kept both")]
+    Inconsistent,
+    #[error("the log has signed two histories; the phone kept the proof")]
+    Fork,
+    #[error("{0} was not shown to be in the ledger")]
+    NotLogged(Hash),
+    #[error("the offer is not for the present hour")]
+    OutOfDate,
+    #[error(transparent)]
+    BadOffer(#[from] OfferError),
+    #[error(transparent)]
+    BadKey(#[from] KeyError),
+    #[error("a job in the offer is refused: {0}")]
+    BadJob(#[from] JobError),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error("the responses do not answer the phone's last requests; begin a new check-in")]
+    OutOfStep,
+}
+
+/// What the app does after a [`Refusal`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Advice {
+    /// Accidents cause this. Check in again after a growing, random pause.
+    Retry,
+    /// There is nothing to do until the next scheduled check-in.
+    Wait,
+    /// An honest operator never causes this. Tell the app's maker, with any
+    /// [`evidence`](crate::Phone::evidence), and wait for the next scheduled check-in.
+    Report,
+}
+
+impl Refusal {
+    /// A short name that will not change, for metrics and reports.
+    pub fn code(&self) -> &'static str {
+        self.class().0
+    }
+
+    /// What to do next.
+    pub fn advice(&self) -> Advice {
+        self.class().1
+    }
+
+    fn class(&self) -> (&'static str, Advice) {
+        use Advice::{Report, Retry, Wait};
+        match self {
+            Self::OptedOut => ("opted-out", Wait),
+            Self::DayUsed => ("day-used", Wait),
+            Self::Unreachable => ("unreachable", Retry),
+            Self::Unanswered => ("unanswered", Retry),
+            Self::ForgedReceipt => ("forged-receipt", Retry),
+            Self::Malformed => ("malformed", Retry),
+            Self::Older => ("older", Retry),
+            Self::Stale { .. } => ("stale", Retry),
+            Self::OutOfDate => ("out-of-date", Retry),
+            Self::Storage(_) => ("storage", Retry),
+            Self::OutOfStep => ("out-of-step", Retry),
+            Self::Unwitnessed(_) => ("unwitnessed", Report),
+            Self::Inconsistent => ("inconsistent", Report),
+            Self::Fork => ("fork", Report),
+            Self::NotLogged(_) => ("not-logged", Report),
+            Self::BadOffer(OfferError::UnloggedReader(_)) => ("unlogged-build", Report),
+            Self::BadOffer(_) => ("bad-offer", Report),
+            Self::BadKey(_) => ("bad-key", Report),
+            Self::BadJob(_) => ("bad-job", Report),
+        }
+    }
+}

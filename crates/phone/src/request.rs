@@ -1,0 +1,51 @@
+//! The HTTPS requests that a phone asks the app to make.
+
+use bytes::Bytes;
+use protocol::{MAX_ENTRY_BYTES, Receipt};
+use tlog::Hash;
+
+const MAX_VIEW_BYTES: usize = 4 << 20;
+/// An entry, its index and the longest proof.
+const MAX_PROVEN_ENTRY_BYTES: usize = MAX_ENTRY_BYTES + 4096;
+const MAX_LIST_BYTES: usize = 16 << 20;
+
+/// One request to any front. The app adds no cookie and nothing else that names the phone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Request {
+    /// From the first slash on.
+    pub path: String,
+    /// `POST` these bytes; with none, `GET`.
+    pub body: Option<Bytes>,
+    /// The app may give up on a response that is longer.
+    pub max_response_bytes: usize,
+}
+
+/// The body of a 200 response. `None` for any other status, an error or a timeout: only what is signed can
+/// change a phone's mind.
+pub type Response = Option<Bytes>;
+
+impl Request {
+    pub(crate) fn view(since: u64) -> Self {
+        Self::get(format!("/v1/view/{since}"), MAX_VIEW_BYTES)
+    }
+
+    pub(crate) fn entry(id: &Hash, size: u64) -> Self {
+        Self::get(format!("/v1/entry/{id}/{size}"), MAX_PROVEN_ENTRY_BYTES)
+    }
+
+    pub(crate) fn list(blob: &Hash) -> Self {
+        Self::get(format!("/v1/blobs/{blob}"), MAX_LIST_BYTES)
+    }
+
+    pub(crate) fn upload(upload: Bytes) -> Self {
+        Self { path: "/v1/upload".into(), body: Some(upload), max_response_bytes: size_of::<Receipt>() }
+    }
+
+    fn get(path: String, max_response_bytes: usize) -> Self {
+        Self { path, body: None, max_response_bytes }
+    }
+}
+
+pub(crate) fn bounded(response: Response, request: &Request) -> Response {
+    response.filter(|body| body.len() <= request.max_response_bytes)
+}

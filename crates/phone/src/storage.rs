@@ -1,0 +1,96 @@
+//! The four files that a phone keeps.
+
+use std::io;
+
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+use tlog::Hash;
+use zeroize::Zeroizing;
+
+const FORMAT: u8 = 1;
+
+/// Storage that is private to the app and left out of backups: restoring an old [`File::State`] would let the
+/// phone send the same counts again. Only one [`Phone`](crate::Phone) may have it open at a time.
+pub trait Storage {
+    /// The bytes last written, or `None` if there never were any.
+    fn read(&mut self, file: File) -> io::Result<Option<Bytes>>;
+
+    /// Replaces the file atomically. After `Ok` the new bytes survive a power cut. After an error or a crash,
+    /// the file holds either all the old bytes or all the new.
+    fn write(&mut self, file: File, bytes: Bytes) -> io::Result<()>;
+}
+
+/// One of a phone's files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum File {
+    /// Warnings, the pending upload and the last day used. Small, private and often rewritten.
+    State,
+    /// The latest checkpoint and its time.
+    Checkpoint,
+    /// The builds, jobs and models of the latest offer. Public, and rewritten only when they change.
+    Entries,
+    /// Checkpoints that the log should not have signed.
+    Evidence,
+}
+
+/// Storage for simulated phones. A clone shares the bytes of every file until it rewrites them.
+#[derive(Clone, Default)]
+pub struct MemoryStorage([Option<Bytes>; 4]);
+
+/// The phone's storage let it down.
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    /// The call that needed it can be repeated.
+    #[error("the phone's {name} file cannot be read or written: {1}", name = .0.name())]
+    Failed(File, io::Error),
+    /// The phone will not guess what it has sent or seen.
+    #[error("the phone's {} file is damaged; delete all its files, and check in no sooner than in two days", .0.name())]
+    Damaged(File),
+}
+
+impl File {
+    /// A name for it on disk.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::State => "state",
+            Self::Checkpoint => "checkpoint",
+            Self::Entries => "entries",
+            Self::Evidence => "evidence",
+        }
+    }
+
+    pub(crate) fn read(self, storage: &mut impl Storage) -> Result<Option<Bytes>, StorageError> {
+        storage.read(self).map_err(|error| StorageError::Failed(self, error))
+    }
+
+    pub(crate) fn write(self, storage: &mut impl Storage, bytes: Bytes) -> Result<(), StorageError> {
+        storage.write(self, bytes).map_err(|error| StorageError::Failed(self, error))
+    }
+
+    /// The file's bytes: a format number, `value` and a checksum.
+    pub(crate) fn frame(self, value: &impl Serialize) -> Bytes {
+        let body = Zeroizing::new(protocol::encode(value));
+        Bytes::from_owner(Zeroizing::new([&[FORMAT][..], &body, &self.checksum(&body).0].concat()))
+    }
+
+    pub(crate) fn unframe<T: Serialize + DeserializeOwned>(self, bytes: &[u8]) -> Result<T, StorageError> {
+        let parts = bytes.strip_prefix(&[FORMAT]).and_then(<[u8]>::split_last_chunk);
+        let whole = parts.filter(|(body, checksum)| self.checksum(body).0 == **checksum);
+        whole.and_then(|(body, _)| protocol::decode(body).ok()).ok_or(StorageError::Damaged(self))
+    }
+
+    fn checksum(self, body: &[u8]) -> Hash {
+        Hash::of_parts(&[self.name().as_bytes(), b"\n", body])
+    }
+}
+
+impl Storage for MemoryStorage {
+    fn read(&mut self, file: File) -> io::Result<Option<Bytes>> {
+        Ok(self.0[file as usize].clone())
+    }
+
+    fn write(&mut self, file: File, bytes: Bytes) -> io::Result<()> {
+        self.0[file as usize] = Some(bytes);
+        Ok(())
+    }
+}

@@ -1,0 +1,122 @@
+//! What the app records. None of it has `Debug` output.
+
+use protocol::Value;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroize;
+
+/// The most warnings kept between uploads. Beyond it the oldest make way.
+pub const MAX_WARNINGS: usize = 1000;
+/// The most that one set of columns takes up. A column that would exceed it is left out.
+pub const MAX_COLUMNS_BYTES: usize = 1024;
+
+/// Named values, such as a region or a model's version. A job says which it groups and filters by.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Columns(Vec<(String, Value)>);
+
+/// A warning that the user was shown.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Warning {
+    /// What is known about it. Never the link itself.
+    pub columns: Columns,
+    /// What the user did next. Jobs see it as the column `action`.
+    pub action: Action,
+}
+
+/// What the user did about a warning.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// Nothing, so far.
+    None,
+    /// Said that the sender can be trusted.
+    Trusted,
+    /// Blocked the sender.
+    Blocked,
+    /// Reported the message.
+    Reported,
+}
+
+/// Names a recorded warning, so that its action can follow later. It never leaves the phone.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WarningId(pub u64);
+
+impl Columns {
+    /// With `column` set to a name.
+    pub fn name(self, column: &str, name: &str) -> Self {
+        self.with(column, Value::Name(name.into()))
+    }
+
+    /// With `column` set to an integer.
+    pub fn integer(self, column: &str, integer: i64) -> Self {
+        self.with(column, Value::Integer(integer))
+    }
+
+    /// With `column` set to `value`, if that fits in [`MAX_COLUMNS_BYTES`].
+    pub fn with(mut self, column: &str, value: Value) -> Self {
+        self.0.retain(|(name, _)| name != column);
+        let used: usize = self.0.iter().map(|(name, value)| size(name, value)).sum();
+        if used + size(column, &value) <= MAX_COLUMNS_BYTES {
+            self.0.push((column.into(), value));
+        }
+        self
+    }
+
+    /// What `column` holds.
+    pub fn get(&self, column: &str) -> Option<&Value> {
+        self.0.iter().find_map(|(name, value)| (name == column).then_some(value))
+    }
+
+    /// With the columns of `defaults` that these lack.
+    pub(crate) fn or(self, defaults: &Self) -> Self {
+        defaults.0.iter().fold(self, |columns, (name, value)| match columns.get(name) {
+            Some(_) => columns,
+            None => columns.with(name, value.clone()),
+        })
+    }
+}
+
+impl<S: AsRef<str>> FromIterator<(S, Value)> for Columns {
+    fn from_iter<I: IntoIterator<Item = (S, Value)>>(pairs: I) -> Self {
+        pairs.into_iter().fold(Self::default(), |columns, (name, value)| columns.with(name.as_ref(), value))
+    }
+}
+
+impl Drop for Columns {
+    fn drop(&mut self) {
+        for (_, value) in &mut self.0 {
+            match value {
+                Value::Name(name) => name.zeroize(),
+                Value::Integer(integer) => integer.zeroize(),
+            }
+        }
+    }
+}
+
+impl Warning {
+    /// A warning on which the user has not acted yet.
+    pub fn new(columns: Columns) -> Self {
+        Self { columns, action: Action::None }
+    }
+}
+
+impl Action {
+    /// The column in which jobs find it.
+    pub const COLUMN: &str = "action";
+    /// Every action.
+    pub const ALL: [Self; 4] = [Self::Trusted, Self::Blocked, Self::Reported, Self::None];
+
+    /// Its value in that column.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::None => "none",
+            Self::Trusted => "trusted",
+            Self::Blocked => "blocked",
+            Self::Reported => "reported",
+        }
+    }
+}
+
+/// At least the length of a column's encoding.
+fn size(column: &str, value: &Value) -> usize {
+    const FRAMING: usize = 13;
+    FRAMING + column.len() + if let Value::Name(name) = value { name.len() } else { 0 }
+}
