@@ -15,7 +15,7 @@ use bytes::Bytes;
 use http::{Method, StatusCode};
 use protocol::{Advance, Entry, FollowError, LogPosition, LogUpdate, Malformed, decode, encode};
 use tlog::{Hash, Policy, Witnessed};
-use transport::{CallError, Client, Replicas, Token};
+use transport::{CallError, Client, Problem, Replicas, Token};
 
 /// How long a replica holds a follower's request when it has nothing new.
 pub const FOLLOW_WAIT: Duration = Duration::from_millis(500);
@@ -48,9 +48,12 @@ pub enum Shelf {
 /// Why the ledger was of no use this time. Every request is safe to repeat.
 #[derive(Debug, thiserror::Error)]
 pub enum LedgerError {
-    /// No replica answered, or one refused.
-    #[error("the ledger did not serve the request: {0}")]
+    /// No replica answered.
+    #[error("the ledger cannot be reached: {0}")]
     Call(#[from] CallError),
+    /// A replica said no.
+    #[error("the ledger refused: {0}")]
+    Refused(#[from] Problem),
     /// The answer was not what was asked for.
     #[error("the ledger's answer is unusable: {0}")]
     Malformed(#[from] Malformed),

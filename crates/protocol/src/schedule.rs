@@ -145,6 +145,13 @@ impl CheckedJob {
         all.into_values().collect()
     }
 
+    /// The release that covers exactly `slots`, if the schedule has one.
+    pub fn scheduled(&self, slots: Slots) -> Option<Scheduled<'_>> {
+        self.schedule_during(Slots::starting(slots.start, 1))
+            .into_iter()
+            .find(|release| release.slots == slots)
+    }
+
     /// The window that holds `slot`, if the job runs then. Counts are kept by window.
     pub fn window_at(&self, slot: Slot) -> Option<Slots> {
         let start = || Slot(slot.0 - (slot.0 - self.slots.start.0) % self.window());

@@ -1,0 +1,36 @@
+//! What the host tells an aggregator.
+
+use std::{collections::BTreeMap, path::PathBuf};
+
+use protocol::GroupId;
+use replica::Machine;
+use serde::{Deserialize, Serialize};
+use transport::Token;
+
+/// Where things are. It comes through the chip as JSON, is not measured, and can cost only time if it lies.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HostConfig {
+    /// The group that this replica belongs to.
+    pub group: GroupId,
+    /// This machine's name.
+    pub machine: String,
+    /// The group's machines, with their `listen_peers` ports.
+    pub machines: Vec<Machine>,
+    /// For the sealed log and checkpoints.
+    pub folder: PathBuf,
+    /// Where fronts and the ledger reach it: see [`protocol::service`].
+    pub listen_host: String,
+    /// Where the group's other replicas reach it.
+    pub listen_peers: String,
+    /// Where other groups ask it for partials.
+    pub listen_partials: String,
+    /// The ledger's replicas.
+    pub ledger: Vec<String>,
+    /// Every group's `listen_partials` ports.
+    pub groups: BTreeMap<GroupId, Vec<String>>,
+    /// Shown to the ledger, and demanded on `listen_host`.
+    pub token: Token,
+    /// How much log is written between checkpoints.
+    pub checkpoint_every_bytes: u64,
+}

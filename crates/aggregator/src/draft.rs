@@ -1,0 +1,64 @@
+//! Turning exact partials into a noisy release. No I/O.
+
+use bytes::Bytes;
+use privacy::Noise;
+use protocol::{CheckedJob, Hash, Malformed, Release, ReleaseEntry, Row, Scheduled, encode};
+use zeroize::Zeroizing;
+
+use crate::state::{Counts, Totals};
+
+const LENGTH_BYTES: usize = size_of::<u64>();
+
+/// A finished release that has not been charged, and so must not leave. Its size says nothing of its contents.
+pub(crate) struct Draft {
+    pub entry: ReleaseEntry,
+    /// The length of the encoded [`Release`], the encoding, then zeros.
+    pub padded: Bytes,
+}
+
+impl Draft {
+    /// Sums `partials`, one for each key, and draws the noise. `seed` and `salt` must be fresh and secret.
+    pub fn new(
+        job: &CheckedJob,
+        release: &Scheduled<'_>,
+        partials: &[Bytes],
+        seed: [u8; 32],
+        salt: Hash,
+    ) -> Result<Self, Malformed> {
+        let mut sum = Counts::new(job);
+        for partial in partials {
+            sum.absorb(&Totals::from_padded_bytes(job, partial)?);
+        }
+        let (totals, mut noise) = (sum.totals(), Noise::from_seed(seed));
+        let noisy =
+            |(cohort, exact)| Some(Row { cohort, values: release.calibration.release(exact, &mut noise)? });
+        let mut rows: Vec<Row> = totals.cohorts().filter_map(noisy).collect();
+        // Sparse counts are in order of arrival, which must not show.
+        rows.sort_unstable_by_key(|row| row.cohort);
+        let numbers = Zeroizing::new(encode(&Release { salt, job: job.id(), slots: release.slots, rows }));
+
+        // A cohort needs `gate` uploads, and an upload names only so many cohorts.
+        let most_rows = job.cohorts().min(totals.most_cells() / release.calibration.gate.max(1));
+        let size = LENGTH_BYTES + Release::max_bytes(most_rows as usize, job.columns());
+        if LENGTH_BYTES + numbers.len() > size {
+            return Err(Malformed("partial"));
+        }
+        let mut padded = Zeroizing::new(vec![0; size]);
+        padded[..LENGTH_BYTES].copy_from_slice(&(numbers.len() as u64).to_le_bytes());
+        padded[LENGTH_BYTES..][..numbers.len()].copy_from_slice(&numbers);
+        let entry = ReleaseEntry {
+            job: job.id(),
+            slots: release.slots,
+            share: release.share,
+            numbers: Hash::of(&numbers),
+        };
+        Ok(Self { entry, padded: Bytes::from_owner(padded) })
+    }
+}
+
+/// The encoded [`Release`] inside [`Draft::padded`], given in pieces.
+pub(crate) fn unpad(pieces: &[Bytes]) -> Bytes {
+    let padded = Bytes::from(pieces.concat());
+    let length = u64::from_le_bytes(*padded.first_chunk().expect("a draft begins with its length"));
+    padded.slice(LENGTH_BYTES..LENGTH_BYTES + length as usize)
+}

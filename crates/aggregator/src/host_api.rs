@@ -1,0 +1,94 @@
+//! What the operator's processes may ask: see [`protocol::service`]. No answer depends on a phone's counts.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    Router,
+    body::Body,
+    extract::{Path, State},
+    http::header::CONTENT_TYPE,
+    response::IntoResponse,
+    routing::{get, post},
+};
+use protocol::{
+    Key, decode, encode,
+    service::{Batch, KEYS_PATH, KeyRequest, MAX_BATCH_BYTES, MAX_BATCH_UPLOADS, STATUS_PATH, UPLOADS_PATH},
+};
+use replica::Unavailable;
+use serde::{Serialize, de::DeserializeOwned};
+use transport::{Problem, read_body};
+
+use crate::{
+    node::{Node, random},
+    state::{Command, Secret},
+};
+
+const BODY_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_KEY_REQUEST_BYTES: usize = 4096;
+
+pub(crate) fn router(node: Arc<Node>) -> Router {
+    Router::new()
+        .route(UPLOADS_PATH, post(uploads))
+        .route(KEYS_PATH, post(key))
+        .route(STATUS_PATH, get(status))
+        .route("/v1/machines/{name}/lost", post(declare_lost))
+        .with_state(node)
+}
+
+async fn uploads(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Problem> {
+    let batch: Batch = read(body, MAX_BATCH_BYTES).await?;
+    if batch.len() > MAX_BATCH_UPLOADS {
+        return Err(Problem::bad_request(
+            "too_many",
+            format!("a batch holds at most {MAX_BATCH_UPLOADS} uploads"),
+        ));
+    }
+    Ok(encode(&node.intake.take(batch).await.map_err(unavailable)?))
+}
+
+async fn key(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Problem> {
+    let mut request: KeyRequest = read(body, MAX_KEY_REQUEST_BYTES).await?;
+    if request.slots.days_touched() != 1 {
+        return Err(Problem::bad_request("bad_slots", "a key's slots must lie within one day"));
+    }
+    request.readers.insert(node.measurement());
+    let held =
+        || node.replica.read(|state| state.key_for(node.group, &request).cloned()).map_err(unavailable);
+    if held()?.is_none() {
+        // Commit point. A key is shown to nobody until a majority holds its secret.
+        let mint =
+            Command::Mint { group: node.group, request: request.clone(), secret: Secret::from(*random()) };
+        node.replica.propose(mint).await.map_err(unavailable)?;
+        node.replica.barrier().await.map_err(unavailable)?;
+    }
+    let terms = held()?.ok_or_else(|| unavailable(Unavailable::CatchingUp))?;
+    let quote =
+        node.hardware.quote(&terms.digest()).map_err(|error| Problem::unavailable("no_quote", error))?;
+    Ok(encode(&Key { terms, quote }))
+}
+
+async fn status(State(node): State<Arc<Node>>) -> impl IntoResponse {
+    let position = node.replica.read(|state| state.catalog().position().clone()).ok();
+    let status = serde_json::json!({
+        "replica": node.replica.status(),
+        "measurement": node.measurement(),
+        "log_size": position.as_ref().map(|position| position.size()),
+        "witnessed_time": position.as_ref().map(|position| position.time()),
+        "open_ids": node.replica.read(|state| state.open_ids()).ok(),
+    });
+    ([(CONTENT_TYPE, "application/json")], status.to_string())
+}
+
+async fn declare_lost(State(node): State<Arc<Node>>, Path(name): Path<String>) -> Result<(), Problem> {
+    node.replica.declare_lost(&name).await.map_err(unavailable)
+}
+
+/// Reads and decodes a request's body.
+pub(crate) async fn read<T: Serialize + DeserializeOwned>(body: Body, limit: usize) -> Result<T, Problem> {
+    decode(&read_body(body, limit, BODY_TIMEOUT).await?)
+        .map_err(|error| Problem::bad_request("malformed", error))
+}
+
+pub(crate) fn unavailable(why: Unavailable) -> Problem {
+    Problem::unavailable("unavailable", why)
+}

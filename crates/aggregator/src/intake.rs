@@ -1,0 +1,105 @@
+//! A batch of uploads, from ciphertext to receipts. Any replica can do this, so the cost of opening is paid once
+//! and spread over the group.
+
+use std::{collections::BTreeMap, sync::Arc, thread::available_parallelism};
+
+use bytes::Bytes;
+use protocol::{
+    Hash, Header, Opener, ReceiptKey, Upload,
+    service::{Batch, Outcome},
+};
+use replica::{Replica, Unavailable};
+use tokio::sync::Semaphore;
+use zeroize::Zeroizing;
+
+use crate::state::{Command, Records, State};
+
+/// Batches being opened or committed. Beyond this the front is told to try elsewhere.
+const MAX_BATCHES_IN_FLIGHT: usize = 64;
+
+pub(crate) struct Intake {
+    replica: Replica<State>,
+    trust: Hash,
+    in_flight: Semaphore,
+    cores: Arc<Semaphore>,
+}
+
+/// A batch in the clear.
+struct OpenedBatch {
+    /// One for each upload. Those that opened say [`Outcome::Retry`] until they have a verdict.
+    outcomes: Vec<Outcome>,
+    records: Vec<Records>,
+    /// For each of `records`: its uploads' places in the batch, and the keys to their receipts.
+    senders: Vec<Vec<(usize, ReceiptKey)>>,
+}
+
+impl Intake {
+    pub fn new(replica: Replica<State>, trust: Hash) -> Self {
+        let cores = Arc::new(Semaphore::new(available_parallelism().map_or(1, usize::from)));
+        Self { replica, trust, in_flight: Semaphore::new(MAX_BATCHES_IN_FLIGHT), cores }
+    }
+
+    /// After an error, the batch may still have been counted; sending it again does no harm.
+    pub async fn take(&self, batch: Batch) -> Result<Vec<Outcome>, Unavailable> {
+        let _in_flight = self.in_flight.try_acquire().map_err(|_| Unavailable::Busy)?;
+        let core = self.cores.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let (replica, trust) = (self.replica.clone(), self.trust);
+        // Off the runtime's threads, where it would hold up Raft's heartbeats.
+        let opening = tokio::task::spawn_blocking(move || {
+            let _core = core;
+            open(&batch, &replica, &trust)
+        });
+        let OpenedBatch { mut outcomes, records, senders } =
+            opening.await.map_err(|_| Unavailable::Stopped)??;
+        if records.is_empty() {
+            return Ok(outcomes);
+        }
+        // Commit point. The verdicts are decided as the command is applied, after a majority's fsync.
+        let verdicts = self.replica.propose(Command::Count(records)).await?;
+        for (verdict, senders) in verdicts.into_iter().zip(senders) {
+            let Some(verdict) = verdict else { continue };
+            for (place, receipt_key) in senders {
+                outcomes[place] = Outcome::Receipt(receipt_key.write(verdict));
+            }
+        }
+        Ok(outcomes)
+    }
+}
+
+fn open(batch: &[Bytes], replica: &Replica<State>, trust: &Hash) -> Result<OpenedBatch, Unavailable> {
+    let mut by_header = BTreeMap::<Header, Vec<_>>::new();
+    for (place, bytes) in batch.iter().enumerate() {
+        if let Ok(upload) = Upload::parse(bytes) {
+            by_header.entry(upload.header).or_default().push((place, upload));
+        }
+    }
+    let mut opened =
+        OpenedBatch { outcomes: vec![Outcome::Invalid; batch.len()], records: vec![], senders: vec![] };
+    for (header, uploads) in by_header {
+        let (secret, record_bytes) = match replica.read(|state| state.recipient(&header))? {
+            Ok(recipient) => recipient,
+            Err(outcome) => {
+                uploads.iter().for_each(|(place, _)| opened.outcomes[*place] = outcome);
+                continue;
+            }
+        };
+        let fitting = uploads.into_iter().filter(|(_, upload)| upload.record_bytes() == record_bytes);
+        let (places, uploads): (Vec<_>, Vec<_>) = fitting.unzip();
+        let mut bytes = Zeroizing::new(Vec::with_capacity(uploads.len() * Records::stride(record_bytes)));
+        let mut senders = Vec::with_capacity(uploads.len());
+        for (place, upload) in
+            places.into_iter().zip(Opener::new(secret.key(), trust, &header).open_all(&uploads))
+        {
+            let Ok(upload) = upload else { continue };
+            bytes.extend_from_slice(&upload.id);
+            bytes.extend_from_slice(&upload.record);
+            senders.push((place, upload.receipt_key));
+            opened.outcomes[place] = Outcome::Retry;
+        }
+        if !senders.is_empty() {
+            opened.records.push(Records { header, bytes: Bytes::from_owner(bytes) });
+            opened.senders.push(senders);
+        }
+    }
+    Ok(opened)
+}

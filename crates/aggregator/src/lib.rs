@@ -1,0 +1,22 @@
+//! The aggregator: the only place outside a phone where its counts are in the clear.
+//!
+//! `state` is what a group's replicas agree on, and does no I/O. The other modules each drive one trip through it:
+//!
+//! - an upload: `host_api` → `intake` → [Raft] → `state` → a receipt;
+//! - the ledger: `following` → [Raft] → `state`, and back out as `close` entries;
+//! - a release: `releasing` → `partial` → `draft` → [Raft] → the ledger → the blob store.
+//!
+//! The host is the adversary. Its configuration says where things are, never whom to trust.
+
+mod config;
+mod draft;
+mod following;
+mod host_api;
+mod intake;
+mod node;
+mod partial;
+mod releasing;
+mod state;
+
+pub use config::HostConfig;
+pub use node::{Fatal, run};

@@ -1,0 +1,112 @@
+//! Starting one replica, and the handles that its tasks share.
+
+use std::{collections::BTreeMap, error::Error, sync::Arc};
+
+use attest::{Hardware, Peers, RaTls};
+use ledger_client::Ledger;
+use protocol::{GroupId, Hash, Trust, decode};
+use replica::Replica;
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    sync::Notify,
+};
+use transport::{Client, Replicas, listen, serve, serve_tls};
+use zeroize::Zeroizing;
+
+use crate::{
+    HostConfig, following, host_api,
+    intake::Intake,
+    partial, releasing,
+    state::{Context, State},
+};
+
+/// Why the aggregator could not start, or had to stop.
+pub type Fatal = Box<dyn Error + Send + Sync>;
+
+/// Why a background step must be tried again. Its text never depends on counts.
+pub(crate) type Setback = Box<dyn Error + Send + Sync>;
+
+/// The largest partial that is accepted from another group.
+const MAX_PARTIAL_BYTES: usize = 1 << 30;
+
+/// One running replica.
+pub(crate) struct Node {
+    pub hardware: Hardware,
+    pub trust: Arc<Trust>,
+    pub group: GroupId,
+    pub replica: Replica<State>,
+    pub intake: Intake,
+    pub ledger: Ledger,
+    /// Attests other groups, whatever their build.
+    pub other_builds: RaTls,
+    pub groups: BTreeMap<GroupId, Replicas>,
+    /// Rung when new ledger entries have reached the state.
+    pub news: Notify,
+}
+
+/// Runs the replica that the chip has launched, until SIGTERM or SIGINT.
+pub async fn run() -> Result<(), Fatal> {
+    let hardware = Hardware::inherited()?;
+    let trust: Arc<Trust> = Arc::new(decode(hardware.trust_configuration())?);
+    trust.ledger.check()?;
+    let host: HostConfig = serde_json::from_slice(hardware.host_configuration())
+        .map_err(|error| format!("the host configuration is not valid: {error}"))?;
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let (from_host, from_groups) = (listen(&host.listen_host).await?, listen(&host.listen_partials).await?);
+
+    let same_build = RaTls::new(&hardware, trust.vendor, Peers::SameBuild)?;
+    let config = replica::Config {
+        deployment: trust.deployment.clone(),
+        group: format!("group {}", host.group),
+        machines: host.machines,
+        me: host.machine,
+        folder: host.folder,
+        sealing_key: hardware.sealing_key()?,
+        tls_client: same_build.client(),
+        tls_server: same_build.server(),
+        checkpoint_every_bytes: host.checkpoint_every_bytes,
+    };
+    let context = Context { trust: trust.clone() };
+    let replica = Replica::start(config, listen(&host.listen_peers).await?, context).await?;
+
+    let other_builds = RaTls::new(&hardware, trust.vendor, Peers::AnyBuild)?;
+    let client = Client::tls(other_builds.client()).with_response_limit(MAX_PARTIAL_BYTES);
+    let groups =
+        host.groups.into_iter().map(|(id, addresses)| (id, Replicas::new(client.clone(), addresses)));
+    let node = Arc::new(Node {
+        group: host.group,
+        intake: Intake::new(replica.clone(), trust.digest()),
+        ledger: Ledger::new(host.ledger, host.token.clone()),
+        groups: groups.collect(),
+        news: Notify::new(),
+        hardware,
+        trust,
+        replica,
+        other_builds,
+    });
+    tracing::info!(group = %node.group, measurement = %node.measurement(), "started");
+
+    tokio::spawn(serve(from_host, host.token.guard(host_api::router(node.clone()))));
+    tokio::spawn(serve_tls(from_groups, node.other_builds.server(), partial::router(node.clone())));
+    let duties = || async { tokio::join!(following::follow(&node), releasing::release(&node)).0 };
+    tokio::select! {
+        never = node.replica.lead(duties) => match never {},
+        failure = node.replica.failed() => Err(failure.into()),
+        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(()),
+    }
+}
+
+impl Node {
+    /// Our own build, as the chip measured it.
+    pub fn measurement(&self) -> Hash {
+        self.hardware.identity().measurement
+    }
+}
+
+/// Fresh bytes from the system's generator.
+pub(crate) fn random() -> Zeroizing<[u8; 32]> {
+    let mut bytes = Zeroizing::new([0; 32]);
+    aws_lc_rs::rand::fill(&mut *bytes).expect("the system's random generator works");
+    bytes
+}

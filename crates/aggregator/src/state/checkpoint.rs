@@ -1,0 +1,113 @@
+//! The state as the parts of a checkpoint. Which parts there are, their sizes, and which are written again all
+//! follow from the ledger and from how many uploads arrived, never from what they held.
+//!
+//! The first part is an outline, which says what the others are, in order.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use protocol::{Closing, Hash, KeyTerms, Malformed, Slot, Slots, decode, encode};
+use replica::{Part, StateMachine};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use super::{Context, Counts, Secret, State, Totals, ids::IdSet, keys::HeldKey, releases::HeldDraft};
+
+const ENTRIES_PER_PART: usize = 1024;
+
+#[derive(Serialize, Deserialize)]
+struct Outline {
+    time: u64,
+    entry_parts: usize,
+    keys: Vec<KeyOutline>,
+    drafts: Vec<HeldDraft>,
+    in_doubt: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct KeyOutline {
+    terms: KeyTerms,
+    secret: Option<Secret>,
+    closings: BTreeMap<Slot, Closing>,
+    /// Each open slot, with its number of ids and of parts.
+    ids: Vec<(Slot, usize, usize)>,
+    counts: Vec<(Hash, Slots)>,
+}
+
+pub(super) fn write(state: &State) -> Vec<Part> {
+    let mut parts = Vec::new();
+    for (number, entries) in state.catalog.entries().chunks(ENTRIES_PER_PART).enumerate() {
+        let (full, entries) = (entries.len() == ENTRIES_PER_PART, entries.to_vec());
+        let role = if full { format!("entries {number}") } else { "last entries".to_owned() };
+        parts.push(part(role, full, move || encode(&entries).into()));
+    }
+    let outline = Outline {
+        time: state.catalog.position().time(),
+        entry_parts: parts.len(),
+        keys: state.keys.values().map(|key| write_key(key, &mut parts)).collect(),
+        drafts: state.drafts.values().cloned().collect(),
+        in_doubt: state.in_doubt,
+    };
+    parts.insert(
+        0,
+        part("outline".to_owned(), false, move || Bytes::from_owner(Zeroizing::new(encode(&outline)))),
+    );
+    parts
+}
+
+fn write_key(key: &HeldKey, parts: &mut Vec<Part>) -> KeyOutline {
+    let name = Hash::from(key.terms.public);
+    for (Slot(slot), ids) in &key.ids {
+        for (number, chunk) in ids.full_chunks().iter().cloned().enumerate() {
+            parts.push(part(format!("{name} ids {slot} {number}"), true, move || chunk));
+        }
+        let last = Bytes::copy_from_slice(ids.last_chunk());
+        parts.push(part(format!("{name} last ids {slot}"), false, move || last));
+    }
+    // Never frozen, even when closed: a transfer that was skipped would tell the host that two clones' counts are equal.
+    for ((job, window), counts) in &key.counts {
+        let totals = counts.totals();
+        parts.push(part(format!("{name} counts {job} {window}"), false, move || totals.to_padded_bytes(&[])));
+    }
+    KeyOutline {
+        terms: key.terms.clone(),
+        secret: key.secret.clone(),
+        closings: key.closings.clone(),
+        ids: key.ids.iter().map(|(slot, ids)| (*slot, ids.len(), ids.full_chunks().len() + 1)).collect(),
+        counts: key.counts.keys().copied().collect(),
+    }
+}
+
+pub(super) fn read(context: &Context, parts: Vec<(String, Bytes)>) -> Result<State, Malformed> {
+    let mut parts = parts.into_iter();
+    let mut next = || parts.next().map(|(_, bytes)| bytes).ok_or(Malformed("checkpoint"));
+    let outline: Outline = decode(&next()?)?;
+    let mut state = State::new(context);
+    for _ in 0..outline.entry_parts {
+        decode::<Vec<Bytes>>(&next()?)?.into_iter().for_each(|entry| drop(state.catalog.push(entry)));
+    }
+    state.catalog.witness(outline.time);
+    for KeyOutline { terms, secret, closings, ids, counts } in outline.keys {
+        let mut key = HeldKey::new(terms, secret, closings);
+        for (slot, count, chunks) in ids {
+            let ids = key.ids.entry(slot).or_insert(IdSet::with_capacity(count));
+            for _ in 0..chunks {
+                next()?.as_chunks().0.iter().for_each(|id| _ = ids.insert(id));
+            }
+        }
+        for (job, window) in counts {
+            let logged = state.catalog.jobs().get(&job).ok_or(Malformed("checkpoint"))?;
+            let counts = key.counts.entry((job, window)).or_insert(Counts::new(&logged.job));
+            counts.absorb(&Totals::from_padded_bytes(&logged.job, &next()?)?);
+        }
+        state.keys.insert(key.terms.public, key);
+    }
+    state.drafts =
+        outline.drafts.into_iter().map(|draft| ((draft.entry.job, draft.entry.slots), draft)).collect();
+    state.in_doubt = outline.in_doubt;
+    Ok(state)
+}
+
+fn part(role: String, frozen: bool, bytes: impl FnOnce() -> Bytes + Send + 'static) -> Part {
+    Part { role, frozen, bytes: Box::new(bytes) }
+}

@@ -1,0 +1,120 @@
+//! Closing slots, and finding out from the ledger that some were lost.
+
+use protocol::{Close, Closing, GroupId, Hash, PublicKey, Slot, Slots};
+
+use super::{State, keys::HeldKey};
+
+/// Phones may have seen a witnessed time this much later than ours, from another quorum of cosignatures.
+const TIME_SLACK_SECONDS: u64 = 600;
+
+impl State {
+    /// Whether acknowledged uploads may be missing from slots that are not marked lost yet.
+    pub fn is_in_doubt(&self) -> bool {
+        self.in_doubt
+    }
+
+    pub fn has_open_slot_before(&self, before: Slot) -> bool {
+        self.live_keys().any(|key| key.open_slots().any(|slot| slot < before))
+    }
+
+    /// What the ledger should say about `group`'s keys and does not yet: how we closed their slots, or that a
+    /// key is gone. To be right about the second, the catalog's time must be fresh.
+    pub fn unlogged_closes(&self, group: GroupId) -> Vec<Close> {
+        let mut closes = Vec::new();
+        if self.in_doubt {
+            return closes;
+        }
+        for key in self.catalog.keys().filter(|key| key.group == group) {
+            let held = self.keys.get(&key.public);
+            for slot in key.slots.iter() {
+                let ours = match held {
+                    Some(held) => held.closings.get(&slot).copied(),
+                    None if slot <= self.last_slot_in_use() => Some(Closing::Lost),
+                    None => Some(Closing::Unused),
+                };
+                match (ours, self.catalog.closing(&key.public, slot)) {
+                    (Some(closing), None) | (Some(closing @ Closing::Lost), Some(Closing::Frozen { .. })) => {
+                        extend(&mut closes, key.public, slot, closing);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        closes
+    }
+
+    pub(super) fn close(&mut self, before: Slot, mark: Hash) {
+        if self.in_doubt {
+            return;
+        }
+        for key in self.keys.values_mut() {
+            for slot in key.open_slots().filter(|slot| *slot < before).collect::<Vec<_>>() {
+                key.close(slot, Closing::Frozen { mark });
+            }
+        }
+    }
+
+    /// The ledger cannot be rolled back, so where it disagrees with us, we were.
+    pub(super) fn compare_closes_with_ledger(&mut self) {
+        for key in self.keys.values_mut().filter(|key| key.secret.is_some()) {
+            for slot in key.terms.slots.iter() {
+                match (self.catalog.closing(&key.terms.public, slot), key.closings.get(&slot).copied()) {
+                    (None, _) | (_, Some(Closing::Lost)) => {}
+                    (Some(logged), ours) if ours == Some(logged) => {}
+                    (Some(Closing::Frozen { .. }), _) => {
+                        key.close(slot, Closing::Lost);
+                        self.in_doubt = true;
+                    }
+                    (Some(logged), _) => key.close(slot, logged),
+                }
+            }
+        }
+    }
+
+    /// Only slots whose close the ledger confirms are known to be whole.
+    pub(super) fn give_up_doubtful_slots(&mut self) {
+        if !std::mem::take(&mut self.in_doubt) {
+            return;
+        }
+        let last = self.last_slot_in_use();
+        for key in self.keys.values_mut() {
+            for slot in key.terms.slots.iter().filter(|slot| *slot <= last) {
+                if self.catalog.closing(&key.terms.public, slot).is_none() {
+                    key.close(slot, Closing::Lost);
+                }
+            }
+        }
+    }
+
+    /// Keys whose secret has not been erased.
+    pub(super) fn live_keys(&self) -> impl Iterator<Item = &HeldKey> {
+        self.keys.values().filter(|key| key.secret.is_some())
+    }
+
+    /// No phone has sealed an upload for a later slot.
+    fn last_slot_in_use(&self) -> Slot {
+        Slot::at(self.catalog.position().time().saturating_add(TIME_SLACK_SECONDS))
+    }
+}
+
+impl HeldKey {
+    pub fn open_slots(&self) -> impl Iterator<Item = Slot> {
+        self.terms.slots.iter().filter(|slot| !self.closings.contains_key(slot))
+    }
+
+    /// The only place where ids are dropped: a slot that has forgotten its ids never counts again.
+    fn close(&mut self, slot: Slot, closing: Closing) {
+        self.closings.insert(slot, closing);
+        self.ids.remove(&slot);
+    }
+}
+
+/// Adds `slot` to the last close if it continues it, or else starts another.
+fn extend(closes: &mut Vec<Close>, key: PublicKey, slot: Slot, closing: Closing) {
+    match closes.last_mut() {
+        Some(last) if (last.key, last.slots.end, last.closing) == (key, slot, closing) => {
+            last.slots.end = slot.plus(1)
+        }
+        _ => closes.push(Close { key, slots: Slots::starting(slot, 1), closing }),
+    }
+}

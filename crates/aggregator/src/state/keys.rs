@@ -1,0 +1,126 @@
+//! The keys that a group holds, and counting what is sent to them.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use protocol::{
+    Closing, GroupId, Hash, Header, KeyTerms, SecretKey, Slot, Slots, UploadId, Verdict,
+    service::{KeyRequest, Outcome},
+};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use super::{Counts, State, ids::IdSet};
+
+pub(super) struct HeldKey {
+    pub terms: KeyTerms,
+    /// Erased once nothing can need it. The rest stays, so that the key is not taken for one that was lost.
+    pub secret: Option<Secret>,
+    /// A slot is open until it is here.
+    pub closings: BTreeMap<Slot, Closing>,
+    /// For open slots only.
+    pub ids: BTreeMap<Slot, IdSet>,
+    /// By job and window.
+    pub counts: BTreeMap<(Hash, Slots), Counts>,
+}
+
+/// An upload key's secret. It is encoded only into Raft's messages and sealed files.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "[u8; 32]", into = "[u8; 32]")]
+pub(crate) struct Secret(Arc<(Zeroizing<[u8; 32]>, SecretKey)>);
+
+/// Opened uploads that share a header: for each, its id and then its record.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Records {
+    pub header: Header,
+    pub bytes: Bytes,
+}
+
+impl State {
+    /// The key that answers `request`, if one is held and can still be used.
+    pub fn key_for(&self, group: GroupId, request: &KeyRequest) -> Option<&KeyTerms> {
+        let usable = |key: &&HeldKey| !key.closings.values().any(|closing| *closing == Closing::Unused);
+        let mut terms = self.keys.values().filter(usable).map(|key| &key.terms);
+        terms.find(|terms| {
+            (terms.group, terms.slots, &terms.readers) == (group, request.slots, &request.readers)
+        })
+    }
+
+    /// The secret that opens uploads with `header` and the size of their records, or else their outcome.
+    pub fn recipient(&self, header: &Header) -> Result<(Secret, usize), Outcome> {
+        let offer = self.catalog.offer(&header.offer).ok_or(Outcome::Unknown)?;
+        if !offer.slots().contains(header.slot) || !offer.keys().iter().any(|key| key.public == header.key) {
+            return Err(Outcome::Invalid);
+        }
+        // Our own terms decide, in case another build has logged our public key under terms of its own.
+        let key = self.keys.get(&header.key).filter(|key| key.terms.slots.contains(header.slot));
+        Ok((key.and_then(|key| key.secret.clone()).ok_or(Outcome::Unknown)?, offer.layout().bytes()))
+    }
+
+    /// How many uploads the open slots hold. The host has seen each arrive.
+    pub fn open_ids(&self) -> usize {
+        self.keys.values().flat_map(|key| key.ids.values()).map(IdSet::len).sum()
+    }
+
+    pub(super) fn mint(&mut self, group: GroupId, request: KeyRequest, secret: Secret) {
+        if self.key_for(group, &request).is_none() {
+            let public = secret.key().public();
+            let terms = KeyTerms { public, group, slots: request.slots, readers: request.readers };
+            self.keys.entry(public).or_insert(HeldKey::new(terms, Some(secret), BTreeMap::new()));
+        }
+    }
+
+    /// Counts each upload whose id is new to its slot.
+    pub(super) fn count(&mut self, Records { header, bytes }: &Records) -> Option<Verdict> {
+        let layout = self.catalog.offer(&header.offer)?.layout();
+        let key = self.keys.get_mut(&header.key)?;
+        if key.closings.contains_key(&header.slot) {
+            return Some(Verdict::Closed);
+        }
+        if self.in_doubt {
+            return None;
+        }
+        let ids = key.ids.entry(header.slot).or_default();
+        let uploads =
+            bytes.chunks_exact(Records::stride(layout.bytes())).filter_map(<[u8]>::split_first_chunk);
+        let fresh: Vec<&[u8]> = uploads.filter(|(id, _)| ids.insert(id)).map(|(_, record)| record).collect();
+        for (section, job) in layout.jobs().enumerate() {
+            if let Some(window) = job.window_at(header.slot) {
+                let counts = key.counts.entry((job.id(), window)).or_insert_with(|| Counts::new(job));
+                counts.add_uploads(&fresh, layout, section);
+            }
+        }
+        Some(Verdict::Saved)
+    }
+}
+
+impl HeldKey {
+    pub fn new(terms: KeyTerms, secret: Option<Secret>, closings: BTreeMap<Slot, Closing>) -> Self {
+        Self { terms, secret, closings, ids: BTreeMap::new(), counts: BTreeMap::new() }
+    }
+}
+
+impl Records {
+    /// The bytes that each upload takes.
+    pub fn stride(record_bytes: usize) -> usize {
+        size_of::<UploadId>() + record_bytes
+    }
+}
+
+impl Secret {
+    pub fn key(&self) -> &SecretKey {
+        &self.0.1
+    }
+}
+
+impl From<[u8; 32]> for Secret {
+    fn from(bytes: [u8; 32]) -> Self {
+        Self(Arc::new((Zeroizing::new(bytes), SecretKey::new(&bytes))))
+    }
+}
+
+impl From<Secret> for [u8; 32] {
+    fn from(secret: Secret) -> Self {
+        *secret.0.0
+    }
+}

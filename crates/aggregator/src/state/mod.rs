@@ -1,0 +1,109 @@
+//! What a group's replicas agree on. Every change is a [`Command`], applied in Raft's order. No I/O.
+
+mod checkpoint;
+mod closing;
+mod counts;
+mod ids;
+mod keys;
+mod releases;
+
+use std::{collections::BTreeMap, error::Error, sync::Arc};
+
+use bytes::Bytes;
+use protocol::{
+    Advance, Catalog, GroupId, Hash, PublicKey, ReleaseEntry, Slot, Slots, Trust, Verdict,
+    service::KeyRequest,
+};
+use replica::{Part, StateMachine};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::{
+    counts::{Counts, Totals},
+    keys::{Records, Secret},
+    releases::{Charged, Due, PartialName, Piece, Withheld},
+};
+use self::{keys::HeldKey, releases::HeldDraft};
+
+pub(crate) struct State {
+    catalog: Catalog,
+    keys: BTreeMap<PublicKey, HeldKey>,
+    /// By job and range.
+    drafts: BTreeMap<(Hash, Slots), HeldDraft>,
+    /// Acknowledged uploads may be missing, and the slots that they were in have not been marked yet.
+    in_doubt: bool,
+}
+
+#[derive(Clone)]
+pub(crate) struct Context {
+    pub trust: Arc<Trust>,
+}
+
+/// Each is harmless when applied a second time.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Command {
+    /// Counts uploads. The reply has a verdict for each [`Records`], or `None` for "retry".
+    Count(Vec<Records>),
+    /// Takes in news from the ledger.
+    Follow(Advance),
+    /// Makes a key from `secret`, unless one that answers `request` is held.
+    Mint { group: GroupId, request: KeyRequest, secret: Secret },
+    /// Freezes every open slot before `before`, and drops its ids.
+    Close { before: Slot, mark: Hash },
+    /// Ends a doubt, by marking every slot that it touches as lost.
+    GiveUpDoubtfulSlots,
+    /// Stores part of a release that has not been charged.
+    Draft(Piece),
+    /// Forgets a release that the blob store now holds.
+    Published(ReleaseEntry),
+}
+
+impl State {
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    fn follow(&mut self, advance: Advance) {
+        let has_entries = !advance.entries().is_empty();
+        if self.catalog.advance(advance) && has_entries {
+            self.compare_closes_with_ledger();
+            self.forget_what_no_release_needs();
+        }
+    }
+}
+
+impl StateMachine for State {
+    type Context = Context;
+    type Command = Command;
+    type Reply = Vec<Option<Verdict>>;
+
+    fn new(context: &Context) -> Self {
+        let catalog = Catalog::new(context.trust.clone());
+        Self { catalog, keys: BTreeMap::new(), drafts: BTreeMap::new(), in_doubt: false }
+    }
+
+    fn apply(&mut self, command: Command) -> Self::Reply {
+        match command {
+            Command::Count(records) => return records.iter().map(|records| self.count(records)).collect(),
+            Command::Follow(advance) => self.follow(advance),
+            Command::Mint { group, request, secret } => self.mint(group, request, secret),
+            Command::Close { before, mark } => self.close(before, mark),
+            Command::GiveUpDoubtfulSlots => self.give_up_doubtful_slots(),
+            Command::Draft(piece) => self.store_draft(piece),
+            Command::Published(entry) => self.forget_draft(&entry),
+        }
+        Vec::new()
+    }
+
+    fn cold_started(&mut self, may_have_lost: bool) {
+        // Keys that were lost whole need no flag: the ledger names them.
+        self.in_doubt |= may_have_lost && !self.keys.is_empty();
+    }
+
+    fn checkpoint(&self) -> Vec<Part> {
+        checkpoint::write(self)
+    }
+
+    fn restore(context: &Context, parts: Vec<(String, Bytes)>) -> Result<Self, Box<dyn Error + Send + Sync>> {
+        Ok(checkpoint::read(context, parts)?)
+    }
+}

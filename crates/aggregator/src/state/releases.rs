@@ -1,0 +1,209 @@
+//! Which releases are due, who may read the counts for them, and when their numbers may leave.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use protocol::{
+    Catalog, CheckedJob, CheckedKey, Closing, Entry, GroupId, Hash, PublicKey, ReleaseEntry, Slot, Slots,
+    Standing, encode,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{State, Totals};
+use crate::draft::unpad;
+
+/// How long after its last slot a key is kept, so that late retries can still be told `closed`.
+const KEPT_FOR_SLOTS: u32 = 24;
+
+/// A release that this group coordinates and has no draft of.
+pub(crate) struct Due {
+    pub job: Arc<CheckedJob>,
+    pub slots: Slots,
+    pub keys: Vec<Arc<CheckedKey>>,
+}
+
+/// Part `number` of the `of` parts of a padded draft.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    pub entry: ReleaseEntry,
+    pub number: usize,
+    pub of: usize,
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct HeldDraft {
+    pub entry: ReleaseEntry,
+    of: usize,
+    pieces: Vec<Bytes>,
+}
+
+/// A draft whose entry the witnessed ledger has charged. There is no other way to a draft's numbers.
+pub(crate) struct Charged(HeldDraft);
+
+/// Names a partial.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct PartialName {
+    pub key: PublicKey,
+    pub job: Hash,
+    pub slots: Slots,
+}
+
+/// Why a partial is not given.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Withheld {
+    #[error("this group does not hold the partial's key")]
+    KeyNotHeld,
+    #[error("the build that asks is not one of the key's readers")]
+    NotAReader,
+    #[error("by this group's ledger, that release cannot be computed now")]
+    NotReady,
+}
+
+impl State {
+    /// The releases that `group` should draft now.
+    pub fn releases_due(&self, group: GroupId) -> Vec<Due> {
+        let outstanding: BTreeMap<_, _> =
+            self.live_keys().flat_map(|key| outstanding(&self.catalog, key.terms.slots)).collect();
+        let due = outstanding.into_iter().filter_map(|((job, slots), standing)| {
+            let Standing::Ready(keys) = standing else { return None };
+            let drafted = self.drafts.get(&(job, slots)).is_some_and(HeldDraft::is_whole);
+            let job = self.catalog.jobs()[&job].job.clone();
+            (!drafted && coordinator(job.id(), slots, &keys) == Some(group)).then_some(Due {
+                job,
+                slots,
+                keys,
+            })
+        });
+        due.collect()
+    }
+
+    /// The job, and its counts in each window, for the partial `name`, if the build `asker` may have them.
+    pub fn partial(
+        &self,
+        name: &PartialName,
+        asker: &Hash,
+    ) -> Result<(Arc<CheckedJob>, Vec<Totals>), Withheld> {
+        let key = self.keys.get(&name.key).ok_or(Withheld::KeyNotHeld)?;
+        if !key.terms.readers.contains(asker) {
+            return Err(Withheld::NotAReader);
+        }
+        let logged = self.catalog.jobs().get(&name.job).ok_or(Withheld::NotReady)?;
+        let release = logged.job.scheduled(name.slots).ok_or(Withheld::NotReady)?;
+        // Counts are erased only when no release needs them, so these are all still here.
+        let needed = self.catalog.standing(logged, &release).needs_counts();
+        let whole = key.terms.slots.within(name.slots).iter().all(|slot| {
+            let ours = key.closings.get(&slot).copied();
+            matches!(ours, Some(Closing::Frozen { .. } | Closing::Unused))
+                && ours == self.catalog.closing(&name.key, slot)
+        });
+        if !needed || !whole {
+            return Err(Withheld::NotReady);
+        }
+        let windows =
+            key.counts.iter().filter(|((job, window), _)| *job == name.job && name.slots.covers(*window));
+        Ok((logged.job.clone(), windows.map(|(_, counts)| counts.totals()).collect()))
+    }
+
+    /// The entries of whole drafts that the ledger has not decided on.
+    pub fn unlogged_releases(&self) -> impl Iterator<Item = ReleaseEntry> {
+        let undecided =
+            |draft: &&HeldDraft| draft.is_whole() && charged(&self.catalog, &draft.entry).is_none();
+        self.drafts.values().filter(undecided).map(|draft| draft.entry)
+    }
+
+    /// The drafts that may leave.
+    pub fn charged_releases(&self) -> Vec<Charged> {
+        let ours = |draft: &&HeldDraft| {
+            draft.is_whole() && charged(&self.catalog, &draft.entry) == Some(draft.entry)
+        };
+        self.drafts.values().filter(ours).cloned().map(Charged).collect()
+    }
+
+    /// A whole draft is never replaced: its entry may be on its way to the ledger.
+    pub(super) fn store_draft(&mut self, Piece { entry, number, of, bytes }: Piece) {
+        if charged(&self.catalog, &entry).is_some() {
+            return;
+        }
+        let empty = || HeldDraft { entry, of, pieces: Vec::new() };
+        let draft = self.drafts.entry((entry.job, entry.slots)).or_insert_with(empty);
+        if number == 0 && draft.entry != entry && !draft.is_whole() {
+            *draft = empty();
+        }
+        if draft.entry == entry && draft.pieces.len() == number {
+            draft.pieces.push(bytes);
+        }
+    }
+
+    pub(super) fn forget_draft(&mut self, entry: &ReleaseEntry) {
+        self.drafts.remove(&(entry.job, entry.slots));
+    }
+
+    pub(super) fn forget_what_no_release_needs(&mut self) {
+        let catalog = &self.catalog;
+        self.drafts.retain(|_, draft| match charged(catalog, &draft.entry) {
+            Some(winner) => winner == draft.entry,
+            None => catalog.index_of(&Entry::Release(draft.entry).id()).is_none(),
+        });
+        let now = Slot::at(catalog.position().time());
+        for key in self.keys.values_mut().filter(|key| key.secret.is_some() && !key.closings.is_empty()) {
+            let outstanding = outstanding(catalog, key.terms.slots);
+            let needed = |job: &Hash, window: &Slots| {
+                outstanding.keys().any(|(j, slots)| j == job && slots.covers(*window))
+            };
+            key.counts.retain(|(job, window), _| needed(job, window));
+            if outstanding.is_empty()
+                && key.open_slots().next().is_none()
+                && now >= key.terms.slots.end.plus(KEPT_FOR_SLOTS)
+            {
+                key.secret = None;
+            }
+        }
+    }
+}
+
+impl Charged {
+    pub fn entry(&self) -> &ReleaseEntry {
+        &self.0.entry
+    }
+
+    /// The encoded release that the entry names.
+    pub fn numbers(self) -> Bytes {
+        unpad(&self.0.pieces)
+    }
+}
+
+impl HeldDraft {
+    fn is_whole(&self) -> bool {
+        self.pieces.len() == self.of
+    }
+}
+
+/// The entry that the ledger charged for the same job and range as `entry`.
+fn charged(catalog: &Catalog, entry: &ReleaseEntry) -> Option<ReleaseEntry> {
+    catalog.jobs().get(&entry.job)?.releases.get(&entry.slots).copied()
+}
+
+/// The releases that cover any of `during` and may still need counts, by job and range.
+fn outstanding(catalog: &Catalog, during: Slots) -> BTreeMap<(Hash, Slots), Standing> {
+    let offered: BTreeSet<_> = catalog.offers_during(during).flat_map(|offer| &offer.offer().jobs).collect();
+    let mut outstanding = BTreeMap::new();
+    for (id, logged) in offered.into_iter().map(|id| (*id, &catalog.jobs()[id])) {
+        for release in logged.job.schedule_during(during) {
+            let standing = catalog.standing(logged, &release);
+            if standing.needs_counts() {
+                outstanding.insert((id, release.slots), standing);
+            }
+        }
+    }
+    outstanding
+}
+
+/// One of the groups whose build may read all of `keys`, chosen so that releases are spread evenly.
+fn coordinator(job: Hash, slots: Slots, keys: &[Arc<CheckedKey>]) -> Option<GroupId> {
+    let allowed = keys.iter().filter(|own| keys.iter().all(|key| key.readers.contains(&own.build())));
+    allowed.map(|key| key.group).min_by_key(|group| Hash::of(&encode(&(job, slots, group))))
+}
