@@ -1,0 +1,73 @@
+//! What the judge found.
+
+use std::fmt;
+
+use serde::Serialize;
+
+/// The verdict on a history. Its `Display` is a table for people.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Judgement {
+    /// P1 to P7, in order.
+    pub promises: Vec<Promise>,
+    /// Why the history is not evidence enough, if it is not. Any of these fails the run.
+    pub gaps: Vec<String>,
+}
+
+/// One promise, and the checks that judge it.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Promise {
+    /// Such as "P1".
+    pub promise: &'static str,
+    /// What is promised.
+    pub says: &'static str,
+    /// The sum over its checks.
+    pub checked: u64,
+    /// The sum over its checks.
+    pub violations: u64,
+    /// Each thing that must hold.
+    pub checks: Vec<Finding>,
+}
+
+/// How one check came out.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Finding {
+    /// A stable name, such as "acknowledged-counted".
+    pub check: &'static str,
+    /// How many cases the history had. None means that this run says nothing about it.
+    pub checked: u64,
+    /// How many of them broke the promise.
+    pub violations: u64,
+    /// The first few that did.
+    pub examples: Vec<String>,
+}
+
+impl Judgement {
+    /// Whether the history is evidence that the promises were kept.
+    pub fn ok(&self) -> bool {
+        self.gaps.is_empty() && self.promises.iter().all(|promise| promise.violations == 0)
+    }
+}
+
+impl fmt::Display for Judgement {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for promise in &self.promises {
+            writeln!(f, "{}  {}", promise.promise, promise.says)?;
+            for finding in &promise.checks {
+                let outcome = match (finding.checked, finding.violations) {
+                    (0, _) => "not exercised".to_owned(),
+                    (_, 0) => "ok".to_owned(),
+                    (_, violations) => format!("BROKEN in {violations}"),
+                };
+                writeln!(f, "    {:<28} {:>10} checked  {outcome}", finding.check, finding.checked)?;
+                finding.examples.iter().try_for_each(|example| writeln!(f, "        {example}"))?;
+            }
+        }
+        self.gaps.iter().try_for_each(|gap| writeln!(f, "Not enough evidence: {gap}"))?;
+        let broken: Vec<_> = self.promises.iter().filter(|p| p.violations > 0).map(|p| p.promise).collect();
+        match (broken.is_empty(), self.gaps.is_empty()) {
+            (true, true) => write!(f, "No promise was broken."),
+            (true, false) => write!(f, "This history cannot show that the promises were kept."),
+            (false, _) => write!(f, "Broken: {}.", broken.join(", ")),
+        }
+    }
+}
