@@ -93,6 +93,16 @@ impl Activity {
         self.since_ms.store(since_ms.min(self.now_ms()), Relaxed);
     }
 
+    fn wrote(&self, outcome: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        match outcome {
+            Poll::Ready(Ok(bytes)) => self.moved(bytes),
+            Poll::Ready(Err(_)) => {}
+            // A pipelined request cannot start until the answer before it is taken. That wait is the client's.
+            Poll::Pending => self.switch(Turn::Handler, Turn::Idle),
+        }
+        outcome
+    }
+
     fn now_ms(&self) -> u64 {
         self.opened.elapsed().as_millis() as u64
     }
@@ -121,9 +131,8 @@ impl AsyncWrite for Watched {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        let written = ready!(Pin::new(&mut self.socket).poll_write(context, bytes))?;
-        self.activity.moved(written);
-        Poll::Ready(Ok(written))
+        let outcome = Pin::new(&mut self.socket).poll_write(context, bytes);
+        self.activity.wrote(outcome)
     }
 
     fn poll_write_vectored(
@@ -131,9 +140,8 @@ impl AsyncWrite for Watched {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let written = ready!(Pin::new(&mut self.socket).poll_write_vectored(context, slices))?;
-        self.activity.moved(written);
-        Poll::Ready(Ok(written))
+        let outcome = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
+        self.activity.wrote(outcome)
     }
 
     fn is_write_vectored(&self) -> bool {
