@@ -45,3 +45,19 @@ impl Image {
         format!("/proc/self/fd/{}", self.memory.as_raw_fd()).into()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    #[test]
+    fn an_image_cannot_be_changed_between_its_measurement_and_its_launch() {
+        let image = Image::load(&std::env::current_exe().unwrap()).unwrap();
+        let mut reopened = File::options().write(true).open(image.path()).unwrap();
+        assert!(reopened.write_all(b"altered").is_err());
+        assert!(reopened.set_len(1).is_err());
+        assert!(reopened.set_len(1 << 30).is_err());
+    }
+}

@@ -69,7 +69,6 @@ fn a_program_is_shielded_from_its_host() {
     let running = Running::start(&vendor().make_chip(), &genuine(), TRUST, Task::Listen);
     assert_eq!(running.report.environment, [""; 0]);
     assert!(!running.report.can_dump_core);
-    assert!(!running.report.can_alter_itself);
     assert_eq!(running.report.group, running.chip.id().cast_signed());
 }
 

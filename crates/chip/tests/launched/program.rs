@@ -1,7 +1,7 @@
 //! The program that the tests launch. It prints a [`Report`], and then does as its host says.
 
 use std::{
-    env, fs,
+    env,
     io::{Read, Write},
     net::{SocketAddr, TcpListener, TcpStream},
     process,
@@ -34,7 +34,6 @@ pub struct Report {
     pub trust: Vec<u8>,
     pub environment: Vec<String>,
     pub can_dump_core: bool,
-    pub can_alter_itself: bool,
     pub id: i32,
     pub group: i32,
     pub address: SocketAddr,
@@ -47,7 +46,6 @@ pub fn vendor() -> Vendor {
 pub fn main() -> anyhow::Result<()> {
     let hardware = Hardware::inherited()?;
     let listener = TcpListener::bind("127.0.0.1:0")?;
-    let itself = fs::OpenOptions::new().write(true).open("/proc/self/exe");
     let report = Report {
         quote: hardware.quote(&QUOTED)?,
         sealing_key: *hardware.sealing_key()?,
@@ -55,7 +53,6 @@ pub fn main() -> anyhow::Result<()> {
         environment: env::vars().map(|(name, _)| name).collect(),
         can_dump_core: dumpable_behavior()? != DumpableBehavior::NotDumpable
             || getrlimit(Resource::Core).maximum != Some(0),
-        can_alter_itself: itself.and_then(|mut file| file.write_all(b"\x7f")).is_ok(),
         id: process::id().cast_signed(),
         group: getpgrp().as_raw_pid(),
         address: listener.local_addr()?,
