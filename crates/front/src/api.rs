@@ -1,0 +1,220 @@
+//! The engineers' JSON API: its documents, and a typed [`Client`].
+//!
+//! | Request | Needs | Answer |
+//! |---|---|---|
+//! | `POST /api/files`, any bytes | publisher | [`Stored`] |
+//! | `POST /api/builds`, a [`Build`](protocol::Build) whose binary is stored | publisher | [`Published`] |
+//! | `POST /api/models`, a [`Model`](protocol::Model) whose files are stored | publisher | [`Published`] |
+//! | `POST /api/jobs`, a [`Job`] | engineer | [`JobReport`] |
+//! | `GET /api/jobs` | reader | every [`JobSummary`], oldest first |
+//! | `GET /api/jobs/{id}` | reader | [`JobReport`] |
+//! | `GET /api/jobs/{id}/releases` | reader | every [`ReleaseSummary`] |
+//! | `GET /api/jobs/{id}/releases/{start}/{end}` | reader | [`ReleaseReport`] |
+//! | `GET /api/jobs/{id}/releases/{start}/{end}/raw` | reader | the bytes that the ledger's entry names |
+//! | `GET /api/time` | reader | [`Time`] |
+//!
+//! Every request is safe to repeat. A refusal is an RFC 9457 problem. A release that is not out has its
+//! [`ReleaseStanding::code`] as the problem's code: 409 if it may yet come, 410 if it never will.
+
+mod client;
+mod tokens;
+
+use privacy::{Budget, Fraction};
+use protocol::{Hash, Job, Slots, Value};
+use serde::{Deserialize, Serialize};
+
+pub use client::{Client, Error, tls_client};
+pub use tokens::{Role, TokenGrant};
+
+/// The deployment's clock, as one front knows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Time {
+    /// In Unix seconds.
+    pub witnessed_time: u64,
+    /// Entries in the witnessed ledger.
+    pub log_size: u64,
+}
+
+/// A file is in the public blob store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stored {
+    /// Its name there.
+    pub hash: Hash,
+}
+
+/// An entry is in the witnessed ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Published {
+    /// The entry's id.
+    pub id: Hash,
+    /// Its place in the log.
+    pub index: u64,
+}
+
+/// One line about a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobSummary {
+    /// The id of its entry.
+    pub id: Hash,
+    /// For people. Not unique.
+    pub name: String,
+    /// When it collects.
+    pub slots: Slots,
+    /// Where witnessed time lies against those slots.
+    pub state: JobState,
+    /// How many releases it will have.
+    pub releases_scheduled: usize,
+    /// How many of them the ledger has charged.
+    pub releases_charged: usize,
+    /// `None` for a job without noise.
+    pub spending: Option<Spending>,
+}
+
+/// Whether a job collects now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum JobState {
+    /// Not yet.
+    Scheduled,
+    /// Yes.
+    Running,
+    /// No longer. Its last releases may still be to come.
+    Ended,
+}
+
+/// What a job's releases so far have cost the phone that they cost most.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Spending {
+    /// The published total.
+    pub budget: Budget,
+    /// At the published delta. It grows faster at first: epsilons do not add up, their squares nearly do.
+    pub epsilon_spent: f64,
+    /// The published epsilon, less what is spent.
+    pub epsilon_left: f64,
+}
+
+/// All about a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobReport {
+    /// Where it stands.
+    pub summary: JobSummary,
+    /// As logged, which differs from what was sent if long lists of names became blobs.
+    pub job: Job,
+}
+
+/// One line about a scheduled release.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReleaseSummary {
+    /// What it covers.
+    pub slots: Slots,
+    /// What it spends of the budget for those slots.
+    pub share: Fraction,
+    /// Whether it can be read.
+    pub standing: ReleaseStanding,
+}
+
+/// Whether a scheduled release can be read, and if not, why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReleaseStanding {
+    /// Its slots are not all closed.
+    Open,
+    /// They are, and the aggregators are at work on it.
+    Pending,
+    /// It can be read, now and for good.
+    Released,
+    /// Some of its uploads may be lost, so it will never be released.
+    Lost,
+    /// Phones were never offered the job in its slots.
+    NotCollected,
+    /// Entries that the schedule did not call for have used up its share of the budget.
+    Unaffordable,
+}
+
+impl ReleaseStanding {
+    /// Its name in JSON, and the code of the problem that a request for its numbers gets.
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::Open => "open",
+            Self::Pending => "pending",
+            Self::Released => "released",
+            Self::Lost => "lost",
+            Self::NotCollected => "not_collected",
+            Self::Unaffordable => "unaffordable",
+        }
+    }
+
+    /// What it means, for people.
+    pub fn explanation(self) -> &'static str {
+        match self {
+            Self::Open => {
+                "its window is still open; it comes out by itself about an hour after the window ends"
+            }
+            Self::Pending => "its window has closed and the release is being made; try again shortly",
+            Self::Released => "it is out",
+            Self::Lost => "some of its uploads may be lost, so it will never be released",
+            Self::NotCollected => {
+                "phones were never offered the job in those hours, so there is nothing to release"
+            }
+            Self::Unaffordable => "entries outside the job's schedule have used up its share of the budget",
+        }
+    }
+
+    /// Whether it will stay as it is.
+    pub fn is_final(self) -> bool {
+        !matches!(self, Self::Open | Self::Pending)
+    }
+}
+
+/// A release's numbers, with their names and their errors.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReleaseReport {
+    /// The job's id.
+    pub job: Hash,
+    /// What it covers.
+    pub slots: Slots,
+    /// The hash that the ledger's entry gives for the raw release.
+    pub numbers: Hash,
+    /// What each row's labels are.
+    pub dimensions: Vec<String>,
+    /// What each row's estimates are: `uploads`, then the job's counters.
+    pub columns: Vec<Column>,
+    /// A cohort appears only if its noisy count of uploads reaches this.
+    pub threshold: u64,
+    /// How many of the job's cohorts are not among the rows. Their counts are unknown, not zero.
+    pub withheld: u64,
+    /// The cohorts that were released, in order.
+    pub rows: Vec<LabelledRow>,
+}
+
+/// One number that every released cohort has.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Column {
+    /// Its name.
+    pub name: String,
+    /// Of the noise in it.
+    pub standard_deviation: f64,
+}
+
+/// One released cohort.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LabelledRow {
+    /// Its number in the raw release.
+    pub cohort: u64,
+    /// Its value in each dimension.
+    pub labels: Vec<Value>,
+    /// One for each column.
+    pub estimates: Vec<Estimate>,
+}
+
+/// A noisy total. The interval holds the true total at least 95 times in 100, except for the uploads of a
+/// cohort near the threshold, which is likelier to appear when its noise is high.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Estimate {
+    /// As released. Noise can make it negative.
+    pub value: i64,
+    /// The interval's lower end.
+    pub low: i64,
+    /// Its upper end.
+    pub high: i64,
+}

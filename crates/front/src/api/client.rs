@@ -1,0 +1,164 @@
+//! Calling the engineers' API.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use protocol::{Build, Hash, Job, Model, Slots};
+use rustls::{
+    ClientConfig, RootCertStore,
+    crypto::aws_lc_rs::default_provider,
+    pki_types::{CertificateDer, pem::PemObject},
+};
+use serde::{Serialize, de::DeserializeOwned};
+use transport::{CallError, Method, Problem, Replicas, Token};
+
+use super::{JobReport, JobSummary, Published, ReleaseReport, ReleaseSummary, Stored, Time};
+
+/// Longer than a front waits for the ledger, so that its reason arrives.
+const TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_ANSWER_BYTES: usize = 1 << 30;
+
+/// A client of any of a deployment's fronts. It moves to the next when one is down.
+#[derive(Clone)]
+pub struct Client {
+    fronts: Replicas,
+    timeout: Duration,
+}
+
+/// Why a call failed.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// No front answered.
+    #[error(transparent)]
+    Unreachable(#[from] CallError),
+    /// A front said no.
+    #[error(transparent)]
+    Refused(#[from] Problem),
+    /// A front's answer made no sense.
+    #[error("the front's answer is not what this version of Tally expects: {0}")]
+    Garbled(String),
+}
+
+impl Error {
+    /// The problem's code, if a front refused.
+    pub fn code(&self) -> Option<&str> {
+        match self {
+            Self::Refused(problem) => Some(&problem.code),
+            Self::Unreachable(_) | Self::Garbled(_) => None,
+        }
+    }
+
+    /// Whether the deployment is down or starting, so that the same call may soon work.
+    pub fn is_transient(&self) -> bool {
+        match self {
+            Self::Unreachable(_) => true,
+            Self::Refused(problem) => problem.status.is_server_error(),
+            Self::Garbled(_) => false,
+        }
+    }
+}
+
+/// TLS that trusts one certificate authority, given as PEM, and no other.
+pub fn tls_client(ca_pem: &str) -> anyhow::Result<Arc<ClientConfig>> {
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(ca_pem.as_bytes())?)?;
+    let builder = ClientConfig::builder_with_provider(Arc::new(default_provider()));
+    Ok(Arc::new(
+        builder
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots)
+            .with_no_client_auth(),
+    ))
+}
+
+impl Client {
+    /// A client of the fronts at these `host:port` addresses. See [`tls_client`].
+    pub fn new(fronts: Vec<String>, tls: Arc<ClientConfig>, token: Token) -> Self {
+        let client = transport::Client::tls(tls).with_token(token).with_response_limit(MAX_ANSWER_BYTES);
+        Self { fronts: Replicas::new(client, fronts), timeout: TIMEOUT }
+    }
+
+    /// Gives each front this long to answer, in place of a minute.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// Witnessed time.
+    pub async fn time(&self) -> Result<Time, Error> {
+        self.get("/api/time").await
+    }
+
+    /// Stores an aggregator binary and logs it.
+    pub async fn publish_build(&self, binary: Bytes, commit: &str) -> Result<Published, Error> {
+        let build = Build { measurement: self.store(binary).await?, commit: commit.to_owned() };
+        self.post("/api/builds", &build).await
+    }
+
+    /// Stores a model's files, by name, and logs its manifest.
+    pub async fn publish_model(
+        &self,
+        version: u32,
+        files: impl IntoIterator<Item = (String, impl Into<Bytes>)>,
+    ) -> Result<Published, Error> {
+        let mut model = Model { version, files: BTreeMap::new() };
+        for (name, contents) in files {
+            model.files.insert(name, self.store(contents.into()).await?);
+        }
+        self.post("/api/models", &model).await
+    }
+
+    /// Logs a calibrated job, unless it is logged already.
+    pub async fn create_job(&self, job: &Job) -> Result<JobReport, Error> {
+        self.post("/api/jobs", job).await
+    }
+
+    /// Every job, oldest first.
+    pub async fn jobs(&self) -> Result<Vec<JobSummary>, Error> {
+        self.get("/api/jobs").await
+    }
+
+    /// One job.
+    pub async fn job(&self, id: Hash) -> Result<JobReport, Error> {
+        self.get(&format!("/api/jobs/{id}")).await
+    }
+
+    /// A job's whole schedule, by first slot and then by length.
+    pub async fn releases(&self, job: Hash) -> Result<Vec<ReleaseSummary>, Error> {
+        self.get(&format!("/api/jobs/{job}/releases")).await
+    }
+
+    /// One release's numbers.
+    pub async fn release(&self, job: Hash, slots: Slots) -> Result<ReleaseReport, Error> {
+        self.get(&release_path(job, slots)).await
+    }
+
+    /// One encoded [`Release`](protocol::Release), exactly as the ledger's entry hashes it.
+    pub async fn raw_release(&self, job: Hash, slots: Slots) -> Result<Bytes, Error> {
+        self.call(Method::GET, &format!("{}/raw", release_path(job, slots)), Bytes::new()).await
+    }
+
+    async fn store(&self, file: Bytes) -> Result<Hash, Error> {
+        parse(&self.call(Method::POST, "/api/files", file).await?).map(|Stored { hash }| hash)
+    }
+
+    async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+        parse(&self.call(Method::GET, path, Bytes::new()).await?)
+    }
+
+    async fn post<T: DeserializeOwned>(&self, path: &str, document: &impl Serialize) -> Result<T, Error> {
+        let body = serde_json::to_vec(document).expect("our documents always encode");
+        parse(&self.call(Method::POST, path, body.into()).await?)
+    }
+
+    async fn call(&self, method: Method, path: &str, body: Bytes) -> Result<Bytes, Error> {
+        Ok(self.fronts.call(method, path, body, self.timeout).await?.ok()?.body)
+    }
+}
+
+fn release_path(job: Hash, slots: Slots) -> String {
+    format!("/api/jobs/{job}/releases/{}/{}", slots.start.0, slots.end.0)
+}
+
+fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {
+    serde_json::from_slice(body).map_err(|error| Error::Garbled(error.to_string()))
+}

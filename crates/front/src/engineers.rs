@@ -1,0 +1,104 @@
+//! The server of the engineers' [`api`](crate::api). It answers from the mirror, and writes to the ledger.
+
+mod auth;
+mod jobs;
+mod publish;
+mod releases;
+mod report;
+
+use std::{
+    collections::HashSet,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use axum::{
+    Json, Router,
+    body::Body,
+    extract::State,
+    middleware::from_fn_with_state,
+    routing::{get, post},
+};
+use ledger_client::{Ledger, LedgerError};
+use protocol::{Catalog, Hash, LoggedJob};
+use serde::de::DeserializeOwned;
+use transport::{Problem, read_body};
+
+use crate::{
+    api::{Role, Time, TokenGrant},
+    mirror::Mirror,
+};
+
+/// Room for a job with a million names.
+const MAX_DOCUMENT_BYTES: usize = 32 << 20;
+const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// What the handlers share.
+#[derive(Clone)]
+struct Shared {
+    mirror: Mirror,
+    ledger: Ledger,
+    /// Releases known to be in the blob store, which never gives one up. At most one for each entry.
+    released: Arc<Mutex<HashSet<Hash>>>,
+}
+
+/// Every route under `/api/`.
+pub fn router(mirror: Mirror, ledger: Ledger, tokens: Vec<TokenGrant>) -> Router {
+    let tokens: Arc<[TokenGrant]> = tokens.into();
+    let only = |role| from_fn_with_state((role, tokens.clone()), auth::require);
+    let publishing = Router::new()
+        .route("/api/files", post(publish::file))
+        .route("/api/builds", post(publish::build))
+        .route("/api/models", post(publish::model));
+    let creating = Router::new().route("/api/jobs", post(jobs::create));
+    let reading = Router::new()
+        .route("/api/time", get(time))
+        .route("/api/jobs", get(jobs::list))
+        .route("/api/jobs/{id}", get(jobs::show))
+        .route("/api/jobs/{id}/releases", get(releases::list))
+        .route("/api/jobs/{id}/releases/{start}/{end}", get(releases::labelled))
+        .route("/api/jobs/{id}/releases/{start}/{end}/raw", get(releases::raw));
+    publishing
+        .route_layer(only(Role::Publisher))
+        .merge(creating.route_layer(only(Role::Engineer)))
+        .merge(reading.route_layer(only(Role::Reader)))
+        .with_state(Shared { mirror, ledger, released: Arc::default() })
+}
+
+async fn time(State(shared): State<Shared>) -> Result<Json<Time>, Problem> {
+    shared.read(|catalog| {
+        Ok(Json(Time { witnessed_time: catalog.position().time(), log_size: catalog.position().size() }))
+    })
+}
+
+impl Shared {
+    fn read<T>(&self, look: impl FnOnce(&Catalog) -> Result<T, Problem>) -> Result<T, Problem> {
+        self.mirror.read(look).unwrap_or_else(|| {
+            let detail = "this front has no witnessed checkpoint yet; `tally status` shows what is missing";
+            Err(Problem::unavailable("starting", detail))
+        })
+    }
+
+    /// Looks at the job that a path names.
+    fn read_job<T>(
+        &self,
+        id: &str,
+        look: impl FnOnce(&Catalog, &LoggedJob) -> Result<T, Problem>,
+    ) -> Result<T, Problem> {
+        let id: Hash =
+            id.parse().map_err(|_| Problem::bad_request("bad_id", "a job's id is 64 hex digits"))?;
+        let unknown =
+            || Problem::not_found("unknown_job", format!("there is no job {id}; see `tally job list`"));
+        self.read(|catalog| look(catalog, catalog.jobs().get(&id).ok_or_else(unknown)?))
+    }
+}
+
+async fn read_document<T: DeserializeOwned>(body: Body) -> Result<T, Problem> {
+    serde_json::from_slice(&read_body(body, MAX_DOCUMENT_BYTES, BODY_TIMEOUT).await?).map_err(|error| {
+        Problem::bad_request("bad_json", format!("the body is not the JSON expected: {error}"))
+    })
+}
+
+fn ledger_down(error: LedgerError) -> Problem {
+    Problem::unavailable("ledger_unavailable", format!("{error}; it is safe to try again"))
+}

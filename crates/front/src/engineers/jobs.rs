@@ -1,0 +1,134 @@
+//! Creating jobs, and saying where they stand.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use axum::{
+    Json,
+    body::Body,
+    extract::{Path, State},
+};
+use bytes::Bytes;
+use ledger_client::Shelf;
+use protocol::{
+    Catalog, CheckedJob, Domain, Entry, Hash, Job, JobError, Layout, LoggedJob, MAX_ENTRY_BYTES, Slot,
+    decode, encode,
+};
+use transport::{Problem, StatusCode};
+
+use super::{Shared, ledger_down, read_document, report::spending};
+use crate::api::{JobReport, JobState, JobSummary};
+
+pub(super) async fn create(State(shared): State<Shared>, body: Body) -> Result<Json<JobReport>, Problem> {
+    let mut job: Job = read_document(body).await?;
+    let trust = shared.read(|catalog| Ok(catalog.trust().clone()))?;
+    // Checked first as it came: once names are in a blob, the check cannot see them.
+    job.clone().check(&trust).map_err(bad_job)?;
+    shared.check_listed_names(&job).await?;
+    let lists = move_long_lists_out(&mut job);
+    let job = Arc::new(job.check(&trust).map_err(bad_job)?);
+    let id = job.id().to_string();
+    if let Ok(report) = shared.read_job(&id, describe) {
+        return Ok(report);
+    }
+    shared.read(|catalog| check_admissible(catalog, &job))?;
+    for list in lists {
+        shared.ledger.put_blob(Shelf::Public, list).await.map_err(ledger_down)?;
+    }
+    shared.log(Entry::Job(Job::clone(&job))).await?;
+    shared.read_job(&id, describe)
+}
+
+pub(super) async fn list(State(shared): State<Shared>) -> Result<Json<Vec<JobSummary>>, Problem> {
+    shared.read(|catalog| {
+        let mut jobs: Vec<_> = catalog.jobs().values().map(|logged| summary(catalog, logged)).collect();
+        jobs.sort_by_key(|job| catalog.index_of(&job.id));
+        Ok(Json(jobs))
+    })
+}
+
+pub(super) async fn show(
+    State(shared): State<Shared>,
+    Path(id): Path<String>,
+) -> Result<Json<JobReport>, Problem> {
+    shared.read_job(&id, describe)
+}
+
+impl Shared {
+    /// Lists that the caller stored himself must be what the job says that they are.
+    async fn check_listed_names(&self, job: &Job) -> Result<(), Problem> {
+        for dimension in &job.dimensions {
+            let Domain::Listed { blob, count } = &dimension.domain else { continue };
+            let names: Vec<String> = decode(&self.stored_file(blob).await?).unwrap_or_default();
+            if names.len() as u64 != *count || names.iter().collect::<BTreeSet<_>>().len() != names.len() {
+                let detail = format!("file {blob} is not an encoded list of {count} different names");
+                return Err(Problem::bad_request("bad_job", detail));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Turns lists of names into blobs, longest first, until the job fits in an entry. Returns the blobs.
+fn move_long_lists_out(job: &mut Job) -> Vec<Bytes> {
+    let mut lists: Vec<(usize, Bytes)> = (job.dimensions.iter().enumerate())
+        .filter_map(|(index, dimension)| match &dimension.domain {
+            Domain::Names(names) => Some((index, encode(names).into())),
+            Domain::Range { .. } | Domain::Listed { .. } => None,
+        })
+        .collect();
+    lists.sort_by_key(|(_, list)| list.len());
+    let mut blobs = Vec::new();
+    while encode(&Entry::Job(job.clone())).len() > MAX_ENTRY_BYTES
+        && let Some((index, list)) = lists.pop()
+    {
+        let domain = &mut job.dimensions[index].domain;
+        *domain = Domain::Listed { blob: Hash::of(&list), count: domain.size() };
+        blobs.push(list);
+    }
+    blobs
+}
+
+/// Refuses a job that phones could not be offered from start to end.
+fn check_admissible(catalog: &Catalog, job: &Arc<CheckedJob>) -> Result<(), Problem> {
+    let (first, now) = (job.slots.start, Slot::at(catalog.position().time()));
+    if first < now {
+        let detail = format!("the job's first hour is {} h in the past; start it later", now.0 - first.0);
+        return Err(Problem::new(StatusCode::CONFLICT, "starts_in_past", detail));
+    }
+    let others = catalog.jobs().values().map(|logged| &logged.job).filter(|j| j.slots.overlaps(job.slots));
+    let together: Vec<_> = others.chain([job]).collect();
+    // An upload is at its largest in an hour in which some job starts.
+    let starts: BTreeSet<Slot> = together.iter().map(|other| other.slots.start.max(first)).collect();
+    let running = |slot| together.iter().filter(|j| j.slots.contains(slot)).map(|j| Arc::clone(j)).collect();
+    if starts.into_iter().any(|slot| Layout::new(running(slot)).is_none()) {
+        let detail = "with the jobs already logged, an upload would be too large; lower `max_cohorts`, use \
+                      fewer counters, or start after some of them end";
+        return Err(Problem::new(StatusCode::CONFLICT, "upload_too_large", detail));
+    }
+    Ok(())
+}
+
+fn describe(catalog: &Catalog, logged: &LoggedJob) -> Result<Json<JobReport>, Problem> {
+    Ok(Json(JobReport { summary: summary(catalog, logged), job: Job::clone(&logged.job) }))
+}
+
+fn summary(catalog: &Catalog, logged: &LoggedJob) -> JobSummary {
+    let (job, now) = (&logged.job, Slot::at(catalog.position().time()));
+    JobSummary {
+        id: job.id(),
+        name: job.name.clone(),
+        slots: job.slots,
+        state: match now {
+            now if now < job.slots.start => JobState::Scheduled,
+            now if now < job.slots.end => JobState::Running,
+            _ => JobState::Ended,
+        },
+        releases_scheduled: job.schedule().len(),
+        releases_charged: logged.releases.len(),
+        spending: spending(job, logged.releases.values().map(|entry| (entry.slots, entry.share))),
+    }
+}
+
+fn bad_job(error: JobError) -> Problem {
+    Problem::bad_request("bad_job", error)
+}

@@ -1,0 +1,90 @@
+//! Putting files in the blob store and entries in the ledger.
+
+use std::{slice, time::Duration};
+
+use axum::{Json, body::Body, extract::State};
+use bytes::Bytes;
+use ledger_client::{MAX_BLOB_BYTES, Shelf};
+use protocol::{Build, Entry, Hash, MAX_ENTRY_BYTES, Model, encode};
+use tokio::time::{sleep, timeout};
+use transport::{Problem, StatusCode, read_body};
+
+use super::{BODY_TIMEOUT, Shared, ledger_down, read_document};
+use crate::api::{Published, Stored};
+
+/// Long enough to outlast an election in the ledger.
+const LOG_TIMEOUT: Duration = Duration::from_secs(20);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// A change of the mirror can slip between a look and the wait for the next one.
+const LOOK_AGAIN: Duration = Duration::from_millis(50);
+
+pub(super) async fn file(State(shared): State<Shared>, body: Body) -> Result<Json<Stored>, Problem> {
+    let file = read_body(body, MAX_BLOB_BYTES, BODY_TIMEOUT).await?;
+    let hash = shared.ledger.put_blob(Shelf::Public, file).await.map_err(ledger_down)?;
+    Ok(Json(Stored { hash }))
+}
+
+pub(super) async fn build(State(shared): State<Shared>, body: Body) -> Result<Json<Published>, Problem> {
+    let build: Build = read_document(body).await?;
+    if build.commit.trim().is_empty() {
+        return Err(Problem::bad_request("bad_build", "name the commit from which auditors can rebuild it"));
+    }
+    shared.stored_file(&build.measurement).await?;
+    shared.log(Entry::Build(build)).await.map(Json)
+}
+
+pub(super) async fn model(State(shared): State<Shared>, body: Body) -> Result<Json<Published>, Problem> {
+    let model: Model = read_document(body).await?;
+    if model.files.is_empty() {
+        return Err(Problem::bad_request("bad_model", "a model needs at least one file"));
+    }
+    // Jobs tell models apart by version alone.
+    shared.read(|catalog| {
+        let same_version: Vec<_> = catalog.models().values().filter(|m| m.version == model.version).collect();
+        if same_version.is_empty() || same_version.contains(&&model) {
+            return Ok(());
+        }
+        let detail = format!("version {} is logged with other files; choose a new version", model.version);
+        Err(Problem::new(StatusCode::CONFLICT, "version_taken", detail))
+    })?;
+    for hash in model.files.values() {
+        shared.stored_file(hash).await?;
+    }
+    shared.log(Entry::Model(model)).await.map(Json)
+}
+
+impl Shared {
+    /// A file that an entry is about to name. The ledger is for good, so it must not name what is not there.
+    pub(super) async fn stored_file(&self, hash: &Hash) -> Result<Bytes, Problem> {
+        self.ledger.blob(Shelf::Public, hash).await.map_err(ledger_down)?.ok_or_else(|| {
+            Problem::bad_request(
+                "missing_file",
+                format!("file {hash} is not stored; POST it to /api/files first"),
+            )
+        })
+    }
+
+    /// Logs `entry`, and returns once this front's own answers show it.
+    pub(super) async fn log(&self, entry: Entry) -> Result<Published, Problem> {
+        if encode(&entry).len() > MAX_ENTRY_BYTES {
+            let detail =
+                format!("an entry may take at most {MAX_ENTRY_BYTES} bytes; shorten its lists and names");
+            return Err(Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", detail));
+        }
+        let id = entry.id();
+        let mut obstacle = Problem::unavailable("not_witnessed", "the entry is not witnessed yet; try again");
+        let logging = async {
+            while let Err(error) = self.ledger.append(slice::from_ref(&entry)).await {
+                obstacle = ledger_down(error);
+                sleep(RETRY_PAUSE).await;
+            }
+            loop {
+                match self.mirror.read(|catalog| catalog.index_of(&id)).flatten() {
+                    Some(index) => return Published { id, index },
+                    None => timeout(LOOK_AGAIN, self.mirror.changed()).await.ok(),
+                };
+            }
+        };
+        timeout(LOG_TIMEOUT, logging).await.map_err(|_| obstacle)
+    }
+}
