@@ -14,6 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::{Method, StatusCode};
 use protocol::{Advance, Entry, FollowError, LogPosition, LogUpdate, Malformed, decode, encode};
+use serde::{Deserialize, Serialize};
 use tlog::{Hash, Policy, Witnessed};
 use transport::{CallError, Client, Problem, Replicas, Token};
 
@@ -37,7 +38,7 @@ const MAX_UNCHECKED_BYTES: usize = 1 << 30;
 pub struct Ledger(Replicas);
 
 /// Who may read a blob.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Shelf {
     /// Anyone: builds, models and long lists of names.
     Public,
