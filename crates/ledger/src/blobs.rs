@@ -1,0 +1,84 @@
+//! The blob store. A blob is kept as pieces named by their hashes, so that a large one travels as many
+//! small commands, a retry adds nothing twice, and no piece is written to a checkpoint more than once.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use ledger_client::Shelf;
+use replica::Part;
+use serde::{Deserialize, Serialize};
+use tlog::Hash;
+
+/// Small enough that heartbeats and checkpoints pass between two pieces.
+const PIECE_BYTES: usize = 1 << 20;
+
+/// Both shelves.
+#[derive(Default)]
+pub(crate) struct Blobs {
+    pieces: BTreeMap<Hash, Bytes>,
+    index: Index,
+}
+
+/// The pieces of each blob, in order.
+pub(crate) type Index = BTreeMap<(Shelf, Hash), Vec<Hash>>;
+
+/// Stores one piece.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Command {
+    piece: Bytes,
+    /// Comes with the last piece. Until then the blob cannot be read.
+    completes: Option<((Shelf, Hash), Vec<Hash>)>,
+}
+
+/// The name of `blob`, and the commands that store it when applied in order.
+pub(crate) fn split(shelf: Shelf, blob: &[u8]) -> (Hash, Vec<Command>) {
+    let mut pieces: Vec<Bytes> = blob.chunks(PIECE_BYTES).map(Bytes::copy_from_slice).collect();
+    let (name, hashes) = (Hash::of(blob), pieces.iter().map(|piece| Hash::of(piece)).collect());
+    let last = Command { piece: pieces.pop().unwrap_or_default(), completes: Some(((shelf, name), hashes)) };
+    (name, pieces.into_iter().map(|piece| Command { piece, completes: None }).chain([last]).collect())
+}
+
+impl Blobs {
+    /// False if an earlier piece is missing, which takes a rollback in the middle of an upload.
+    pub fn apply(&mut self, Command { piece, completes }: Command) -> bool {
+        self.pieces.entry(Hash::of(&piece)).or_insert(piece);
+        let Some((blob, hashes)) = completes else { return true };
+        let whole = self.has_all(&hashes);
+        if whole {
+            self.index.insert(blob, hashes);
+        }
+        whole
+    }
+
+    /// False for a piece that an earlier upload left here.
+    pub fn needs(&self, command: &Command) -> bool {
+        command.completes.is_some() || !self.pieces.contains_key(&Hash::of(&command.piece))
+    }
+
+    /// The pieces of a blob, in order.
+    pub fn get(&self, shelf: Shelf, name: Hash) -> Option<Vec<Bytes>> {
+        self.index.get(&(shelf, name))?.iter().map(|hash| self.pieces.get(hash).cloned()).collect()
+    }
+
+    pub fn index(&self) -> &Index {
+        &self.index
+    }
+
+    /// A frozen part for each piece.
+    pub fn parts(&self) -> impl Iterator<Item = Part> {
+        self.pieces.iter().map(|(hash, piece)| {
+            let piece = piece.clone();
+            Part { role: format!("piece-{hash}"), frozen: true, bytes: Box::new(|| piece) }
+        })
+    }
+
+    /// `None` if a piece is missing.
+    pub fn restore(index: Index, pieces: impl Iterator<Item = Bytes>) -> Option<Self> {
+        let blobs = Self { pieces: pieces.map(|piece| (Hash::of(&piece), piece)).collect(), index };
+        blobs.index.values().all(|hashes| blobs.has_all(hashes)).then_some(blobs)
+    }
+
+    fn has_all(&self, hashes: &[Hash]) -> bool {
+        hashes.iter().all(|hash| self.pieces.contains_key(hash))
+    }
+}

@@ -1,0 +1,88 @@
+//! One replica's configuration.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+};
+
+use anyhow::{Context, Result, ensure};
+use host::Seed;
+use protocol::{GroupId, Trust};
+use replica::Machine;
+use serde::{Deserialize, Serialize};
+use tlog::Signer;
+use transport::{Client, Token};
+use witness::client::Witness;
+
+/// Everything that one ledger replica needs. Addresses are `host:port`.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// This machine's name: one of `machines`.
+    pub machine: String,
+    /// Where its log and checkpoints are kept.
+    pub folder: PathBuf,
+    /// Where it serves the interface of `ledger-client`, and its status.
+    pub listen: String,
+    /// Where it listens to the other replicas.
+    pub listen_peers: String,
+    /// A simulation's [`ClockPlan`](host::ClockPlan). Without one, time is the machine's own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clock_plan: Option<PathBuf>,
+    /// The operator's token: demanded of callers, and shown to aggregators.
+    pub token: Token,
+    /// The secret of the log's key, `trust.ledger.log`.
+    pub log_seed: Seed,
+    /// A secret that the replicas share, by which they know each other and seal their files.
+    pub peer_seed: Seed,
+    /// Where each witness is dialled, by its name in `trust.ledger`.
+    pub witnesses: BTreeMap<String, String>,
+    /// Every replica, this one included, and where this one dials its `listen_peers`.
+    pub machines: Vec<Machine>,
+    /// The groups whose keys are offered to phones.
+    pub groups: Vec<Group>,
+    /// The deployment's roots of trust.
+    pub trust: Trust,
+}
+
+/// A group of aggregators.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Group {
+    /// Its number.
+    pub id: GroupId,
+    /// Where each replica's `listen_host` is dialled.
+    pub addresses: Vec<String>,
+}
+
+impl Config {
+    /// Finds the mistakes that would otherwise show only as a ledger that never gets anywhere.
+    pub(crate) fn check(&self) -> Result<()> {
+        self.trust.ledger.check()?;
+        ensure!(
+            self.signer().vkey() == self.trust.ledger.log,
+            "`log_seed` is not the secret of the log's key in `trust`; is it from another deployment?"
+        );
+        let mut seen = BTreeSet::new();
+        for Group { id, addresses } in &self.groups {
+            ensure!(seen.insert(id), "group {id} is in `groups` twice; remove one");
+            ensure!(!addresses.is_empty(), "add the addresses of group {id} to `groups`");
+        }
+        Ok(())
+    }
+
+    pub(crate) fn signer(&self) -> Signer {
+        Signer::log(self.trust.ledger.log.name(), self.log_seed.bytes())
+    }
+
+    pub(crate) fn witness_clients(&self) -> Result<Vec<Witness>> {
+        let policy = &self.trust.ledger;
+        let mut clients = Vec::new();
+        for key in &policy.witnesses {
+            let address = self.witnesses.get(key.name());
+            let address = address.with_context(|| format!("add {}'s address to `witnesses`", key.name()))?;
+            clients.push(Witness::new(Client::plain(), address, key.clone(), policy.log.clone()));
+        }
+        Ok(clients)
+    }
+}

@@ -1,0 +1,163 @@
+//! The leader's first duty: signing what is committed, and having it cosigned.
+//!
+//! Each witness is called at its own pace, always about the newest round. A round ends with the first
+//! quorum, so a slow witness delays nobody, and skips the rounds that it missed.
+
+use std::{cmp::Reverse, convert::Infallible, sync::Arc, time::Duration};
+
+use futures_util::future::join_all;
+use host::Clock;
+use replica::Unavailable;
+use tlog::{Ed25519, Policy, Signed, Signer, Witnessed};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout, timeout_at},
+};
+use witness::client::{Cosignature, Witness};
+
+use crate::{node::Node, reconcile::reconcile, state::Command};
+
+/// How often an idle log is cosigned, in protocol time. This is what moves witnessed time.
+const RENEW_EVERY: Duration = Duration::from_secs(5 * 60);
+/// How long a round waits for a quorum.
+const ROUND_TIMEOUT: Duration = Duration::from_secs(5);
+/// How much longer it waits for a better one, if the first would turn witnessed time back.
+const SECOND_CHANCE: Duration = Duration::from_millis(200);
+/// The pause after a failure. For a witness that goes on failing, it doubles up to the longest.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
+/// What it takes to get a checkpoint witnessed.
+pub(crate) struct Cosigning {
+    pub signer: Signer,
+    pub policy: Policy,
+    pub witnesses: Vec<Witness>,
+    pub clock: Clock,
+}
+
+/// One request to all the witnesses, and their verified answers so far.
+struct Round {
+    signed: Signed,
+    cosignatures: watch::Sender<Vec<Cosignature>>,
+}
+
+type Rounds = watch::Sender<Option<Arc<Round>>>;
+
+/// Why a round published nothing.
+#[derive(Debug, thiserror::Error)]
+enum Stall {
+    #[error("only {have} witnesses cosign, and {need} are needed: see that the others are up")]
+    NoQuorum { have: usize, need: usize },
+    #[error("the witnesses' clocks are behind a time that they cosigned before: set them right")]
+    TimeWentBack,
+    #[error(transparent)]
+    Raft(#[from] Unavailable),
+}
+
+impl Cosigning {
+    /// Runs for as long as this replica leads.
+    pub async fn run(&self, node: &Node) -> Infallible {
+        node.stalled.send_replace(None);
+        let rounds = Rounds::new(None);
+        let calls = join_all(self.witnesses.iter().map(|witness| call(node, witness, rounds.subscribe())));
+        let sign = async {
+            loop {
+                let Err(stall) = self.publish_until_stalled(node, &rounds).await;
+                let stall = stall.to_string();
+                if node.stalled.send_replace(Some(stall.clone())).as_ref() != Some(&stall) {
+                    tracing::warn!("{stall}");
+                }
+                sleep(SHORTEST_PAUSE).await;
+            }
+        };
+        tokio::join!(sign, calls).0
+    }
+
+    async fn publish_until_stalled(&self, node: &Node, rounds: &Rounds) -> Result<Infallible, Stall> {
+        let reconciled = reconcile(node, &self.witnesses, self.policy.quorum);
+        tokio::pin!(reconciled);
+        match timeout(ROUND_TIMEOUT, &mut reconciled).await {
+            Ok(outcome) => outcome?,
+            Err(_) => {
+                let stall = "too few witnesses confirm what the log holds: see that they are up";
+                node.stalled.send_replace(Some(stall.to_owned()));
+                reconciled.await?;
+            }
+        }
+        loop {
+            let size = self.publish(node, rounds).await?;
+            if node.stalled.send_replace(None).is_some() {
+                tracing::info!("checkpoints are being witnessed again");
+            }
+            tokio::select! {
+                grown = node.wait_for(|state| (state.tree.size() > size).then_some(())) => grown?,
+                () = self.clock.sleep(RENEW_EVERY) => {}
+            }
+        }
+    }
+
+    /// One round, for everything that is committed. Returns the size published.
+    async fn publish(&self, node: &Node, rounds: &Rounds) -> Result<u64, Stall> {
+        let (head, earliest) = node.replica.read(|state| (state.head(), state.catalog.position().time()))?;
+        let signed = Signed::verify(&self.signer.sign(&head), &self.policy.log, &Ed25519);
+        let round = Arc::new(Round {
+            signed: signed.expect("the seed was checked against the log's key"),
+            cosignatures: watch::Sender::default(),
+        });
+        rounds.send_replace(Some(round.clone()));
+        let witnessed = self.gather(&round, earliest).await?;
+        // Commit point. From here every replica serves this checkpoint, or a later one.
+        node.replica.propose(Command::Publish((&witnessed).into())).await?;
+        Ok(head.size)
+    }
+
+    /// Waits for a quorum whose time is not before `earliest`. Clocks differ a little, so the first
+    /// three to answer may not do, where three of all four would.
+    async fn gather(&self, round: &Round, earliest: u64) -> Result<Witnessed, Stall> {
+        let (mut answers, need) = (round.cosignatures.subscribe(), self.policy.quorum);
+        let (mut deadline, mut have) = (Instant::now() + ROUND_TIMEOUT, 0);
+        loop {
+            let more = timeout_at(deadline, answers.wait_for(|all| all.len() > have)).await;
+            let Ok(Ok(mut latest)) = more.map(|all| all.map(|all| all.clone())) else {
+                return Err(if have < need { Stall::NoQuorum { have, need } } else { Stall::TimeWentBack });
+            };
+            have = latest.len();
+            if have < need {
+                continue;
+            }
+            latest.sort_by_key(|cosignature| Reverse(cosignature.time));
+            let lines: String = latest[..need].iter().map(|cosignature| &*cosignature.line).collect();
+            match self.policy.verify(&(round.signed.note().to_owned() + &lines), &Ed25519) {
+                Ok(witnessed) if witnessed.time() >= earliest => return Ok(witnessed),
+                _ => deadline = Instant::now() + SECOND_CHANCE,
+            }
+        }
+    }
+}
+
+/// Has `witness` cosign the newest round, again and again, whether or not the round still needs it.
+async fn call(node: &Node, witness: &Witness, mut rounds: watch::Receiver<Option<Arc<Round>>>) {
+    let name = witness.key().name();
+    // How long until the next try, if the last one failed.
+    let mut pause = None;
+    loop {
+        let _ = timeout(pause.unwrap_or(Duration::MAX), rounds.changed()).await;
+        let Some(round) = rounds.borrow_and_update().clone() else { continue };
+        let size = round.signed.checkpoint().size;
+        let prove = |old| node.replica.read(|state| state.tree.consistency(old, size)).ok()?;
+        match witness.cosign(&round.signed, prove).await {
+            Ok(cosignature) => {
+                round.cosignatures.send_modify(|all| all.push(cosignature));
+                if pause.take().is_some() {
+                    tracing::info!("{name} is cosigning");
+                }
+            }
+            Err(error) => {
+                if pause.is_none() {
+                    tracing::warn!("{name} is not cosigning: {error}");
+                }
+                pause = Some(pause.map_or(SHORTEST_PAUSE, |pause: Duration| LONGEST_PAUSE.min(2 * pause)));
+            }
+        }
+    }
+}

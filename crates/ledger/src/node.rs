@@ -1,0 +1,91 @@
+//! Starting a replica, and what its tasks share.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use host::Clock;
+use protocol::{GroupId, Hash};
+use replica::{Replica, Unavailable};
+use tokio::sync::watch;
+use zeroize::Zeroizing;
+
+use crate::{
+    Config,
+    cosign::Cosigning,
+    offers::Offering,
+    server,
+    state::{Context, State},
+};
+
+/// How much Raft log a restart may have to replay.
+const CHECKPOINT_EVERY_BYTES: u64 = 8 << 20;
+
+/// This process's replica.
+pub(crate) struct Node {
+    pub replica: Replica<State>,
+    /// The groups that every offer should name.
+    pub groups: Vec<GroupId>,
+    /// While this replica leads: what keeps its checkpoints from being witnessed.
+    pub stalled: watch::Sender<Option<String>>,
+    changes: watch::Sender<()>,
+}
+
+/// Runs one replica until the future is dropped. It returns if it cannot start, or if its disk fails.
+pub async fn run(config: Config) -> Result<()> {
+    config.check()?;
+    let cosigning = Cosigning {
+        signer: config.signer(),
+        policy: config.trust.ledger.clone(),
+        witnesses: config.witness_clients()?,
+        clock: Clock::new(config.clock_plan.as_deref())?,
+    };
+    let clients = transport::listen(&config.listen).await?;
+    let peers = transport::listen(&config.listen_peers).await?;
+    let offering = Offering::new(&config);
+    let context = Context { trust: Arc::new(config.trust.clone()), changes: watch::Sender::new(()) };
+    let node = Arc::new(Node {
+        changes: context.changes.clone(),
+        replica: Replica::start(replica_config(&config), peers, context).await?,
+        groups: config.groups.iter().map(|group| group.id).collect(),
+        stalled: watch::Sender::new(None),
+    });
+    tracing::info!("serving the ledger as {} on {}", config.machine, clients.local_addr()?);
+
+    let lead = || async {
+        tokio::join!(cosigning.run(&node), offering.run(&node));
+    };
+    tokio::select! {
+        never = transport::serve(clients, config.token.guard(server::router(node.clone()))) => match never {},
+        never = node.replica.lead(lead) => match never {},
+        failure = node.replica.failed() => Err(failure.into()),
+    }
+}
+
+fn replica_config(config: &Config) -> replica::Config {
+    let derive = |purpose: &[u8]| Zeroizing::new(Hash::of_parts(&[purpose, config.peer_seed.bytes()]).0);
+    let (tls_client, tls_server) = replica::pinned_tls(&derive(b"tally ledger peers v1\n"));
+    replica::Config {
+        deployment: config.trust.deployment.clone(),
+        group: "ledger".to_owned(),
+        machines: config.machines.clone(),
+        me: config.machine.clone(),
+        folder: config.folder.clone(),
+        sealing_key: derive(b"tally ledger files v1\n"),
+        tls_client,
+        tls_server,
+        checkpoint_every_bytes: CHECKPOINT_EVERY_BYTES,
+    }
+}
+
+impl Node {
+    /// Waits until `look` finds something in the committed state. It looks again after each change.
+    pub async fn wait_for<T>(&self, mut look: impl FnMut(&State) -> Option<T>) -> Result<T, Unavailable> {
+        let mut changes = self.changes.subscribe();
+        loop {
+            if let Some(found) = self.replica.read(&mut look)? {
+                return Ok(found);
+            }
+            changes.changed().await.expect("we hold a sender");
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! Which keys and offers the log should gain next, for the rest of today and for tomorrow. No I/O.
+//!
+//! A plan depends only on the log and on the groups' latest answers, and is empty once it has been carried
+//! out. So a new leader needs nothing from the old one, and changes nothing by taking over.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use protocol::{
+    Catalog, CheckedKey, Closing, Day, Entry, GroupId, Hash, Key, Layout, Offer, Slot, Slots,
+    service::KeyRequest,
+};
+
+/// How many models an offer names: the newest.
+const MODELS_OFFERED: usize = 8;
+/// Keeps an offer within the size of an entry, however small its jobs are.
+const MAX_JOBS: usize = 1024;
+
+/// The key that each group last gave for each day. Their quotes have been checked.
+pub(crate) type Answers = BTreeMap<(Day, GroupId), Key>;
+
+/// What to do next.
+#[derive(Debug, Default)]
+pub(crate) struct Plan {
+    /// To be logged, after which there may be more.
+    pub entries: Vec<Entry>,
+    /// What to ask of every group.
+    pub requests: Vec<KeyRequest>,
+    /// Jobs for which an upload has no room.
+    pub left_out: BTreeSet<Hash>,
+}
+
+/// The next step towards offering every job under a key of each of `groups`, from the slot `now` on.
+pub(crate) fn plan(catalog: &Catalog, now: Slot, groups: &[GroupId], answers: &Answers) -> Plan {
+    let today = Slots { start: now, ..now.day().slots() };
+    let days = [today, today.end.day().slots()].map(|slots| DayPlanner::new(catalog, slots));
+    let new_keys = answers.iter().filter(|(_, key)| catalog.key(&key.terms.public).is_none());
+    let new_keys = new_keys.filter(|((day, _), _)| *day >= now.day()).map(|(_, key)| Entry::Key(key.clone()));
+    let mut plan = Plan {
+        entries: new_keys.collect(),
+        requests: days.iter().map(DayPlanner::request).collect(),
+        left_out: days.iter().flat_map(|day| day.left_out.iter().copied()).collect(),
+    };
+    // One offer at a time, since today's may add to the readers that tomorrow's keys need.
+    if plan.entries.is_empty() {
+        let mut wanted = days.iter().filter_map(|day| day.offer(groups, answers));
+        plan.entries.extend(wanted.find(|offer| !is_current(catalog, offer)).map(Entry::Offer));
+    }
+    plan
+}
+
+fn is_current(catalog: &Catalog, wanted: &Offer) -> bool {
+    let same =
+        |logged: &Offer| *wanted == Offer { serial: wanted.serial, slots: wanted.slots, ..logged.clone() };
+    wanted.slots.iter().all(|slot| catalog.current_offer(slot).is_some_and(|logged| same(logged.offer())))
+}
+
+/// Plans what is left of one day.
+struct DayPlanner<'a> {
+    catalog: &'a Catalog,
+    slots: Slots,
+    jobs: Vec<Hash>,
+    left_out: Vec<Hash>,
+    /// The builds that hold a key in any release that the day touches. If every key that joins those
+    /// releases may be read by them all, the first of them can coordinate.
+    readers: BTreeSet<Hash>,
+}
+
+impl<'a> DayPlanner<'a> {
+    fn new(catalog: &'a Catalog, slots: Slots) -> Self {
+        let day = slots.start.day().slots();
+        let jobs = in_log_order(catalog, catalog.jobs()).map(|(_, logged)| &logged.job);
+        let jobs: Vec<_> = jobs.filter(|job| job.slots.overlaps(day)).collect();
+        let releases = jobs.iter().flat_map(|job| job.schedule_during(day)).map(|release| release.slots);
+        let reach = releases.fold(day, |a, b| Slots { start: a.start.min(b.start), end: a.end.max(b.end) });
+        let readers = catalog.offers_during(reach).flat_map(|offer| offer.keys()).map(|key| key.build());
+
+        let (mut fitting, mut left_out) = (Vec::new(), Vec::new());
+        for job in jobs.into_iter().filter(|job| job.slots.overlaps(slots)) {
+            fitting.push(job.clone());
+            if fitting.len() > MAX_JOBS || Layout::new(fitting.clone()).is_none() {
+                left_out.extend(fitting.pop().map(|job| job.id()));
+            }
+        }
+        let jobs = fitting.iter().map(|job| job.id()).collect();
+        Self { catalog, slots, jobs, left_out, readers: readers.collect() }
+    }
+
+    /// For the whole day, and with readers that can only grow, so that keys are not minted over and over.
+    fn request(&self) -> KeyRequest {
+        KeyRequest { slots: self.slots.start.day().slots(), readers: self.readers.clone() }
+    }
+
+    /// `None` while no group has a key that can be offered.
+    fn offer(&self, groups: &[GroupId], answers: &Answers) -> Option<Offer> {
+        let keys = self.keys(groups, answers);
+        let readers: BTreeSet<_> = keys.iter().flat_map(|(key, _)| &key.readers).collect();
+        let models = in_log_order(self.catalog, self.catalog.models()).map(|(id, _)| *id);
+        (!keys.is_empty()).then(|| Offer {
+            serial: self.catalog.offer_count(),
+            slots: self.slots,
+            builds: readers.into_iter().filter_map(|reader| self.build_entry(reader)).collect(),
+            keys: keys.iter().map(|(_, id)| *id).collect(),
+            jobs: self.jobs.clone(),
+            models: models.skip(self.catalog.models().len().saturating_sub(MODELS_OFFERED)).collect(),
+        })
+    }
+
+    /// For each group, the key that it last gave or else the one now on offer, with the id of its entry.
+    fn keys(&self, groups: &[GroupId], answers: &Answers) -> Vec<(&'a Arc<CheckedKey>, Hash)> {
+        let current = self.catalog.current_offer(self.slots.start);
+        let on_offer = current.map_or(&[][..], |offer| offer.keys());
+        // A key that lacks a reader may stay until its successor comes, but may join no further release.
+        let no_new_job =
+            current.is_some_and(|offer| self.jobs.iter().all(|id| offer.offer().jobs.contains(id)));
+        let (mut chosen, mut readers) = (Vec::new(), self.readers.clone());
+        for &group in groups {
+            let given = answers.get(&(self.slots.start.day(), group)).map(|key| &key.terms.public);
+            let offered = on_offer.iter().filter(|key| key.group == group).map(|key| &key.public);
+            let mut candidates =
+                given.into_iter().chain(offered).filter_map(|public| self.catalog.key(public));
+            let fits = |key: &Arc<CheckedKey>| {
+                self.is_usable(key)
+                    && (key.readers.is_superset(&readers) || no_new_job && on_offer.contains(key))
+            };
+            if let Some((key, id)) = candidates.find(|(key, _)| key.group == group && fits(key)) {
+                readers.insert(key.build());
+                chosen.push((key, id));
+            }
+        }
+        chosen
+    }
+
+    /// Whether phones would accept `key`, and its group has not given it up for the rest of the day.
+    fn is_usable(&self, key: &CheckedKey) -> bool {
+        let last = self.slots.iter().last().and_then(|slot| self.catalog.closing(&key.public, slot));
+        key.slots.covers(self.slots)
+            && !matches!(last, Some(Closing::Lost | Closing::Unused))
+            && key.readers.iter().all(|reader| self.build_entry(reader).is_some())
+    }
+
+    /// The first entry for the build with this measurement.
+    fn build_entry(&self, measurement: &Hash) -> Option<Hash> {
+        let builds = self.catalog.builds().iter().filter(|(_, build)| build.measurement == *measurement);
+        builds.map(|(id, _)| *id).min_by_key(|id| self.catalog.index_of(id))
+    }
+}
+
+fn in_log_order<'a, T>(
+    catalog: &Catalog,
+    entries: &'a BTreeMap<Hash, T>,
+) -> impl Iterator<Item = (&'a Hash, &'a T)> + use<'a, T> {
+    let mut entries: Vec<_> = entries.iter().collect();
+    entries.sort_by_cached_key(|(id, _)| catalog.index_of(id));
+    entries.into_iter()
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,291 @@
+//! The planner against groups that answer as aggregators do, with genuine quotes.
+
+use attest::Identity;
+use chip::Vendor;
+use privacy::Fraction;
+use protocol::{Build, Close, Counter, Job, KeyTerms, Model, PublicKey, ReleaseKind, Rows, Trust, encode};
+use tlog::{Policy, Signer};
+
+use super::*;
+
+const TODAY: Day = Day(20_000);
+const TOMORROW: Day = Day(20_001);
+const OLD: Hash = Hash([1; 32]);
+const NEW: Hash = Hash([2; 32]);
+
+/// Gives the same key for the same slots and readers, until it loses its disks.
+struct Group {
+    id: GroupId,
+    build: Hash,
+    silent: bool,
+    losses: u8,
+}
+
+struct World {
+    vendor: Vendor,
+    catalog: Catalog,
+    now: Slot,
+    groups: Vec<Group>,
+    answers: Answers,
+}
+
+impl World {
+    /// Five o'clock, with both builds logged and a group running each of `builds`.
+    fn new(builds: &[Hash]) -> Self {
+        let vendor = Vendor::generate();
+        let witnesses = vec![Signer::witness("witness", &[1; 32]).vkey()];
+        let ledger = Policy { log: Signer::log("log", &[0; 32]).vkey(), witnesses, quorum: 1 };
+        let trust = Trust { deployment: "test".into(), no_noise_jobs: true, vendor: vendor.key(), ledger };
+        let (catalog, now) = (Catalog::new(Arc::new(trust)), hour(5));
+        let mut world = Self { vendor, catalog, now, groups: Vec::new(), answers: Answers::new() };
+        builds.iter().for_each(|build| world.add_group(*build));
+        for measurement in [OLD, NEW] {
+            world.log(Entry::Build(Build { measurement, commit: "first".into() }));
+        }
+        world
+    }
+
+    fn add_group(&mut self, build: Hash) {
+        let id = GroupId(self.groups.last().map_or(0, |last| last.id.0 + 1));
+        self.groups.push(Group { id, build, silent: false, losses: 0 });
+    }
+
+    /// Every entry that the planner makes goes through here too, so all must pass the catalog's checks.
+    fn log(&mut self, entry: Entry) -> Hash {
+        self.catalog.push(encode(&entry).into()).unwrap();
+        entry.id()
+    }
+
+    fn plan(&self) -> Plan {
+        let groups: Vec<_> = self.groups.iter().map(|group| group.id).collect();
+        plan(&self.catalog, self.now, &groups, &self.answers)
+    }
+
+    fn answer(&self, group: &Group, request: &KeyRequest) -> Key {
+        let readers: BTreeSet<_> = request.readers.iter().copied().chain([group.build]).collect();
+        let public = PublicKey(Hash::of(&encode(&(group.id, group.losses, request.slots, &readers))).0);
+        let terms = KeyTerms { public, group: group.id, slots: request.slots, readers };
+        let identity = Identity { measurement: group.build, trust: self.catalog.trust().digest() };
+        Key { quote: self.vendor.make_chip().quote(identity, &terms.digest()), terms }
+    }
+
+    /// Asks and logs until nothing is left to do. Returns how many entries that took.
+    fn settle(&mut self) -> usize {
+        let before = self.catalog.entries().len();
+        for _ in 0..20 {
+            for request in self.plan().requests {
+                for group in self.groups.iter().filter(|group| !group.silent) {
+                    self.answers.insert((request.slots.start.day(), group.id), self.answer(group, &request));
+                }
+            }
+            let entries = self.plan().entries;
+            if entries.is_empty() {
+                return self.catalog.entries().len() - before;
+            }
+            for entry in entries {
+                assert!(!matches!(&entry, Entry::Offer(offer) if offer.slots.start < self.now));
+                self.log(entry);
+            }
+        }
+        panic!("the planner never came to rest");
+    }
+
+    fn offer(&self, slot: Slot) -> &Offer {
+        self.catalog.current_offer(slot).expect("an offer").offer()
+    }
+
+    fn keys(&self, slot: Slot) -> Vec<Arc<CheckedKey>> {
+        self.catalog.current_offer(slot).expect("an offer").keys().to_vec()
+    }
+
+    /// Whether some build that holds a key in `slots` may read every key that was ever offered in them.
+    fn has_coordinator(&self, slots: Slots) -> bool {
+        let keys: Vec<_> = self.catalog.offers_during(slots).flat_map(|offer| offer.keys()).collect();
+        keys.iter().any(|holder| keys.iter().all(|key| key.readers.contains(&holder.build())))
+    }
+}
+
+/// Counted from the start of today.
+fn hour(hours: u32) -> Slot {
+    TODAY.slots().start.plus(hours)
+}
+
+fn job(name: &str, slots: Slots, release_length: u32) -> Job {
+    Job {
+        name: name.into(),
+        rows: Rows::CheckIns,
+        filter: Vec::new(),
+        dimensions: Vec::new(),
+        counters: Vec::new(),
+        max_cohorts: 1,
+        k: 1,
+        slots,
+        budget: None,
+        releases: vec![ReleaseKind::new(release_length, Fraction::ONE)],
+    }
+}
+
+fn entry(job: Job) -> Entry {
+    Entry::Job(job.calibrated().unwrap())
+}
+
+#[test]
+fn offers_the_rest_of_today_and_tomorrow_and_then_rests() {
+    let mut world = World::new(&[OLD, OLD]);
+    assert_eq!(world.settle(), 4 + 2, "a key for each group and day, and an offer for each day");
+    assert_eq!(world.offer(hour(5)).slots, Slots { start: hour(5), end: hour(24) });
+    assert_eq!(world.offer(hour(24)).slots, TOMORROW.slots());
+    assert_eq!((world.keys(hour(5)).len(), world.offer(hour(5)).builds.len()), (2, 1));
+    assert!(
+        world.catalog.current_offer(hour(4)).is_none() && world.catalog.current_offer(hour(48)).is_none()
+    );
+
+    world.now = hour(23);
+    assert_eq!(world.settle(), 0);
+    world.now = hour(24);
+    assert_eq!(world.settle(), 2 + 1);
+    assert_eq!(world.offer(hour(48)).slots, Day(20_002).slots());
+}
+
+#[test]
+fn a_key_is_logged_but_not_offered_until_its_build_is() {
+    let measurement = Hash([3; 32]);
+    let mut world = World::new(&[measurement]);
+    assert_eq!((world.settle(), world.catalog.offer_count()), (2, 0));
+    let build = world.log(Entry::Build(Build { measurement, commit: "first".into() }));
+    world.settle();
+    assert_eq!(world.offer(hour(5)).builds, [build]);
+
+    world.log(Entry::Build(Build { measurement, commit: "second".into() }));
+    assert_eq!(world.settle(), 0, "another entry for the same build changes nothing");
+}
+
+#[test]
+fn jobs_are_offered_in_log_order_on_the_days_when_they_run() {
+    let mut world = World::new(&[OLD]);
+    world.settle();
+    let long = (0..6).map(|n| entry(job(&format!("long {n}"), Slots::starting(hour(0), 72), 24)));
+    let long: Vec<_> = long.map(|job| world.log(job)).collect();
+    world.log(entry(job("over", Slots::starting(hour(0), 5), 1)));
+    let evening = world.log(entry(job("evening", Slots::starting(hour(18), 2), 1)));
+    assert_eq!(world.settle(), 2, "no new keys are needed");
+    assert_eq!(world.offer(hour(5)).jobs, [&long[..], &[evening]].concat());
+    assert_eq!(world.offer(hour(24)).jobs, long);
+
+    world.now = hour(20);
+    world.settle();
+    assert_eq!(world.offer(hour(20)).jobs, long);
+    assert!(world.offer(hour(19)).jobs.contains(&evening), "the past is left alone");
+}
+
+#[test]
+fn a_job_that_would_overflow_the_record_is_left_out_and_later_ones_are_not() {
+    let mut world = World::new(&[OLD]);
+    let counter = |n| Counter { name: format!("counter {n}"), filter: Vec::new(), cap: 65_535 };
+    let wide = |n| {
+        let counters = (0..16).map(counter).collect();
+        entry(Job { counters, max_cohorts: 64, ..job(&format!("wide {n}"), TODAY.slots(), 24) })
+    };
+    // Each takes 2,056 of the record's 16,384 bytes.
+    let wide: Vec<_> = (0..8).map(|n| world.log(wide(n))).collect();
+    let small = world.log(entry(job("small", TODAY.slots(), 24)));
+    world.settle();
+    assert_eq!(world.offer(hour(5)).jobs, [&wide[..7], &[small]].concat());
+    assert_eq!(world.plan().left_out, BTreeSet::from([wide[7]]));
+}
+
+#[test]
+fn the_eight_models_logged_last_are_offered() {
+    let mut world = World::new(&[OLD]);
+    let models = (0..10).rev().map(|version| Entry::Model(Model { version, files: BTreeMap::new() }));
+    let models: Vec<_> = models.map(|model| world.log(model)).collect();
+    world.settle();
+    assert_eq!(world.offer(hour(5)).models, models[2..]);
+}
+
+#[test]
+fn a_silent_group_delays_nobody_and_keeps_its_key_under_a_new_leader() {
+    let mut world = World::new(&[OLD, OLD]);
+    world.groups[0].silent = true;
+    world.settle();
+    assert_eq!(world.keys(hour(5)).len(), 1);
+    world.groups[0].silent = false;
+    world.settle();
+    let keys = world.keys(hour(5));
+    assert_eq!(keys.len(), 2);
+
+    world.groups[0].silent = true;
+    world.answers.clear();
+    assert!(world.plan().entries.is_empty());
+    let job = world.log(entry(job("new", TODAY.slots(), 24)));
+    assert_eq!(world.settle(), 1);
+    assert_eq!((world.keys(hour(5)), &world.offer(hour(5)).jobs), (keys, &vec![job]));
+}
+
+#[test]
+fn a_group_that_lost_everything_has_its_key_replaced() {
+    let mut world = World::new(&[OLD, OLD]);
+    world.settle();
+    let before = world.keys(hour(5));
+    world.groups[1].losses += 1;
+    world.now = hour(7);
+    world.settle();
+    let after = world.keys(hour(7));
+    assert!(after.len() == 2 && after[0] == before[0] && after[1] != before[1]);
+    assert_eq!(world.keys(hour(6)), before);
+}
+
+#[test]
+fn a_key_is_dropped_once_given_up_for_the_future_but_not_for_one_lost_slot() {
+    for closing in [Closing::Unused, Closing::Lost] {
+        let mut world = World::new(&[OLD, OLD]);
+        world.settle();
+        let before = world.keys(hour(5));
+        let close = |slots, closing| Entry::Close(Close { key: before[0].public, slots, closing });
+        world.log(close(Slots { start: hour(0), end: hour(6) }, Closing::Lost));
+        assert_eq!(world.settle(), 0);
+        world.log(close(Slots { start: hour(6), end: hour(24) }, closing));
+        world.settle();
+        assert_eq!(world.keys(hour(5)), before[1..]);
+    }
+}
+
+#[test]
+fn an_offer_logged_by_hand_for_part_of_the_day_is_put_right() {
+    let mut world = World::new(&[OLD, OLD]);
+    world.settle();
+    let wanted = world.offer(hour(5)).clone();
+    let (slots, keys) = (Slots::starting(hour(9), 1), wanted.keys[..1].to_vec());
+    world.log(Entry::Offer(Offer { slots, keys, ..wanted.clone() }));
+    assert_eq!(world.settle(), 1);
+    assert_eq!(world.offer(hour(9)).keys, wanted.keys);
+}
+
+#[test]
+fn after_an_upgrade_the_old_build_reads_keys_until_its_last_release_is_over() {
+    let mut world = World::new(&[OLD]);
+    let first_release = Slots::starting(hour(0), 4 * 24);
+    world.log(entry(job("every four days", Slots::starting(hour(0), 8 * 24), 4 * 24)));
+    world.settle();
+    world.add_group(NEW);
+    world.groups.remove(0);
+    for day in 0..5 {
+        world.now = hour(24 * day + 6);
+        world.settle();
+        let [key] = &world.keys(world.now)[..] else { panic!("only the new group is offered") };
+        let readers = if day < 4 { BTreeSet::from([OLD, NEW]) } else { BTreeSet::from([NEW]) };
+        assert_eq!((key.build(), &key.readers), (NEW, &readers), "on day {day}");
+    }
+    assert!(world.has_coordinator(first_release));
+}
+
+#[test]
+fn two_builds_that_start_together_leave_every_release_a_coordinator() {
+    let mut world = World::new(&[OLD, NEW]);
+    let both_days = Slots::starting(hour(0), 48);
+    world.log(entry(job("two days", both_days, 48)));
+    world.settle();
+    assert_eq!((world.keys(hour(5)).len(), world.keys(hour(24)).len()), (2, 2));
+    assert!(world.has_coordinator(both_days));
+    assert_eq!(world.settle(), 0);
+}

@@ -1,0 +1,184 @@
+//! The HTTP interface, as `ledger-client` documents it.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    Router,
+    body::Body,
+    extract::{self, Path},
+    http::header::CONTENT_TYPE,
+    response::IntoResponse,
+    routing::{get, post, put},
+};
+use bytes::Bytes;
+use ledger_client::{APPEND_WAIT, FOLLOW_WAIT, MAX_BLOB_BYTES, Shelf};
+use protocol::{LogUpdate, MAX_ENTRY_BYTES, decode, encode, service::STATUS_PATH};
+use replica::Unavailable;
+use tlog::Hash;
+use tokio::{task::spawn_blocking, time::timeout};
+use transport::{Problem, StatusCode, read_body};
+
+use crate::{
+    Status, blobs,
+    node::Node,
+    state::{Command, Gate, State},
+};
+
+/// The longest list of entries in one request.
+const MAX_APPEND_BYTES: usize = 4 << 20;
+const APPEND_BODY_TIMEOUT: Duration = Duration::from_secs(10);
+const BLOB_BODY_TIMEOUT: Duration = Duration::from_secs(120);
+/// An answer to a follower ends with the entry that takes it past this.
+const PAGE_BYTES: usize = 1 << 20;
+
+type Shared = extract::State<Arc<Node>>;
+
+pub(crate) fn router(node: Arc<Node>) -> Router {
+    Router::new()
+        .route("/v1/follow/{size}/{time}", get(follow))
+        .route("/v1/entries", post(append))
+        .route("/v1/blobs/{shelf}", put(put_blob))
+        .route("/v1/blobs/{shelf}/{hash}", get(get_blob))
+        .route("/v1/machines/{name}/lost", post(declare_lost))
+        .route(STATUS_PATH, get(status))
+        .with_state(node)
+}
+
+async fn follow(node: Shared, Path((size, time)): Path<(u64, u64)>) -> Result<Vec<u8>, Problem> {
+    require_in_touch(&node)?;
+    let news = node.wait_for(|state| {
+        let published = state.published.as_ref()?;
+        (published.size > size || (published.size == size && published.time > time)).then_some(())
+    });
+    if timeout(FOLLOW_WAIT, news).await.is_err() {
+        // Silence is an answer only if it is not because this replica was cut off meanwhile.
+        require_in_touch(&node)?;
+    }
+    Ok(encode(&node.replica.read(|state| page(state, size)).map_err(unavailable)??))
+}
+
+/// The witnessed entries from number `from` on, or the first of them.
+fn page(state: &State, from: u64) -> Result<LogUpdate, Problem> {
+    let Some(published) = state.published.as_ref().filter(|published| published.size >= from) else {
+        let detail = format!("this replica has no witnessed checkpoint of {from} entries or more yet");
+        return Err(Problem::unavailable("behind", state.gate.refusal().unwrap_or(&detail)));
+    };
+    let (mut entries, mut bytes) = (Vec::new(), 0);
+    for entry in &state.catalog.entries()[from as usize..published.size as usize] {
+        if bytes > PAGE_BYTES {
+            break;
+        }
+        bytes += entry.len();
+        entries.push(entry.clone());
+    }
+    Ok(LogUpdate { checkpoint: published.note.clone(), size: published.size, entries })
+}
+
+async fn append(node: Shared, body: Body) -> Result<(), Problem> {
+    let body = read_body(body, MAX_APPEND_BYTES, APPEND_BODY_TIMEOUT).await?;
+    let entries: Vec<Bytes> = decode(&body)
+        .map_err(|_| Problem::bad_request("malformed", "the body must be an encoded list of entries"))?;
+    if let Some(entry) = entries.iter().find(|entry| !(1..=MAX_ENTRY_BYTES).contains(&entry.len())) {
+        let detail = format!("an entry must have 1 to {MAX_ENTRY_BYTES} bytes, and one has {}", entry.len());
+        return Err(Problem::bad_request("entry_size", detail));
+    }
+    require_in_touch(&node)?;
+    let ids: Vec<_> = entries.iter().map(|entry| Hash::leaf(entry)).collect();
+    let all_witnessed = |state: &State| ids.iter().all(|id| state.is_witnessed(id));
+    let commit_and_wait = async {
+        let settled = |state: &State| (state.gate != Gate::Unchecked).then(|| all_witnessed(state));
+        if node.wait_for(settled).await? {
+            return Ok(true);
+        }
+        // Commit point. Whatever happens next, some leader will have the entries witnessed.
+        let taken = node.replica.propose(Command::Append(entries)).await?;
+        if taken {
+            node.wait_for(|state| all_witnessed(state).then_some(())).await?;
+        }
+        Ok(taken)
+    };
+    if timeout(APPEND_WAIT, commit_and_wait).await.unwrap_or(Ok(false)).map_err(unavailable)? {
+        return Ok(());
+    }
+    Err(match node.replica.read(|state| state.gate.refusal().map(str::to_owned)).map_err(unavailable)? {
+        Some(reason) => Problem::unavailable("not_appending", reason),
+        None => Problem::unavailable(
+            "not_witnessed",
+            "the entries are not witnessed yet; send them again, and if this lasts look at the witnesses",
+        ),
+    })
+}
+
+async fn put_blob(node: Shared, Path(shelf): Path<String>, body: Body) -> Result<(), Problem> {
+    let shelf = shelf_named(&shelf)?;
+    require_in_touch(&node)?;
+    let blob = read_body(body, MAX_BLOB_BYTES, BLOB_BODY_TIMEOUT).await?;
+    let (name, commands) = in_background(move || blobs::split(shelf, &blob)).await?;
+    if node.replica.read(|state| state.blobs.get(shelf, name).is_some()).map_err(unavailable)? {
+        return Ok(());
+    }
+    // One at a time, so that another command never waits behind more than one piece.
+    for command in commands {
+        let needed = node.replica.read(|state| state.blobs.needs(&command)).map_err(unavailable)?;
+        if needed && !node.replica.propose(Command::Store(command)).await.map_err(unavailable)? {
+            return Err(Problem::unavailable("piece_lost", "part of the blob was lost; send it again"));
+        }
+    }
+    Ok(())
+}
+
+async fn get_blob(node: Shared, Path((shelf, name)): Path<(String, String)>) -> Result<Vec<u8>, Problem> {
+    let shelf = shelf_named(&shelf)?;
+    let name: Hash =
+        name.parse().map_err(|_| Problem::bad_request("bad_hash", "a blob's name is 64 hex digits"))?;
+    require_in_touch(&node)?;
+    let find = || node.replica.read(|state| state.blobs.get(shelf, name)).map_err(unavailable);
+    let mut pieces = find()?;
+    if pieces.is_none() {
+        // Another replica may have acknowledged it a moment ago.
+        node.replica.barrier().await.map_err(unavailable)?;
+        pieces = find()?;
+    }
+    let missing = || Problem::not_found("no_blob", format!("there is no {} blob {name}", shelf.name()));
+    let pieces = pieces.ok_or_else(missing)?;
+    in_background(move || pieces.concat()).await
+}
+
+async fn declare_lost(node: Shared, Path(machine): Path<String>) -> Result<(), Problem> {
+    node.replica.declare_lost(&machine).await.map_err(|error| match error {
+        Unavailable::NotLost(reason) => Problem::new(StatusCode::CONFLICT, "not_lost", reason),
+        other => unavailable(other),
+    })
+}
+
+async fn status(node: Shared) -> impl IntoResponse {
+    let json = serde_json::to_vec(&Status::of(&node)).expect("strings and numbers always encode");
+    ([(CONTENT_TYPE, "application/json")], json)
+}
+
+/// A replica that is cut off would go on serving an old checkpoint, and its callers would never move on.
+fn require_in_touch(node: &Node) -> Result<(), Problem> {
+    let status = node.replica.status();
+    if status.in_touch {
+        return Ok(());
+    }
+    let reason = status.waiting_for.unwrap_or_else(|| "try another".to_owned());
+    Err(Problem::unavailable(
+        "out_of_touch",
+        format!("this replica is out of touch with its group: {reason}"),
+    ))
+}
+
+fn shelf_named(name: &str) -> Result<Shelf, Problem> {
+    let shelf = [Shelf::Public, Shelf::Private].into_iter().find(|shelf| shelf.name() == name);
+    shelf.ok_or_else(|| Problem::bad_request("no_shelf", "the shelves are `public` and `private`"))
+}
+
+/// Keeps work on a whole blob off the threads that run Raft.
+async fn in_background<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Problem> {
+    spawn_blocking(work).await.map_err(|_| Problem::unavailable("stopping", "this replica is stopping"))
+}
+
+fn unavailable(error: Unavailable) -> Problem {
+    Problem::unavailable("unavailable", error)
+}

@@ -1,0 +1,199 @@
+//! What the replicas agree on: the entries, the newest witnessed checkpoint, and the blobs.
+
+use std::{error::Error, sync::Arc};
+
+use bytes::Bytes;
+use protocol::{Catalog, Slot, Trust, decode, encode};
+use replica::{Part, StateMachine};
+use serde::{Deserialize, Serialize};
+use tlog::{Checkpoint, Hash, Tree, Witnessed};
+use tokio::sync::watch;
+
+use crate::blobs::{self, Blobs};
+
+/// The replicated state.
+pub(crate) struct State {
+    /// Every committed entry, witnessed or not.
+    pub catalog: Catalog,
+    /// Over the same entries.
+    pub tree: Tree,
+    pub published: Option<Published>,
+    pub gate: Gate,
+    pub blobs: Blobs,
+    changes: watch::Sender<()>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Context {
+    pub trust: Arc<Trust>,
+    /// Wakes this process's waiters when anything but the blobs has changed.
+    pub changes: watch::Sender<()>,
+}
+
+/// A witnessed checkpoint. The leader verified it, and the other replicas take its word.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Published {
+    pub note: String,
+    pub size: u64,
+    pub time: u64,
+    root: Hash,
+}
+
+/// Whether new entries are taken. Disks may have come from a backup, and entries added to a log that
+/// was rolled back would fork it.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Gate {
+    /// There was a cold start, and too few witnesses have been heard since.
+    Unchecked,
+    /// A quorum of witnesses held nothing that the log lacks.
+    Open,
+    /// Witnesses hold what the log lacks, as the text explains.
+    Shut(String),
+}
+
+/// Each is harmless to repeat.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Command {
+    /// Appends the entries that are not yet logged.
+    Append(Vec<Bytes>),
+    /// Appends entries planned in the slot `now`, unless witnessed time has left it meanwhile.
+    AppendPlanned {
+        now: Slot,
+        entries: Vec<Bytes>,
+    },
+    /// Makes this the checkpoint that is served, unless that would be a step back.
+    Publish(Published),
+    SetGate(Gate),
+    Store(blobs::Command),
+}
+
+/// The checkpoint's first part. The blobs' pieces follow it.
+#[derive(Serialize, Deserialize)]
+struct Saved {
+    entries: Vec<Bytes>,
+    published: Option<Published>,
+    gate: Gate,
+    blobs: blobs::Index,
+}
+
+impl State {
+    /// The checkpoint of every committed entry.
+    pub fn head(&self) -> Checkpoint {
+        let (origin, size) = (self.catalog.trust().ledger.log.name().to_owned(), self.tree.size());
+        Checkpoint { origin, size, root: self.tree.root(size).expect("a tree has a root at its own size") }
+    }
+
+    /// Whether `checkpoint` is of this log, now or earlier.
+    pub fn holds(&self, checkpoint: &Checkpoint) -> bool {
+        self.tree.root(checkpoint.size) == Some(checkpoint.root)
+    }
+
+    /// Whether the published checkpoint covers the entry `id`.
+    pub fn is_witnessed(&self, id: &Hash) -> bool {
+        let size = self.published.as_ref().map_or(0, |published| published.size);
+        self.catalog.index_of(id).is_some_and(|index| index < size)
+    }
+
+    /// The slot of witnessed time, once there is one.
+    pub fn slot(&self) -> Option<Slot> {
+        self.published.as_ref().map(|published| Slot::at(published.time))
+    }
+
+    fn append(&mut self, entries: Vec<Bytes>) {
+        for entry in entries {
+            let id = Hash::leaf(&entry);
+            if self.catalog.index_of(&id).is_none() {
+                self.tree.push(id);
+                if let Err(reason) = self.catalog.push(entry) {
+                    tracing::debug!("entry {} is logged, and has no effect: {reason}", id.short());
+                }
+            }
+        }
+    }
+
+    fn publish(&mut self, new: Published) {
+        let onward = self.published.as_ref().is_none_or(|old| old.size <= new.size && old.time <= new.time);
+        if onward && self.tree.root(new.size) == Some(new.root) {
+            self.catalog.witness(new.time);
+            self.published = Some(new);
+        }
+    }
+}
+
+impl StateMachine for State {
+    type Context = Context;
+    type Command = Command;
+    /// False if entries or a blob were refused.
+    type Reply = bool;
+
+    fn new(context: &Context) -> Self {
+        Self {
+            catalog: Catalog::new(context.trust.clone()),
+            tree: Tree::default(),
+            published: None,
+            gate: Gate::Unchecked,
+            blobs: Blobs::default(),
+            changes: context.changes.clone(),
+        }
+    }
+
+    fn apply(&mut self, command: Command) -> bool {
+        match command {
+            Command::Append(_) | Command::AppendPlanned { .. } if self.gate != Gate::Open => return false,
+            Command::AppendPlanned { now, .. } if self.slot() != Some(now) => return false,
+            Command::Append(entries) | Command::AppendPlanned { entries, .. } => self.append(entries),
+            Command::Publish(published) => self.publish(published),
+            Command::SetGate(gate) => self.gate = gate,
+            Command::Store(command) => return self.blobs.apply(command),
+        }
+        self.changes.send_replace(());
+        true
+    }
+
+    fn cold_started(&mut self, _may_have_lost: bool) {
+        // Three old disks look as whole as three current ones, so the witnesses are asked either way.
+        self.gate = Gate::Unchecked;
+    }
+
+    fn checkpoint(&self) -> Vec<Part> {
+        let saved = Saved {
+            entries: self.catalog.entries().to_vec(),
+            published: self.published.clone(),
+            gate: self.gate.clone(),
+            blobs: self.blobs.index().clone(),
+        };
+        let log =
+            Part { role: "log".to_owned(), frozen: false, bytes: Box::new(move || encode(&saved).into()) };
+        [log].into_iter().chain(self.blobs.parts()).collect()
+    }
+
+    fn restore(context: &Context, parts: Vec<(String, Bytes)>) -> Result<Self, Box<dyn Error + Send + Sync>> {
+        let mut parts = parts.into_iter().map(|(_, bytes)| bytes);
+        let saved: Saved = decode(&parts.next().ok_or("the checkpoint has no parts")?)?;
+        let blobs = Blobs::restore(saved.blobs, parts).ok_or("the checkpoint lacks a piece of a blob")?;
+        let mut state = Self { gate: saved.gate, blobs, ..Self::new(context) };
+        state.append(saved.entries);
+        if let Some(published) = saved.published {
+            state.publish(published);
+        }
+        Ok(state)
+    }
+}
+
+impl From<&Witnessed> for Published {
+    fn from(witnessed: &Witnessed) -> Self {
+        let Checkpoint { size, root, .. } = *witnessed.checkpoint();
+        Self { note: witnessed.note().to_owned(), size, time: witnessed.time(), root }
+    }
+}
+
+impl Gate {
+    /// Why entries are refused, if they are.
+    pub fn refusal(&self) -> Option<&str> {
+        match self {
+            Self::Unchecked => Some("the ledger has just started, and waits to hear what its witnesses hold"),
+            Self::Open => None,
+            Self::Shut(reason) => Some(reason),
+        }
+    }
+}

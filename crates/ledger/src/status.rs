@@ -1,0 +1,64 @@
+//! What a replica tells its operator.
+
+use protocol::{GroupId, Slot};
+use replica::Role;
+use serde::{Deserialize, Serialize};
+
+use crate::{node::Node, state::State};
+
+/// The answer to `GET /status`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// Its part in Raft.
+    pub replica: replica::Status,
+    /// How many entries the newest witnessed checkpoint covers.
+    pub log_size: Option<u64>,
+    /// That checkpoint's time, in Unix seconds.
+    pub witnessed_time: Option<u64>,
+    /// The first thing that stands between phones and a witnessed offer that names every group, in
+    /// words. Only the leader knows of trouble with the witnesses.
+    pub waiting_for: Option<String>,
+}
+
+impl Status {
+    pub(crate) fn of(node: &Node) -> Self {
+        let replica = node.replica.status();
+        let stalled = node.stalled.borrow().clone().filter(|_| replica.role == Role::Leader);
+        let look = |state: &State| {
+            let refusal = state.gate.refusal().map(str::to_owned);
+            let published = state.published.as_ref().map(|published| (published.size, published.time));
+            (published, refusal.or(stalled).or_else(|| lacking(state, &node.groups)))
+        };
+        let (published, waiting_for) =
+            node.replica.read(look).unwrap_or_else(|error| (None, Some(error.to_string())));
+        let (log_size, witnessed_time) = published.unzip();
+        Self { waiting_for: replica.waiting_for.clone().or(waiting_for), replica, log_size, witnessed_time }
+    }
+}
+
+fn lacking(state: &State, groups: &[GroupId]) -> Option<String> {
+    let Some(now) = state.slot() else { return Some("no checkpoint has been witnessed yet".to_owned()) };
+    if state.catalog.builds().is_empty() {
+        return Some("no build is logged: run `tally build publish`".to_owned());
+    }
+    let offer = state.catalog.current_offer(now);
+    let offered = |group| offer.is_some_and(|offer| offer.keys().iter().any(|key| key.group == group));
+    if let Some(&group) = groups.iter().find(|&&group| !offered(group)) {
+        return Some(why_not_offered(state, group, now));
+    }
+    (!state.is_witnessed(&offer?.id())).then(|| "the newest offer is not witnessed yet".to_owned())
+}
+
+fn why_not_offered(state: &State, group: GroupId, now: Slot) -> String {
+    let keys = state.catalog.keys().filter(|key| key.group == group && key.slots.contains(now));
+    let is_logged = |reader| state.catalog.builds().values().any(|build| build.measurement == reader);
+    match keys.flat_map(|key| &key.readers).find(|&&reader| !is_logged(reader)) {
+        Some(build) => {
+            format!(
+                "group {group} needs build {}, which is not logged: run `tally build publish`",
+                build.short()
+            )
+        }
+        None => format!("group {group} has given no usable key for today: see that its aggregators are up"),
+    }
+}
