@@ -1,5 +1,18 @@
-//! The front: the one door through which phones, auditors and engineers reach a deployment.
+//! The front: what phones, auditors and engineers connect to. It keeps nothing on disk, and nobody trusts it.
+//!
+//! It holds a `mirror` of the ledger, from which it answers every read. Uploads, which it cannot open, go in
+//! batches to the group that holds their key.
 
 pub mod api;
-pub mod engineers;
-pub mod mirror;
+mod batcher;
+mod config;
+mod dispatch;
+mod engineers;
+mod mirror;
+mod phones;
+mod public;
+mod server;
+mod views;
+
+pub use config::{Config, Group};
+pub use server::run;

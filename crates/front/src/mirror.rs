@@ -1,46 +1,117 @@
-//! This front's copy of the ledger, checked as an auditor would check it.
+//! The front's copy of the ledger. Phones read from here, so the ledger's load does not grow with their number.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, RwLock},
+    time::Duration,
+};
 
-use ledger_client::Ledger;
-use protocol::{Catalog, Trust};
-use tokio::{sync::watch, time::sleep};
+use host::Clock;
+use ledger_client::{Ledger, LedgerError};
+use protocol::{Catalog, Hash, ProvenEntry, Trust};
+use tlog::{Tree, Witnessed};
+use tokio::sync::Notify;
+
+use crate::views::Views;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// How long, in protocol time, a cache may keep a view or the checkpoint.
+const CACHE_LIFETIME: Duration = Duration::from_secs(60);
 
-/// The witnessed ledger, a little behind. Clones share one copy.
+/// The log as of its newest witnessed checkpoint. Clones share it.
 #[derive(Clone)]
-pub struct Mirror(watch::Receiver<Catalog>);
+pub struct Mirror(Arc<Shared>);
+
+struct Shared {
+    log: RwLock<Log>,
+    changed: Notify,
+}
+
+/// One consistent state of the log.
+pub struct Log {
+    pub catalog: Catalog,
+    pub tree: Tree,
+    /// The signed checkpoint; empty before the first.
+    pub note: String,
+    /// `None` if no offer is current.
+    pub views: Option<Views>,
+    /// The `Cache-Control` of whatever changes with the checkpoint.
+    pub cache_control: http::HeaderValue,
+}
 
 impl Mirror {
-    /// Follows the ledger in a task of its own, until the last clone is dropped.
-    pub fn follow(ledger: Ledger, trust: Arc<Trust>) -> Self {
-        let (sender, receiver) = watch::channel(Catalog::new(trust.clone()));
+    /// Starts a task that follows `ledger` for good.
+    pub fn follow(ledger: Ledger, trust: Arc<Trust>, clock: Clock) -> Self {
+        let log = Log {
+            catalog: Catalog::new(trust.clone()),
+            tree: Tree::default(),
+            note: String::new(),
+            views: None,
+            cache_control: cache_control(&clock),
+        };
+        let mirror = Self(Arc::new(Shared { log: RwLock::new(log), changed: Notify::new() }));
+        let follower = mirror.clone();
         tokio::spawn(async move {
-            while !sender.is_closed() {
-                let position = sender.borrow().position().clone();
-                match ledger.follow(position, &trust.ledger).await {
-                    Ok((advance, _)) => drop(sender.send_if_modified(|catalog| catalog.advance(advance))),
-                    Err(error) => {
-                        tracing::debug!("cannot follow the ledger: {error}");
-                        sleep(RETRY_PAUSE).await;
+            let mut complained = false;
+            loop {
+                let outcome = follower.catch_up(&ledger, &trust, &clock).await;
+                if let Err(why) = &outcome {
+                    if !complained {
+                        tracing::warn!("serving the last checkpoint until the ledger can be followed: {why}");
                     }
+                    tokio::time::sleep(RETRY_PAUSE).await;
                 }
+                complained = outcome.is_err();
             }
         });
-        Self(receiver)
+        mirror
     }
 
-    /// Looks at the catalog, unless no checkpoint has come yet.
+    /// Looks at the catalog. `None` before the first checkpoint.
     pub fn read<T>(&self, look: impl FnOnce(&Catalog) -> T) -> Option<T> {
-        let catalog = self.0.borrow();
-        (catalog.position().time() > 0).then(|| look(&catalog))
+        self.look(|log| look(&log.catalog))
     }
 
-    /// Waits for the next checkpoint.
-    pub async fn changed(&self) {
-        let mut receiver = self.0.clone();
-        receiver.mark_unchanged();
-        receiver.changed().await.ok();
+    /// Looks at the whole log. `None` before the first checkpoint.
+    pub fn look<T>(&self, look: impl FnOnce(&Log) -> T) -> Option<T> {
+        let log = self.0.log.read().expect("no writer panics");
+        (!log.note.is_empty()).then(|| look(&log))
     }
+
+    /// Resolves at the next checkpoint.
+    pub async fn changed(&self) {
+        self.0.changed.notified().await;
+    }
+
+    async fn catch_up(&self, ledger: &Ledger, trust: &Trust, clock: &Clock) -> Result<(), LedgerError> {
+        let position = self.read(|catalog| catalog.position().clone()).unwrap_or_default();
+        let (advance, witnessed) = ledger.follow(position.clone(), &trust.ledger).await?;
+        if advance.time() > position.time() || !advance.entries().is_empty() {
+            let mut log = self.0.log.write().expect("no writer panics");
+            advance.entries().iter().for_each(|entry| log.tree.push(Hash::leaf(entry)));
+            log.catalog.advance(advance);
+            log.publish(&witnessed, clock);
+            drop(log);
+            self.0.changed.notify_waiters();
+        }
+        Ok(())
+    }
+}
+
+impl Log {
+    /// The entry `id`, with its proof in the tree of `size` entries.
+    pub fn prove(&self, id: &Hash, size: u64) -> Option<ProvenEntry> {
+        let index = self.catalog.index_of(id)?;
+        let proof = self.tree.inclusion(index, size)?;
+        Some(ProvenEntry { index, entry: self.catalog.entries()[index as usize].clone(), proof })
+    }
+
+    fn publish(&mut self, witnessed: &Witnessed, clock: &Clock) {
+        self.note = witnessed.note().to_owned();
+        self.cache_control = cache_control(clock);
+        self.views = Views::at(self, witnessed.time());
+    }
+}
+
+fn cache_control(clock: &Clock) -> http::HeaderValue {
+    format!("max-age={}", clock.real(CACHE_LIFETIME).as_secs()).try_into().expect("it is plain ASCII")
 }

@@ -1,0 +1,102 @@
+//! Gathering one group's uploads into batches. A batch costs one request, one Raft entry and one fsync on each
+//! replica, however many uploads it holds.
+
+use std::{
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use protocol::{
+    MAX_UPLOAD_BYTES,
+    service::{Batch, MAX_BATCH_BYTES, Outcome},
+};
+use tokio::sync::{Notify, oneshot};
+
+use crate::dispatch::Dispatcher;
+
+/// How long a batch's first upload waits for company.
+const LINGER: Duration = Duration::from_millis(10);
+/// A larger batch would keep one of an aggregator's cores busy for too long.
+const FULL_UPLOADS: usize = 512;
+/// Leaves room for one more upload, and for the length before each.
+const FULL_BYTES: usize = MAX_BATCH_BYTES - MAX_UPLOAD_BYTES - 4 * FULL_UPLOADS;
+/// Uploads that may wait for one group. Beyond this, phones are told at once to come back later.
+const MAX_WAITING: usize = 16_384;
+
+pub struct Batcher(Arc<Shared>);
+
+struct Shared {
+    dispatcher: Dispatcher,
+    filling: Mutex<Filling>,
+    /// Rung when a batch gets its first upload.
+    begun: Notify,
+    waiting: AtomicUsize,
+}
+
+#[derive(Default)]
+struct Filling {
+    uploads: Batch,
+    bytes: usize,
+    phones: Vec<oneshot::Sender<Outcome>>,
+}
+
+impl Batcher {
+    /// Starts a task that sends each batch when it has lingered long enough.
+    pub fn start(dispatcher: Dispatcher) -> Self {
+        let shared =
+            Shared { dispatcher, filling: Mutex::default(), begun: Notify::new(), waiting: 0.into() };
+        let shared = Arc::new(shared);
+        let timer = shared.clone();
+        tokio::spawn(async move {
+            loop {
+                timer.begun.notified().await;
+                tokio::time::sleep(LINGER).await;
+                let batch = std::mem::take(&mut *timer.filling.lock().expect("no holder panics"));
+                timer.send(batch);
+            }
+        });
+        Self(shared)
+    }
+
+    /// Where the outcome will arrive, or `None` if too many uploads are waiting. If the group gives no answer
+    /// in time the channel closes, and the upload may or may not have been saved.
+    pub fn submit(&self, upload: Bytes) -> Option<oneshot::Receiver<Outcome>> {
+        let shared = &self.0;
+        shared
+            .waiting
+            .fetch_update(Relaxed, Relaxed, |count| (count < MAX_WAITING).then_some(count + 1))
+            .ok()?;
+        let (phone, outcome) = oneshot::channel();
+        let mut filling = shared.filling.lock().expect("no holder panics");
+        filling.bytes += upload.len();
+        filling.uploads.push(upload);
+        filling.phones.push(phone);
+        if filling.uploads.len() == FULL_UPLOADS || filling.bytes >= FULL_BYTES {
+            shared.send(std::mem::take(&mut *filling));
+        } else if filling.uploads.len() == 1 {
+            shared.begun.notify_one();
+        }
+        Some(outcome)
+    }
+}
+
+impl Shared {
+    fn send(self: &Arc<Self>, Filling { uploads, phones, .. }: Filling) {
+        if uploads.is_empty() {
+            return;
+        }
+        let shared = self.clone();
+        tokio::spawn(async move {
+            let outcomes = shared.dispatcher.send(uploads).await.unwrap_or_default();
+            shared.waiting.fetch_sub(phones.len(), Relaxed);
+            for (phone, outcome) in phones.into_iter().zip(outcomes) {
+                // The phone may have hung up. It will send the same bytes again.
+                let _ = phone.send(outcome);
+            }
+        });
+    }
+}

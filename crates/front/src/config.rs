@@ -1,0 +1,45 @@
+//! A front's configuration.
+
+use std::path::PathBuf;
+
+use protocol::{GroupId, Trust};
+use serde::{Deserialize, Serialize};
+use transport::Token;
+
+use crate::api::TokenGrant;
+
+/// Everything that a front needs to know.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Where it serves HTTPS.
+    pub listen: String,
+    /// Where it tells the operator its status, over plain HTTP.
+    pub listen_status: String,
+    /// Its certificate chain, its own first.
+    pub certificate_der_hex: Vec<String>,
+    /// That certificate's key, in PKCS #8.
+    pub key_der_hex: String,
+    /// The ledger's replicas.
+    pub ledger: Vec<String>,
+    /// Shown to the ledger and the aggregators, and demanded on `listen_status`.
+    pub token: Token,
+    /// A [`host::ClockPlan`], in simulations. Only the lifetimes of cached answers depend on it.
+    pub clock_plan: Option<PathBuf>,
+    /// What the ledger is checked against.
+    pub trust: Trust,
+    /// Where uploads go.
+    pub groups: Vec<Group>,
+    /// Who may use the engineers' API.
+    pub grants: Vec<TokenGrant>,
+}
+
+/// A group of aggregators.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Group {
+    /// As its keys name it.
+    pub id: GroupId,
+    /// Where each replica takes uploads.
+    pub addresses: Vec<String>,
+}

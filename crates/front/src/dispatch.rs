@@ -1,0 +1,144 @@
+//! Getting a batch to one of a group's replicas, whichever of them are dead, frozen or cut off.
+//!
+//! A batch may be delivered any number of times. So rather than wait to learn that a replica has failed, we send
+//! the batch to another as well and take the first answer.
+
+use std::{
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use protocol::{
+    decode, encode,
+    service::{Batch, Outcome, UPLOADS_PATH},
+};
+use tokio::time::{sleep, timeout};
+use transport::{Client, Method};
+
+/// Long enough for an election. After it, phones are told to retry.
+const PATIENCE: Duration = Duration::from_millis(1500);
+/// A replica that answers nothing at all for this long, while it has a batch, is passed over. One that is only
+/// busy keeps answering earlier batches, so overload does not double the work.
+const SILENCE: Duration = Duration::from_millis(100);
+/// Between rounds in which every replica refused.
+const REFUSAL_PAUSE: Duration = Duration::from_millis(25);
+/// How often a replica that was passed over is sent a spare copy of a batch, to see if it is back.
+const PROBE_EVERY: Duration = Duration::from_millis(500);
+
+pub struct Dispatcher {
+    replicas: Vec<Arc<Replica>>,
+    turn: AtomicUsize,
+}
+
+struct Replica {
+    client: Client,
+    address: String,
+    health: Mutex<Health>,
+}
+
+#[derive(Clone, Copy)]
+enum Health {
+    Answering { last: Instant },
+    PassedOver { probed: Instant },
+}
+
+impl Dispatcher {
+    pub fn new(client: Client, addresses: Vec<String>) -> Self {
+        let health = || Mutex::new(Health::Answering { last: Instant::now() });
+        let replica = |address| Arc::new(Replica { client: client.clone(), address, health: health() });
+        Self { replicas: addresses.into_iter().map(replica).collect(), turn: AtomicUsize::new(0) }
+    }
+
+    /// One outcome for each upload, or `None` if no replica answered in time.
+    pub async fn send(&self, batch: Batch) -> Option<Vec<Outcome>> {
+        let body = Bytes::from(encode(&batch));
+        drop(batch);
+        for replica in self.replicas.iter().filter(|replica| replica.is_due_a_probe()) {
+            let (replica, body) = (replica.clone(), body.clone());
+            tokio::spawn(async move { replica.call(body).await });
+        }
+        let rounds = async {
+            loop {
+                if let Some(outcomes) = self.round(&body).await {
+                    return outcomes;
+                }
+                sleep(REFUSAL_PAUSE).await;
+            }
+        };
+        timeout(PATIENCE, rounds).await.ok()
+    }
+
+    /// Offers `body` to each replica at most once. `None` if they all refuse.
+    async fn round(&self, body: &Bytes) -> Option<Vec<Outcome>> {
+        let mut calls = FuturesUnordered::new();
+        for replica in self.in_order() {
+            calls.push(replica.call(body.clone()));
+            tokio::select! {
+                answer = calls.next() => if let Some(Some(outcomes)) = answer { return Some(outcomes) },
+                () = replica.falls_silent() => {}
+            }
+        }
+        while let Some(answer) = calls.next().await {
+            if answer.is_some() {
+                return answer;
+            }
+        }
+        None
+    }
+
+    /// Those that are answering, taking turns to be first, and then the rest.
+    fn in_order(&self) -> Vec<&Replica> {
+        let (mut answering, rest): (Vec<_>, Vec<_>) = self
+            .replicas
+            .iter()
+            .map(Arc::as_ref)
+            .partition(|replica| matches!(replica.health(), Health::Answering { .. }));
+        let first = self.turn.fetch_add(1, Relaxed).checked_rem(answering.len());
+        answering.rotate_left(first.unwrap_or(0));
+        [answering, rest].concat()
+    }
+}
+
+impl Replica {
+    async fn call(&self, body: Bytes) -> Option<Vec<Outcome>> {
+        let answer = self.client.call(Method::POST, &self.address, UPLOADS_PATH, body, PATIENCE).await;
+        let outcomes = answer.ok().and_then(|answer| decode(&answer.ok().ok()?.body).ok());
+        let now = Instant::now();
+        self.set(if outcomes.is_some() {
+            Health::Answering { last: now }
+        } else {
+            Health::PassedOver { probed: now }
+        });
+        outcomes
+    }
+
+    async fn falls_silent(&self) {
+        loop {
+            sleep(SILENCE).await;
+            if !matches!(self.health(), Health::Answering { last } if last.elapsed() < SILENCE) {
+                return self.set(Health::PassedOver { probed: Instant::now() });
+            }
+        }
+    }
+
+    fn is_due_a_probe(&self) -> bool {
+        let due = matches!(self.health(), Health::PassedOver { probed } if probed.elapsed() >= PROBE_EVERY);
+        if due {
+            self.set(Health::PassedOver { probed: Instant::now() });
+        }
+        due
+    }
+
+    fn health(&self) -> Health {
+        *self.health.lock().expect("no holder panics")
+    }
+
+    fn set(&self, health: Health) {
+        *self.health.lock().expect("no holder panics") = health;
+    }
+}

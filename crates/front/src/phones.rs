@@ -1,0 +1,103 @@
+//! The two requests of a check-in. They are nearly all of a front's work, so they are matched before any router.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use axum::{
+    Router,
+    body::Body,
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use http::{
+    HeaderValue, Method, Request, StatusCode,
+    header::{CACHE_CONTROL, RETRY_AFTER},
+};
+use hyper::service::Service;
+use hyper_util::service::TowerToHyperService;
+use protocol::{GroupId, MAX_UPLOAD_BYTES, Upload, service::Outcome};
+use transport::{Problem, RequestBody, read_body};
+
+use crate::{batcher::Batcher, mirror::Mirror};
+
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub struct Phones {
+    mirror: Mirror,
+    groups: BTreeMap<GroupId, Batcher>,
+    others: TowerToHyperService<Router>,
+}
+
+impl Phones {
+    /// `others` gets every request that is not part of a check-in.
+    pub fn new(mirror: Mirror, groups: BTreeMap<GroupId, Batcher>, others: Router) -> Self {
+        Self { mirror, groups, others: TowerToHyperService::new(others) }
+    }
+
+    pub async fn answer(&self, request: Request<RequestBody>) -> Response {
+        let (method, path) = (request.method(), request.uri().path());
+        let answer = if method == Method::POST && path == "/v1/upload" {
+            self.upload(request.into_body()).await
+        } else if let (&Method::GET, Some(since)) = (method, path.strip_prefix("/v1/view/")) {
+            self.view(since)
+        } else {
+            return Box::pin(self.others.call(request)).await.into_response();
+        };
+        answer.unwrap_or_else(refuse)
+    }
+
+    fn view(&self, since: &str) -> Result<Response, Problem> {
+        let not_a_size =
+            |_| Problem::bad_request("bad_size", "ask for /v1/view/ and the size of your last checkpoint");
+        let since = since.parse().map_err(not_a_size)?;
+        let view =
+            self.mirror.look(|log| Some((log.views.as_ref()?.since(log, since), log.cache_control.clone())));
+        match view.flatten() {
+            Some((Some(view), cache_control)) => {
+                let mut response = Response::new(Body::from(view));
+                response.headers_mut().insert(CACHE_CONTROL, cache_control);
+                Ok(response)
+            }
+            Some((None, _)) => {
+                Err(Problem::unavailable("behind", "this front has not seen your checkpoint yet; try again"))
+            }
+            None => Err(Problem::unavailable("no_offer", "no offer is current; try again later")),
+        }
+    }
+
+    async fn upload(&self, body: RequestBody) -> Result<Response, Problem> {
+        let upload = read_body(body, MAX_UPLOAD_BYTES, UPLOAD_TIMEOUT).await?;
+        let header = Upload::parse(&upload).map_err(|why| Problem::bad_request("malformed", why))?.header;
+        let group = self.mirror.read(|catalog| catalog.key(&header.key).map(|(key, _)| key.group)).flatten();
+        let outcome = match group.and_then(|group| self.groups.get(&group)) {
+            Some(batcher) => batcher.submit(upload).ok_or_else(overloaded)?.await.unwrap_or(Outcome::Retry),
+            None => Outcome::Unknown,
+        };
+        match outcome {
+            Outcome::Receipt(receipt) => Ok(Response::new(Body::from(Bytes::from_owner(receipt)))),
+            Outcome::Unknown => Err(Problem::unavailable(
+                "unknown_offer",
+                "the upload's offer or key is not known here yet; if it is in the ledger, send the same bytes again",
+            )),
+            Outcome::Invalid => Err(Problem::bad_request(
+                "unreadable",
+                "the upload does not fit its offer or does not open, so it was damaged or wrongly sealed",
+            )),
+            Outcome::Retry => Err(Problem::unavailable(
+                "no_quorum",
+                "the aggregators cannot decide now; send the same bytes again",
+            )),
+        }
+    }
+}
+
+fn overloaded() -> Problem {
+    Problem::unavailable("overloaded", "too many uploads are waiting; send the same bytes again later")
+}
+
+fn refuse(problem: Problem) -> Response {
+    let mut response = problem.into_response();
+    if response.status() == StatusCode::SERVICE_UNAVAILABLE {
+        response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+    }
+    response
+}

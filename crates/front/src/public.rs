@@ -1,0 +1,105 @@
+//! What anyone may read: the log as C2SP static files, single entries with their proofs, and public blobs.
+//! Everything but the checkpoint is immutable, so any HTTP cache can serve it.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex},
+};
+
+use axum::{
+    Router,
+    extract::{Path, State},
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use bytes::Bytes;
+use http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use ledger_client::{Ledger, Shelf};
+use protocol::{Hash, encode};
+use tlog::{TilePath, encode_bundle};
+use transport::Problem;
+
+use crate::mirror::{Log, Mirror};
+
+/// Blobs kept in memory, so that a fleet fetching a new model does not reach the ledger.
+const MAX_KEPT_BLOB_BYTES: usize = 256 << 20;
+
+#[derive(Clone)]
+struct Shared {
+    mirror: Mirror,
+    ledger: Ledger,
+    blobs: Arc<Mutex<HashMap<Hash, Bytes>>>,
+}
+
+pub fn router(mirror: Mirror, ledger: Ledger) -> Router {
+    Router::new()
+        .route("/log/checkpoint", get(checkpoint))
+        .route("/log/{*tile}", get(tile))
+        .route("/v1/entry/{id}/{size}", get(entry))
+        .route("/v1/blobs/{hash}", get(blob))
+        .fallback(async || {
+            Problem::not_found("no_such_path", "nothing is served at this path; see docs/protocol.md")
+        })
+        .with_state(Shared { mirror, ledger, blobs: Arc::default() })
+}
+
+async fn checkpoint(State(shared): State<Shared>) -> Result<Response, Problem> {
+    shared.look(|log| Ok(([(CACHE_CONTROL, "no-cache")], log.note.clone()).into_response()))
+}
+
+async fn tile(State(shared): State<Shared>, Path(path): Path<String>) -> Result<Response, Problem> {
+    let missing =
+        || Problem::not_found("no_such_tile", "the log has no such tile; read its checkpoint again");
+    let path: TilePath = path.parse().map_err(|_| missing())?;
+    let read = |log: &Log| match path {
+        TilePath::Hashes(id) => log.tree.tile(id),
+        TilePath::Entries(id) => {
+            let range = usize::try_from(id.range().start).ok()?..usize::try_from(id.range().end).ok()?;
+            encode_bundle(log.catalog.entries().get(range)?).ok()
+        }
+    };
+    shared.look(|log| read(log).ok_or_else(missing)).map(immutable)
+}
+
+async fn entry(
+    State(shared): State<Shared>,
+    Path((id, size)): Path<(Hash, u64)>,
+) -> Result<Response, Problem> {
+    let proven = shared.look(|log| match log.prove(&id, size) {
+        Some(proven) => Ok(proven),
+        None if size > log.tree.size() => {
+            Err(Problem::unavailable("behind", "this front is behind you; try again"))
+        }
+        None => Err(Problem::not_found("no_such_entry", "the log did not hold that entry at that size")),
+    });
+    Ok(immutable(encode(&proven?)))
+}
+
+async fn blob(State(shared): State<Shared>, Path(hash): Path<Hash>) -> Result<Response, Problem> {
+    let kept = || shared.blobs.lock().expect("no holder panics");
+    if let Some(blob) = kept().get(&hash).cloned() {
+        return Ok(immutable(blob));
+    }
+    let blob = shared.ledger.blob(Shelf::Public, &hash).await;
+    let blob = blob.map_err(|why| Problem::unavailable("ledger_unavailable", why))?;
+    let blob = blob.ok_or_else(|| Problem::not_found("no_such_blob", "no public blob has that hash"))?;
+    let mut kept = kept();
+    if kept.values().map(Bytes::len).sum::<usize>() + blob.len() > MAX_KEPT_BLOB_BYTES {
+        kept.clear();
+    }
+    kept.insert(hash, blob.clone());
+    Ok(immutable(blob))
+}
+
+impl Shared {
+    fn look<T>(&self, look: impl FnOnce(&Log) -> Result<T, Problem>) -> Result<T, Problem> {
+        let starting =
+            || Problem::unavailable("starting", "this front has no witnessed checkpoint yet; try again");
+        self.mirror.look(look).ok_or_else(starting)?
+    }
+}
+
+fn immutable(body: impl Into<Bytes>) -> Response {
+    let headers = [(CONTENT_TYPE, "application/octet-stream"), (CACHE_CONTROL, "max-age=604800, immutable")];
+    (headers, body.into()).into_response()
+}
