@@ -17,6 +17,7 @@
 //! [`ReleaseStanding::code`] as the problem's code: 409 if it may yet come, 410 if it never will.
 
 mod client;
+mod lists;
 mod tokens;
 
 use privacy::{Budget, Fraction};
@@ -24,6 +25,7 @@ use protocol::{Hash, Job, Slots, Value};
 use serde::{Deserialize, Serialize};
 
 pub use client::{Client, Error, tls_client};
+pub use lists::move_long_lists_out;
 pub use tokens::{Role, TokenGrant};
 
 /// The deployment's clock, as one front knows it.

@@ -7,16 +7,12 @@ use axum::{
     body::Body,
     extract::{Path, State},
 };
-use bytes::Bytes;
 use ledger_client::Shelf;
-use protocol::{
-    Catalog, CheckedJob, Domain, Entry, Hash, Job, JobError, Layout, LoggedJob, MAX_ENTRY_BYTES, Slot,
-    decode, encode,
-};
+use protocol::{Catalog, CheckedJob, Domain, Entry, Job, JobError, Layout, LoggedJob, Slot, decode};
 use transport::{Problem, StatusCode};
 
 use super::{Shared, ledger_down, read_document, report::spending};
-use crate::api::{JobReport, JobState, JobSummary};
+use crate::api::{JobReport, JobState, JobSummary, move_long_lists_out};
 
 pub(super) async fn create(State(shared): State<Shared>, body: Body) -> Result<Json<JobReport>, Problem> {
     let mut job: Job = read_document(body).await?;
@@ -66,26 +62,6 @@ impl Shared {
         }
         Ok(())
     }
-}
-
-/// Turns lists of names into blobs, longest first, until the job fits in an entry. Returns the blobs.
-fn move_long_lists_out(job: &mut Job) -> Vec<Bytes> {
-    let mut lists: Vec<(usize, Bytes)> = (job.dimensions.iter().enumerate())
-        .filter_map(|(index, dimension)| match &dimension.domain {
-            Domain::Names(names) => Some((index, encode(names).into())),
-            Domain::Range { .. } | Domain::Listed { .. } => None,
-        })
-        .collect();
-    lists.sort_by_key(|(_, list)| list.len());
-    let mut blobs = Vec::new();
-    while encode(&Entry::Job(job.clone())).len() > MAX_ENTRY_BYTES
-        && let Some((index, list)) = lists.pop()
-    {
-        let domain = &mut job.dimensions[index].domain;
-        *domain = Domain::Listed { blob: Hash::of(&list), count: domain.size() };
-        blobs.push(list);
-    }
-    blobs
 }
 
 /// Refuses a job that phones could not be offered from start to end.
