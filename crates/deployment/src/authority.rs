@@ -1,0 +1,37 @@
+//! The certificate authority behind the fronts' HTTPS. It keeps tokens from eavesdroppers; no promise rests on it.
+
+use anyhow::Result;
+use rcgen::{
+    BasicConstraints, Certificate, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
+    KeyPair, KeyUsagePurpose,
+};
+
+pub(crate) struct Authority(CertifiedIssuer<'static, KeyPair>);
+
+impl Authority {
+    pub fn generate(deployment: &str) -> Result<Self> {
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::CommonName, format!("Tally {deployment}"));
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        Ok(Self(CertifiedIssuer::self_signed(params, KeyPair::generate()?)?))
+    }
+
+    pub fn certificate_pem(&self) -> String {
+        self.0.pem()
+    }
+
+    pub fn key_pem(&self) -> String {
+        self.0.key().serialize_pem()
+    }
+
+    /// For a server at `host`, which may also be reached through a tunnel or proxy on the caller's machine.
+    pub fn issue(&self, host: &str) -> Result<(Certificate, KeyPair)> {
+        let mut params = CertificateParams::new([host, "localhost", "127.0.0.1"].map(str::to_owned))?;
+        params.distinguished_name.push(DnType::CommonName, "Tally front");
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+        params.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate()?;
+        Ok((params.signed_by(&key, &self.0)?, key))
+    }
+}

@@ -1,0 +1,168 @@
+//! Reading what [`init`](crate::init) wrote. Each file is read when it is needed, so an engineer can work with
+//! `public/` and one token, and a machine with its own folder. What is missing is an error, and is never made anew.
+
+use std::{
+    fs,
+    path::{Path, PathBuf, absolute},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, ensure};
+use front::api;
+use ledger_client::Ledger;
+use protocol::Trust;
+use serde::de::DeserializeOwned;
+use transport::Token;
+
+use crate::{Machine, Node, Role, Service, Topology};
+
+pub(crate) const TRUST: &str = "public/trust.toml";
+pub(crate) const CA: &str = "public/ca.pem";
+pub(crate) const FRONTS: &str = "public/fronts.txt";
+pub(crate) const TOPOLOGY: &str = "admin/topology.toml";
+pub(crate) const OPERATOR: &str = "operator";
+const MACHINE: &str = "machine.toml";
+
+/// A deployment's folder, or the part of it that its user was given.
+#[derive(Clone, Debug)]
+pub struct Deployment {
+    pub(crate) path: PathBuf,
+}
+
+/// One machine's folder. Paths in its configurations are relative to it.
+#[derive(Clone, Debug)]
+pub struct MachineFolder {
+    path: PathBuf,
+}
+
+impl Deployment {
+    /// The deployment in `folder`.
+    pub fn open(folder: impl AsRef<Path>) -> Result<Self> {
+        let path = absolute(folder)?;
+        ensure!(
+            path.join(TRUST).exists(),
+            "there is no deployment in {} (it has no {TRUST}); make one with `tally init`, or name one with --dir",
+            path.display()
+        );
+        Ok(Self { path })
+    }
+
+    /// Where it is.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Its roots of trust.
+    pub fn trust(&self) -> Result<Trust> {
+        read_toml(&self.path.join(TRUST))
+    }
+
+    /// Its fronts, as `host:port`.
+    pub fn fronts(&self) -> Result<Vec<String>> {
+        Ok(read(&self.path.join(FRONTS))?.split_whitespace().map(str::to_owned).collect())
+    }
+
+    /// The certificate of the authority that vouches for its fronts.
+    pub fn ca_path(&self) -> PathBuf {
+        self.path.join(CA)
+    }
+
+    /// TLS for reaching its fronts.
+    pub fn tls(&self) -> Result<Arc<rustls::ClientConfig>> {
+        api::tls_client(&read(&self.ca_path())?)
+            .with_context(|| format!("{} is not a certificate", self.ca_path().display()))
+    }
+
+    /// Its machines.
+    pub fn topology(&self) -> Result<Topology> {
+        read_toml(&self.path.join(TOPOLOGY))
+    }
+
+    /// The token for the engineers' API that has `role`.
+    pub fn token(&self, role: api::Role) -> Result<Token> {
+        self.read_token(role.name())
+    }
+
+    /// The token that nodes show each other.
+    pub fn operator_token(&self) -> Result<Token> {
+        self.read_token(OPERATOR)
+    }
+
+    /// A client of the engineers' API, with the token for `role`.
+    pub fn api(&self, role: api::Role) -> Result<api::Client> {
+        Ok(api::Client::new(self.fronts()?, self.tls()?, self.token(role)?))
+    }
+
+    /// The operator's own way to the ledger, on which nothing checks what is logged.
+    pub fn ledger(&self) -> Result<Ledger> {
+        let replicas = self.topology()?.nodes().into_iter().filter(|node| node.role == Role::Ledger);
+        Ok(Ledger::new(replicas.map(|node| node.address(Service::Main)).collect(), self.operator_token()?))
+    }
+
+    /// The folder of the machine `name`.
+    pub fn machine(&self, name: &str) -> MachineFolder {
+        MachineFolder { path: self.path.join("machines").join(name) }
+    }
+
+    pub(crate) fn token_path(&self, holder: &str) -> PathBuf {
+        self.path.join(format!("admin/{holder}.token"))
+    }
+
+    fn read_token(&self, holder: &str) -> Result<Token> {
+        let path = self.token_path(holder);
+        read(&path)?.trim().parse().with_context(|| format!("{} does not hold a token", path.display()))
+    }
+}
+
+impl MachineFolder {
+    /// The machine whose folder is `folder`, if it is one.
+    pub fn at(folder: impl AsRef<Path>) -> Option<Self> {
+        absolute(folder).ok().map(|path| Self { path }).filter(|folder| folder.description().exists())
+    }
+
+    /// Where it is.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// What the machine runs.
+    pub fn nodes(&self) -> Result<Vec<Node>> {
+        read_toml(&self.description()).map(|machine: Machine| machine.nodes())
+    }
+
+    /// The file to give to `tally run`.
+    pub fn config(&self, role: Role) -> PathBuf {
+        self.path.join(format!("{role}.toml"))
+    }
+
+    /// All that the role writes, and all that a disk fault may touch.
+    pub fn data(&self, role: Role) -> PathBuf {
+        self.path.join(Self::relative_data(role))
+    }
+
+    /// The role's output.
+    pub fn log(&self, role: Role) -> PathBuf {
+        self.path.join(format!("logs/{role}.log"))
+    }
+
+    pub(crate) fn description(&self) -> PathBuf {
+        self.path.join(MACHINE)
+    }
+
+    pub(crate) fn relative_data(role: Role) -> PathBuf {
+        Path::new("data").join(role.name())
+    }
+}
+
+/// Reads a TOML file, with errors that name the file and the line. They do not quote it: it may hold a secret.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let text = read(path)?;
+    toml::from_str(&text).map_err(|error| {
+        let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+        anyhow::anyhow!("{}, line {}: {}", path.display(), 1 + before.matches('\n').count(), error.message())
+    })
+}
+
+fn read(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}

@@ -1,0 +1,314 @@
+//! Making a deployment's keys, and giving each machine its own.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, DirBuilder, File},
+    io::Write,
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    path::{Path, PathBuf, absolute},
+};
+
+use anyhow::{Context, Result, ensure};
+use chip::Vendor;
+use front::api::{self, TokenGrant};
+use host::Seed;
+use protocol::{GroupId, Trust, encode};
+use serde::Serialize;
+use tlog::{Policy, Signer};
+use transport::Token;
+
+use crate::{
+    Binaries, Deployment, Machine, MachineFolder, Node, Role, Service, Topology,
+    authority::Authority,
+    folder::{CA, FRONTS, OPERATOR, TOPOLOGY, TRUST},
+    topology::WITNESS_QUORUM,
+};
+
+const SECRET: u32 = 0o600;
+const PUBLIC: u32 = 0o644;
+
+/// What a test deployment changes. The default is production.
+pub struct Options<'a> {
+    /// See [`Trust::no_noise_jobs`].
+    pub no_noise_jobs: bool,
+    /// A [`host::ClockPlan`] for every node to follow. It must exist before they start.
+    pub clock_plan: Option<PathBuf>,
+    /// How much log an aggregator writes between checkpoints.
+    pub checkpoint_every_bytes: u64,
+    /// Redirects links, for instance through proxies that can cut them.
+    pub dial: Option<Dial<'a>>,
+}
+
+/// Gives the address that a link's caller is to dial. It is asked once for each link.
+pub type Dial<'a> = &'a mut (dyn FnMut(Link<'_>) -> String + Send);
+
+/// One node's way to one service of another. A node's way to itself is no link.
+#[derive(Clone, Copy, Debug)]
+pub struct Link<'a> {
+    /// The caller.
+    pub from: &'a Node,
+    /// The callee.
+    pub to: &'a Node,
+    /// Where it listens is `to.address(service)`.
+    pub service: Service,
+}
+
+impl Default for Options<'_> {
+    fn default() -> Self {
+        Self { no_noise_jobs: false, clock_plan: None, checkpoint_every_bytes: 64 << 20, dial: None }
+    }
+}
+
+/// Makes a new deployment in `folder`, which must be empty or absent.
+pub fn init(topology: &Topology, folder: impl AsRef<Path>, options: Options<'_>) -> Result<Deployment> {
+    topology.check()?;
+    let deployment = Deployment { path: absolute(folder)? };
+    ensure!(
+        fs::read_dir(deployment.path()).into_iter().flatten().next().is_none(),
+        "{} is not empty, and keys are never replaced; choose another folder, or delete that one",
+        deployment.path().display()
+    );
+    let nodes = topology.nodes();
+    let secrets = Secrets::generate(&topology.name, &nodes, options.no_noise_jobs)?;
+    let mut writer = Writer { secrets: &secrets, nodes: &nodes, options };
+    for machine in &topology.machines {
+        writer.write_machine(machine, &deployment.machine(&machine.name))?;
+    }
+    secrets.write_admin(&deployment, topology)?;
+    secrets.write_public(&deployment, &nodes)?;
+    Ok(deployment)
+}
+
+/// Every secret that more than one file depends on.
+struct Secrets {
+    trust: Trust,
+    vendor: Seed,
+    log: Seed,
+    ledger_peers: Seed,
+    /// By machine, which is also the witness's name in the policy.
+    witnesses: BTreeMap<String, Seed>,
+    authority: Authority,
+    operator: Token,
+    tokens: [(api::Role, Token); 3],
+}
+
+struct Writer<'a, 'o> {
+    secrets: &'a Secrets,
+    nodes: &'a [Node],
+    options: Options<'o>,
+}
+
+impl Secrets {
+    fn generate(name: &str, nodes: &[Node], no_noise_jobs: bool) -> Result<Self> {
+        // Data folders remember this name, so no two deployments may share it.
+        let deployment = format!("{name}-{:08x}", rand::random::<u32>());
+        let witnesses = nodes.iter().filter(|node| node.role == Role::Witness);
+        let witnesses: BTreeMap<_, _> =
+            witnesses.map(|node| (node.machine.clone(), Seed::generate())).collect();
+        let (vendor, log) = (Seed::generate(), Seed::generate());
+        let ledger = Policy {
+            log: Signer::log(&format!("{deployment}/log"), log.bytes()).vkey(),
+            witnesses: witnesses
+                .iter()
+                .map(|(name, seed)| Signer::witness(name, seed.bytes()).vkey())
+                .collect(),
+            quorum: WITNESS_QUORUM,
+        };
+        Ok(Self {
+            authority: Authority::generate(&deployment)?,
+            trust: Trust {
+                deployment,
+                no_noise_jobs,
+                vendor: Vendor::from_seed(vendor.bytes()).key(),
+                ledger,
+            },
+            vendor,
+            log,
+            ledger_peers: Seed::generate(),
+            witnesses,
+            operator: Token::generate(),
+            tokens: api::Role::ALL.map(|role| (role, Token::generate())),
+        })
+    }
+
+    fn write_admin(&self, deployment: &Deployment, topology: &Topology) -> Result<()> {
+        let tokens = self.tokens.iter().map(|(role, token)| (role.name(), token));
+        for (holder, token) in tokens.chain([(OPERATOR, &self.operator)]) {
+            write(&deployment.token_path(holder), SECRET, token.reveal())?;
+        }
+        let path = |name| deployment.path().join(name);
+        write_toml(&path("admin/vendor.toml"), &BTreeMap::from([("seed", &self.vendor)]))?;
+        write(&path("admin/ca-key.pem"), SECRET, self.authority.key_pem())?;
+        write_toml(&path(TOPOLOGY), topology)
+    }
+
+    fn write_public(&self, deployment: &Deployment, nodes: &[Node]) -> Result<()> {
+        let path = |name| deployment.path().join(name);
+        let fronts = nodes.iter().filter(|node| node.role == Role::Front);
+        write(
+            &path(FRONTS),
+            PUBLIC,
+            fronts.map(|node| node.address(Service::Main) + "\n").collect::<String>(),
+        )?;
+        write(&path(CA), PUBLIC, self.authority.certificate_pem())?;
+        write(&path("public/policy.txt"), PUBLIC, self.trust.ledger.text())?;
+        // Last, since it is what makes the folder a deployment.
+        write(&path(TRUST), PUBLIC, toml::to_string_pretty(&self.trust)?)
+    }
+}
+
+impl<'a> Writer<'a, '_> {
+    fn write_machine(&mut self, machine: &Machine, folder: &MachineFolder) -> Result<()> {
+        write_toml(&folder.description(), machine)?;
+        for node in &machine.nodes() {
+            let listen = |service| node.address_on(machine.listen.as_ref().unwrap_or(&node.host), service);
+            let path = folder.config(node.role);
+            match node.role {
+                Role::Witness => write_toml(&path, &self.witness(node, listen)?),
+                Role::Ledger => write_toml(&path, &self.ledger(node, listen)?),
+                Role::Aggregator => write_toml(&path, &self.chip(node, listen, folder)?),
+                Role::Front => write_toml(&path, &self.front(node, listen)?),
+            }?;
+        }
+        Ok(())
+    }
+
+    fn witness(&mut self, node: &Node, listen: impl Fn(Service) -> String) -> Result<witness::Config> {
+        Ok(witness::Config {
+            name: node.machine.clone(),
+            seed: self.secrets.witnesses[&node.machine].clone(),
+            listen: listen(Service::Main),
+            folder: MachineFolder::relative_data(node.role),
+            clock_plan: self.clock_plan()?,
+            policy: self.secrets.trust.ledger.clone(),
+            peers: self.witnesses(node),
+        })
+    }
+
+    fn ledger(&mut self, node: &Node, listen: impl Fn(Service) -> String) -> Result<ledger::Config> {
+        let groups = self.groups(node, Service::Main).into_iter();
+        Ok(ledger::Config {
+            machine: node.machine.clone(),
+            folder: MachineFolder::relative_data(node.role),
+            listen: listen(Service::Main),
+            listen_peers: listen(Service::Peers),
+            clock_plan: self.clock_plan()?,
+            token: self.secrets.operator.clone(),
+            log_seed: self.secrets.log.clone(),
+            peer_seed: self.secrets.ledger_peers.clone(),
+            witnesses: self.witnesses(node),
+            machines: self.peers(node),
+            groups: groups.map(|(id, addresses)| ledger::Group { id, addresses }).collect(),
+            trust: self.secrets.trust.clone(),
+        })
+    }
+
+    /// Also writes the two files that the chip hands to the aggregator.
+    fn chip(
+        &mut self,
+        node: &Node,
+        listen: impl Fn(Service) -> String,
+        folder: &MachineFolder,
+    ) -> Result<chip::Config> {
+        let host = aggregator::HostConfig {
+            group: node.group.expect("an aggregator has a group"),
+            machine: node.machine.clone(),
+            machines: self.peers(node),
+            folder: MachineFolder::relative_data(node.role),
+            listen_host: listen(Service::Main),
+            listen_peers: listen(Service::Peers),
+            listen_partials: listen(Service::Partials),
+            ledger: self.ledger_replicas(node),
+            groups: self.groups(node, Service::Partials),
+            token: self.secrets.operator.clone(),
+            checkpoint_every_bytes: self.options.checkpoint_every_bytes,
+        };
+        let config = chip::Config {
+            chip: Vendor::from_seed(self.secrets.vendor.bytes()).make_chip(),
+            binary: Binaries::beside("tally").aggregator,
+            trust: "aggregator-trust.bin".into(),
+            host: "aggregator-host.json".into(),
+        };
+        write(&folder.path().join(&config.trust), SECRET, encode(&self.secrets.trust))?;
+        write(&folder.path().join(&config.host), SECRET, serde_json::to_vec_pretty(&host)?)?;
+        Ok(config)
+    }
+
+    fn front(&mut self, node: &Node, listen: impl Fn(Service) -> String) -> Result<front::Config> {
+        let (certificate, key) = self.secrets.authority.issue(&node.host)?;
+        let groups = self.groups(node, Service::Main).into_iter();
+        Ok(front::Config {
+            listen: listen(Service::Main),
+            listen_status: listen(Service::Status),
+            certificate_der_hex: vec![hex::encode(certificate.der())],
+            key_der_hex: hex::encode(key.serialized_der()),
+            trust: self.secrets.trust.clone(),
+            clock_plan: self.clock_plan()?,
+            ledger: self.ledger_replicas(node),
+            groups: groups.map(|(id, addresses)| front::Group { id, addresses }).collect(),
+            token: self.secrets.operator.clone(),
+            grants: self.secrets.tokens.iter().map(|(role, token)| TokenGrant::new(*role, token)).collect(),
+        })
+    }
+
+    fn clock_plan(&self) -> Result<Option<PathBuf>> {
+        Ok(self.options.clock_plan.as_ref().map(absolute).transpose()?)
+    }
+
+    fn witnesses(&mut self, from: &Node) -> BTreeMap<String, String> {
+        let links = self.dial(from, Service::Main, |to| to.role == Role::Witness && to != from);
+        links.into_iter().map(|(to, address)| (to.machine.clone(), address)).collect()
+    }
+
+    fn ledger_replicas(&mut self, from: &Node) -> Vec<String> {
+        let links = self.dial(from, Service::Main, |to| to.role == Role::Ledger);
+        links.into_iter().map(|(_, address)| address).collect()
+    }
+
+    fn peers(&mut self, from: &Node) -> Vec<replica::Machine> {
+        let links = self.dial(from, Service::Peers, |to| to.is_peer_of(from));
+        links
+            .into_iter()
+            .map(|(to, address)| replica::Machine { name: to.machine.clone(), address })
+            .collect()
+    }
+
+    fn groups(&mut self, from: &Node, service: Service) -> BTreeMap<GroupId, Vec<String>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (to, address) in self.dial(from, service, |to| to.role == Role::Aggregator) {
+            groups.entry(to.group.expect("an aggregator has a group")).or_default().push(address);
+        }
+        groups
+    }
+
+    /// The `wanted` nodes, and where `from` dials each for `service`.
+    fn dial(
+        &mut self,
+        from: &Node,
+        service: Service,
+        wanted: impl Fn(&Node) -> bool,
+    ) -> Vec<(&'a Node, String)> {
+        let address = |to: &'a Node| match &mut self.options.dial {
+            Some(dial) if to != from => (to, dial(Link { from, to, service })),
+            _ => (to, to.address(service)),
+        };
+        self.nodes.iter().filter(|to| wanted(to)).map(address).collect()
+    }
+}
+
+fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
+    write(path, SECRET, toml::to_string_pretty(value)?)
+}
+
+/// A secret's folder is its owner's alone too.
+fn write(path: &Path, mode: u32, contents: impl AsRef<[u8]>) -> Result<()> {
+    let write = || {
+        let folder = path.parent().expect("the path is absolute");
+        fs::create_dir_all(folder.parent().unwrap_or(folder))?;
+        DirBuilder::new().recursive(true).mode(if mode == SECRET { 0o700 } else { 0o755 }).create(folder)?;
+        let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
+        file.write_all(contents.as_ref())?;
+        file.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,46 @@
+//! From a [`Topology`] to folders, and from folders to processes.
+//!
+//! [`init`] writes a [`Deployment`]:
+//!
+//! ```text
+//! public/          for phones and auditors: trust.toml, policy.txt, ca.pem, fronts.txt
+//! admin/           for the operator: topology.toml, the tokens, the vendor's and the TLS authority's keys
+//! machines/NAME/   for that machine alone: its roles' configurations and keys, data/ and logs/
+//! ```
+//!
+//! A machine's folder names nothing outside itself, so it can be copied to its host. There each [`Node`] runs as
+//! a [`Process`]. A [`Cluster`] runs them all on this host:
+//!
+//! ```no_run
+//! # use deployment::*;
+//! # async fn example(folder: &std::path::Path) -> anyhow::Result<()> {
+//! let loopback = Loopback::reserve()?;
+//! let topology = Topology::local(Shape::default(), &loopback.address());
+//! let deployment = init(&topology, folder, Options { no_noise_jobs: true, ..Options::default() })?;
+//! let cluster = Cluster::start(deployment, Binaries::current()?)?;
+//! cluster.wait_until_ready(std::time::Duration::from_secs(60)).await?;
+//! cluster.process("ledger-1")?.kill();
+//! # Ok(())
+//! # }
+//! ```
+
+mod authority;
+mod cluster;
+mod folder;
+mod init;
+mod kernel;
+mod loopback;
+mod node;
+mod process;
+mod status;
+mod topology;
+
+pub use cluster::Cluster;
+pub use folder::{Deployment, MachineFolder, read_toml};
+pub use init::{Dial, Link, Options, init};
+pub use kernel::Usage;
+pub use loopback::Loopback;
+pub use node::{Node, Role, Service};
+pub use process::{Binaries, Process};
+pub use status::{NodeStatus, Operator};
+pub use topology::{AggregatorPort, Machine, Port, Shape, Topology};

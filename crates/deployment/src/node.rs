@@ -1,0 +1,111 @@
+//! A node: one role on one machine.
+
+use std::{fmt, str::FromStr};
+
+use protocol::GroupId;
+
+/// What a process does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Role {
+    /// Cosigns the ledger's checkpoints.
+    Witness,
+    /// A replica of the ledger.
+    Ledger,
+    /// A replica of a group, with the chip that launches it.
+    Aggregator,
+    /// Serves phones, auditors and engineers.
+    Front,
+}
+
+/// What a node listens for. Each of its role's [services](Role::services) has a port, counted from the node's first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Service {
+    /// The role's own interface.
+    Main,
+    /// Raft.
+    Peers,
+    /// Other groups' requests for partials.
+    Partials,
+    /// The operator's questions. Only a front, whose main port is public, has a port apart for them.
+    Status,
+}
+
+/// One role on one machine.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Node {
+    /// Unique: the machine's name if it has no other role, and otherwise `machine/role`.
+    pub name: String,
+    /// The machine's name.
+    pub machine: String,
+    /// What it does.
+    pub role: Role,
+    /// An aggregator's group.
+    pub group: Option<GroupId>,
+    /// The machine's address.
+    pub host: String,
+    /// Its first port.
+    pub port: u16,
+}
+
+impl Role {
+    /// Every role, with those that others depend on first.
+    pub const ALL: [Self; 4] = [Self::Witness, Self::Ledger, Self::Aggregator, Self::Front];
+
+    /// Its name in files and commands.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Witness => "witness",
+            Self::Ledger => "ledger",
+            Self::Aggregator => "aggregator",
+            Self::Front => "front",
+        }
+    }
+
+    /// What it listens for.
+    pub fn services(self) -> &'static [Service] {
+        match self {
+            Self::Witness => &[Service::Main],
+            Self::Front => &[Service::Main, Service::Status],
+            Self::Ledger => &[Service::Main, Service::Peers],
+            Self::Aggregator => &[Service::Main, Service::Peers, Service::Partials],
+        }
+    }
+
+    /// Whether its nodes are replicas with a leader.
+    pub fn is_replicated(self) -> bool {
+        self.services().contains(&Service::Peers)
+    }
+}
+
+impl Node {
+    /// Where `service` is, as `host:port`. One that has no port of its own is on the main one.
+    pub fn address(&self, service: Service) -> String {
+        self.address_on(&self.host, service)
+    }
+
+    /// Whether `other` is a replica of the same thing, or this very one.
+    pub fn is_peer_of(&self, other: &Self) -> bool {
+        (self.role, self.group) == (other.role, other.group)
+    }
+
+    pub(crate) fn address_on(&self, host: &str, service: Service) -> String {
+        let offset = self.role.services().iter().position(|own| *own == service).unwrap_or(0);
+        let port = usize::from(self.port) + offset;
+        if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+impl FromStr for Role {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let role = Self::ALL.into_iter().find(|role| role.name() == text);
+        role.ok_or("a role is witness, ledger, aggregator or front")
+    }
+}

@@ -1,0 +1,90 @@
+//! Asking nodes how they are, wherever they run.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::future::join_all;
+use protocol::{Hash, service::STATUS_PATH};
+use serde::Deserialize;
+use transport::{Bytes, Client, Method};
+
+use crate::{Deployment, Node, Role, Service};
+
+/// A paused node never answers, and callers ask every node at once.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What the roles' answers to `GET /status` have in common.
+#[derive(Clone, Debug, Deserialize)]
+pub struct NodeStatus {
+    /// Of a ledger replica or an aggregator.
+    pub replica: Option<replica::Status>,
+    /// The entries that it knows to be witnessed.
+    #[serde(alias = "size")]
+    pub log_size: Option<u64>,
+    /// In Unix seconds.
+    #[serde(alias = "time")]
+    pub witnessed_time: Option<u64>,
+    /// An aggregator's build.
+    pub measurement: Option<Hash>,
+    /// What the deployment lacks, as this node sees it, though the node itself may be serving.
+    #[serde(rename = "waiting_for")]
+    pub note: Option<String>,
+}
+
+/// Reaches nodes with the operator's token. Clones share their connections.
+#[derive(Clone)]
+pub struct Operator {
+    with_token: Client,
+    without_token: Client,
+}
+
+impl NodeStatus {
+    /// Whether it leads its replicas, and they still follow.
+    pub fn is_leader(&self) -> bool {
+        self.replica.as_ref().is_some_and(|replica| replica.role == replica::Role::Leader && replica.in_touch)
+    }
+
+    /// What it is waiting for, in words. `None` means that it is serving, and voting if it is a replica.
+    pub fn waiting_for(&self) -> Option<&str> {
+        use replica::Role::{Learner, Starting};
+        match &self.replica {
+            Some(replica::Status { waiting_for: Some(what), .. }) => Some(what),
+            Some(replica::Status { role: Starting | Learner, .. }) => Some("its vote"),
+            Some(replica::Status { in_touch: false, .. }) => Some("a leader with a quorum"),
+            _ => self.witnessed_time.is_none_or(|time| time == 0).then_some("a witnessed checkpoint"),
+        }
+    }
+}
+
+impl Operator {
+    /// Needs the deployment's `admin/` folder.
+    pub fn new(deployment: &Deployment) -> Result<Self> {
+        let with_token = Client::plain().with_token(deployment.operator_token()?);
+        Ok(Self { with_token, without_token: Client::plain() })
+    }
+
+    /// How `node` is. It has a second to say.
+    pub async fn status(&self, node: &Node) -> Result<NodeStatus> {
+        let answer = self.call(node, Method::GET, STATUS_PATH, STATUS_TIMEOUT).await?;
+        serde_json::from_slice(&answer).context("its status makes no sense")
+    }
+
+    /// How each of `nodes` is, asked all at once.
+    pub async fn statuses(&self, nodes: impl IntoIterator<Item = &Node>) -> Vec<Result<NodeStatus>> {
+        join_all(nodes.into_iter().map(|node| self.status(node))).await
+    }
+
+    /// Tells the replica `node` that its fellow on `machine` is gone for good, and not to be waited for.
+    pub async fn declare_lost(&self, node: &Node, machine: &str) -> Result<()> {
+        self.call(node, Method::POST, &format!("/v1/machines/{machine}/lost"), COMMAND_TIMEOUT)
+            .await
+            .map(drop)
+    }
+
+    async fn call(&self, node: &Node, method: Method, path: &str, timeout: Duration) -> Result<Bytes> {
+        // Witnesses belong to other parties, who are not to see the operator's token.
+        let client = if node.role == Role::Witness { &self.without_token } else { &self.with_token };
+        Ok(client.call(method, &node.address(Service::Status), path, Bytes::new(), timeout).await?.ok()?.body)
+    }
+}

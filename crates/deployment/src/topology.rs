@@ -1,0 +1,206 @@
+//! Which machines there are, and what each runs.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, bail, ensure};
+use protocol::GroupId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Node, Role};
+
+/// The design's restart rules for witnesses are argued for exactly these numbers.
+const WITNESSES: usize = 4;
+pub(crate) const WITNESS_QUORUM: usize = 3;
+const REPLICA_COUNTS: [usize; 2] = [3, 5];
+/// A local topology's ports follow this one, far below those that the kernel gives to outgoing connections.
+pub(crate) const LOCAL_PORT: u16 = 7400;
+
+/// A whole deployment, as its operator writes it. `examples/topology.toml` is one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Topology {
+    /// The deployment's name begins with this, and ends with random digits.
+    pub name: String,
+    /// Its machines.
+    #[serde(rename = "machine")]
+    pub machines: Vec<Machine>,
+}
+
+/// One machine, which runs each role at most once.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Machine {
+    /// Unique.
+    pub name: String,
+    /// The host name or IP address at which others reach it.
+    pub address: String,
+    /// The address on which it listens, if not `address`.
+    pub listen: Option<String>,
+    /// A witness.
+    pub witness: Option<Port>,
+    /// A replica of the ledger. It also takes the next port.
+    pub ledger: Option<Port>,
+    /// An aggregator. It also takes the next two ports.
+    pub aggregator: Option<AggregatorPort>,
+    /// A front. It also takes the next port.
+    pub front: Option<Port>,
+}
+
+/// Where a role listens.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Port {
+    /// Its first port.
+    pub port: u16,
+}
+
+/// Where an aggregator listens, and whose replica it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AggregatorPort {
+    /// Its group.
+    pub group: GroupId,
+    /// Its first port.
+    pub port: u16,
+}
+
+/// The size of a [local](Topology::local) topology. The default is the smallest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape {
+    /// Groups of aggregators, numbered from 0.
+    pub groups: u8,
+    /// Aggregators in each group: 3 or 5.
+    pub replicas: u8,
+    /// Fronts.
+    pub fronts: u8,
+}
+
+impl Default for Shape {
+    fn default() -> Self {
+        Self { groups: 1, replicas: 3, fronts: 1 }
+    }
+}
+
+impl Topology {
+    /// Everything at one `address`, with a machine for each node: `front-1`, `witness-1`, `ledger-1`,
+    /// `aggregator-0-1` (of group 0) and so on.
+    pub fn local(shape: Shape, address: &str) -> Self {
+        let mut next_port = LOCAL_PORT + 1;
+        let mut machines = Vec::new();
+        let mut add = |role: Role, group: u8, count: usize| {
+            for number in 1..=count {
+                let name = format!("{role}-{number}");
+                let mut machine = Machine { name, address: address.to_owned(), ..Machine::default() };
+                let port = next_port;
+                next_port = next_port.saturating_add(role.services().len() as u16);
+                match role {
+                    Role::Front => machine.front = Some(Port { port }),
+                    Role::Witness => machine.witness = Some(Port { port }),
+                    Role::Ledger => machine.ledger = Some(Port { port }),
+                    Role::Aggregator => {
+                        machine.name = format!("{role}-{group}-{number}");
+                        machine.aggregator = Some(AggregatorPort { group: GroupId(group.into()), port });
+                    }
+                }
+                machines.push(machine);
+            }
+        };
+        add(Role::Front, 0, shape.fronts.into());
+        add(Role::Witness, 0, WITNESSES);
+        add(Role::Ledger, 0, 3);
+        (0..shape.groups).for_each(|group| add(Role::Aggregator, group, shape.replicas.into()));
+        Self { name: "local".to_owned(), machines }
+    }
+
+    /// Every node, by role and then in the order of the machines.
+    pub fn nodes(&self) -> Vec<Node> {
+        let mut nodes: Vec<_> = self.machines.iter().flat_map(Machine::nodes).collect();
+        nodes.sort_by_key(|node| (node.role, node.group));
+        nodes
+    }
+
+    /// Says what is wrong with it, if anything.
+    pub fn check(&self) -> Result<()> {
+        check_name(&self.name)?;
+        let mut names = BTreeSet::new();
+        for Machine { name, address, .. } in &self.machines {
+            check_name(name)?;
+            ensure!(names.insert(name), "two machines are named {name}; rename one");
+            ensure!(
+                rustls::pki_types::ServerName::try_from(address.as_str()).is_ok(),
+                "{name}'s address, \"{address}\", must be a host name or an IP address, with no port"
+            );
+        }
+        if let Some(idle) = self.machines.iter().find(|machine| machine.nodes().is_empty()) {
+            bail!("{} has no role; give it a witness, a ledger, an aggregator or a front", idle.name);
+        }
+        let nodes = self.nodes();
+        check_ports(&nodes)?;
+        check_counts(&nodes)
+    }
+}
+
+impl Machine {
+    /// What it runs.
+    pub fn nodes(&self) -> Vec<Node> {
+        let roles = [
+            self.witness.map(|at| (Role::Witness, None, at.port)),
+            self.ledger.map(|at| (Role::Ledger, None, at.port)),
+            self.aggregator.map(|at| (Role::Aggregator, Some(at.group), at.port)),
+            self.front.map(|at| (Role::Front, None, at.port)),
+        ];
+        let alone = roles.iter().flatten().count() == 1;
+        let node = |(role, group, port)| Node {
+            name: if alone { self.name.clone() } else { format!("{}/{role}", self.name) },
+            machine: self.name.clone(),
+            role,
+            group,
+            host: self.address.clone(),
+            port,
+        };
+        roles.into_iter().flatten().map(node).collect()
+    }
+}
+
+/// Names become folders, parts of URLs and the names of keys.
+fn check_name(name: &str) -> Result<()> {
+    let plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c));
+    ensure!(
+        plain && name.starts_with(|c: char| c.is_ascii_alphanumeric()) && name.len() <= 64,
+        "\"{name}\" cannot be a name: use 1 to 64 letters, digits, '-', '_' and '.', starting with a letter or digit"
+    );
+    Ok(())
+}
+
+fn check_ports(nodes: &[Node]) -> Result<()> {
+    let mut taken = BTreeMap::new();
+    for node in nodes {
+        let (name, role, count) = (&node.name, node.role, node.role.services().len() as u16);
+        ensure!(
+            node.port > 0 && node.port.checked_add(count - 1).is_some(),
+            "{name}'s {count} port(s) must lie between 1 and 65535"
+        );
+        for address in role.services().iter().map(|service| node.address(*service)) {
+            if let Some(other) = taken.insert(address.clone(), name) {
+                bail!(
+                    "{other} and {name} would both listen on {address}; a ledger or a front takes 2 ports, an aggregator 3"
+                );
+            }
+        }
+    }
+    Ok(())
+}
+
+fn check_counts(nodes: &[Node]) -> Result<()> {
+    let count = |role| nodes.iter().filter(|node| node.role == role).count();
+    let (witnesses, ledgers) = (count(Role::Witness), count(Role::Ledger));
+    ensure!(witnesses == WITNESSES, "there must be {WITNESSES} witnesses, not {witnesses}");
+    ensure!(REPLICA_COUNTS.contains(&ledgers), "the ledger needs 3 or 5 replicas, not {ledgers}");
+    ensure!(count(Role::Front) > 0, "there must be at least one front");
+    ensure!(count(Role::Aggregator) > 0, "there must be at least one group of aggregators");
+    for group in nodes.iter().filter_map(|node| node.group) {
+        let replicas = nodes.iter().filter(|node| node.group == Some(group)).count();
+        ensure!(REPLICA_COUNTS.contains(&replicas), "group {group} needs 3 or 5 aggregators, not {replicas}");
+    }
+    Ok(())
+}
