@@ -1,0 +1,48 @@
+//! `tally init`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use deployment::{Options, Shape, Topology, read_toml};
+
+use crate::{output::say, target::Folder};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    folder: Folder,
+    /// The machines and their roles, as in examples/topology.toml [default: all on this machine]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["groups", "replicas", "fronts", "address"])]
+    topology: Option<PathBuf>,
+    /// Groups of aggregators
+    #[arg(long, default_value_t = Shape::default().groups)]
+    groups: u8,
+    /// Aggregators in each group: 3 or 5
+    #[arg(long, default_value_t = Shape::default().replicas)]
+    replicas: u8,
+    /// Fronts
+    #[arg(long, default_value_t = Shape::default().fronts)]
+    fronts: u8,
+    /// Where they all listen. A second deployment can use 127.0.0.2
+    #[arg(long, default_value = "127.0.0.1")]
+    address: String,
+}
+
+pub fn run(Args { folder, topology, groups, replicas, fronts, address }: Args) -> Result<()> {
+    let (topology, next) = match topology {
+        Some(path) => {
+            (read_toml(&path)?, "Copy each machine its folder, and there run: tally up --dir FOLDER".into())
+        }
+        None => {
+            let next = format!("Start it with: tally up{}", folder.option());
+            (Topology::local(Shape { groups, replicas, fronts }, &address), next)
+        }
+    };
+    let deployment = deployment::init(&topology, &folder.dir, Options::default())?;
+    say!("Made the deployment {} in {}", deployment.trust()?.deployment, folder.dir.display());
+    say!("  public/     what phones and auditors trust");
+    say!("  admin/      tokens and the vendor's key: keep these to yourself");
+    say!("  machines/   {} folders, each with one machine's secrets", topology.machines.len());
+    say!("{next}");
+    Ok(())
+}

@@ -1,0 +1,64 @@
+//! `tally`: every untrusted role, and every command of operators and engineers. Each command has a file.
+
+mod build;
+mod init;
+mod job;
+mod job_file;
+mod machine;
+mod model;
+mod output;
+mod release;
+mod run;
+mod status;
+mod target;
+mod up;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Counts what happens on phones without anyone seeing one phone's counts.
+#[derive(Parser)]
+#[command(name = "tally", version)]
+enum Command {
+    /// Make a deployment: its keys, and a folder for each machine
+    Init(init::Args),
+    /// Run a deployment's machines here, until Ctrl-C
+    Up(up::Args),
+    /// Show how every node is
+    Status(status::Args),
+    /// Publish aggregator builds
+    #[command(subcommand)]
+    Build(build::Command),
+    /// Publish models
+    #[command(subcommand)]
+    Model(model::Command),
+    /// Create and inspect jobs
+    #[command(subcommand)]
+    Job(job::Command),
+    /// Read a job's results
+    #[command(subcommand)]
+    Release(release::Command),
+    /// Tell replicas about their machines
+    #[command(subcommand)]
+    Machine(machine::Command),
+    /// Run one role in the foreground
+    #[command(hide = true)]
+    Run(run::Args),
+}
+
+#[tokio::main]
+async fn main() -> ExitCode {
+    let outcome = match Command::parse() {
+        Command::Init(args) => init::run(args),
+        Command::Up(args) => up::run(args).await,
+        Command::Status(args) => status::run(args).await,
+        Command::Build(command) => build::run(command).await,
+        Command::Model(command) => model::run(command).await,
+        Command::Job(command) => job::run(command).await,
+        Command::Release(command) => release::run(command).await,
+        Command::Machine(command) => machine::run(command).await,
+        Command::Run(args) => run::run(args).await,
+    };
+    outcome.map_or_else(|error| output::fail(&error), |()| ExitCode::SUCCESS)
+}

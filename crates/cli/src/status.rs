@@ -1,0 +1,62 @@
+//! `tally status`.
+
+use anyhow::{Result, ensure};
+use deployment::{Node, NodeStatus, Operator};
+
+use crate::{
+    output::{date, say, table},
+    target::Folder,
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    folder: Folder,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let deployment = args.folder.open()?;
+    let nodes = deployment.topology()?.nodes();
+    let answers = Operator::new(&deployment)?.statuses(&nodes).await;
+    let up: Vec<_> =
+        nodes.iter().zip(&answers).filter_map(|(node, answer)| Some((node, answer.as_ref().ok()?))).collect();
+    let name = deployment.trust()?.deployment;
+    ensure!(!up.is_empty(), "no node of {name} answers; start it with `tally up{}`", args.folder.option());
+
+    let rows = nodes.iter().zip(&answers).map(|(node, answer)| match answer {
+        Ok(status) => row(node, status, &up),
+        Err(error) => [&node.name, "down", "", "", "", "", &error.to_string()].map(str::to_owned).into(),
+    });
+    say!("Deployment {name}\n");
+    say!("{}", table(["NODE", "STATE", "LAG", "ENTRIES", "WITNESSED (UTC)", "BUILD", "NOTE"], rows));
+    let serving = up.iter().filter(|(_, status)| status.waiting_for().is_none()).count();
+    ensure!(serving == nodes.len(), "only {serving} of {} nodes are serving", nodes.len());
+    Ok(())
+}
+
+fn row(node: &Node, status: &NodeStatus, up: &[(&Node, &NodeStatus)]) -> Vec<String> {
+    let state = match &status.replica {
+        Some(replica) => format!("{:?}", replica.role).to_lowercase(),
+        None if status.waiting_for().is_some() => "starting".to_owned(),
+        None => "serving".to_owned(),
+    };
+    // In Raft entries, behind the furthest of its fellows.
+    let lag = status.replica.as_ref().and_then(|own| {
+        let fellows = up.iter().filter(|(other, _)| other.is_peer_of(node));
+        let fellows = fellows.filter_map(|(_, status)| status.replica.as_ref());
+        fellows
+            .filter(|other| other.generation == own.generation)
+            .map(|other| other.applied.saturating_sub(own.applied))
+            .max()
+    });
+    let cells = [
+        Some(node.name.clone()),
+        Some(state),
+        lag.map(|lag| lag.to_string()),
+        status.log_size.map(|size| size.to_string()),
+        status.witnessed_time.filter(|time| *time > 0).map(date),
+        status.measurement.map(|measurement| measurement.short()),
+        status.waiting_for().or(status.note.as_deref()).map(|what| format!("waits for {what}")),
+    ];
+    cells.map(Option::unwrap_or_default).into()
+}
