@@ -5,12 +5,17 @@
 //! real milliseconds since the recording began. Lines of different clients interleave, so times are only roughly
 //! in order; each phone's and each upload's own lines are in order.
 
-use std::io::{self, BufRead, Write};
+use std::{
+    fmt,
+    io::{self, BufRead, Write},
+};
 
 use serde::{Deserialize, Serialize};
 
 /// The column of a check-in row that holds the upload's [`Sealed::serial`].
 pub const SERIAL_COLUMN: &str = "serial";
+/// A day is a UTC day of slots.
+pub const SLOTS_PER_DAY: u32 = 24;
 
 /// One line of a history.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,6 +47,8 @@ pub enum Event {
     Asked(Asked),
     /// A fault began.
     Fault(Fault),
+    /// A fault was undone.
+    Undone(Undone),
     /// One entry of the ledger as it stood at the end. These come last, in order, from index 0.
     Entry(Entry),
     /// The last line. A history without it was cut short.
@@ -329,6 +336,15 @@ pub struct Fault {
     pub majority_of_disks_lost: bool,
 }
 
+/// The end of a fault. One that has no such line lasted to the end of the run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Undone {
+    /// When.
+    pub at_ms: u64,
+    /// Its [`Fault::at_ms`].
+    pub began_ms: u64,
+}
+
 /// An entry of the final ledger.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
@@ -403,4 +419,17 @@ pub fn read(history: impl BufRead) -> impl Iterator<Item = io::Result<Event>> {
             io::Error::new(io::ErrorKind::InvalidData, format!("line {number} is not an event: {error}"))
         })
     })
+}
+
+impl Slots {
+    /// Whether `slot` is one of them.
+    pub fn contains(self, slot: u32) -> bool {
+        (self.start..self.end).contains(&slot)
+    }
+}
+
+impl fmt::Display for Slots {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "slots {}..{}", self.start, self.end)
+    }
 }

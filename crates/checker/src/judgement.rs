@@ -52,6 +52,9 @@ impl fmt::Display for Judgement {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for promise in &self.promises {
             writeln!(f, "{}  {}", promise.promise, promise.says)?;
+            if promise.checks.is_empty() {
+                writeln!(f, "    not exercised: the run had no such fault")?;
+            }
             for finding in &promise.checks {
                 let outcome = match (finding.checked, finding.violations) {
                     (0, _) => "not exercised".to_owned(),

@@ -1,14 +1,47 @@
 //! Judges a run of Tally from the clients' side alone. It shares no code with the system that it judges.
+//!
+//! [`history`] is the record of a run, and [`judge`] holds it against the promises. `docs/promises.md` lists the
+//! checks.
 
+mod answers;
+mod budget;
+mod comparison;
+mod evidence;
+mod fates;
+mod findings;
 pub mod history;
 mod judgement;
+mod ledger;
+mod noise;
+mod phones;
+mod spending;
+mod statistics;
+mod totals;
 
 use std::io;
 
+use crate::{evidence::Evidence, findings::Findings, history::Event, ledger::Ledger};
 pub use judgement::{Finding, Judgement, Promise};
 
 /// Judges a history against the promises.
-pub fn judge(mut events: impl Iterator<Item = io::Result<history::Event>>) -> io::Result<Judgement> {
-    events.try_for_each(|event| event.map(drop))?;
-    Ok(Judgement { promises: Vec::new(), gaps: vec!["nothing was checked".to_owned()] })
+///
+/// An error means that it could not be read, or is no history: it uses a name that it never defined, say. That
+/// is the recorder's fault. Whatever the system did wrong is in the [`Judgement`].
+pub fn judge(events: impl Iterator<Item = io::Result<Event>>) -> io::Result<Judgement> {
+    let evidence = Evidence::gather(events)?;
+    let ledger = Ledger::new(&evidence)?;
+    let mut findings = Findings::new(&evidence.faults);
+
+    let released = answers::judge(&evidence, &mut findings);
+    let fates = fates::judge(&evidence, &released, &mut findings);
+    let errors = comparison::judge(&evidence, &released, &fates, &mut findings);
+    noise::judge(&errors, &mut findings);
+    budget::judge(&evidence, &mut findings);
+    spending::judge(&evidence, &released, &fates, &mut findings);
+    phones::judge(&evidence, &ledger, &mut findings);
+
+    if !evidence.ended {
+        findings.gap("the history was cut short".into());
+    }
+    Ok(findings.conclude())
 }

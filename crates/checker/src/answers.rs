@@ -1,0 +1,90 @@
+//! What engineers were told: every release comes, never early, and always the same.
+
+use std::collections::BTreeMap;
+
+use crate::{
+    evidence::Evidence,
+    findings::{Check, Findings, Span},
+    history::{Asked, Job, Numbers, Reply, Scheduled, Slots},
+};
+
+/// A release whose numbers an engineer saw.
+pub struct Released<'a> {
+    pub job: &'a Job,
+    pub terms: &'a Scheduled,
+    /// From the first answer that had any.
+    pub numbers: &'a Numbers,
+    /// From the sealing of its first upload to that answer.
+    pub span: Span,
+}
+
+impl std::fmt::Display for Released<'_> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "\"{}\", {}", self.job.name, self.terms.slots)
+    }
+}
+
+/// Returns every scheduled release that came, by job and then in the order of its schedule.
+pub fn judge<'a>(evidence: &'a Evidence, findings: &mut Findings) -> Vec<Released<'a>> {
+    let firsts = first_final_answers(evidence, findings);
+    let mut released = Vec::new();
+    for job in evidence.jobs.values() {
+        for terms in &job.releases {
+            let first = firsts.get(&(job.job, terms.slots));
+            let sealed = evidence.by_slot.range(terms.slots.start..terms.slots.end);
+            let from = sealed.map(|(_, places)| evidence.uploads[places[0]].at_ms).min();
+            let to = first.map_or(u64::MAX, |asked| asked.done_ms);
+            let span = Span(from.unwrap_or(to), to);
+            let failure = match first.map(|asked| &asked.reply) {
+                Some(Reply::Released(numbers)) => {
+                    released.push(Released { job, terms, numbers: &evidence.numbers[numbers], span });
+                    None
+                }
+                Some(Reply::Lost) => (evidence.majority_lost_ms.is_none_or(|lost_ms| to < lost_ms))
+                    .then_some("was reported lost, though no majority of disks had been"),
+                Some(Reply::NotCollected) => (evidence.uploads_to(job, terms.slots))
+                    .any(|place| evidence.uploads[place].saved)
+                    .then_some("was reported as not collected, though uploads to it were acknowledged"),
+                Some(Reply::Unaffordable) => Some("was reported unaffordable, though its job scheduled it"),
+                _ => Some("never came"),
+            };
+            findings.case_during(span, Check::ReleasesArrive, failure.is_none(), || {
+                format!("\"{}\", {} {}", job.name, terms.slots, failure.unwrap_or_default())
+            });
+        }
+    }
+    released
+}
+
+/// Holds every later final answer to the first. "Not yet" may follow numbers, from a server that is cut off.
+fn first_final_answers<'a>(
+    evidence: &'a Evidence,
+    findings: &mut Findings,
+) -> BTreeMap<(u32, Slots), &'a Asked> {
+    let mut firsts = BTreeMap::<_, &Asked>::new();
+    for asked in &evidence.asked {
+        let (job, span) = (&evidence.jobs[&asked.job], Span(asked.sent_ms, asked.done_ms));
+        let name = || format!("\"{}\", {}", job.name, asked.slots);
+        let has_numbers = matches!(asked.reply, Reply::Released(_));
+        if asked.early && !matches!(asked.reply, Reply::Failed(_)) {
+            findings.case_during(span, Check::EarlyRefused, !has_numbers, || {
+                format!("{} was released at {} ms, before its end", name(), asked.done_ms)
+            });
+        }
+        if has_numbers && !job.releases.iter().any(|terms| terms.slots == asked.slots) {
+            findings.case_during(span, Check::NumbersAreCharged, false, || {
+                format!("{} was released, but is not in the job's schedule", name())
+            });
+        }
+        if matches!(asked.reply, Reply::Pending | Reply::Failed(_)) {
+            continue;
+        }
+        match firsts.get(&(asked.job, asked.slots)) {
+            None => drop(firsts.insert((asked.job, asked.slots), asked)),
+            Some(first) => findings.case_during(span, Check::SameAnswer, asked.reply == first.reply, || {
+                format!("{} was {:?}, and at {} ms {:?}", name(), first.reply, asked.done_ms, asked.reply)
+            }),
+        }
+    }
+    firsts
+}

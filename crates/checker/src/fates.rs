@@ -1,0 +1,109 @@
+//! Which uploads were counted, and how often.
+//!
+//! A phone that got no receipt cannot know. The job with no noise in which each upload is its own cohort says so
+//! exactly, and every other job is then held to that same set.
+
+use crate::{
+    answers::Released,
+    evidence::{Evidence, Upload},
+    findings::{Check, Findings, Span},
+    history::{Job, SERIAL_COLUMN},
+    totals::Bounds,
+};
+
+/// Whether an upload belongs in the totals.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Fate {
+    /// Once: it was acknowledged, or the serial job counted it.
+    Counts,
+    /// Not at all.
+    Dropped,
+    /// Nobody knows, since it has no receipt and no release of the serial job covers it.
+    Open,
+}
+
+/// Whether `job`'s releases list the uploads that counted.
+pub fn is_serial(job: &Job) -> bool {
+    let by_serial = matches!(&job.dimensions[..], [only] if only.column == SERIAL_COLUMN);
+    by_serial && job.budget.is_none() && job.k == 1
+}
+
+/// Returns the fate of each of [`Evidence::uploads`].
+pub fn judge(evidence: &Evidence, released: &[Released], findings: &mut Findings) -> Vec<Fate> {
+    let mut fates: Vec<Fate> = evidence.uploads.iter().map(known_to_sender).collect();
+    for release in released.iter().filter(|release| is_serial(release.job)) {
+        read_serials(evidence, release, &mut fates, findings);
+    }
+    let open = fates.iter().filter(|fate| **fate == Fate::Open).count();
+    if open > 0 && evidence.majority_lost_ms.is_none() {
+        findings.gap(format!("{open} uploads have no receipt, and no release by serial number covers them"));
+    }
+    for upload in evidence.uploads.iter().filter(|upload| upload.attempts > 0) {
+        let span = Span(upload.at_ms, upload.done_ms);
+        findings.case_during(span, Check::ReceiptsAuthentic, !upload.forged_receipt, || {
+            format!("upload {} got a receipt that was not its own", upload.serial)
+        });
+    }
+    for junk in &evidence.junk {
+        findings.case_during(
+            Span(junk.at_ms, junk.at_ms),
+            Check::JunkRefused,
+            junk.status != Some(200),
+            || format!("\"{}\" bytes got a receipt at {} ms", junk.kind, junk.at_ms),
+        );
+    }
+    fates
+}
+
+fn known_to_sender(upload: &Upload) -> Fate {
+    match (upload.saved, upload.may_have_arrived) {
+        (true, _) => Fate::Counts,
+        (false, true) => Fate::Open,
+        (false, false) => Fate::Dropped,
+    }
+}
+
+fn read_serials(evidence: &Evidence, release: &Released, fates: &mut [Fate], findings: &mut Findings) {
+    let mut listed: Vec<(u64, i64, bool)> = (release.numbers.rows.iter())
+        .map(|(serial, values)| (*serial, values.first().copied().unwrap_or(0), false))
+        .collect();
+    listed.sort_unstable();
+    let (bounds, mut cells) = (Bounds::new(evidence, release.job), Vec::new());
+    for place in evidence.uploads_to(release.job, release.terms.slots) {
+        let upload = &evidence.uploads[place];
+        let (serial, span) = (upload.serial, Span(upload.at_ms, release.span.1));
+        bounds.cells(upload, &mut cells);
+        // An attacker need not name itself.
+        if cells != [(serial, 0)] {
+            continue;
+        }
+        let times = listed.binary_search_by_key(&serial, |(serial, ..)| *serial).map_or(0, |at| {
+            listed[at].2 = true;
+            listed[at].1
+        });
+        if upload.saved {
+            findings.case_during(span, Check::AcknowledgedCounted, times > 0, || {
+                format!(
+                    "upload {serial}, sealed at {} ms and acknowledged, is not in {release}",
+                    upload.at_ms
+                )
+            });
+        }
+        findings.case_during(span, Check::NeverCountedTwice, times <= 1, || {
+            format!("upload {serial}, sent {} times, is counted {times} times in {release}", upload.attempts)
+        });
+        if times > 0 {
+            findings.case_during(span, Check::OnlySentCounted, upload.may_have_arrived, || {
+                format!("upload {serial} is in {release}, but was never sent, or was refused for good")
+            });
+        }
+        if fates[place] == Fate::Open {
+            fates[place] = if times > 0 { Fate::Counts } else { Fate::Dropped };
+        }
+    }
+    for (serial, ..) in listed.iter().filter(|(.., claimed)| !claimed) {
+        findings.case_during(release.span, Check::OnlySentCounted, false, || {
+            format!("{release} counts upload {serial}, which nobody sealed for it")
+        });
+    }
+}

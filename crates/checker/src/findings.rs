@@ -1,0 +1,169 @@
+//! The list of checks, and the score of each.
+
+use crate::{Finding, Judgement, Promise, evidence::Fault};
+
+const MAX_EXAMPLES: usize = 3;
+
+/// One thing that must hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Check {
+    AcknowledgedCounted,
+    NeverCountedTwice,
+    OnlySentCounted,
+    ReceiptsAuthentic,
+    JunkRefused,
+    ReleasesArrive,
+    RowsWellFormed,
+    ExactTotals,
+    NoisyTotals,
+    LargeCohortsAppear,
+    SameAnswer,
+    EarlyRefused,
+    ClosedBeforeRelease,
+    NumbersAreCharged,
+    ChargedOnce,
+    SharesFit,
+    NoiseAffordsBudget,
+    SmallCohortsWithheld,
+    WithheldByChance,
+    NoiseUnbiased,
+    NoiseSpread,
+    NoiseIndependent,
+    OneUploadADay,
+    RetriesIdentical,
+    LoggedDestination,
+    LoggedModel,
+    ConsistentCheckpoints,
+    SameSizeSameRoot,
+    OneHistory,
+    UploadSize,
+}
+
+/// Each check with its promise and its name.
+const CHECKS: [(Check, &str, &str); 30] = [
+    (Check::AcknowledgedCounted, "P1", "acknowledged-counted"),
+    (Check::NeverCountedTwice, "P1", "never-counted-twice"),
+    (Check::OnlySentCounted, "P1", "only-sent-counted"),
+    (Check::ReceiptsAuthentic, "P1", "receipts-authentic"),
+    (Check::JunkRefused, "P1", "junk-refused"),
+    (Check::ReleasesArrive, "P1", "releases-arrive"),
+    (Check::RowsWellFormed, "P1", "rows-well-formed"),
+    (Check::ExactTotals, "P1", "exact-totals"),
+    (Check::NoisyTotals, "P1", "noisy-totals"),
+    (Check::LargeCohortsAppear, "P1", "large-cohorts-appear"),
+    (Check::SameAnswer, "P2", "same-answer"),
+    (Check::EarlyRefused, "P2", "early-refused"),
+    (Check::ClosedBeforeRelease, "P2", "closed-before-release"),
+    (Check::NumbersAreCharged, "P2", "numbers-are-charged"),
+    (Check::ChargedOnce, "P2", "charged-once"),
+    (Check::SharesFit, "P2", "shares-fit"),
+    (Check::NoiseAffordsBudget, "P2", "noise-affords-budget"),
+    (Check::SmallCohortsWithheld, "P2", "small-cohorts-withheld"),
+    (Check::WithheldByChance, "P2", "withheld-by-chance"),
+    (Check::NoiseUnbiased, "P2", "noise-unbiased"),
+    (Check::NoiseSpread, "P2", "noise-spread"),
+    (Check::NoiseIndependent, "P2", "noise-independent"),
+    (Check::OneUploadADay, "P2", "one-upload-a-day"),
+    (Check::RetriesIdentical, "P2", "retries-identical"),
+    (Check::LoggedDestination, "P3", "logged-destination"),
+    (Check::LoggedModel, "P3", "logged-model"),
+    (Check::ConsistentCheckpoints, "P3", "consistent-checkpoints"),
+    (Check::SameSizeSameRoot, "P4", "same-size-same-root"),
+    (Check::OneHistory, "P4", "one-history"),
+    (Check::UploadSize, "P7", "upload-size"),
+];
+
+const PROMISES: [(&str, &str); 7] = [
+    ("P1", "An acknowledged upload is counted exactly once, and no upload twice."),
+    ("P2", "A job stays within its epsilon, answers the same each time, and withholds small cohorts."),
+    ("P3", "Phones use only logged builds, jobs and models, in one consistent ledger."),
+    ("P4", "Checkpoints of the same size are identical."),
+    ("P5", "Nothing is wrong during a partition."),
+    ("P6", "Nothing is lost or wrong after a restart."),
+    ("P7", "An upload's size says nothing of what is in it."),
+];
+
+/// A run in which one of these had no case shows nothing.
+const ESSENTIAL: [Check; 3] =
+    [Check::AcknowledgedCounted, Check::NumbersAreCharged, Check::LoggedDestination];
+
+/// The real milliseconds in which a fault could have spoiled a case, both ends included.
+#[derive(Clone, Copy, Debug)]
+pub struct Span(pub u64, pub u64);
+
+/// The score so far.
+pub struct Findings<'a> {
+    faults: &'a [Fault],
+    /// Each is indexed by [`Check`].
+    all: Vec<Finding>,
+    during_partitions: Vec<Finding>,
+    after_restarts: Vec<Finding>,
+    gaps: Vec<String>,
+}
+
+impl<'a> Findings<'a> {
+    pub fn new(faults: &'a [Fault]) -> Self {
+        let mut all = CHECKS;
+        all.sort_by_key(|(check, ..)| *check as usize);
+        let blank = |(_, _, check)| Finding { check, checked: 0, violations: 0, examples: Vec::new() };
+        let all = all.map(blank).to_vec();
+        Self { faults, during_partitions: all.clone(), after_restarts: all.clone(), all, gaps: Vec::new() }
+    }
+
+    /// Scores a case that belongs to no particular time.
+    pub fn case(&mut self, check: Check, holds: bool, example: impl Fn() -> String) {
+        score(&mut self.all[check as usize], holds, &example);
+    }
+
+    /// Scores a case, and scores it again under P5 if a partition overlaps `span`, and under P6 if a restart
+    /// came before its end.
+    pub fn case_during(
+        &mut self,
+        Span(from, to): Span,
+        check: Check,
+        holds: bool,
+        example: impl Fn() -> String,
+    ) {
+        score(&mut self.all[check as usize], holds, &example);
+        let begun = || self.faults.iter().take_while(|fault| fault.at_ms <= to);
+        if begun().any(|fault| fault.partitions && from <= fault.undone_ms) {
+            score(&mut self.during_partitions[check as usize], holds, &example);
+        }
+        if begun().any(|fault| !fault.partitions) {
+            score(&mut self.after_restarts[check as usize], holds, &example);
+        }
+    }
+
+    /// Notes that the history leaves something open, which fails the run.
+    pub fn gap(&mut self, what: String) {
+        self.gaps.push(what);
+    }
+
+    pub fn conclude(mut self) -> Judgement {
+        let idle =
+            ESSENTIAL.iter().map(|check| &self.all[*check as usize]).filter(|found| found.checked == 0);
+        self.gaps.extend(idle.map(|found| format!("the run had no case for {}", found.check)));
+        let exercised = |all: &[Finding]| all.iter().filter(|found| found.checked > 0).cloned().collect();
+        let promises = PROMISES.map(|(promise, says)| {
+            let checks: Vec<Finding> = match promise {
+                "P5" => exercised(&self.during_partitions),
+                "P6" => exercised(&self.after_restarts),
+                _ => (CHECKS.iter().filter(|(_, of, _)| *of == promise))
+                    .map(|(check, ..)| self.all[*check as usize].clone())
+                    .collect(),
+            };
+            let checked = checks.iter().map(|found| found.checked).sum();
+            let violations = checks.iter().map(|found| found.violations).sum();
+            Promise { promise, says, checked, violations, checks }
+        });
+        Judgement { promises: promises.into(), gaps: self.gaps }
+    }
+}
+
+fn score(finding: &mut Finding, holds: bool, example: &impl Fn() -> String) {
+    finding.checked += 1;
+    finding.violations += u64::from(!holds);
+    if !holds && finding.examples.len() < MAX_EXAMPLES {
+        finding.examples.push(example());
+    }
+}

@@ -1,0 +1,146 @@
+//! Whether the errors are the noise that the jobs published: no less, no more, unbiased and independent.
+//!
+//! A cohort near the threshold is seen only when its noise is high. So each error is first turned into a score
+//! that is standard normal *given that the cohort was released*, and the tests are on those.
+
+use std::collections::{BTreeMap, HashMap};
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    comparison::Errors,
+    findings::{Check, Findings},
+    statistics::{Gaussian, Pairs, Sample, Trials},
+};
+
+/// The chance that honest noise fails any test here, shared equally among them.
+const FALSE_ALARM: f64 = 5e-7;
+/// Each job is compared with so many of those after it, which keeps a run of thousands of jobs quick.
+const NEIGHBOURS: usize = 32;
+const COLUMNS: [&str; 2] = ["uploads", "counters"];
+
+/// One release's scores, by cohort and column.
+type Scores = BTreeMap<(u64, usize), f64>;
+
+/// One job's releases, each with its first slot.
+struct Series<'a> {
+    name: &'a str,
+    releases: Vec<(u32, Scores)>,
+}
+
+/// A check, its surprise, and what to say if that is too great.
+type Test = (Check, f64, String);
+
+pub fn judge(errors: &[Errors], findings: &mut Findings) {
+    // Any fixed stream will do: it only has to be independent of the servers' noise.
+    let mut dither = ChaCha8Rng::seed_from_u64(0);
+    let mut tests = Vec::new();
+    let jobs = errors.chunk_by(|a, b| a.release.job.job == b.release.job.job);
+    let jobs: Vec<_> = jobs.map(|releases| score(releases, &mut dither, &mut tests)).collect();
+
+    for (column, what) in COLUMNS.into_iter().enumerate() {
+        let mut pooled = Sample::default();
+        for job in &jobs {
+            let mut own = Sample::default();
+            for (_, z) in job.releases.iter().flat_map(|(_, scores)| scores).filter(|(at, _)| at.1 == column)
+            {
+                own.add(*z);
+                pooled.add(*z);
+            }
+            test_shape(&own, &format!("the {what} of \"{}\"", job.name), &mut tests);
+        }
+        test_shape(&pooled, &format!("the {what} of all jobs"), &mut tests);
+    }
+    for (place, job) in jobs.iter().enumerate() {
+        test_within(job, &mut tests);
+        jobs[place + 1..].iter().take(NEIGHBOURS).for_each(|other| test_between(job, other, &mut tests));
+    }
+
+    let limit = (tests.len() as f64 / FALSE_ALARM).ln();
+    for (check, surprise, example) in &tests {
+        findings.case(*check, *surprise < limit, || example.clone());
+    }
+}
+
+/// Scores one job's errors, and tests that about as many cohorts cleared the threshold as should have.
+fn score<'a>(releases: &[Errors<'a>], dither: &mut ChaCha8Rng, tests: &mut Vec<Test>) -> Series<'a> {
+    let mut series = Series { name: &releases[0].release.job.name, releases: Vec::new() };
+    let (mut tables, mut shown) = (HashMap::new(), Trials::default());
+    for Errors { release, cohorts } in releases {
+        let variances = &release.terms.variances;
+        for variance in variances {
+            tables.entry(*variance).or_insert_with(|| Gaussian::new(*variance));
+        }
+        let mut scores = Scores::new();
+        for cohort in cohorts {
+            shown.add(tables[&variances[0]].tail(cohort.floor), cohort.errors.is_some());
+            for (column, error) in cohort.errors.iter().flatten().enumerate() {
+                let floor = if column == 0 { cohort.floor } else { i64::MIN };
+                let z = tables[&variances[column]].normal_score(*error, floor, dither.random());
+                scores.insert((cohort.cohort, column), z);
+            }
+        }
+        series.releases.push((release.terms.slots.start, scores));
+    }
+    if shown.expected > 0.0 {
+        let Trials { happened, expected, .. } = shown;
+        let example =
+            format!("\"{}\" released {happened} cohorts, where {expected:.1} were likely", series.name);
+        tests.push((Check::WithheldByChance, shown.surprise(), example));
+    }
+    series
+}
+
+fn test_shape(sample: &Sample, what: &str, tests: &mut Vec<Test>) {
+    if sample.count > 0.0 {
+        let errors = format!("{} errors in {what}", sample.count);
+        let bias = format!("{errors} average {:+.2} standard deviations", sample.mean());
+        let spread = format!("{errors} have {:.3} times the published variance", sample.mean_square());
+        tests.push((Check::NoiseUnbiased, sample.bias_surprise(), bias));
+        tests.push((Check::NoiseSpread, sample.spread_surprise(), spread));
+    }
+}
+
+/// A cohort's two columns; neighbouring cohorts; and the same cohort in one release and the next.
+fn test_within(job: &Series, tests: &mut Vec<Test>) {
+    let [mut columns, mut cohorts, mut releases] = [Pairs::default(); 3];
+    for (_, scores) in &job.releases {
+        for ((cohort, _), counter) in scores.iter().filter(|(at, _)| at.1 == 1) {
+            columns.add(scores[&(*cohort, 0)], *counter);
+        }
+        for column in 0..COLUMNS.len() {
+            let all: Vec<f64> = scores.iter().filter(|(at, _)| at.1 == column).map(|(_, z)| *z).collect();
+            all.as_chunks().0.iter().for_each(|[x, y]| cohorts.add(*x, *y));
+        }
+    }
+    for [(_, first), (_, second)] in job.releases.as_chunks().0 {
+        pair_up(first, second, &mut releases);
+    }
+    for (pairs, what) in [(columns, "columns"), (cohorts, "cohorts"), (releases, "releases")] {
+        test_pairs(&pairs, &format!("two {what} of \"{}\"", job.name), tests);
+    }
+}
+
+/// The same cohort and column, in releases that begin together.
+fn test_between(one: &Series, other: &Series, tests: &mut Vec<Test>) {
+    let mut unpaired: BTreeMap<u32, &Scores> =
+        other.releases.iter().rev().map(|(start, it)| (*start, it)).collect();
+    let mut pairs = Pairs::default();
+    for (start, first) in &one.releases {
+        unpaired.remove(start).into_iter().for_each(|second| pair_up(first, second, &mut pairs));
+    }
+    test_pairs(&pairs, &format!("\"{}\" and \"{}\"", one.name, other.name), tests);
+}
+
+fn pair_up(first: &Scores, second: &Scores, pairs: &mut Pairs) {
+    first.iter().filter_map(|(at, x)| Some((*x, *second.get(at)?))).for_each(|(x, y)| pairs.add(x, y));
+}
+
+fn test_pairs(pairs: &Pairs, what: &str, tests: &mut Vec<Test>) {
+    if pairs.firsts.count > 0.0 {
+        let (count, slope) = (pairs.firsts.count, pairs.slope());
+        let example = format!("the noise of {what} is linked: slope {slope:+.2} over {count} pairs");
+        tests.push((Check::NoiseIndependent, pairs.surprise(), example));
+    }
+}
