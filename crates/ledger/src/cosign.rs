@@ -48,7 +48,7 @@ type Rounds = watch::Sender<Option<Arc<Round>>>;
 enum Stall {
     #[error("only {have} witnesses cosign, and {need} are needed: see that the others are up")]
     NoQuorum { have: usize, need: usize },
-    #[error("the witnesses' clocks are behind a time that they cosigned before: set them right")]
+    #[error("the witnesses' clocks are behind the time last witnessed: set them right")]
     TimeWentBack,
     #[error(transparent)]
     Raft(#[from] Unavailable),
