@@ -103,11 +103,12 @@ impl Pairs {
     }
 
     /// The greater of two tests. The slope sees a weak link in many pairs. Differences that are too small see
-    /// shared noise in a dozen.
+    /// shared noise in few.
     pub fn surprise(&self) -> f64 {
         let linked = self.products * self.slope() / 2.0 - LN_2;
-        let shared =
-            if self.differences.mean_square() < 1.0 { self.differences.spread_surprise() } else { 0.0 };
+        // Measured against the draws too, or noise that is merely too small would be called shared.
+        let close = self.differences.mean_square() < self.firsts.mean_square().min(1.0) / 2.0;
+        let shared = if close { self.differences.spread_surprise() } else { 0.0 };
         linked.max(shared) - LN_2
     }
 }

@@ -1,0 +1,263 @@
+//! A clean history passes, and each way of spoiling it is caught by the check that is meant to, and no other.
+
+mod run;
+
+use std::collections::BTreeSet;
+
+use checker::{Judgement, history::*};
+use run::*;
+
+fn broken(judgement: &Judgement, under: impl Fn(&str) -> bool) -> BTreeSet<&'static str> {
+    let checks = judgement.promises.iter().filter(|it| under(it.promise)).flat_map(|it| &it.checks);
+    checks.filter(|found| found.violations > 0).map(|found| found.check).collect()
+}
+
+#[track_caller]
+fn breaks(run: &Run, checks: &[&'static str]) {
+    let judgement = run.judge();
+    assert_eq!(broken(&judgement, |_| true), checks.iter().copied().collect(), "{judgement}");
+    assert_eq!(judgement.ok(), checks.is_empty(), "{judgement}");
+}
+
+#[track_caller]
+fn caught(checks: &[&'static str], spoil: impl FnOnce(&mut Run)) {
+    let mut run = Run::clean();
+    spoil(&mut run);
+    breaks(&run, checks);
+}
+
+#[track_caller]
+fn allowed(change: impl FnOnce(&mut Run)) {
+    caught(&[], change);
+}
+
+fn saw(phone: Option<u32>, shown: u32, refused: Option<&str>) -> Event {
+    Event::Saw(Saw { at_ms: 50, phone, held: None, shown, refused: refused.map(Into::into) })
+}
+
+#[test]
+fn a_clean_history_passes_and_exercises_every_check() {
+    let mut run = Run::clean();
+    run.fault(0, "isolate", false);
+    run.fault(0, "kill", false);
+    let mut file = Vec::new();
+    run.0.iter().for_each(|event| event.write(&mut file).unwrap());
+    let judgement = checker::judge(read(&file[..])).unwrap();
+    assert!(judgement.ok(), "{judgement}");
+    assert!(!judgement.to_string().contains("not exercised"), "{judgement}");
+}
+
+#[test]
+fn an_acknowledged_upload_must_count_once() {
+    caught(&["acknowledged-counted"], |run| drop(run.rows(SERIAL, 0).remove(0)));
+    caught(&["never-counted-twice"], |run| run.rows(SERIAL, 0)[0].1 = vec![2]);
+    caught(&["only-sent-counted"], |run| run.rows(SERIAL, 1).insert(0, (RETRIED, vec![1])));
+    caught(&["only-sent-counted"], |run| run.rows(SERIAL, 1).push((1 << 30, vec![1])));
+}
+
+#[test]
+fn an_upload_without_a_receipt_counts_in_every_job_or_in_none() {
+    caught(&["exact-totals"], |run| drop(run.rows(SERIAL, 0).remove(UNSURE_COUNTED as usize)));
+    caught(&["exact-totals"], |run| run.rows(SERIAL, 0).insert(2, (UNSURE_DROPPED, vec![1])));
+    caught(&["only-sent-counted", "exact-totals"], |run| {
+        run.0.retain(|event| !matches!(event, Event::Attempt(it) if it.serial == UNSURE_COUNTED));
+    });
+}
+
+#[test]
+fn only_real_uploads_get_receipts_and_only_their_own() {
+    caught(&["receipts-authentic"], |run| {
+        find!(run, Attempt, |it| it.serial == RETRIED).answer = Answer::Forged
+    });
+    caught(&["junk-refused"], |run| find!(run, Junk, |it| it.kind == "garbage").status = Some(200));
+}
+
+#[test]
+fn every_release_must_come() {
+    for reply in [Reply::Pending, Reply::Lost, Reply::NotCollected, Reply::Unaffordable] {
+        caught(&["releases-arrive"], |run| run.answer(EXACT, 0, &reply));
+    }
+}
+
+#[test]
+fn a_release_may_be_lost_only_after_a_majority_of_disks() {
+    let lose_at = |at_ms| {
+        move |run: &mut Run| {
+            run.fault(at_ms, "wipe-disk", true);
+            run.answer(SERIAL, 0, &Reply::Lost);
+        }
+    };
+    allowed(lose_at(500));
+    caught(&["releases-arrive"], lose_at(5000));
+    caught(&["exact-totals"], |run| {
+        lose_at(500)(run);
+        run.rows(EXACT, 0)[50].1[0] -= 2;
+    });
+}
+
+#[test]
+fn totals_must_be_right() {
+    caught(&["exact-totals"], |run| run.rows(EXACT, 1)[7].1[0] -= 1);
+    caught(&["exact-totals"], |run| run.rows(EXACT, 0)[55].1[1] += 297);
+    caught(&["noisy-totals"], |run| run.rows(NOISY, 0)[50].1[1] += 300);
+    caught(&["large-cohorts-appear"], |run| drop(run.rows(EXACT, 0).remove(0)));
+    caught(&["large-cohorts-appear"], |run| drop(run.rows(NOISY, 0).pop()));
+    caught(&["rows-well-formed"], |run| run.rows(NOISY, 0)[0].1.clear());
+    caught(&["rows-well-formed"], |run| run.rows(EXACT, 0)[1].0 = 0);
+}
+
+#[test]
+fn small_cohorts_must_be_withheld() {
+    caught(&["small-cohorts-withheld"], |run| run.rows(EXACT, 0).push((TINY_REGION, vec![1, 1])));
+    caught(&["small-cohorts-withheld"], |run| run.rows(NOISY, 0).push((TINY_REGION, vec![40, 1])));
+    caught(&["small-cohorts-withheld"], |run| run.rows(NOISY, 0).insert(0, (0, vec![39, 20])));
+    caught(&["small-cohorts-withheld"], |run| find!(run, Job, |it| it.job == NOISY).releases[0].gate = 9);
+    caught(&["withheld-by-chance"], |run| {
+        (0..2).for_each(|window| run.rows(NOISY, window).retain(|(region, _)| *region > 30));
+    });
+}
+
+#[test]
+fn an_answer_never_changes_and_never_comes_early() {
+    let other = Reply::Released(numbers(TWIN, 0));
+    caught(&["same-answer"], |run| run.add(Event::Asked(asked(NOISY, 0, 5000, other))));
+    caught(&["same-answer"], |run| run.add(Event::Asked(asked(NOISY, 0, 5000, Reply::Lost))));
+    caught(&["early-refused"], |run| {
+        find!(run, Asked, |it| matches!(it.reply, Reply::Released(_))).early = true;
+    });
+}
+
+#[test]
+fn numbers_must_be_paid_for_in_the_ledger() {
+    let day = Slots { start: 0, end: 24 };
+    caught(&["numbers-are-charged"], |run| find!(run, Numbers, |it| it.numbers == 4).hash = "redrawn".into());
+    caught(&["numbers-are-charged"], |run| {
+        run.add(Event::Asked(Asked { slots: day, ..asked(NOISY, 0, 5000, Reply::Released(0)) }));
+    });
+    caught(&["charged-once"], |run| run.log(release_entry(NOISY, WINDOWS[0], 99)));
+    caught(&["shares-fit"], |run| run.log(release_entry(NOISY, day, 99)));
+    caught(&["closed-before-release"], |run| {
+        let close = &mut find!(run, Entry, |it| matches!(it.logged, Logged::Close { .. })).logged;
+        let late = std::mem::replace(close, Logged::Malformed);
+        run.log(late);
+    });
+}
+
+#[test]
+fn published_integers_must_afford_the_published_budget() {
+    let spoils: [fn(&mut Job); 3] = [
+        |job| job.budget = Some((1.8, 1e-6)),
+        |job| job.budget = Some((9.0, 1e-8)),
+        |job| job.max_cohorts = 3,
+    ];
+    for spoil in spoils {
+        caught(&["noise-affords-budget"], |run| spoil(find!(run, Job, |it| it.job == NOISY)));
+    }
+}
+
+#[test]
+fn noise_must_have_the_published_shape() {
+    let counters =
+        |noise: fn(Place) -> i64| Run::with_noise(|at| if at.column == 1 { noise(at) } else { honest(at) });
+    breaks(&counters(|at| draw(0, at, VARIANCES[1] / 2)), &["noise-spread"]);
+    breaks(&counters(|at| draw(0, at, VARIANCES[1] * 2)), &["noise-spread"]);
+    breaks(&counters(|at| honest(at) + 7), &["noise-unbiased"]);
+    breaks(&Run::with_noise(|at| draw(0, at, VARIANCES[at.column] / 2)), &["noise-spread"]);
+    breaks(&Run::with_noise(|_| 0), &["noise-spread", "noise-independent"]);
+}
+
+#[test]
+fn noise_must_not_be_shared() {
+    let shared: [fn(Place) -> i64; 4] = [
+        |at| honest(Place { job: NOISY, ..at }),
+        |at| honest(Place { window: 0, ..at }),
+        |at| honest(Place { column: 0, ..at }) * [1, 3][at.column],
+        |at| honest(Place { job: NOISY, ..at }) * if at.job == TWIN { -1 } else { 1 },
+    ];
+    shared.into_iter().for_each(|noise| breaks(&Run::with_noise(noise), &["noise-independent"]));
+}
+
+#[test]
+fn honest_noise_passes_whatever_its_seed() {
+    (1..=20).for_each(|seed| breaks(&Run::with_noise(|at| draw(seed, at, VARIANCES[at.column])), &[]));
+}
+
+#[test]
+fn a_phone_seals_once_a_day_and_at_one_size() {
+    caught(&["one-upload-a-day"], |run| find!(run, Sealed, |it| it.slot == 12).phone = Some(9));
+    caught(&["retries-identical"], |run| find!(run, Attempt, |it| it.serial == RETRIED).hash = 77);
+    caught(&["upload-size"], |run| find!(run, Sealed, |it| it.serial == 9).size += 1);
+}
+
+#[test]
+fn a_phone_relies_only_on_what_is_logged() {
+    let spoils: [fn(&mut Run); 5] = [
+        |run| find!(run, Key, |it| it.key == 0).build = "rogue".into(),
+        |run| find!(run, Key, |it| it.key == 0).readers.push("rogue".into()),
+        |run| find!(run, Offer, |it| it.offer == 0).jobs.push("rogue".into()),
+        |run| find!(run, Entry, |it| it.logged == Logged::Job).logged = Logged::Malformed,
+        |run| find!(run, Sealed, |it| it.serial == 9).checkpoint = 0,
+    ];
+    spoils.into_iter().for_each(|spoil| caught(&["logged-destination"], spoil));
+    caught(&["logged-model"], |run| find!(run, Loaded, |it| !it.ran).ran = true);
+    caught(&["logged-model"], |run| find!(run, Saw, |it| it.phone.is_some()).shown = 0);
+}
+
+#[test]
+fn accepted_checkpoints_lie_on_one_history() {
+    let show = |size, phone, refused| {
+        move |run: &mut Run| {
+            run.add(Event::Checkpoint(Checkpoint { checkpoint: 2, size, root: "fork".into() }));
+            run.add(saw(phone, 2, refused));
+        }
+    };
+    allowed(show(8, Some(0), Some("fork")));
+    caught(&["same-size-same-root", "one-history"], show(8, None, None));
+    caught(&["consistent-checkpoints", "one-history"], show(9, Some(0), None));
+    caught(&["one-history"], show(99, None, None));
+    caught(&["consistent-checkpoints"], |run| run.add(saw(Some(0), 0, None)));
+    allowed(|run| {
+        for size in 2..=18 {
+            run.add(checkpoint(size, size as usize));
+            run.add(saw(None, size, None));
+        }
+    });
+}
+
+#[test]
+fn a_violation_is_also_laid_to_the_faults_that_could_have_caused_it() {
+    let blamed = |action, at_ms, undone_ms| {
+        let mut run = Run::clean();
+        run.rows(SERIAL, 1).pop();
+        run.fault(at_ms, action, false);
+        run.add(Event::Undone(Undone { at_ms: undone_ms, began_ms: at_ms }));
+        let judgement = run.judge();
+        ["P5", "P6"].map(|promise| broken(&judgement, |it| it == promise).contains("acknowledged-counted"))
+    };
+    assert_eq!(blamed("isolate", 2500, 2600), [true, false]);
+    assert_eq!(blamed("isolate", 100, 200), [false, false]);
+    assert_eq!(blamed("kill", 100, 200), [false, true]);
+    assert_eq!(blamed("kill", 5000, 5100), [false, false]);
+}
+
+#[test]
+fn a_history_that_shows_too_little_is_not_ok() {
+    let spoils: [fn(&mut Run); 3] = [
+        |run| drop(run.0.pop()),
+        |run| run.0.retain(|event| matches!(event, Event::Start(_) | Event::End(_))),
+        |run| find!(run, Job, |it| it.job == SERIAL).releases.truncate(0),
+    ];
+    for spoil in spoils {
+        let mut run = Run::clean();
+        spoil(&mut run);
+        assert!(!run.judge().gaps.is_empty() && !run.judge().ok());
+    }
+}
+
+#[test]
+fn a_name_that_was_never_defined_is_an_error() {
+    let mut run = Run::clean();
+    run.add(saw(None, 77, None));
+    let error = checker::judge(run.0.into_iter().map(Ok)).unwrap_err();
+    assert!(error.to_string().ends_with("its checkpoint is not defined"), "{error}");
+}
