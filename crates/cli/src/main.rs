@@ -1,6 +1,7 @@
 //! `tally`: every untrusted role, and every command of operators and engineers. Each command has a file.
 
 mod build;
+mod check;
 mod init;
 mod job;
 mod job_file;
@@ -42,6 +43,8 @@ enum Command {
     /// Tell replicas about their machines
     #[command(subcommand)]
     Machine(machine::Command),
+    /// Judge the history of a run against the promises
+    Check(check::Args),
     /// Run one role in the foreground
     #[command(hide = true)]
     Run(run::Args),
@@ -58,6 +61,7 @@ async fn main() -> ExitCode {
         Command::Job(command) => job::run(command).await,
         Command::Release(command) => release::run(command).await,
         Command::Machine(command) => machine::run(command).await,
+        Command::Check(args) => check::run(&args),
         Command::Run(args) => run::run(args).await,
     };
     outcome.map_or_else(|error| output::fail(&error), |()| ExitCode::SUCCESS)
