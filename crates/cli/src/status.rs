@@ -56,7 +56,7 @@ fn row(node: &Node, status: &NodeStatus, up: &[(&Node, &NodeStatus)]) -> Vec<Str
         status.log_size.map(|size| size.to_string()),
         status.witnessed_time.filter(|time| *time > 0).map(date),
         status.measurement.map(|measurement| measurement.short()),
-        status.waiting_for().or(status.note.as_deref()).map(|what| format!("waits for {what}")),
+        status.note.clone().or(status.waiting_for().map(|what| format!("waits for {what}"))),
     ];
     cells.map(Option::unwrap_or_default).into()
 }

@@ -87,3 +87,60 @@ fn estimate(value: i64, column: &Column) -> Estimate {
     let margin = (Z_95 * column.standard_deviation).ceil() as i64;
     Estimate { value, low: value.saturating_sub(margin), high: value.saturating_add(margin) }
 }
+
+#[cfg(test)]
+mod tests {
+    use attest::VendorKey;
+    use protocol::{Job, ReleaseKind, Row, Rows, Trust};
+    use tlog::{Policy, Signer};
+
+    use super::*;
+
+    const BUDGET: Budget = Budget { epsilon: 4.0, delta: 1e-9 };
+    const HALF: Fraction = Fraction::new(1, 2).unwrap();
+
+    /// Four days, released every six hours and every day.
+    fn job() -> CheckedJob {
+        let ledger = Policy { log: Signer::log("log", &[0; 32]).vkey(), witnesses: Vec::new(), quorum: 0 };
+        let trust =
+            Trust { deployment: "test".into(), no_noise_jobs: false, vendor: VendorKey([0; 32]), ledger };
+        let job = Job {
+            name: "test".into(),
+            rows: Rows::CheckIns,
+            filter: Vec::new(),
+            dimensions: Vec::new(),
+            counters: Vec::new(),
+            max_cohorts: 1,
+            k: 50,
+            slots: Slots::starting(Slot(0), 4 * 24),
+            budget: Some(BUDGET),
+            releases: vec![ReleaseKind::new(6, HALF), ReleaseKind::new(24, HALF)],
+        };
+        job.calibrated().unwrap().check(&trust).unwrap()
+    }
+
+    #[test]
+    fn windows_of_one_day_cost_once_and_days_add_up() {
+        let part_spent = |ranges: &[(u32, u32)]| {
+            let charged = ranges.iter().map(|&(start, length)| (Slots::starting(Slot(start), length), HALF));
+            let epsilon = spending(&job(), charged).unwrap().epsilon_spent;
+            Budget { epsilon, ..BUDGET }.rho() / BUDGET.rho()
+        };
+        assert!((part_spent(&[(0, 6), (6, 6)]) - 0.125).abs() < 1e-6);
+        assert!((part_spent(&[(0, 6), (0, 24)]) - 0.25).abs() < 1e-6);
+        assert!((part_spent(&[(0, 6), (0, 24), (24, 6)]) - 0.375).abs() < 1e-6);
+    }
+
+    #[test]
+    fn a_release_that_does_not_fit_its_job_gets_no_labels() {
+        let job = job();
+        let fits = |rows| {
+            let slots = Slots::starting(Slot(0), 6);
+            label(&job, &[], &Release { salt: Hash::default(), job: job.id(), slots, rows }, Hash::default())
+                .is_some()
+        };
+        let row = |cohort, columns| Row { cohort, values: vec![i64::MAX; columns] };
+        assert!(fits(vec![row(0, 1)]));
+        assert!(!fits(vec![row(1, 1)]) && !fits(vec![row(0, 2)]) && !fits(vec![row(0, 1), row(0, 1)]));
+    }
+}

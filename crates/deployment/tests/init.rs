@@ -1,0 +1,110 @@
+//! What `init` writes, and what it refuses.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
+
+use deployment::{Link, Options, Role, Service, Shape, Topology, init, read_toml};
+use front::api;
+use tempfile::tempdir;
+
+fn local(shape: Shape) -> Topology {
+    Topology::local(shape, "127.0.0.1")
+}
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+/// The folders, two levels down, in which some file holds `text`.
+fn holders(root: &Path, text: &str) -> Vec<String> {
+    let holds = |path: &PathBuf| String::from_utf8_lossy(&fs::read(path).unwrap()).contains(text);
+    let folder = |path: PathBuf| path.parent().unwrap().file_name().unwrap().to_str().unwrap().to_owned();
+    files(root).into_iter().filter(holds).map(folder).collect::<BTreeSet<_>>().into_iter().collect()
+}
+
+#[test]
+fn each_secret_is_only_where_it_is_needed() {
+    let folder = tempdir().unwrap();
+    let root = folder.path();
+    let deployment = init(&local(Shape::default()), root, Options::default()).unwrap();
+    let secret = |file: &str, keys: &[&str]| {
+        let table: toml::Value = read_toml(&root.join(file)).unwrap();
+        keys.iter().fold(&table, |value, key| &value[key]).as_str().unwrap().to_owned()
+    };
+    let holders_of = |file, keys| holders(root, &secret(file, keys));
+    assert_eq!(holders_of("admin/vendor.toml", &["seed"]), ["admin"]);
+    assert_eq!(holders_of("machines/witness-2/witness.toml", &["seed"]), ["witness-2"]);
+    assert_eq!(holders_of("machines/front-1/front.toml", &["key_der_hex"]), ["front-1"]);
+    assert_eq!(
+        holders_of("machines/aggregator-0-3/aggregator.toml", &["chip", "secret"]),
+        ["aggregator-0-3"]
+    );
+    assert_eq!(
+        holders_of("machines/ledger-1/ledger.toml", &["log_seed"]),
+        ["ledger-1", "ledger-2", "ledger-3"]
+    );
+    for role in api::Role::ALL {
+        assert_eq!(holders(root, deployment.token(role).unwrap().reveal()), ["admin"]);
+    }
+    let operators = holders(root, deployment.operator_token().unwrap().reveal());
+    assert!(!operators.iter().any(|name| name.starts_with("witness") || name == "public"), "{operators:?}");
+
+    for file in files(root).iter().filter(|file| !file.starts_with(root.join("public"))) {
+        assert_eq!(fs::metadata(file).unwrap().permissions().mode() & 0o777, 0o600, "{}", file.display());
+    }
+    assert_eq!(holders(root, root.to_str().unwrap()), [""; 0], "folders must be free to move");
+}
+
+#[test]
+fn keys_are_never_replaced_and_no_two_deployments_share_a_name() {
+    let (one, two, topology) = (tempdir().unwrap(), tempdir().unwrap(), local(Shape::default()));
+    let first = init(&topology, &one, Options::default()).unwrap();
+    let trust = first.trust().unwrap();
+    assert!(init(&topology, &one, Options::default()).unwrap_err().to_string().contains("is not empty"));
+    assert_eq!(first.trust().unwrap(), trust);
+    assert!(!trust.no_noise_jobs);
+    assert_ne!(
+        init(&topology, &two, Options::default()).unwrap().trust().unwrap().deployment,
+        trust.deployment
+    );
+}
+
+#[test]
+fn the_dial_hook_sees_each_link_once_and_redirects_only_its_caller() {
+    let (folder, mut seen) = (tempdir().unwrap(), BTreeSet::new());
+    let mut dial = |Link { from, to, service }: Link<'_>| {
+        assert!(seen.insert((from.name.clone(), to.name.clone(), service)));
+        format!("{}.to.{}.{service:?}:1", from.name, to.name)
+    };
+    let topology = local(Shape { groups: 2, replicas: 5, fronts: 2 });
+    init(&topology, &folder, Options { dial: Some(&mut dial), ..Options::default() }).unwrap();
+    for (from, to, service) in &seen {
+        assert_eq!(holders(folder.path(), &format!("{from}.to.{to}.{service:?}:1")), [from.as_str()]);
+    }
+    let witness = topology.nodes().into_iter().find(|node| node.role == Role::Witness).unwrap();
+    assert_eq!(holders(folder.path(), &witness.address(Service::Main)), [witness.name]);
+    assert!(seen.contains(&("aggregator-0-1".into(), "aggregator-1-5".into(), Service::Partials)));
+    assert!(!seen.contains(&("aggregator-0-1".into(), "aggregator-1-5".into(), Service::Peers)));
+}
+
+#[test]
+fn a_bad_topology_is_refused_with_the_reason() {
+    let refusal = |change: fn(&mut Topology)| {
+        let mut topology = local(Shape::default());
+        change(&mut topology);
+        topology.check().unwrap_err().to_string()
+    };
+    assert!(refusal(|t| t.machines[0].name = "../up".into()).contains("cannot be a name"));
+    assert!(refusal(|t| t.machines[1].name = "front-1".into()).contains("two machines"));
+    assert!(refusal(|t| t.machines[0].address = "host:80".into()).contains("with no port"));
+    assert!(refusal(|t| t.machines[0].front = None).contains("has no role"));
+    assert!(refusal(|t| t.machines[0].front = t.machines[1].witness).contains("would both listen"));
+    assert!(refusal(|t| t.machines[0].front.as_mut().unwrap().port = u16::MAX).contains("65535"));
+    assert!(refusal(|t| drop(t.machines.remove(1))).contains("4 witnesses, not 3"));
+    assert!(refusal(|t| drop(t.machines.pop())).contains("3 or 5 aggregators, not 2"));
+}
