@@ -206,6 +206,8 @@ impl Catalog {
 
     fn add_offer(&mut self, offer: Offer) -> Result<(), Ignored> {
         let keys = find_all(&offer.keys, |id| self.key_entries.get(id).cloned())?;
+        // Phones refuse an offer whose models they cannot prove, so it must not become the current one.
+        find_all(&offer.models, |id| self.models.get(id))?;
         let job = |id: &Hash| self.jobs.get(id).map(|logged| logged.job.clone());
         let offer = Arc::new(offer.check(keys, |id| self.builds.get(id).cloned(), job)?);
         self.offers_by_day.entry(offer.slots().start.day()).or_default().push(offer.clone());

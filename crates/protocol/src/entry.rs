@@ -8,9 +8,6 @@ use tlog::Hash;
 
 use crate::{Job, Key, Offer, PublicKey, Slots, encode};
 
-/// The most that an entry bundle can hold in one entry.
-pub const MAX_ENTRY_BYTES: usize = u16::MAX as usize;
-
 /// One statement in the ledger. The operator can log anything, so an entry is a claim until it is checked.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -6,7 +6,7 @@ use privacy::{Budget, PrivacyError};
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
-use crate::{Entry, ReleaseKind, Slots, Trust};
+use crate::{Entry, MAX_ENTRY_BYTES, ReleaseKind, Slots, Trust, encode};
 
 const MAX_COHORTS: u64 = 1 << 63;
 const MAX_COHORTS_PER_UPLOAD: u32 = 64;
@@ -152,7 +152,12 @@ impl Job {
         let cohorts = self.check_shape()?;
         require_noise(&self, trust)?;
         self.check_calibrations()?;
-        Ok(CheckedJob { id: Entry::Job(self.clone()).id(), job: self, cohorts })
+        let entry = encode(&Entry::Job(self.clone()));
+        require(
+            entry.len() <= MAX_ENTRY_BYTES,
+            "a job must fit in 64 KiB; put long lists of names in blobs",
+        )?;
+        Ok(CheckedJob { id: Hash::leaf(&entry), job: self, cohorts })
     }
 
     /// Returns the number of cohorts.

@@ -26,7 +26,7 @@ mod view;
 
 pub use catalog::{Catalog, Ignored, LoggedJob};
 pub use codec::{Malformed, decode, encode};
-pub use entry::{Build, Close, Closing, Entry, MAX_ENTRY_BYTES, Model, ReleaseEntry};
+pub use entry::{Build, Close, Closing, Entry, Model, ReleaseEntry};
 pub use follow::{Advance, FollowError, LogPosition, LogUpdate};
 pub use hpke::{PublicKey, SecretKey};
 pub use job::{CheckedJob, Condition, Counter, Dimension, Domain, Job, JobError, Rows, Test, Value};
@@ -37,7 +37,7 @@ pub use release::{Release, Row};
 pub use schedule::{ReleaseKind, Scheduled};
 pub use standing::Standing;
 pub use time::{Day, GRACE_SECONDS, Slot, Slots};
-pub use tlog::Hash;
+pub use tlog::{Hash, MAX_ENTRY_BYTES};
 pub use trust::Trust;
 pub use upload::{
     Header, MAX_UPLOAD_BYTES, Opened, Opener, Receipt, ReceiptKey, Unreadable, Upload, UploadId, Verdict,

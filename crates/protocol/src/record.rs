@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use zeroize::Zeroizing;
+use zeroize::{Zeroize, Zeroizing};
 
 use crate::{CheckedJob, job::MAX_COUNTERS};
 
@@ -61,14 +61,20 @@ impl Layout {
         self.sections.iter().map(|section| &section.job)
     }
 
-    /// Packs the cells that `cells_for` gives for each job: distinct cohorts of that job, most wanted first.
-    /// Cells beyond the job's bound are left out, and counts are cut to their caps.
+    /// Packs the cells that `cells_for` gives for each job: cohorts of that job, most wanted first.
+    /// Repeats and cells beyond the job's bound are left out, and counts are cut to their caps.
     pub fn pack(&self, mut cells_for: impl FnMut(&CheckedJob) -> Vec<Cell>) -> Zeroizing<Vec<u8>> {
         let mut record = Zeroizing::new(vec![0; self.bytes]);
         for Section { job, first_bit, cohort_bits } in &self.sections {
             let mut cells = cells_for(job);
             cells.retain(|cell| cell.cohort < job.cohorts() && cell.counts.len() == job.counters.len());
-            cells.truncate(job.max_cohorts as usize);
+            // A repeated cohort would end the section for its reader, and hide the cells after it.
+            let mut kept = Zeroizing::new(Vec::with_capacity(job.max_cohorts as usize));
+            cells.retain(|cell| {
+                let keep = kept.len() < job.max_cohorts as usize && !kept.contains(&cell.cohort);
+                kept.extend(keep.then_some(cell.cohort));
+                keep
+            });
             cells.sort_by_key(|cell| cell.cohort);
             let mut at = *first_bit;
             for cell in cells {
@@ -84,7 +90,7 @@ impl Layout {
     /// Calls `add` with the cohort and counts of each cell in the section numbered `section`, within bounds.
     ///
     /// The section ends at the first cell that is empty, out of range, or not above the one before, so no cohort
-    /// comes twice. A cell whose counters are all zero is passed over. `record` has [`Self::bytes`] bytes.
+    /// comes twice. A cell whose counters are all zero is passed over. Missing bytes count as zero.
     #[inline]
     pub fn read(&self, record: &[u8], section: usize, mut add: impl FnMut(u64, &[u64])) {
         let Section { job, first_bit, cohort_bits } = &self.sections[section];
@@ -106,6 +112,13 @@ impl Layout {
     }
 }
 
+impl Drop for Cell {
+    fn drop(&mut self) {
+        self.cohort.zeroize();
+        self.counts.zeroize();
+    }
+}
+
 /// Bits needed for the numbers from 0 to `most`, which is at least 1.
 fn width(most: u64) -> usize {
     (u64::BITS - most.leading_zeros()) as usize
@@ -119,7 +132,7 @@ fn put(record: &mut [u8], at: &mut usize, bits: usize, value: u64) {
 
 #[inline]
 fn take(record: &[u8], at: &mut usize, bits: usize) -> u64 {
-    let rest = &record[*at / 8..];
+    let rest = record.get(*at / 8..).unwrap_or_default();
     let word = match rest.first_chunk() {
         Some(chunk) => u128::from_le_bytes(*chunk),
         None => rest.iter().rev().fold(0, |word, byte| word << 8 | u128::from(*byte)),

@@ -48,6 +48,7 @@ pub type UploadId = [u8; 16];
 /// Opens uploads that share a header.
 pub struct Opener<'a> {
     key: &'a SecretKey,
+    header: Header,
     schedule: Schedule,
 }
 
@@ -133,15 +134,19 @@ impl<'a> Upload<'a> {
 impl<'a> Opener<'a> {
     /// For uploads with `header`, in the deployment whose trust digest is `trust`.
     pub fn new(key: &'a SecretKey, trust: &Hash, header: &Header) -> Self {
-        Self { key, schedule: header.schedule(trust) }
+        Self { key, header: *header, schedule: header.schedule(trust) }
     }
 
-    /// Opens each of `uploads`, in order.
+    /// Opens each of `uploads`, in order. One with another header does not open.
     pub fn open_all(&self, uploads: &[Upload<'_>]) -> Vec<Result<Opened, Unreadable>> {
         uploads.iter().map(|upload| self.open(upload).ok_or(Unreadable)).collect()
     }
 
     fn open(&self, upload: &Upload<'_>) -> Option<Opened> {
+        // The schedule binds the opener's header. Without this, an upload could open under one label and wear another.
+        if upload.header != self.header || self.header.key != self.key.public() {
+            return None;
+        }
         let dh = self.key.agree(&upload.ephemeral)?;
         let context = self.schedule.context(&dh, &upload.ephemeral, &self.key.public());
         let record = context.open(upload.sealed)?;
