@@ -1,0 +1,9 @@
+//! The wire formats and the checks on them.
+
+mod catalog;
+mod codec;
+mod fixtures;
+mod jobs;
+mod records;
+mod uploads;
+mod vectors;

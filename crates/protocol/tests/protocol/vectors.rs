@@ -1,0 +1,152 @@
+//! Keeps `docs/protocol-vectors.json` true. Its bytes are pinned: phones in the field depend on them.
+
+use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
+
+use protocol::{
+    Build, Catalog, Cell, Close, Closing, Condition, Counter, Dimension, Domain, Entry, Hash, Header, Model,
+    Offer, Opener, ProvenEntry, Release, ReleaseEntry, Row, Rows, SecretKey, Test, Upload, Value, Verdict,
+    View, encode, seal,
+};
+use serde_json::json;
+use tlog::{Checkpoint, Tree};
+
+use crate::fixtures::{BUILD, DAY, ORIGIN, counter, hour, hours, job, kind, note, quoted, terms, trust};
+
+const RECIPIENT: u8 = 0x40;
+const EPHEMERAL: [u8; 32] = [0x50; 32];
+
+fn list() -> Vec<u8> {
+    encode(&vec!["parcel", "bank", "prize"])
+}
+
+fn release(job: Hash) -> Release {
+    let rows = vec![Row { cohort: 9, values: vec![5012, 7340, -85] }];
+    Release { salt: Hash([0x60; 32]), job, slots: hours(0, 6), rows }
+}
+
+/// One entry of each kind, and two jobs that between them use every form.
+pub fn entries() -> Vec<Entry> {
+    let when = |column: &str, test| vec![Condition { column: column.into(), test }];
+    let name = |name: &str| Value::Name(name.into());
+    let region = Dimension { column: "region".into(), domain: Domain::Names(vec!["BR".into(), "PT".into()]) };
+    let category = Domain::Listed { blob: Hash::of(&list()), count: 3 };
+    let warnings = Entry::Job(job(|job| {
+        job.filter = when("score", Test::Between(-1, 100));
+        job.dimensions[0].domain = Domain::Range { first: 1, count: 4 };
+        job.dimensions.extend([region.clone(), Dimension { column: "category".into(), domain: category }]);
+        let blocked = when("action", Test::In(vec![name("blocked"), name("reported")]));
+        job.counters.push(Counter { filter: blocked, ..counter("stopped", 1) });
+    }));
+    let phones = Entry::Job(job(|job| {
+        (job.name, job.rows, job.max_cohorts) = ("phones".into(), Rows::CheckIns, 1);
+        job.filter = when("app_version", Test::NotIn(vec![Value::Integer(0)]));
+        (job.dimensions, job.counters) = (vec![region.clone()], vec![]);
+        (job.slots, job.releases) = (hours(0, 72), vec![kind(36, "1")]);
+    }));
+    let build = Entry::Build(Build { measurement: BUILD, commit: "0123abc".into() });
+    let files = ["model.toml", "weights.bin"].map(|name| (name.into(), Hash::of(name.as_bytes())));
+    let model = Entry::Model(Model { version: 2, files: files.into() });
+    let key = Entry::Key(quoted(terms(RECIPIENT), 0x30));
+    let offer = Entry::Offer(Offer {
+        serial: 0,
+        slots: DAY.slots(),
+        builds: vec![build.id()],
+        keys: vec![key.id()],
+        jobs: vec![warnings.id(), phones.id()],
+        models: vec![model.id()],
+    });
+    let closing = Closing::Frozen { mark: Hash([0x70; 32]) };
+    let close = Entry::Close(Close { key: terms(RECIPIENT).public, slots: hours(0, 6), closing });
+    let (job, share) = (warnings.id(), "1/2".parse().unwrap());
+    let release = ReleaseEntry { job, slots: hours(0, 6), share, numbers: Hash::of(&encode(&release(job))) };
+    vec![build, model, warnings, phones, key, offer, close, Entry::Release(release)]
+}
+
+fn vectors() -> serde_json::Value {
+    let (trust, entries) = (trust(), entries());
+    let mut catalog = Catalog::new(Arc::new(trust.clone()));
+    entries.iter().for_each(|entry| catalog.push(encode(entry).into()).unwrap());
+    let tree: Tree = entries.iter().map(Entry::id).collect();
+    let (size, time) = (tree.size(), hour(10).time() + 20);
+    let signed = |size, time: u64| {
+        let checkpoint = Checkpoint { origin: ORIGIN.into(), size, root: tree.root(size).unwrap() };
+        note(&checkpoint, &[time + 10, time - 60, time, time + 5])
+    };
+    let proven = |index: u64| ProvenEntry {
+        index,
+        entry: encode(&entries[index as usize]).into(),
+        proof: tree.inclusion(index, size).unwrap(),
+    };
+
+    let mut responses = BTreeMap::from([(format!("/v1/blobs/{}", Hash::of(&list())), hex::encode(list()))]);
+    for since in [0, 3] {
+        let consistency = tree.consistency(since, size).unwrap();
+        let view =
+            View { checkpoint: signed(size, time), consistency, offer: proven(5), entries: vec![proven(4)] };
+        responses.insert(format!("/v1/view/{since}"), hex::encode(encode(&view)));
+    }
+    for (index, entry) in (0..4).zip(&entries) {
+        responses.insert(format!("/v1/entry/{}/{size}", entry.id()), hex::encode(encode(&proven(index))));
+    }
+
+    // Worked out by hand from the warnings below. The phone's own tests arrive at them by counting.
+    let cells = [vec![(10, vec![3, 1]), (2, vec![1, 0])], vec![(1, vec![])]];
+    let offer = catalog.current_offer(hour(10)).unwrap();
+    let mut sections = cells.iter().cloned();
+    let record = offer.layout().pack(|_| {
+        sections.next().unwrap().into_iter().map(|(cohort, counts)| Cell { cohort, counts }).collect()
+    });
+    let key = SecretKey::new(&[RECIPIENT; 32]);
+    let header = Header { offer: offer.id(), key: key.public(), slot: hour(10) };
+    let (upload, receipts) = seal(&trust.digest(), &header, &record, &EPHEMERAL).unwrap();
+    let opened = Opener::new(&key, &trust.digest(), &header).open_all(&[Upload::parse(&upload).unwrap()]);
+
+    let warning = |version, category, score, action| json!({"model_version": version, "category": category, "score": score, "action": action});
+    let describe =
+        |entry: &Entry| json!({"value": entry, "bytes": hex::encode(encode(entry)), "id": entry.id()});
+    json!({
+        "trust": {"value": trust, "bytes": hex::encode(encode(&trust)), "digest": trust.digest()},
+        "entries": entries.iter().map(describe).collect::<Vec<_>>(),
+        "key_digest": terms(RECIPIENT).digest(),
+        "earlier_checkpoint": signed(3, time - 86_400),
+        "witnessed_time": time,
+        "responses": responses,
+        "phone": {
+            "columns": {"region": "PT", "app_version": 7},
+            "warnings": [
+                {"model_version": 1, "region": "BR", "category": "prize", "score": 80, "action": "trusted"},
+                warning(2, "bank", 90, "blocked"),
+                warning(2, "parcel", 90, "none"),
+                warning(2, "bank", 100, "reported"),
+                warning(2, "bank", 70, "none"),
+                warning(2, "parcel", 101, "none"),
+                warning(5, "parcel", 90, "none"),
+            ],
+            "cells": cells,
+        },
+        "upload": {
+            "recipient_secret": hex::encode([RECIPIENT; 32]),
+            "ephemeral_secret": hex::encode(EPHEMERAL),
+            "record": hex::encode(&*record),
+            "bytes": hex::encode(&upload),
+            "id": hex::encode(opened[0].as_ref().unwrap().id),
+            "saved": hex::encode(receipts.write(Verdict::Saved)),
+            "closed": hex::encode(receipts.write(Verdict::Closed)),
+        },
+        "release": hex::encode(encode(&release(entries[2].id()))),
+    })
+}
+
+#[test]
+fn the_published_vectors_are_what_the_code_produces() {
+    let published = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/protocol-vectors.json");
+    let produced = serde_json::to_string_pretty(&vectors()).unwrap() + "\n";
+    let parse = |text: &str| text.parse::<serde_json::Value>().unwrap();
+    if parse(&fs::read_to_string(&published).unwrap()) != parse(&produced) {
+        let copy = Path::new(env!("CARGO_TARGET_TMPDIR")).join("protocol-vectors.json");
+        fs::write(&copy, produced).unwrap();
+        panic!(
+            "the wire format changed. If that is meant, update docs/protocol.md, and the vectors from {copy:?}"
+        );
+    }
+}
