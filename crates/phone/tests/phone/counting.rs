@@ -1,0 +1,129 @@
+//! From warnings to cells.
+
+use phone::{Action, Columns, MAX_COLUMNS_BYTES, MAX_WARNINGS, Phone, Request, Response, Value, Warning};
+use protocol::{Condition, Counter, Dimension, Domain, Entry, Job, Rows, Test, encode};
+
+use crate::world::{Sections, World, job, job_with, warning};
+
+fn collect(job: Job, warnings: impl IntoIterator<Item = Warning>) -> Sections {
+    let mut world = World::new([job]);
+    let mut phone = world.phone();
+    phone.record_all(warnings.into_iter().collect()).unwrap();
+    world.collect(&mut phone)
+}
+
+fn action_counter(action: Action) -> Counter {
+    let test = Test::In(vec![Value::Name(action.name().into())]);
+    Counter {
+        name: action.name().into(),
+        filter: vec![Condition { column: Action::COLUMN.into(), test }],
+        cap: 3,
+    }
+}
+
+fn regions() -> Dimension {
+    Dimension { column: "region".into(), domain: Domain::Names(vec!["BR".into(), "PT".into()]) }
+}
+
+#[test]
+fn the_cohorts_with_most_rows_are_kept_and_ties_go_to_the_first_seen() {
+    let two = job_with("a", |job| job.max_cohorts = 2);
+    assert_eq!(collect(two.clone(), [9, 5, 7, 7].map(warning)), [[(7, vec![2]), (9, vec![1])]]);
+    // Rows beyond the cap still compete.
+    let rows = [[1; 6].as_slice(), &[2; 7], &[3; 8]].concat();
+    assert_eq!(collect(two, rows.into_iter().map(warning)), [[(2, vec![5]), (3, vec![5])]]);
+}
+
+#[test]
+fn rows_that_match_no_counter_do_not_compete() {
+    let blocked =
+        job_with("a", |job| (job.max_cohorts, job.counters) = (1, vec![action_counter(Action::Blocked)]));
+    let rows = [warning(1), warning(1), Warning { action: Action::Blocked, ..warning(2) }];
+    assert_eq!(collect(blocked, rows), [[(2, vec![1])]]);
+}
+
+#[test]
+fn rows_outside_the_filter_or_the_dimensions_are_left_out() {
+    let odd = job_with("a", |job| {
+        job.dimensions[0].domain = Domain::Range { first: -2, count: 4 };
+        job.filter = vec![Condition { column: "n".into(), test: Test::NotIn(vec![Value::Integer(0)]) }];
+    });
+    let others = [Columns::default(), Columns::default().name("n", "1")].map(Warning::new);
+    let rows = [i64::MIN, -3, -2, 0, 1, 2, i64::MAX].map(warning).into_iter().chain(others);
+    assert_eq!(collect(odd, rows), [[(0, vec![1]), (3, vec![1])]]);
+}
+
+#[test]
+fn an_action_may_follow_its_warning_across_a_restart() {
+    let mut world = World::new([job_with("a", |job| job.counters = Action::ALL.map(action_counter).into())]);
+    let mut phone = world.phone();
+    let ids = phone.record_all(vec![warning(1); 4]).unwrap();
+    let mut phone = Phone::open(world.config(), phone.into_storage()).unwrap();
+    for (id, action) in
+        [(0, Action::Trusted), (0, Action::Reported), (1, Action::Reported), (2, Action::Blocked)]
+    {
+        assert!(phone.record_action(ids[id], action).unwrap());
+    }
+    assert_eq!(world.collect(&mut phone), [[(1, vec![0, 1, 2, 1])]]);
+}
+
+#[test]
+fn the_phones_columns_describe_check_ins_and_fill_in_warnings() {
+    let check_ins = job_with("phones", |job| {
+        (job.rows, job.dimensions, job.counters) = (Rows::CheckIns, vec![regions()], vec![]);
+    });
+    let mut world = World::new([check_ins, job_with("warnings", |job| job.dimensions.insert(0, regions()))]);
+    let mut phone = world.phone();
+    phone.describe(Columns::default().name("region", "BR")).unwrap();
+    phone.record(warning(1)).unwrap();
+    phone.record(Warning::new(Columns::default().integer("n", 2).name("region", "PT"))).unwrap();
+    phone.describe(Columns::default().name("region", "PT")).unwrap();
+    assert_eq!(world.collect(&mut phone), [vec![(1, vec![])], vec![(1, vec![1]), (102, vec![1])]]);
+}
+
+#[test]
+fn a_job_that_is_not_running_gets_nothing() {
+    assert_eq!(collect(job_with("a", |job| job.slots.start = job.slots.start.plus(24)), [warning(1)]), [[]]);
+}
+
+#[test]
+fn a_list_must_match_its_hash_and_its_count() {
+    let offer = |names: &[&str], count| {
+        let mut world = World::new([]);
+        let blob = world.blob(&encode(&names));
+        let listed = job_with("a", |job| job.dimensions[0].domain = Domain::Listed { blob, count });
+        world.offer.jobs = vec![world.log(Entry::Job(listed))];
+        world.publish();
+        (world.phone(), world)
+    };
+    for (names, count) in [(&["x", "y"][..], 3), (&["x", "y", "z"], 2), (&["x", "x", "y"], 2)] {
+        let (mut phone, mut world) = offer(names, count);
+        assert_eq!(world.refusal(&mut phone), "bad-job");
+    }
+
+    let (mut phone, mut world) = offer(&["x", "y"], 2);
+    let swap = |request: &Request, response: Response| match request.path.contains("blobs") {
+        true => Some(encode(&vec!["y", "x"]).into()),
+        false => response,
+    };
+    assert_eq!(world.refusal_via(&mut phone, swap), "not-logged");
+    world.refresh(&mut phone).unwrap();
+
+    // The list is kept, also when the jobs around it change.
+    let mut phone = Phone::open(world.config(), phone.into_storage()).unwrap();
+    world.blobs.clear();
+    let added = world.log(Entry::Job(job("b")));
+    world.offer.jobs.push(added);
+    world.publish();
+    phone.record_all(["y", "z"].map(|name| Warning::new(Columns::default().name("n", name))).into()).unwrap();
+    assert_eq!(world.collect(&mut phone), [vec![(1, vec![1])], vec![]]);
+}
+
+#[test]
+fn stored_warnings_are_bounded() {
+    let rows = [warning(1), warning(1)].into_iter().chain(vec![warning(2); MAX_WARNINGS - 1]);
+    assert_eq!(collect(job("a"), rows), [[(1, vec![1]), (2, vec![5])]]);
+
+    let columns = Columns::default().name("long", &"x".repeat(MAX_COLUMNS_BYTES)).integer("short", 1);
+    assert!(columns.get("long").is_none() && columns.get("short").is_some());
+}

@@ -1,0 +1,183 @@
+//! Three days of a phone's life, with every write going wrong in every way.
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    io,
+    rc::Rc,
+};
+
+use bytes::Bytes;
+use phone::{Config, File, Limits, MemoryStorage, Phone, Refusal, Storage, StorageError};
+use protocol::{Entry, Upload};
+
+use crate::world::{World, drop_receipts, job, warning};
+
+/// What becomes of a write that reports failure.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fate {
+    Lost,
+    Landed,
+    /// It can be read back, but the next power cut undoes it.
+    Unsynced,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Fault {
+    write: usize,
+    fate: Fate,
+    /// Whether the process dies in the write. Otherwise the app sees the error and carries on.
+    killed: bool,
+}
+
+#[derive(Default)]
+struct Disk {
+    durable: MemoryStorage,
+    visible: MemoryStorage,
+    writes: usize,
+    faults: Vec<Fault>,
+    killed: bool,
+}
+
+#[derive(Clone)]
+struct Flaky(Rc<RefCell<Disk>>);
+
+impl Storage for Flaky {
+    fn read(&mut self, file: File) -> io::Result<Option<Bytes>> {
+        self.0.borrow_mut().visible.read(file)
+    }
+
+    fn write(&mut self, file: File, bytes: Bytes) -> io::Result<()> {
+        let disk = &mut *self.0.borrow_mut();
+        assert!(!disk.killed, "the phone carried on after a failed write");
+        let fault = disk.faults.iter().find(|fault| fault.write == disk.writes).copied();
+        disk.writes += 1;
+        disk.killed = fault.is_some_and(|fault| fault.killed);
+        let fate = fault.map_or(Fate::Landed, |fault| fault.fate);
+        if fate != Fate::Lost {
+            disk.visible.write(file, bytes.clone())?;
+        }
+        if fate == Fate::Landed {
+            disk.durable.write(file, bytes)?;
+        }
+        fault.map_or(Ok(()), |_| Err(io::Error::other("injected")))
+    }
+}
+
+struct Life {
+    world: World,
+    config: Config,
+    disk: Flaky,
+    phone: Phone<Flaky>,
+}
+
+impl Life {
+    fn restart_if_killed(&mut self) {
+        if std::mem::take(&mut self.disk.0.borrow_mut().killed) {
+            self.phone = Phone::open(self.config.clone(), self.disk.clone()).unwrap();
+        }
+    }
+
+    fn cut_power(&mut self) {
+        let mut disk = self.disk.0.borrow_mut();
+        (disk.visible, disk.killed) = (disk.durable.clone(), true);
+        drop(disk);
+        self.restart_if_killed();
+    }
+
+    /// Checks in again for as long as storage is what fails.
+    fn check_in(&mut self, receipts: bool) {
+        let meddle =
+            |request: &_, response| if receipts { response } else { drop_receipts(request, response) };
+        while let Err(Refusal::Storage(_)) = self.world.check_in_via(&mut self.phone, meddle) {
+            self.restart_if_killed();
+        }
+    }
+}
+
+/// Returns how many writes there were.
+fn live(world: &World, config: &Config, faults: &[Fault]) -> usize {
+    let disk = Flaky(Rc::new(RefCell::new(Disk { faults: faults.into(), ..Disk::default() })));
+    let phone = Phone::open(config.clone(), disk.clone()).unwrap();
+    let mut life = Life { world: world.clone(), config: config.clone(), disk, phone };
+    let mut recorded = BTreeSet::new();
+    // Each warning is a cohort of its own. The second day's upload never gets a receipt.
+    for (day, answered) in [(0, true), (1, false), (2, true)] {
+        if life.phone.record(warning(day)).is_ok() {
+            recorded.insert(day as u64);
+        }
+        life.restart_if_killed();
+        life.check_in(false);
+        life.cut_power();
+        life.check_in(answered);
+        life.check_in(answered);
+        assert_eq!(life.phone.pending().is_none(), answered, "{faults:?}");
+        let added = life.world.log(Entry::Job(job(&format!("day {day}"))));
+        life.world.offer.jobs.push(added);
+        life.world.pass(24);
+    }
+
+    let uploads = BTreeSet::from_iter(life.world.posts());
+    let days: BTreeSet<_> =
+        uploads.iter().map(|upload| Upload::parse(upload).unwrap().header.slot.day()).collect();
+    assert_eq!((uploads.len(), days.len()), (3, 3), "not one upload a day after {faults:?}");
+    let mut sent = BTreeMap::new();
+    for (cohort, counts) in uploads.iter().flat_map(|upload| life.world.read(upload).remove(0)) {
+        *sent.entry(cohort).or_insert(0) += counts[0];
+    }
+    assert!(sent.values().all(|times| *times == 1), "a warning left twice after {faults:?}");
+    assert!(recorded.iter().all(|cohort| sent.contains_key(cohort)), "a warning was lost after {faults:?}");
+    life.disk.0.borrow().writes
+}
+
+fn faults_at(write: usize) -> impl Iterator<Item = Fault> {
+    let fates = [Fate::Lost, Fate::Landed, Fate::Unsynced].into_iter();
+    fates.flat_map(move |fate| [false, true].map(|killed| Fault { write, fate, killed }))
+}
+
+#[test]
+fn any_write_may_fail_or_be_the_last_and_so_may_one_of_the_next_three() {
+    let world = World::new([job("a")]);
+    let config = Config::shared(world.trust.clone(), Limits::default());
+    let writes = live(&world, &config, &[]);
+    assert!(writes > 20, "only {writes} writes");
+    for first in (0..writes).flat_map(faults_at) {
+        live(&world, &config, &[first]);
+        for second in (first.write + 1..=first.write + 3).flat_map(faults_at) {
+            live(&world, &config, &[first, second]);
+        }
+    }
+}
+
+#[test]
+fn a_failed_opt_out_still_stops_this_phone() {
+    let mut world = World::new([job("a")]);
+    let faults = vec![Fault { write: 0, fate: Fate::Lost, killed: false }];
+    let disk = Flaky(Rc::new(RefCell::new(Disk { faults, ..Disk::default() })));
+    let mut phone = Phone::open(world.config(), disk.clone()).unwrap();
+    phone.opt_out().unwrap_err();
+    assert_eq!(world.refusal(&mut phone), "opted-out");
+    phone.opt_out().unwrap();
+    assert!(Phone::open(world.config(), disk).unwrap().is_opted_out());
+}
+
+#[test]
+fn damage_stops_the_phone_unless_it_can_be_fetched_again() {
+    let mut world = World::new([job("a")]);
+    let mut phone = world.phone();
+    world.collect(&mut phone);
+    world.pass(24);
+    let storage = phone.into_storage();
+    let damaged = |file| {
+        let mut storage = storage.clone();
+        let mut bytes = storage.read(file).unwrap().unwrap().to_vec();
+        bytes[3] ^= 1;
+        storage.write(file, bytes.into()).unwrap();
+        Phone::open(world.config(), storage)
+    };
+    for file in [File::State, File::Checkpoint] {
+        assert!(matches!(damaged(file), Err(StorageError::Damaged(which)) if which == file));
+    }
+    let mut phone = damaged(File::Entries).unwrap();
+    world.collect(&mut phone);
+}

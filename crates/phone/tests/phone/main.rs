@@ -1,0 +1,9 @@
+//! The phone against a ledger, a front and an aggregator that all live in memory, and lie on demand.
+
+mod attacks;
+mod counting;
+mod crashes;
+mod life;
+mod limits;
+mod vectors;
+mod world;
