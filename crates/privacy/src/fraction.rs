@@ -30,6 +30,11 @@ impl Fraction {
         Some(Self { numerator: numerator / common, denominator: denominator / common })
     }
 
+    /// The numerator and the denominator, in lowest terms.
+    pub fn parts(self) -> (u32, u32) {
+        (self.numerator, self.denominator)
+    }
+
     /// The nearest float, for formulas and display. Never add budgets with it.
     pub fn to_f64(self) -> f64 {
         f64::from(self.numerator) / f64::from(self.denominator)
