@@ -26,9 +26,13 @@ pub struct Args {
     /// Where they all listen. A second deployment can use 127.0.0.2
     #[arg(long, default_value = "127.0.0.1")]
     address: String,
+    /// Make a test deployment for `tally fleet`, which real phones refuse: it allows jobs without noise, and
+    /// takes its time from the clock plan at this path on each machine
+    #[arg(long, value_name = "FILE")]
+    test_clock: Option<PathBuf>,
 }
 
-pub fn run(Args { folder, topology, groups, replicas, fronts, address }: Args) -> Result<()> {
+pub fn run(Args { folder, topology, groups, replicas, fronts, address, test_clock }: Args) -> Result<()> {
     let (topology, next) = match topology {
         Some(path) => {
             (read_toml(&path)?, "Copy each machine its folder, and there run: tally up --dir FOLDER".into())
@@ -38,7 +42,9 @@ pub fn run(Args { folder, topology, groups, replicas, fronts, address }: Args) -
             (Topology::local(Shape { groups, replicas, fronts }, &address), next)
         }
     };
-    let deployment = deployment::init(&topology, &folder.dir, Options::default())?;
+    let options =
+        Options { no_noise_jobs: test_clock.is_some(), clock_plan: test_clock, ..Options::default() };
+    let deployment = deployment::init(&topology, &folder.dir, options)?;
     say!("Made the deployment {} in {}", deployment.trust()?.deployment, folder.dir.display());
     say!("  public/     what phones and auditors trust");
     say!("  admin/      tokens and the vendor's key: keep these to yourself");

@@ -2,6 +2,7 @@
 
 mod build;
 mod check;
+mod fleet;
 mod init;
 mod job;
 mod job_file;
@@ -43,6 +44,8 @@ enum Command {
     /// Tell replicas about their machines
     #[command(subcommand)]
     Machine(machine::Command),
+    /// Run simulated phones, analysts and faults against a test cluster
+    Fleet(fleet::Args),
     /// Judge the history of a run against the promises
     Check(check::Args),
     /// Run one role in the foreground
@@ -61,6 +64,7 @@ async fn main() -> ExitCode {
         Command::Job(command) => job::run(command).await,
         Command::Release(command) => release::run(command).await,
         Command::Machine(command) => machine::run(command).await,
+        Command::Fleet(args) => fleet::run(args).await,
         Command::Check(args) => check::run(&args),
         Command::Run(args) => run::run(args).await,
     };

@@ -1,0 +1,159 @@
+//! What phones do, and when: check-ins with their retries, and polls of the ledger.
+
+use std::sync::Arc;
+
+use checker::history::{Event, Loaded};
+use phone::{Advice, Outcome};
+use protocol::{Hash, Verdict};
+use rand::RngExt;
+use tokio::time::{Instant, sleep};
+use tokio_util::task::TaskTracker;
+
+use crate::{
+    chance::{Purpose, arrivals, dice, poisson},
+    columns,
+    population::Traits,
+    publish,
+    timeline::seconds,
+    visit::{Goal, Visit},
+    workload::MODEL_VERSION,
+    world::World,
+};
+
+const MEMORY_NEVER_FAILS: &str = "storage in memory never fails";
+
+/// Starts each check-in when it is due, whatever has become of the others, and returns when all have ended.
+pub async fn check_ins(world: Arc<World>) {
+    let under_way = TaskTracker::new();
+    for (at_s, arrival) in arrivals(&world.workload).zip(0..) {
+        if at_s > world.timeline.now_s() {
+            world.timeline.until(at_s).await;
+        }
+        world.meter().offered(world.workload.phase_at(at_s));
+        world.spawn(under_way.track_future(check_in(world.clone(), arrival, at_s)));
+    }
+    under_way.close();
+    under_way.wait().await;
+}
+
+/// Has random phones read the ledger. One that is checking in already does.
+pub async fn polls(world: Arc<World>) {
+    let workload = &world.workload;
+    for (at_s, mut dice) in
+        poisson(workload.ledger.poll_rate, workload.duration_s(), dice(workload, Purpose::Polls, 0))
+    {
+        world.timeline.until(at_s).await;
+        let number = dice.random_range(0..workload.phones);
+        let traits = world.population.phone(workload, number);
+        let Ok(mut handset) = world.handsets.get(number, traits.history_seen).try_lock_owned() else {
+            continue;
+        };
+        let shared = world.clone();
+        world.spawn(async move {
+            let mut visit = Visit::begin(&shared, &shared.dialer, number, &mut handset, traits.skew_s, dice);
+            let outcome = visit.attempt(Goal::Refresh).await;
+            shared.meter().polled(outcome.err().map(|refusal| refusal.code()));
+        });
+    }
+}
+
+async fn check_in(world: Arc<World>, arrival: u64, at_s: f64) {
+    let (workload, due) = (&world.workload, world.timeline.at(at_s));
+    world.meter().began(due.elapsed());
+    let number = (arrival % u64::from(workload.phones)) as u32;
+    let traits = world.population.phone(workload, number);
+    let mut handset = world.handsets.get(number, traits.history_seen).lock_owned().await;
+    let trouble = dice(workload, Purpose::Trouble, arrival);
+    let mut visit = Visit::begin(&world, &world.check_ins, number, &mut handset, traits.skew_s, trouble);
+
+    adopt_model(&world, &mut visit, &traits, at_s).await;
+    let row = live_a_day(&world, &mut visit, traits.row, arrival, at_s);
+    let outcome = upload(&world, &mut visit, &row).await;
+    world.meter().ended(workload.phase_at(at_s), outcome, Instant::now() - due, visit.injected);
+}
+
+/// Tries the newest model that the phone has been offered and does not run yet, and then older ones.
+async fn adopt_model(world: &World, visit: &mut Visit<'_>, traits: &Traits, at_s: f64) {
+    let models = world.workload.models().map(|(version, _)| version).zip(&traits.offered_at_s);
+    let offered = models.filter(|(_, offered_s)| offered_s.is_some_and(|offered_s| offered_s <= at_s));
+    let newer: Vec<u64> =
+        offered.map(|(version, _)| version).filter(|v| Some(*v) > visit.handset.model).collect();
+    if newer.is_empty() || visit.attempt(Goal::Refresh).await.is_err() {
+        return;
+    }
+    for version in newer.into_iter().rev() {
+        let files = publish::model_files(version);
+        let ran = visit.phone.load_model(version as u32, |name, _| files.get(name).cloned()).is_ok();
+        let files = files.values().map(|file| Hash::of(file).to_string()).collect();
+        world.recorder.record(Event::Loaded(Loaded {
+            at_ms: world.recorder.now_ms(),
+            phone: visit.number,
+            files,
+            ran,
+        }));
+        world.meter().model_tried(ran);
+        if ran {
+            visit.handset.model = Some(version);
+            return;
+        }
+    }
+}
+
+/// Records the warnings since the phone's last turn, and returns its check-in row.
+fn live_a_day(world: &World, visit: &mut Visit<'_>, mut row: Vec<u64>, arrival: u64, at_s: f64) -> Vec<u64> {
+    let (workload, phase) = (&world.workload, world.workload.phase_at(at_s));
+    let (conditions, dice) = (workload.conditions(phase), &mut dice(workload, Purpose::Warnings, arrival));
+    let mut warnings = world.population.warnings(&row, &conditions.warnings, dice);
+    let model = workload.dimension_named(MODEL_VERSION).ok().zip(visit.handset.model);
+    let pin = if dice.random_bool(workload.phase[phase].pin_share) { &conditions.pin[..] } else { &[] };
+    for &(dimension, value) in model.iter().chain(pin) {
+        warnings.iter_mut().chain([&mut row]).for_each(|row| row[dimension] = value);
+    }
+    if !warnings.is_empty() {
+        let recorded = warnings.iter().map(|warning| columns::warning(workload, warning)).collect();
+        visit.phone.record_all(recorded).expect(MEMORY_NEVER_FAILS);
+        let unsealed = &mut visit.handset.unsealed;
+        unsealed.append(&mut warnings);
+        unsealed.drain(..unsealed.len().saturating_sub(phone::MAX_WARNINGS));
+    }
+    row
+}
+
+/// Tries until today's upload has a receipt, or returns why the phone gave up.
+async fn upload(world: &World, visit: &mut Visit<'_>, row: &[u64]) -> Result<Verdict, &'static str> {
+    let retry = &world.workload.retry;
+    let (mut attempts, mut backoff_ms, mut sealed) = (0, retry.backoff_ms, false);
+    loop {
+        // Any attempt may seal: even a retry, if a whole day has passed and the first upload has expired.
+        if visit.next.is_none() {
+            let serial = world.serial();
+            visit
+                .phone
+                .describe(columns::description(&world.workload, row, serial))
+                .expect(MEMORY_NEVER_FAILS);
+            visit.next = Some((row.to_vec(), serial));
+        }
+        let outcome = visit.attempt(Goal::Upload).await;
+        sealed |= visit.next.is_none();
+        let refusal = match outcome {
+            Ok(Outcome::Answered { verdict, .. }) if sealed => return Ok(verdict),
+            // That was the receipt of an upload left over from an earlier turn.
+            Ok(_) => continue,
+            Err(refusal) => refusal,
+        };
+        let reason = if visit.lost { "lost-on-purpose" } else { refusal.code() };
+        world.meter().attempt_failed(reason);
+        attempts += 1;
+        if attempts == retry.attempts || refusal.advice() == Advice::Wait {
+            return Err(reason);
+        }
+        let pause_ms =
+            backoff_ms.min(retry.backoff_max_ms) * (1.0 - retry.jitter * visit.dice.random::<f64>());
+        let pause = seconds(pause_ms / 1000.0).max(visit.retry_after);
+        if visit.lost {
+            visit.injected += pause;
+        }
+        sleep(pause).await;
+        backoff_ms = (2.0 * backoff_ms).min(retry.backoff_max_ms);
+    }
+}

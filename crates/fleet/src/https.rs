@@ -1,0 +1,342 @@
+//! A phone's HTTPS: a connection of its own with a full handshake, or one borrowed from a few that stay open.
+
+use std::{
+    convert::Infallible,
+    io,
+    pin::Pin,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures_util::stream;
+use http::{Method, Request, StatusCode, header};
+use http_body_util::{BodyExt, Full, Limited, StreamBody, combinators::UnsyncBoxBody};
+use hyper::{
+    body::Frame,
+    client::conn::http1::{SendRequest, handshake},
+};
+use hyper_util::rt::TokioIo;
+use phone::{Outcome, Phone, Refusal, Step, Storage};
+use rustls::{ClientConfig, client::Resumption, pki_types::ServerName};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
+    sync::Semaphore,
+    task::JoinHandle,
+    time::{Instant, timeout, timeout_at},
+};
+use tokio_rustls::TlsConnector;
+
+const MAX_ANSWER_BYTES: usize = 64 << 20;
+
+/// A slow body leaves in this many pieces.
+const SLOW_PIECES: u32 = 10;
+
+/// Opens connections, and counts their bytes.
+#[derive(Clone)]
+pub struct Dialer {
+    tls: TlsConnector,
+    bytes: Arc<AtomicU64>,
+}
+
+/// One open connection. Dropping it closes it.
+struct Connection {
+    address: String,
+    sender: SendRequest<UnsyncBoxBody<Bytes, Infallible>>,
+    driver: JoinHandle<()>,
+}
+
+/// At most so many connections, which phones take turns on.
+pub struct Pool {
+    turns: Semaphore,
+    idle: Mutex<Vec<Connection>>,
+}
+
+/// One attempt's way to a front. Once a call has failed it carries no more, so an attempt times out only once.
+pub struct Line<'a> {
+    dialer: &'a Dialer,
+    address: &'a str,
+    timeout: Duration,
+    pool: Option<&'a Pool>,
+    connection: Option<Connection>,
+    broken: bool,
+}
+
+/// What a phone asks of a front.
+#[derive(Clone)]
+pub enum Call {
+    /// `GET` this path.
+    Get(String),
+    /// `POST` an upload.
+    Upload {
+        /// The bytes.
+        body: Bytes,
+        /// How long they take to leave.
+        spread: Duration,
+    },
+}
+
+/// What a front said.
+pub struct Reply {
+    /// The HTTP status.
+    pub status: StatusCode,
+    /// How long it asks the phone to wait.
+    pub retry_after: Option<Duration>,
+    /// The body.
+    pub body: Bytes,
+}
+
+impl Dialer {
+    /// Connections made with `tls`, except that none resumes a session: a phone calls once a day.
+    pub fn new(tls: &ClientConfig) -> Self {
+        let mut tls = tls.clone();
+        tls.resumption = Resumption::disabled();
+        Self { tls: Arc::new(tls).into(), bytes: Arc::default() }
+    }
+
+    /// Bytes sent and received so far, TLS included and TCP not.
+    pub fn bytes(&self) -> u64 {
+        self.bytes.load(Relaxed)
+    }
+
+    /// A line to the front at `address`, which is `host:port`. It connects for its first call, and waits `timeout`
+    /// for each answer.
+    pub fn line<'a>(&'a self, address: &'a str, timeout: Duration) -> Line<'a> {
+        Line { dialer: self, address, timeout, pool: None, connection: None, broken: false }
+    }
+
+    /// Connects and shakes hands, and sends nothing.
+    pub async fn connect(
+        &self,
+        address: &str,
+    ) -> io::Result<impl AsyncRead + AsyncWrite + Send + Unpin + use<>> {
+        let socket = TcpStream::connect(address).await?;
+        let (local, peer) = (socket.local_addr()?, socket.peer_addr()?);
+        // A closed local port, dialled often enough, ends up connected to itself and cannot be listened on.
+        // Elsewhere, ports left in TIME-WAIT are not reused, and would run out within seconds.
+        if local == peer || !peer.ip().is_loopback() {
+            socket.set_zero_linger()?;
+        }
+        if local == peer {
+            return Err(io::ErrorKind::ConnectionRefused.into());
+        }
+        socket.set_nodelay(true)?;
+        let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
+        let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
+        self.tls.connect(name, Counted { socket, bytes: self.bytes.clone() }).await
+    }
+
+    async fn open(&self, address: &str) -> io::Result<Connection> {
+        let stream = self.connect(address).await?;
+        let (sender, driver) = handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
+        Ok(Connection {
+            address: address.to_owned(),
+            sender,
+            driver: tokio::spawn(async { drop(driver.await) }),
+        })
+    }
+}
+
+impl Call {
+    /// Sends `body` at once.
+    pub fn upload(body: Bytes) -> Self {
+        Self::Upload { body, spread: Duration::ZERO }
+    }
+}
+
+impl From<phone::Request> for Call {
+    fn from(request: phone::Request) -> Self {
+        request.body.map_or(Self::Get(request.path), Self::upload)
+    }
+}
+
+impl Reply {
+    /// What a phone is told of it.
+    pub fn for_phone(self) -> phone::Response {
+        (self.status == StatusCode::OK).then_some(self.body)
+    }
+}
+
+impl<'a> Line<'a> {
+    /// Borrows from `pool`, if there is one, in place of a connection of its own.
+    pub fn through(self, pool: Option<&'a Pool>) -> Self {
+        Self { pool, ..self }
+    }
+
+    /// Whether a call has failed.
+    pub fn is_broken(&self) -> bool {
+        self.broken
+    }
+
+    /// Fails the line from now on.
+    pub fn hang_up(&mut self) {
+        (self.connection, self.broken) = (None, true);
+    }
+
+    /// Connects now, unless the line is connected, broken or shared.
+    pub async fn connect(&mut self) {
+        if self.connection.is_none() && !self.broken && self.pool.is_none() {
+            self.connection =
+                timeout(self.timeout, self.dialer.open(self.address)).await.ok().and_then(Result::ok);
+            self.broken = self.connection.is_none();
+        }
+    }
+
+    /// One request. `None` after an error or a timeout.
+    pub async fn call(&mut self, call: Call) -> Option<Reply> {
+        let spread = if let Call::Upload { spread, .. } = call { spread } else { Duration::ZERO };
+        let deadline = Instant::now() + self.timeout + spread;
+        self.connect().await;
+        let reply = match (self.pool, &mut self.connection) {
+            (Some(pool), _) if !self.broken => {
+                timeout_at(deadline, pool.call(self.dialer, self.address, call)).await
+            }
+            (_, Some(connection)) => timeout_at(deadline, connection.call(call)).await,
+            _ => return None,
+        };
+        let reply = reply.ok().and_then(Result::ok);
+        if reply.is_none() {
+            self.hang_up();
+        }
+        reply
+    }
+
+    /// Carries a check-in or a refresh from its first `step` to its end.
+    pub async fn carry<S: Storage>(
+        &mut self,
+        phone: &mut Phone<S>,
+        mut step: Step,
+    ) -> Result<Outcome, Refusal> {
+        loop {
+            let requests = match step {
+                Step::Send(requests) => requests,
+                Step::Done(outcome) => return Ok(outcome),
+            };
+            let mut responses = Vec::new();
+            for request in requests {
+                responses.push(self.call(request.into()).await.and_then(Reply::for_phone));
+            }
+            step = phone.resume(responses)?;
+        }
+    }
+}
+
+impl Connection {
+    async fn call(&mut self, call: Call) -> io::Result<Reply> {
+        let request = Request::builder().header(header::HOST, &self.address);
+        let request = match call {
+            Call::Get(path) => request.uri(path).body(Full::default().boxed_unsync()),
+            Call::Upload { body, spread } => {
+                let request = request.method(Method::POST).uri("/v1/upload");
+                request.header(header::CONTENT_LENGTH, body.len()).body(paced(body, spread))
+            }
+        };
+        self.sender.ready().await.map_err(io::Error::other)?;
+        let answer = self.sender.send_request(request.map_err(io::Error::other)?).await;
+        let (head, body) = answer.map_err(io::Error::other)?.into_parts();
+        let body = Limited::new(body, MAX_ANSWER_BYTES).collect().await.map_err(io::Error::other)?.to_bytes();
+        let seconds =
+            head.headers.get(header::RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
+        Ok(Reply { status: head.status, retry_after: seconds.map(Duration::from_secs), body })
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.driver.abort();
+    }
+}
+
+impl Pool {
+    /// A pool that opens up to `size` connections as they are needed.
+    pub fn new(size: usize) -> Self {
+        Self { turns: Semaphore::new(size), idle: Mutex::default() }
+    }
+
+    /// Makes `call` on the connection that has been idle longest, or else on a new one to `address`. A connection
+    /// is closed if its call fails or is dropped.
+    async fn call(&self, dialer: &Dialer, address: &str, call: Call) -> io::Result<Reply> {
+        let _turn = self.turns.acquire().await.map_err(io::Error::other)?;
+        let mut connection = match self.take() {
+            Some(connection) => connection,
+            None => dialer.open(address).await?,
+        };
+        let reply = connection.call(call).await?;
+        // A front that cannot serve gives way, so that the next connection may go to another.
+        if !reply.status.is_server_error() {
+            self.idle.lock().unwrap().push(connection);
+        }
+        Ok(reply)
+    }
+
+    fn take(&self) -> Option<Connection> {
+        let mut idle = self.idle.lock().unwrap();
+        idle.retain(|connection| !connection.sender.is_closed());
+        (!idle.is_empty()).then(|| idle.remove(0))
+    }
+}
+
+fn paced(body: Bytes, spread: Duration) -> UnsyncBoxBody<Bytes, Infallible> {
+    if spread.is_zero() {
+        return Full::new(body).boxed_unsync();
+    }
+    let pieces = stream::unfold((body, SLOW_PIECES), move |(mut rest, left)| async move {
+        let piece = rest.split_to(rest.len().checked_div(left as usize)?);
+        tokio::time::sleep(spread / SLOW_PIECES).await;
+        Some((Ok(Frame::data(piece)), (rest, left - 1)))
+    });
+    StreamBody::new(pieces).boxed_unsync()
+}
+
+struct Counted {
+    socket: TcpStream,
+    bytes: Arc<AtomicU64>,
+}
+
+impl AsyncRead for Counted {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let before = buffer.filled().len();
+        let polled = Pin::new(&mut self.socket).poll_read(cx, buffer);
+        self.bytes.fetch_add((buffer.filled().len() - before) as u64, Relaxed);
+        polled
+    }
+}
+
+impl AsyncWrite for Counted {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[io::IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let polled = Pin::new(&mut self.socket).poll_write_vectored(cx, slices);
+        polled.map_ok(|written| {
+            self.bytes.fetch_add(written as u64, Relaxed);
+            written
+        })
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(cx)
+    }
+}

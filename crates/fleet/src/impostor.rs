@@ -1,0 +1,167 @@
+//! A front that lies about the ledger. It has all that the operator has: a front's certificate, the log's key and
+//! a genuine chip. It has no witness's key.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result};
+use attest::Identity;
+use bytes::Bytes;
+use chip::Chip;
+use deployment::{Deployment, Role, read_toml};
+use http::{Method, Request, Response, StatusCode};
+use http_body_util::Full;
+use hyper::service::service_fn;
+use protocol::{
+    Build, CheckedOffer, Entry, Hash, Key, KeyTerms, MAX_UPLOAD_BYTES, Offer, ProvenEntry, SecretKey, View,
+    encode,
+};
+use rustls::{
+    ServerConfig,
+    pki_types::{CertificateDer, PrivatePkcs8KeyDer},
+};
+use serde::de::DeserializeOwned;
+use tlog::{Checkpoint, Signer};
+use tokio::task::JoinHandle;
+use transport::{Limits, RequestBody, read_body};
+
+use crate::{https::Call, world::World};
+
+/// What an impostor tells phones.
+#[derive(Clone, Copy)]
+pub enum Lie {
+    /// The ledger as it was this long ago.
+    Stale(Duration),
+    /// A ledger that goes on to offer another binary's key, signed by the log alone.
+    Fork,
+    /// The true checkpoint, with an offer of another binary's key that is not in it.
+    UnloggedBuild,
+}
+
+/// Answers a share of phones' attempts until it is dropped.
+pub struct Impostor {
+    world: Arc<World>,
+    address: String,
+    server: JoinHandle<Infallible>,
+}
+
+struct Liar {
+    world: Arc<World>,
+    lie: Lie,
+    log: Signer,
+    chip: Chip,
+}
+
+impl Impostor {
+    /// Starts one.
+    pub async fn start(world: &Arc<World>, lie: Lie, share: f64) -> Result<Self> {
+        let front: front::Config = config_of(&world.deployment, Role::Front)?;
+        let chain = front.certificate_der_hex.iter().map(|der| Ok(CertificateDer::from(hex::decode(der)?)));
+        let key = PrivatePkcs8KeyDer::from(hex::decode(&front.key_der_hex)?);
+        let tls = ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(chain.collect::<Result<_>>()?, key.into())?;
+        let ledger: ledger::Config = config_of(&world.deployment, Role::Ledger)?;
+        let log = Signer::log(world.trust.ledger.log.name(), ledger.log_seed.bytes());
+        let chip = config_of::<chip::Config>(&world.deployment, Role::Aggregator)?.chip;
+
+        let liar = Arc::new(Liar { world: world.clone(), lie, log, chip });
+        let service = service_fn(move |request| {
+            let liar = liar.clone();
+            async move {
+                let (status, body) =
+                    liar.answer(request).await.unwrap_or((StatusCode::SERVICE_UNAVAILABLE, Bytes::new()));
+                Response::builder().status(status).body(Full::new(body))
+            }
+        });
+        let listener = transport::listen("127.0.0.1:0").await?;
+        let address = listener.local_addr()?.to_string();
+        let server =
+            tokio::spawn(transport::serve_tls_service(listener, Arc::new(tls), service, Limits::default()));
+        world.detours.lock().unwrap().push((address.clone(), share));
+        Ok(Self { world: world.clone(), address, server })
+    }
+}
+
+impl Drop for Impostor {
+    fn drop(&mut self) {
+        self.world.detours.lock().unwrap().retain(|(address, _)| *address != self.address);
+        self.server.abort();
+    }
+}
+
+impl Liar {
+    /// Everything but a view is passed on to a true front.
+    async fn answer(&self, request: Request<RequestBody>) -> Option<(StatusCode, Bytes)> {
+        let path = request.uri().path().to_owned();
+        if let Some(since) = path.strip_prefix("/v1/view/") {
+            return Some((StatusCode::OK, encode(&self.view(since.parse().ok()?)?).into()));
+        }
+        let call = match *request.method() {
+            Method::POST => Call::upload(
+                read_body(request.into_body(), MAX_UPLOAD_BYTES, Duration::from_secs(60)).await.ok()?,
+            ),
+            _ => Call::Get(path),
+        };
+        let reply = self.world.line(rand::random::<u32>() as usize).call(call).await?;
+        Some((reply.status, reply.body))
+    }
+
+    fn view(&self, since: u64) -> Option<View> {
+        let mirror = self.world.mirror.borrow();
+        let (note, offer) =
+            mirror.as_it_was(if let Lie::Stale(age) = self.lie { age } else { Duration::ZERO })?;
+        let (mut checkpoint, mut size, mut tree) =
+            (note.note().to_owned(), note.checkpoint().size, mirror.tree.clone());
+        let true_offer = mirror.proven(&offer.id(), &tree, size)?;
+        let mut forged = match self.lie {
+            Lie::Stale(_) => Vec::new(),
+            // With no proof of their own, they borrow one.
+            Lie::UnloggedBuild => {
+                self.forge(offer).map(|entry| ProvenEntry { entry, ..true_offer.clone() }).into()
+            }
+            Lie::Fork => {
+                let (entries, first) = (self.forge(offer), size);
+                entries.iter().for_each(|entry| tree.push(Hash::leaf(entry)));
+                size = tree.size();
+                checkpoint =
+                    self.log.sign(&Checkpoint { size, root: tree.root(size)?, ..note.checkpoint().clone() });
+                let proven =
+                    |(entry, index)| Some(ProvenEntry { index, entry, proof: tree.inclusion(index, size)? });
+                entries.into_iter().zip(first..).map(proven).collect::<Option<_>>()?
+            }
+        };
+        let Offer { builds, keys, jobs, models, .. } = offer.offer();
+        let named = builds.iter().chain(keys).chain(jobs).chain(models);
+        let offer = forged.pop().unwrap_or(true_offer);
+        let entries = named.filter_map(|id| mirror.proven(id, &tree, size)).chain(forged).collect();
+        Some(View {
+            checkpoint,
+            consistency: tree.consistency(since, size).unwrap_or_default(),
+            offer,
+            entries,
+        })
+    }
+
+    /// Another binary, a key that a genuine chip says it holds, and last an offer of that key alone.
+    fn forge(&self, offer: &CheckedOffer) -> [Bytes; 3] {
+        let measurement = Hash::of(b"an aggregator that keeps what it is sent");
+        let build = Entry::Build(Build { measurement, commit: "unknown".into() });
+        let terms = KeyTerms {
+            public: SecretKey::new(&measurement.0).public(),
+            readers: [measurement].into(),
+            ..KeyTerms::clone(&offer.keys()[0])
+        };
+        let quote =
+            self.chip.quote(Identity { measurement, trust: self.world.trust.digest() }, &terms.digest());
+        let key = Entry::Key(Key { terms, quote });
+        let offer =
+            Entry::Offer(Offer { builds: vec![build.id()], keys: vec![key.id()], ..offer.offer().clone() });
+        [build, key, offer].map(|entry| encode(&entry).into())
+    }
+}
+
+fn config_of<T: DeserializeOwned>(deployment: &Deployment, role: Role) -> Result<T> {
+    let node = deployment.topology()?.nodes().into_iter().find(|node| node.role == role);
+    read_toml(&deployment.machine(&node.with_context(|| format!("there is no {role}"))?.machine).config(role))
+}

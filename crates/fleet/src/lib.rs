@@ -1,0 +1,40 @@
+//! Simulated phones, analysts and faults, run against a real cluster.
+//!
+//! [`run`] plays a [`Workload`] and returns a [`Report`]. Phones run the real `phone` crate over HTTPS, and faults
+//! strike real processes, sockets and files. Everything that a client sends and gets back goes into a history,
+//! which the `checker` crate judges: the fleet itself decides nothing about the promises.
+//!
+//! Other programs can borrow a [`TestCluster`] and the phones' [`https`].
+
+mod analysts;
+mod attacks;
+mod chance;
+mod check_in;
+mod columns;
+mod disks;
+mod faults;
+mod handset;
+pub mod https;
+mod impostor;
+mod jobs;
+mod links;
+mod meter;
+mod mirror;
+mod play;
+mod population;
+mod prepare;
+mod publish;
+mod recorder;
+mod report;
+mod run;
+mod test_cluster;
+mod timeline;
+mod visit;
+pub mod workload;
+mod world;
+
+pub use report::Report;
+pub use run::{Options, Target, run};
+pub use test_cluster::TestCluster;
+pub use timeline::agreed_plan;
+pub use workload::Workload;

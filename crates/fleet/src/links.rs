@@ -1,0 +1,125 @@
+//! TCP proxies on the links between servers, which can cut a node off.
+
+use std::{collections::BTreeSet, net::SocketAddr};
+
+use anyhow::Result;
+use tokio::{
+    io::{self, AsyncReadExt, AsyncWriteExt},
+    net::{
+        TcpListener, TcpStream,
+        tcp::{OwnedReadHalf, OwnedWriteHalf},
+    },
+    sync::watch,
+    task::JoinSet,
+};
+
+const BUFFER_BYTES: usize = 32 << 10;
+
+/// The most connections that one link holds while it is cut. Later ones are reset.
+const MAX_HELD: usize = 256;
+
+/// Every proxied link. Dropping it closes them all.
+#[derive(Default)]
+pub struct Links {
+    isolated: watch::Sender<BTreeSet<String>>,
+    proxies: JoinSet<()>,
+}
+
+/// Tells whether one link carries anything.
+#[derive(Clone)]
+struct Gate {
+    isolated: watch::Receiver<BTreeSet<String>>,
+    cut_by: Vec<String>,
+}
+
+impl Links {
+    /// Starts a proxy to `target`, which carries nothing while any node in `cut_by` is isolated. Returns the address
+    /// to dial in its place.
+    pub fn proxy(&mut self, target: String, cut_by: Vec<String>) -> Result<SocketAddr> {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
+        listener.set_nonblocking(true)?;
+        let address = listener.local_addr()?;
+        let gate = Gate { isolated: self.isolated.subscribe(), cut_by };
+        self.proxies.spawn(accept(TcpListener::from_std(listener)?, target, gate));
+        Ok(address)
+    }
+
+    /// Cuts `node` off, or connects it again. As in a real partition nothing is refused: bytes just wait, and arrive
+    /// late if their connection outlives the cut.
+    pub fn set_isolated(&self, node: &str, isolated: bool) {
+        self.isolated
+            .send_if_modified(|nodes| if isolated { nodes.insert(node.into()) } else { nodes.remove(node) });
+    }
+}
+
+impl Gate {
+    fn is_open(&self) -> bool {
+        !self.cut_by.iter().any(|node| self.isolated.borrow().contains(node))
+    }
+
+    async fn opened(&mut self) -> io::Result<()> {
+        while !self.is_open() {
+            self.isolated.changed().await.map_err(io::Error::other)?;
+        }
+        Ok(())
+    }
+}
+
+async fn accept(listener: TcpListener, target: String, gate: Gate) {
+    let mut connections = JoinSet::new();
+    loop {
+        let Ok((caller, _)) = listener.accept().await else {
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+            continue;
+        };
+        while connections.try_join_next().is_some() {}
+        if gate.is_open() || connections.len() < MAX_HELD {
+            connections.spawn(relay(caller, target.clone(), gate.clone()));
+        }
+    }
+}
+
+async fn relay(caller: TcpStream, target: String, mut gate: Gate) -> io::Result<()> {
+    gate.opened().await?;
+    let callee = TcpStream::connect(target).await?;
+    caller.set_nodelay(true)?;
+    callee.set_nodelay(true)?;
+    let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.into_split(), callee.into_split());
+    tokio::try_join!(carry(from_caller, to_callee, gate.clone()), carry(from_callee, to_caller, gate))
+        .map(drop)
+}
+
+async fn carry(mut from: OwnedReadHalf, mut to: OwnedWriteHalf, mut gate: Gate) -> io::Result<()> {
+    let mut buffer = vec![0; BUFFER_BYTES];
+    loop {
+        let read = from.read(&mut buffer).await;
+        // Not even the news that the other end has gone gets through a cut.
+        gate.opened().await?;
+        match read? {
+            0 => return Ok(()),
+            count => to.write_all(&buffer[..count]).await?,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn bytes_wait_while_a_node_is_isolated() {
+        let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut links = Links::default();
+        let proxy = links.proxy(server.local_addr().unwrap().to_string(), vec!["a".into()]).unwrap();
+        let mut caller = TcpStream::connect(proxy).await.unwrap();
+        let (mut callee, _) = server.accept().await.unwrap();
+
+        links.set_isolated("a", true);
+        caller.write_u8(7).await.unwrap();
+        assert!(tokio::time::timeout(Duration::from_millis(200), callee.read_u8()).await.is_err());
+        links.set_isolated("a", false);
+        assert_eq!(callee.read_u8().await.unwrap(), 7);
+    }
+}

@@ -1,0 +1,170 @@
+//! What a run comes to.
+
+use std::{collections::BTreeMap, fmt};
+
+use checker::Judgement;
+use serde::Serialize;
+
+use crate::{
+    faults::FaultReport,
+    meter::{CLOSED, CheckIns, Counts, Spread},
+};
+
+/// The outcome of a run. `docs/workloads.md` explains each figure.
+#[derive(Serialize)]
+pub struct Report {
+    /// The judge's verdict.
+    pub ok: bool,
+    /// Of all the phases.
+    #[serde(flatten)]
+    pub check_ins: CheckInReport,
+    /// Of each.
+    pub phases: Vec<CheckInReport>,
+    /// Attempts that got no receipt, by reason, whether or not a later one did.
+    pub failed_attempts: Counts,
+    /// The longest time in which phones were waiting and no receipt came.
+    pub longest_stall_ms: f64,
+    /// From the end of a window's grace until an analyst had its numbers.
+    pub release_delay_ms: Spread,
+    /// Sent and received by phones checking in, with TLS and retries.
+    pub bytes_per_checkin: f64,
+    /// For each acknowledged check-in. `None` if the cluster is not ours.
+    pub server_cpu_us_per_checkin: Option<f64>,
+    /// The same, by role.
+    pub server_cpu_us_per_checkin_by_role: BTreeMap<&'static str, f64>,
+    /// Of each role's largest node.
+    pub peak_rss_mb: BTreeMap<&'static str, f64>,
+    /// How late the simulator began check-ins. It is part of their latency.
+    pub simulator_lag_ms: Spread,
+    /// Scheduled releases, by how they stood at the end.
+    pub releases: Counts,
+    /// Polls of the ledger, by outcome.
+    pub polls: Counts,
+    /// Loads of a published model, by outcome.
+    pub models: Counts,
+    /// Hostile requests, by kind and then by answer.
+    pub hostile: BTreeMap<String, Counts>,
+    /// In the workload's order.
+    pub faults: Vec<FaultReport>,
+    /// Nodes that ended without being told to, and were started again.
+    pub unexpected_exits: Vec<String>,
+    /// Jobs that would not have had one window.
+    pub skipped_jobs: Vec<String>,
+    /// The judgement in short.
+    pub promises: BTreeMap<&'static str, Tally>,
+    /// In full, with the releases' errors and the cohorts released and withheld.
+    pub judgement: Judgement,
+}
+
+/// What became of some check-ins.
+#[derive(Serialize)]
+pub struct CheckInReport {
+    /// How many arrived.
+    pub offered: u64,
+    /// How many were told `saved`.
+    pub acknowledged: u64,
+    /// All the others, by reason.
+    pub refused: Counts,
+    /// From the scheduled arrival to the acknowledgement.
+    pub latency_ms: Spread,
+    /// The part of it that went on delay and loss which the workload asked for.
+    pub injected_ms: Spread,
+    /// The rest.
+    pub latency_less_injected_ms: Spread,
+}
+
+/// How one promise fared.
+#[derive(Serialize)]
+pub struct Tally {
+    /// How many things were checked.
+    pub checked: u64,
+    /// How many were wrong.
+    pub violations: u64,
+}
+
+impl From<&CheckIns> for CheckInReport {
+    fn from(figures: &CheckIns) -> Self {
+        let unfinished =
+            Some(("unfinished".to_owned(), figures.unfinished())).filter(|(_, count)| *count > 0);
+        Self {
+            offered: figures.offered,
+            acknowledged: figures.acknowledged,
+            refused: figures.refused.clone().into_iter().chain(unfinished).collect(),
+            latency_ms: figures.latency.spread(),
+            injected_ms: figures.injected.spread(),
+            latency_less_injected_ms: figures.own.spread(),
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut line =
+            |name: &str, text: String| if text.is_empty() { Ok(()) } else { writeln!(f, "{name:<17}{text}") };
+        let CheckInReport { offered, acknowledged, refused, latency_ms, latency_less_injected_ms, .. } =
+            &self.check_ins;
+        let answered =
+            100.0 * (acknowledged + refused.get(CLOSED).unwrap_or(&0)) as f64 / (*offered).max(1) as f64;
+        line(
+            "check-ins",
+            format!("{offered} offered, {acknowledged} acknowledged ({answered:.3}% acknowledged or closed)"),
+        )?;
+        line("refused", list(refused))?;
+        line("failed attempts", list(&self.failed_attempts))?;
+        line("latency", latency_ms.to_string())?;
+        line("  less injected", latency_less_injected_ms.to_string())?;
+        for (phase, number) in self.phases.iter().zip(1..).filter(|_| self.phases.len() > 1) {
+            line(
+                &format!("  phase {number}"),
+                format!("{}; less injected, {}", phase.latency_ms, phase.latency_less_injected_ms),
+            )?;
+        }
+        line("longest stall", format!("{:.0} ms", self.longest_stall_ms))?;
+        line("simulator lag", self.simulator_lag_ms.to_string())?;
+        line("releases", list(&self.releases))?;
+        line("release delay", self.release_delay_ms.to_string())?;
+        line("traffic", format!("{:.0} bytes per check-in", self.bytes_per_checkin))?;
+        if let Some(cpu) = self.server_cpu_us_per_checkin {
+            line(
+                "server CPU",
+                format!("{cpu:.0} µs per check-in: {}", list(&self.server_cpu_us_per_checkin_by_role)),
+            )?;
+        }
+        line("peak memory, MB", list(&self.peak_rss_mb))?;
+        line("models", list(&self.models))?;
+        line(
+            "hostile",
+            self.hostile
+                .iter()
+                .map(|(kind, answers)| format!("{kind} {}", answers.values().sum::<u64>()))
+                .collect::<Vec<_>>()
+                .join(", "),
+        )?;
+        self.faults.iter().try_for_each(|fault| line("fault", fault.to_string()))?;
+        self.unexpected_exits.iter().try_for_each(|exit| line("unexpected exit", exit.clone()))?;
+        self.skipped_jobs.iter().try_for_each(|job| line("skipped", job.clone()))?;
+        write!(f, "\n{}", self.judgement)
+    }
+}
+
+impl fmt::Display for Spread {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "p50 {:.1} ms, p99 {:.1} ms, max {:.1} ms", self.p50, self.p99, self.max)
+    }
+}
+
+impl fmt::Display for FaultReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {}: ", self.action, self.role)?;
+        match self.fired_s.zip(self.undone_s) {
+            Some((fired_s, undone_s)) => {
+                write!(f, "{fired_s:.1} to {undone_s:.1} s {}", self.nodes.join(", "))
+            }
+            None => write!(f, "skipped, since {}", self.skipped.unwrap_or_default()),
+        }
+    }
+}
+
+fn list<K: fmt::Display, V: fmt::Display>(figures: &BTreeMap<K, V>) -> String {
+    figures.iter().map(|(name, figure)| format!("{name} {figure:.0}")).collect::<Vec<_>>().join(", ")
+}

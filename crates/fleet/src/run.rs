@@ -1,0 +1,266 @@
+//! A run from start to end: set-up, the phases, the drain, the last releases and the judgement.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::BufReader,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use deployment::{Binaries, Deployment, Role, Shape};
+use host::real_ms;
+use protocol::Slot;
+use tokio::{
+    sync::watch,
+    task::{JoinSet, block_in_place},
+};
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+use crate::{
+    Report, TestCluster, Workload, columns,
+    handset::Handsets,
+    https::{Dialer, Pool},
+    jobs::Jobs,
+    meter::Meter,
+    mirror::Mirror,
+    play::{Played, play},
+    population::Population,
+    prepare::{join, prepare},
+    recorder::Recorder,
+    report::Tally,
+    timeline::{self, Timeline, agreed_plan, midnight, seconds},
+    workload::Action,
+    world::World,
+};
+
+/// Time for the servers to notice the plan on which the phases begin.
+const NOTICE: Duration = Duration::from_millis(100);
+
+/// How to run a workload.
+pub struct Options {
+    /// On what.
+    pub target: Target,
+    /// The programs of a local cluster. Any other is offered this aggregator, if it has logged no build.
+    pub binaries: Binaries,
+    /// Where the history goes, if it is to be kept.
+    pub history: Option<PathBuf>,
+    /// An empty folder in which to leave the cluster and the history. Any other goes once the run has passed.
+    pub keep: Option<PathBuf>,
+}
+
+/// What a workload is run on.
+pub enum Target {
+    /// A cluster of this shape, started for the run.
+    Local(Shape),
+    /// A new test deployment that is already up, and follows the [`agreed_plan`] for `start_s`.
+    Running {
+        /// Its folder.
+        deployment: Deployment,
+        /// When the phases begin, in real Unix seconds.
+        start_s: u64,
+    },
+}
+
+/// Kills the cluster however the run ends, even while tasks still hold it.
+struct Teardown(Option<Arc<TestCluster>>);
+
+/// Runs `workload` and has its history judged. It tells its progress on standard error, and needs a runtime with
+/// several threads. However it ends, Ctrl-C included, it leaves no process behind.
+pub async fn run(workload: Workload, options: Options) -> Result<Report> {
+    let first = midnight(match options.target {
+        Target::Local(_) => real_ms() / 1000,
+        Target::Running { start_s, .. } => start_s,
+    });
+    let jobs = Jobs::compile(&workload, first)?;
+    let folder = match &options.keep {
+        Some(folder) => empty_folder(folder)?,
+        None => tempfile::Builder::new().prefix("tally-fleet-").tempdir()?.keep(),
+    };
+    transport::raise_file_limit();
+    let outcome = tokio::select! {
+        outcome = run_in(&folder, workload, jobs, first, &options) => outcome,
+        _ = host::shutdown_signal() => Err(anyhow!("the run was interrupted")),
+    };
+    let passed = outcome.as_ref().is_ok_and(|report| report.ok && report.unexpected_exits.is_empty());
+    if passed && options.keep.is_none() {
+        fs::remove_dir_all(&folder).with_context(|| format!("cannot remove {}", folder.display()))?;
+    } else {
+        eprintln!("the run's files and logs are in {}", folder.display());
+    }
+    outcome
+}
+
+async fn run_in(
+    folder: &Path,
+    workload: Workload,
+    jobs: Jobs,
+    first: Slot,
+    options: &Options,
+) -> Result<Report> {
+    let history = options.history.clone().unwrap_or_else(|| folder.join("history.jsonl"));
+    let recorder = Recorder::create(&history, columns::start(&workload))?;
+    let (deployment, teardown) = match &options.target {
+        Target::Local(shape) => {
+            eprintln!("starting a cluster");
+            let proxied = workload.fault.iter().any(|fault| fault.action == Action::Isolate);
+            let cluster = TestCluster::start(
+                folder,
+                *shape,
+                options.binaries.clone(),
+                &timeline::stopped(first),
+                proxied,
+            )
+            .await?;
+            (cluster.deployment().clone(), Teardown(Some(Arc::new(cluster))))
+        }
+        Target::Running { deployment, .. } => {
+            eprintln!("waiting for the cluster");
+            join(deployment, first, &options.binaries).await?;
+            (deployment.clone(), Teardown(None))
+        }
+    };
+    let cluster = teardown.0.as_ref();
+
+    let mirror = watch::Sender::new(Mirror::new(deployment.trust()?));
+    let stale_views = workload.fault.iter().filter(|fault| fault.action == Action::StaleView);
+    let memory = seconds(stale_views.map(|fault| fault.age_s).fold(0.0, f64::max));
+    let mut following = JoinSet::new();
+    following.spawn(Mirror::follow(mirror.clone(), deployment.ledger()?, memory));
+    eprintln!("logging {} past entries, and the first jobs", workload.ledger.history);
+    let starts = prepare(&workload, &jobs, first, &deployment, &mirror).await?;
+
+    let usage_before = cluster.map(|cluster| cpu_by_role(cluster)).unwrap_or_default();
+    let (trust, tls) = (deployment.trust()?, deployment.tls()?);
+    let checked = jobs.planned.iter().map(|planned| Ok(Arc::new(planned.job.clone().check(&trust)?)));
+    let sizes = (0..workload.phase.len()).map(|phase| workload.conditions(phase).network.connections);
+    let world = Arc::new(World {
+        jobs: checked.collect::<Result<_>>()?,
+        population: Population::new(&workload)?,
+        handsets: Handsets::new(starts),
+        fronts: deployment.fronts()?,
+        check_ins: Dialer::new(&tls),
+        dialer: Dialer::new(&tls),
+        pools: sizes.filter(|size| *size > 0).map(|size| (size, Pool::new(size as usize))).collect(),
+        detours: Mutex::default(),
+        overheard: Mutex::default(),
+        serials: 0.into(),
+        meter: Mutex::new(Meter::new(workload.phase.len())),
+        senders: TaskTracker::new(),
+        drained: CancellationToken::new(),
+        timeline: start_clock(&workload, first, &options.target, cluster)?,
+        workload,
+        deployment,
+        trust,
+        mirror,
+        recorder,
+    });
+    world.jobs.iter().zip(0..).for_each(|(job, number)| world.recorder.job(number, job));
+
+    let played = play(&world, &jobs, cluster, folder).await?;
+    let mut cpu = cluster.map(|cluster| cpu_by_role(cluster)).unwrap_or_default();
+    cpu.iter_mut().for_each(|(role, cpu)| *cpu = cpu.saturating_sub(usage_before[role]));
+    let peak_rss_mb = cluster.map(|cluster| peak_rss_mb_by_role(cluster)).unwrap_or_default();
+    world.recorder.finish(world.mirror.borrow().catalog.entries())?;
+    drop((following, teardown));
+
+    eprintln!("judging the history");
+    let events = move || checker::judge(checker::history::read(BufReader::new(File::open(history)?)));
+    let judgement = tokio::task::spawn_blocking(events).await?.context("cannot judge the history")?;
+    Ok(report(&world, played, jobs.skipped, &cpu, peak_rss_mb, judgement))
+}
+
+fn start_clock(
+    workload: &Workload,
+    first: Slot,
+    target: &Target,
+    cluster: Option<&Arc<TestCluster>>,
+) -> Result<Timeline> {
+    let (plan, start_ms) = match *target {
+        Target::Local(_) => {
+            let start_ms = real_ms() + NOTICE.as_millis() as u64;
+            (timeline::running(workload, first, start_ms), start_ms)
+        }
+        Target::Running { start_s, .. } => {
+            let wait_s = start_s.checked_sub(real_ms().div_ceil(1000));
+            let late =
+                "the agreed start passed during set-up; make a new deployment, and a plan with a later start";
+            eprintln!("the phases begin in {} s", wait_s.context(late)?);
+            (agreed_plan(workload, start_s)?, start_s * 1000)
+        }
+    };
+    cluster.map_or(Ok(()), |cluster| cluster.set_clock(&plan))?;
+    Ok(Timeline::new(plan, start_ms))
+}
+
+fn report(
+    world: &World,
+    played: Played,
+    skipped_jobs: Vec<String>,
+    cpu: &BTreeMap<&'static str, Duration>,
+    peak_rss_mb: BTreeMap<&'static str, f64>,
+    judgement: checker::Judgement,
+) -> Report {
+    let meter = world.meter();
+    let total = meter.total();
+    let per_check_in = |cpu: Duration| cpu.as_micros() as f64 / total.acknowledged.max(1) as f64;
+    let tally =
+        |promise: &checker::Promise| Tally { checked: promise.checked, violations: promise.violations };
+    Report {
+        ok: judgement.ok(),
+        check_ins: (&total).into(),
+        phases: meter.phases.iter().map(Into::into).collect(),
+        failed_attempts: meter.failed_attempts.clone(),
+        longest_stall_ms: meter.longest_stall.as_secs_f64() * 1000.0,
+        release_delay_ms: meter.release_delay.spread(),
+        bytes_per_checkin: world.check_ins.bytes() as f64 / total.offered.max(1) as f64,
+        server_cpu_us_per_checkin: (!cpu.is_empty()).then(|| per_check_in(cpu.values().sum())),
+        server_cpu_us_per_checkin_by_role: cpu
+            .iter()
+            .map(|(role, cpu)| (*role, per_check_in(*cpu)))
+            .collect(),
+        peak_rss_mb,
+        simulator_lag_ms: meter.lag.spread(),
+        releases: played.releases,
+        polls: meter.polls.clone(),
+        models: meter.models.clone(),
+        hostile: meter.attacks.clone(),
+        faults: played.faults,
+        unexpected_exits: played.unexpected_exits,
+        skipped_jobs,
+        promises: judgement.promises.iter().map(|promise| (promise.promise, tally(promise))).collect(),
+        judgement,
+    }
+}
+
+fn cpu_by_role(cluster: &TestCluster) -> BTreeMap<&'static str, Duration> {
+    Role::ALL
+        .map(|role| (role.name(), cluster.with_role(role).map(|process| process.usage().cpu).sum()))
+        .into()
+}
+
+fn peak_rss_mb_by_role(cluster: &TestCluster) -> BTreeMap<&'static str, f64> {
+    let peak =
+        |role| cluster.with_role(role).map(|process| process.usage().peak_rss_bytes).max().unwrap_or(0);
+    Role::ALL.map(|role| (role.name(), peak(role) as f64 / 1e6)).into()
+}
+
+fn empty_folder(folder: &Path) -> Result<PathBuf> {
+    fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
+    ensure!(
+        fs::read_dir(folder)?.next().is_none(),
+        "{} is not empty; name a new folder to keep the run in",
+        folder.display()
+    );
+    Ok(std::path::absolute(folder)?)
+}
+
+impl Drop for Teardown {
+    fn drop(&mut self) {
+        block_in_place(|| {
+            self.0.iter().flat_map(|cluster| cluster.processes()).for_each(|process| process.kill())
+        });
+    }
+}

@@ -1,0 +1,81 @@
+//! A cluster of real processes on this host, made for one test.
+
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::Result;
+use deployment::{Binaries, Cluster, Link, Loopback, Options, Role, Shape, Topology, init};
+use host::ClockPlan;
+
+use crate::links::Links;
+
+/// Ample for a few loaded cores.
+const START_WAIT: Duration = Duration::from_secs(180);
+
+/// A running [`Cluster`] that allows jobs without noise and follows a clock of our own. Dropping it kills every
+/// process, and leaves the folder.
+pub struct TestCluster {
+    cluster: Cluster,
+    clock: PathBuf,
+    pub(crate) links: Links,
+    _loopback: Loopback,
+}
+
+impl TestCluster {
+    /// Makes a deployment under `folder`, starts it, logs its build and waits until phones are offered a key.
+    /// With `proxied`, every link between servers runs through this process, so that nodes can be isolated.
+    pub async fn start(
+        folder: &Path,
+        shape: Shape,
+        binaries: Binaries,
+        plan: &ClockPlan,
+        proxied: bool,
+    ) -> Result<Self> {
+        let (loopback, clock) = (Loopback::reserve()?, folder.join("clock.json"));
+        plan.write(&clock)?;
+        let (mut links, mut failure) = (Links::default(), Ok(()));
+        let mut dial = |link: Link<'_>| match links.proxy(link.to.address(link.service), cut_by(link)) {
+            Ok(address) => address.to_string(),
+            Err(error) => {
+                failure = Err(error.context("cannot start a proxy"));
+                String::new()
+            }
+        };
+        let options = Options {
+            no_noise_jobs: true,
+            clock_plan: Some(clock.clone()),
+            dial: if proxied { Some(&mut dial) } else { None },
+            ..Options::default()
+        };
+        let deployment =
+            init(&Topology::local(shape, &loopback.address()), folder.join("deployment"), options)?;
+        failure?;
+        let cluster = Cluster::start(deployment, binaries)?;
+        cluster.wait_until_ready(START_WAIT).await?;
+        let log_build = || cluster.publish_build(crate::prepare::TEST_COMMIT);
+        crate::prepare::persist("log the aggregators' build", log_build).await?;
+        cluster.wait_for_offer(START_WAIT).await?;
+        Ok(Self { cluster, clock, links, _loopback: loopback })
+    }
+
+    /// Has every server follow `plan`, within some 20 ms.
+    pub fn set_clock(&self, plan: &ClockPlan) -> Result<()> {
+        plan.write(&self.clock)
+    }
+}
+
+impl std::ops::Deref for TestCluster {
+    type Target = Cluster;
+
+    fn deref(&self) -> &Cluster {
+        &self.cluster
+    }
+}
+
+/// Phones and analysts still reach an isolated node, and they reach everything through the fronts. So an isolated
+/// leader goes on being sent uploads, which it must not acknowledge.
+fn cut_by(Link { from, to, .. }: Link<'_>) -> Vec<String> {
+    if from.role == Role::Front { vec![from.name.clone()] } else { vec![from.name.clone(), to.name.clone()] }
+}

@@ -1,0 +1,96 @@
+//! Real time and protocol time. The protocol clock stands at midnight during set-up, races through the phases and
+//! the drain, and then jumps past the last window's grace.
+
+use std::{sync::Mutex, time::Duration};
+
+use anyhow::Result;
+use host::{ClockPlan, Leg, real_ms};
+use protocol::{GRACE_SECONDS, Slot};
+use tokio::time::{Instant, sleep_until};
+
+use crate::{jobs::Jobs, workload::Workload};
+
+/// After the jump: fast enough that the ledger is still cosigned twice a second.
+const LAST_SPEED: f64 = 600.0;
+
+/// The run's two clocks.
+pub struct Timeline {
+    start: Instant,
+    plan: Mutex<ClockPlan>,
+}
+
+/// The whole plan of a run whose phases begin at `start_s`, in real Unix seconds. Machines that are each given it
+/// keep the same protocol time without talking.
+pub fn agreed_plan(workload: &Workload, start_s: u64) -> Result<ClockPlan> {
+    let (first, start_ms) = (midnight(start_s), start_s.saturating_mul(1000));
+    let mut plan = running(workload, first, start_ms);
+    let drained_ms = start_ms + ((workload.duration_s() + workload.drain_s) * 1000.0) as u64;
+    jump(&mut plan, drained_ms, Jobs::compile(workload, first)?.end());
+    Ok(plan)
+}
+
+/// The first slot of the day that holds `time`.
+pub fn midnight(time: u64) -> Slot {
+    Slot::at(time).day().slots().start
+}
+
+/// A plan on which it is always the start of `slot`.
+pub fn stopped(slot: Slot) -> ClockPlan {
+    ClockPlan { legs: vec![Leg { from_real_ms: 0, protocol_s: slot.time(), speed: 0.0 }] }
+}
+
+/// A plan that leaves `first` at `start_ms`, at the workload's speed.
+pub fn running(workload: &Workload, first: Slot, start_ms: u64) -> ClockPlan {
+    let mut plan = stopped(first);
+    plan.legs.push(Leg {
+        from_real_ms: start_ms,
+        protocol_s: first.time(),
+        speed: 3600.0 / workload.hour_s(),
+    });
+    plan
+}
+
+/// Real seconds as a duration.
+pub fn seconds(seconds: f64) -> Duration {
+    Duration::from_secs_f64(seconds.clamp(0.0, 1e9))
+}
+
+fn jump(plan: &mut ClockPlan, at_ms: u64, end: Slot) {
+    let protocol_s = plan.at(at_ms).max(end.time() + GRACE_SECONDS) + 60;
+    plan.legs.push(Leg { from_real_ms: at_ms, protocol_s, speed: LAST_SPEED });
+}
+
+impl Timeline {
+    /// Follows `plan`, on which the phases begin at `start_ms`.
+    pub fn new(plan: ClockPlan, start_ms: u64) -> Self {
+        let start = Instant::now() + Duration::from_millis(start_ms.saturating_sub(real_ms()));
+        Self { start, plan: Mutex::new(plan) }
+    }
+
+    /// The moment `at_s` seconds into the phases.
+    pub fn at(&self, at_s: f64) -> Instant {
+        self.start + seconds(at_s)
+    }
+
+    /// Waits for that moment.
+    pub async fn until(&self, at_s: f64) {
+        sleep_until(self.at(at_s)).await;
+    }
+
+    /// Real seconds since the phases began.
+    pub fn now_s(&self) -> f64 {
+        self.start.elapsed().as_secs_f64()
+    }
+
+    /// Protocol time, in Unix seconds.
+    pub fn protocol_now(&self) -> u64 {
+        self.plan.lock().unwrap().at(real_ms())
+    }
+
+    /// Jumps to where every slot before `end` is due, and returns the plan for the servers to follow.
+    pub fn jump_past(&self, end: Slot) -> ClockPlan {
+        let mut plan = self.plan.lock().unwrap();
+        jump(&mut plan, real_ms(), end);
+        plan.clone()
+    }
+}

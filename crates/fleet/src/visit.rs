@@ -1,0 +1,289 @@
+//! One phone while it is awake: its attempts, the trouble that the network gives them, and their record.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use checker::history::{Answer, Event, Saw, Sealed};
+use phone::{MemoryStorage, Outcome, Phone, Refusal, Request, Step};
+use protocol::{Entry, Hash, Header, ProvenEntry, Upload, View, decode};
+use rand::RngExt;
+use tlog::Checkpoint;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::{
+    chance::Dice,
+    columns,
+    handset::{Handset, Sealer, Sent},
+    https::{Call, Dialer, Line, Reply},
+    recorder::fingerprint,
+    timeline::seconds,
+    workload::Network,
+    world::World,
+};
+
+/// A phone that is awake. Dropping it puts the phone back in its handset.
+pub struct Visit<'a> {
+    /// The real thing.
+    pub phone: Phone<MemoryStorage>,
+    /// Its number.
+    pub number: u32,
+    /// What outlasts the visit.
+    pub handset: &'a mut Handset,
+    /// Decides the network's trouble.
+    pub dice: Dice,
+    /// The check-in row and the serial number that the next upload will have. The sealing takes them.
+    pub next: Option<(Vec<u64>, u64)>,
+    /// How much of the time so far went on delay and loss that the workload asked for.
+    pub injected: Duration,
+    /// Whether the last attempt was lost on purpose.
+    pub lost: bool,
+    /// How long the last attempt was asked to wait.
+    pub retry_after: Duration,
+    world: &'a Arc<World>,
+    dialer: &'a Dialer,
+    skew_s: i64,
+    turn: usize,
+    /// The ledger entries that the present attempt was shown.
+    shown: Vec<ProvenEntry>,
+}
+
+/// What an attempt is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Goal {
+    /// Only to read the ledger.
+    Refresh,
+    /// To get an upload's receipt.
+    Upload,
+}
+
+impl<'a> Visit<'a> {
+    /// Wakes the phone in `handset`.
+    pub fn begin(
+        world: &'a Arc<World>,
+        dialer: &'a Dialer,
+        number: u32,
+        handset: &'a mut Handset,
+        skew_s: i64,
+        dice: Dice,
+    ) -> Self {
+        let phone = Phone::open(world.handsets.starts.config.clone(), handset.storage.clone());
+        Self {
+            phone: phone.expect("storage in memory holds what the phone wrote"),
+            number,
+            handset,
+            dice,
+            next: None,
+            injected: Duration::ZERO,
+            lost: false,
+            retry_after: Duration::ZERO,
+            world,
+            dialer,
+            skew_s,
+            turn: number as usize,
+            shown: Vec::new(),
+        }
+    }
+
+    /// One attempt, on one connection.
+    pub async fn attempt(&mut self, goal: Goal) -> Result<Outcome, Refusal> {
+        let (world, network) = (self.world, self.world.network());
+        let detour = world.detour(&mut self.dice);
+        self.turn += 1;
+        let mut line = match &detour {
+            Some(impostor) => self.dialer.line(impostor, world.timeout()),
+            None => self
+                .dialer
+                .line(world.front(self.turn), world.timeout())
+                .through(world.pools.get(&network.connections)),
+        };
+        (self.lost, self.retry_after) = (self.dice.random_bool(network.lost_request), Duration::ZERO);
+        if self.lost {
+            line.hang_up();
+            self.delay(world.timeout()).await;
+        } else if goal == Goal::Upload {
+            world.meter().attempt_began();
+        }
+        self.shown.clear();
+
+        let now = world.timeline.protocol_now().saturating_add_signed(self.skew_s);
+        let mut step = if goal == Goal::Upload { self.phone.check_in(now) } else { self.phone.refresh(now) };
+        loop {
+            match step? {
+                Step::Send(requests) => step = self.serve(requests, &mut line, network).await,
+                Step::Done(outcome) => return Ok(outcome),
+            }
+        }
+    }
+
+    /// Makes one step's requests, and gives the phone their responses.
+    async fn serve(
+        &mut self,
+        requests: Vec<Request>,
+        line: &mut Line<'_>,
+        network: &Network,
+    ) -> Result<Step, Refusal> {
+        let (mut responses, mut view) = (Vec::new(), None);
+        for Request { path, body, .. } in requests {
+            // Sealed uploads enter the history before anything can cut the visit short.
+            let upload = body.map(|body| (self.identify(&body, network), body));
+            if network.rtt_ms > 0.0 && !line.is_broken() {
+                line.connect().await;
+                self.delay(seconds(network.rtt_ms / 1000.0)).await;
+            }
+            let reply = match upload {
+                Some((sent, body)) => self.upload(&sent, body, line, network).await,
+                None => line.call(Call::Get(path.clone())).await,
+            };
+            self.retry_after = reply.as_ref().and_then(|reply| reply.retry_after).unwrap_or(self.retry_after);
+            let response = reply.and_then(Reply::for_phone);
+            match &response {
+                Some(body) if path.starts_with("/v1/view/") => view = decode::<View>(body).ok(),
+                Some(body) if path.starts_with("/v1/entry/") => self.shown.extend(decode(body)),
+                _ => {}
+            }
+            responses.push(response);
+        }
+        let held = self.checkpoint();
+        let step = self.phone.resume(responses);
+        if let Some(view) = view {
+            self.record_view(view, held, step.as_ref().err());
+        }
+        step
+    }
+
+    async fn upload(
+        &mut self,
+        sent: &Sent,
+        body: Bytes,
+        line: &mut Line<'_>,
+        network: &Network,
+    ) -> Option<Reply> {
+        if line.is_broken() {
+            return None;
+        }
+        let (slow, lost_ack) = (self.dice.random_bool(network.slow), self.dice.random_bool(network.lost_ack));
+        let spread = if slow { seconds(network.slow_s) } else { Duration::ZERO };
+        let (flight, deadline) =
+            (sent.depart(&body, &self.world.recorder), Instant::now() + self.world.timeout() + spread);
+        let reply = line.call(Call::Upload { body, spread }).await;
+        self.injected += spread;
+        let answer = sent.answer(reply.as_ref());
+        if matches!(answer, Answer::Saved | Answer::Closed) {
+            self.world.meter().receipt_came();
+        }
+        if lost_ack {
+            self.lost = true;
+            self.injected += deadline.saturating_duration_since(Instant::now());
+            sleep_until(deadline).await;
+            line.hang_up();
+            return None;
+        }
+        flight.land(answer);
+        reply
+    }
+
+    async fn delay(&mut self, delay: Duration) {
+        self.injected += delay;
+        sleep(delay).await;
+    }
+
+    /// Which upload `body` is: the pending one again, or one that was just sealed.
+    fn identify(&mut self, body: &Bytes, network: &Network) -> Arc<Sent> {
+        // Bytes that differ from the pending upload's, though nothing new was due, count as its retry. The judge
+        // will see that they changed.
+        let resent = |pending: &Arc<Sent>| pending.bytes == *body || self.next.is_none();
+        if let Some(pending) = self.handset.pending.clone().filter(resent) {
+            return pending;
+        }
+        let (row, serial) = self.next.take().expect("only a check-in seals, and it says what first");
+        let sent = Arc::new(Sent {
+            serial,
+            bytes: body.clone(),
+            sealer: Sealer::Phone(Box::new(self.phone.clone())),
+        });
+        self.record_sealing(&sent, &row);
+        self.handset.pending = Some(sent.clone());
+        self.world.overhear(&sent);
+        if self.dice.random_bool(network.duplicate) {
+            self.send_again(&sent, seconds(network.rtt_ms / 1000.0));
+        }
+        let late_s = self.dice.random::<f64>() * network.late_h * self.world.workload.hour_s();
+        if self.dice.random_bool(network.late) {
+            self.send_again(&sent, seconds(late_s));
+        }
+        sent
+    }
+
+    fn send_again(&self, sent: &Arc<Sent>, after: Duration) {
+        let (world, sent, turn) = (self.world.clone(), sent.clone(), self.turn + 1);
+        self.world.spawn(async move {
+            sleep(after).await;
+            sent.send(world.line(turn), &world.recorder).await;
+        });
+    }
+
+    fn record_sealing(&mut self, sent: &Sent, row: &[u64]) {
+        let (world, recorder) = (self.world, &self.world.recorder);
+        let Header { offer, key, slot } = Upload::parse(&sent.bytes).expect("a phone seals uploads").header;
+        let entries = || {
+            self.shown.iter().filter_map(|shown| Some((Hash::leaf(&shown.entry), decode(&shown.entry).ok()?)))
+        };
+        let jobs = || match entries().find(|(id, _)| *id == offer) {
+            Some((_, Entry::Offer(offer))) => offer.jobs,
+            _ => Vec::new(),
+        };
+        let checked = || {
+            entries().find_map(|(_, entry)| match entry {
+                Entry::Key(entry) if entry.terms.public == key => {
+                    entry.check(&world.trust, &tlog::Ed25519).ok()
+                }
+                _ => None,
+            })
+        };
+        recorder.record(Event::Sealed(Sealed {
+            serial: sent.serial,
+            at_ms: recorder.now_ms(),
+            phone: Some(self.number),
+            slot: slot.0,
+            key: recorder.key(key, checked),
+            offer: recorder.offer(offer, jobs),
+            checkpoint: self.checkpoint().expect("a phone seals only after it has read the ledger"),
+            contents: columns::contents(&world.workload, row, &self.handset.unsealed),
+            hash: fingerprint(&sent.bytes),
+            size: sent.bytes.len() as u32,
+        }));
+        self.handset.unsealed = Vec::new();
+    }
+
+    /// A view counts as accepted if the phone holds its checkpoint afterwards, whatever it made of the offer.
+    fn record_view(&mut self, view: View, held: Option<u32>, refusal: Option<&Refusal>) {
+        let recorder = &self.world.recorder;
+        let text = view.checkpoint.split_once("\n\n").map(|(text, _signatures)| format!("{text}\n"));
+        if let Some(checkpoint) = text.and_then(|text| Checkpoint::parse(&text).ok()) {
+            let shown = recorder.checkpoint(&checkpoint);
+            let refused =
+                refusal.filter(|_| self.checkpoint() != Some(shown)).map(|refusal| refusal.code().into());
+            recorder.record(Event::Saw(Saw {
+                at_ms: recorder.now_ms(),
+                phone: Some(self.number),
+                held,
+                shown,
+                refused,
+            }));
+        }
+        self.shown.push(view.offer);
+        self.shown.extend(view.entries);
+    }
+
+    /// The number of the phone's checkpoint.
+    fn checkpoint(&self) -> Option<u32> {
+        self.phone.checkpoint().map(|(checkpoint, _)| self.world.recorder.checkpoint(checkpoint))
+    }
+}
+
+impl Drop for Visit<'_> {
+    fn drop(&mut self) {
+        self.handset.storage = self.phone.clone().into_storage();
+        self.handset.pending.take_if(|_| self.phone.pending().is_none());
+    }
+}

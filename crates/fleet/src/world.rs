@@ -1,0 +1,134 @@
+//! What all the tasks of a run share.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use deployment::Deployment;
+use protocol::{CheckedJob, Trust};
+use rand::RngExt;
+use tokio::sync::watch;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+use crate::{
+    chance::Dice,
+    handset::{Handsets, Sent},
+    https::{Dialer, Line, Pool},
+    meter::Meter,
+    mirror::Mirror,
+    population::Population,
+    recorder::Recorder,
+    timeline::{Timeline, seconds},
+    workload::{Network, Workload},
+};
+
+/// How many uploads attackers remember.
+const OVERHEARD: usize = 1024;
+
+/// One run.
+pub struct World {
+    /// What is being run.
+    pub workload: Workload,
+    /// Its jobs, by their number in the history. The serial job is first.
+    pub jobs: Vec<Arc<CheckedJob>>,
+    /// Draws its phones and warnings.
+    pub population: Population,
+    /// Its phones' memories.
+    pub handsets: Handsets,
+    /// Its clocks.
+    pub timeline: Timeline,
+
+    /// What it is run on.
+    pub deployment: Deployment,
+    /// The deployment's roots of trust.
+    pub trust: Trust,
+    /// The deployment's fronts.
+    pub fronts: Vec<String>,
+    /// The deployment's ledger.
+    pub mirror: watch::Sender<Mirror>,
+
+    /// Carries check-ins, and nothing else, so that their bytes can be counted.
+    pub check_ins: Dialer,
+    /// Carries everything else.
+    pub dialer: Dialer,
+    /// One for each value of `network.connections` above 0.
+    pub pools: BTreeMap<u32, Pool>,
+    /// Impostors' addresses, each with the share of attempts that it draws.
+    pub detours: Mutex<Vec<(String, f64)>>,
+    /// An even sample of all uploads so far.
+    pub overheard: Mutex<Vec<Arc<Sent>>>,
+    /// The next upload's serial number.
+    pub serials: AtomicU64,
+
+    /// The history.
+    pub recorder: Recorder,
+    /// The figures.
+    pub meter: Mutex<Meter>,
+    /// Every task that sends uploads.
+    pub senders: TaskTracker,
+    /// Cancelled when the drain is over.
+    pub drained: CancellationToken,
+}
+
+impl World {
+    /// Runs `work` until it ends or the drain does.
+    pub fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        self.senders.spawn(self.drained.clone().run_until_cancelled_owned(work));
+    }
+
+    /// The figures.
+    pub fn meter(&self) -> MutexGuard<'_, Meter> {
+        self.meter.lock().unwrap()
+    }
+
+    /// A serial number that no upload has.
+    pub fn serial(&self) -> u64 {
+        self.serials.fetch_add(1, Relaxed)
+    }
+
+    /// The fronts take turns.
+    pub fn front(&self, turn: usize) -> &str {
+        &self.fronts[turn % self.fronts.len()]
+    }
+
+    /// How long a client waits for an answer.
+    pub fn timeout(&self) -> Duration {
+        seconds(self.workload.retry.timeout_ms / 1000.0)
+    }
+
+    /// A line of its own to a front, for what is no part of a check-in.
+    pub fn line(&self, turn: usize) -> Line<'_> {
+        self.dialer.line(self.front(turn), self.timeout())
+    }
+
+    /// What the network is like just now.
+    pub fn network(&self) -> &Network {
+        &self.workload.conditions(self.workload.phase_at(self.timeline.now_s())).network
+    }
+
+    /// The impostor that answers an attempt, if one does. It takes one draw whether there are any or not.
+    pub fn detour(&self, dice: &mut Dice) -> Option<String> {
+        let mut draw: f64 = dice.random();
+        let detours = self.detours.lock().unwrap();
+        let taken = detours.iter().find(|(_, share)| {
+            draw -= share;
+            draw < 0.0
+        });
+        taken.map(|(address, _)| address.clone())
+    }
+
+    /// Lets attackers see `sent`.
+    pub fn overhear(&self, sent: &Arc<Sent>) {
+        let mut sample = self.overheard.lock().unwrap();
+        if sample.len() < OVERHEARD {
+            sample.push(sent.clone());
+        } else if let Some(place) = sample.get_mut(rand::random_range(0..=sent.serial) as usize) {
+            *place = sent.clone();
+        }
+    }
+}
