@@ -172,6 +172,9 @@ pub enum StartError {
         /// What the system said.
         source: std::io::Error,
     },
+    /// The system refused a thread or a socket.
+    #[error("cannot start the replica: {0}; check the process's limits")]
+    System(std::io::Error),
 }
 
 /// Why a replica stopped for good.

@@ -1,79 +1,36 @@
-//! Keeps a [`StateMachine`] identical on a group of machines. So far a group is one process, in memory.
+//! Keeps a [`StateMachine`] identical on a group of machines, through a [`Replica`] in each process.
+//!
+//! It is Raft (openraft) with a sealed log and sealed checkpoints, and one rule more. Sealing proves
+//! who wrote a file, not that it is the latest, so **no process resumes its old vote**:
+//!
+//! - A process starts under a new Raft id, joins as a learner, catches up and replaces its old id.
+//! - The leader removes a silent voter, and takes it back when it returns. Every quorum stays a
+//!   majority of the group's machines.
+//! - When no quorum is left, a [`cold_start`] begins a new generation from the most advanced log.
+//!
+//! So nothing acknowledged is lost while a majority of disks is intact, even if every machine loses
+//! power, and the other disks are empty, damaged or restored from old copies.
+//!
+//! To read the code, start with [`cold_start`] and `roster`, which hold the decisions and do no I/O.
+//! `node` carries them out, `store` holds the log and the state, and `disk` and `net` lie beneath.
+//!
+//! openraft logs a great deal under the target `openraft`; programs should turn that target off.
 
+mod alarm;
 mod api;
+pub mod cold_start;
+mod disk;
+mod handle;
+mod ids;
+mod net;
+mod node;
 mod pinned;
+mod raft;
+mod roster;
+mod store;
 
-use std::convert::Infallible;
-use std::future::pending;
-use std::sync::{Arc, RwLock};
-
-pub use api::*;
+pub use api::{
+    Config, Failure, MAX_COMMAND_BYTES, Machine, Part, Role, StartError, StateMachine, Status, Unavailable,
+};
+pub use handle::Replica;
 pub use pinned::pinned_tls;
-
-/// This process's member of a group.
-pub struct Replica<S>(Arc<(String, RwLock<S>)>);
-
-impl<S> Clone for Replica<S> {
-    fn clone(&self) -> Self {
-        Self(self.0.clone())
-    }
-}
-
-impl<S: StateMachine> Replica<S> {
-    /// Returns at once; joins or cold-starts in the background.
-    pub async fn start(
-        config: Config,
-        _listener: tokio::net::TcpListener,
-        context: S::Context,
-    ) -> Result<Self, StartError> {
-        let mut state = S::new(&context);
-        state.cold_started(true);
-        Ok(Self(Arc::new((config.me, RwLock::new(state)))))
-    }
-
-    /// Applies a command.
-    pub async fn propose(&self, command: S::Command) -> Result<S::Reply, Unavailable> {
-        Ok(self.0.1.write().map_err(|_| Unavailable::Stopped)?.apply(command))
-    }
-
-    /// Looks at committed state.
-    pub fn read<T>(&self, look: impl FnOnce(&S) -> T) -> Result<T, Unavailable> {
-        Ok(look(&*self.0.1.read().map_err(|_| Unavailable::Stopped)?))
-    }
-
-    /// Afterwards `read` sees all that was committed before the call.
-    pub async fn barrier(&self) -> Result<(), Unavailable> {
-        Ok(())
-    }
-
-    /// Runs `work` whenever this process is the caught-up leader.
-    pub async fn lead<F: Future<Output = ()>>(&self, mut work: impl FnMut() -> F) -> Infallible {
-        work().await;
-        pending().await
-    }
-
-    /// What this replica is doing.
-    pub fn status(&self) -> Status {
-        let me = self.0.0.clone();
-        Status {
-            role: Role::Leader,
-            generation: 1,
-            term: 1,
-            applied: 0,
-            leader: Some(me.clone()),
-            voters: vec![me],
-            in_touch: true,
-            waiting_for: None,
-        }
-    }
-
-    /// Stops waiting for a machine.
-    pub async fn declare_lost(&self, machine: &str) -> Result<(), Unavailable> {
-        Err(Unavailable::NotLost(format!("{machine} is not a machine of this group")))
-    }
-
-    /// Resolves when the disk has failed and the process must exit.
-    pub async fn failed(&self) -> Failure {
-        pending().await
-    }
-}

@@ -1,0 +1,193 @@
+//! The decisions of a cold start, as pure functions of what the machines report.
+//!
+//! A coordinator goes through three steps, and gives up if any of them fails:
+//! 1. It polls every machine, which changes nothing, and calls [`decide`].
+//! 2. It asks those that answered to promise [`next_generation`]. Each stops its Raft id for good,
+//!    makes the promise durable, and reports again under a new id. It calls [`decide`] once more.
+//! 3. It gives the [`Plan`] to each loser and, only when all have confirmed that they still hold
+//!    the promise, to the winner. So there was a moment when all were stopped at the reported logs.
+//!
+//! Why nothing acknowledged is lost: every quorum is a majority of the machines, so with a minority
+//! of disks stale or empty, each committed entry is on one good disk. Starting from a membership
+//! known to be committed, whose machines have all reported, that holds for the next membership
+//! too, whose machines are then awaited in turn. So the most advanced log holds every commit.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+pub use crate::ids::{Generation, MachineId, Machines, NodeId, Position, fewest_voters, majority};
+
+/// What one machine knows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Report {
+    /// The id that it is running, or holds ready for the generation that it promised.
+    pub id: Option<NodeId>,
+    /// The generation that it is leading with a quorum at this moment.
+    pub leads: Option<Generation>,
+    /// The end of its log.
+    pub last: Option<Position>,
+    /// The last entry that it knows to be committed.
+    pub committed: Option<Position>,
+    /// Where each earlier generation of its log ended.
+    pub lineage: Lineage,
+    /// The last membership that it knows to be committed.
+    pub settled: Option<Roll>,
+    /// The later memberships in its log.
+    pub pending: Vec<Roll>,
+    /// What it keeps on disk besides the log.
+    pub standing: Standing,
+}
+
+/// A membership.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Roll {
+    /// The entry that holds it.
+    pub at: Position,
+    /// One set of voters, or two during a change. A quorum is a majority of each.
+    pub voters: Vec<BTreeSet<NodeId>>,
+    /// The machines of all its voters and learners.
+    pub machines: Machines,
+}
+
+/// What a machine keeps on disk besides its log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Standing {
+    /// The highest generation that it promised.
+    pub promised: Generation,
+    /// The machines invited to the generations that it promised since it last caught up. Any of
+    /// those generations may have gone on to commit without it.
+    pub invited: Machines,
+    /// Whether the disk has ever caught up. Until then it counts as empty, whatever it holds.
+    pub whole: bool,
+    /// The machines that an operator declared lost, and that it has not heard from since.
+    pub lost: Machines,
+}
+
+/// The last position that each cold start inherited, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lineage(pub Vec<Position>);
+
+impl Lineage {
+    /// Whether an entry committed in an earlier generation is part of this history. It always is,
+    /// unless a majority of disks was lost or rolled back.
+    pub fn holds(&self, committed: Position) -> bool {
+        self.0.iter().any(|end| end.generation == committed.generation && committed <= *end)
+    }
+}
+
+/// What the reports call for.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Decision {
+    /// This machine leads a quorum in this generation. Join it.
+    Join(MachineId, Generation),
+    /// Nothing can be done without some or all of these machines.
+    Wait(Machines),
+    /// A cold start would be safe.
+    Start(Plan),
+}
+
+/// How a generation begins.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Plan {
+    /// The machine whose log is kept.
+    pub winner: MachineId,
+    /// The machines that vote. To keep the quorum a majority, one may be a machine that is absent.
+    pub voters: Machines,
+    /// The new generation's history.
+    pub lineage: Lineage,
+    /// Whether too many disks are gone to be sure that every acknowledged entry was kept.
+    pub may_have_lost: bool,
+}
+
+/// Decides from the reports of those that answered, in a group of `size` machines.
+pub fn decide(size: usize, reports: &BTreeMap<MachineId, Report>) -> Decision {
+    let leaders = reports.iter().filter_map(|(machine, report)| Some((report.leads?, *machine)));
+    if let Some((generation, machine)) = leaders.max() {
+        return Decision::Join(machine, generation);
+    }
+
+    let absent: Machines = everyone(size).filter(|machine| !reports.contains_key(machine)).collect();
+    let lost: Machines = absent.iter().copied().filter(|machine| is_lost(*machine, reports)).collect();
+    let missing = &(&awaited(size, reports) & &absent) - &lost;
+    if !missing.is_empty() {
+        return Decision::Wait(missing);
+    }
+    let Some((winner, best)) = most_advanced(reports).filter(|_| reports.len() >= majority(size)) else {
+        return Decision::Wait(absent);
+    };
+
+    let lineage = Lineage(best.lineage.0.iter().copied().chain(best.last).collect());
+    let empty = reports.values().filter(|report| !report.standing.whole).count();
+    let forked = reports.values().filter_map(|report| report.committed).any(|at| !lineage.holds(at));
+    let empty_seats = lost.iter().take(fewest_voters(size).saturating_sub(reports.len()));
+    Decision::Start(Plan {
+        winner,
+        voters: reports.keys().chain(empty_seats).copied().collect(),
+        lineage,
+        may_have_lost: forked || empty + lost.len() >= majority(size),
+    })
+}
+
+/// Whether so many voters have stopped that no election can succeed. Otherwise a coordinator should
+/// give Raft time; this is for speed alone, since a needless cold start is still safe.
+pub fn quorum_is_gone(reports: &BTreeMap<MachineId, Report>) -> bool {
+    let newest = most_advanced(reports).and_then(|(_, best)| best.pending.last().or(best.settled.as_ref()));
+    let may_run = |id: &&NodeId| reports.get(&id.machine).is_none_or(|report| report.id == Some(**id));
+    newest.is_none_or(|roll| {
+        roll.voters.iter().any(|set| set.iter().filter(may_run).count() < majority(set.len()))
+    })
+}
+
+/// A generation above all that the reports mention.
+pub fn next_generation(reports: &BTreeMap<MachineId, Report>, tag: u64) -> Generation {
+    let highest = reports.values().map(Report::highest_generation).max().unwrap_or_default();
+    Generation { number: highest.number + 1, tag }
+}
+
+impl Report {
+    /// Whether a machine that now stands as `self` may promise `generation` to a coordinator that
+    /// saw it as `polled`. Any progress since the poll means that the request is out of date.
+    pub fn may_promise(&self, generation: Generation, polled: &Report) -> bool {
+        self.leads.is_none()
+            && (self.id, self.last) == (polled.id, polled.last)
+            && generation > self.highest_generation()
+    }
+
+    fn highest_generation(&self) -> Generation {
+        self.standing.promised.max(self.last.unwrap_or_default().generation)
+    }
+}
+
+fn everyone(size: usize) -> impl Iterator<Item = MachineId> {
+    (0..=MachineId::MAX).take(size)
+}
+
+fn most_advanced(reports: &BTreeMap<MachineId, Report>) -> Option<(MachineId, &Report)> {
+    reports.iter().max_by_key(|(_, report)| report.last).map(|(machine, report)| (*machine, report))
+}
+
+/// The machines of the newest committed membership, and of everything that may have followed it.
+///
+/// A membership that is not known to be committed excuses nobody: the machine that it leaves out
+/// may have been elected instead, and hold the only good copy of later entries.
+fn awaited(size: usize, reports: &BTreeMap<MachineId, Report>) -> Machines {
+    let settled = reports.values().filter_map(|report| report.settled.as_ref());
+    let Some(newest) = settled.max_by_key(|roll| roll.at) else { return everyone(size).collect() };
+    let mut machines = newest.machines.clone();
+    for report in reports.values() {
+        machines
+            .extend(report.pending.iter().filter(|roll| roll.at > newest.at).flat_map(|roll| &roll.machines));
+        if report.standing.promised > newest.at.generation {
+            machines.extend(&report.standing.invited);
+        }
+    }
+    machines
+}
+
+/// One stale disk must not bring back a declaration about a machine that has since been replaced,
+/// so every disk that is not empty has to agree.
+fn is_lost(machine: MachineId, reports: &BTreeMap<MachineId, Report>) -> bool {
+    let says_so = |report: &Report| report.standing.lost.contains(&machine);
+    reports.values().any(says_so) && reports.values().filter(|report| report.standing.whole).all(says_so)
+}

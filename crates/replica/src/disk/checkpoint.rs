@@ -1,0 +1,228 @@
+//! Sealed checkpoints: immutable parts, and one manifest that names them all.
+//!
+//! A part's file is named by its random salt, so neither a name nor a skipped write says anything
+//! about contents (A13, A17). Only a frozen part is carried over, and that goes by its role alone.
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::folder::Folder;
+use super::seal::{Chain, FileKey, Salt, TAG_BYTES, extend, random};
+use super::{damaged, sync};
+use crate::Part;
+use crate::cold_start::Lineage;
+use crate::raft::{LogId, SnapshotMeta, StoredMembership};
+
+const MANIFEST: &str = "manifest";
+const PART: &str = "part";
+
+/// Parts are sealed, read and sent in chunks of this size.
+pub(crate) const CHUNK_BYTES: usize = 1 << 20;
+
+/// Syncing as we go keeps the log's own fsync from queueing behind a whole checkpoint.
+const CHUNKS_PER_SYNC: u64 = 8;
+
+/// How far a state machine has come.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub applied: Option<LogId>,
+    pub membership: StoredMembership,
+    pub lineage: Lineage,
+}
+
+impl Progress {
+    pub fn meta(&self) -> SnapshotMeta {
+        SnapshotMeta { last_log_id: self.applied, last_membership: self.membership.clone() }
+    }
+}
+
+/// A checkpoint. Its files stay for as long as anyone holds it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    pub progress: Progress,
+    pub parts: Vec<StoredPart>,
+}
+
+/// What is public about a part.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Outline {
+    pub role: String,
+    pub frozen: bool,
+    pub length: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct StoredPart {
+    pub outline: Outline,
+    salt: Salt,
+    hash: Chain,
+}
+
+/// The checkpoint folder, which has one writer at a time.
+pub(crate) struct Shelf {
+    folder: Arc<Folder>,
+    newest: Option<Arc<Manifest>>,
+    /// The newest checkpoint, and older ones that may still be being sent or restored.
+    held: Vec<Weak<Manifest>>,
+    /// Frozen parts of a checkpoint that is not finished. They spare the next attempt their transfer.
+    loose: Vec<StoredPart>,
+}
+
+impl Shelf {
+    pub fn open(folder: Arc<Folder>) -> io::Result<Self> {
+        let newest = folder.sealer.read(&folder.checkpoint(), MANIFEST)?.map(Arc::new);
+        Ok(Self { folder, held: newest.iter().map(Arc::downgrade).collect(), newest, loose: Vec::new() })
+    }
+
+    pub fn newest(&self) -> Option<Arc<Manifest>> {
+        self.newest.clone()
+    }
+
+    /// The frozen part that plays this role, if it is already here.
+    pub fn find(&self, role: &str, frozen: bool) -> Option<StoredPart> {
+        let mut held = self.newest.iter().flat_map(|manifest| &manifest.parts).chain(&self.loose);
+        held.find(|part| frozen && part.outline.frozen && part.outline.role == role).cloned()
+    }
+
+    /// Writes a checkpoint of our own state.
+    pub fn write(&mut self, progress: Progress, parts: Vec<Part>) -> io::Result<Arc<Manifest>> {
+        let mut stored = Vec::new();
+        for Part { role, frozen, bytes } in parts {
+            if let Some(held) = self.find(&role, frozen) {
+                stored.push(held);
+                continue;
+            }
+            let mut writer = self.begin_part(role, frozen)?;
+            bytes().chunks(CHUNK_BYTES).try_for_each(|chunk| writer.write(chunk))?;
+            stored.push(self.finish_part(writer)?);
+        }
+        self.commit(Manifest { progress, parts: stored })
+    }
+
+    pub fn begin_part(&self, role: String, frozen: bool) -> io::Result<PartWriter> {
+        let part = StoredPart {
+            outline: Outline { role, frozen, length: 0 },
+            salt: random(),
+            hash: Chain::default(),
+        };
+        let file = File::create_new(part.path(&self.folder))?;
+        Ok(PartWriter {
+            file,
+            key: self.folder.sealer.key(PART, &part.salt),
+            chunks: 0,
+            buffer: Vec::new(),
+            part,
+        })
+    }
+
+    pub fn finish_part(&mut self, writer: PartWriter) -> io::Result<StoredPart> {
+        writer.file.sync_all()?;
+        if writer.part.outline.frozen {
+            self.loose.push(writer.part.clone());
+        }
+        Ok(writer.part)
+    }
+
+    /// Makes `manifest` the checkpoint, unless a later one is already here.
+    pub fn commit(&mut self, manifest: Manifest) -> io::Result<Arc<Manifest>> {
+        let manifest = Arc::new(manifest);
+        self.held.push(Arc::downgrade(&manifest));
+        if self.newest.as_ref().is_none_or(|newest| newest.progress.applied < manifest.progress.applied) {
+            sync(&self.folder.checkpoint())?;
+            // Commit point. A crash before it leaves the old checkpoint and some stray files.
+            self.folder.sealer.write(&self.folder.checkpoint(), MANIFEST, &*manifest)?;
+            self.newest = Some(manifest.clone());
+        }
+        self.loose.clear();
+        Ok(manifest)
+    }
+
+    /// Deletes the files that nothing needs.
+    pub fn sweep(&mut self) -> io::Result<()> {
+        self.held.retain(|manifest| manifest.strong_count() > 0);
+        let held: Vec<_> = self.held.iter().filter_map(Weak::upgrade).collect();
+        let parts = held.iter().flat_map(|manifest| &manifest.parts).chain(&self.loose);
+        let needed: HashSet<_> = parts.map(|part| part.path(&self.folder)).collect();
+        for file in fs::read_dir(self.folder.checkpoint())? {
+            let path = file?.path();
+            if !needed.contains(&path) && !path.ends_with(MANIFEST) {
+                fs::remove_file(path)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(crate) struct PartWriter {
+    file: File,
+    key: FileKey,
+    chunks: u64,
+    buffer: Vec<u8>,
+    part: StoredPart,
+}
+
+impl PartWriter {
+    /// Every chunk but the last must be [`CHUNK_BYTES`] long.
+    pub fn write(&mut self, chunk: &[u8]) -> io::Result<()> {
+        self.buffer.clear();
+        self.buffer.extend_from_slice(chunk);
+        let tag = self.key.seal(self.chunks, &[], &mut self.buffer);
+        self.buffer.extend_from_slice(&tag);
+        self.file.write_all(&self.buffer)?;
+        self.part.hash = extend(&self.part.hash, &tag);
+        self.part.outline.length += chunk.len() as u64;
+        self.chunks += 1;
+        if self.chunks.is_multiple_of(CHUNKS_PER_SYNC) { self.file.sync_data() } else { Ok(()) }
+    }
+}
+
+impl StoredPart {
+    /// Gives each chunk to `visit`, for as long as it returns true.
+    pub fn read(&self, folder: &Folder, mut visit: impl FnMut(&[u8]) -> bool) -> io::Result<()> {
+        let altered = || damaged("a part of its checkpoint is altered");
+        let mut file = File::open(self.path(folder))?;
+        let key = folder.sealer.key(PART, &self.salt);
+        let (mut buffer, mut hash) = (zeroize::Zeroizing::new(Vec::new()), Chain::default());
+        for (chunk, length) in (0..).zip(self.outline.chunk_lengths()) {
+            buffer.resize(length + TAG_BYTES, 0);
+            file.read_exact(&mut buffer)?;
+            hash = extend(&hash, &buffer[length..]);
+            if !visit(key.open(chunk, &[], &mut buffer).ok_or_else(altered)?) {
+                return Ok(());
+            }
+        }
+        if hash == self.hash { Ok(()) } else { Err(altered()) }
+    }
+
+    fn path(&self, folder: &Folder) -> PathBuf {
+        folder.checkpoint().join(hex::encode(self.salt))
+    }
+}
+
+impl Outline {
+    pub fn chunk_lengths(&self) -> impl Iterator<Item = usize> + use<> {
+        let length = self.length;
+        (0..length).step_by(CHUNK_BYTES).map(move |start| (length - start).min(CHUNK_BYTES as u64) as usize)
+    }
+}
+
+impl Manifest {
+    /// Every part's role and bytes, verified.
+    pub fn read(&self, folder: &Folder) -> io::Result<Vec<(String, Bytes)>> {
+        let read = |part: &StoredPart| {
+            let mut bytes = Vec::with_capacity(part.outline.length as usize);
+            part.read(folder, |chunk| {
+                bytes.extend_from_slice(chunk);
+                true
+            })?;
+            Ok((part.outline.role.clone(), bytes.into()))
+        };
+        self.parts.iter().map(read).collect()
+    }
+}

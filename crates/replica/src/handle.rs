@@ -1,0 +1,298 @@
+//! The handle through which a process uses its replica.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use tokio::net::TcpListener;
+use tokio::runtime::Builder;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::{sleep, timeout};
+
+use crate::alarm::Alarm;
+use crate::disk::folder::Folder;
+use crate::ids::MachineId;
+use crate::net::calls::{Answer, Request};
+use crate::net::serve;
+use crate::net::wire::Peers;
+use crate::node::{IN_TOUCH, Node};
+use crate::raft::position;
+use crate::store::{Site, Store};
+use crate::{Config, Failure, MAX_COMMAND_BYTES, Role, StartError, StateMachine, Status, Unavailable};
+
+const MAX_MACHINES: usize = 9;
+
+/// The longest that a proposal or a barrier waits.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// Shorter than `PATIENCE`, so that a dead connection to a live leader is noticed and replaced.
+const FORWARD_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// The pause before asking again a leader that refused.
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+/// The most that this process's proposals may hold at once. Each counts as at least `MIN_SHARE`.
+const MAX_PROPOSED_BYTES: usize = 128 << 20;
+const MIN_SHARE: usize = 32 << 10;
+
+/// A machine that answers within this time cannot be declared lost.
+const LOST_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// This process's member of a group. It stops when the last clone is dropped.
+///
+/// It runs on threads of its own, so that a busy caller does not delay heartbeats.
+pub struct Replica<S: StateMachine>(Arc<Shared<S>>);
+
+struct Shared<S: StateMachine> {
+    node: Arc<Node<S>>,
+    proposed: Semaphore,
+    _stop: oneshot::Sender<Infallible>,
+}
+
+impl<S: StateMachine> Clone for Replica<S> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<S: StateMachine> Replica<S> {
+    /// Claims the folder and returns. Reading the disk, and joining or cold-starting, follow in the
+    /// background. Peers are accepted on `listener`.
+    pub async fn start(
+        config: Config,
+        listener: TcpListener,
+        context: S::Context,
+    ) -> Result<Self, StartError> {
+        let peers = peers(&config)?;
+        let Config { folder: path, sealing_key, checkpoint_every_bytes, .. } = config;
+        let label = peers.label.clone();
+        let claim = tokio::task::spawn_blocking(move || Folder::claim(&path, &label, &sealing_key));
+        let folder = Arc::new(claim.await.map_err(|error| StartError::System(error.into()))??);
+        let site = Site { folder, context, checkpoint_every_bytes, alarm: Alarm::default() };
+
+        let listener = listener.into_std().map_err(StartError::System)?;
+        let (stop, stopped) = oneshot::channel();
+        let (made, node) = oneshot::channel();
+        let run = move || match Builder::new_current_thread().enable_all().thread_name("replica-work").build()
+        {
+            Err(error) => _ = made.send(Err(error)),
+            Ok(runtime) => {
+                let node = Arc::new(Node::new(peers, site.alarm.clone(), runtime.handle().clone()));
+                _ = made.send(Ok(node.clone()));
+                runtime.block_on(node.run(site, listener, stopped));
+                drop(runtime);
+                node.clear();
+            }
+        };
+        std::thread::Builder::new().name("replica".into()).spawn(run).map_err(StartError::System)?;
+        let node = node.await.map_err(std::io::Error::other).flatten().map_err(StartError::System)?;
+        Ok(Self(Arc::new(Shared { node, proposed: Semaphore::new(MAX_PROPOSED_BYTES), _stop: stop })))
+    }
+
+    /// Returns the reply once a majority has synced the command and the leader has applied it.
+    ///
+    /// Works on any replica, and waits five seconds at most. The command is sent again whenever the
+    /// leader changes, so it may be applied twice; after an error it may still be applied. On a
+    /// follower, [`read`](Self::read) may show it only a moment later, or after a barrier.
+    pub async fn propose(&self, command: S::Command) -> Result<S::Reply, Unavailable> {
+        let command = encode(command).ok_or(Unavailable::TooLarge)?;
+        let mut obstacle = Unavailable::Busy;
+        let reply = self.patiently(async {
+            let _share = self.0.proposed.acquire_many(command.len().max(MIN_SHARE) as u32).await;
+            obstacle = Unavailable::CatchingUp;
+            self.caught_up().await;
+            obstacle = Unavailable::NoQuorum;
+            let wanted = |answer| if let Answer::Reply(reply) = answer { Some(reply) } else { None };
+            self.ask_leader(|| Request::Propose(command.clone()), wanted).await
+        });
+        postcard::from_bytes(&reply.await?.ok_or(obstacle)?).map_err(|_| Unavailable::Stopped)
+    }
+
+    /// Looks at committed state, which may be a little behind. Commands wait meanwhile.
+    ///
+    /// Refused until this process has seen all that was committed before it started (P6).
+    pub fn read<T>(&self, look: impl FnOnce(&S) -> T) -> Result<T, Unavailable> {
+        match self.0.node.store().filter(|store| store.is_caught_up()) {
+            Some(store) => Ok(store.read(look)),
+            None if self.0.node.alarm.is_raised() => Err(Unavailable::Stopped),
+            None => Err(Unavailable::CatchingUp),
+        }
+    }
+
+    /// Afterwards [`read`](Self::read) sees all that was committed before the call.
+    pub async fn barrier(&self) -> Result<(), Unavailable> {
+        let mut obstacle = Unavailable::CatchingUp;
+        let passed = self.patiently(async {
+            let store = self.caught_up().await;
+            obstacle = Unavailable::NoQuorum;
+            let wanted = |answer| if let Answer::ReadPosition(at) = answer { Some(at) } else { None };
+            let at = self.ask_leader(|| Request::ReadPosition, wanted).await;
+            obstacle = Unavailable::CatchingUp;
+            _ = store
+                .progress
+                .subscribe()
+                .wait_for(|progress| progress.applied.map(position) >= Some(at))
+                .await;
+        });
+        passed.await?.ok_or(obstacle)
+    }
+
+    /// Runs `work` whenever this process becomes the caught-up leader, and drops it when it no longer
+    /// is. Work that finishes is not run again until the next term.
+    ///
+    /// A deposed leader may take a second to notice, so two processes' work can overlap.
+    pub async fn lead<F: Future<Output = ()>>(&self, mut work: impl FnMut() -> F) -> Infallible {
+        let mut leading = self.0.node.leading.subscribe();
+        loop {
+            _ = leading.wait_for(Option::is_some).await;
+            let work = async {
+                work().await;
+                std::future::pending().await
+            };
+            tokio::select! { () = work => {}, _ = leading.changed() => {} }
+        }
+    }
+
+    /// What this replica is doing.
+    pub fn status(&self) -> Status {
+        let node = &self.0.node;
+        let mut status = Status {
+            role: Role::Starting,
+            generation: 0,
+            term: 0,
+            applied: node.store().and_then(|store| store.progress.borrow().applied).map_or(0, |id| id.index),
+            leader: node.route.borrow().as_ref().map(|route| node.peers.name(route.leader).to_owned()),
+            voters: Vec::new(),
+            in_touch: false,
+            waiting_for: Some(node.waiting_for.lock().clone()),
+        };
+        if node.alarm.is_raised() {
+            status.waiting_for = Some("a restart, because its disk failed".into());
+        }
+        let Some(member) = node.member() else { return status };
+
+        let voters = member.roster().0.voters.pop().unwrap_or_default();
+        status.role = match (
+            voters.contains(&member.target.id) && member.store.is_caught_up(),
+            member.raft.is_leader(),
+        ) {
+            (true, true) => Role::Leader,
+            (true, false) => Role::Follower,
+            (false, _) => Role::Learner,
+        };
+        status.generation = member.target.generation.number;
+        status.term = member.metrics(|metrics| metrics.current_term.number);
+        status.voters = node.peers.names(voters.iter().map(|id| id.machine));
+        status.in_touch = member.in_touch_within(IN_TOUCH);
+        if status.in_touch {
+            status.waiting_for = (status.role == Role::Learner).then(|| "the rest of the log".into());
+        }
+        status
+    }
+
+    /// Tells every machine that answers to stop waiting for `machine` in a cold start. No quorum is
+    /// needed. Repeat it if some other machine was down at the time.
+    ///
+    /// A replacement needs no command: start it under the same name, with an empty folder.
+    pub async fn declare_lost(&self, machine: &str) -> Result<(), Unavailable> {
+        let node = &self.0.node;
+        let Some(lost) = id_of(&node.peers.machines, machine) else {
+            return Err(Unavailable::NotLost(format!(
+                "{machine} is not one of the machines of {}",
+                node.peers.label
+            )));
+        };
+        if !matches!(node.call(lost, Request::Poll, LOST_TIMEOUT).await, Answer::Refused) {
+            return Err(Unavailable::NotLost(format!(
+                "{machine} still answers; stop it before declaring it lost"
+            )));
+        }
+        let others = (0..node.peers.machines.len() as MachineId)
+            .filter(|other| ![lost, node.peers.me].contains(other));
+        join_all(others.map(|other| node.call(other, Request::DeclareLost(lost), LOST_TIMEOUT))).await;
+        node.note_lost(lost).await.ok_or(Unavailable::CatchingUp)
+    }
+
+    /// Resolves when the disk has failed. The replica has then stopped, and the process must exit.
+    pub async fn failed(&self) -> Failure {
+        self.0.node.alarm.raised().await
+    }
+
+    /// Returns `None` if `work` runs out of time.
+    async fn patiently<T>(&self, work: impl Future<Output = T>) -> Result<Option<T>, Unavailable> {
+        tokio::select! {
+            biased;
+            done = timeout(PATIENCE, work) => Ok(done.ok()),
+            _ = self.failed() => Err(Unavailable::Stopped),
+        }
+    }
+
+    async fn caught_up(&self) -> Arc<Store<S>> {
+        loop {
+            match self.0.node.store() {
+                Some(store) if store.is_caught_up() => return store,
+                _ => sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    /// Asks until the answer is `wanted`, turning to each new leader the moment that it is known.
+    async fn ask_leader<T>(&self, request: impl Fn() -> Request, wanted: impl Fn(Answer) -> Option<T>) -> T {
+        let node = &self.0.node;
+        let mut routes = node.route.subscribe();
+        loop {
+            let route = routes.borrow_and_update().clone();
+            let attempt = async {
+                let answer = match route {
+                    None => Answer::Refused,
+                    Some(route) if route.leader == node.peers.me => serve::answer(node, request()).await,
+                    Some(route) => {
+                        route.caller.call(request(), FORWARD_TIMEOUT).await.unwrap_or(Answer::Refused)
+                    }
+                };
+                let answer = wanted(answer);
+                if answer.is_none() {
+                    sleep(RETRY_PAUSE).await;
+                }
+                answer
+            };
+            tokio::select! {
+                biased;
+                answer = attempt => if let Some(answer) = answer { return answer },
+                _ = routes.changed() => {}
+            }
+        }
+    }
+}
+
+fn encode(command: impl serde::Serialize) -> Option<Bytes> {
+    let length = postcard::experimental::serialized_size(&command)
+        .ok()
+        .filter(|length| *length <= MAX_COMMAND_BYTES)?;
+    postcard::to_io(&command, Vec::with_capacity(length)).ok().map(Bytes::from)
+}
+
+fn peers(config: &Config) -> Result<Peers, StartError> {
+    let mut machines = config.machines.clone();
+    machines.sort_by(|a, b| a.name.cmp(&b.name));
+    machines.dedup_by(|a, b| a.name == b.name);
+    if machines.len() != config.machines.len() || machines.len() > MAX_MACHINES {
+        return Err(StartError::Machines(format!("list at most {MAX_MACHINES}, each under its own name")));
+    }
+    let me = id_of(&machines, &config.me)
+        .ok_or_else(|| StartError::Machines(format!("this machine, {}, is not among them", config.me)))?;
+    let names: Vec<_> = machines.iter().map(|machine| &machine.name).collect();
+    Ok(Peers {
+        label: format!("group {:?} {names:?} of deployment {:?}", config.group, config.deployment),
+        machines,
+        me,
+        connector: config.tls_client.clone().into(),
+        acceptor: config.tls_server.clone().into(),
+    })
+}
+
+fn id_of(machines: &[crate::Machine], name: &str) -> Option<MachineId> {
+    (0..).zip(machines).find(|(_, machine)| machine.name == name).map(|(id, _)| id)
+}

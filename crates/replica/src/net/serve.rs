@@ -1,0 +1,87 @@
+//! Accepting peers, and passing what they ask to the right part of the node.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+
+use super::calls::{self, Answer, Request};
+use super::wire::Purpose;
+use super::{refused, replication, transfer};
+use crate::StateMachine;
+use crate::node::Node;
+
+const MAX_CONNECTIONS: usize = 512;
+
+/// The wait after `accept` fails, as it does when the process is out of file descriptors.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+pub(crate) async fn serve<S: StateMachine>(node: &Arc<Node<S>>, listener: TcpListener) -> Infallible {
+    let mut connections = JoinSet::new();
+    loop {
+        tokio::select! {
+            accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
+                Ok((socket, _)) => drop(connections.spawn(converse(node.clone(), socket))),
+                Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
+            },
+            Some(_) = connections.join_next() => {}
+        }
+    }
+}
+
+async fn converse<S: StateMachine>(node: Arc<Node<S>>, socket: TcpStream) -> io::Result<()> {
+    let (hello, mut wire) = node.peers.accept(socket).await?;
+    node.heard_from(hello.from);
+    let (Purpose::Entries(target) | Purpose::Checkpoint(target)) = hello.purpose else {
+        wire.writer.send(&true).await?;
+        return calls::answer(wire, |request| answer(&node, request)).await;
+    };
+    let member = node.member_named(target).ok_or_else(refused)?;
+    wire.writer.send(&true).await?;
+    let work = async {
+        match hello.purpose {
+            Purpose::Checkpoint(_) => transfer::receive(wire, &member).await,
+            _ => replication::receive(wire, &member).await,
+        }
+    };
+    tokio::select! { ended = work => ended, () = node.retirement_of(target) => Ok(()) }
+}
+
+/// Also answers this process's own calls, so that a coordinator treats all machines alike.
+/// Boxed, to keep openraft's deeply nested futures out of every caller's type.
+pub(crate) fn answer<S: StateMachine>(node: &Arc<Node<S>>, request: Request) -> BoxFuture<'_, Answer> {
+    let answer = async move {
+        Some(match request {
+            Request::PreVote(target, ballot) => {
+                Answer::Vote(node.member_named(target)?.raft.pre_vote(ballot).await.ok()?)
+            }
+            Request::Vote(target, ballot) => {
+                Answer::Vote(node.member_named(target)?.raft.vote(ballot).await.ok()?)
+            }
+            Request::Propose(command) => Answer::Reply(node.member()?.commit(command).await?),
+            Request::ReadPosition => Answer::ReadPosition(node.member()?.read_position().await?),
+            Request::Join(target) => Answer::Joined(node.member()?.admit(target).await?),
+            Request::Poll => {
+                Answer::Report { report: node.report()?.into(), coordinating: node.is_coordinating() }
+            }
+            Request::Promise { generation, invited, polled } => {
+                let node = node.clone();
+                // Spawned, because a caller that hangs up must not leave the change half made.
+                let report = tokio::spawn(async move { node.promise(generation, invited, &polled).await });
+                Answer::Report { report: report.await.ok()??.into(), coordinating: false }
+            }
+            Request::Begin { target, plan, voters } => {
+                let node = node.clone();
+                tokio::spawn(async move { node.begin(target, plan, voters).await }).await.ok()??;
+                Answer::Done
+            }
+            Request::DeclareLost(machine) => node.note_lost(machine).await.map(|()| Answer::Done)?,
+        })
+    };
+    answer.map(|answer| answer.unwrap_or(Answer::Refused)).boxed()
+}

@@ -1,0 +1,124 @@
+//! Sending a checkpoint to a replica that is too far behind for the log.
+//!
+//! The leader lists the parts, the learner says which it wants, and those follow in chunks. Each side
+//! seals under its own key. What is skipped goes by role alone, never by contents (A13).
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::raft::SnapshotResponse;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+
+use super::wire::Wire;
+use super::{refused, within};
+use crate::StateMachine;
+use crate::disk::checkpoint::{Manifest, Outline, Progress, Shelf};
+use crate::node::Member;
+use crate::raft::{Types, Vote};
+use crate::store::{Store, blocking, snapshot};
+
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// For the learner to finish a checkpoint of its own, or to restore ours. The transfer is cancelled
+/// sooner if the learner falls silent, because the leader then removes it.
+const WORK_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Chunks between the disk and the network.
+const CHUNKS_IN_HAND: usize = 4;
+
+#[derive(Serialize, Deserialize)]
+struct Offer {
+    vote: Vote,
+    progress: Progress,
+    parts: Vec<Outline>,
+}
+
+pub(crate) async fn send<S: StateMachine>(
+    mut wire: Wire,
+    store: &Store<S>,
+    vote: Vote,
+    manifest: Arc<Manifest>,
+) -> io::Result<SnapshotResponse<Types>> {
+    let _sending = store.sending.read().await;
+    let parts = manifest.parts.iter().map(|part| part.outline.clone()).collect();
+    within(CHUNK_TIMEOUT, wire.writer.send(&Offer { vote, progress: manifest.progress.clone(), parts }))
+        .await?;
+    let wanted: Vec<bool> = within(WORK_TIMEOUT, wire.reader.receive()).await?;
+
+    let (chunks, mut read) = mpsc::channel(CHUNKS_IN_HAND);
+    let site = store.site.clone();
+    let reading = blocking(move || {
+        let mut parts =
+            manifest.parts.iter().zip(wanted).filter(|(_, wanted)| *wanted && !chunks.is_closed());
+        let pass_on = |chunk: &[u8]| chunks.blocking_send(Bytes::copy_from_slice(chunk)).is_ok();
+        let read = parts.try_for_each(|(part, _)| part.read(&site.folder, pass_on));
+        read.map_err(|error| site.alarm.raise(format_args!("reading its checkpoint failed ({error})")))
+    });
+    let writing = async {
+        while let Some(chunk) = read.recv().await {
+            within(CHUNK_TIMEOUT, wire.writer.send(&chunk)).await?;
+        }
+        Ok(())
+    };
+    tokio::try_join!(reading, writing)?;
+    within(WORK_TIMEOUT, wire.reader.receive()).await
+}
+
+pub(crate) async fn receive<S: StateMachine>(mut wire: Wire, member: &Member<S>) -> io::Result<()> {
+    let Offer { vote, progress, parts } = within(CHUNK_TIMEOUT, wire.reader.receive()).await?;
+    let (want, wanted) = oneshot::channel();
+    let (chunks, received) = mpsc::channel(CHUNKS_IN_HAND);
+    let outlines = parts.clone();
+    let shelving = member.store.shelve(move |shelf| shelve(shelf, progress, outlines, want, received));
+    let fetching = async {
+        let wanted = wanted.await.map_err(|_| refused())?;
+        within(CHUNK_TIMEOUT, wire.writer.send(&wanted)).await?;
+        for (outline, _) in parts.iter().zip(wanted).filter(|(_, wanted)| *wanted) {
+            for length in outline.chunk_lengths() {
+                let chunk: Bytes = within(CHUNK_TIMEOUT, wire.reader.receive()).await?;
+                if chunk.len() != length || chunks.send(chunk).await.is_err() {
+                    return Err(refused());
+                }
+            }
+        }
+        Ok(())
+    };
+    let (manifest, ()) = tokio::try_join!(shelving, fetching)?;
+    let manifest = manifest.ok_or_else(refused)?;
+
+    // Only now, with the checkpoint durable, may Raft drop the log that it replaces (F3).
+    member.store.log.note_membership(member.target.id, manifest.progress.membership.membership());
+    let response =
+        member.raft.install_full_snapshot(vote, snapshot(manifest)).await.map_err(io::Error::other)?;
+    within(CHUNK_TIMEOUT, wire.writer.send(&response)).await
+}
+
+/// Returns `None` if the transfer breaks off.
+fn shelve(
+    shelf: &mut Shelf,
+    progress: Progress,
+    outlines: Vec<Outline>,
+    want: oneshot::Sender<Vec<bool>>,
+    mut chunks: mpsc::Receiver<Bytes>,
+) -> io::Result<Option<Arc<Manifest>>> {
+    let held: Vec<_> = outlines.iter().map(|outline| shelf.find(&outline.role, outline.frozen)).collect();
+    _ = want.send(held.iter().map(Option::is_none).collect());
+    let mut parts = Vec::new();
+    for (outline, held) in outlines.into_iter().zip(held) {
+        if let Some(held) = held {
+            parts.push(held);
+            continue;
+        }
+        let lengths = outline.chunk_lengths();
+        let mut writer = shelf.begin_part(outline.role, outline.frozen)?;
+        for _ in lengths {
+            let Some(chunk) = chunks.blocking_recv() else { return Ok(None) };
+            writer.write(&chunk)?;
+        }
+        parts.push(shelf.finish_part(writer)?);
+    }
+    shelf.commit(Manifest { progress, parts }).map(Some)
+}

@@ -1,0 +1,185 @@
+//! Connections and frames.
+
+use std::io;
+use std::time::Duration;
+
+use rustls::pki_types::ServerName;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use super::{refused, within};
+use crate::ids::{Generation, MachineId, NodeId};
+use crate::{MAX_COMMAND_BYTES, Machine};
+
+/// The largest command, behind a message's worth of smaller ones.
+const MAX_FRAME_BYTES: usize = MAX_COMMAND_BYTES + (2 << 20);
+
+/// rustls alone would read 4 KiB and write 64 KiB per system call.
+const BUFFER_BYTES: usize = 256 << 10;
+
+/// A buffer that one large frame has stretched beyond this is given back.
+const KEPT_BUFFER_BYTES: usize = 4 << 20;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A connection on which nothing arrives for this long is closed; its owner dials again.
+pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// The Raft id that a message is for. Any other refuses it (F1).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Target {
+    pub generation: Generation,
+    pub id: NodeId,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    Calls,
+    Entries(Target),
+    Checkpoint(Target),
+}
+
+/// The first message. The other side answers `true`, or hangs up.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Hello {
+    label: String,
+    to: MachineId,
+    pub from: MachineId,
+    pub purpose: Purpose,
+}
+
+/// The group as this process sees it.
+pub(crate) struct Peers {
+    /// Names the deployment, the group and its machines.
+    pub label: String,
+    /// In the order of their ids.
+    pub machines: Vec<Machine>,
+    pub me: MachineId,
+    pub connector: TlsConnector,
+    pub acceptor: TlsAcceptor,
+}
+
+impl Peers {
+    pub fn name(&self, machine: MachineId) -> &str {
+        self.machines.get(usize::from(machine)).map_or("an unknown machine", |machine| &machine.name)
+    }
+
+    pub fn names(&self, machines: impl IntoIterator<Item = MachineId>) -> Vec<String> {
+        machines.into_iter().map(|machine| self.name(machine).to_owned()).collect()
+    }
+
+    pub async fn dial(&self, to: MachineId, purpose: Purpose) -> io::Result<Wire> {
+        let machine = self.machines.get(usize::from(to)).ok_or_else(refused)?;
+        let socket = within(CONNECT_TIMEOUT, TcpStream::connect(&machine.address)).await?;
+        within(HANDSHAKE_TIMEOUT, async {
+            // The verifiers go by keys and quotes, not by names.
+            let name = ServerName::try_from("replica").map_err(io::Error::other)?;
+            let mut wire = Wire::new(self.connector.connect(name, buffered(socket)?).await?.into());
+            wire.writer.send(&Hello { label: self.label.clone(), to, from: self.me, purpose }).await?;
+            wire.reader.receive::<bool>().await?;
+            Ok(wire)
+        })
+        .await
+    }
+
+    /// The caller sends `true` if it takes the connection.
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<(Hello, Wire)> {
+        within(HANDSHAKE_TIMEOUT, async {
+            let mut wire = Wire::new(self.acceptor.accept(buffered(socket)?).await?.into());
+            let hello: Hello = wire.reader.receive().await?;
+            if hello.label == self.label && hello.to == self.me { Ok((hello, wire)) } else { Err(refused()) }
+        })
+        .await
+    }
+}
+
+fn buffered(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+    socket.set_nodelay(true)?;
+    Ok(BufReader::with_capacity(BUFFER_BYTES, socket))
+}
+
+type Stream = TlsStream<BufReader<TcpStream>>;
+
+/// A connection. A half whose call was cancelled or failed must not be used again.
+pub(crate) struct Wire {
+    pub reader: Reader,
+    pub writer: Writer,
+}
+
+impl Wire {
+    fn new(mut stream: Stream) -> Self {
+        match &mut stream {
+            TlsStream::Client(client) => client.get_mut().1.set_buffer_limit(Some(BUFFER_BYTES)),
+            TlsStream::Server(server) => server.get_mut().1.set_buffer_limit(Some(BUFFER_BYTES)),
+        }
+        let (reader, writer) = tokio::io::split(stream);
+        Self {
+            reader: Reader { half: reader, buffer: Vec::new() },
+            writer: Writer { half: writer, buffer: Vec::new() },
+        }
+    }
+}
+
+pub(crate) struct Reader {
+    half: ReadHalf<Stream>,
+    buffer: Vec<u8>,
+}
+
+impl Reader {
+    pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        let length = self.half.read_u32_le().await? as usize;
+        if length > MAX_FRAME_BYTES {
+            return Err(io::Error::other("the peer sent too large a frame"));
+        }
+        if self.buffer.len() < length {
+            self.buffer = vec![0; length];
+        }
+        self.half.read_exact(&mut self.buffer[..length]).await?;
+        let message = postcard::from_bytes(&self.buffer[..length]).map_err(io::Error::other);
+        if length > KEPT_BUFFER_BYTES {
+            self.buffer = Vec::new();
+        }
+        message
+    }
+
+    /// Every message until the connection fails or falls idle.
+    pub fn into_stream<T: DeserializeOwned>(self) -> impl futures_util::Stream<Item = T> {
+        futures_util::stream::unfold(self, |mut reader| async {
+            let message = within(IDLE_TIMEOUT, reader.receive()).await.ok()?;
+            Some((message, reader))
+        })
+    }
+}
+
+pub(crate) struct Writer {
+    half: WriteHalf<Stream>,
+    buffer: Vec<u8>,
+}
+
+impl Writer {
+    pub async fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
+        self.queue(message)?;
+        self.flush().await
+    }
+
+    /// Adds a message to those that the next flush sends. Returns whether there is room for more.
+    pub fn queue(&mut self, message: &impl Serialize) -> io::Result<bool> {
+        let start = self.buffer.len();
+        self.buffer.extend_from_slice(&[0; 4]);
+        postcard::to_io(message, &mut self.buffer).map_err(io::Error::other)?;
+        let length = u32::try_from(self.buffer.len() - start - 4).map_err(io::Error::other)?;
+        self.buffer[start..start + 4].copy_from_slice(&length.to_le_bytes());
+        Ok(self.buffer.len() < BUFFER_BYTES)
+    }
+
+    pub async fn flush(&mut self) -> io::Result<()> {
+        self.half.write_all(&self.buffer).await?;
+        self.buffer.clear();
+        self.buffer.shrink_to(KEPT_BUFFER_BYTES);
+        self.half.flush().await
+    }
+}

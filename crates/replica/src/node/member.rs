@@ -1,0 +1,113 @@
+//! One running Raft id.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::async_runtime::WatchReceiver;
+use openraft::{EntryPayload, Instant, Precondition, Raft, ReadPolicy, ServerState};
+
+use crate::StateMachine;
+use crate::cold_start::Lineage;
+use crate::ids::Position;
+use crate::net::replication::Network;
+use crate::net::wire::Target;
+use crate::raft::{self, Action, LEASE, LogId, Membership, Metrics, Term, Types, Vote};
+use crate::roster::Roster;
+use crate::store::{RaftLog, RaftMachine, Store};
+
+pub(crate) struct Member<S: StateMachine> {
+    pub target: Target,
+    pub raft: Raft<Types, RaftMachine<S>>,
+    pub store: Arc<Store<S>>,
+}
+
+impl<S: StateMachine> Member<S> {
+    /// Starts a new id on the machine's whole old log. It is in no membership, so it neither votes
+    /// in a quorum nor campaigns until a leader admits it.
+    pub async fn start(
+        target: Target,
+        network: Network<S>,
+        on_vote: impl Fn(&Vote) + Send + Sync + 'static,
+    ) -> io::Result<Self> {
+        let store = network.store.clone();
+        store.hand_to(Some(target.id)).await?;
+        // Refuse any leader older than our last entry, which could truncate what we acknowledged (F3).
+        let floor = Vote::new(Term { generation: target.generation, number: 0 }, Default::default());
+        let last = store.log.entries().last().map(|id| id.leader_id).filter(|last| *last > floor.leader_id);
+        let vote = last.map_or(floor, |last| Vote::new(last.term, last.node_id));
+
+        let log = RaftLog::new(store.log.clone(), target.id, vote, on_vote);
+        let machine = RaftMachine { store: store.clone(), me: target.id };
+        let raft = Raft::new(target.id, Arc::new(raft::config()), network, log, machine).await;
+        Ok(Self { target, raft: raft.map_err(io::Error::other)?, store })
+    }
+
+    pub fn metrics<T>(&self, look: impl FnOnce(&Metrics) -> T) -> T {
+        look(&self.raft.metrics().borrow_watched())
+    }
+
+    /// Whether this id leads, and a quorum has answered it within `limit`.
+    pub fn leads_within(&self, limit: Duration) -> bool {
+        self.metrics(|metrics| {
+            let alone = || metrics.membership_config.voter_ids().eq([self.target.id]);
+            metrics.state == ServerState::Leader
+                && (metrics.last_quorum_acked.is_some_and(|acked| acked.elapsed() < limit) || alone())
+        })
+    }
+
+    /// Whether this id has heard from a leader, or as leader from a quorum, within `limit`.
+    pub fn in_touch_within(&self, limit: Duration) -> bool {
+        self.leads_within(limit)
+            || self
+                .metrics(|metrics| metrics.last_leader_contact.is_some_and(|heard| heard.elapsed() < limit))
+    }
+
+    /// Returns the encoded reply, or `None` if this id does not lead, or stops leading.
+    pub async fn commit(&self, command: Bytes) -> Option<Bytes> {
+        self.raft.client_write(Action::Command(command)).await.ok().map(|written| written.data)
+    }
+
+    /// A position at or after every commit so far, confirmed with a quorum.
+    pub async fn read_position(&self) -> Option<Position> {
+        let linearizer = self.raft.get_read_linearizer(ReadPolicy::ReadIndex).await.ok()?;
+        Some(raft::position(*linearizer.read_log_id().log_id()))
+    }
+
+    /// Makes an id a learner. For a new id the answer follows a commit, and so proves to the asker
+    /// that this generation is alive.
+    pub async fn admit(&self, learner: Target) -> Option<Lineage> {
+        if learner.generation != self.target.generation {
+            return None;
+        }
+        let (roster, since) = self.roster();
+        if !roster.members.contains(&learner.id) {
+            self.change_roster(roster.admitting(learner.id), since).await?;
+        }
+        Some(self.store.progress.borrow().lineage.clone())
+    }
+
+    /// The membership in force, and the entry that holds it.
+    pub fn roster(&self) -> (Roster, Option<LogId>) {
+        let stored = self.metrics(|metrics| metrics.membership_config.clone());
+        let roster =
+            Roster { voters: stored.get_joint_config().clone(), members: raft::members(stored.membership()) };
+        (roster, *stored.log_id())
+    }
+
+    /// Commits `roster`, unless the membership has changed `since` or the quorum is lost meanwhile.
+    pub async fn change_roster(&self, roster: Roster, since: Option<LogId>) -> Option<()> {
+        let membership = Membership::new_with_defaults(roster.voters, roster.members);
+        let unchanged = Precondition::LastMembershipLogId { last_membership_log_id: since };
+        let quorum_lost = async {
+            while self.leads_within(LEASE) {
+                tokio::time::sleep(LEASE / 10).await;
+            }
+        };
+        tokio::select! {
+            changed = self.raft.append_membership(membership, EntryPayload::Blank, [unchanged]) => changed.ok().map(drop),
+            () = quorum_lost => None,
+        }
+    }
+}

@@ -1,0 +1,310 @@
+//! One process's part in its group, and the changes of Raft id that it goes through.
+//!
+//! ```text
+//! no id ──join──▶ running ──promise──▶ promised ──begin──▶ running
+//! ```
+//! From any state it may also join a generation that proves to be alive, or promise a higher one.
+//! Each of those takes a new id, and the old one never runs again.
+
+mod member;
+mod seek;
+mod upkeep;
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use openraft::{EntryPayload, LogIdOptionExt};
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+pub(crate) use self::member::Member;
+use crate::StateMachine;
+use crate::alarm::Alarm;
+use crate::cold_start::{Lineage, Plan, Report};
+use crate::disk::seal::random;
+use crate::ids::{Generation, MachineId, Machines, NodeId};
+use crate::net::calls::{Answer, Caller, Request};
+use crate::net::replication::Network;
+use crate::net::serve;
+use crate::net::wire::{Peers, Target};
+use crate::raft::{Action, Entry, LEASE, LeaderId, LogId, Membership, Term, Vote};
+use crate::store::{Site, Store};
+
+/// How long a replica may go unheard and still count as in touch.
+pub(crate) const IN_TOUCH: Duration = Duration::from_secs(1);
+
+pub(crate) struct Node<S: StateMachine> {
+    pub peers: Arc<Peers>,
+    pub alarm: Alarm,
+    /// `None` until the disk has been read.
+    pub store: watch::Sender<Option<Arc<Store<S>>>>,
+    pub route: watch::Sender<Option<Arc<Route>>>,
+    /// The term in which this process is the caught-up leader.
+    pub leading: watch::Sender<Option<LeaderId>>,
+    /// What the search for the group is waiting for.
+    pub waiting_for: Mutex<String>,
+    runtime: Handle,
+    callers: Arc<[Caller]>,
+    seat: watch::Sender<Seat<S>>,
+    /// Held throughout a change of seat.
+    changing: tokio::sync::Mutex<()>,
+    coordinating: AtomicBool,
+}
+
+enum Seat<S: StateMachine> {
+    Vacant,
+    Promised(Target),
+    Running(Arc<Member<S>>),
+}
+
+/// The way to one leader. A new leader gets a new connection, so nothing waits on a frozen one.
+pub(crate) struct Route {
+    pub leader: MachineId,
+    pub caller: Caller,
+}
+
+impl<S: StateMachine> Node<S> {
+    pub fn new(peers: Peers, alarm: Alarm, runtime: Handle) -> Self {
+        let peers = Arc::new(peers);
+        let caller = |(machine, _)| Caller::new(peers.clone(), machine, runtime.clone());
+        Self {
+            callers: (0..).zip(&peers.machines).map(caller).collect(),
+            peers,
+            alarm,
+            store: watch::Sender::new(None),
+            route: watch::Sender::new(None),
+            leading: watch::Sender::new(None),
+            waiting_for: Mutex::new("its disk to be read".into()),
+            runtime,
+            seat: watch::Sender::new(Seat::Vacant),
+            changing: tokio::sync::Mutex::new(()),
+            coordinating: AtomicBool::new(false),
+        }
+    }
+
+    /// Runs until told to stop, or until the alarm is raised.
+    pub async fn run(self: &Arc<Self>, site: Site<S>, listener: std::net::TcpListener, stop: impl Future) {
+        tokio::select! {
+            Err(error) = self.work(site, listener) => {
+                self.alarm.raise(format_args!("loading its folder failed ({error})"));
+            }
+            _ = self.alarm.raised() => {}
+            _ = stop => {}
+        }
+    }
+
+    async fn work(
+        self: &Arc<Self>,
+        site: Site<S>,
+        listener: std::net::TcpListener,
+    ) -> io::Result<Infallible> {
+        self.store.send_replace(Some(Store::open(Arc::new(site)).await?));
+        let listener = TcpListener::from_std(listener)?;
+        Ok(tokio::select! {
+            never = serve::serve(self, listener) => never,
+            never = seek::seek(self) => never,
+            never = upkeep::tend(self) => never,
+            never = upkeep::keep_roster(self) => never,
+        })
+    }
+
+    /// Lets go of everything, the folder's lock included, once nothing runs any more.
+    pub fn clear(&self) {
+        self.vacate();
+        self.store.send_replace(None);
+    }
+
+    pub fn store(&self) -> Option<Arc<Store<S>>> {
+        self.store.borrow().clone()
+    }
+
+    pub fn member(&self) -> Option<Arc<Member<S>>> {
+        match &*self.seat.borrow() {
+            Seat::Running(member) => Some(member.clone()),
+            _ => None,
+        }
+    }
+
+    /// The running id, if it is the one that a message is for.
+    pub fn member_named(&self, target: Target) -> Option<Arc<Member<S>>> {
+        self.member().filter(|member| member.target == target)
+    }
+
+    pub async fn retirement_of(&self, target: Target) {
+        _ = self.seat.subscribe().wait_for(|seat| seat.target() != Some(target)).await;
+    }
+
+    /// Calls any machine, this one included. A failure comes back as a refusal.
+    pub async fn call(self: &Arc<Self>, machine: MachineId, request: Request, timeout: Duration) -> Answer {
+        match self.callers.get(usize::from(machine)) {
+            Some(_) if machine == self.peers.me => serve::answer(self, request).await,
+            Some(caller) => caller.call(request, timeout).await.unwrap_or(Answer::Refused),
+            None => Answer::Refused,
+        }
+    }
+
+    pub fn report(&self) -> Option<Report> {
+        let leads =
+            self.member().filter(|member| member.leads_within(LEASE)).map(|member| member.target.generation);
+        Some(Report { id: self.target().map(|target| target.id), leads, ..self.store()?.report() })
+    }
+
+    pub fn is_coordinating(&self) -> bool {
+        self.coordinating.load(Ordering::Relaxed)
+    }
+
+    pub async fn note_lost(&self, machine: MachineId) -> Option<()> {
+        let store = self.store()?;
+        store.log.amend_standing(|standing| _ = standing.lost.insert(machine));
+        store.log.flush().await.ok()
+    }
+
+    /// A machine that speaks, or its replacement, is no longer lost.
+    pub fn heard_from(&self, machine: MachineId) {
+        if let Some(store) = self.store() {
+            store.log.amend_standing(|standing| _ = standing.lost.remove(&machine));
+        }
+    }
+
+    /// Step 2 of a cold start: stops the running id for good, and reports the log that it leaves.
+    pub async fn promise(
+        &self,
+        generation: Generation,
+        invited: Machines,
+        polled: &Report,
+    ) -> Option<Report> {
+        let _changing = self.changing.lock().await;
+        if !self.report()?.may_promise(generation, polled) {
+            return None;
+        }
+        let promised = async {
+            let store = self.retire().await?;
+            store.log.amend_standing(|standing| {
+                standing.promised = generation;
+                standing.invited.extend(invited);
+            });
+            store.log.flush().await
+        };
+        self.or_fail(promised.await)?;
+        self.seat.send_replace(Seat::Promised(self.new_target(generation)));
+        self.report()
+    }
+
+    /// Step 3 of a cold start: runs the promised id, if the promise still stands.
+    pub async fn begin(&self, target: Target, plan: Plan, voters: Vec<NodeId>) -> Option<()> {
+        let _changing = self.changing.lock().await;
+        if !matches!(*self.seat.borrow(), Seat::Promised(promised) if promised == target) {
+            return None;
+        }
+        let Plan { winner, lineage, may_have_lost, .. } = plan;
+        if winner != self.peers.me {
+            return self.or_fail(self.take_seat(target, &lineage).await).map(drop);
+        }
+
+        let store = self.store()?;
+        let leader = LeaderId { term: Term { generation: target.generation, number: 0 }, node_id: target.id };
+        let first = store.log.entries().last().next_index();
+        let payloads = [
+            EntryPayload::Normal(Action::ColdStart { lineage: lineage.clone(), may_have_lost }),
+            EntryPayload::Membership(Membership::new_with_defaults(vec![voters.into_iter().collect()], [])),
+        ];
+        let entries = (first..)
+            .zip(payloads)
+            .map(|(index, payload)| Entry { log_id: LogId::new(leader, index), payload });
+        // Only this log names the new voters, so only this id can campaign until others have it all.
+        let founded = async {
+            store.log.append(target.id, entries.collect()).await?;
+            self.take_seat(target, &lineage)
+                .await?
+                .raft
+                .trigger()
+                .elect(false)
+                .await
+                .map_err(io::Error::other)
+        };
+        self.or_fail(founded.await)
+    }
+
+    /// Runs an id that a leader has just admitted, unless the seat has changed since it was asked.
+    async fn join(&self, asked_from: Option<Target>, target: Target, lineage: &Lineage) {
+        let _changing = self.changing.lock().await;
+        if self.target() == asked_from {
+            self.or_fail(self.take_seat(target, lineage).await);
+        }
+    }
+
+    async fn take_seat(&self, target: Target, lineage: &Lineage) -> io::Result<Arc<Member<S>>> {
+        let mut store = self.retire().await?;
+        let Report { last, committed, .. } = store.report();
+        if last.is_some_and(|last| last.generation > target.generation)
+            || committed.is_some_and(|at| at.generation != target.generation && !lineage.holds(at))
+        {
+            store = store.abandon("the group lost entries that it holds, and went on without them").await?;
+            self.store.send_replace(Some(store.clone()));
+        }
+
+        let (peers, route, runtime) = (self.peers.clone(), self.route.clone(), self.runtime.clone());
+        let on_vote = move |vote: &Vote| {
+            let leader = vote.leader_id.node_id.machine;
+            let way =
+                || Arc::new(Route { leader, caller: Caller::new(peers.clone(), leader, runtime.clone()) });
+            route.send_replace(vote.committed.then(way));
+        };
+        let network = Network {
+            peers: self.peers.clone(),
+            callers: self.callers.clone(),
+            store,
+            generation: target.generation,
+        };
+        let member = Arc::new(Member::start(target, network, on_vote).await?);
+        self.seat.send_replace(Seat::Running(member.clone()));
+        Ok(member)
+    }
+
+    /// Stops the running id, if any. On return it can neither vote nor acknowledge again.
+    async fn retire(&self) -> io::Result<Arc<Store<S>>> {
+        if let Seat::Running(member) = self.vacate() {
+            member.raft.shutdown().await.map_err(io::Error::other)?;
+            self.route.send_replace(None);
+        }
+        let store = self.store().ok_or_else(|| io::Error::other("the disk has not been read"))?;
+        store.hand_to(None).await?;
+        Ok(store)
+    }
+
+    fn vacate(&self) -> Seat<S> {
+        self.leading.send_replace(None);
+        self.route.send_replace(None);
+        self.seat.send_replace(Seat::Vacant)
+    }
+
+    fn target(&self) -> Option<Target> {
+        self.seat.borrow().target()
+    }
+
+    fn new_target(&self, generation: Generation) -> Target {
+        Target {
+            generation,
+            id: NodeId { machine: self.peers.me, incarnation: u64::from_le_bytes(random()) },
+        }
+    }
+
+    fn or_fail<T>(&self, outcome: io::Result<T>) -> Option<T> {
+        outcome.map_err(|error| self.alarm.raise(error)).ok()
+    }
+}
+
+impl<S: StateMachine> Seat<S> {
+    fn target(&self) -> Option<Target> {
+        match self {
+            Self::Vacant => None,
+            Self::Promised(target) => Some(*target),
+            Self::Running(member) => Some(member.target),
+        }
+    }
+}

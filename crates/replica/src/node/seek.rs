@@ -1,0 +1,177 @@
+//! What a process does while it has no leader: join one if there is one, or else cold-start.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep};
+
+use super::Node;
+use crate::StateMachine;
+use crate::cold_start::{Decision, Report, decide, next_generation, quorum_is_gone};
+use crate::disk::seal::random;
+use crate::ids::{Generation, MachineId, Machines, NodeId};
+use crate::net::calls::{Answer, Request};
+use crate::net::wire::Target;
+use crate::raft::LEASE;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(40);
+const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+const JOIN_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A step of a cold start takes several fsyncs, perhaps on a slow disk.
+const STEP_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How long Raft may try to elect, with everyone up and enough voters running, before a cold start.
+const ELECTION_PATIENCE: Duration = Duration::from_secs(4);
+
+/// Each machine lets those before it in the group coordinate first, by this much apiece.
+const STAGGER: Duration = Duration::from_millis(150);
+
+/// A wait shorter than this is not worth a line in the log.
+const QUIET: Duration = Duration::from_secs(2);
+
+type Reports = BTreeMap<MachineId, Report>;
+
+pub(super) async fn seek<S: StateMachine>(node: &Arc<Node<S>>) -> Infallible {
+    let mut search = Search::new(node);
+    loop {
+        if node.member().is_some_and(|member| member.in_touch_within(LEASE)) {
+            search = Search::new(node);
+            sleep(LEASE / 3).await;
+        } else {
+            search.round().await;
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+/// One spell without a leader.
+struct Search<'a, S: StateMachine> {
+    node: &'a Arc<Node<S>>,
+    began: Instant,
+    /// Since when every poll has allowed a cold start.
+    startable_since: Option<Instant>,
+    logged: String,
+}
+
+impl<'a, S: StateMachine> Search<'a, S> {
+    fn new(node: &'a Arc<Node<S>>) -> Self {
+        Self { node, began: Instant::now(), startable_since: None, logged: String::new() }
+    }
+
+    async fn round(&mut self) {
+        let node = self.node;
+        let (reports, under_way) = poll(node).await;
+        let startable_since = self.startable_since.take();
+        match decide(node.peers.machines.len(), &reports) {
+            Decision::Join(leader, generation) => {
+                self.wait_for(format!("the leader, {}, to take it in", node.peers.name(leader)));
+                join(node, leader, generation).await;
+            }
+            Decision::Wait(machines) => self.wait_for(format!(
+                "a quorum, or for {} to answer; start or replace what is down, or declare it lost",
+                node.peers.names(machines).join(" and ")
+            )),
+            Decision::Start(_) if under_way => self.wait_for("a cold start to finish".into()),
+            Decision::Start(_) => {
+                self.wait_for("an election or a cold start".into());
+                let rank = reports.range(..node.peers.me).count() as u32;
+                let patience = if quorum_is_gone(&reports) { Duration::ZERO } else { ELECTION_PATIENCE };
+                let since = startable_since.unwrap_or_else(Instant::now);
+                if since.elapsed() < patience + STAGGER * rank {
+                    self.startable_since = Some(since);
+                    return;
+                }
+                node.coordinating.store(true, Ordering::Relaxed);
+                coordinate(node, reports).await;
+                node.coordinating.store(false, Ordering::Relaxed);
+            }
+        }
+    }
+
+    fn wait_for(&mut self, what: String) {
+        if self.began.elapsed() > QUIET && self.logged != what {
+            tracing::warn!("this replica is waiting for {what}");
+            self.logged.clone_from(&what);
+        }
+        *self.node.waiting_for.lock() = what;
+    }
+}
+
+/// The reports of all that answer, and whether any of them is coordinating a cold start.
+async fn poll<S: StateMachine>(node: &Arc<Node<S>>) -> (Reports, bool) {
+    let ask = |(machine, _)| async move { (machine, node.call(machine, Request::Poll, POLL_TIMEOUT).await) };
+    let mut answers: FuturesUnordered<_> = (0..).zip(node.peers.machines.iter().map(drop)).map(ask).collect();
+    let (mut reports, mut under_way) = (Reports::new(), false);
+    while let Some((machine, answer)) = answers.next().await {
+        let Answer::Report { report, coordinating } = answer else { continue };
+        node.heard_from(machine);
+        let leads = report.leads.is_some();
+        reports.insert(machine, *report);
+        under_way |= coordinating;
+        if leads {
+            break;
+        }
+    }
+    (reports, under_way)
+}
+
+async fn join<S: StateMachine>(node: &Arc<Node<S>>, leader: MachineId, generation: Generation) {
+    // An id that is still running has kept its vote, so it may return as itself.
+    let running = node.member().map(|member| member.target).filter(|target| target.generation == generation);
+    let (asked_from, target) = (node.target(), running.unwrap_or_else(|| node.new_target(generation)));
+    if let Answer::Joined(lineage) = node.call(leader, Request::Join(target), JOIN_TIMEOUT).await
+        && running.is_none()
+    {
+        tracing::info!("joining generation {} as a learner", generation.number);
+        node.join(asked_from, target, &lineage).await;
+    }
+}
+
+/// Steps 2 and 3 of [`crate::cold_start`]. Giving up at any point is safe: each machine that has
+/// promised goes back to polling, and joins or starts whatever it then finds.
+async fn coordinate<S: StateMachine>(node: &Arc<Node<S>>, polled: Reports) -> Option<()> {
+    let generation = next_generation(&polled, u64::from_le_bytes(random()));
+    let invited: Machines = polled.keys().copied().collect();
+    let promises = polled.into_iter().map(|(machine, polled)| {
+        let request = Request::Promise { generation, invited: invited.clone(), polled: polled.into() };
+        async move {
+            match node.call(machine, request, STEP_TIMEOUT).await {
+                Answer::Report { report, .. } => Some((machine, *report)),
+                _ => None,
+            }
+        }
+    });
+    let reports: Reports = join_all(promises).await.into_iter().collect::<Option<_>>()?;
+    let Decision::Start(plan) = decide(node.peers.machines.len(), &reports) else { return None };
+
+    // An absent voter's seat goes to an id that nobody runs.
+    let id = |machine| {
+        reports.get(&machine).and_then(|report| report.id).unwrap_or(NodeId { machine, incarnation: 0 })
+    };
+    let voters: Vec<_> = plan.voters.iter().copied().map(id).collect();
+    let begin = |machine| {
+        let target = Target { generation, id: id(machine) };
+        let request = Request::Begin { target, plan: plan.clone(), voters: voters.clone() };
+        async move { matches!(node.call(machine, request, STEP_TIMEOUT).await, Answer::Done).then_some(()) }
+    };
+    let losers = invited.iter().copied().filter(|machine| *machine != plan.winner);
+    join_all(losers.map(begin)).await.into_iter().collect::<Option<()>>()?;
+    begin(plan.winner).await?;
+
+    let (number, winner) = (generation.number, node.peers.name(plan.winner));
+    if plan.may_have_lost && !plan.lineage.0.is_empty() {
+        tracing::error!(
+            "generation {number} starts from the log of {winner}; acknowledged commands may be lost"
+        );
+    } else {
+        tracing::info!("generation {number} starts from the log of {winner}");
+    }
+    Some(())
+}

@@ -1,0 +1,155 @@
+//! The chores of a running replica: checkpoints, purges and, on the leader, the membership.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use openraft::{Instant as _, LogIdOptionExt};
+use tokio::time::{Instant, sleep};
+
+use super::{IN_TOUCH, Member, Node};
+use crate::StateMachine;
+use crate::ids::NodeId;
+use crate::raft::{LEASE, Metrics};
+use crate::roster::{Health, Roster};
+
+const TICK: Duration = Duration::from_millis(50);
+
+/// A member that has not answered for this long is removed.
+const SILENCE: Duration = Duration::from_secs(3);
+
+/// A learner has caught up when it gains, within this time, all that was committed at its start.
+const CATCH_UP_ROUND: Duration = Duration::from_secs(1);
+
+/// Bounds the replay after a restart when entries are small. Each takes up to a block of the disk.
+const CHECKPOINT_EVERY_ENTRIES: u64 = 50_000;
+
+/// The most log that is kept behind a checkpoint, for followers that are a little behind.
+const MAX_KEPT_BYTES: u64 = 64 << 20;
+
+pub(super) async fn tend<S: StateMachine>(node: &Node<S>) -> Infallible {
+    loop {
+        sleep(TICK).await;
+        let Some(member) = node.member() else { continue };
+        let (running, vote) = member.metrics(|metrics| (metrics.running_state.clone(), metrics.vote));
+        if let Err(fatal) = running {
+            node.alarm.raise(fatal);
+        }
+
+        let (applied, admitted) = {
+            let progress = member.store.progress.borrow();
+            (progress.applied, progress.membership.get_node(&member.target.id).is_some())
+        };
+        if admitted {
+            // This generation committed after our last promise, so no other promised one ever began.
+            member.store.log.amend_standing(|standing| standing.invited.clear());
+        }
+        let leading = applied
+            .map(|id| id.leader_id)
+            .filter(|by| *by == vote.leader_id && member.leads_within(IN_TOUCH));
+        if node.leading.send_if_modified(|was| std::mem::replace(was, leading) != leading) {
+            tracing::info!(
+                "this replica {} its group",
+                if leading.is_some() { "leads" } else { "no longer leads" }
+            );
+        }
+        bound_log(&member).await;
+    }
+}
+
+/// A failed trigger means that Raft has stopped, which the next tick sees.
+async fn bound_log<S: StateMachine>(member: &Member<S>) {
+    let every_bytes = member.store.site.checkpoint_every_bytes;
+    let (applied, checkpoint, purged) =
+        member.metrics(|metrics| (metrics.last_applied, metrics.snapshot, metrics.purged));
+    let (bytes, purgeable) = {
+        let entries = member.store.log.entries();
+        let bytes = entries
+            .weight_since(checkpoint.next_index())
+            .saturating_sub(entries.weight_since(applied.next_index()));
+        (bytes, entries.purgeable((every_bytes / 2).min(MAX_KEPT_BYTES)))
+    };
+    if bytes >= every_bytes.max(1)
+        || applied.next_index() >= checkpoint.next_index() + CHECKPOINT_EVERY_ENTRIES
+    {
+        _ = member.raft.trigger().snapshot().await;
+    }
+
+    let too_old = applied.next_index().checked_sub(CHECKPOINT_EVERY_ENTRIES);
+    let upto = purgeable.max(too_old).min(checkpoint.index());
+    // A learner that is being sent a checkpoint will need the log that follows it.
+    let sending = member.store.sending.try_write().is_err();
+    if let Some(upto) = upto.filter(|_| upto > purged.index() && !sending) {
+        _ = member.raft.trigger().purge_log(upto).await;
+    }
+}
+
+/// Promotes learners that have caught up, and removes members that have fallen silent.
+pub(super) async fn keep_roster<S: StateMachine>(node: &Node<S>) -> Infallible {
+    let mut leading = node.leading.subscribe();
+    loop {
+        _ = leading.wait_for(Option::is_some).await;
+        let mut watched = BTreeMap::<NodeId, Watched>::new();
+        while let (Ok(false), Some(member)) = (leading.has_changed(), node.member()) {
+            let (roster, since) = member.roster();
+            watched.retain(|id, _| roster.members.contains(id));
+            let health: BTreeMap<_, _> = member.metrics(|metrics| {
+                let others = roster.members.iter().filter(|id| **id != member.target.id);
+                others
+                    .map(|id| {
+                        (*id, watched.entry(*id).or_insert_with(|| Watched::new(metrics)).health(id, metrics))
+                    })
+                    .collect()
+            });
+            let next = roster
+                .next(node.peers.machines.len(), |id| health.get(id).copied().unwrap_or(Health::CaughtUp));
+            match next {
+                Some(next) if member.change_roster(next.clone(), since).await.is_some() => {
+                    announce(node, &roster, &next)
+                }
+                _ => sleep(TICK).await,
+            }
+        }
+    }
+}
+
+fn announce<S: StateMachine>(node: &Node<S>, before: &Roster, after: &Roster) {
+    if let [voters] = &after.voters[..]
+        && before.voters != after.voters
+    {
+        tracing::info!(
+            "the voters are now {}",
+            node.peers.names(voters.iter().map(|id| id.machine)).join(", ")
+        );
+    }
+}
+
+/// What the leader remembers of one member.
+struct Watched {
+    since: Instant,
+    round_began: Instant,
+    /// The number of entries that the member must hold to finish this round.
+    goal: u64,
+}
+
+impl Watched {
+    fn new(metrics: &Metrics) -> Self {
+        let now = Instant::now();
+        Self { since: now, round_began: now, goal: metrics.last_log_index.map_or(0, |last| last + 1) }
+    }
+
+    fn health(&mut self, id: &NodeId, metrics: &Metrics) -> Health {
+        let heard = metrics.heartbeat.as_ref().and_then(|heard| *heard.get(id)?);
+        let silence = heard.map_or(Duration::MAX, |heard| heard.elapsed());
+        if silence.min(self.since.elapsed()) > SILENCE {
+            return Health::Silent;
+        }
+        let held = metrics.replication.as_ref().and_then(|matched| *matched.get(id)?).next_index();
+        if held < self.goal {
+            return Health::Behind;
+        }
+        let quick = self.round_began.elapsed() < CATCH_UP_ROUND;
+        *self = Self { since: self.since, ..Self::new(metrics) };
+        if quick && silence < LEASE { Health::CaughtUp } else { Health::Behind }
+    }
+}

@@ -1,0 +1,267 @@
+//! What one machine holds: its log, its checkpoint and the state that they add up to.
+
+mod entries;
+mod log;
+mod machine;
+mod writer;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use openraft::{EntryPayload, LogIdOptionExt};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
+
+use self::entries::Entries;
+use self::log::Log;
+pub(crate) use self::log::RaftLog;
+pub(crate) use self::machine::{RaftMachine, Snapshot, snapshot};
+use crate::alarm::Alarm;
+use crate::cold_start::Report;
+use crate::disk::checkpoint::{Manifest, Progress, Shelf};
+use crate::disk::folder::Folder;
+use crate::disk::is_damage;
+use crate::disk::wal::Wal;
+use crate::ids::NodeId;
+use crate::raft::{self, Action, Entry, StoredMembership};
+use crate::{Part, StateMachine};
+
+/// What it takes to open a store.
+pub(crate) struct Site<S: StateMachine> {
+    pub folder: Arc<Folder>,
+    pub context: S::Context,
+    pub checkpoint_every_bytes: u64,
+    pub alarm: Alarm,
+}
+
+pub(crate) struct Store<S: StateMachine> {
+    pub site: Arc<Site<S>>,
+    pub log: Arc<Log>,
+    /// Changed only under the state's write lock, but readable without waiting for a command.
+    pub progress: watch::Sender<Progress>,
+    /// Read-locked by each transfer of a checkpoint to a peer.
+    pub sending: tokio::sync::RwLock<()>,
+    state: RwLock<Owned<S>>,
+    caught_up: AtomicBool,
+    /// `None` once the store is closed.
+    shelf: Arc<tokio::sync::Mutex<Option<Shelf>>>,
+    newest: Mutex<Option<Arc<Manifest>>>,
+}
+
+/// A stopped Raft id may still have work under way, which must not land once the next has begun.
+struct Owned<S> {
+    state: S,
+    owner: Option<NodeId>,
+}
+
+impl<S: StateMachine> Store<S> {
+    /// Loads the folder. One that does not verify is set aside, and the store is then empty.
+    pub async fn open(site: Arc<Site<S>>) -> io::Result<Arc<Self>> {
+        let opened = blocking(move || match Self::load(&site) {
+            Err(error) if is_damage(&error) => site.folder.set_aside(&error).and_then(|()| Self::load(&site)),
+            loaded => loaded,
+        });
+        opened.await.map(Arc::new)
+    }
+
+    /// Sets everything aside, and returns an empty store in its place.
+    pub async fn abandon(&self, reason: &'static str) -> io::Result<Arc<Self>> {
+        self.caught_up.store(false, Ordering::Release);
+        self.shelf.lock().await.take();
+        self.log.close().await?;
+        let folder = self.site.folder.clone();
+        blocking(move || folder.set_aside(&reason)).await?;
+        Self::open(self.site.clone()).await
+    }
+
+    fn load(site: &Arc<Site<S>>) -> io::Result<Self> {
+        site.folder.prepare()?;
+        let mut shelf = Shelf::open(site.folder.clone())?;
+        let checkpoint = shelf.newest();
+        let mut entries = Entries::default();
+        let replay = |frame| entries.replay(frame);
+        let wal = Wal::open(site.folder.clone(), site.checkpoint_every_bytes, checkpoint.is_some(), replay)?;
+        let (state, progress) = match &checkpoint {
+            Some(manifest) => (Self::rebuild(site, manifest)?, manifest.progress.clone()),
+            None => (S::new(&site.context), Progress::default()),
+        };
+        entries.check_follows(progress.applied)?;
+        shelf.sweep()?;
+
+        let store = Self {
+            site: site.clone(),
+            log: Arc::new(Log::start(wal, entries, site.alarm.clone())?),
+            progress: watch::Sender::new(progress),
+            sending: Default::default(),
+            state: RwLock::new(Owned { state, owner: None }),
+            caught_up: AtomicBool::new(false),
+            shelf: Arc::new(Some(shelf).into()),
+            newest: Mutex::new(checkpoint),
+        };
+        store.settle()?;
+        Ok(store)
+    }
+
+    /// Gives the store to a new Raft id, or to none, with all that it holds durable and consistent.
+    pub async fn hand_to(self: &Arc<Self>, owner: Option<NodeId>) -> io::Result<()> {
+        let store = self.clone();
+        blocking(move || {
+            store.state.write().owner = None;
+            store.settle()?;
+            store.state.write().owner = owner;
+            Ok(())
+        })
+        .await?;
+        self.log.flush().await
+    }
+
+    /// Brings the log and the state up to the checkpoint, and applies what is known to be committed.
+    fn settle(&self) -> io::Result<()> {
+        let applied = || self.progress.borrow().applied;
+        if let Some(manifest) = self.newest_checkpoint() {
+            self.log.rest_on(manifest.progress.applied)?;
+            if manifest.progress.applied > applied() {
+                self.restore(None, &manifest)?;
+            }
+        }
+        let committed: Vec<_> = {
+            let entries = self.log.entries();
+            let unapplied = entries.since(applied().next_index());
+            unapplied
+                .take_while(|entry| entry.log_id.index < entries.committed.next_index())
+                .cloned()
+                .collect()
+        };
+        committed.into_iter().try_for_each(|entry| self.apply(None, entry).map(drop))
+    }
+
+    /// Whether this process has applied its own admission, and so all committed before it started.
+    pub fn is_caught_up(&self) -> bool {
+        self.caught_up.load(Ordering::Acquire)
+    }
+
+    pub fn read<T>(&self, look: impl FnOnce(&S) -> T) -> T {
+        look(&self.state.read_recursive().state)
+    }
+
+    /// What the disk has to say in a cold start.
+    pub fn report(&self) -> Report {
+        let Progress { applied, membership, mut lineage } = self.progress.borrow().clone();
+        let entries = self.log.entries();
+        let mut pending = Vec::new();
+        for entry in entries.since(applied.next_index()) {
+            match &entry.payload {
+                EntryPayload::Membership(later) => pending.push(raft::roll(entry.log_id, later)),
+                EntryPayload::Normal(Action::ColdStart { lineage: later, .. }) => lineage = later.clone(),
+                _ => {}
+            }
+        }
+        Report {
+            id: None,
+            leads: None,
+            last: entries.last().map(raft::position),
+            committed: applied.map(raft::position),
+            lineage,
+            settled: membership.log_id().map(|at| raft::roll(at, membership.membership())),
+            pending,
+            standing: self.log.standing(),
+        }
+    }
+
+    pub fn newest_checkpoint(&self) -> Option<Arc<Manifest>> {
+        self.newest.lock().clone()
+    }
+
+    /// Runs `work` in the background as the only writer of checkpoints. Its error stops the replica.
+    pub async fn shelve<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&mut Shelf) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (mut shelf, store) = (self.shelf.clone().lock_owned().await, self.clone());
+        blocking(move || {
+            let shelf = shelf.as_mut().ok_or_else(|| io::Error::other("the store is closed"))?;
+            let done = work(shelf).and_then(|done| {
+                *store.newest.lock() = shelf.newest();
+                shelf.sweep().map(|()| done)
+            });
+            done.map_err(|error| {
+                store.site.alarm.raise(format_args!("writing a checkpoint failed ({error})"))
+            })
+        })
+        .await
+    }
+
+    fn apply(&self, by: Option<NodeId>, entry: Entry) -> io::Result<Option<S::Reply>> {
+        let mut owned = self.state.write();
+        let state = owned.for_owner(by)?;
+        let mut reply = None;
+        match &entry.payload {
+            EntryPayload::Normal(Action::Command(bytes)) => {
+                let command =
+                    postcard::from_bytes(bytes).map_err(|_| io::Error::other("a command does not decode"))?;
+                reply = Some(state.apply(command));
+            }
+            EntryPayload::Normal(Action::ColdStart { may_have_lost, .. }) => {
+                state.cold_started(*may_have_lost)
+            }
+            EntryPayload::Membership(_) | EntryPayload::Blank => {}
+        }
+        self.advance(by, |progress| {
+            progress.applied = Some(entry.log_id);
+            match entry.payload {
+                EntryPayload::Membership(new) => {
+                    progress.membership = StoredMembership::new(progress.applied, new)
+                }
+                EntryPayload::Normal(Action::ColdStart { lineage, .. }) => progress.lineage = lineage,
+                _ => {}
+            }
+        });
+        Ok(reply)
+    }
+
+    fn checkpoint(&self) -> (Progress, Vec<Part>) {
+        let owned = self.state.read();
+        let progress = self.progress.borrow().clone();
+        (progress, owned.state.checkpoint())
+    }
+
+    fn restore(&self, by: Option<NodeId>, manifest: &Manifest) -> io::Result<()> {
+        let mut state = Self::rebuild(&self.site, manifest)?;
+        let mut owned = self.state.write();
+        std::mem::swap(owned.for_owner(by)?, &mut state);
+        self.advance(by, |progress| *progress = manifest.progress.clone());
+        Ok(())
+    }
+
+    /// Parts that verify but do not restore are the program's fault, so they do not count as damage.
+    fn rebuild(site: &Site<S>, manifest: &Manifest) -> io::Result<S> {
+        S::restore(&site.context, manifest.read(&site.folder)?)
+            .map_err(|error| io::Error::other(format!("its checkpoint does not restore ({error})")))
+    }
+
+    fn advance(&self, by: Option<NodeId>, change: impl FnOnce(&mut Progress)) {
+        self.progress.send_modify(|progress| {
+            change(progress);
+            if by.is_some_and(|me| progress.membership.get_node(&me).is_some()) {
+                self.caught_up.store(true, Ordering::Release);
+            }
+        });
+    }
+}
+
+impl<S> Owned<S> {
+    fn for_owner(&mut self, claimant: Option<NodeId>) -> io::Result<&mut S> {
+        if self.owner == claimant {
+            Ok(&mut self.state)
+        } else {
+            Err(io::Error::other("this Raft id has stopped"))
+        }
+    }
+}
+
+pub(crate) async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    tokio::task::spawn_blocking(work).await.map_err(|_| io::Error::other("background work panicked"))?
+}

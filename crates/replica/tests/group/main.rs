@@ -1,0 +1,8 @@
+//! Whole groups, over real sockets and files. Names such as `f1_` refer to the documented faults.
+
+mod harness;
+mod network;
+mod notebook;
+
+mod restarts;
+mod stress;

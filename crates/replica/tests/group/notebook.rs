@@ -1,0 +1,71 @@
+//! A state machine that remembers everything, so that tests can see what was kept.
+
+use std::collections::BTreeSet;
+use std::error::Error;
+
+use bytes::Bytes;
+use replica::{Part, StateMachine};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Command {
+    /// Remembers a number. The bytes are only ballast.
+    Note(u64, Bytes),
+    /// Adds a frozen part.
+    Freeze(Bytes),
+}
+
+#[derive(Default)]
+pub struct Notebook {
+    /// In the order applied, repeats included.
+    pub notes: Vec<u64>,
+    /// What each cold start said about losses.
+    pub cold_starts: Vec<bool>,
+    pub frozen: Vec<Bytes>,
+}
+
+impl Notebook {
+    pub fn lacks(&self, wanted: &BTreeSet<u64>) -> BTreeSet<u64> {
+        wanted - &self.notes.iter().copied().collect()
+    }
+}
+
+impl StateMachine for Notebook {
+    type Context = ();
+    type Command = Command;
+    /// How many notes there now are.
+    type Reply = usize;
+
+    fn new((): &()) -> Self {
+        Self::default()
+    }
+
+    fn apply(&mut self, command: Command) -> usize {
+        match command {
+            Command::Note(number, _) => self.notes.push(number),
+            Command::Freeze(bytes) if self.frozen.contains(&bytes) => {}
+            Command::Freeze(bytes) => self.frozen.push(bytes),
+        }
+        self.notes.len()
+    }
+
+    fn cold_started(&mut self, may_have_lost: bool) {
+        self.cold_starts.push(may_have_lost);
+    }
+
+    fn checkpoint(&self) -> Vec<Part> {
+        let live = Bytes::from(postcard::to_stdvec(&(&self.notes, &self.cold_starts)).unwrap());
+        let part = |(number, bytes): (usize, Bytes)| Part {
+            role: format!("part {number}"),
+            frozen: number > 0,
+            bytes: Box::new(|| bytes),
+        };
+        [live].into_iter().chain(self.frozen.iter().cloned()).enumerate().map(part).collect()
+    }
+
+    fn restore((): &(), parts: Vec<(String, Bytes)>) -> Result<Self, Box<dyn Error + Send + Sync>> {
+        let mut parts = parts.into_iter().map(|(_, bytes)| bytes);
+        let (notes, cold_starts) = postcard::from_bytes(&parts.next().ok_or("no parts")?)?;
+        Ok(Self { notes, cold_starts, frozen: parts.collect() })
+    }
+}

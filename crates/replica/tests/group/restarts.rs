@@ -1,0 +1,254 @@
+//! Restarts, cold starts and lost machines.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use replica::{Role, Unavailable};
+use tokio::time::sleep;
+
+use crate::harness::{Group, OFTEN, RARELY};
+use crate::notebook::Command;
+
+#[tokio::test]
+async fn f1_a_wiped_machine_gives_no_vote_to_one_that_lags() {
+    let group = Group::running(3, RARELY).await;
+    let [a, b, c] = group.by_role().await;
+    group.network.isolate(b);
+    group.write(a, 5).await;
+    group.kill(&[a, c]).await;
+    group.wipe(c);
+    // B still runs its old id, so once it can reach C it asks for C's vote.
+    group.start(c).await;
+    group.network.heal();
+
+    group.until_waiting_for(b, a).await;
+    assert_eq!(group.try_write(b, 0).await, Err(Unavailable::NoQuorum));
+    assert_eq!(group.replica(c).read(|_| ()), Err(Unavailable::CatchingUp));
+    group.start(a).await;
+    group.check_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn f2_a_restart_during_an_election_loses_nothing() {
+    let group = Group::running(3, RARELY).await;
+    let _load = group.load();
+    for pause in [0, 300, 450, 550] {
+        let [leader, ..] = group.by_role::<3>().await;
+        group.kill(&[leader]).await;
+        sleep(Duration::from_millis(pause)).await;
+        group.start(leader).await;
+        group.write(leader, 5).await;
+        group.check_nothing_lost().await;
+    }
+}
+
+#[tokio::test]
+async fn f3_an_entry_survives_in_the_log_of_a_restarted_machine() {
+    for checkpoints in [RARELY, OFTEN] {
+        let group = Group::running(3, checkpoints).await;
+        let [a, b, c] = group.by_role().await;
+        group.network.isolate(c);
+        group.write(a, 60).await;
+        group.kill(&[b]).await;
+        group.start(b).await;
+        group.kill(&[a]).await;
+        group.wipe(a);
+        group.start(a).await;
+        group.network.heal();
+        group.check_nothing_lost().await;
+    }
+}
+
+#[tokio::test]
+async fn f3_a_deposed_leader_cannot_truncate_a_restarted_machine() {
+    let group = Group::running(3, RARELY).await;
+    let [old, b, c] = group.by_role().await;
+    group.network.isolate(old);
+    let _load = group.load();
+    group.write(b, 10).await;
+    group.kill(&[b, c]).await;
+    group.wipe(c);
+    group.start(b).await;
+    group.network.heal();
+    group.until_waiting_for(b, c).await;
+    group.start(c).await;
+    group.check_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn f7_power_cuts_during_recovery_lose_nothing() {
+    for size in [1, 3, 5] {
+        let group = Group::running(size, OFTEN).await;
+        let _load = group.load();
+        for pause in [0, 5, 10, 20, 30, 45, 60, 80, 100, 130, 200, 400] {
+            group.kill_all().await;
+            group.start_all().await;
+            sleep(Duration::from_millis(pause)).await;
+        }
+        group.write(0, 5).await;
+        group.check_nothing_lost().await;
+    }
+}
+
+#[tokio::test]
+async fn f7_a_first_start_waits_for_every_machine() {
+    let group = Group::new(3, RARELY).await;
+    group.start(0).await;
+    group.start(1).await;
+    group.until_waiting_for(0, 2).await;
+    assert_eq!(group.status(0).role, Role::Starting);
+    group.start(2).await;
+    assert_eq!(group.read(2, |it| it.cold_starts.clone()).await, [true]);
+}
+
+#[tokio::test]
+async fn f8_a_restart_after_a_death_needs_no_operator() {
+    let group = Group::running(3, OFTEN).await;
+    let [a, b, c] = group.by_role().await;
+    group.kill(&[c]).await;
+    group.until_voters(&[a, b]).await;
+    for restarted in [b, a] {
+        group.write(a, 30).await;
+        group.kill(&[restarted]).await;
+        group.start(restarted).await;
+        group.check_nothing_lost().await;
+    }
+    group.start(c).await;
+    group.until_voters(&[a, b, c]).await;
+    group.check_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn five_machines_keep_four_voters_and_survive_two_bad_disks() {
+    let group = Group::running(5, OFTEN).await;
+    let [a, _, _, d, e] = group.by_role().await;
+    group.kill(&[d, e]).await;
+    let old = group.back_up(d);
+    group.until("one voter is removed", || group.status(a).voters.len() == 4).await;
+    group.write(a, 60).await;
+    assert_eq!(group.status(a).voters.len(), 4);
+    group.start_all().await;
+    group.write(d, 10).await;
+    group.check_nothing_lost().await;
+
+    group.kill_all().await;
+    group.restore(d, &old);
+    group.wipe(a);
+    group.start_all().await;
+    group.check_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn a_stale_membership_does_not_excuse_the_machine_with_the_newest_log() {
+    let group = Group::running(3, RARELY).await;
+    let [a, b, c] = group.by_role().await;
+    group.kill(&[c]).await;
+    group.until_voters(&[a, b]).await;
+    group.write(a, 5).await;
+    group.kill(&[a]).await;
+    let without_c = group.back_up(a);
+    group.start_all().await;
+    group.until_voters(&[a, b, c]).await;
+
+    group.kill(&[b]).await;
+    group.write(a, 5).await;
+    group.kill_all().await;
+    group.restore(a, &without_c);
+    group.start(a).await;
+    group.start(b).await;
+    group.until_waiting_for(a, c).await;
+    group.start(c).await;
+    group.check_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn a_machine_declared_lost_is_not_awaited_and_can_be_replaced() {
+    let group = Group::running(3, OFTEN).await;
+    assert!(matches!(group.replica(0).declare_lost("m2").await, Err(Unavailable::NotLost(_))));
+    assert!(matches!(group.replica(0).declare_lost("m9").await, Err(Unavailable::NotLost(_))));
+    group.write(0, 60).await;
+    group.kill_all().await;
+    group.start(0).await;
+    group.start(1).await;
+    group.until_waiting_for(0, 2).await;
+    group.until_waiting_for(1, 2).await;
+    group.replica(0).declare_lost("m2").await.unwrap();
+    group.check_nothing_lost().await;
+
+    group.wipe(2);
+    group.start(2).await;
+    group.until_voters(&[0, 1, 2]).await;
+    group.check_nothing_lost().await;
+
+    // The replacement is awaited like any other machine.
+    group.kill_all().await;
+    group.start(0).await;
+    group.start(1).await;
+    group.until_waiting_for(0, 2).await;
+}
+
+#[tokio::test]
+async fn losing_a_majority_is_reported_and_a_disk_from_before_is_set_aside() {
+    let group = Group::running(3, RARELY).await;
+    let [a, b, c] = group.by_role().await;
+    group.kill(&[c]).await;
+    group.write(a, 5).await;
+    group.kill_all().await;
+    group.wipe(b);
+    group.start(b).await;
+    group.start(c).await;
+    group.until_waiting_for(b, a).await;
+    group.until_waiting_for(c, a).await;
+    group.replica(c).declare_lost(&group.name(a)).await.unwrap();
+    assert_eq!(group.read(b, |it| it.cold_starts.last().copied()).await, Some(true));
+    group.write(b, 5).await;
+
+    group.start(a).await;
+    let notes = group.read(b, |it| it.notes.clone()).await;
+    assert_eq!(group.read(a, |it| it.notes.clone()).await, notes);
+    assert_eq!(group.set_aside(a), 1);
+}
+
+#[tokio::test]
+async fn a_machine_cut_off_one_way_does_not_disturb_the_quorum() {
+    let group = Group::running(3, RARELY).await;
+    let [a, b, c] = group.by_role().await;
+    let generation = group.status(a).generation;
+    let _load = group.load();
+    // C can ask the others anything, but nobody can reach it: first running, then restarted.
+    group.network.wall(a, c);
+    group.network.wall(b, c);
+    for _ in 0..2 {
+        sleep(Duration::from_secs(5)).await;
+        group.write(a, 5).await;
+        assert_eq!(group.status(a).generation, generation);
+        group.kill(&[c]).await;
+        group.start(c).await;
+    }
+    group.network.heal();
+    group.check_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn a_loser_fetches_only_the_frozen_parts_that_it_lacks() {
+    const PART: usize = 8 << 20;
+    let group = Group::running(3, OFTEN).await;
+    let [a, _, c] = group.by_role().await;
+    for fill in 0..3 {
+        while group.replica(a).propose(Command::Freeze(Bytes::from(vec![fill; PART]))).await.is_err() {}
+    }
+    let sizes = || std::fs::read_dir(group.folder(c).join("sealed/checkpoint")).unwrap().flatten();
+    let parts = || sizes().filter(|file| file.metadata().is_ok_and(|it| it.len() > PART as u64)).count();
+    group.until("the parts are in a checkpoint", || parts() == 3).await;
+    group.kill(&[c]).await;
+    while group.replica(a).propose(Command::Freeze(Bytes::from(vec![3; PART]))).await.is_err() {}
+    group.write(a, 200).await;
+
+    group.kill_all().await;
+    let before = group.network.bytes_received(c);
+    group.start_all().await;
+    assert_eq!(group.read(c, |it| it.frozen.len()).await, 4);
+    let fetched = group.network.bytes_received(c) - before;
+    assert!((PART..3 * PART).contains(&(fetched as usize)), "fetched {fetched} bytes");
+    group.check_nothing_lost().await;
+}
