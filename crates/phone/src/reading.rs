@@ -20,8 +20,8 @@ use crate::{
 
 /// The most requests in one step.
 const MAX_REQUESTS: usize = 32;
-/// The most that one offer may make a phone download, besides the view.
-const MAX_FETCHED_BYTES: usize = 32 << 20;
+/// The most that one offer may make a phone download, besides the view, and the most that it may make it keep.
+const MAX_OFFER_BYTES: usize = 32 << 20;
 
 /// An offer that is proven to be in the ledger, and as much of what it names as the phone has so far.
 pub(crate) struct Reading {
@@ -87,7 +87,7 @@ impl Reading {
 
     pub fn take(&mut self, want: Want, body: Bytes) -> Result<(), Refusal> {
         self.fetched_bytes += body.len();
-        if self.fetched_bytes > MAX_FETCHED_BYTES {
+        if self.fetched_bytes > MAX_OFFER_BYTES {
             return Err(OfferError::TooLarge.into());
         }
         match want {
@@ -127,6 +127,9 @@ impl Reading {
         }
         let entries = gather(named, |id| self.entry(id));
         let lists = gather(self.lists(config)?, |blob| self.list(blob));
+        if entries.values().chain(lists.values()).map(Bytes::len).sum::<usize>() > MAX_OFFER_BYTES {
+            return Err(OfferError::TooLarge.into());
+        }
         Known::load(File::Entries.frame(&Sources { entries, lists }), config)
     }
 

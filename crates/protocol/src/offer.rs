@@ -55,7 +55,7 @@ pub enum OfferError {
     #[error("build {0} may read uploads, but has no verified entry in the offer")]
     UnloggedReader(Hash),
     /// See the message.
-    #[error("the offer's jobs make an upload too large")]
+    #[error("the offer's jobs make an upload, or what a phone must keep, too large")]
     TooLarge,
 }
 

@@ -120,6 +120,21 @@ fn a_list_must_match_its_hash_and_its_count() {
 }
 
 #[test]
+fn lists_cannot_fill_a_phone_at_once_or_little_by_little() {
+    let mut world = World::new([]);
+    let mut phone = world.phone();
+    for (letter, outcome) in [("a", None), ("b", None), ("c", Some("bad-offer"))] {
+        let blob = world.blob(&encode(&vec![letter.repeat(12 << 20)]));
+        let listed = job_with(letter, |job| job.dimensions[0].domain = Domain::Listed { blob, count: 1 });
+        let listed = world.log(Entry::Job(listed));
+        world.offer.jobs.push(listed);
+        world.publish();
+        assert_eq!(world.refresh(&mut phone).err().map(|refusal| refusal.code()), outcome);
+    }
+    assert_eq!(world.refusal(&mut world.phone()), "bad-offer");
+}
+
+#[test]
 fn stored_warnings_are_bounded() {
     let rows = [warning(1), warning(1)].into_iter().chain(vec![warning(2); MAX_WARNINGS - 1]);
     assert_eq!(collect(job("a"), rows), [[(1, vec![1]), (2, vec![5])]]);
