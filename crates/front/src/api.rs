@@ -125,7 +125,7 @@ pub enum ReleaseStanding {
     Pending,
     /// It can be read, now and for good.
     Released,
-    /// Some of its uploads may be lost, so it will never be released.
+    /// An aggregator group lost its numbers or some of its uploads, so it will never be released.
     Lost,
     /// Phones were never offered the job in its slots.
     NotCollected,
@@ -154,7 +154,7 @@ impl ReleaseStanding {
             }
             Self::Pending => "its window has closed and the release is being made; try again shortly",
             Self::Released => "it is out",
-            Self::Lost => "some of its uploads may be lost, so it will never be released",
+            Self::Lost => "its numbers or some of its uploads were lost, so it will never be released",
             Self::NotCollected => {
                 "phones were never offered the job in those hours, so there is nothing to release"
             }

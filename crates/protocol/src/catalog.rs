@@ -11,8 +11,8 @@ use tlog::{Ed25519, Hash};
 
 use crate::{
     Advance, Build, CheckedJob, CheckedKey, CheckedOffer, Close, Closing, Day, Entry, JobError, Key,
-    KeyError, LogPosition, Malformed, Model, Offer, OfferError, PublicKey, ReleaseEntry, Slot, Slots, Trust,
-    decode, offer::find_all,
+    KeyError, LogPosition, Malformed, Model, Offer, OfferError, PublicKey, ReleaseEntry, Slot, Slots,
+    Standing, Trust, coordinator, decode, offer::find_all,
 };
 
 /// The log, replayed. An entry that fails its check stays in the log and has no effect.
@@ -39,6 +39,7 @@ pub struct LoggedJob {
     pub job: Arc<CheckedJob>,
     /// The entries that were charged: for each range, the first that fitted the budget.
     pub releases: BTreeMap<Slots, ReleaseEntry>,
+    pub(crate) drafters: BTreeMap<Slots, Arc<CheckedKey>>,
     pub(crate) accountant: Accountant,
 }
 
@@ -227,12 +228,22 @@ impl Catalog {
     }
 
     fn add_release(&mut self, release: ReleaseEntry) -> Result<(), Ignored> {
-        let logged =
-            self.jobs.get_mut(&release.job).ok_or(Ignored::Conflict("it releases an unknown job"))?;
+        let logged = self.jobs.get(&release.job).ok_or(Ignored::Conflict("it releases an unknown job"))?;
         let windows = logged.job.windows_in(release.slots);
         let windows = windows.ok_or(Ignored::Conflict("it does not cover whole windows of its job"))?;
+        let scheduled = logged.job.scheduled(release.slots).filter(|due| due.share == release.share);
+        let drafter = match scheduled.map(|scheduled| self.standing_once_due(logged, &scheduled)) {
+            // Engineers have been told that it will never come, and that must stay true.
+            Some(Standing::Lost) => return Err(Ignored::Conflict("some of its uploads may be lost")),
+            Some(Standing::Ready(keys)) => coordinator(release.job, release.slots, &keys).cloned(),
+            _ => None,
+        };
+        let logged = self.jobs.get_mut(&release.job).expect("it was just found");
         match logged.accountant.charge(windows, release.share) {
-            Charge::Accepted => drop(logged.releases.insert(release.slots, release)),
+            Charge::Accepted => {
+                logged.releases.insert(release.slots, release);
+                logged.drafters.extend(drafter.map(|key| (release.slots, key)));
+            }
             Charge::Replayed => return Err(Ignored::Conflict("its range was released before")),
             Charge::Refused => return Err(Ignored::Conflict("it does not fit its job's budget")),
         }
@@ -243,6 +254,6 @@ impl Catalog {
 impl LoggedJob {
     fn new(job: CheckedJob) -> Self {
         let accountant = Accountant::new(job.slots.len() / job.window());
-        Self { job: Arc::new(job), releases: BTreeMap::new(), accountant }
+        Self { job: Arc::new(job), releases: BTreeMap::new(), drafters: BTreeMap::new(), accountant }
     }
 }

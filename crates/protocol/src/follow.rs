@@ -81,4 +81,17 @@ impl Advance {
     pub fn time(&self) -> u64 {
         self.time
     }
+
+    /// The same news, in pages of at most `entries` entries. Only the last moves the time, so that nobody takes
+    /// the first part of the log for the whole of it.
+    pub fn pages(self, entries: usize) -> Vec<Self> {
+        let pages = (self.from..).step_by(entries).zip(self.entries.chunks(entries));
+        let mut pages: Vec<_> =
+            pages.map(|(from, entries)| Self { from, time: 0, entries: entries.to_vec() }).collect();
+        match pages.last_mut() {
+            Some(last) => last.time = self.time,
+            None => pages.push(self),
+        }
+        pages
+    }
 }

@@ -35,7 +35,7 @@ pub use offer::{CheckedOffer, Offer, OfferError};
 pub use record::{Cell, Layout, MAX_RECORD_BYTES};
 pub use release::{Release, Row};
 pub use schedule::{ReleaseKind, Scheduled};
-pub use standing::Standing;
+pub use standing::{Standing, coordinator};
 pub use time::{Day, GRACE_SECONDS, Slot, Slots};
 pub use tlog::{Hash, MAX_ENTRY_BYTES};
 pub use trust::Trust;

@@ -3,8 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use privacy::Charge;
+use tlog::Hash;
 
-use crate::{Catalog, CheckedKey, Closing, LoggedJob, ReleaseEntry, Scheduled, Slot};
+use crate::{Catalog, CheckedKey, Closing, LoggedJob, ReleaseEntry, Scheduled, Slot, Slots, encode};
 
 /// Where a scheduled release stands.
 #[derive(Clone, Debug)]
@@ -30,6 +31,13 @@ impl Standing {
     }
 }
 
+/// The key, among those of a [`Standing::Ready`] release, whose group draws its noise. Its build may read all the
+/// others, and the choice spreads releases evenly over the groups.
+pub fn coordinator(job: Hash, slots: Slots, keys: &[Arc<CheckedKey>]) -> Option<&Arc<CheckedKey>> {
+    let allowed = keys.iter().filter(|own| keys.iter().all(|key| key.readers.contains(&own.build())));
+    allowed.min_by_key(|key| Hash::of(&encode(&(job, slots, key.group))))
+}
+
 impl Catalog {
     /// Where `release`, from the schedule of `logged`, stands.
     pub fn standing(&self, logged: &LoggedJob, release: &Scheduled<'_>) -> Standing {
@@ -41,6 +49,27 @@ impl Catalog {
         if Slot::first_not_due(self.position().time()) < slots.end {
             return Standing::Open;
         }
+        self.standing_once_due(logged, release)
+    }
+
+    /// The [`coordinator`] of the release for which `entry` was charged, as it was then.
+    pub fn drafter(&self, entry: &ReleaseEntry) -> Option<&Arc<CheckedKey>> {
+        let logged = self.jobs().get(&entry.job)?;
+        logged.drafters.get(&entry.slots).filter(|_| logged.releases.get(&entry.slots) == Some(entry))
+    }
+
+    /// Whether the only group that knew the numbers of the charged `entry` has said that it lost them. If they
+    /// are not in the blob store by then, they never will be.
+    pub fn draft_is_lost(&self, entry: &ReleaseEntry) -> bool {
+        self.drafter(entry).is_some_and(|key| {
+            let mut slots = key.slots.within(entry.slots).iter();
+            slots.any(|slot| self.closing(&key.public, slot) == Some(Closing::Lost))
+        })
+    }
+
+    /// Depends on the entries alone, so that it is the same in every replay, whatever times that one saw.
+    pub(crate) fn standing_once_due(&self, logged: &LoggedJob, release: &Scheduled<'_>) -> Standing {
+        let slots = release.slots;
         // Keyed by the public key, so that a key is summed once however often it was logged or offered.
         let offers = self.offers_during(slots).filter(|offer| offer.offer().jobs.contains(&logged.job.id()));
         let keys: BTreeMap<_, _> =

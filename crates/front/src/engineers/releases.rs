@@ -12,7 +12,7 @@ use axum::{
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger_client::Shelf;
-use protocol::{CheckedJob, Domain, Hash, Release, Slot, Slots, Standing, decode};
+use protocol::{Catalog, CheckedJob, Domain, Hash, Release, Slot, Slots, Standing, decode};
 use transport::{Problem, StatusCode};
 
 use super::{Shared, ledger_down, report::label};
@@ -31,15 +31,16 @@ pub(super) async fn list(
     let schedule: Vec<_> = shared.read_job(&id, |catalog, logged| {
         let schedule = logged.job.schedule().into_iter();
         Ok(schedule
-            .map(|release| (release.slots, release.share, catalog.standing(logged, &release)))
+            .map(|release| {
+                (release.slots, release.share, numbers(catalog, catalog.standing(logged, &release)))
+            })
             .collect())
     })?;
     let shared = &shared;
-    let summaries = stream::iter(schedule).map(|(slots, share, standing)| async move {
-        let standing = match numbers(&standing) {
-            Ok(hash) if shared.is_stored(&hash).await? => ReleaseStanding::Released,
-            Ok(_) => ReleaseStanding::Pending,
-            Err(standing) => standing,
+    let summaries = stream::iter(schedule).map(|(slots, share, numbers)| async move {
+        let standing = match numbers {
+            Ok((hash, _)) if shared.is_stored(&hash).await? => ReleaseStanding::Released,
+            Ok((_, standing)) | Err(standing) => standing,
         };
         Ok(ReleaseSummary { slots, share, standing })
     });
@@ -76,14 +77,14 @@ impl Shared {
         let Path((id, start, end)) = path;
         let slots = start.parse().ok().zip(end.parse().ok());
         let slots = slots.map(|(start, end)| Slots { start: Slot(start), end: Slot(end) });
-        let (job, slots, hash) = self.read_job(&id, |catalog, logged| {
+        let (job, slots, (hash, if_missing)) = self.read_job(&id, |catalog, logged| {
             let release = logged.job.schedule().into_iter().find(|release| Some(release.slots) == slots);
             let detail = "the job has no release of those slots; see `tally release list`";
             let release = release.ok_or_else(|| Problem::not_found("unknown_release", detail))?;
-            let hash = numbers(&catalog.standing(logged, &release)).map_err(not_out)?;
-            Ok((logged.job.clone(), release.slots, hash))
+            let numbers = numbers(catalog, catalog.standing(logged, &release)).map_err(not_out)?;
+            Ok((logged.job.clone(), release.slots, numbers))
         })?;
-        Ok((job, slots, self.fetch(&hash).await?.ok_or_else(|| not_out(ReleaseStanding::Pending))?))
+        Ok((job, slots, self.fetch(&hash).await?.ok_or_else(|| not_out(if_missing))?))
     }
 
     async fn is_stored(&self, hash: &Hash) -> Result<bool, Problem> {
@@ -104,10 +105,13 @@ impl Shared {
     }
 }
 
-/// The hash of a charged release's numbers, or else why there are none.
-fn numbers(standing: &Standing) -> Result<Hash, ReleaseStanding> {
+/// The hash of a charged release's numbers and what it means if they are not stored, or else why there are none.
+fn numbers(catalog: &Catalog, standing: Standing) -> Result<(Hash, ReleaseStanding), ReleaseStanding> {
     match standing {
-        Standing::Charged(entry) => Ok(entry.numbers),
+        Standing::Charged(entry) if catalog.draft_is_lost(&entry) => {
+            Ok((entry.numbers, ReleaseStanding::Lost))
+        }
+        Standing::Charged(entry) => Ok((entry.numbers, ReleaseStanding::Pending)),
         Standing::Open => Err(ReleaseStanding::Open),
         Standing::Ready(_) => Err(ReleaseStanding::Pending),
         Standing::Lost => Err(ReleaseStanding::Lost),
