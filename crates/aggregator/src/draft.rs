@@ -5,7 +5,10 @@ use privacy::Noise;
 use protocol::{CheckedJob, Hash, Malformed, Release, ReleaseEntry, Row, Scheduled, encode};
 use zeroize::Zeroizing;
 
-use crate::state::{Counts, Totals};
+use crate::{
+    node::random,
+    state::{Counts, Piece, Totals},
+};
 
 const LENGTH_BYTES: usize = size_of::<u64>();
 
@@ -17,19 +20,14 @@ pub(crate) struct Draft {
 }
 
 impl Draft {
-    /// Sums `partials`, one for each key, and draws the noise. `seed` and `salt` must be fresh and secret.
-    pub fn new(
-        job: &CheckedJob,
-        release: &Scheduled<'_>,
-        partials: &[Bytes],
-        seed: [u8; 32],
-        salt: Hash,
-    ) -> Result<Self, Malformed> {
+    /// Sums `partials`, one for each key, and draws the noise and the salt from fresh randomness.
+    pub fn new(job: &CheckedJob, release: &Scheduled<'_>, partials: &[Bytes]) -> Result<Self, Malformed> {
         let mut sum = Counts::new(job);
         for partial in partials {
             sum.absorb(&Totals::from_padded_bytes(job, partial)?);
         }
-        let (totals, mut noise) = (sum.totals(), Noise::from_seed(seed));
+        // Nothing may fail from here on: the host would see that it had.
+        let (totals, mut noise, salt) = (sum.totals(), Noise::from_seed(*random()), Hash(*random()));
         let noisy =
             |(cohort, exact)| Some(Row { cohort, values: release.calibration.release(exact, &mut noise)? });
         let mut rows: Vec<Row> = totals.cohorts().filter_map(noisy).collect();
@@ -40,9 +38,6 @@ impl Draft {
         // A cohort needs `gate` uploads, and an upload names only so many cohorts.
         let most_rows = job.cohorts().min(totals.most_cells() / release.calibration.gate.max(1));
         let size = LENGTH_BYTES + Release::max_bytes(most_rows as usize, job.columns());
-        if LENGTH_BYTES + numbers.len() > size {
-            return Err(Malformed("partial"));
-        }
         let mut padded = Zeroizing::new(vec![0; size]);
         padded[..LENGTH_BYTES].copy_from_slice(&(numbers.len() as u64).to_le_bytes());
         padded[LENGTH_BYTES..][..numbers.len()].copy_from_slice(&numbers);
@@ -53,6 +48,13 @@ impl Draft {
             numbers: Hash::of(&numbers),
         };
         Ok(Self { entry, padded: Bytes::from_owner(padded) })
+    }
+
+    /// The draft in order, at most `size` bytes at a time.
+    pub fn pieces(&self, size: usize) -> impl Iterator<Item = Piece> {
+        let (entry, of) = (self.entry, self.padded.len().div_ceil(size));
+        let piece = move |(number, bytes)| Piece { entry, number, of, bytes: self.padded.slice_ref(bytes) };
+        self.padded.chunks(size).enumerate().map(piece)
     }
 }
 

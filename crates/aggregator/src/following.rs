@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use protocol::{Entry, Hash, Slot};
+use protocol::{Entry, Hash, MAX_ENTRY_BYTES, Slot};
 
 use crate::{
     node::{Node, Setback, random},
@@ -19,6 +19,8 @@ const STEADY_FOR: Duration = Duration::from_secs(2);
 /// A longer silence than this, such as a pause of the process, starts that wait again.
 const LONGEST_GAP: Duration = Duration::from_millis(1500);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// A new group reads the whole log, which need not fit in one command.
+const ENTRIES_PER_COMMAND: usize = replica::MAX_COMMAND_BYTES / 2 / MAX_ENTRY_BYTES;
 
 /// The witnessed times seen during an unbroken run of contact with the ledger and with a quorum.
 #[derive(Default)]
@@ -49,7 +51,9 @@ async fn step(node: &Node, steadiness: &mut Steadiness) -> Result<(), Setback> {
     let (advance, _) = node.ledger.follow(position.clone(), &node.trust.ledger).await?;
     let (time, has_entries) = (advance.time(), !advance.entries().is_empty());
     if has_entries || time > position.time() {
-        node.replica.propose(Command::Follow(advance)).await?;
+        for page in advance.pages(ENTRIES_PER_COMMAND) {
+            node.replica.propose(Command::Follow(page)).await?;
+        }
     }
     if has_entries {
         node.news.notify_one();

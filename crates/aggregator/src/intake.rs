@@ -5,14 +5,14 @@ use std::{collections::BTreeMap, sync::Arc, thread::available_parallelism};
 
 use bytes::Bytes;
 use protocol::{
-    Hash, Header, Opener, ReceiptKey, Upload,
+    Hash, Header, Opener, ReceiptKey, Upload, Verdict,
     service::{Batch, Outcome},
 };
 use replica::{Replica, Unavailable};
 use tokio::sync::Semaphore;
 use zeroize::Zeroizing;
 
-use crate::state::{Command, Records, State};
+use crate::state::{Command, Records, Secret, State};
 
 /// Batches being opened or committed. Beyond this the front is told to try elsewhere.
 const MAX_BATCHES_IN_FLIGHT: usize = 64;
@@ -24,12 +24,11 @@ pub(crate) struct Intake {
     cores: Arc<Semaphore>,
 }
 
-/// A batch in the clear.
-struct OpenedBatch {
+/// What is needed to answer a batch.
+pub(crate) struct OpenedBatch {
     /// One for each upload. Those that opened say [`Outcome::Retry`] until they have a verdict.
     outcomes: Vec<Outcome>,
-    records: Vec<Records>,
-    /// For each of `records`: its uploads' places in the batch, and the keys to their receipts.
+    /// For each header under which something opened: its uploads' places in the batch, and the keys to their receipts.
     senders: Vec<Vec<(usize, ReceiptKey)>>,
 }
 
@@ -47,36 +46,46 @@ impl Intake {
         // Off the runtime's threads, where it would hold up Raft's heartbeats.
         let opening = tokio::task::spawn_blocking(move || {
             let _core = core;
-            open(&batch, &replica, &trust)
+            open(&batch, &trust, |header| replica.read(|state| state.recipient(header)))
         });
-        let OpenedBatch { mut outcomes, records, senders } =
-            opening.await.map_err(|_| Unavailable::Stopped)??;
+        let (records, opened) = opening.await.map_err(|_| Unavailable::Stopped)??;
         if records.is_empty() {
-            return Ok(outcomes);
+            return Ok(opened.outcomes);
         }
         // Commit point. The verdicts are decided as the command is applied, after a majority's fsync.
-        let verdicts = self.replica.propose(Command::Count(records)).await?;
-        for (verdict, senders) in verdicts.into_iter().zip(senders) {
-            let Some(verdict) = verdict else { continue };
-            for (place, receipt_key) in senders {
-                outcomes[place] = Outcome::Receipt(receipt_key.write(verdict));
-            }
-        }
-        Ok(outcomes)
+        Ok(opened.answer(self.replica.propose(Command::Count(records)).await?))
     }
 }
 
-fn open(batch: &[Bytes], replica: &Replica<State>, trust: &Hash) -> Result<OpenedBatch, Unavailable> {
+impl OpenedBatch {
+    /// One outcome for each upload, given the reply to [`Command::Count`].
+    pub fn answer(mut self, verdicts: Vec<Option<Verdict>>) -> Vec<Outcome> {
+        for (verdict, senders) in verdicts.into_iter().zip(self.senders) {
+            let Some(verdict) = verdict else { continue };
+            for (place, receipt_key) in senders {
+                self.outcomes[place] = Outcome::Receipt(receipt_key.write(verdict));
+            }
+        }
+        self.outcomes
+    }
+}
+
+/// Opens what it can of `batch`, with the secrets that `recipient` finds: see [`State::recipient`].
+pub(crate) fn open(
+    batch: &[Bytes],
+    trust: &Hash,
+    recipient: impl Fn(&Header) -> Result<Result<(Secret, usize), Outcome>, Unavailable>,
+) -> Result<(Vec<Records>, OpenedBatch), Unavailable> {
     let mut by_header = BTreeMap::<Header, Vec<_>>::new();
     for (place, bytes) in batch.iter().enumerate() {
         if let Ok(upload) = Upload::parse(bytes) {
             by_header.entry(upload.header).or_default().push((place, upload));
         }
     }
-    let mut opened =
-        OpenedBatch { outcomes: vec![Outcome::Invalid; batch.len()], records: vec![], senders: vec![] };
+    let mut records = Vec::new();
+    let mut opened = OpenedBatch { outcomes: vec![Outcome::Invalid; batch.len()], senders: vec![] };
     for (header, uploads) in by_header {
-        let (secret, record_bytes) = match replica.read(|state| state.recipient(&header))? {
+        let (secret, record_bytes) = match recipient(&header)? {
             Ok(recipient) => recipient,
             Err(outcome) => {
                 uploads.iter().for_each(|(place, _)| opened.outcomes[*place] = outcome);
@@ -97,9 +106,9 @@ fn open(batch: &[Bytes], replica: &Replica<State>, trust: &Hash) -> Result<Opene
             opened.outcomes[place] = Outcome::Retry;
         }
         if !senders.is_empty() {
-            opened.records.push(Records { header, bytes: Bytes::from_owner(bytes) });
+            records.push(Records { header, bytes: Bytes::from_owner(bytes) });
             opened.senders.push(senders);
         }
     }
-    Ok(opened)
+    Ok((records, opened))
 }

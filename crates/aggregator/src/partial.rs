@@ -65,11 +65,8 @@ async fn write(node: &Node, name: PartialName, asker: Hash) -> Result<Bytes, Pro
         Err(why @ Withheld::NotAReader) => return Err(forbidden(&why)),
         Err(why) => return Err(Problem::unavailable("no_partial", why)),
     };
-    let summing = tokio::task::spawn_blocking(move || {
-        let mut sum = Counts::new(&job);
-        windows.iter().for_each(|window| sum.absorb(window));
-        sum.totals().to_padded_bytes(&encode(&name))
-    });
+    let summing =
+        tokio::task::spawn_blocking(move || Counts::sum(&job, &windows).to_padded_bytes(&encode(&name)));
     summing.await.map_err(|error| Problem::unavailable("stopping", error))
 }
 

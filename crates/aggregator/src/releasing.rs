@@ -3,17 +3,17 @@
 //! Each pass does whatever the state and the ledger say is undone, so a new leader needs no handover:
 //! **draft** and commit the numbers, **log** their hash, and **publish** them if the ledger charged that entry.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use futures_util::{StreamExt, future::try_join_all, stream};
 use ledger_client::Shelf;
-use protocol::{Entry, Hash};
+use protocol::Entry;
 
 use crate::{
     draft::Draft,
-    node::{Node, Setback, random},
+    node::{Node, Setback},
     partial,
-    state::{Charged, Command, Due, Piece},
+    state::{Charged, Command, Due},
 };
 
 /// Releases that are worked on side by side.
@@ -32,7 +32,8 @@ pub(crate) async fn release(node: &Node) {
         match drafted.and(logged).and(published) {
             Ok(()) => {
                 pause = FIRST_PAUSE;
-                node.news.notified().await;
+                // Work can also come unannounced: with the time alone, or by a command that was applied late.
+                let _ = tokio::time::timeout(LONGEST_PAUSE, node.news.notified()).await;
             }
             Err(why) => {
                 if pause < LONGEST_PAUSE && 2 * pause >= LONGEST_PAUSE {
@@ -51,19 +52,15 @@ async fn draft_all(node: &Node) -> Result<(), Setback> {
 
 async fn draft(node: &Node, Due { job, slots, keys }: Due) -> Result<(), Setback> {
     let partials = try_join_all(keys.iter().map(|key| partial::fetch(node, key, &job, slots))).await?;
-    let job = Arc::clone(&job);
     let drawing = tokio::task::spawn_blocking(move || {
         let release = job.scheduled(slots).expect("only scheduled releases are due");
-        Draft::new(&job, &release, &partials, *random(), Hash(*random()))
+        Draft::new(&job, &release, &partials)
     });
-    let Draft { entry, padded } = drawing.await??;
-    let of = padded.len().div_ceil(PIECE_BYTES);
+    let pieces: Vec<_> = drawing.await??.pieces(PIECE_BYTES).collect();
     // Commit point, at the last piece. Crash earlier: nothing has left, and the noise is drawn afresh. Crash
     // later: every leader goes on with these same bytes.
-    for (number, bytes) in padded.chunks(PIECE_BYTES).enumerate() {
-        node.replica
-            .propose(Command::Draft(Piece { entry, number, of, bytes: padded.slice_ref(bytes) }))
-            .await?;
+    for piece in pieces {
+        node.replica.propose(Command::Draft(piece)).await?;
     }
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! Closing slots, and finding out from the ledger that some were lost.
 
-use protocol::{Close, Closing, GroupId, Hash, PublicKey, Slot, Slots};
+use protocol::{Close, Closing, GroupId, Hash, PublicKey, ReleaseEntry, Slot, Slots};
 
 use super::{State, keys::HeldKey};
 
@@ -32,11 +32,14 @@ impl State {
                     None if slot <= self.last_slot_in_use() => Some(Closing::Lost),
                     None => Some(Closing::Unused),
                 };
-                match (ours, self.catalog.closing(&key.public, slot)) {
-                    (Some(closing), None) | (Some(closing @ Closing::Lost), Some(Closing::Frozen { .. })) => {
-                        extend(&mut closes, key.public, slot, closing);
-                    }
-                    _ => {}
+                let is_news = |ours: &Closing| match self.catalog.closing(&key.public, slot) {
+                    None => true,
+                    Some(Closing::Frozen { .. }) => *ours == Closing::Lost,
+                    Some(Closing::Unused) => *ours == Closing::Lost && held.is_some(),
+                    Some(Closing::Lost) => false,
+                };
+                if let Some(closing) = ours.filter(is_news) {
+                    extend(&mut closes, key.public, slot, closing);
                 }
             }
         }
@@ -65,10 +68,23 @@ impl State {
                         key.close(slot, Closing::Lost);
                         self.in_doubt = true;
                     }
-                    (Some(logged), _) => key.close(slot, logged),
+                    (Some(Closing::Unused), None) if !key.ids.contains_key(&slot) => {
+                        key.close(slot, Closing::Unused);
+                    }
+                    // Whoever logged `Unused` for a slot that took uploads did not know of them.
+                    (Some(Closing::Unused | Closing::Lost), _) => key.close(slot, Closing::Lost),
                 }
             }
         }
+    }
+
+    /// If the ledger has just charged a release of ours for numbers that we do not hold, we were rolled back.
+    /// Saying that its slots are lost is how engineers learn that it will never come.
+    pub(super) fn compare_charge_with_drafts(&mut self, entry: &ReleaseEntry) {
+        let drafter = self.catalog.drafter(entry).filter(|_| !self.holds_draft(entry));
+        let Some(key) = drafter.and_then(|drafter| self.keys.get_mut(&drafter.public)) else { return };
+        key.terms.slots.within(entry.slots).iter().for_each(|slot| key.close(slot, Closing::Lost));
+        self.in_doubt = true;
     }
 
     /// Only slots whose close the ledger confirms are known to be whole.

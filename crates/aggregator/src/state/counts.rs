@@ -10,6 +10,8 @@ use zeroize::Zeroizing;
 
 /// A job with at most this many numbers keeps an array of them all. A larger one keeps the cohorts that it has seen.
 const MAX_DENSE_NUMBERS: u64 = 1 << 17;
+/// More than any key takes, and few enough that sums of uploads and of cells never saturate.
+const MAX_UPLOADS: u64 = 1 << 40;
 const WORD_BYTES: usize = size_of::<u64>();
 
 /// Counts that can be added to.
@@ -51,6 +53,13 @@ impl Counts {
         let words = vec![0; if shape.dense { shape.cohorts as usize * shape.columns } else { 0 }];
         let totals = Totals { shape, uploads: 0, words: Arc::new(Zeroizing::new(words)) };
         Self { totals, index: HashTable::new(), hasher: DefaultHashBuilder::default() }
+    }
+
+    /// The sum of several sets of `job`'s counts.
+    pub fn sum(job: &CheckedJob, parts: &[Totals]) -> Totals {
+        let mut sum = Self::new(job);
+        parts.iter().for_each(|part| sum.absorb(part));
+        sum.totals
     }
 
     /// Adds this job's `section` of each of `records`.
@@ -126,12 +135,16 @@ impl Totals {
         Bytes::from_owner(bytes)
     }
 
-    /// Reads what [`Self::to_padded_bytes`] wrote after its prefix. Another build may have written it.
+    /// Reads what [`Self::to_padded_bytes`] wrote after its prefix.
+    ///
+    /// The operator's own build may have written it. Every check on it must be made here, before it is mixed
+    /// with honest counts: whether a sum is refused would tell him something about them, free of charge.
     pub fn from_padded_bytes(job: &CheckedJob, bytes: &[u8]) -> Result<Self, Malformed> {
         let (shape, malformed) = (Shape::of(job), Malformed("set of counts"));
         let ([uploads, rows @ ..], []) = bytes.as_chunks() else { return Err(malformed) };
         let mut totals = Self { shape, uploads: u64::from_le_bytes(*uploads), words: Arc::default() };
-        if totals.most_rows().checked_mul(shape.row_words() as u64) != Some(rows.len() as u64) {
+        let words = totals.most_rows().checked_mul(shape.row_words() as u64);
+        if totals.uploads > MAX_UPLOADS || words != Some(rows.len() as u64) {
             return Err(malformed);
         }
         // A sparse row exists because an upload named it, so a row with no uploads is padding.
@@ -140,7 +153,8 @@ impl Totals {
         totals.words =
             Arc::new(Zeroizing::new(rows.flatten().map(|word| u64::from_le_bytes(*word)).collect()));
         let in_range = totals.cohorts().all(|(cohort, _)| cohort < shape.cohorts);
-        in_range.then_some(totals).ok_or(malformed)
+        let cells = totals.cohorts().fold(0, |cells, (_, columns)| columns[0].saturating_add(cells));
+        (in_range && cells <= totals.most_cells()).then_some(totals).ok_or(malformed)
     }
 
     fn most_rows(&self) -> u64 {

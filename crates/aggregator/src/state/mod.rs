@@ -6,12 +6,14 @@ mod counts;
 mod ids;
 mod keys;
 mod releases;
+#[cfg(test)]
+mod tests;
 
 use std::{collections::BTreeMap, error::Error, sync::Arc};
 
 use bytes::Bytes;
 use protocol::{
-    Advance, Catalog, GroupId, Hash, PublicKey, ReleaseEntry, Slot, Slots, Trust, Verdict,
+    Advance, Catalog, Entry, GroupId, Hash, PublicKey, ReleaseEntry, Slot, Slots, Trust, Verdict, decode,
     service::KeyRequest,
 };
 use replica::{Part, StateMachine};
@@ -63,9 +65,14 @@ impl State {
     }
 
     fn follow(&mut self, advance: Advance) {
-        let has_entries = !advance.entries().is_empty();
-        if self.catalog.advance(advance) && has_entries {
+        let entries = advance.entries().to_vec();
+        if self.catalog.advance(advance) && !entries.is_empty() {
             self.compare_closes_with_ledger();
+            for entry in entries {
+                if let Ok(Entry::Release(entry)) = decode(&entry) {
+                    self.compare_charge_with_drafts(&entry);
+                }
+            }
             self.forget_what_no_release_needs();
         }
     }

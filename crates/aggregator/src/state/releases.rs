@@ -7,8 +7,8 @@ use std::{
 
 use bytes::Bytes;
 use protocol::{
-    Catalog, CheckedJob, CheckedKey, Closing, Entry, GroupId, Hash, PublicKey, ReleaseEntry, Slot, Slots,
-    Standing, encode,
+    Catalog, CheckedJob, CheckedKey, Closing, GroupId, Hash, PublicKey, ReleaseEntry, Slot, Slots, Standing,
+    coordinator,
 };
 use serde::{Deserialize, Serialize};
 
@@ -71,12 +71,8 @@ impl State {
         let due = outstanding.into_iter().filter_map(|((job, slots), standing)| {
             let Standing::Ready(keys) = standing else { return None };
             let drafted = self.drafts.get(&(job, slots)).is_some_and(HeldDraft::is_whole);
-            let job = self.catalog.jobs()[&job].job.clone();
-            (!drafted && coordinator(job.id(), slots, &keys) == Some(group)).then_some(Due {
-                job,
-                slots,
-                keys,
-            })
+            let ours = coordinator(job, slots, &keys).is_some_and(|key| key.group == group);
+            (ours && !drafted).then(|| Due { job: self.catalog.jobs()[&job].job.clone(), slots, keys })
         });
         due.collect()
     }
@@ -125,7 +121,7 @@ impl State {
 
     /// A whole draft is never replaced: its entry may be on its way to the ledger.
     pub(super) fn store_draft(&mut self, Piece { entry, number, of, bytes }: Piece) {
-        if charged(&self.catalog, &entry).is_some() {
+        if !may_yet_be_charged(&self.catalog, &entry) {
             return;
         }
         let empty = || HeldDraft { entry, of, pieces: Vec::new() };
@@ -138,6 +134,12 @@ impl State {
         }
     }
 
+    pub(super) fn holds_draft(&self, entry: &ReleaseEntry) -> bool {
+        self.drafts
+            .get(&(entry.job, entry.slots))
+            .is_some_and(|draft| draft.entry == *entry && draft.is_whole())
+    }
+
     pub(super) fn forget_draft(&mut self, entry: &ReleaseEntry) {
         self.drafts.remove(&(entry.job, entry.slots));
     }
@@ -145,8 +147,8 @@ impl State {
     pub(super) fn forget_what_no_release_needs(&mut self) {
         let catalog = &self.catalog;
         self.drafts.retain(|_, draft| match charged(catalog, &draft.entry) {
-            Some(winner) => winner == draft.entry,
-            None => catalog.index_of(&Entry::Release(draft.entry).id()).is_none(),
+            Some(winner) => winner == draft.entry && draft.is_whole(),
+            None => may_yet_be_charged(catalog, &draft.entry),
         });
         let now = Slot::at(catalog.position().time());
         for key in self.keys.values_mut().filter(|key| key.secret.is_some() && !key.closings.is_empty()) {
@@ -187,6 +189,11 @@ fn charged(catalog: &Catalog, entry: &ReleaseEntry) -> Option<ReleaseEntry> {
     catalog.jobs().get(&entry.job)?.releases.get(&entry.slots).copied()
 }
 
+fn may_yet_be_charged(catalog: &Catalog, entry: &ReleaseEntry) -> bool {
+    let Some(logged) = catalog.jobs().get(&entry.job) else { return false };
+    logged.job.scheduled(entry.slots).is_some_and(|due| catalog.standing(logged, &due).needs_counts())
+}
+
 /// The releases that cover any of `during` and may still need counts, by job and range.
 fn outstanding(catalog: &Catalog, during: Slots) -> BTreeMap<(Hash, Slots), Standing> {
     let offered: BTreeSet<_> = catalog.offers_during(during).flat_map(|offer| &offer.offer().jobs).collect();
@@ -200,10 +207,4 @@ fn outstanding(catalog: &Catalog, during: Slots) -> BTreeMap<(Hash, Slots), Stan
         }
     }
     outstanding
-}
-
-/// One of the groups whose build may read all of `keys`, chosen so that releases are spread evenly.
-fn coordinator(job: Hash, slots: Slots, keys: &[Arc<CheckedKey>]) -> Option<GroupId> {
-    let allowed = keys.iter().filter(|own| keys.iter().all(|key| key.readers.contains(&own.build())));
-    allowed.map(|key| key.group).min_by_key(|group| Hash::of(&encode(&(job, slots, group))))
 }

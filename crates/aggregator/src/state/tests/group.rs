@@ -1,0 +1,169 @@
+//! One group's state, driven a step at a time as its leader would drive it.
+
+use bytes::Bytes;
+use protocol::{Entry, GroupId, Hash, Slot, Verdict, decode, encode, service::Outcome};
+use replica::StateMachine;
+
+use super::world::{GENUINE, Sealed, World};
+use crate::{
+    draft::Draft,
+    intake::{OpenedBatch, open},
+    node::random,
+    state::{Charged, Command, Context, Counts, Due, PartialName, State, Withheld},
+};
+
+/// Small, so that every draft has several pieces.
+const PIECE_BYTES: usize = 64;
+
+pub struct Group {
+    pub id: GroupId,
+    pub state: State,
+    context: Context,
+}
+
+/// An [`Outcome`] as its phone reads it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Answer {
+    Saved,
+    Closed,
+    Retry,
+    Invalid,
+}
+
+/// A part of a checkpoint: its role, whether it is frozen, and its bytes.
+pub type File = (String, bool, Bytes);
+
+impl Group {
+    pub fn new(id: GroupId, context: Context) -> Self {
+        Self { id, state: State::new(&context), context }
+    }
+
+    /// Applies `command` as it would come out of the Raft log.
+    pub fn apply(&mut self, command: Command) -> Vec<Option<Verdict>> {
+        self.state.apply(decode(&encode(&command)).unwrap())
+    }
+
+    pub fn checkpoint(&self) -> Vec<File> {
+        self.state.checkpoint().into_iter().map(|part| (part.role, part.frozen, (part.bytes)())).collect()
+    }
+
+    /// The group as it would come back from a checkpoint taken now: a restart, a backup or a clone.
+    pub fn copy(&self) -> Self {
+        let parts = self.checkpoint().into_iter().map(|(role, _, bytes)| (role, bytes)).collect();
+        Self {
+            id: self.id,
+            state: State::restore(&self.context, parts).unwrap(),
+            context: self.context.clone(),
+        }
+    }
+
+    /// The command that would count `uploads`, and what is needed to answer them.
+    pub fn open(&self, uploads: &[Sealed]) -> (Command, OpenedBatch) {
+        let batch: Vec<_> = uploads.iter().map(|upload| upload.bytes.clone()).collect();
+        let trust = self.context.trust.digest();
+        let (records, opened) = open(&batch, &trust, |header| Ok(self.state.recipient(header))).unwrap();
+        (Command::Count(records), opened)
+    }
+
+    pub fn send_all(&mut self, uploads: &[Sealed]) -> Vec<Answer> {
+        let (count, opened) = self.open(uploads);
+        let outcomes = opened.answer(self.apply(count));
+        outcomes.into_iter().zip(uploads).map(|(outcome, upload)| Answer::read(outcome, upload)).collect()
+    }
+
+    pub fn send(&mut self, upload: &Sealed) -> Answer {
+        self.send_all(std::slice::from_ref(upload))[0]
+    }
+
+    /// Sends a new upload, which must be saved.
+    pub fn save(&mut self, world: &World, slot: u32, cells: &[(u64, u32)]) -> Sealed {
+        let upload = world.upload(self, slot, cells);
+        assert_eq!(self.send(&upload), Answer::Saved);
+        upload
+    }
+
+    pub fn follow(&mut self, world: &World) {
+        self.apply(Command::Follow(world.news(self.state.catalog().position(), 3).unwrap()));
+    }
+
+    /// The command that closes what is due by the group's witnessed time.
+    pub fn closing(&self) -> Command {
+        let before = Slot::first_not_due(self.state.catalog().position().time());
+        Command::Close { before, mark: Hash(*random()) }
+    }
+
+    /// Follows the ledger, closes what is due, logs that, and follows again.
+    pub fn close(&mut self, world: &mut World) {
+        self.follow(world);
+        self.apply(Command::GiveUpDoubtfulSlots);
+        self.apply(self.closing());
+        self.log_closes(world);
+        self.follow(world);
+    }
+
+    pub fn log_closes(&self, world: &mut World) {
+        self.state.unlogged_closes(self.id).into_iter().for_each(|close| _ = world.log(Entry::Close(close)));
+    }
+
+    pub fn due(&self) -> Vec<Due> {
+        self.state.releases_due(self.id)
+    }
+
+    /// The partial `name`, as it would be sent to the build `asker`.
+    pub fn partial(&self, name: PartialName, asker: Hash) -> Result<Bytes, Withheld> {
+        let (job, windows) = self.state.partial(&name, &asker)?;
+        Ok(Counts::sum(&job, &windows).to_padded_bytes(&[]))
+    }
+
+    /// The commands that store a new draft of `due`. The host routes each key's group to one of `groups`.
+    pub fn draft(&self, due: &Due, groups: &[Group]) -> Result<Vec<Command>, Withheld> {
+        let mut partials = Vec::new();
+        for key in &due.keys {
+            let holder = [self].into_iter().chain(groups).find(|group| group.id == key.group);
+            let name = PartialName { key: key.public, job: due.job.id(), slots: due.slots };
+            partials.push(holder.ok_or(Withheld::KeyNotHeld)?.partial(name, GENUINE)?);
+        }
+        let release = due.job.scheduled(due.slots).unwrap();
+        let draft = Draft::new(&due.job, &release, &partials).unwrap();
+        Ok(draft.pieces(PIECE_BYTES).map(Command::Draft).collect())
+    }
+
+    /// Drafts whatever is due from the group's own counts, and says what it committed.
+    pub fn draft_alone(&mut self) -> Vec<Command> {
+        let pieces: Vec<_> = self.due().iter().flat_map(|due| self.draft(due, &[]).unwrap()).collect();
+        pieces.iter().for_each(|piece| _ = self.apply(piece.clone()));
+        pieces
+    }
+
+    pub fn log_releases(&self, world: &mut World) {
+        self.state.unlogged_releases().for_each(|entry| _ = world.log(Entry::Release(entry)));
+    }
+
+    /// Lets out all the numbers that may leave, but does not yet record that.
+    pub fn hand_over(&self, world: &mut World) -> Vec<Command> {
+        let hand_over = |charged: Charged| {
+            let entry = *charged.entry();
+            world.store(&charged.numbers());
+            Command::Published(entry)
+        };
+        self.state.charged_releases().into_iter().map(hand_over).collect()
+    }
+
+    pub fn publish(&mut self, world: &mut World) {
+        self.hand_over(world).into_iter().for_each(|published| _ = self.apply(published));
+    }
+}
+
+impl Answer {
+    pub fn read(outcome: Outcome, upload: &Sealed) -> Self {
+        match outcome {
+            Outcome::Receipt(receipt) => match upload.receipt_key.check(&receipt).expect("a genuine receipt")
+            {
+                Verdict::Saved => Self::Saved,
+                Verdict::Closed => Self::Closed,
+            },
+            Outcome::Unknown | Outcome::Retry => Self::Retry,
+            Outcome::Invalid => Self::Invalid,
+        }
+    }
+}

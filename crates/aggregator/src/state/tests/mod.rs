@@ -1,0 +1,11 @@
+//! The state machine under real uploads, real quotes and a really witnessed log, with no sockets, disks or
+//! clocks. A test named `a…` or `f…` makes the attack, or tells the accident, of that label.
+
+mod accidents;
+mod attacks;
+mod counting;
+mod group;
+mod leaks;
+mod noise;
+mod random;
+mod world;
