@@ -34,3 +34,11 @@ Restarting whatever dies would turn a port in use into an endless loop. Telling 
 status would need every role to agree on one. So time decides: a death before the cluster is first ready is an
 error, shown with the node's log, and any later one is a restart. A single machine cannot tell when the rest are
 ready, and uses its first five seconds.
+
+## A rebuild that threw the data away
+We stopped a cluster, changed one byte of `tally-aggregator`, and ran `tally up` again. It said "Ready". The new
+build had another sealing key, so every replica had taken its disk for corrupt, set it aside, and started from
+nothing: right for one bad disk, and a silent loss of every open slot after an innocent `git pull`. An aggregator
+cannot tell the two apart, since a file that does not unseal says nothing. Its host can, so `tally run` notes the
+build beside the data folder and refuses to start another on it. This guards against accidents only, which is
+what counting promises.

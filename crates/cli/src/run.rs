@@ -1,12 +1,13 @@
 //! `tally run`: one node, in the foreground. `tally up`, or a service manager, starts it.
 
 use std::{
-    env,
-    path::{PathBuf, absolute},
+    env, fs,
+    path::{Path, PathBuf, absolute},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use deployment::{Role, read_toml};
+use protocol::Hash;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,7 +32,32 @@ pub async fn run(args: Args) -> Result<()> {
         Role::Aggregator => {
             let config: chip::Config = read_toml(&path)?;
             let binary = aggregator.unwrap_or(env::current_exe()?.with_file_name("").join(&config.binary));
+            refuse_another_builds_data(&binary, &config.host)?;
             chip::run(chip::Config { binary, ..config }).await
+        }
+    }
+}
+
+/// A build cannot unseal another's files, and takes them for a corrupt disk. A whole group that was rebuilt and
+/// restarted would so lose every open slot. The host therefore notes, beside the data, which build it is for.
+fn refuse_another_builds_data(binary: &Path, host: &Path) -> Result<()> {
+    let read = |path: &Path| fs::read(path).with_context(|| format!("cannot read {}", path.display()));
+    let host: aggregator::HostConfig = serde_json::from_slice(&read(host)?)
+        .with_context(|| format!("cannot understand {}", host.display()))?;
+    let (data, note, build) = (&host.folder, host.folder.with_extension("build"), Hash::of(&read(binary)?));
+    let has_data = fs::read_dir(data).is_ok_and(|mut files| files.next().is_some());
+    match fs::read_to_string(&note).ok().and_then(|text| text.parse::<Hash>().ok()) {
+        Some(owner) if owner == build => Ok(()),
+        Some(owner) if has_data => bail!(
+            "{} is sealed to build {owner}, and {} is another build, which cannot read it. Run the old build \
+             with --aggregator (if it was published, fronts serve it under /v1/blobs/). Or, to give up this \
+             replica's counts, move that folder away",
+            absolute(data)?.display(),
+            binary.display(),
+        ),
+        _ => {
+            fs::create_dir_all(note.with_file_name(""))?;
+            host::replace_file(&note, build.to_string().as_bytes())
         }
     }
 }
