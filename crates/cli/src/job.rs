@@ -105,9 +105,9 @@ async fn check_phones_would_answer(
     for other in others {
         checked.push(client.job(other.id).await?.job.check(trust)?);
     }
-    Limits::default()
-        .would_accept(&job.clone().check(trust)?, &checked)
-        .context("phones would refuse this job")
+    let mut job = job.clone();
+    move_long_lists_out(&mut job);
+    Limits::default().would_accept(&job.check(trust)?, &checked).context("phones would refuse this job")
 }
 
 async fn list(client: &Client) -> Result<()> {

@@ -7,8 +7,9 @@ use axum::{
     body::Body,
     extract::{Path, State},
 };
+use bytes::Bytes;
 use ledger_client::Shelf;
-use protocol::{Catalog, CheckedJob, Domain, Entry, Job, JobError, Layout, LoggedJob, Slot, decode};
+use protocol::{Catalog, CheckedJob, Domain, Entry, Hash, Job, JobError, Layout, LoggedJob, Slot, decode};
 use transport::{Problem, StatusCode};
 
 use super::{Shared, ledger_down, read_document, report::spending};
@@ -17,11 +18,9 @@ use crate::api::{JobReport, JobState, JobSummary, move_long_lists_out};
 pub(super) async fn create(State(shared): State<Shared>, body: Body) -> Result<Json<JobReport>, Problem> {
     let mut job: Job = read_document(body).await?;
     let trust = shared.read(|catalog| Ok(catalog.trust().clone()))?;
-    // Checked first as it came: once names are in a blob, the check cannot see them.
-    job.clone().check(&trust).map_err(bad_job)?;
-    shared.check_listed_names(&job).await?;
     let lists = move_long_lists_out(&mut job);
     let job = Arc::new(job.check(&trust).map_err(bad_job)?);
+    shared.check_listed_names(&job, &lists).await?;
     let id = job.id().to_string();
     if let Ok(report) = shared.read_job(&id, describe) {
         return Ok(report);
@@ -50,13 +49,18 @@ pub(super) async fn show(
 }
 
 impl Shared {
-    /// Lists that the caller stored himself must be what the job says that they are.
-    async fn check_listed_names(&self, job: &Job) -> Result<(), Problem> {
+    /// The job's own check cannot see names that are in a blob, whether stored already or still `at_hand`.
+    async fn check_listed_names(&self, job: &Job, at_hand: &[Bytes]) -> Result<(), Problem> {
         for dimension in &job.dimensions {
             let Domain::Listed { blob, count } = &dimension.domain else { continue };
-            let names: Vec<String> = decode(&self.stored_file(blob).await?).unwrap_or_default();
+            let list = match at_hand.iter().find(|list| Hash::of(list) == *blob) {
+                Some(list) => list.clone(),
+                None => self.stored_file(blob).await?,
+            };
+            let names: Vec<String> = decode(&list).unwrap_or_default();
             if names.len() as u64 != *count || names.iter().collect::<BTreeSet<_>>().len() != names.len() {
-                let detail = format!("file {blob} is not an encoded list of {count} different names");
+                let detail =
+                    format!("dimension {} is not a list of {count} different names", dimension.column);
                 return Err(Problem::bad_request("bad_job", detail));
             }
         }
