@@ -1,0 +1,179 @@
+//! Each mistake gets an error that says what is wrong, and does no harm.
+
+use std::{fs, net::TcpListener};
+
+use deployment::{Binaries, Service};
+use front::api::Role;
+use protocol::Hash;
+use rustix::process::Signal;
+use transport::{Bytes, Client, Method};
+
+use crate::site::{PATIENCE, Site, TALLY, repository};
+
+#[track_caller]
+fn up_fails(site: &Site, line: &str, advice: &[&str]) {
+    let mut up = site.start(line);
+    assert!(!up.ended().success());
+    assert!(advice.iter().all(|words| up.output().contains(words)), "{}", up.output());
+    assert_eq!(site.processes(""), []);
+}
+
+#[test]
+fn without_a_deployment() {
+    let site = Site::empty();
+    for line in ["up", "status", "job list", "machine lost ledger-1"] {
+        site.fails(line, "tally init");
+    }
+    site.fails("init --replicas 4", "3 or 5");
+    site.fails("init --topology missing.toml", "cannot read missing.toml");
+    fs::write(site.path("typo.toml"), "name = 'x'\n[[machine]]\nadress = 'x'").unwrap();
+    site.fails("init --topology typo.toml", "line 3: unknown field `adress`");
+    site.ok("init");
+    site.fails("init", "keys are never replaced");
+}
+
+#[test]
+fn a_port_in_use() {
+    let site = Site::initialised();
+    for name in ["front-1", "witness-3", "ledger-2", "aggregator-0-2"] {
+        let address = site.node(name).address(Service::Main);
+        let _squatter = TcpListener::bind(&address).unwrap();
+        up_fails(&site, "up", &[name, &address, "in use"]);
+    }
+    site.up();
+}
+
+#[test]
+fn missing_keys_are_not_made_anew() {
+    let site = Site::initialised();
+    let chip = site.path("tally-local/machines/aggregator-0-1/aggregator.toml");
+    fs::remove_file(&chip).unwrap();
+    up_fails(&site, "up", &["cannot read", "aggregator.toml"]);
+    assert!(!chip.exists());
+}
+
+#[test]
+fn a_data_folder_of_another_deployment() {
+    let (ours, theirs) = (Site::initialised(), Site::initialised());
+    let mut up = theirs.up();
+    let model = theirs.ok("model publish --version 1 @models/1");
+    up.signal(Signal::INT);
+    for name in ["witness-1", "ledger-1", "aggregator-0-1"] {
+        let data = format!("tally-local/machines/{name}/data");
+        fs::remove_dir_all(ours.path(&data)).ok();
+        fs::rename(theirs.path(&data), ours.path(&data)).unwrap();
+        up_fails(&ours, "up", &[name, "belongs to", &theirs.deployment().trust().unwrap().deployment]);
+        fs::rename(ours.path(&data), theirs.path(&data)).unwrap();
+    }
+    let _up = theirs.up();
+    assert_eq!(theirs.ok("model publish --version 1 @models/1"), model);
+}
+
+#[test]
+fn a_rebuilt_aggregator_is_kept_from_the_old_builds_data() {
+    let site = Site::initialised();
+    site.up().signal(Signal::INT);
+    let binary = fs::read(Binaries::beside(TALLY).aggregator).unwrap();
+    fs::write(site.path("rebuilt"), [&binary[..], b"changed"].concat()).unwrap();
+    up_fails(&site, "up --aggregator rebuilt", &["is sealed to build", &Hash::of(&binary).to_string()]);
+    site.up().signal(Signal::INT);
+
+    for replica in 1..=3 {
+        let machine = site.deployment().machine(&format!("aggregator-0-{replica}"));
+        fs::remove_dir_all(machine.data(deployment::Role::Aggregator)).unwrap();
+    }
+    site.start("up --aggregator rebuilt").wait_for("Ready at");
+}
+
+#[test]
+fn bad_job_files() {
+    let site = Site::initialised();
+    let _up = site.up();
+    let good = fs::read_to_string(repository("examples/jobs/warnings-by-region.toml")).unwrap();
+    let mistakes = [
+        ("lasts = \"28d\"", "lasts = 28d", "TOML parse error at line"),
+        ("epsilon =", "epsilom =", "unknown field `epsilom`"),
+        ("k = 50", "", "missing field `k`"),
+        ("\"28d\"", "\"a month\"", "such as \"6h\""),
+        ("\"28d\"", "\"401d\"", "400 days"),
+        ("\"28d\"", "\"30h\"", "whole number of its shortest release"),
+        ("lasts =", "start = 2020-01-01\nlasts =", "in the past"),
+        ("lasts =", "start = 2100-01-01T09:30:00Z\nlasts =", "a whole hour"),
+        ("epsilon = 4.0", "epsilon = nan", "epsilon must be positive"),
+        ("epsilon = 4.0", "epsilon = 9.0", "an epsilon of at most 8"),
+        ("k = 50", "k = 5", "a k of at least 50"),
+        ("from = 1", "from = 20", "runs backwards"),
+        ("from = 1", "", "needs one of"),
+        ("\"asia\"", "\"africa\"", "may not repeat"),
+        ("cap = 5", "cap = 0", "cap must be between"),
+        ("cap = 5", "cap = 5\nfilter = { action = 1.5 }", "a filter is"),
+        (
+            "every = \"1d\"",
+            "every = \"1d\"\n[[release]]\nevery = \"7d\"\nshare = \"1/2\"",
+            "every [[release]] a share",
+        ),
+    ];
+    for (right, wrong, advice) in mistakes {
+        assert!(good.contains(right));
+        fs::write(site.path("job.toml"), good.replace(right, wrong)).unwrap();
+        site.fails("job create job.toml", advice);
+    }
+    site.fails("job create missing.toml", "missing.toml");
+    site.fails("job show nothing", "tally job list");
+    site.ok("job create --dry-run @examples/jobs/warnings-by-region.toml");
+    assert!(site.ok("job list").contains("no jobs"));
+
+    // Either of these is within a phone's daily allowance. Both are not.
+    let greedy = good.replace("\"28d\"", "\"2d\"\nstart = 2100-01-01");
+    fs::write(site.path("job.toml"), &greedy).unwrap();
+    site.ok("job create job.toml");
+    fs::write(site.path("job.toml"), greedy.replace("cap = 5", "cap = 4")).unwrap();
+    site.fails("job create job.toml", "choose another name");
+    let greedier = greedy.replace("warnings-by-region", "more").replace("epsilon = 4.0", "epsilon = 5.5");
+    fs::write(site.path("job.toml"), &greedier).unwrap();
+    site.fails("job create job.toml", "the jobs together");
+    fs::write(site.path("job.toml"), greedier.replace("2100-01-01", "2100-01-03")).unwrap();
+    site.ok("job create job.toml");
+}
+
+#[tokio::test]
+async fn bad_tokens_and_bad_requests() {
+    let site = Site::initialised();
+    let _up = site.up();
+    let deployment = site.deployment();
+    let token = |role| deployment.token(role).unwrap().reveal().to_owned();
+    let (reader, engineer) = (token(Role::Reader), token(Role::Engineer));
+    site.fails("job list --token short", "at least 16");
+    site.fails("job list --token 0123456789abcdef0123", "does not know that token");
+    site.fails(
+        &format!("job create @examples/jobs/what-people-did.toml --token {reader}"),
+        "engineer's token",
+    );
+    site.fails(&format!("model publish --version 1 @models/1 --token {engineer}"), "publisher's token");
+    site.ok("model publish --version 1 @models/1");
+    site.fails("model publish --version 1 @models/2", "choose a new version");
+
+    let (front, nothing) = (&deployment.fronts().unwrap()[0], Hash::of(b"nothing"));
+    let stranger = Client::tls(deployment.tls().unwrap());
+    let publisher = stranger.clone().with_token(deployment.token(Role::Publisher).unwrap());
+    let unstored = format!(r#"{{"measurement": "{nothing}", "commit": "abc"}}"#);
+    let requests = [
+        (&stranger, Method::POST, "/api/files".to_owned(), "", "no_token"),
+        (&stranger, Method::POST, "/api/jobs".to_owned(), "{}", "no_token"),
+        (&stranger, Method::GET, format!("/api/jobs/{nothing}/releases/0/1/raw"), "", "no_token"),
+        (&publisher, Method::POST, "/api/jobs".to_owned(), r#"{"name": "#, "bad_json"),
+        (&publisher, Method::POST, "/api/builds".to_owned(), &unstored, "missing_file"),
+        (&publisher, Method::GET, "/api/jobs/xyz".to_owned(), "", "bad_id"),
+        (&publisher, Method::GET, format!("/api/jobs/{nothing}"), "", "unknown_job"),
+    ];
+    for (client, method, path, body, code) in requests {
+        let answer = client.call(method, front, &path, Bytes::from(body.to_owned()), PATIENCE).await.unwrap();
+        assert_eq!(answer.headers["content-type"], "application/problem+json");
+        assert_eq!(answer.ok().unwrap_err().code, code, "{path}");
+    }
+
+    // An engineer's own machine has only the public folder.
+    fs::remove_dir_all(site.path("tally-local/admin")).unwrap();
+    site.fails("release list anything", "TALLY_TOKEN");
+    site.ok(&format!("job list --token {reader}"));
+}

@@ -1,0 +1,127 @@
+//! An operator's day: making a deployment, running it, stopping it, and losing parts of it.
+
+use std::{fs, net::TcpStream, process::Command};
+
+use deployment::{Service, Topology, read_toml};
+use rustix::process::{Signal, kill_process};
+
+use crate::site::{Site, eventually, has_row, repository};
+
+/// Runs the outside auditor, which also checks that the log extends what it saw last time.
+fn audit(site: &Site) {
+    let (deployment, seen) = (site.deployment(), site.path("seen-checkpoint"));
+    let policy = deployment.trust().unwrap().ledger;
+    let mut auditor = Command::new(repository("tools/check-tlog/run"));
+    auditor.env("SSL_CERT_FILE", deployment.ca_path());
+    auditor.args(["--url", &format!("https://{}/log/", deployment.fronts().unwrap()[0])]);
+    auditor.args(["--key", &policy.log.to_string(), "--quorum", "3"]).arg("--save").arg(&seen);
+    auditor.args(policy.witnesses.iter().flat_map(|key| ["--witness".to_owned(), key.to_string()]));
+    if seen.exists() {
+        auditor.arg("--since").arg(&seen);
+    }
+    let verdict = auditor.output().unwrap();
+    assert!(verdict.status.success(), "{}", String::from_utf8_lossy(&verdict.stderr));
+}
+
+fn wait_until_nothing_runs(site: &Site) {
+    let nodes = site.deployment().topology().unwrap().nodes();
+    eventually(|| match nodes.iter().find(|node| TcpStream::connect(node.address(Service::Main)).is_ok()) {
+        Some(node) => Err(format!("{} still listens", node.name)),
+        None => site.processes("").is_empty().then_some(()).ok_or("a process is left".to_owned()),
+    });
+}
+
+#[test]
+fn a_cluster_stops_at_ctrl_c_and_starts_again_with_its_data() {
+    let site = Site::initialised();
+    site.fails("status", "tally up");
+    site.fails("job list", "tally up");
+    let mut up = site.up();
+
+    let build = site.ok("build publish --commit abc123");
+    assert_eq!(site.ok("build publish --commit abc123"), build);
+    assert!(site.ok("model publish --version 1 @models/1").contains("weights.bin"));
+    for name in ["warnings-by-region", "what-people-did", "phones-by-country"] {
+        assert!(site.ok(&format!("job create @examples/jobs/{name}.toml")).contains("Logged."));
+    }
+    assert!(site.ok("job create @examples/jobs/what-people-did.toml").contains("logged already"));
+    let ids = |list: String| list.lines().map(|line| line[..8].to_owned()).collect::<Vec<_>>();
+    let jobs = ids(site.ok("job list"));
+    assert_eq!(jobs.len(), 1 + 3);
+    assert!(has_row(&site.ok(&format!("job show {}", jobs[1])), "epsilon 0.00 spent, 4.00 left"));
+    assert!(has_row(&site.ok("release list what-people-did"), "7d open"));
+    site.fails("release get what-people-did 1", "still open");
+    let status = eventually(|| site.run("status"));
+    assert!(
+        status.contains(&build["Build ".len()..][..8]),
+        "aggregators run the build that was logged: {status}"
+    );
+    assert_eq!(status.lines().filter(|line| line.split_whitespace().nth(1) == Some("leader")).count(), 2);
+    audit(&site);
+
+    assert!(up.signal(Signal::INT).success(), "{}", up.output());
+    assert_eq!(site.processes(""), []);
+    wait_until_nothing_runs(&site);
+
+    let mut up = site.up();
+    assert_eq!(ids(site.ok("job list")), jobs);
+    assert_eq!(site.ok("build publish --commit abc123"), build);
+    site.ok("model publish --version 2 @models/2");
+    audit(&site);
+
+    up.signal(Signal::KILL);
+    wait_until_nothing_runs(&site);
+}
+
+#[test]
+fn a_node_that_dies_is_started_again_and_votes_again() {
+    let site = Site::initialised();
+    let mut up = site.up();
+    for name in ["aggregator-0-1", "ledger-1", "witness-1", "front-1"] {
+        let [pid] = site.processes(&format!("machines/{name}/"))[..] else {
+            panic!("{name} is not one process")
+        };
+        kill_process(pid, Signal::KILL).unwrap();
+        up.wait_for(&format!("Started {name} again"));
+        eventually(|| site.run("status"));
+    }
+    site.ok("model publish --version 1 @models/1");
+}
+
+#[test]
+fn machines_run_from_their_own_folders_and_carry_on_when_one_is_declared_lost() {
+    let site = Site::empty();
+    let mut topology: Topology = read_toml(&repository("examples/topology.toml")).unwrap();
+    let hosts =
+        topology.machines.iter().map(|_| deployment::Loopback::reserve().unwrap()).collect::<Vec<_>>();
+    topology.machines.iter_mut().zip(&hosts).for_each(|(machine, host)| machine.address = host.address());
+    fs::write(site.path("topology.toml"), toml::to_string(&topology).unwrap()).unwrap();
+    site.ok("init --topology topology.toml");
+    site.fails("up --machine server-z", "no machine named server-z");
+
+    let names: Vec<_> = topology.machines.iter().map(|machine| machine.name.as_str()).collect();
+    for name in &names {
+        fs::rename(site.path("tally-local/machines").join(name), site.path(name)).unwrap();
+    }
+    let start = |name: &&str| site.start(&format!("up --dir {name} --machine {name}"));
+    let mut ups: Vec<_> = names.iter().map(start).collect();
+    eventually(|| site.run("status"));
+    let model = site.ok("model publish --version 1 @models/1");
+    site.fails("machine lost server-c", "still answers");
+
+    // All three servers go down at once, and the third never returns.
+    ups[..3].iter_mut().for_each(|up| kill_process(up.pid(), Signal::KILL).unwrap());
+    eventually(|| site.processes("/server-").is_empty().then_some(()).ok_or("servers still run".to_owned()));
+    let _survivors: Vec<_> = names[..2].iter().map(start).collect();
+    eventually(|| {
+        site.run("machine lost server-c")
+            .and_then(|said| if said.contains("not told") { Err(said) } else { Ok(()) })
+    });
+    assert_eq!(eventually(|| site.run("model publish --version 1 @models/1")), model);
+    eventually(|| {
+        site.run("status")
+            .err()
+            .filter(|said| said.contains("only 10 of 13"))
+            .ok_or_else(|| format!("{:?}", site.run("status")))
+    });
+}

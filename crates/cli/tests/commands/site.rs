@@ -1,0 +1,160 @@
+//! A deployment in a temporary folder, at a loopback address of its own.
+
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+    process::{Child, Command, ExitStatus},
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use deployment::{Deployment, Loopback, Node};
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::{NamedTempFile, TempDir};
+
+pub const TALLY: &str = env!("CARGO_BIN_EXE_tally");
+pub const PATIENCE: Duration = Duration::from_secs(120);
+
+pub struct Site {
+    pub folder: TempDir,
+    pub loopback: Loopback,
+}
+
+/// A running `tally up`.
+pub struct Up {
+    child: Child,
+    output: NamedTempFile,
+}
+
+impl Site {
+    pub fn empty() -> Self {
+        Self { folder: TempDir::new().unwrap(), loopback: Loopback::reserve().unwrap() }
+    }
+
+    pub fn initialised() -> Self {
+        let site = Self::empty();
+        site.ok(&format!("init --address {}", site.loopback.address()));
+        site
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    pub fn deployment(&self) -> Deployment {
+        Deployment::open(self.path("tally-local")).unwrap()
+    }
+
+    pub fn node(&self, name: &str) -> Node {
+        self.deployment().topology().unwrap().nodes().into_iter().find(|node| node.name == name).unwrap()
+    }
+
+    /// What `tally` printed: its output if it succeeded, and otherwise its complaint. In `line`, `@` stands for
+    /// the repository.
+    pub fn run(&self, line: &str) -> Result<String, String> {
+        let output = self.command(line).output().unwrap();
+        let (said, complaint) =
+            (String::from_utf8(output.stdout).unwrap(), String::from_utf8(output.stderr).unwrap());
+        assert!(!complaint.contains("panicked"), "tally {line}: {complaint}");
+        if output.status.success() { Ok(said) } else { Err(complaint + &said) }
+    }
+
+    #[track_caller]
+    pub fn ok(&self, line: &str) -> String {
+        self.run(line).unwrap_or_else(|complaint| panic!("tally {line}: {complaint}"))
+    }
+
+    #[track_caller]
+    pub fn fails(&self, line: &str, advice: &str) {
+        let complaint = self.run(line).expect_err(line);
+        assert!(complaint.contains(advice), "tally {line} should say {advice:?}, but said: {complaint}");
+    }
+
+    /// Returns at once.
+    pub fn start(&self, line: &str) -> Up {
+        let output = NamedTempFile::new().unwrap();
+        let file = File::options().append(true).open(&output).unwrap();
+        let child = self.command(line).stdout(file.try_clone().unwrap()).stderr(file).spawn().unwrap();
+        Up { child, output }
+    }
+
+    /// `tally up`, once it says that it is ready.
+    pub fn up(&self) -> Up {
+        let mut up = self.start("up");
+        up.wait_for("Ready at https://");
+        up
+    }
+
+    /// The ids of the processes that run in this site's machines' folders.
+    pub fn processes(&self, mentioning: &str) -> Vec<Pid> {
+        let pids =
+            fs::read_dir("/proc").unwrap().filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+        let is_ours = |pid: &i32| {
+            let command = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+            command.contains(self.folder.path().to_str().unwrap()) && command.contains(mentioning)
+        };
+        pids.filter(is_ours).filter_map(Pid::from_raw).collect()
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(TALLY);
+        let word = |word: &str| word.strip_prefix('@').map_or(word.into(), repository);
+        command.args(line.split(' ').map(word)).current_dir(&self.folder);
+        command.env_remove("TALLY_DIR").env_remove("TALLY_TOKEN");
+        command
+    }
+}
+
+impl Up {
+    pub fn pid(&self) -> Pid {
+        Pid::from_child(&self.child)
+    }
+
+    pub fn output(&self) -> String {
+        fs::read_to_string(&self.output).unwrap()
+    }
+
+    pub fn wait_for(&mut self, text: &str) {
+        eventually(|| {
+            assert_eq!(self.child.try_wait().unwrap(), None, "tally up has ended: {}", self.output());
+            Some(self.output()).filter(|output| output.contains(text)).ok_or_else(|| self.output())
+        });
+    }
+
+    pub fn signal(&mut self, signal: Signal) -> ExitStatus {
+        kill_process(self.pid(), signal).unwrap();
+        self.ended()
+    }
+
+    pub fn ended(&mut self) -> ExitStatus {
+        eventually(|| self.child.try_wait().unwrap().ok_or_else(|| self.output()))
+    }
+}
+
+impl Drop for Up {
+    fn drop(&mut self) {
+        self.child.kill().ok();
+        self.child.wait().ok();
+    }
+}
+
+pub fn repository(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(name)
+}
+
+#[track_caller]
+pub fn eventually<T>(mut attempt: impl FnMut() -> Result<T, String>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match attempt() {
+            Ok(value) => return value,
+            Err(why) => assert!(Instant::now() < deadline, "it never happened: {why}"),
+        }
+        sleep(Duration::from_millis(100));
+    }
+}
+
+/// Whether some line of a table has these words in a row.
+pub fn has_row(table: &str, words: &str) -> bool {
+    table.lines().any(|line| line.split_whitespace().collect::<Vec<_>>().join(" ").contains(words))
+}
