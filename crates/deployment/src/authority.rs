@@ -14,7 +14,7 @@ impl Authority {
         params.distinguished_name.push(DnType::CommonName, format!("Tally {deployment}"));
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        Ok(Self(CertifiedIssuer::self_signed(params, KeyPair::generate()?)?))
+        Ok(Self(CertifiedIssuer::self_signed(params, new_key()?)?))
     }
 
     pub fn certificate_pem(&self) -> String {
@@ -31,7 +31,13 @@ impl Authority {
         params.distinguished_name.push(DnType::CommonName, "Tally front");
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         params.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         Ok((params.signed_by(&key, &self.0)?, key))
     }
+}
+
+/// Every check-in pays for a signature and two verifications, so the curve matters: the library's default, P-384,
+/// made them half of all that a simulated phone did.
+fn new_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }
