@@ -1,5 +1,6 @@
 //! `tally`: every untrusted role, and every command of operators and engineers. Each command has a file.
 
+mod bench;
 mod build;
 mod check;
 mod fleet;
@@ -48,6 +49,8 @@ enum Command {
     Fleet(fleet::Args),
     /// Judge the history of a run against the promises
     Check(check::Args),
+    /// Measure check-ins per second per server core
+    Bench(bench::Args),
     /// Run one role in the foreground
     #[command(hide = true)]
     Run(run::Args),
@@ -66,6 +69,7 @@ async fn main() -> ExitCode {
         Command::Machine(command) => machine::run(command).await,
         Command::Fleet(args) => fleet::run(args).await,
         Command::Check(args) => check::run(&args),
+        Command::Bench(args) => bench::run(args).await,
         Command::Run(args) => run::run(args).await,
     };
     outcome.map_or_else(|error| output::fail(&error), |()| ExitCode::SUCCESS)

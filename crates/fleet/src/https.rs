@@ -45,7 +45,7 @@ pub struct Dialer {
 }
 
 /// One open connection. Dropping it closes it.
-struct Connection {
+pub struct Connection {
     address: String,
     sender: SendRequest<UnsyncBoxBody<Bytes, Infallible>>,
     driver: JoinHandle<()>,
@@ -131,7 +131,8 @@ impl Dialer {
         self.tls.connect(name, Counted { socket, bytes: self.bytes.clone() }).await
     }
 
-    async fn open(&self, address: &str) -> io::Result<Connection> {
+    /// A connection to `address`, which is `host:port`.
+    pub async fn open(&self, address: &str) -> io::Result<Connection> {
         let stream = self.connect(address).await?;
         let (sender, driver) = handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
         Ok(Connection {
@@ -227,7 +228,8 @@ impl<'a> Line<'a> {
 }
 
 impl Connection {
-    async fn call(&mut self, call: Call) -> io::Result<Reply> {
+    /// One request and its answer. It waits for as long as the caller does.
+    pub async fn call(&mut self, call: Call) -> io::Result<Reply> {
         let request = Request::builder().header(header::HOST, &self.address);
         let request = match call {
             Call::Get(path) => request.uri(path).body(Full::default().boxed_unsync()),

@@ -8,7 +8,7 @@
 
 mod analysts;
 mod attacks;
-mod chance;
+pub mod chance;
 mod check_in;
 mod columns;
 mod disks;
@@ -16,12 +16,12 @@ mod faults;
 mod handset;
 pub mod https;
 mod impostor;
-mod jobs;
+pub mod jobs;
 mod links;
 mod meter;
 mod mirror;
 mod play;
-mod population;
+pub mod population;
 mod prepare;
 mod publish;
 mod recorder;

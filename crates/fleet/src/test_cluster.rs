@@ -33,6 +33,18 @@ impl TestCluster {
         plan: &ClockPlan,
         proxied: bool,
     ) -> Result<Self> {
+        Self::start_on(None, folder, shape, binaries, plan, proxied).await
+    }
+
+    /// As [`start`](Self::start), with every server kept on `cpus` if they are given.
+    pub async fn start_on(
+        cpus: Option<&[usize]>,
+        folder: &Path,
+        shape: Shape,
+        binaries: Binaries,
+        plan: &ClockPlan,
+        proxied: bool,
+    ) -> Result<Self> {
         let (loopback, clock) = (Loopback::reserve()?, folder.join("clock.json"));
         plan.write(&clock)?;
         let (mut links, mut failure) = (Links::default(), Ok(()));
@@ -52,7 +64,11 @@ impl TestCluster {
         let deployment =
             init(&Topology::local(shape, &loopback.address()), folder.join("deployment"), options)?;
         failure?;
-        let cluster = Cluster::start(deployment, binaries)?;
+        let cluster = Cluster::new(deployment, binaries)?;
+        if let Some(cpus) = cpus {
+            cluster.processes().iter().try_for_each(|process| process.pin(cpus))?;
+        }
+        cluster.start_all()?;
         cluster.wait_until_ready(START_WAIT).await?;
         let log_build = || cluster.publish_build(crate::prepare::TEST_COMMIT);
         crate::prepare::persist("log the aggregators' build", log_build).await?;

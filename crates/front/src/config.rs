@@ -1,8 +1,13 @@
 //! A front's configuration.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, sync::Arc};
 
 use protocol::{GroupId, Trust};
+use rustls::{
+    ServerConfig,
+    pki_types::{CertificateDer, PrivatePkcs8KeyDer},
+    server::NoServerSessionStorage,
+};
 use serde::{Deserialize, Serialize};
 use transport::Token;
 
@@ -42,4 +47,21 @@ pub struct Group {
     pub id: GroupId,
     /// Where each replica takes uploads.
     pub addresses: Vec<String>,
+}
+
+impl Config {
+    /// How it speaks TLS.
+    pub fn tls(&self) -> anyhow::Result<ServerConfig> {
+        let chain = self.certificate_der_hex.iter().map(|der| hex::decode(der).map(CertificateDer::from));
+        let key = PrivatePkcs8KeyDer::from(hex::decode(&self.key_der_hex)?);
+        let mut tls =
+            ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
+                .with_protocol_versions(&[&rustls::version::TLS13])?
+                .with_no_client_auth()
+                .with_single_cert(chain.collect::<Result<_, _>>()?, key.into())?;
+        // A resumed session would link one day's check-in to the next.
+        tls.session_storage = Arc::new(NoServerSessionStorage {});
+        tls.send_tls13_tickets = 0;
+        Ok(tls)
+    }
 }

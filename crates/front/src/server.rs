@@ -8,11 +8,6 @@ use host::Clock;
 use hyper::service::service_fn;
 use ledger_client::Ledger;
 use protocol::service::STATUS_PATH;
-use rustls::{
-    ServerConfig,
-    pki_types::{CertificateDer, PrivatePkcs8KeyDer},
-    server::NoServerSessionStorage,
-};
 use transport::{Client, Limits, listen, serve, serve_tls_service};
 
 use crate::{
@@ -22,7 +17,7 @@ use crate::{
 /// Serves until SIGTERM or SIGINT.
 pub async fn run(config: Config) -> anyhow::Result<()> {
     let tls =
-        tls(&config).context("the front's certificate or key is unusable; run `tally init` for new ones")?;
+        config.tls().context("the front's certificate or key is unusable; run `tally init` for new ones")?;
     let (listener, status_listener) = (listen(&config.listen).await?, listen(&config.listen_status).await?);
     let clock = Clock::new(config.clock_plan.as_deref())?;
     let ledger = Ledger::new(config.ledger, config.token.clone());
@@ -47,19 +42,6 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     tracing::info!(listen = config.listen, "started");
     host::shutdown_signal().await;
     Ok(())
-}
-
-fn tls(config: &Config) -> anyhow::Result<ServerConfig> {
-    let chain = config.certificate_der_hex.iter().map(|der| hex::decode(der).map(CertificateDer::from));
-    let key = PrivatePkcs8KeyDer::from(hex::decode(&config.key_der_hex)?);
-    let mut tls = ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
-        .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_no_client_auth()
-        .with_single_cert(chain.collect::<Result<_, _>>()?, key.into())?;
-    // A resumed session would link one day's check-in to the next.
-    tls.session_storage = Arc::new(NoServerSessionStorage {});
-    tls.send_tls13_tickets = 0;
-    Ok(tls)
 }
 
 fn status(mirror: Mirror) -> Router {

@@ -1,0 +1,60 @@
+//! Keeping servers and phones out of each other's way.
+
+use anyhow::{Result, ensure};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+/// This process's cores, split in two.
+#[derive(Clone, Debug)]
+pub struct Cores {
+    /// For every server process.
+    pub servers: Vec<usize>,
+    /// For the load. It has a thread on each.
+    pub phones: Vec<usize>,
+}
+
+impl Cores {
+    /// Gives the servers `count` cores, or by default two, or one on a machine with fewer than eight.
+    pub fn split(count: Option<usize>) -> Result<Self> {
+        let allowed = sched_getaffinity(None)?;
+        let mut phones: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|cpu| allowed.is_set(*cpu)).collect();
+        let count = count.unwrap_or(if phones.len() < 8 { 1 } else { 2 });
+        ensure!(
+            (1..phones.len()).contains(&count),
+            "there are {} cores here, and servers and phones each need at least one; lower --server-cores",
+            phones.len()
+        );
+        // The last ones, because the first tend to take the machine's interrupts.
+        let servers = phones.split_off(phones.len() - count);
+        Ok(Self { servers, phones })
+    }
+}
+
+/// Keeps the calling thread on `cores`.
+pub(crate) fn pin(cores: &[usize]) -> Result<()> {
+    let mut set = CpuSet::new();
+    cores.iter().for_each(|core| set.set(*core));
+    Ok(sched_setaffinity(None, &set)?)
+}
+
+/// Runs `work` on a new thread with a runtime of its own, kept on `core`.
+pub(crate) fn run_on<T: Send + 'static>(
+    core: usize,
+    work: impl AsyncFnOnce() -> Result<T> + Send + 'static,
+) -> impl Future<Output = Result<T>> {
+    let (done, outcome) = tokio::sync::oneshot::channel();
+    std::thread::spawn(move || {
+        let run = || {
+            pin(&[core])?;
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            tokio::task::LocalSet::new().block_on(&runtime, work())
+        };
+        let _ = done.send(run());
+    });
+    async { outcome.await? }
+}
+
+/// The CPU time that the calling thread has used, in microseconds.
+pub(crate) fn thread_cpu_us() -> f64 {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    time.tv_sec as f64 * 1e6 + time.tv_nsec as f64 / 1e3
+}

@@ -1,0 +1,137 @@
+//! The floor: what bare libraries spend on a check-in that is neither checked, saved nor counted.
+//!
+//! One thread on a server core serves a GET and a POST with hyper and rustls, using the front's certificate and
+//! the sizes of a real check-in, while the phones' cores keep it saturated. For each POST it does the least that
+//! an HPKE open can: one X25519, one HKDF and one AES-GCM.
+
+use std::{
+    cell::Cell,
+    convert::Infallible,
+    rc::Rc,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use aws_lc_rs::{
+    aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey},
+    agreement::{PrivateKey, UnparsedPublicKey, X25519, agree},
+    hkdf::{HKDF_SHA256, Salt},
+};
+use bytes::Bytes;
+use deployment::{Role, read_toml};
+use fleet::https::{Call, Dialer};
+use futures_util::future::try_join_all;
+use http_body_util::{BodyExt, Full};
+use hyper::{Request, Response, body::Incoming, server::conn::http1, service::service_fn};
+use hyper_util::rt::TokioIo;
+use tokio::{net::TcpListener, task::spawn_local, time::sleep};
+use tokio_rustls::TlsAcceptor;
+
+use crate::{
+    Mode, Scenario,
+    cores::{run_on, thread_cpu_us},
+    returning::Sizes,
+    stage::Stage,
+};
+
+const WARM_UP: Duration = Duration::from_millis(500);
+/// The floor is the lowest of these rounds.
+const ROUNDS: u32 = 5;
+const ROUND: Duration = Duration::from_millis(500);
+const CALLERS: usize = 256;
+
+struct Bare {
+    key: PrivateKey,
+    view: Bytes,
+    served: Cell<u64>,
+}
+
+/// CPU microseconds for each check-in.
+pub(crate) async fn floor_us(stage: &Stage, scenario: &Scenario, sizes: Sizes) -> Result<f64> {
+    let (deployment, mode) = (stage.cluster.deployment(), scenario.mode);
+    let front = stage.cluster.with_role(Role::Front).next().context("the cluster has no front")?.node();
+    let config: front::Config = read_toml(&deployment.machine(&front.machine).config(Role::Front))?;
+    let tls = TlsAcceptor::from(Arc::new(config.tls()?));
+    let listener = transport::listen(&format!("{}:0", front.host)).await?.into_std()?;
+    let address = listener.local_addr()?.to_string();
+    let end = Instant::now() + WARM_UP + ROUND * (ROUNDS + 1);
+
+    let server = run_on(scenario.cores.servers[0], async move || {
+        serve(TcpListener::from_std(listener)?, tls, sizes, end).await
+    });
+    let client_tls = deployment.tls()?;
+    let callers = scenario.cores.phones.iter().map(|core| {
+        let (dialer, address, count) =
+            (Dialer::new(&client_tls), address.clone(), CALLERS.div_ceil(scenario.cores.phones.len()));
+        run_on(*core, async move || {
+            try_join_all((0..count).map(|_| call(&dialer, &address, mode, sizes, end))).await
+        })
+    });
+    Ok(tokio::try_join!(server, try_join_all(callers))?.0)
+}
+
+async fn call(dialer: &Dialer, address: &str, mode: Mode, sizes: Sizes, end: Instant) -> Result<()> {
+    let upload: Bytes = (0..sizes.upload).map(|_| rand::random::<u8>()).collect();
+    let mut connection = dialer.open(address).await?;
+    while Instant::now() < end {
+        connection.call(Call::Get("/v1/view/100".into())).await?;
+        connection.call(Call::upload(upload.clone())).await?;
+        if mode == Mode::Direct {
+            connection = dialer.open(address).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn serve(listener: TcpListener, tls: TlsAcceptor, sizes: Sizes, end: Instant) -> Result<f64> {
+    let bare = Rc::new(Bare {
+        key: PrivateKey::generate(&X25519)?,
+        view: vec![0; sizes.view].into(),
+        served: 0.into(),
+    });
+    let server = bare.clone();
+    spawn_local(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            let (tls, bare) = (tls.clone(), server.clone());
+            spawn_local(async move {
+                socket.set_nodelay(true).ok()?;
+                let stream = TokioIo::new(tls.accept(socket).await.ok()?);
+                http1::Builder::new()
+                    .serve_connection(stream, service_fn(|request| bare.answer(request)))
+                    .await
+                    .ok()
+            });
+        }
+    });
+    sleep(WARM_UP).await;
+    let mut lowest = f64::INFINITY;
+    for _ in 0..ROUNDS {
+        let (cpu, served) = (thread_cpu_us(), bare.served.get());
+        sleep(ROUND).await;
+        lowest = lowest.min((thread_cpu_us() - cpu) / (bare.served.get() - served) as f64);
+    }
+    // The callers finish what they have begun.
+    tokio::time::sleep_until((end + ROUND).into()).await;
+    Ok(lowest)
+}
+
+impl Bare {
+    async fn answer(&self, request: Request<Incoming>) -> Result<Response<Full<Bytes>>, Infallible> {
+        let mut body =
+            request.into_body().collect().await.map(|body| body.to_bytes().to_vec()).unwrap_or_default();
+        let Some((peer, sealed)) = body.split_first_chunk_mut::<32>() else {
+            return Ok(Response::new(self.view.clone().into()));
+        };
+        let _ = agree(&self.key, UnparsedPublicKey::new(&X25519, &*peer), (), |shared| {
+            let secret = Salt::new(HKDF_SHA256, &[]).extract(shared);
+            let key =
+                LessSafeKey::new(UnboundKey::from(secret.expand(&[b"key"], &AES_128_GCM).map_err(drop)?));
+            key.open_in_place(Nonce::assume_unique_for_key([0; 12]), Aad::empty(), sealed)
+                .map(drop)
+                .map_err(drop)
+        });
+        self.served.set(self.served.get() + 1);
+        Ok(Response::new(Bytes::from_static(&[0; 17]).into()))
+    }
+}

@@ -1,0 +1,221 @@
+//! Open-loop load from one thread. Arrivals are Poisson and never wait for the servers, and a check-in's latency
+//! runs from when it was due, so a slow server or a slow generator both count against the result.
+
+use std::{
+    cell::RefCell,
+    io,
+    rc::Rc,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use fleet::https::{Call, Connection, Dialer};
+use hdrhistogram::Histogram;
+use protocol::{Catalog, Slot, Slots, Verdict};
+use rand::seq::IndexedRandom;
+use tokio::{
+    sync::{Semaphore, watch},
+    task::JoinSet,
+    time::{sleep, sleep_until, timeout_at},
+};
+use transport::StatusCode;
+
+use crate::{
+    Mode,
+    cores::thread_cpu_us,
+    tally::Tally,
+    traffic::{Sealed, Traffic},
+};
+
+/// A check-in that has not been answered this long after it was due has failed.
+pub(crate) const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// Phones' last checkpoints are spread over this many sizes.
+const SIZES_YESTERDAY: u64 = 50;
+
+/// One thread's share of a trial.
+pub(crate) struct Load {
+    pub mode: Mode,
+    pub dialer: Dialer,
+    pub fronts: Vec<String>,
+    /// Connections kept open, or in [`Mode::Direct`] the most that may be open at once.
+    pub connections: usize,
+    pub catalog: watch::Receiver<Catalog>,
+    pub slots: Slots,
+    pub yesterday: u64,
+    pub traffic: Traffic,
+}
+
+/// What came of some load.
+pub(crate) struct Results {
+    pub offered: u64,
+    /// Told at once to come back later, and so certainly not counted.
+    pub refused: u64,
+    /// In microseconds. A check-in that was not saved counts as [`GIVE_UP_AFTER`].
+    pub latency: Histogram<u64>,
+    /// Of refusals, likewise.
+    pub refusal_latency: Histogram<u64>,
+    /// How many uploads were saved in each millisecond.
+    pub saved_by_ms: Vec<u32>,
+    pub tally: Tally,
+    /// The largest share of a core that any thread of the load used.
+    pub busiest: f64,
+}
+
+/// Load with its connections open.
+pub(crate) struct Ready {
+    load: RefCell<Load>,
+    turns: Semaphore,
+    idle: RefCell<Vec<Connection>>,
+    results: RefCell<Results>,
+}
+
+enum Fate {
+    Saved,
+    Refused,
+    Unknown,
+}
+
+impl Load {
+    pub async fn connect(self) -> Result<Rc<Ready>> {
+        let mut idle = Vec::new();
+        if self.mode == Mode::Pooled {
+            for front in self.fronts.iter().cycle().take(self.connections) {
+                let mut connection = self.dialer.open(front).await?;
+                connection.call(Call::Get(format!("/v1/view/{}", self.yesterday))).await?;
+                idle.push(connection);
+            }
+        }
+        let turns = Semaphore::new(self.connections);
+        Ok(Rc::new(Ready { load: self.into(), turns, idle: idle.into(), results: Results::new().into() }))
+    }
+}
+
+impl Ready {
+    /// Offers `rate` check-ins a second for `seconds` from `start`, and waits for the last to end.
+    pub async fn offer(self: Rc<Self>, start: Instant, rate: f64, seconds: f64) -> Results {
+        let (cpu_before, mut check_ins) = (thread_cpu_us(), JoinSet::new());
+        let gap = || -(1.0 - rand::random::<f64>()).ln() / rate;
+        for at in std::iter::successors(Some(gap()), |at| Some(at + gap())).take_while(|at| *at < seconds) {
+            let due = start + Duration::from_secs_f64(at);
+            if due > Instant::now() {
+                sleep_until(due.into()).await;
+            }
+            check_ins.spawn_local(self.clone().check_in(start, due));
+            while check_ins.try_join_next().is_some() {}
+        }
+        check_ins.join_all().await;
+        Results {
+            busiest: (thread_cpu_us() - cpu_before) / 1e6 / seconds,
+            ..self.results.replace(Results::new())
+        }
+    }
+
+    async fn check_in(self: Rc<Self>, start: Instant, due: Instant) {
+        let mut upload = None;
+        let attempts = async {
+            let _turn = self.turns.acquire().await;
+            for number in 0.. {
+                match self.attempt(&mut upload).await {
+                    Ok(Fate::Saved) => return Fate::Saved,
+                    Ok(Fate::Refused) if number == 0 => return Fate::Refused,
+                    _ => sleep(RETRY_PAUSE).await,
+                }
+            }
+            Fate::Unknown
+        };
+        let fate = timeout_at((due + GIVE_UP_AFTER).into(), attempts).await.unwrap_or(Fate::Unknown);
+        let (results, took) = (&mut *self.results.borrow_mut(), due.elapsed().as_micros() as u64);
+        results.offered += 1;
+        results.latency += if matches!(fate, Fate::Saved) { took } else { GIVE_UP_AFTER.as_micros() as u64 };
+        match (fate, &upload) {
+            (Fate::Saved, Some(upload)) => {
+                results.note_saved(start.elapsed().as_millis() as usize, 1);
+                results.tally.add(upload, true);
+            }
+            (Fate::Refused, _) => {
+                results.refused += 1;
+                results.refusal_latency += took;
+            }
+            (_, Some(upload)) => results.tally.add(upload, false),
+            (_, None) => {}
+        }
+    }
+
+    /// A view and then the upload, or for a retry just the same upload.
+    async fn attempt(&self, upload: &mut Option<Sealed>) -> io::Result<Fate> {
+        let kept = self.idle.borrow_mut().pop();
+        let mut connection = match kept {
+            Some(connection) => connection,
+            None => self.open().await?,
+        };
+        let mut reply = None;
+        if upload.is_none() {
+            let since = self.load.borrow().yesterday + rand::random_range(0..SIZES_YESTERDAY);
+            let view = reply.insert(connection.call(Call::Get(format!("/v1/view/{since}"))).await?);
+            *upload = (view.status == StatusCode::OK).then(|| self.seal());
+        }
+        if let Some(upload) = upload {
+            reply = Some(connection.call(Call::upload(upload.bytes.clone())).await?);
+        }
+        if self.load.borrow().mode == Mode::Pooled {
+            self.idle.borrow_mut().push(connection);
+        }
+        let body = reply.expect("one request or the other was made").body;
+        Ok(match upload.as_ref().and_then(|upload| upload.receipt_key.check(&body)) {
+            Some(Verdict::Saved) => Fate::Saved,
+            None if body.windows(12).any(|word| word == b"\"overloaded\"") => Fate::Refused,
+            _ => Fate::Unknown,
+        })
+    }
+
+    async fn open(&self) -> io::Result<Connection> {
+        let (dialer, front) = {
+            let load = self.load.borrow();
+            (load.dialer.clone(), load.fronts.choose(&mut rand::rng()).cloned().unwrap_or_default())
+        };
+        dialer.open(&front).await
+    }
+
+    fn seal(&self) -> Sealed {
+        let Load { catalog, slots, traffic, .. } = &mut *self.load.borrow_mut();
+        let (offer, slot) = {
+            let catalog = catalog.borrow();
+            let slot = Slot::at(catalog.position().time()).min(Slot(slots.end.0 - 1));
+            (Arc::clone(catalog.current_offer(slot).expect("offers are logged a day ahead")), slot)
+        };
+        traffic.next(&offer, slot)
+    }
+}
+
+impl Results {
+    pub fn new() -> Self {
+        let histogram = || Histogram::new(3).expect("three digits are allowed");
+        let (latency, refusal_latency) = (histogram(), histogram());
+        Self {
+            offered: 0,
+            refused: 0,
+            latency,
+            refusal_latency,
+            saved_by_ms: vec![],
+            tally: Tally::default(),
+            busiest: 0.0,
+        }
+    }
+
+    pub fn absorb(&mut self, other: Self) {
+        self.offered += other.offered;
+        self.refused += other.refused;
+        self.latency += other.latency;
+        self.refusal_latency += other.refusal_latency;
+        other.saved_by_ms.iter().enumerate().for_each(|(ms, saved)| self.note_saved(ms, *saved));
+        self.tally.absorb(other.tally);
+        self.busiest = self.busiest.max(other.busiest);
+    }
+
+    fn note_saved(&mut self, ms: usize, count: u32) {
+        self.saved_by_ms.resize(self.saved_by_ms.len().max(ms + 1), 0);
+        self.saved_by_ms[ms] += count;
+    }
+}

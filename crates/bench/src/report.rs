@@ -1,0 +1,114 @@
+//! What is reported.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use serde::Serialize;
+
+use crate::load::Results;
+
+/// The result of one scenario.
+#[derive(Clone, Debug, Serialize)]
+pub struct Measured {
+    /// The last, full-length trial.
+    #[serde(flatten)]
+    pub trial: Trial,
+    /// The cores that all the servers shared.
+    pub server_cores: usize,
+    /// `checkins_per_s` over `server_cores`.
+    pub checkins_per_s_per_core: f64,
+    /// What bare libraries spend on one GET, one POST and one HPKE open.
+    pub floor_us: f64,
+    /// `cpu_us_per_checkin` over `floor_us`.
+    pub ratio: f64,
+    /// What a real phone that was last seen a day ago spends.
+    pub phone: PhoneCost,
+    /// Every trial of the search, in order: the rate offered and its p99 in milliseconds.
+    pub tried: Vec<(f64, f64)>,
+}
+
+/// The cost of one check-in to a phone.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct PhoneCost {
+    /// Paths and bodies, both ways. HTTP's headers add about 300.
+    pub bytes: usize,
+    /// Above TLS.
+    pub round_trips: u32,
+    /// In the phone library, with nothing remembered but what it had stored.
+    pub cpu_us: f64,
+}
+
+/// What one trial showed.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Trial {
+    /// The rate of arrivals.
+    pub offered_per_s: f64,
+    /// Check-ins saved each second, until the last receipt.
+    pub checkins_per_s: f64,
+    /// From scheduled arrival to receipt. A check-in that was not saved counts as five seconds.
+    pub p50_ms: f64,
+    /// Likewise.
+    pub p99_ms: f64,
+    /// Likewise.
+    pub max_ms: f64,
+    /// The longest time without a receipt.
+    pub longest_gap_ms: usize,
+    /// Check-ins that were saved.
+    pub saved: u64,
+    /// Check-ins that were told to come back later.
+    pub refused: u64,
+    /// How soon they were told.
+    pub refusal_p99_ms: f64,
+    /// Check-ins that got neither answer.
+    pub unanswered: u64,
+    /// Of every server process, from the first arrival to the last release.
+    pub cpu_us_per_checkin: f64,
+    /// The same, by role.
+    pub cpu_us_by_role: BTreeMap<&'static str, f64>,
+    /// Released numbers that had to match the tally exactly, and did. The rest were within their noise.
+    pub exact_numbers: u64,
+    /// From the last close in the ledger to having read every release.
+    pub close_to_release_ms: u64,
+    /// How long a wiped replica took to vote again.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rejoin_s: Option<f64>,
+    /// The most memory that any aggregator held.
+    pub replica_peak_mb: u64,
+    /// The most memory that any front held.
+    pub front_peak_mb: u64,
+    /// The share of its core that the busiest thread of phones used. Near 1, the phones were the limit.
+    pub phones_busy: f64,
+}
+
+impl Trial {
+    pub(crate) fn of(
+        results: &Results,
+        rate: f64,
+        seconds: f64,
+        cpu: BTreeMap<&'static str, Duration>,
+    ) -> Self {
+        let saved: u64 = results.saved_by_ms.iter().map(|saved| u64::from(*saved)).sum();
+        let each = |used: Duration| used.as_secs_f64() * 1e6 / saved.max(1) as f64;
+        let ms = |quantile| results.latency.value_at_quantile(quantile) as f64 / 1e3;
+        Self {
+            offered_per_s: rate,
+            checkins_per_s: (saved as f64 / seconds.max(results.saved_by_ms.len() as f64 / 1e3)).round(),
+            p50_ms: ms(0.5),
+            p99_ms: ms(0.99),
+            max_ms: ms(1.0),
+            longest_gap_ms: results
+                .saved_by_ms
+                .split(|saved| *saved > 0)
+                .map(<[u32]>::len)
+                .max()
+                .unwrap_or(0),
+            saved,
+            refused: results.refused,
+            refusal_p99_ms: results.refusal_latency.value_at_quantile(0.99) as f64 / 1e3,
+            unanswered: results.offered - saved - results.refused,
+            cpu_us_per_checkin: each(cpu.values().sum()),
+            cpu_us_by_role: cpu.into_iter().map(|(role, used)| (role, each(used))).collect(),
+            phones_busy: results.busiest,
+            ..Self::default()
+        }
+    }
+}

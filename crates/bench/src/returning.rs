@@ -1,0 +1,53 @@
+//! One real phone, which knows the jobs and was last seen a day ago, and what its check-in costs it.
+
+use anyhow::{Context, Result};
+use fleet::https::{Connection, Dialer};
+use phone::{Config, Limits, MemoryStorage, Phone, Step};
+
+use crate::{cores::thread_cpu_us, report::PhoneCost, stage::Stage};
+
+/// The bodies of a check-in, in bytes.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Sizes {
+    pub view: usize,
+    pub upload: usize,
+}
+
+/// The phone reads the ledger, a day's worth of entries is logged, and the phone checks in.
+pub(crate) async fn returning_phone(stage: &Stage) -> Result<(PhoneCost, Sizes)> {
+    let deployment = stage.cluster.deployment();
+    let mut connection = Dialer::new(&*deployment.tls()?).open(&deployment.fronts()?[0]).await?;
+    let mut phone =
+        Phone::open(Config::new(deployment.trust()?, Limits::for_tests()), MemoryStorage::default())?;
+    let step = phone.refresh(stage.slots.start.time())?;
+    run(&mut phone, step, &mut connection).await?;
+
+    stage.log_a_day().await?;
+    let now = stage.catalog.borrow().position().time();
+    let step = phone.check_in(now)?;
+    run(&mut phone, step, &mut connection).await.context("a real phone cannot check in")
+}
+
+async fn run(
+    phone: &mut Phone<MemoryStorage>,
+    mut step: Step,
+    connection: &mut Connection,
+) -> Result<(PhoneCost, Sizes)> {
+    let (mut cost, mut sizes) = (PhoneCost { bytes: 0, round_trips: 0, cpu_us: 0.0 }, Sizes::default());
+    while let Step::Send(requests) = step {
+        let mut responses = Vec::new();
+        for request in requests {
+            let sent = request.body.as_ref().map_or(0, |body| body.len());
+            cost.bytes += request.path.len() + sent;
+            let reply = connection.call(request.into()).await?;
+            cost.bytes += reply.body.len();
+            sizes = Sizes { view: sizes.view.max(reply.body.len()), upload: sizes.upload.max(sent) };
+            responses.push(reply.for_phone());
+        }
+        let before = thread_cpu_us();
+        step = phone.resume(responses)?;
+        cost.cpu_us += thread_cpu_us() - before;
+        cost.round_trips += 1;
+    }
+    Ok((cost, sizes))
+}

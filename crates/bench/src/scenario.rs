@@ -1,0 +1,91 @@
+//! What is measured.
+
+use anyhow::{Context, Result};
+use fleet::workload::Workload;
+use serde::Serialize;
+
+use crate::Cores;
+
+/// The source of the jobs, and of how phones and warnings are distributed.
+const PEAK: &str = include_str!("../../../workloads/peak.toml");
+
+/// The conditions of a measurement.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// How check-ins arrive.
+    pub mode: Mode,
+    /// Where servers and phones run.
+    pub cores: Cores,
+    /// Check-ins offered each second. `None` searches for the highest rate that holds the p99.
+    pub rate: Option<f64>,
+    /// How long the reported trial lasts.
+    pub seconds: f64,
+    /// Real seconds in a simulated hour, and so between slot closes.
+    pub hour_s: f64,
+    /// Copies of each of the 20 jobs.
+    pub job_copies: u32,
+    /// Whether every check-in falls in one cohort.
+    pub hot: bool,
+    /// Whether one of the jobs has a million cohorts.
+    pub million_cohorts: bool,
+    /// Uploads that the trial's slots hold before it begins.
+    pub ids: u64,
+    /// What goes wrong.
+    pub fault: Option<Fault>,
+    /// Groups of three aggregators.
+    pub groups: u8,
+    /// Fronts.
+    pub fronts: u8,
+}
+
+/// How check-ins reach a front.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Mode {
+    /// Each on a new TCP and TLS connection.
+    Direct,
+    /// Over long-lived connections, as from a relay or a CDN.
+    Pooled,
+}
+
+/// What happens to the first group. All but the first strike a third of the way through.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Fault {
+    /// A follower is dead throughout.
+    ReplicaDown,
+    /// The leader is killed.
+    KillLeader,
+    /// The leader is frozen with its sockets open.
+    PauseLeader,
+    /// A follower restarts with an empty disk.
+    WipeFollower,
+}
+
+impl Scenario {
+    /// The peak workload, with a fresh seed, bent to this scenario for a trial of `seconds`.
+    pub(crate) fn workload(&self, seconds: f64) -> Result<Workload> {
+        let mut file: toml::Table = PEAK.parse()?;
+        let days = seconds / self.hour_s / 24.0;
+        let seed = rand::random::<u32>();
+        file.extend(
+            format!("seed = {seed}\ndays = {days:?}\nphase = [{{ duration_s = {seconds:?}, rate = 1 }}]")
+                .parse::<toml::Table>()?,
+        );
+        if self.million_cohorts {
+            array(&mut file, "dimension")?
+                .push(toml::toml! { name = "site" cardinality = 1_000_000 zipf = 0.8 }.into());
+            array(&mut file, "job")?[0] =
+                toml::toml! { group_by = ["site"] k = 1 window_h = 4 audit = true }.into();
+        }
+        for job in array(&mut file, "job")?.iter_mut().filter_map(toml::Value::as_table_mut) {
+            job.insert("count".into(), self.job_copies.into());
+        }
+        Workload::parse(&file.to_string())
+    }
+}
+
+fn array<'a>(file: &'a mut toml::Table, key: &str) -> Result<&'a mut Vec<toml::Value>> {
+    file.get_mut(key)
+        .and_then(toml::Value::as_array_mut)
+        .with_context(|| format!("the workload has no {key}"))
+}

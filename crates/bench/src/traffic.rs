@@ -1,0 +1,77 @@
+//! Fresh uploads, drawn from a workload's phones and warnings.
+//!
+//! These are not whole phones: they check their receipts, but take the offer on trust, so that a few cores can
+//! stand for millions of phones. The servers see the same requests.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use bytes::Bytes;
+use fleet::{
+    chance::{Dice, Purpose, dice},
+    population::Population,
+    workload::Workload,
+};
+use protocol::{Cell, CheckedJob, CheckedOffer, Hash, Header, ReceiptKey, Rows, Slot, seal};
+use rand::{RngExt, seq::IndexedRandom};
+
+/// One thread's source of uploads.
+pub(crate) struct Traffic {
+    workload: Arc<Workload>,
+    population: Population,
+    dice: Dice,
+    trust: Hash,
+    hot: bool,
+}
+
+/// An upload, and what it should add to the releases.
+pub(crate) struct Sealed {
+    pub bytes: Bytes,
+    pub receipt_key: ReceiptKey,
+    pub slot: Slot,
+    /// Each with its job's id.
+    pub cells: Vec<(Hash, Cell)>,
+}
+
+impl Traffic {
+    pub fn new(workload: Arc<Workload>, trust: Hash, hot: bool) -> Result<Self> {
+        let dice = dice(&workload, Purpose::Warnings, rand::random::<u32>().into());
+        Ok(Self { population: Population::new(&workload)?, workload, dice, trust, hot })
+    }
+
+    pub fn next(&mut self, offer: &CheckedOffer, slot: Slot) -> Sealed {
+        let mut phone = [self.population.phone(&self.workload, self.dice.random()).row];
+        let mut warnings = self.population.warnings(&phone[0], &self.workload.warnings, &mut self.dice);
+        if self.hot {
+            phone.iter_mut().chain(&mut warnings).for_each(|row| row.fill(0));
+        }
+        let mut all_cells = Vec::new();
+        let record = offer.layout().pack(|job| {
+            let cells = self.cells(job, if job.rows == Rows::CheckIns { &phone } else { &warnings });
+            all_cells.extend(cells.iter().map(|cell| (job.id(), cell.clone())));
+            cells
+        });
+        let key = offer.keys().choose(&mut self.dice).expect("a checked offer has a key").public;
+        let sealed = seal(&self.trust, &Header { offer: offer.id(), key, slot }, &record, &rand::random());
+        let (bytes, receipt_key) = sealed.expect("an aggregator's key has full order");
+        Sealed { bytes: bytes.into(), receipt_key, slot, cells: all_cells }
+    }
+
+    /// The first cohorts that `rows` touch, within the job's bounds.
+    fn cells(&self, job: &CheckedJob, rows: &[Vec<u64>]) -> Vec<Cell> {
+        let mut cells: Vec<Cell> = Vec::new();
+        for row in rows {
+            let column = |name| self.workload.dimension_named(name).expect("the job came from the workload");
+            let positions: Vec<_> =
+                job.dimensions.iter().map(|dimension| row[column(&dimension.column)]).collect();
+            let cohort = job.cohort(&positions);
+            if !cells.iter().any(|cell| cell.cohort == cohort) && cells.len() < job.max_cohorts as usize {
+                cells.push(Cell { cohort, counts: vec![0; job.counters.len()] });
+            }
+            let counts =
+                cells.iter_mut().filter(|cell| cell.cohort == cohort).flat_map(|cell| &mut cell.counts);
+            counts.zip(&job.counters).for_each(|(count, counter)| *count = counter.cap.min(*count + 1));
+        }
+        cells
+    }
+}
