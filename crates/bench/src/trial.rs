@@ -100,8 +100,8 @@ fn load(stage: &Stage, scenario: &Scenario, workload: &Arc<Workload>, rate: f64)
     let deployment = stage.cluster.deployment();
     let seconds =
         if scenario.mode == Mode::Pooled && scenario.fault.is_none() { CONNECTION_SECONDS } else { 1.0 };
-    // Each front takes 32,768 connections, and one address has fewer ports than that to dial from.
-    let connections = (rate * seconds).min(24_000.0 * f64::from(scenario.fronts));
+    // A front gives at most half of its descriptors to connections, and ours are limited alike.
+    let connections = (rate * seconds).min(0.45 * transport::raise_file_limit().min(50_000) as f64);
     Ok(Load {
         mode: scenario.mode,
         dialer: Dialer::new(&*deployment.tls()?),
