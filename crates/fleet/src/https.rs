@@ -5,7 +5,7 @@ use std::{
     io,
     pin::Pin,
     sync::{
-        Arc, Mutex,
+        Arc, LazyLock, Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     task::{Context, Poll},
@@ -22,11 +22,12 @@ use hyper::{
 };
 use hyper_util::rt::TokioIo;
 use phone::{Outcome, Phone, Refusal, Step, Storage};
+use rustix::process::{Resource, getrlimit};
 use rustls::{ClientConfig, client::Resumption, pki_types::ServerName};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
-    sync::Semaphore,
+    sync::{Semaphore, SemaphorePermit},
     task::JoinHandle,
     time::{Instant, timeout, timeout_at},
 };
@@ -36,6 +37,13 @@ const MAX_ANSWER_BYTES: usize = 64 << 20;
 
 /// A slow body leaves in this many pieces.
 const SLOW_PIECES: u32 = 10;
+
+/// An overloaded front makes phones pile up. They wait for one of these, within their timeout, so that the
+/// simulator still has files with which to restart a node.
+static SOCKETS: LazyLock<Semaphore> = LazyLock::new(|| {
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 28);
+    Semaphore::new((files - files / 8) as usize)
+});
 
 /// Opens connections, and counts their bytes.
 #[derive(Clone)]
@@ -115,6 +123,7 @@ impl Dialer {
         &self,
         address: &str,
     ) -> io::Result<impl AsyncRead + AsyncWrite + Send + Unpin + use<>> {
+        let _permit = SOCKETS.acquire().await.map_err(io::Error::other)?;
         let socket = TcpStream::connect(address).await?;
         let (local, peer) = (socket.local_addr()?, socket.peer_addr()?);
         // A closed local port, dialled often enough, ends up connected to itself and cannot be listened on.
@@ -128,7 +137,7 @@ impl Dialer {
         socket.set_nodelay(true)?;
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
         let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-        self.tls.connect(name, Counted { socket, bytes: self.bytes.clone() }).await
+        self.tls.connect(name, Counted { socket, bytes: self.bytes.clone(), _permit }).await
     }
 
     /// A connection to `address`, which is `host:port`.
@@ -298,6 +307,7 @@ fn paced(body: Bytes, spread: Duration) -> UnsyncBoxBody<Bytes, Infallible> {
 struct Counted {
     socket: TcpStream,
     bytes: Arc<AtomicU64>,
+    _permit: SemaphorePermit<'static>,
 }
 
 impl AsyncRead for Counted {
