@@ -1,6 +1,6 @@
 //! TCP proxies on the links between servers, which can cut a node off.
 
-use std::{collections::BTreeSet, net::SocketAddr};
+use std::{collections::BTreeSet, net::SocketAddr, sync::LazyLock};
 
 use anyhow::Result;
 use tokio::{
@@ -9,14 +9,24 @@ use tokio::{
         TcpListener, TcpStream,
         tcp::{OwnedReadHalf, OwnedWriteHalf},
     },
+    runtime::{Builder, Runtime},
     sync::watch,
     task::JoinSet,
 };
 
 const BUFFER_BYTES: usize = 32 << 10;
+const THREADS: usize = 4;
 
 /// The most connections that one link holds while it is cut. Later ones are reset.
 const MAX_HELD: usize = 256;
+
+/// Links have threads of their own. On the phones' threads, a storm of retries would cut the servers off from
+/// each other, and so keep up the outage that caused it.
+static NETWORK: LazyLock<Runtime> = LazyLock::new(|| {
+    let network =
+        Builder::new_multi_thread().worker_threads(THREADS).thread_name("links").enable_all().build();
+    network.expect("the system can start threads")
+});
 
 /// Every proxied link. Dropping it closes them all.
 #[derive(Default)]
@@ -40,6 +50,7 @@ impl Links {
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
         let gate = Gate { isolated: self.isolated.subscribe(), cut_by };
+        let _on_the_network = NETWORK.enter();
         self.proxies.spawn(accept(TcpListener::from_std(listener)?, target, gate));
         Ok(address)
     }
