@@ -3,6 +3,7 @@
 mod bench;
 mod build;
 mod check;
+mod demo;
 mod fleet;
 mod init;
 mod job;
@@ -24,6 +25,8 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(name = "tally", version)]
 enum Command {
+    /// See it all work: a cluster, a day of phones, a crash and a cheat
+    Demo(demo::Args),
     /// Make a deployment: its keys, and a folder for each machine
     Init(init::Args),
     /// Run a deployment's machines here, until Ctrl-C
@@ -59,6 +62,7 @@ enum Command {
 #[tokio::main]
 async fn main() -> ExitCode {
     let outcome = match Command::parse() {
+        Command::Demo(args) => demo::run(args).await,
         Command::Init(args) => init::run(args),
         Command::Up(args) => up::run(args).await,
         Command::Status(args) => status::run(args).await,

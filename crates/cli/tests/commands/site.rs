@@ -100,6 +100,7 @@ impl Site {
         let mut command = Command::new(TALLY);
         let word = |word: &str| word.strip_prefix('@').map_or(word.into(), repository);
         command.args(line.split(' ').map(word)).current_dir(&self.folder);
+        command.env("TMPDIR", self.folder.path());
         command.env_remove("TALLY_DIR").env_remove("TALLY_TOKEN");
         command
     }

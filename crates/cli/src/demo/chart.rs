@@ -1,0 +1,69 @@
+//! Warnings by region and model version, drawn in text.
+
+use console::{Style, style};
+use front::api::{Estimate, ReleaseReport};
+use protocol::Value;
+
+use super::{
+    crowd::{REGIONS, Truth, VERSIONS},
+    screen::{MARGIN, grouped},
+};
+use crate::output::table;
+
+const BAR_WIDTH: i64 = 34;
+/// After `uploads`.
+const WARNINGS_COLUMN: usize = 1;
+
+/// A bar for each cohort, ending in its interval.
+pub fn bars(report: &ReleaseReport, truth: &Truth) -> String {
+    let highs = report.rows.iter().filter_map(|row| row.estimates.get(WARNINGS_COLUMN)).map(|it| it.high);
+    let most = highs.max().unwrap_or_default().max(1);
+    let heading = format!("{:<14}{:<6}{:>11}{:>7}", "region", "model", "warnings", "true");
+    let mut lines = vec![format!("{MARGIN}{}", style(heading).dim())];
+    for (region, _) in REGIONS {
+        for (version, colour) in VERSIONS.into_iter().zip([Style::new().blue(), Style::new().cyan()]) {
+            let (found, label) = (warnings(report, region, version), if version == 1 { region } else { "" });
+            let exact = style(grouped(truth.warnings(region, version))).dim();
+            let picture = match found {
+                Some(estimate) => colour.apply_to(bar(estimate, most)),
+                None => style("too few phones: unknown, not zero".to_owned()).dim(),
+            };
+            lines.push(format!("{MARGIN}{label:<14}v{version:<5}{:>11}{exact:>7}  {picture}", cell(found)));
+        }
+    }
+    lines.join("\n")
+}
+
+/// The same numbers, a region to a line.
+pub fn grid(report: &ReleaseReport) -> String {
+    let row = |(region, _): (&str, _)| {
+        let cells = VERSIONS.map(|version| format!("{:>11}", cell(warnings(report, region, version))));
+        [region.to_owned()].into_iter().chain(cells).collect()
+    };
+    let heading =
+        ["region".to_owned()].into_iter().chain(VERSIONS.map(|v| format!("{:>11}", format!("model v{v}"))));
+    let table = table(heading.collect::<Vec<_>>(), REGIONS.map(row));
+    let line =
+        |(number, line)| format!("{MARGIN}{}", if number == 0 { style(line).dim() } else { style(line) });
+    table.lines().enumerate().map(line).collect::<Vec<_>>().join("\n")
+}
+
+/// `None` if the cohort was withheld.
+fn warnings(report: &ReleaseReport, region: &str, version: u32) -> Option<Estimate> {
+    let labels = [Value::Name(region.into()), Value::Integer(version.into())];
+    report.rows.iter().find(|row| row.labels == labels)?.estimates.get(WARNINGS_COLUMN).copied()
+}
+
+fn cell(estimate: Option<Estimate>) -> String {
+    estimate.map_or("withheld".into(), |Estimate { value, high, .. }| {
+        format!("{}{} ± {}", if value < 0 { "-" } else { "" }, grouped(value.unsigned_abs()), high - value)
+    })
+}
+
+/// The interval's half-width is rounded up to whole characters.
+fn bar(Estimate { value, high, .. }: Estimate, most: i64) -> String {
+    let centre = value * BAR_WIDTH / most;
+    let half = ((high - value) * BAR_WIDTH + most - 1) / most;
+    let (from, to) = ((centre - half).max(0), centre + half);
+    format!("{}├{}┤", "━".repeat(from as usize), "─".repeat((to - from - 1).max(0) as usize))
+}

@@ -1,0 +1,148 @@
+//! The demo's cluster. Its trust configuration is a production one; only its clock is ours.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use deployment::{Binaries, Cluster, Deployment, Loopback, Options, Shape, Topology, init};
+use front::api::{self, Role};
+use host::{Clock, ClockPlan, Leg, real_ms};
+use protocol::{Day, Entry, GRACE_SECONDS, Hash, Job, Slot};
+use tokio::time::sleep;
+
+use super::crowd::VERSIONS;
+use crate::job_file::JobFile;
+
+/// The first is the one that is charted.
+const JOBS: [&str; 3] = [
+    include_str!("jobs/warnings-by-region.toml"),
+    include_str!("jobs/what-people-did.toml"),
+    include_str!("jobs/phones-by-region.toml"),
+];
+
+/// Ample for two busy cores.
+const PATIENCE: Duration = Duration::from_secs(120);
+const PAUSE: Duration = Duration::from_millis(25);
+/// The clock runs this fast for this long after each jump, so that the ledger soon has the new time witnessed.
+const RUSH_SPEED: u64 = 1200;
+const RUSH_SECONDS: u64 = 2;
+
+pub struct Stage {
+    pub cluster: Cluster,
+    pub reader: api::Client,
+    pub clock: Clock,
+    /// Yesterday, so that no time in the story lies in the future.
+    pub day: Day,
+    pub jobs: Vec<Job>,
+    plan: PathBuf,
+    _loopback: Loopback,
+}
+
+impl Stage {
+    /// Starts every node, with the clock standing at the day's first midnight.
+    pub async fn start(folder: &Path) -> Result<Self> {
+        let (loopback, plan) = (Loopback::reserve()?, folder.join("clock.json"));
+        let day = Day(Slot::at(Clock::system().now()).day().0.saturating_sub(1));
+        let midnight = day.slots().start;
+        ClockPlan::starting_now(midnight.time(), 0.0).write(&plan)?;
+        let topology =
+            Topology { name: "demo".into(), ..Topology::local(Shape::default(), &loopback.address()) };
+        let options = Options { clock_plan: Some(plan.clone()), ..Options::default() };
+        let deployment = init(&topology, folder.join("cluster"), options)?;
+        let compile = |text| toml::from_str::<JobFile>(text)?.compile(midnight);
+        let stage = Self {
+            reader: deployment.api(Role::Reader)?,
+            cluster: Cluster::start(deployment, Binaries::current()?)?,
+            clock: Clock::follow(&plan)?,
+            jobs: JOBS.into_iter().map(compile).collect::<Result<_>>()?,
+            day,
+            plan,
+            _loopback: loopback,
+        };
+        stage.wait_until_ready().await.map(|()| stage)
+    }
+
+    pub async fn wait_until_ready(&self) -> Result<()> {
+        self.cluster.wait_until_ready(PATIENCE).await
+    }
+
+    /// Logs the models, the jobs and the build.
+    pub async fn publish(&self) -> Result<()> {
+        let (publisher, engineer) =
+            (self.deployment().api(Role::Publisher)?, self.deployment().api(Role::Engineer)?);
+        for version in VERSIONS {
+            let files = classifier::shipped(version).context("a model is missing")?;
+            patiently("publish a model", async || {
+                Ok(publisher.publish_model(version, files.clone()).await?)
+            })
+            .await?;
+        }
+        for job in &self.jobs {
+            patiently("create a job", async || Ok(engineer.create_job(job).await?)).await?;
+        }
+        patiently("publish the build", async || self.cluster.publish_build("demo").await).await?;
+        self.cluster.wait_for_offer(PATIENCE).await
+    }
+
+    /// Moves the clock to `slot`, where it stays until it is moved again, and waits for the witnesses to say so.
+    /// The day thus goes as fast as the machine can take it.
+    pub async fn begin(&self, slot: Slot) -> Result<()> {
+        self.jump(slot.time(), 0.0)?;
+        let witnessed = async || {
+            ensure!(
+                self.reader.time().await?.witnessed_time >= slot.time(),
+                "the witnesses' time stands still"
+            );
+            Ok(())
+        };
+        patiently("begin the next hour", witnessed).await
+    }
+
+    /// Moves the clock past the day's grace. From there it goes on at the usual pace.
+    pub fn end_day(&self) -> Result<()> {
+        self.jump(self.day.slots().end.time() + GRACE_SECONDS, 1.0)
+    }
+
+    pub fn deployment(&self) -> &Deployment {
+        self.cluster.deployment()
+    }
+
+    /// The honest aggregator's binary.
+    pub fn binary(&self) -> Result<Vec<u8>> {
+        let path = Binaries::current()?.aggregator;
+        fs::read(&path).with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// Its measurement.
+    pub fn build(&self) -> Result<Hash> {
+        Ok(Hash::of(&self.binary()?))
+    }
+
+    pub fn warnings_job(&self) -> Hash {
+        Entry::Job(self.jobs[0].clone()).id()
+    }
+
+    fn jump(&self, protocol_s: u64, then_speed: f64) -> Result<()> {
+        let rush = Leg { from_real_ms: real_ms(), protocol_s, speed: RUSH_SPEED as f64 };
+        let then = Leg {
+            from_real_ms: rush.from_real_ms + 1000 * RUSH_SECONDS,
+            protocol_s: protocol_s + RUSH_SPEED * RUSH_SECONDS,
+            speed: then_speed,
+        };
+        ClockPlan { legs: vec![rush, then] }.write(&self.plan)
+    }
+}
+
+/// Repeats `step` until it works, or far too long has passed.
+pub async fn patiently<T, F: Future<Output = Result<T>>>(what: &str, step: impl Fn() -> F) -> Result<T> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match step().await {
+            Err(_) if Instant::now() < deadline => sleep(PAUSE).await,
+            outcome => return outcome.with_context(|| format!("cannot {what}")),
+        }
+    }
+}
