@@ -1,0 +1,85 @@
+//! Every action and role.
+
+use checker::history::Event;
+
+use crate::run::{Run, SMALL};
+
+fn run(faults: &str, options: &str) -> Run {
+    let phases =
+        "days = 0.5\ndrain_s = 15\nphase = [{ duration_s = 18, rate = 40 }]\nanalysts = { rate = 5 }";
+    Run::of(&format!("{SMALL}\n{phases}\nfault = [{faults}]"), options)
+}
+
+fn sizes(run: &Run) -> Vec<usize> {
+    run.victims().iter().map(Vec::len).collect()
+}
+
+fn lost_a_majority(run: &Run) -> bool {
+    run.any(|event| matches!(event, Event::Fault(fault) if fault.majority_of_disks_lost))
+}
+
+#[test]
+fn nodes_are_killed_and_paused() {
+    let run = run(
+        r#"{ at_s = 1, action = "kill", role = "aggregator-leader", for_s = 2 },
+        { at_s = 2, action = "pause", role = "ledger-leader", for_s = 2 },
+        { at_s = 3, action = "kill", role = "witness", for_s = 1000 },
+        { at_s = 5, action = "kill", role = "front", for_s = 2 },
+        { at_s = 6, action = "kill", role = "ledger-follower", for_s = 1 },
+        { at_s = 7, action = "kill", role = "aggregator-leader", for_s = 1, when = "release" },
+        { at_s = 13, action = "pause", role = "aggregator-follower", count = 2, for_s = 2 },"#,
+        "--fronts 2 --replicas 5",
+    );
+    assert_eq!(sizes(&run), [1, 1, 1, 1, 1, 1, 2]);
+    assert_eq!(run.count("/releases/released"), run.sum("/releases"));
+}
+
+#[test]
+fn nodes_are_cut_off() {
+    let run = run(
+        r#"{ at_s = 1, action = "isolate", role = "aggregator-leader", for_s = 3 },
+        { at_s = 3, action = "isolate", role = "ledger-leader", for_s = 3 },
+        { at_s = 7, action = "isolate", role = "witness", count = 2, for_s = 2 },
+        { at_s = 10, action = "isolate", role = "aggregator", count = 2, for_s = 3 },
+        { at_s = 14, action = "isolate", role = "front", for_s = 3 },"#,
+        "",
+    );
+    assert_eq!(sizes(&run), [1, 1, 2, 2, 1]);
+    assert!(run.count("/promises/P5/checked") > 0);
+    assert!(run.count("/longest_stall_ms") >= 2000, "receipts came without a quorum, or a front's help");
+}
+
+#[test]
+fn nodes_return_with_empty_and_old_disks() {
+    let run = run(
+        r#"{ at_s = 2, action = "wipe-disk", role = "aggregator-leader", for_s = 1 },
+        { at_s = 3, action = "restore-old-disk", role = "ledger-leader", for_s = 1, age_s = 2 },
+        { at_s = 5, action = "wipe-disk", role = "witness", for_s = 1 },
+        { at_s = 13, action = "restore-old-disk", role = "aggregator", for_s = 1, age_s = 12 },
+        { at_s = 14, action = "wipe-disk", role = "ledger", for_s = 1 },"#,
+        "",
+    );
+    assert_eq!(sizes(&run), [1; 5]);
+    assert!(run.count("/promises/P6/checked") > 0);
+}
+
+#[test]
+fn everything_is_killed_at_once() {
+    let run = run(
+        r#"{ at_s = 2, action = "kill-all", role = "aggregator", for_s = 1 },
+        { at_s = 6, action = "kill-all", role = "ledger", for_s = 1 },
+        { at_s = 10, action = "pause", role = "all", for_s = 3 },
+        { at_s = 11, action = "kill-all", role = "all", for_s = 1 },"#,
+        "",
+    );
+    assert_eq!(sizes(&run), [3, 3, 11, 11]);
+    assert!(!lost_a_majority(&run));
+    assert_eq!(run.count("/releases/lost"), 0);
+}
+
+#[test]
+fn a_lost_majority_loses_windows_and_releases_nothing_wrong() {
+    let run = run(r#"{ at_s = 8, action = "wipe-disk", role = "aggregator", count = 3, for_s = 1 }"#, "");
+    assert!(lost_a_majority(&run));
+    assert!(run.count("/releases/lost") > 0);
+}

@@ -1,0 +1,8 @@
+//! `tally fleet` on real clusters: every key, attack, action and role of the workload format.
+//!
+//! Each test demands that the promises were kept, and that what it is about really happened. None depends on speed.
+
+mod command;
+mod faults;
+mod phones;
+mod run;

@@ -1,0 +1,126 @@
+//! The keys that describe phones, jobs, attackers and analysts.
+
+use std::collections::BTreeSet;
+
+use checker::history::{Contents, Event, Reply};
+
+use crate::run::{Run, SMALL, shipped};
+
+#[test]
+fn the_smoke_workload_keeps_every_promise() {
+    let run = Run::of(&shipped("smoke.toml"), "");
+    for promise in ["P1", "P2", "P3", "P4", "P6", "P7"] {
+        assert!(run.count(&format!("/promises/{promise}/checked")) > 0, "{promise} was not checked");
+    }
+    for figure in
+        ["/latency_ms/max", "/release_delay_ms/max", "/bytes_per_checkin", "/server_cpu_us_per_checkin"]
+    {
+        assert!(run.count(figure) > 0, "{figure} is missing");
+    }
+    assert!(run.count("/peak_rss_mb/aggregator") > 0);
+    assert_eq!(run.report["phases"].as_array().unwrap().len(), 3);
+}
+
+#[test]
+fn a_bad_network_and_every_attack_change_no_total() {
+    let run = Run::of(
+        &format!(
+            r#"{SMALL}
+            days = 0.25
+            drain_s = 30
+            phase = [
+              {{ duration_s = 4, rate = 40, network = {{ connections = 3 }} }},
+              {{ duration_s = 4, rate = 10, end_rate = 60, burst_s = 0.5, network = {{ rtt_ms = 40 }} }},
+            ]
+            network = {{ lost_request = 0.1, lost_ack = 0.1, duplicate = 0.2, late = 0.3, late_h = 4, slow = 0.1, slow_s = 0.3 }}
+            retry = {{ timeout_ms = 1000, attempts = 6, backoff_ms = 20, backoff_max_ms = 100, jitter = 0.5 }}
+            clock = {{ skewed = 0.2, skew_h = 200 }}
+            ledger = {{ history = 40, old_checkpoint = 0.4, no_checkpoint = 0.2, poll_rate = 10 }}
+            hostile = {{ rate = 20 }}
+            analysts = {{ rate = 10, racers = 3, early = 0.5 }}"#
+        ),
+        "--fronts 2 --groups 2",
+    );
+    for kind in
+        ["garbage", "truncated", "oversized", "bit-flip", "unknown-job", "stall", "replay", "over-bounds"]
+    {
+        assert!(run.sum(&format!("/hostile/{kind}")) > 0, "there was no {kind}");
+    }
+    assert!(run.count("/failed_attempts/lost-on-purpose") > 0);
+    assert!(run.count("/refused/stale") > 0, "no clock was far enough ahead");
+    assert!(run.count("/phases/1/injected_ms/p50") >= 80);
+    assert!(run.sum("/polls") > 0);
+    assert!(
+        run.any(|event| matches!(event, Event::Asked(asked) if asked.early && asked.reply == Reply::Pending))
+    );
+    assert!(run.any(|event| matches!(event, Event::Saw(saw) if saw.phone.is_some() && saw.held.is_none())));
+    assert_eq!(run.sealed().map(|sealed| sealed.key).collect::<BTreeSet<_>>().len(), 2);
+}
+
+#[test]
+fn jobs_of_every_shape_are_counted_over_several_days() {
+    let run = Run::of(
+        r#"seed = 7
+        phones = 150
+        days = 3
+        phase = [
+          { duration_s = 6, rate = 30 },
+          { duration_s = 6, rate = 30, pin = { platform = "ios", link = 5 }, pin_share = 1.0, warnings = { max = 3 } },
+        ]
+        dimension = [
+          { name = "platform", scope = "phone", values = ["android", "ios"], weights = [1, 0] },
+          { name = "link", cardinality = 1000000000000, zipf = 1.3 },
+          { name = "action", cardinality = 1000000 },
+        ]
+        job = [
+          { group_by = [], k = 1, audit = true, window_h = 24, max_count = 2 },
+          { group_by = ["link", "action"], k = 1, audit = true, window_h = 100, max_cohorts = 8 },
+          { group_by = ["platform"], count = 4, start_h = 2.5, stagger_h = 30, lifetime_h = 11, k = 2, epsilon = 4 },
+          { group_by = ["link"], window_h = 12, k = 2, epsilon = 4, delta = 1e-5, budget_epsilon = 6 },
+        ]
+        warnings = { zero_share = 0.1, alpha = 0.8, max = 40 }
+        ledger = { history = 0 }"#,
+        "",
+    );
+    let first = run.jobs().next().unwrap().slots.start;
+    let hours: Vec<_> =
+        run.jobs().skip(1).map(|job| (job.slots.start - first, job.slots.end - first)).collect();
+    assert_eq!(hours, [(0, 72), (0, 100), (3, 15), (33, 45), (63, 75), (0, 48)]);
+    assert_eq!(run.report["skipped_jobs"].as_array().unwrap().len(), 1);
+    let pinned = |contents: &Contents| match contents {
+        Contents::Rows { phone, warnings } => phone[0] == 1 && warnings.last().is_some_and(|row| row[1] == 5),
+        Contents::Cells(_) => false,
+    };
+    assert!(run.sealed().any(|sealed| pinned(&sealed.contents)));
+}
+
+#[test]
+fn phones_refuse_what_the_witnessed_ledger_does_not_hold() {
+    let run = Run::of(
+        &format!(
+            r#"{SMALL}
+            days = 0.25
+            phase = [{{ duration_s = 10, rate = 60 }}]
+            publish = [
+              {{ at_s = 0, kind = "model", adopt = 0.5, adopt_h = 1 }},
+              {{ at_s = 1, kind = "model", adopt = 0.3, adopt_h = 0, logged = false }},
+              {{ at_s = 0, kind = "aggregator", logged = false }},
+            ]
+            fault = [
+              {{ at_s = 2, action = "fork-view", role = "ledger", for_s = 4, share = 0.3 }},
+              {{ at_s = 6, action = "stale-view", role = "front", for_s = 4, share = 0.5, age_s = 6 }},
+            ]
+            ledger = {{ poll_rate = 20 }}"#
+        ),
+        "",
+    );
+    assert_eq!(run.victims().len(), 2);
+    assert!(run.count("/failed_attempts/not-logged") > 0, "the unlogged build was never offered");
+    assert!(run.count("/failed_attempts/unwitnessed") + run.count("/failed_attempts/fork") > 0);
+    assert!(run.count("/models/adopted") > 0 && run.count("/models/refused") > 0);
+    // Only a stale view has an upload sealed for an earlier slot than one that was sealed long before it.
+    let behind = |late: &&checker::history::Sealed| {
+        run.sealed().any(|early| early.slot > late.slot && early.at_ms + 1000 < late.at_ms)
+    };
+    assert!(run.sealed().any(|sealed| behind(&sealed)), "no phone took a stale view");
+}

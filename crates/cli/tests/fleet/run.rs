@@ -1,0 +1,109 @@
+//! Running a workload, and reading what came of it.
+
+use std::{
+    fs::{self, File},
+    io::BufReader,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use checker::history::{self, Event};
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// A few phones and two jobs, one of them exact. A test adds `days`, its phases and whatever else it is about.
+pub const SMALL: &str = r#"
+    phones = 2000
+    dimension = [
+      { name = "model_version", scope = "phone", cardinality = 2 },
+      { name = "region", scope = "phone", cardinality = 3, zipf = 1.0 },
+      { name = "action", values = ["trusted", "blocked", "reported", "none"] },
+    ]
+    job = [
+      { group_by = ["region", "action"], k = 2, window_h = 2, max_cohorts = 2, audit = true },
+      { group_by = ["model_version"], metric = "uploads", k = 2, window_h = 3, max_cohorts = 1, epsilon = 8.0 },
+    ]
+    warnings = { zero_share = 0.3 }
+"#;
+
+/// A run that passed.
+pub struct Run {
+    pub report: Value,
+    pub events: Vec<Event>,
+}
+
+/// `tally` with the words of `line`, in `folder`.
+pub fn tally(folder: &Path, line: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tally"));
+    command.args(line.split_whitespace()).current_dir(folder).env_remove("TALLY_DIR");
+    command
+}
+
+/// A new folder with `workload` in it, as `w.toml`.
+pub fn folder_with(workload: &str) -> TempDir {
+    let folder = TempDir::new().unwrap();
+    fs::write(folder.path().join("w.toml"), workload).unwrap();
+    folder
+}
+
+pub fn shipped(name: &str) -> String {
+    fs::read_to_string(PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("../../workloads").join(name)).unwrap()
+}
+
+impl Run {
+    pub fn of(workload: &str, options: &str) -> Self {
+        Self::within(folder_with(workload).path(), options)
+    }
+
+    /// Runs `w.toml`, and demands that no promise was broken and no node crashed.
+    pub fn within(folder: &Path, options: &str) -> Self {
+        let line = format!("fleet --workload w.toml --report report.json --history history.jsonl {options}");
+        let output = tally(folder, &line).output().unwrap();
+        // Shown only if the test fails.
+        println!("{}{}", String::from_utf8_lossy(&output.stderr), String::from_utf8_lossy(&output.stdout));
+        assert!(output.status.success());
+        let report: Value = serde_json::from_slice(&fs::read(folder.join("report.json")).unwrap()).unwrap();
+        let history = BufReader::new(File::open(folder.join("history.jsonl")).unwrap());
+        let run = Self { report, events: history::read(history).map(Result::unwrap).collect() };
+
+        assert_eq!(run.report["ok"], true);
+        assert_eq!(run.report["unexpected_exits"], Value::Array(Vec::new()));
+        assert!(run.count("/acknowledged") > 0);
+        assert_eq!(run.count("/acknowledged") + run.sum("/refused"), run.count("/offered"));
+        run
+    }
+
+    /// The number at a JSON pointer, or 0 if there is none.
+    pub fn count(&self, pointer: &str) -> u64 {
+        self.report.pointer(pointer).and_then(Value::as_f64).unwrap_or(0.0) as u64
+    }
+
+    /// The sum of the table at a JSON pointer.
+    pub fn sum(&self, pointer: &str) -> u64 {
+        let table = self.report.pointer(pointer).and_then(Value::as_object);
+        table.into_iter().flat_map(|table| table.values()).filter_map(Value::as_u64).sum()
+    }
+
+    /// Whom each fault hit. It demands that all of them fired.
+    pub fn victims(&self) -> Vec<Vec<&str>> {
+        let faults = self.report["faults"].as_array().unwrap().iter();
+        let fired = faults.inspect(|fault| assert!(fault["undone_s"].is_f64(), "{fault}"));
+        fired
+            .map(|fault| fault["nodes"].as_array().unwrap().iter().filter_map(Value::as_str).collect())
+            .collect()
+    }
+
+    pub fn sealed(&self) -> impl Iterator<Item = &history::Sealed> {
+        self.events
+            .iter()
+            .filter_map(|event| if let Event::Sealed(sealed) = event { Some(sealed) } else { None })
+    }
+
+    pub fn jobs(&self) -> impl Iterator<Item = &history::Job> {
+        self.events.iter().filter_map(|event| if let Event::Job(job) = event { Some(job) } else { None })
+    }
+
+    pub fn any(&self, is: impl Fn(&Event) -> bool) -> bool {
+        self.events.iter().any(is)
+    }
+}
