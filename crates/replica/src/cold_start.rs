@@ -191,3 +191,98 @@ fn is_lost(machine: MachineId, reports: &BTreeMap<MachineId, Report>) -> bool {
     let says_so = |report: &Report| report.standing.lost.contains(&machine);
     reports.values().any(says_so) && reports.values().filter(|report| report.standing.whole).all(says_so)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FIRST: Generation = Generation { number: 1, tag: 0 };
+
+    fn at(term: u64, index: u64) -> Position {
+        Position { generation: FIRST, term, leader: NodeId::default(), index }
+    }
+
+    fn id(machine: MachineId) -> NodeId {
+        NodeId { machine, incarnation: 1 }
+    }
+
+    fn roll(at: Position, machines: &[MachineId]) -> Roll {
+        Roll {
+            at,
+            voters: vec![machines.iter().copied().map(id).collect()],
+            machines: machines.iter().copied().collect(),
+        }
+    }
+
+    /// A restarted machine whose log ends at `last`, and began with a membership of `machines`.
+    fn disk(last: Position, machines: &[MachineId]) -> Report {
+        let standing = Standing { promised: FIRST, whole: true, ..Standing::default() };
+        Report { last: Some(last), settled: Some(roll(at(1, 1), machines)), standing, ..Report::default() }
+    }
+
+    fn decide_for<const N: usize>(size: usize, reports: [Report; N]) -> Decision {
+        decide(size, &(0..).zip(reports).collect())
+    }
+
+    fn plan<const N: usize>(size: usize, reports: [Report; N]) -> Plan {
+        let Decision::Start(plan) = decide_for(size, reports) else { panic!("no cold start") };
+        plan
+    }
+
+    #[test]
+    fn the_greatest_generation_term_and_index_wins() {
+        let all = &[0, 1, 2];
+        assert_eq!(plan(3, [disk(at(1, 9), all), disk(at(2, 5), all), disk(at(2, 4), all)]).winner, 1);
+        let later = Position { generation: Generation { number: 2, tag: 0 }, ..at(0, 3) };
+        assert_eq!(plan(3, [disk(later, all), disk(at(2, 5), all), Report::default()]).winner, 0);
+    }
+
+    #[test]
+    fn only_a_committed_removal_excuses_a_machine() {
+        let removing = Report { pending: vec![roll(at(1, 5), &[0, 1])], ..disk(at(1, 5), &[0, 1, 2]) };
+        assert_eq!(decide_for(3, [removing.clone(), removing.clone()]), Decision::Wait([2].into()));
+        let removed = Report { settled: Some(roll(at(1, 5), &[0, 1])), ..disk(at(1, 5), &[]) };
+        assert_eq!(plan(3, [removing, removed]).voters, [0, 1].into());
+    }
+
+    #[test]
+    fn a_machine_that_may_have_returned_is_awaited() {
+        let stale = disk(at(1, 5), &[0, 1]);
+        let admitting = Report { pending: vec![roll(at(1, 6), &[0, 1, 2])], ..disk(at(1, 6), &[0, 1]) };
+        assert_eq!(decide_for(3, [stale.clone(), admitting]), Decision::Wait([2].into()));
+
+        let mut promising = stale.clone();
+        (promising.standing.promised.number, promising.standing.invited) = (2, [0, 1, 2].into());
+        assert_eq!(decide_for(3, [stale, promising]), Decision::Wait([2].into()));
+    }
+
+    #[test]
+    fn f2_a_promise_is_refused_once_the_group_has_moved_on() {
+        let polled = Report { id: Some(id(0)), ..disk(at(1, 5), &[0, 1, 2]) };
+        let next = next_generation(&[(0, polled.clone())].into(), 0);
+        assert!(polled.may_promise(next, &polled));
+        assert!(!polled.may_promise(FIRST, &polled));
+        assert!(!Report { last: Some(at(2, 6)), ..polled.clone() }.may_promise(next, &polled));
+        assert!(!Report { leads: Some(FIRST), ..polled.clone() }.may_promise(next, &polled));
+    }
+
+    #[test]
+    fn f2_one_restart_does_not_end_the_quorum_but_two_do() {
+        let restarted = disk(at(1, 5), &[0, 1, 2]);
+        let running = |machine| Report { id: Some(id(machine)), ..restarted.clone() };
+        assert!(!quorum_is_gone(&[(0, running(0)), (1, running(1)), (2, restarted.clone())].into()));
+        assert!(quorum_is_gone(&[(0, running(0)), (1, restarted.clone()), (2, restarted.clone())].into()));
+    }
+
+    #[test]
+    fn lost_machines_leave_a_quorum_that_is_still_a_majority() {
+        let unaware = disk(at(1, 5), &[0, 1, 2, 3, 4]);
+        let mut aware = unaware.clone();
+        aware.standing.lost = [2, 3, 4].into();
+        assert_eq!(decide_for(5, [aware.clone(), aware.clone(), unaware]), Decision::Wait([3, 4].into()));
+        assert_eq!(decide_for(5, [aware.clone(), aware.clone()]), Decision::Wait([2, 3, 4].into()));
+        let whole = plan(5, [aware.clone(), aware.clone(), aware.clone()]);
+        assert_eq!((whole.voters.len(), whole.may_have_lost), (4, false));
+        assert!(plan(5, [aware.clone(), aware, Report::default()]).may_have_lost);
+    }
+}

@@ -127,3 +127,69 @@ fn header_nonce(number: u32) -> u64 {
 fn body_nonce(number: u32) -> u64 {
     header_nonce(number) + 1
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::seal::Sealer;
+
+    fn key(salt: u8) -> FileKey {
+        Sealer::new(&[1; 32], "test").key("segment", &[salt; 24])
+    }
+
+    /// A file of four frames, one block each, written over an older segment; and its last chain.
+    fn written() -> (Vec<u8>, Chain) {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let mut chain = Chain::default();
+        for (salt, frames) in [(0, 8u8), (1, 4)] {
+            let mut appender = Appender::create(file.path(), key(salt), Chain::default()).unwrap();
+            (0..frames).for_each(|number| appender.append(&[number; 32]).unwrap());
+            chain = appender.chain;
+        }
+        (std::fs::read(file.path()).unwrap(), chain)
+    }
+
+    fn frames(mut file: Vec<u8>, start: Chain, end: Option<Chain>) -> Option<Vec<u8>> {
+        let mut seen = Vec::new();
+        let note = |body: &[u8]| {
+            seen.push(body[0]);
+            Ok(())
+        };
+        read(&mut file, &key(1), start, end, note).ok().map(|_| seen)
+    }
+
+    #[test]
+    fn what_an_older_segment_left_in_the_file_is_ignored() {
+        let (file, end) = written();
+        assert_eq!(frames(file.clone(), Chain::default(), None), Some(vec![0, 1, 2, 3]));
+        assert_eq!(frames(file, Chain::default(), Some(end)), Some(vec![0, 1, 2, 3]));
+    }
+
+    #[test]
+    fn f11_only_the_last_frame_of_the_last_segment_may_be_torn() {
+        let (file, end) = written();
+        for (frame, byte) in
+            (0..4).flat_map(|frame| (0..HEADER_BYTES + 32 + TAG_BYTES).map(move |byte| (frame, byte)))
+        {
+            let mut flipped = file.clone();
+            flipped[frame * BLOCK + byte] ^= 1;
+            assert_eq!(frames(flipped.clone(), Chain::default(), None), (frame == 3).then(|| vec![0, 1, 2]));
+            assert_eq!(frames(flipped, Chain::default(), Some(end)), None);
+        }
+        for cut in [0, 5, HEADER_BYTES + 5] {
+            assert_eq!(frames(file[..3 * BLOCK + cut].to_vec(), Chain::default(), None), Some(vec![0, 1, 2]));
+        }
+    }
+
+    #[test]
+    fn a16_frames_cannot_be_repeated_omitted_swapped_or_moved_to_another_log() {
+        let (file, _) = written();
+        let orders: [&[usize]; 6] =
+            [&[1, 2, 3], &[0, 1, 3], &[0, 1, 3, 2], &[0, 1, 2, 2, 3], &[0, 1, 2, 3, 3], &[0, 1, 2, 7, 3]];
+        for order in orders {
+            let spliced = order.iter().flat_map(|frame| &file[frame * BLOCK..][..BLOCK]).copied().collect();
+            assert_eq!(frames(spliced, Chain::default(), None), None, "{order:?}");
+        }
+        assert_eq!(frames(file, [9; 32], None), None);
+    }
+}

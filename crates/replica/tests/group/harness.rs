@@ -225,6 +225,31 @@ impl Group {
         }
     }
 
+    /// Writes until the machine has a checkpoint and has dropped the log that it now holds.
+    pub async fn write_past_a_purge(&self, machine: usize) {
+        let head = self.folder(machine).join("sealed/log/head");
+        // The head grows with each new segment, and shrinks only at a purge.
+        let (mut purges, mut size) = (0, 0);
+        let began = Instant::now();
+        self.write(machine, 50).await;
+        while purges < 3 {
+            self.check_deadline(began, "the log is purged");
+            self.write(machine, 1).await;
+            self.read(machine, |_| ()).await;
+            let now = fs::metadata(&head).unwrap().len();
+            purges += usize::from(now < size);
+            size = now;
+        }
+    }
+
+    /// Has a frozen part acknowledged.
+    pub async fn freeze(&self, machine: usize, bytes: Vec<u8>) {
+        let (command, began) = (Command::Freeze(bytes.into()), Instant::now());
+        while self.replica(machine).propose(command.clone()).await.is_err() {
+            self.check_deadline(began, "a part is acknowledged");
+        }
+    }
+
     /// Writes through every machine until dropped.
     pub fn load(&self) -> JoinSet<()> {
         let writer = |machine| {

@@ -4,5 +4,7 @@ mod harness;
 mod network;
 mod notebook;
 
+mod disks;
 mod restarts;
+mod service;
 mod stress;

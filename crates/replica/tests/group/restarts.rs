@@ -2,12 +2,10 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use replica::{Role, Unavailable};
 use tokio::time::sleep;
 
 use crate::harness::{Group, OFTEN, RARELY};
-use crate::notebook::Command;
 
 #[tokio::test]
 async fn f1_a_wiped_machine_gives_no_vote_to_one_that_lags() {
@@ -235,13 +233,13 @@ async fn a_loser_fetches_only_the_frozen_parts_that_it_lacks() {
     let group = Group::running(3, OFTEN).await;
     let [a, _, c] = group.by_role().await;
     for fill in 0..3 {
-        while group.replica(a).propose(Command::Freeze(Bytes::from(vec![fill; PART]))).await.is_err() {}
+        group.freeze(a, vec![fill; PART]).await;
     }
     let sizes = || std::fs::read_dir(group.folder(c).join("sealed/checkpoint")).unwrap().flatten();
     let parts = || sizes().filter(|file| file.metadata().is_ok_and(|it| it.len() > PART as u64)).count();
     group.until("the parts are in a checkpoint", || parts() == 3).await;
     group.kill(&[c]).await;
-    while group.replica(a).propose(Command::Freeze(Bytes::from(vec![3; PART]))).await.is_err() {}
+    group.freeze(a, vec![3; PART]).await;
     group.write(a, 200).await;
 
     group.kill_all().await;

@@ -1,0 +1,171 @@
+//! Disks that are tampered with, damaged, full or someone else's.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use replica::{Config, StartError, Unavailable};
+
+use crate::harness::{Group, OFTEN, RARELY, SECRET, files};
+
+fn log(folder: &Path) -> PathBuf {
+    folder.join("sealed/log")
+}
+
+fn checkpoint(folder: &Path) -> PathBuf {
+    folder.join("sealed/checkpoint")
+}
+
+fn parts(folder: &Path) -> Vec<PathBuf> {
+    files(&checkpoint(folder)).into_iter().filter(|file| file.file_name().unwrap().len() > 20).collect()
+}
+
+fn segments(folder: &Path) -> Vec<PathBuf> {
+    let numbered = |file: &PathBuf| file.file_name().unwrap().to_string_lossy().parse::<u64>().is_ok();
+    files(&log(folder)).into_iter().filter(numbered).collect()
+}
+
+fn edit(file: &Path, change: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(file).unwrap();
+    change(&mut bytes);
+    fs::write(file, bytes).unwrap();
+}
+
+#[tokio::test]
+async fn a16_tampered_files_are_detected_and_the_replica_rebuilds() {
+    // Each is given the victim's folder, and a copy of it from an earlier time.
+    let attacks: [fn(&Path, &Path); 10] = [
+        |now, _| fs::remove_file(log(now).join("head")).unwrap(),
+        |now, _| fs::remove_dir_all(log(now)).unwrap(),
+        |now, _| segments(now).iter().for_each(|file| fs::remove_file(file).unwrap()),
+        |now, _| {
+            segments(now)
+                .iter()
+                .for_each(|file| edit(file, |bytes| bytes.iter_mut().step_by(999).for_each(|b| *b ^= 1)))
+        },
+        |now, _| fs::remove_file(checkpoint(now).join("manifest")).unwrap(),
+        |now, _| parts(now).iter().for_each(|file| fs::remove_file(file).unwrap()),
+        |now, _| parts(now).iter().for_each(|file| edit(file, |bytes| bytes[3] ^= 1)),
+        |now, then| parts(now).iter().for_each(|file| _ = fs::copy(&parts(then)[0], file).unwrap()),
+        |now, _| _ = fs::copy(log(now).join("head"), checkpoint(now).join("manifest")).unwrap(),
+        |now, then| {
+            fs::remove_dir_all(checkpoint(now)).unwrap();
+            fs::rename(checkpoint(then), checkpoint(now)).unwrap();
+        },
+    ];
+    let group = Group::running(3, OFTEN).await;
+    for (number, attack) in attacks.into_iter().enumerate() {
+        group.write_past_a_purge(2).await;
+        group.kill_all().await;
+        let earlier = group.back_up(2);
+        group.start_all().await;
+        group.write_past_a_purge(2).await;
+        group.kill_all().await;
+        attack(&group.folder(2), earlier.path());
+        group.start_all().await;
+        group.check_nothing_lost().await;
+        assert_eq!(group.set_aside(2), number + 1, "attack {number} went unnoticed");
+    }
+}
+
+#[tokio::test]
+async fn a17_a_checkpoint_rewrites_what_is_not_frozen_even_if_it_is_unchanged() {
+    let group = Group::running(1, 1).await;
+    let part = async || {
+        // Freezing the same bytes again changes nothing, but is enough to cause a checkpoint.
+        let before = parts(&group.folder(0));
+        group.freeze(0, vec![0; 5000]).await;
+        let mut now = Vec::new();
+        group
+            .until("a checkpoint is written", || {
+                now = parts(&group.folder(0))
+                    .into_iter()
+                    .filter_map(|file| Some((fs::read(&file).ok()?, file)))
+                    .collect();
+                now.sort_by_key(|(bytes, _)| bytes.len());
+                now.len() == 2 && !now[0].0.is_empty() && now[1].0.len() > 5000 && !before.contains(&now[0].1)
+            })
+            .await;
+        <[_; 2]>::try_from(now).unwrap()
+    };
+    let ([live, frozen], [live_again, frozen_again]) = (part().await, part().await);
+    assert_eq!(frozen, frozen_again);
+    assert_eq!(live.0.len(), live_again.0.len());
+    assert_ne!(live.0, live_again.0);
+}
+
+#[tokio::test]
+async fn nothing_reaches_a_disk_in_the_clear() {
+    let group = Group::running(1, OFTEN).await;
+    group.freeze(0, SECRET.to_vec()).await;
+    group.write_past_a_purge(0).await;
+    group.kill_all().await;
+    for file in files(&group.folder(0)) {
+        assert!(!fs::read(&file).unwrap().windows(SECRET.len()).any(|bytes| bytes == SECRET), "{file:?}");
+    }
+}
+
+#[tokio::test]
+async fn f11_a_damaged_log_counts_as_empty_rather_than_short() {
+    let group = Group::running(3, RARELY).await;
+    group.write(0, 20).await;
+    group.check_nothing_lost().await;
+    group.kill_all().await;
+    for machine in [0, 1] {
+        edit(&segments(&group.folder(machine))[0], |bytes| bytes[30] ^= 1);
+    }
+    group.start_all().await;
+    assert_eq!(group.read(0, |it| it.cold_starts.last().copied()).await, Some(true));
+    assert_eq!((group.set_aside(0), group.set_aside(1), group.set_aside(2)), (1, 1, 0));
+}
+
+#[tokio::test]
+async fn f11_a_replica_whose_disk_fills_stops_and_acknowledges_nothing() {
+    let group = Group::running(1, OFTEN).await;
+    // The log's next segment will be a device that is always full.
+    std::os::unix::fs::symlink("/dev/full", log(&group.folder(0)).join("1")).unwrap();
+    let mut outcome = Ok(());
+    for _ in 0..100 {
+        outcome = outcome.and(group.try_write(0, 10_000).await);
+    }
+    assert_eq!(outcome, Err(Unavailable::Stopped));
+    assert!(group.replica(0).failed().await.to_string().contains("log"));
+    assert_eq!(group.replica(0).read(|_| ()), Err(Unavailable::Stopped));
+
+    group.kill_all().await;
+    fs::remove_file(log(&group.folder(0)).join("1")).unwrap();
+    fs::write(log(&group.folder(0)).join("1"), []).unwrap();
+    group.start_all().await;
+    group.check_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn a_folder_in_use_or_of_another_deployment_is_left_alone() {
+    let group = Group::running(1, RARELY).await;
+    assert!(matches!(group.start_with(0, group.config(0)).await, Err(StartError::Locked(_))));
+    group.kill_all().await;
+    let error =
+        group.start_with(0, Config { deployment: "other".into(), ..group.config(0) }).await.unwrap_err();
+    assert!(matches!(error, StartError::Foreign { .. }), "{error}");
+
+    edit(&group.folder(0).join("label"), |bytes| bytes[9] ^= 1);
+    group.start_all().await;
+    group.check_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn a_folder_sealed_under_another_key_is_set_aside() {
+    let group = Group::running(3, RARELY).await;
+    group.kill(&[1]).await;
+    group.start_with(1, Config { sealing_key: [99; 32].into(), ..group.config(1) }).await.unwrap();
+    group.check_nothing_lost().await;
+    assert_eq!(group.set_aside(1), 1);
+}
+
+#[tokio::test]
+async fn the_disk_levels_off() {
+    let group = Group::running(3, OFTEN).await;
+    group.write(0, 1500).await;
+    let used =
+        |machine| files(&group.folder(machine)).iter().flat_map(fs::metadata).map(|it| it.len()).sum::<u64>();
+    group.until("old segments are gone", || (0..3).all(|machine| used(machine) < 12 * OFTEN)).await;
+}
