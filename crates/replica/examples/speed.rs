@@ -17,8 +17,8 @@ use tokio::time::{interval, sleep};
 
 type Outcome<T> = Result<T, Box<dyn Error + Send + Sync>>;
 
-/// Commands per second, and their size in KB.
-const LOADS: [(u32, usize); 5] = [(100, 5), (100, 200), (500, 50), (2000, 5), (2000, 50)];
+/// Commands per second, and their size in KB. The heaviest is first, to bring the log to its steady state.
+const LOADS: [(u32, usize); 5] = [(2000, 50), (2000, 5), (500, 50), (100, 200), (100, 5)];
 const SECONDS_EACH: u32 = 8;
 const FAILOVERS: usize = 9;
 
@@ -51,7 +51,8 @@ async fn main() -> Outcome<()> {
     let root = tempfile::tempdir()?;
     let mut machines = Vec::new();
     for name in ["a", "b", "c"] {
-        let address = TcpListener::bind("127.0.0.1:0").await?.local_addr()?.to_string();
+        // Away from 127.0.0.1, where an outgoing connection could take the port while it is free.
+        let address = TcpListener::bind("127.0.0.3:0").await?.local_addr()?.to_string();
         machines.push(Machine { name: name.into(), address });
     }
     let mut group = start_all("first start", root.path(), &machines).await?;

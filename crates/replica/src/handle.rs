@@ -110,15 +110,16 @@ impl<S: StateMachine> Replica<S> {
         postcard::from_bytes(&reply.await?.ok_or(obstacle)?).map_err(|_| Unavailable::Stopped)
     }
 
-    /// Looks at committed state, which may be a little behind. Commands wait meanwhile.
+    /// Looks at committed state, which may be a little behind. Commands wait meanwhile, so `look`
+    /// should be quick, and must not call `read` itself.
     ///
     /// Refused until this process has seen all that was committed before it started (P6).
     pub fn read<T>(&self, look: impl FnOnce(&S) -> T) -> Result<T, Unavailable> {
-        match self.0.node.store().filter(|store| store.is_caught_up()) {
-            Some(store) => Ok(store.read(look)),
-            None if self.0.node.alarm.is_raised() => Err(Unavailable::Stopped),
-            None => Err(Unavailable::CatchingUp),
+        if self.0.node.alarm.is_raised() {
+            return Err(Unavailable::Stopped);
         }
+        let store = self.0.node.store().filter(|store| store.is_caught_up());
+        Ok(store.ok_or(Unavailable::CatchingUp)?.read(look))
     }
 
     /// Afterwards [`read`](Self::read) sees all that was committed before the call.

@@ -16,7 +16,8 @@ pub(crate) struct Roster {
 /// How a member looks to the leader.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Health {
-    Silent,
+    /// Silent, or too slow ever to catch up from the log.
+    Failing,
     Behind,
     CaughtUp,
 }
@@ -42,9 +43,9 @@ impl Roster {
             return Some(self.with_voters(vec![voters.clone(), others.chain([ready]).copied().collect()]));
         }
         let spare_voter =
-            voters.iter().find(|id| voters.len() > fewest_voters(size) && health(id) == Health::Silent);
-        let silent = BTreeSet::from([*learner(Health::Silent).or(spare_voter)?]);
-        Some(Self { voters: vec![voters - &silent], members: &self.members - &silent })
+            voters.iter().find(|id| voters.len() > fewest_voters(size) && health(id) == Health::Failing);
+        let failing = BTreeSet::from([*learner(Health::Failing).or(spare_voter)?]);
+        Some(Self { voters: vec![voters - &failing], members: &self.members - &failing })
     }
 
     fn votes(&self, id: &NodeId) -> bool {
@@ -54,5 +55,45 @@ impl Roster {
     fn with_voters(&self, voters: Vec<BTreeSet<NodeId>>) -> Self {
         let learners = self.members.iter().filter(|id| !self.votes(id));
         Self { members: learners.chain(voters.iter().flatten()).copied().collect(), voters }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Written as a machine's digit and then its process's: 21 is the first process of machine 2.
+    fn id(digits: u8) -> NodeId {
+        NodeId { machine: digits / 10, incarnation: u64::from(digits % 10) }
+    }
+
+    fn ids(all: &[u8]) -> BTreeSet<NodeId> {
+        all.iter().copied().map(id).collect()
+    }
+
+    /// The membership once the leader has nothing more to change.
+    fn settled(size: usize, voters: &[u8], joining: &[u8], failing: &[u8], behind: &[u8]) -> Roster {
+        let start = Roster { voters: vec![ids(voters)], members: ids(voters) };
+        let start = joining.iter().fold(start, |roster, learner| roster.admitting(id(*learner)));
+        let health = |member: &NodeId| match (ids(failing).contains(member), ids(behind).contains(member)) {
+            (true, _) => Health::Failing,
+            (_, true) => Health::Behind,
+            _ => Health::CaughtUp,
+        };
+        std::iter::successors(Some(start), |roster| roster.next(size, health)).last().unwrap()
+    }
+
+    #[test]
+    fn a_learner_replaces_its_machines_old_id_only_once_it_has_caught_up() {
+        assert_eq!(settled(3, &[11, 21, 31], &[32], &[], &[32]).voters, [ids(&[11, 21, 31])]);
+        let replaced = settled(3, &[11, 21, 31], &[32, 33], &[], &[]);
+        assert_eq!(replaced, Roster { voters: vec![ids(&[11, 21, 33])], members: ids(&[11, 21, 33]) });
+    }
+
+    #[test]
+    fn a_quorum_never_falls_below_a_majority_of_the_machines() {
+        assert_eq!(settled(3, &[11, 21, 31], &[], &[21, 31], &[]).voters[0].len(), 2);
+        assert_eq!(settled(5, &[11, 21, 31, 41, 51], &[], &[41, 51], &[]).voters[0].len(), 4);
+        assert_eq!(settled(5, &[11, 21, 31, 41], &[52], &[41], &[]).members, ids(&[11, 21, 31, 52]));
     }
 }

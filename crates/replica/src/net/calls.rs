@@ -15,7 +15,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
-use super::wire::{IDLE_TIMEOUT, Peers, Purpose, Target, Wire};
+use super::wire::{IDLE_TIMEOUT, Peers, Purpose, Redial, Target, Wire};
 use super::{refused, within};
 use crate::cold_start::{Lineage, Plan, Report};
 use crate::ids::{Generation, MachineId, Machines, NodeId, Position};
@@ -68,6 +68,7 @@ pub(crate) struct Caller {
     to: MachineId,
     runtime: Handle,
     line: Mutex<Option<Arc<Line>>>,
+    pub redial: Arc<Redial>,
 }
 
 /// One connection, closed when the last call on it ends.
@@ -78,7 +79,7 @@ struct Line {
 
 impl Caller {
     pub fn new(peers: Arc<Peers>, to: MachineId, runtime: Handle) -> Self {
-        Self { peers, to, runtime, line: Mutex::new(None) }
+        Self { peers, to, runtime, line: Mutex::new(None), redial: Arc::default() }
     }
 
     pub async fn call(&self, request: Request, timeout: Duration) -> io::Result<Answer> {
@@ -101,15 +102,20 @@ impl Caller {
         let dial = || {
             let (calls, queue) = mpsc::channel(MAX_CALLS);
             let mut task = JoinSet::new();
-            task.spawn_on(carry(self.peers.clone(), self.to, queue), &self.runtime);
+            task.spawn_on(carry(self.peers.clone(), self.redial.clone(), self.to, queue), &self.runtime);
             Arc::new(Line { calls, _task: task })
         };
         line.get_or_insert_with(dial).clone()
     }
 }
 
-async fn carry(peers: Arc<Peers>, to: MachineId, mut queue: mpsc::Receiver<Call>) -> io::Result<()> {
-    let Wire { mut reader, mut writer } = peers.dial(to, Purpose::Calls).await?;
+async fn carry(
+    peers: Arc<Peers>,
+    redial: Arc<Redial>,
+    to: MachineId,
+    mut queue: mpsc::Receiver<Call>,
+) -> io::Result<()> {
+    let Wire { mut reader, mut writer } = redial.dial(&peers, to, Purpose::Calls).await?;
     let waiting = Mutex::new(HashMap::new());
     let send = async {
         let mut number = 0u64;

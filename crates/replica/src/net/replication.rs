@@ -20,7 +20,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use super::calls::{Answer, Caller, Request};
-use super::wire::{IDLE_TIMEOUT, Peers, Purpose, Reader, Target, Wire, Writer};
+use super::wire::{IDLE_TIMEOUT, Peers, Purpose, Reader, Redial, Target, Wire, Writer};
 use super::{refused, transfer, within};
 use crate::StateMachine;
 use crate::disk::checkpoint::Manifest;
@@ -91,6 +91,7 @@ impl<S: StateMachine> RaftNetworkFactory<Types> for Network<S> {
             target: Target { generation: self.generation, id },
             timeout: ENTRIES_TIMEOUT,
             idle: None,
+            redial: Redial::default(),
         }
     }
 
@@ -108,6 +109,7 @@ pub(crate) struct Client<S: StateMachine> {
     timeout: Duration,
     /// A connection for entries on which every message has been answered.
     idle: Option<Wire>,
+    redial: Redial,
 }
 
 impl<S: StateMachine> Client<S> {
@@ -128,7 +130,9 @@ impl<S: StateMachine> Client<S> {
     ) -> io::Result<()> {
         let mut wire = match self.idle.take() {
             Some(wire) => wire,
-            None => self.peers.dial(self.target.id.machine, Purpose::Entries(self.target)).await?,
+            None => {
+                self.redial.dial(&self.peers, self.target.id.machine, Purpose::Entries(self.target)).await?
+            }
         };
         let (sent, unanswered) = mpsc::channel(MAX_UNANSWERED);
         let send = async {
@@ -251,7 +255,10 @@ impl<S: StateMachine> RaftNetworkV2<Types> for Client<S> {
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         let send = async {
-            let wire = self.peers.dial(self.target.id.machine, Purpose::Checkpoint(self.target)).await?;
+            let wire = self
+                .redial
+                .dial(&self.peers, self.target.id.machine, Purpose::Checkpoint(self.target))
+                .await?;
             transfer::send(wire, &self.store, vote, snapshot.snapshot).await
         };
         tokio::select! {

@@ -49,7 +49,8 @@ async fn converse<S: StateMachine>(node: Arc<Node<S>>, socket: TcpStream) -> io:
             _ => replication::receive(wire, &member).await,
         }
     };
-    tokio::select! { ended = work => ended, () = node.retirement_of(target) => Ok(()) }
+    // Biased, so that nothing more is done in the name of an id once it has stopped.
+    tokio::select! { biased; () = node.retirement_of(target) => Ok(()), ended = work => ended }
 }
 
 /// Also answers this process's own calls, so that a coordinator treats all machines alike.

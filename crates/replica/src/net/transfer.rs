@@ -90,6 +90,7 @@ pub(crate) async fn receive<S: StateMachine>(mut wire: Wire, member: &Member<S>)
     let manifest = manifest.ok_or_else(refused)?;
 
     // Only now, with the checkpoint durable, may Raft drop the log that it replaces (F3).
+    member.store.adopt(&manifest);
     member.store.log.note_membership(member.target.id, manifest.progress.membership.membership());
     let response =
         member.raft.install_full_snapshot(vote, snapshot(manifest)).await.map_err(io::Error::other)?;

@@ -1,8 +1,9 @@
 //! Connections and frames.
 
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,9 @@ const KEPT_BUFFER_BYTES: usize = 4 << 20;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+
+const MIN_REDIAL_PAUSE: Duration = Duration::from_millis(20);
+const MAX_REDIAL_PAUSE: Duration = Duration::from_millis(500);
 
 /// A connection on which nothing arrives for this long is closed; its owner dials again.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -72,7 +76,7 @@ impl Peers {
         machines.into_iter().map(|machine| self.name(machine).to_owned()).collect()
     }
 
-    pub async fn dial(&self, to: MachineId, purpose: Purpose) -> io::Result<Wire> {
+    async fn dial(&self, to: MachineId, purpose: Purpose) -> io::Result<Wire> {
         let machine = self.machines.get(usize::from(to)).ok_or_else(refused)?;
         let socket = within(CONNECT_TIMEOUT, TcpStream::connect(&machine.address)).await?;
         within(HANDSHAKE_TIMEOUT, async {
@@ -94,6 +98,30 @@ impl Peers {
             if hello.label == self.label && hello.to == self.me { Ok((hello, wire)) } else { Err(refused()) }
         })
         .await
+    }
+}
+
+/// Spaces out attempts to reach a peer that is gone, each of which costs a handshake and a port.
+#[derive(Default)]
+pub(crate) struct Redial(Mutex<Option<(Instant, Duration)>>);
+
+impl Redial {
+    /// Fails at once if the last attempt failed and began too recently.
+    pub async fn dial(&self, peers: &Peers, to: MachineId, purpose: Purpose) -> io::Result<Wire> {
+        let failed = *self.0.lock();
+        if failed.is_some_and(|(began, pause)| began.elapsed() < pause) {
+            return Err(refused());
+        }
+        let began = Instant::now();
+        let dialled = peers.dial(to, purpose).await;
+        let mut failed = self.0.lock();
+        let pause = failed.map_or(MIN_REDIAL_PAUSE, |(_, pause)| (pause * 2).min(MAX_REDIAL_PAUSE));
+        *failed = dialled.is_err().then_some((began, pause));
+        dialled
+    }
+
+    pub fn reset(&self) {
+        self.0.lock().take();
     }
 }
 

@@ -164,8 +164,11 @@ impl<S: StateMachine> Node<S> {
         store.log.flush().await.ok()
     }
 
-    /// A machine that speaks, or its replacement, is no longer lost.
+    /// A machine that speaks, or its replacement, is worth dialling and no longer lost.
     pub fn heard_from(&self, machine: MachineId) {
+        if let Some(caller) = self.callers.get(usize::from(machine)) {
+            caller.redial.reset();
+        }
         if let Some(store) = self.store() {
             store.log.amend_standing(|standing| _ = standing.lost.remove(&machine));
         }

@@ -12,11 +12,15 @@ use crate::StateMachine;
 use crate::ids::NodeId;
 use crate::raft::{LEASE, Metrics};
 use crate::roster::{Health, Roster};
+use crate::store::Store;
 
 const TICK: Duration = Duration::from_millis(50);
 
 /// A member that has not answered for this long is removed.
 const SILENCE: Duration = Duration::from_secs(3);
+
+/// So is one that lacks this much log beyond two checkpoints' worth, which the leader could not purge.
+const MAX_LAG_BYTES: u64 = 512 << 20;
 
 /// A learner has caught up when it gains, within this time, all that was committed at its start.
 const CATCH_UP_ROUND: Duration = Duration::from_secs(1);
@@ -97,7 +101,14 @@ pub(super) async fn keep_roster<S: StateMachine>(node: &Node<S>) -> Infallible {
                 let others = roster.members.iter().filter(|id| **id != member.target.id);
                 others
                     .map(|id| {
-                        (*id, watched.entry(*id).or_insert_with(|| Watched::new(metrics)).health(id, metrics))
+                        (
+                            *id,
+                            watched.entry(*id).or_insert_with(|| Watched::new(metrics)).health(
+                                id,
+                                metrics,
+                                &member.store,
+                            ),
+                        )
                     })
                     .collect()
             });
@@ -138,13 +149,16 @@ impl Watched {
         Self { since: now, round_began: now, goal: metrics.last_log_index.map_or(0, |last| last + 1) }
     }
 
-    fn health(&mut self, id: &NodeId, metrics: &Metrics) -> Health {
+    fn health<S: StateMachine>(&mut self, id: &NodeId, metrics: &Metrics, store: &Store<S>) -> Health {
         let heard = metrics.heartbeat.as_ref().and_then(|heard| *heard.get(id)?);
         let silence = heard.map_or(Duration::MAX, |heard| heard.elapsed());
-        if silence.min(self.since.elapsed()) > SILENCE {
-            return Health::Silent;
-        }
         let held = metrics.replication.as_ref().and_then(|matched| *matched.get(id)?).next_index();
+        let lag = store.log.entries().weight_since(held).saturating_sub(MAX_LAG_BYTES);
+        if self.since.elapsed() > SILENCE
+            && (silence > SILENCE || lag / 2 > store.site.checkpoint_every_bytes)
+        {
+            return Health::Failing;
+        }
         if held < self.goal {
             return Health::Behind;
         }

@@ -63,6 +63,7 @@ impl<S: StateMachine> RaftStateMachine<Types> for RaftMachine<S> {
     }
 
     async fn install_snapshot(&mut self, _: &SnapshotMeta, manifest: Arc<Manifest>) -> io::Result<()> {
+        self.store.adopt(&manifest);
         let (store, me) = (self.store.clone(), self.me);
         blocking(move || store.restore(Some(me), &manifest)).await
     }
@@ -84,6 +85,9 @@ impl<S: StateMachine> RaftSnapshotBuilder<Types> for Builder<S> {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let taken = self.taken.get_mut().take();
         let (progress, parts) = taken.ok_or_else(|| io::Error::other("taking a checkpoint panicked"))?;
-        self.store.shelve(move |shelf| shelf.write(progress, parts)).await.map(snapshot)
+        let store = self.store.clone();
+        let written =
+            self.store.shelve(move |shelf| shelf.write(progress, parts).inspect(|it| store.adopt(it)));
+        written.await.map(snapshot)
     }
 }

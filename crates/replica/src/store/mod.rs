@@ -3,6 +3,8 @@
 mod entries;
 mod log;
 mod machine;
+#[cfg(test)]
+mod suite;
 mod writer;
 
 use std::io;
@@ -142,7 +144,7 @@ impl<S: StateMachine> Store<S> {
     }
 
     pub fn read<T>(&self, look: impl FnOnce(&S) -> T) -> T {
-        look(&self.state.read_recursive().state)
+        look(&self.state.read().state)
     }
 
     /// What the disk has to say in a cold start.
@@ -173,6 +175,14 @@ impl<S: StateMachine> Store<S> {
         self.newest.lock().clone()
     }
 
+    /// Makes a durable checkpoint the one that Raft sees, unless it already sees a later one.
+    pub fn adopt(&self, manifest: &Arc<Manifest>) {
+        let mut newest = self.newest.lock();
+        if newest.as_ref().is_none_or(|newest| newest.progress.applied < manifest.progress.applied) {
+            *newest = Some(manifest.clone());
+        }
+    }
+
     /// Runs `work` in the background as the only writer of checkpoints. Its error stops the replica.
     pub async fn shelve<T: Send + 'static>(
         self: &Arc<Self>,
@@ -181,10 +191,7 @@ impl<S: StateMachine> Store<S> {
         let (mut shelf, store) = (self.shelf.clone().lock_owned().await, self.clone());
         blocking(move || {
             let shelf = shelf.as_mut().ok_or_else(|| io::Error::other("the store is closed"))?;
-            let done = work(shelf).and_then(|done| {
-                *store.newest.lock() = shelf.newest();
-                shelf.sweep().map(|()| done)
-            });
+            let done = work(shelf).and_then(|done| shelf.sweep().map(|()| done));
             done.map_err(|error| {
                 store.site.alarm.raise(format_args!("writing a checkpoint failed ({error})"))
             })

@@ -1,0 +1,70 @@
+//! openraft's own tests of a log and a state machine, run on ours.
+
+use std::error::Error;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use openraft::StorageError;
+use openraft::testing::log::{StoreBuilder, Suite};
+use tempfile::TempDir;
+
+use super::{RaftLog, RaftMachine, Site, Store};
+use crate::disk::folder::Folder;
+use crate::ids::NodeId;
+use crate::raft::{Term, Types, Vote};
+use crate::{Part, StateMachine};
+
+impl From<u64> for NodeId {
+    fn from(incarnation: u64) -> Self {
+        Self { machine: 0, incarnation }
+    }
+}
+
+impl From<u64> for Term {
+    fn from(number: u64) -> Self {
+        Self { number, ..Self::default() }
+    }
+}
+
+struct Stateless;
+
+impl StateMachine for Stateless {
+    type Context = ();
+    type Command = ();
+    type Reply = ();
+
+    fn new((): &()) -> Self {
+        Self
+    }
+
+    fn apply(&mut self, (): ()) {}
+
+    fn cold_started(&mut self, _: bool) {}
+
+    fn checkpoint(&self) -> Vec<Part> {
+        Vec::new()
+    }
+
+    fn restore((): &(), _: Vec<(String, Bytes)>) -> Result<Self, Box<dyn Error + Send + Sync>> {
+        Ok(Self)
+    }
+}
+
+struct Fresh;
+
+impl StoreBuilder<Types, RaftLog, RaftMachine<Stateless>, TempDir> for Fresh {
+    async fn build(&self) -> Result<(TempDir, RaftLog, RaftMachine<Stateless>), StorageError<Types>> {
+        let root = TempDir::new().unwrap();
+        let folder = Arc::new(Folder::claim(root.path(), "suite", &[0; 32]).unwrap());
+        let site = Site { folder, context: (), checkpoint_every_bytes: 1 << 20, alarm: Default::default() };
+        let (store, me) = (Store::open(Arc::new(site)).await.unwrap(), NodeId::default());
+        store.hand_to(Some(me)).await.unwrap();
+        let log = RaftLog::new(store.log.clone(), me, Vote::new(Term::default(), me), |_| {});
+        Ok((root, log, RaftMachine { store, me }))
+    }
+}
+
+#[tokio::test]
+async fn openraft_accepts_the_store() {
+    Suite::test_all(Fresh).await.unwrap();
+}
