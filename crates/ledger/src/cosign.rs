@@ -19,6 +19,8 @@ use crate::{node::Node, reconcile::reconcile, state::Command};
 
 /// How often an idle log is cosigned, in protocol time. This is what moves witnessed time.
 const RENEW_EVERY: Duration = Duration::from_secs(5 * 60);
+/// How often instead while witnessed time is further than that behind this machine's clock.
+const RENEW_STALE_EVERY: Duration = Duration::from_secs(5);
 /// How long a round waits for a quorum.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(5);
 /// How much longer it waits for a better one, if the first would turn witnessed time back.
@@ -85,19 +87,22 @@ impl Cosigning {
             }
         }
         loop {
-            let size = self.publish(node, rounds).await?;
+            let witnessed = self.publish(node, rounds).await?;
             if node.stalled.send_replace(None).is_some() {
                 tracing::info!("checkpoints are being witnessed again");
             }
+            // Counted from witnessed time, not from now, in case the clocks jumped during the round.
+            let age = Duration::from_secs(self.clock.now().saturating_sub(witnessed.time()));
+            let size = witnessed.checkpoint().size;
             tokio::select! {
                 grown = node.wait_for(|state| (state.tree.size() > size).then_some(())) => grown?,
-                () = self.clock.sleep(RENEW_EVERY) => {}
+                () = self.clock.sleep(RENEW_EVERY.saturating_sub(age).max(RENEW_STALE_EVERY)) => {}
             }
         }
     }
 
-    /// One round, for everything that is committed. Returns the size published.
-    async fn publish(&self, node: &Node, rounds: &Rounds) -> Result<u64, Stall> {
+    /// One round, for everything that is committed.
+    async fn publish(&self, node: &Node, rounds: &Rounds) -> Result<Witnessed, Stall> {
         let (head, earliest) = node.replica.read(|state| (state.head(), state.catalog.position().time()))?;
         let signed = Signed::verify(&self.signer.sign(&head), &self.policy.log, &Ed25519);
         let round = Arc::new(Round {
@@ -108,7 +113,7 @@ impl Cosigning {
         let witnessed = self.gather(&round, earliest).await?;
         // Commit point. From here every replica serves this checkpoint, or a later one.
         node.replica.propose(Command::Publish((&witnessed).into())).await?;
-        Ok(head.size)
+        Ok(witnessed)
     }
 
     /// Waits for a quorum whose time is not before `earliest`. Clocks differ a little, so the first

@@ -1,0 +1,165 @@
+//! Replicas that die, and come back with their own disks, old ones or none.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+};
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use ledger_client::{LedgerError, Shelf};
+use protocol::{Catalog, FollowError, Hash};
+use transport::{Method, StatusCode};
+
+use crate::rig::{Cluster, copy_folder, entries, eventually};
+
+#[tokio::test]
+async fn p4_leaders_die_under_load_and_every_acknowledged_entry_is_in_one_history_once() {
+    let mut cluster = Cluster::new().started();
+    let (trust, ledger) = (cluster.trust.clone(), cluster.ledger());
+    let replicas = [0, 1, 2].map(|n| cluster.replica(n));
+    let (done, next, acknowledged) = (AtomicBool::new(false), AtomicU32::new(0), AtomicU32::new(0));
+
+    let write = async || {
+        while !done.load(Relaxed) {
+            let entry = entries([next.fetch_add(1, Relaxed)]);
+            eventually("an append", async || ledger.append(&entry).await.ok()).await;
+            acknowledged.fetch_add(1, Relaxed);
+        }
+    };
+    let follow = async |n: usize| {
+        let (mut log, mut seen) = (Catalog::new(trust.clone().into()), Vec::new());
+        while !done.load(Relaxed) {
+            let news = async || match replicas[n].follow(log.position().clone(), &trust.ledger).await {
+                Err(error @ LedgerError::Follow(FollowError::Note(_) | FollowError::Inconsistent)) => {
+                    panic!("{error}")
+                }
+                news => (news.is_ok() || done.load(Relaxed)).then_some(news.ok()),
+            };
+            let Some((advance, witnessed)) = eventually("news", news).await else { break };
+            log.advance(advance);
+            seen.push(witnessed.checkpoint().clone());
+        }
+        seen
+    };
+    let progress = async || {
+        let goal = acknowledged.load(Relaxed) + 40;
+        eventually("progress", async || (acknowledged.load(Relaxed) >= goal).then_some(())).await;
+    };
+    let faults = async {
+        for keep_disk in [true, false, true] {
+            progress().await;
+            let leader = cluster.leader().await;
+            cluster.replicas[leader] = None;
+            progress().await;
+            if !keep_disk {
+                fs::remove_dir_all(cluster.config(leader).folder).unwrap();
+            }
+            cluster.start_replica(leader);
+            cluster.log(&cluster.replica(leader), |_| true).await;
+        }
+        cluster.power_cut(|_| ());
+        progress().await;
+        done.store(true, Relaxed);
+    };
+    let (_, seen, ()) = tokio::join!(join_all((0..8).map(|_| write())), join_all((0..3).map(follow)), faults);
+
+    let written: BTreeSet<_> = entries(0..next.into_inner()).iter().map(|entry| entry.id()).collect();
+    let (log, _) = cluster.log(&ledger, |log| log.entries().len() >= written.len()).await;
+    let ids: Vec<_> = log.entries().iter().map(|entry| Hash::leaf(entry)).collect();
+    assert_eq!((ids.len(), ids.iter().copied().collect()), (written.len(), written));
+    let tree: tlog::Tree = ids.into_iter().collect();
+    let seen: BTreeSet<_> =
+        seen.iter().flatten().map(|checkpoint| (checkpoint.size, checkpoint.root)).collect();
+    assert!(seen.len() > 10 && seen.iter().all(|(size, root)| tree.root(*size) == Some(*root)));
+}
+
+#[tokio::test]
+async fn p6_entries_and_blobs_outlive_a_power_cut_and_reach_an_empty_disk() {
+    let mut cluster = Cluster::new().started();
+    cluster.append(&entries(0..3)).await;
+    // Enough to bring on checkpoints, so that both they and the log after them are read back.
+    let build: Bytes = (0..5_000_000u32).flat_map(u32::to_le_bytes).collect();
+    let put = async || cluster.ledger().put_blob(Shelf::Public, build.clone()).await.ok();
+    let name = eventually("a stored blob", put).await;
+    cluster.append(&entries(3..5)).await;
+
+    cluster.power_cut(|disks| fs::remove_dir_all(disks.join("0")).unwrap());
+    cluster.append(&entries(4..6)).await;
+    for n in 0..3 {
+        cluster.assert_serves(n, &entries(0..6)).await;
+        let blob = eventually("an answer", async || cluster.replica(n).blob(Shelf::Public, &name).await.ok());
+        assert!(blob.await == Some(build.clone()));
+    }
+}
+
+#[tokio::test]
+async fn p5_a_replica_left_alone_answers_nobody() {
+    let mut cluster = Cluster::new().started();
+    cluster.append(&entries([0])).await;
+    let alone = cluster.leader().await;
+    cluster.assert_serves(alone, &entries([0])).await;
+    (0..3).filter(|n| *n != alone).for_each(|n| cluster.replicas[n] = None);
+
+    assert!(cluster.ledger().append(&entries([1])).await.is_err());
+    assert!(
+        cluster.ledger().blob(Shelf::Public, &Hash([0; 32])).await.is_err(),
+        "it cannot know that it is absent"
+    );
+    eventually("a refusal", async || {
+        let answer = cluster.call(alone, Method::GET, "/v1/follow/0/0", Vec::new()).await?;
+        (answer.status == StatusCode::SERVICE_UNAVAILABLE).then_some(())
+    })
+    .await;
+    for n in 0..4 {
+        assert!(cluster.witnessed_by(n).await <= Some(1), "what was not committed was not signed");
+    }
+}
+
+#[tokio::test]
+async fn f10_disks_restored_from_a_backup_sign_nothing_and_take_nothing() {
+    let mut cluster = Cluster::new().started();
+    let (backup, newest) = (cluster.path("backup"), cluster.path("newest"));
+    cluster.append(&entries([0])).await;
+    cluster.power_cut(|disks| copy_folder(disks, &backup));
+    cluster.append(&entries([1, 2])).await;
+
+    // One witness forgets too, which is as much as the quorum allows for.
+    cluster.witnesses = Default::default();
+    cluster.power_cut(|disks| {
+        copy_folder(disks, &newest);
+        copy_folder(&backup, disks);
+    });
+    fs::remove_dir_all(cluster.path("witness-0")).unwrap();
+    cluster.is_waiting_for("waits to hear what its witnesses hold").await;
+    assert!(cluster.ledger().append(&entries([3, 4, 5])).await.is_err());
+    (0..4).for_each(|n| cluster.start_witness(n));
+
+    cluster.is_waiting_for("has cosigned 3 entries, and the log has only 1").await;
+    for n in 0..3 {
+        let refusal = async || {
+            let error = cluster.replica(n).append(&entries([3, 4, 5])).await.unwrap_err();
+            error.to_string().contains("rolled back").then_some(())
+        };
+        eventually("a refusal that says why", refusal).await;
+    }
+    assert_eq!(cluster.witnessed_by(0).await, None);
+
+    cluster.power_cut(|disks| copy_folder(&newest, disks));
+    cluster.append(&entries([6])).await;
+    cluster.assert_serves(0, &entries([0, 1, 2, 6])).await;
+}
+
+#[tokio::test]
+async fn f10_a_fork_that_is_longer_than_the_witnessed_log_is_not_signed() {
+    let mut cluster = Cluster::new().started();
+    let mut twin = Cluster::new().started();
+    twin.append(&entries(10..20)).await;
+    twin.replicas = Default::default();
+    cluster.append(&entries([0, 1])).await;
+
+    cluster.power_cut(|disks| copy_folder(&twin.path("disks"), disks));
+    cluster.is_waiting_for("has cosigned 2 entries that differ from the log's").await;
+    assert!(cluster.ledger().append(&entries([2])).await.is_err());
+}

@@ -1,0 +1,102 @@
+//! Each request, with nothing going wrong but the caller.
+
+use bytes::Bytes;
+use host::Seed;
+use ledger_client::{Ledger, Shelf};
+use protocol::{Build, Entry, Hash, LogUpdate, MAX_ENTRY_BYTES, decode, encode};
+use transport::{Method, StatusCode, Token};
+
+use crate::rig::{Cluster, START, entries, eventually};
+
+#[tokio::test]
+async fn entries_are_appended_once_through_any_replica_and_served_by_all() {
+    let cluster = Cluster::new().started();
+    cluster.is_waiting_for("no build is logged").await;
+    for (n, batch) in [entries([0, 1, 0]), entries([1, 2]), entries([3, 0])].iter().enumerate() {
+        eventually("an append", async || cluster.replica(n).append(batch).await.ok()).await;
+        let (log, _) = cluster.log(&cluster.replica(n), |_| true).await;
+        assert_eq!(log.entries().len(), n + 2, "an answer means that they are witnessed");
+    }
+    for n in 0..3 {
+        cluster.assert_serves(n, &entries(0..4)).await;
+    }
+    let status = cluster.status(0).await.unwrap();
+    assert_eq!(status.log_size, Some(4));
+    assert!(status.witnessed_time >= Some(START));
+}
+
+#[tokio::test]
+async fn a_long_log_comes_in_pages() {
+    let cluster = Cluster::new().started();
+    let large = |n| Entry::Build(Build { measurement: Hash([n; 32]), commit: "x".repeat(60_000) });
+    let all: Vec<_> = (0..50).map(large).collect();
+    cluster.append(&all).await;
+    cluster.assert_serves(1, &all).await;
+    let first = async || cluster.call(1, Method::GET, "/v1/follow/0/0", Vec::new()).await?.ok().ok();
+    let page: LogUpdate = decode(&eventually("a page", first).await.body).unwrap();
+    assert!(page.size == 50 && page.entries.len() < 25);
+}
+
+#[tokio::test]
+async fn an_idle_log_is_cosigned_again_as_protocol_time_passes() {
+    let cluster = Cluster::new().started();
+    cluster.append(&entries([0])).await;
+    cluster.set_clock(START + 3_600, 7_200.0);
+    let (log, _) = cluster.log(&cluster.ledger(), |log| log.position().time() > START + 4 * 3_600).await;
+    assert_eq!(log.entries().len(), 1);
+}
+
+#[tokio::test]
+async fn a_blob_can_be_read_at_once_from_every_replica_but_only_from_its_own_shelf() {
+    let cluster = Cluster::new().started();
+    let large: Bytes = (0..5_000_001u32).flat_map(u32::to_le_bytes).collect();
+    let repeating = Bytes::from(vec![7; 3 << 20]);
+    for blob in [Bytes::new(), Bytes::from("numbers"), repeating, large] {
+        let put = async || cluster.ledger().put_blob(Shelf::Private, blob.clone()).await.ok();
+        let name = eventually("a stored blob", put).await;
+        for n in 0..3 {
+            let get = async |shelf| {
+                eventually("an answer", async || cluster.replica(n).blob(shelf, &name).await.ok()).await
+            };
+            assert!(get(Shelf::Private).await == Some(blob.clone()));
+            assert!(get(Shelf::Public).await.is_none());
+        }
+    }
+}
+
+#[tokio::test]
+async fn bad_requests_are_refused_and_change_nothing() {
+    let cluster = Cluster::new().started();
+    cluster.append(&entries([0])).await;
+    let with_good_one = |bad: Vec<u8>| encode(&vec![encode(&entries([1])[0]), bad]);
+    for (method, path, body, code) in [
+        (Method::POST, "/v1/entries", vec![0xff; 20], "malformed"),
+        (Method::POST, "/v1/entries", with_good_one(Vec::new()), "entry_size"),
+        (Method::POST, "/v1/entries", with_good_one(vec![1; MAX_ENTRY_BYTES + 1]), "entry_size"),
+        (Method::POST, "/v1/entries", vec![1; 5 << 20], "too_large"),
+        (Method::PUT, "/v1/blobs/attic", vec![1], "no_shelf"),
+        (Method::GET, "/v1/blobs/public/xyz", Vec::new(), "bad_hash"),
+        (Method::POST, "/v1/machines/stranger/lost", Vec::new(), "not_lost"),
+    ] {
+        let refusal = cluster.call(0, method, path, body).await.unwrap().ok().err().unwrap();
+        assert_eq!(refusal.code, code);
+    }
+    let beyond = cluster.call(0, Method::GET, &format!("/v1/follow/{0}/{0}", u64::MAX), Vec::new()).await;
+    assert_eq!(beyond.unwrap().status, StatusCode::SERVICE_UNAVAILABLE);
+    let stranger = Ledger::new(vec![cluster.config(0).listen], Token::generate());
+    assert!(stranger.append(&entries([2])).await.unwrap_err().to_string().contains("401"));
+
+    cluster.append(&entries([3])).await;
+    cluster.assert_serves(0, &entries([0, 3])).await;
+}
+
+#[tokio::test]
+async fn a_wrong_configuration_says_what_to_correct() {
+    let cluster = Cluster::new();
+    let (mut wrong_key, mut no_witness) = (cluster.config(0), cluster.config(0));
+    wrong_key.log_seed = Seed::generate();
+    no_witness.witnesses.remove("witness-2");
+    for (config, words) in [(wrong_key, "`log_seed`"), (no_witness, "add witness-2's address")] {
+        assert!(ledger::run(config).await.unwrap_err().to_string().contains(words));
+    }
+}

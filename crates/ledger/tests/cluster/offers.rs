@@ -1,0 +1,77 @@
+//! The leader against groups that give keys as aggregators do.
+
+use std::sync::Arc;
+
+use attest::Identity;
+use axum::{Router, routing::post};
+use bytes::Bytes;
+use ledger::Group;
+use protocol::{
+    Build, Catalog, Entry, GroupId, Hash, Key, KeyTerms, Model, PublicKey, Slot, decode, encode,
+    service::{KEYS_PATH, KeyRequest},
+};
+
+use crate::rig::{Cluster, Port, Process, START, eventually};
+
+const BUILD: Hash = Hash([1; 32]);
+
+/// With another `disk`, the group has lost its keys.
+fn start_group(cluster: &Cluster, port: &Port, group: u32, disk: u8) -> Process {
+    let chip = Arc::new(cluster.vendor.make_chip());
+    let identity = Identity { measurement: BUILD, trust: cluster.trust.digest() };
+    let give_key = move |body: Bytes| async move {
+        let KeyRequest { slots, mut readers } = decode(&body).unwrap();
+        readers.insert(BUILD);
+        let public = PublicKey(Hash::of(&encode(&(group, disk, slots, &readers))).0);
+        let terms = KeyTerms { public, group: GroupId(group), slots, readers };
+        encode(&Key { quote: chip.quote(identity, &terms.digest()), terms })
+    };
+    Process::serve(port, cluster.token.guard(Router::new().route(KEYS_PATH, post(give_key))))
+}
+
+fn keys(log: &Catalog, slot: Slot) -> Vec<PublicKey> {
+    log.current_offer(slot).iter().flat_map(|offer| offer.keys()).map(|key| key.public).collect()
+}
+
+#[tokio::test]
+async fn offers_follow_groups_builds_models_and_days_across_a_change_of_leader() {
+    let (mut cluster, ports) = (Cluster::new(), [Port::reserve(), Port::reserve()]);
+    let groups =
+        (0..).zip(&ports).map(|(id, port)| Group { id: GroupId(id), addresses: vec![port.address.clone()] });
+    cluster.groups = groups.collect();
+    let frozen = transport::listen(&ports[0].address).await.unwrap();
+    let second = start_group(&cluster, &ports[1], 1, 0);
+    let mut cluster = cluster.started();
+    let (ledger, now, tomorrow) = (cluster.ledger(), Slot::at(START), Slot::at(START + 86_400));
+
+    cluster.is_waiting_for("no build is logged").await;
+    cluster.append(&[Entry::Build(Build { measurement: BUILD, commit: "first".into() })]).await;
+    cluster.log(&ledger, |log| keys(log, now).len() == 1 && keys(log, tomorrow).len() == 1).await;
+    cluster.is_waiting_for("group 0 has given no usable key").await;
+
+    drop(frozen);
+    let first = start_group(&cluster, &ports[0], 0, 0);
+    let (log, _) =
+        cluster.log(&ledger, |log| keys(log, now).len() == 2 && keys(log, tomorrow).len() == 2).await;
+    let before = keys(&log, now);
+    eventually("nothing amiss", async || cluster.status(0).await.filter(|s| s.waiting_for.is_none())).await;
+
+    drop(first);
+    let leader = cluster.leader().await;
+    cluster.replicas[leader] = None;
+    let model = Entry::Model(Model { version: 1, files: Default::default() });
+    cluster.append(std::slice::from_ref(&model)).await;
+    let has_model =
+        |log: &Catalog| log.current_offer(tomorrow).is_some_and(|o| o.offer().models == [model.id()]);
+    let (with_model, _) = cluster.log(&ledger, has_model).await;
+    assert_eq!(keys(&with_model, now), before, "a silent group keeps its key");
+    assert_eq!(with_model.entries().len(), log.entries().len() + 3, "the model, and an offer for each day");
+
+    drop(second);
+    let _second = start_group(&cluster, &ports[1], 1, 1);
+    cluster.log(&ledger, |log| keys(log, now).len() == 2 && keys(log, now)[1] != before[1]).await;
+
+    cluster.set_clock(START + 86_400, 1.0);
+    let (log, _) = cluster.log(&ledger, |log| keys(log, tomorrow.plus(24)).len() == 1).await;
+    assert_eq!(log.current_offer(now).unwrap().slots().start, now);
+}

@@ -1,0 +1,304 @@
+//! Three replicas and four witnesses in one process, each on a runtime of its own so that it can be killed.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use chip::Vendor;
+use host::{ClockPlan, Seed};
+use ledger::{Config, Group, Status};
+use ledger_client::Ledger;
+use protocol::{Build, Catalog, Entry, Hash, Trust};
+use replica::{Machine, Role};
+use tempfile::TempDir;
+use tlog::{Policy, Signer, Witnessed};
+use tokio::{net::TcpSocket, runtime::Runtime, time::sleep};
+use transport::{Client, Method, Response, Token};
+use witness::client::Witness;
+
+/// Far longer than anything should take.
+const PATIENCE: Duration = Duration::from_secs(90);
+/// Noon on some day.
+pub const START: u64 = 20_000 * 86_400 + 12 * 3_600;
+
+/// An address that stays reserved while nothing listens on it.
+pub struct Port {
+    pub address: String,
+    _socket: TcpSocket,
+}
+
+/// Stands for a process. Dropping it kills it.
+pub struct Process(Option<Runtime>);
+
+/// A replica has threads of its own, which outlive its runtime for a moment. A killed process writes
+/// nothing more, so dropping this also waits until they have let go of the folder and the port.
+pub struct ReplicaProcess {
+    process: Option<Process>,
+    config: Config,
+}
+
+pub struct Cluster {
+    pub trust: Trust,
+    pub vendor: Vendor,
+    pub token: Token,
+    pub groups: Vec<Group>,
+    pub replicas: [Option<ReplicaProcess>; 3],
+    pub witnesses: [Option<Process>; 4],
+    pub witness_ports: [Port; 4],
+    ports: [Port; 3],
+    peer_ports: [Port; 3],
+    folder: TempDir,
+    /// Shared, since polling with a connection apiece uses up the machine's ports.
+    client: Client,
+}
+
+impl Port {
+    pub fn reserve() -> Self {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_reuseaddr(true).unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        Self { address: socket.local_addr().unwrap().to_string(), _socket: socket }
+    }
+}
+
+impl Process {
+    pub fn start(main: impl Future<Output = anyhow::Result<()>> + Send + 'static) -> Self {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
+        let runtime = runtime.unwrap();
+        runtime.spawn(async { main.await.unwrap() });
+        Self(Some(runtime))
+    }
+
+    pub fn serve(port: &Port, router: axum::Router) -> Self {
+        let address = port.address.clone();
+        Self::start(
+            async move { match transport::serve(transport::listen(&address).await?, router).await {} },
+        )
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let runtime = self.0.take();
+        std::thread::spawn(|| drop(runtime)).join().unwrap();
+    }
+}
+
+impl Drop for ReplicaProcess {
+    fn drop(&mut self) {
+        self.process = None;
+        let started = Instant::now();
+        let is_locked = || fs::File::open(&self.config.folder).is_ok_and(|folder| folder.try_lock().is_err());
+        while is_locked() || std::net::TcpListener::bind(&self.config.listen_peers).is_err() {
+            assert!(started.elapsed() < PATIENCE, "a replica would not stop");
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
+}
+
+impl Cluster {
+    /// Nothing runs yet.
+    pub fn new() -> Self {
+        let vendor = Vendor::generate();
+        let witnesses = (0..4).map(|n| Signer::witness(&format!("witness-{n}"), &[n; 32]).vkey()).collect();
+        let ledger = Policy { log: Signer::log("test.example/log", &[9; 32]).vkey(), witnesses, quorum: 3 };
+        let cluster = Self {
+            trust: Trust { deployment: "test".into(), no_noise_jobs: true, vendor: vendor.key(), ledger },
+            vendor,
+            token: Token::generate(),
+            groups: Vec::new(),
+            replicas: Default::default(),
+            witnesses: Default::default(),
+            witness_ports: std::array::from_fn(|_| Port::reserve()),
+            ports: std::array::from_fn(|_| Port::reserve()),
+            peer_ports: std::array::from_fn(|_| Port::reserve()),
+            folder: TempDir::new().unwrap(),
+            client: Client::plain(),
+        };
+        cluster.set_clock(START, 1.0);
+        cluster
+    }
+
+    pub fn started(mut self) -> Self {
+        (0..4).for_each(|n| self.start_witness(n));
+        (0..3).for_each(|n| self.start_replica(n));
+        self
+    }
+
+    pub fn set_clock(&self, time: u64, speed: f64) {
+        ClockPlan::starting_now(time, speed).write(self.path("clock")).unwrap();
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    pub fn config(&self, n: usize) -> Config {
+        let machine =
+            |(n, port): (_, &Port)| Machine { name: format!("ledger-{n}"), address: port.address.clone() };
+        Config {
+            machine: format!("ledger-{n}"),
+            folder: self.path(&format!("disks/{n}")),
+            listen: self.ports[n].address.clone(),
+            listen_peers: self.peer_ports[n].address.clone(),
+            clock_plan: Some(self.path("clock")),
+            token: self.token.clone(),
+            log_seed: Seed::from([9; 32]),
+            peer_seed: Seed::from([8; 32]),
+            witnesses: self.witness_addresses(),
+            machines: self.peer_ports.iter().enumerate().map(machine).collect(),
+            groups: self.groups.clone(),
+            trust: self.trust.clone(),
+        }
+    }
+
+    pub fn start_replica(&mut self, n: usize) {
+        let file = toml::to_string(&self.config(n)).unwrap();
+        let process = Some(Process::start(ledger::run(toml::from_str(&file).unwrap())));
+        self.replicas[n] = Some(ReplicaProcess { process, config: self.config(n) });
+    }
+
+    pub fn start_witness(&mut self, n: usize) {
+        self.start_witness_with_clock(n, "clock");
+    }
+
+    pub fn start_witness_with_clock(&mut self, n: usize, clock: &str) {
+        self.witnesses[n] = None;
+        self.witnesses[n] = Some(Process::start(witness::run(witness::Config {
+            name: format!("witness-{n}"),
+            seed: Seed::from([n as u8; 32]),
+            listen: self.witness_ports[n].address.clone(),
+            folder: self.path(&format!("witness-{n}")),
+            clock_plan: Some(self.path(clock)),
+            policy: self.trust.ledger.clone(),
+            peers: self.witness_addresses(),
+        })));
+    }
+
+    /// Stops every replica, does something to their disks, and starts them all again.
+    pub fn power_cut(&mut self, meanwhile: impl FnOnce(&Path)) {
+        self.replicas = Default::default();
+        meanwhile(&self.path("disks"));
+        (0..3).for_each(|n| self.start_replica(n));
+    }
+
+    /// A client of all the replicas.
+    pub fn ledger(&self) -> Ledger {
+        Ledger::new(self.ports.iter().map(|port| port.address.clone()).collect(), self.token.clone())
+    }
+
+    /// A client of one.
+    pub fn replica(&self, n: usize) -> Ledger {
+        Ledger::new(vec![self.ports[n].address.clone()], self.token.clone())
+    }
+
+    pub async fn call(&self, n: usize, method: Method, path: &str, body: Vec<u8>) -> Option<Response> {
+        let client = self.client.clone().with_token(self.token.clone());
+        client.call(method, &self.ports[n].address, path, Bytes::from(body), PATIENCE).await.ok()
+    }
+
+    pub async fn status(&self, n: usize) -> Option<Status> {
+        Some(serde_json::from_slice(&self.call(n, Method::GET, "/status", Vec::new()).await?.body).unwrap())
+    }
+
+    pub async fn leader(&self) -> usize {
+        eventually("a leader of three voters", async || {
+            for n in 0..3 {
+                let status = self.status(n).await.map(|status| status.replica);
+                if status.is_some_and(|s| s.role == Role::Leader && s.in_touch && s.voters.len() == 3) {
+                    return Some(n);
+                }
+            }
+            None
+        })
+        .await
+    }
+
+    /// Waits until a replica's status has these words.
+    pub async fn is_waiting_for(&self, words: &str) {
+        eventually(words, async || {
+            for n in 0..3 {
+                if self
+                    .status(n)
+                    .await
+                    .and_then(|status| status.waiting_for)
+                    .is_some_and(|w| w.contains(words))
+                {
+                    return Some(());
+                }
+            }
+            None
+        })
+        .await
+    }
+
+    pub async fn append(&self, entries: &[Entry]) {
+        let ledger = self.ledger();
+        eventually("an append", async || ledger.append(entries).await.ok()).await;
+    }
+
+    /// The whole witnessed log as `ledger` serves it, verified, once it passes `test`.
+    pub async fn log(&self, ledger: &Ledger, test: impl Fn(&Catalog) -> bool) -> (Catalog, Witnessed) {
+        eventually("the log", async || {
+            let mut catalog = Catalog::new(self.trust.clone().into());
+            let (advance, witnessed) =
+                ledger.follow(catalog.position().clone(), &self.trust.ledger).await.ok()?;
+            catalog.advance(advance);
+            test(&catalog).then_some((catalog, witnessed))
+        })
+        .await
+    }
+
+    /// Asserts that replica `n` comes to serve exactly these entries.
+    pub async fn assert_serves(&self, n: usize, entries: &[Entry]) {
+        let (log, _) = self.log(&self.replica(n), |log| log.entries().len() >= entries.len()).await;
+        let ids: Vec<_> = log.entries().iter().map(|entry| Hash::leaf(entry)).collect();
+        assert_eq!(ids, entries.iter().map(Entry::id).collect::<Vec<_>>());
+    }
+
+    /// The size that witness `n` has stored, if it answers.
+    pub async fn witnessed_by(&self, n: usize) -> Option<u64> {
+        let Policy { log, witnesses, .. } = self.trust.ledger.clone();
+        let witness =
+            Witness::new(self.client.clone(), &self.witness_ports[n].address, witnesses[n].clone(), log);
+        Some(witness.last_cosigned().await.ok()??.checkpoint().size)
+    }
+
+    fn witness_addresses(&self) -> BTreeMap<String, String> {
+        let names = self.trust.ledger.witnesses.iter().map(|key| key.name().to_owned());
+        names.zip(self.witness_ports.iter().map(|port| port.address.clone())).collect()
+    }
+}
+
+pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+    let started = Instant::now();
+    loop {
+        if let Some(found) = attempt().await {
+            return found;
+        }
+        assert!(started.elapsed() < PATIENCE, "gave up waiting for {what}");
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
+/// Distinct entries, by number.
+pub fn entries(numbers: impl IntoIterator<Item = u32>) -> Vec<Entry> {
+    let build = |n: u32| Build { measurement: Hash::of(&n.to_be_bytes()), commit: n.to_string() };
+    numbers.into_iter().map(build).map(Entry::Build).collect()
+}
+
+/// Makes `to` a copy of the folder `from`.
+pub fn copy_folder(from: &Path, to: &Path) {
+    let _ = fs::remove_dir_all(to);
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        match entry.path().is_dir() {
+            true => copy_folder(&entry.path(), &to.join(entry.file_name())),
+            false => drop(fs::copy(entry.path(), to.join(entry.file_name())).unwrap()),
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Witnesses that are dead, frozen, lying or wrong about the time.
+
+use std::{
+    future::pending,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+};
+
+use axum::{Router, extract::State, http::StatusCode, routing::post};
+use host::ClockPlan;
+use tlog::{AddCheckpoint, Checkpoint, Signer};
+
+use crate::rig::{Cluster, Process, START, entries, eventually};
+
+#[tokio::test]
+async fn any_three_witnesses_are_enough_and_the_fourth_is_brought_along_later() {
+    let mut cluster = Cluster::new().started();
+    cluster.append(&entries([0])).await;
+    eventually("all four", async || {
+        for n in 0..4 {
+            cluster.witnessed_by(n).await.filter(|size| *size == 1)?;
+        }
+        Some(())
+    })
+    .await;
+
+    cluster.witnesses[0] = None;
+    cluster.append(&entries([1])).await;
+
+    // It never answers. A leader that waited for it to time out would call it once for each entry.
+    let calls = Arc::new(AtomicU32::new(0));
+    let freeze = async |calls: State<Arc<AtomicU32>>| {
+        calls.fetch_add(1, Relaxed);
+        pending::<()>().await
+    };
+    let frozen = Router::new().route("/add-checkpoint", post(freeze)).fallback(pending::<()>);
+    let frozen = Process::serve(&cluster.witness_ports[0], frozen.with_state(calls.clone()));
+    cluster.power_cut(|_| ());
+    for n in 2..22 {
+        cluster.append(&entries([n])).await;
+    }
+    assert!(calls.load(Relaxed) < 20);
+    drop(frozen);
+
+    // It has the real key, and answers at once with a cosignature of another tree.
+    let lie = async |body: String| {
+        let Ok(request) = AddCheckpoint::parse(&body) else { return Err(StatusCode::BAD_REQUEST) };
+        let other = Checkpoint::empty(request.note.lines().next().unwrap());
+        Ok(Signer::witness("witness-0", &[0; 32]).cosign(&other, START))
+    };
+    cluster.witnesses[0] = Some(Process::serve(&cluster.witness_ports[0], Router::new().fallback(lie)));
+    for n in 22..30 {
+        cluster.append(&entries([n])).await;
+    }
+    cluster.assert_serves(0, &entries(0..30)).await;
+
+    cluster.start_witness(0);
+    eventually("the straggler", async || cluster.witnessed_by(0).await.filter(|size| *size == 30)).await;
+}
+
+#[tokio::test]
+async fn with_two_witnesses_down_nothing_new_is_shown_until_one_is_back() {
+    let mut cluster = Cluster::new().started();
+    cluster.append(&entries([0])).await;
+    (cluster.witnesses[0], cluster.witnesses[1]) = (None, None);
+    eventually("a commit without a quorum", async || {
+        assert!(cluster.ledger().append(&entries([1])).await.is_err());
+        cluster.witnessed_by(2).await.filter(|size| *size == 2)
+    })
+    .await;
+    cluster.is_waiting_for("see that").await;
+    for n in 0..3 {
+        cluster.assert_serves(n, &entries([0])).await;
+    }
+
+    cluster.start_witness(1);
+    cluster.assert_serves(0, &entries([0, 1])).await;
+}
+
+#[tokio::test]
+async fn witnessed_time_never_goes_back_though_clocks_differ() {
+    let mut cluster = Cluster::new().started();
+    for n in 0..4 {
+        let clock = format!("clock-{n}");
+        ClockPlan::starting_now(START + 1_000 * n as u64, 1.0).write(cluster.path(&clock)).unwrap();
+        cluster.start_witness_with_clock(n, &clock);
+    }
+    let (ledger, mut time) = (cluster.ledger(), 0);
+    for n in 0..30 {
+        cluster.append(&entries([n])).await;
+        let (_, witnessed) = cluster.log(&ledger, |log| log.entries().len() > n as usize).await;
+        assert!(witnessed.time() >= time);
+        time = witnessed.time();
+    }
+
+    // The three fastest clocks set the time, and then only the three slowest are left.
+    cluster.witnesses[0] = None;
+    cluster.append(&entries([30])).await;
+    cluster.witnesses[3] = None;
+    cluster.start_witness_with_clock(0, "clock-0");
+    assert!(ledger.append(&entries([31])).await.is_err());
+    cluster.is_waiting_for("clocks are behind").await;
+    let (log, _) = cluster.log(&ledger, |log| log.entries().len() >= 31).await;
+    assert!(log.entries().len() == 31 && log.position().time() >= START + 2_000);
+
+    ClockPlan::starting_now(START + 3_000, 1.0).write(cluster.path("clock-0")).unwrap();
+    cluster.assert_serves(0, &entries(0..32)).await;
+}
+
+#[tokio::test]
+async fn witnessed_time_follows_a_jump_that_reaches_the_witnesses_after_the_ledger() {
+    let mut cluster = Cluster::new();
+    let set_theirs =
+        |cluster: &Cluster, time| ClockPlan::starting_now(time, 1.0).write(cluster.path("theirs"));
+    set_theirs(&cluster, START - 86_400).unwrap();
+    (0..4).for_each(|n| cluster.start_witness_with_clock(n, "theirs"));
+    (0..3).for_each(|n| cluster.start_replica(n));
+    cluster.append(&entries([0])).await;
+
+    set_theirs(&cluster, START).unwrap();
+    cluster.log(&cluster.ledger(), |log| log.position().time() >= START).await;
+}
