@@ -174,11 +174,11 @@ impl<S: StateMachine> Replica<S> {
         }
         let Some(member) = node.member() else { return status };
 
-        let voters = member.roster().0.voters.pop().unwrap_or_default();
-        status.role = match (
-            voters.contains(&member.target.id) && member.store.is_caught_up(),
-            member.raft.is_leader(),
-        ) {
+        let mut sets = member.roster().0.voters;
+        // Halfway through its promotion, a replica cannot yet make up for the loss of another.
+        let votes = !sets.is_empty() && sets.iter().all(|set| set.contains(&member.target.id));
+        let voters = sets.pop().unwrap_or_default();
+        status.role = match (votes && member.store.is_caught_up(), member.raft.is_leader()) {
             (true, true) => Role::Leader,
             (true, false) => Role::Follower,
             (false, _) => Role::Learner,
