@@ -41,6 +41,9 @@ average over 100 on 32 cores), one run each. These show proportions, and are no 
 - The idle timer first ran for five minutes from the end of each round. A test that moves the clock on by a day then
   hung in 3 runs of 48: a round that straddles the jump gets the old time, and the next was five real minutes away.
   The five minutes now count from witnessed time, with a floor of five seconds.
+- The test that kills leaders under load hung in 3 runs of 72. In just those three, the replica restarted before was
+  still a learner, though the leader listed three voters. Two votes of three were gone, and the group rightly waited
+  for the dead leader. The test now asks each replica for its own role, and has that double failure as a step of its own.
 
 ## Limits
 - So losing the witness with the fastest clock can stall the ledger for as long as honest clocks differ.

@@ -59,6 +59,16 @@ async fn p4_leaders_die_under_load_and_every_acknowledged_entry_is_in_one_histor
             cluster.start_replica(leader);
             cluster.log(&cluster.replica(leader), |_| true).await;
         }
+        // The leader dies while a restarted replica serves, but may not have its vote yet.
+        let leader = cluster.leader().await;
+        let follower = (leader + 1) % 3;
+        cluster.replicas[follower] = None;
+        cluster.start_replica(follower);
+        cluster.log(&cluster.replica(follower), |_| true).await;
+        cluster.replicas[leader] = None;
+        cluster.start_replica(leader);
+        progress().await;
+
         cluster.power_cut(|_| ());
         progress().await;
         done.store(true, Relaxed);

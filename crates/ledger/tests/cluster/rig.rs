@@ -205,15 +205,17 @@ impl Cluster {
         Some(serde_json::from_slice(&self.call(n, Method::GET, "/status", Vec::new()).await?.body).unwrap())
     }
 
+    /// The leader, once the other two could do without it. Its own list of voters does not tell, since that
+    /// names a restarted machine while the vote is still the dead process's.
     pub async fn leader(&self) -> usize {
-        eventually("a leader of three voters", async || {
+        eventually("three replicas that vote", async || {
+            let mut roles = Vec::new();
             for n in 0..3 {
-                let status = self.status(n).await.map(|status| status.replica);
-                if status.is_some_and(|s| s.role == Role::Leader && s.in_touch && s.voters.len() == 3) {
-                    return Some(n);
-                }
+                let status = self.status(n).await?.replica;
+                let votes = status.in_touch && matches!(status.role, Role::Leader | Role::Follower);
+                roles.push(votes.then_some(status.role)?);
             }
-            None
+            roles.iter().position(|role| *role == Role::Leader)
         })
         .await
     }
