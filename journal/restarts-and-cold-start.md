@@ -46,14 +46,14 @@ the log's code, on a shared 32-core machine with a load average of 40 to 95, so 
 |---|---|
 | First start to the first commit | 123 to 225 |
 | Cold start to the first commit | 134 to 367 |
-| Leader killed, to the next commit through a follower (54 kills) | 421 to 582 |
+| Leader killed, to the next commit through a follower (54 kills) | 404 to 582 |
 | Restart, until it votes again | 87 to 348 |
 
 A follower campaigns 460 to 600 ms after it last heard from the leader, which is nearly all of the failover.
 
 ## What went wrong
 - Sixteen stress tests at once used up the machine's ports. We blamed redialling dead ids, and added a back-off, which is right anyway. But
-  ports still ran short: one stress test opens about 40 connections a second, its proxies' included, and each lingers for a minute.
+  the machine still had 29,000 closed sockets lingering: one stress test opens about 40 connections a second, its proxies' included, and each lingers for a minute.
 - `read` went on answering for a moment after the disk had failed. The full-disk test caught it only on a crowded core.
 
 ## Limits

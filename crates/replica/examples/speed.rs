@@ -18,7 +18,7 @@ use tokio::time::{interval, sleep};
 type Outcome<T> = Result<T, Box<dyn Error + Send + Sync>>;
 
 /// Commands per second, and their size in KB. The heaviest is first, to bring the log to its steady state.
-const LOADS: [(u32, usize); 5] = [(2000, 50), (2000, 5), (500, 50), (100, 200), (100, 5)];
+const LOADS: [(u32, usize); 6] = [(2000, 50), (2000, 5), (500, 50), (100, 200), (100, 5), (2, 16_000)];
 const SECONDS_EACH: u32 = 8;
 const FAILOVERS: usize = 9;
 
@@ -57,7 +57,7 @@ async fn main() -> Outcome<()> {
     }
     let mut group = start_all("first start", root.path(), &machines).await?;
 
-    println!("commands/s    KB  CPU us/command  median ms  p99 ms  (CPU is all three replicas')");
+    println!("commands/s    KB  CPU us/command  median ms  p99 ms  term  (CPU is all three replicas')");
     for (rate, kilobytes) in LOADS {
         measure(&group, rate, kilobytes).await?;
     }
@@ -89,16 +89,16 @@ async fn main() -> Outcome<()> {
 async fn measure(group: &[Replica<Sink>], rate: u32, kilobytes: usize) -> Outcome<()> {
     let (command, count) = (Bytes::from(vec![1; kilobytes * 1000]), rate * SECONDS_EACH);
     let (mut pace, mut proposals, before) = (interval(Duration::from_secs(1) / rate), JoinSet::new(), cpu());
-    for replica in group.iter().cycle().take(count as usize).cloned() {
+    for replica in group.iter().cycle().take(count as usize) {
         pace.tick().await;
-        let (command, began) = (command.clone(), Instant::now());
+        let (replica, command, began) = (replica.clone(), command.clone(), Instant::now());
         proposals.spawn(async move { replica.propose(command).await.map(|()| began.elapsed()) });
     }
     let mut waits = proposals.join_all().await.into_iter().collect::<Result<Vec<_>, _>>()?;
     let each = ((cpu() - before) / count).as_micros();
     waits.sort();
     let [median, p99] = [50, 99].map(|percent| waits[waits.len() * percent / 100].as_secs_f64() * 1000.0);
-    println!("{rate:10} {kilobytes:5} {each:15} {median:10.2} {p99:7.2}");
+    println!("{rate:10} {kilobytes:5} {each:15} {median:10.2} {p99:7.2} {:5}", group[0].status().term);
     Ok(())
 }
 
