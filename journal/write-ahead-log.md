@@ -35,10 +35,13 @@ replica in turn. The three variants ran side by side on a shared machine with a 
 | 100 | 200 | 2,081 | 1,919 | 1,895 |
 | 100 | 5 | 1,096 | 1,052 | 904 |
 
+A later run of the code as built gave 818, 534, 1,479, 2,634 and 1,532, which shows how far the machine's state moves these figures. In it,
+commands of 16 MB took 82 ms at the median, and caused no election.
+
 - We expected `O_DIRECT` to be a clear gain. It was within the noise, so it is out.
 - Applying on Raft's thread saves 9 to 18%, but one slow command or reader would then stall heartbeats on every replica at once. We pay for
   the hand-off.
-- At low rates a command costs about 1 ms however small it is, and 5 µs more for each KB. In a profile, the largest items were the kernel's
+- At low rates a command costs 1 to 1.5 ms however small it is, and about 5 µs more for each KB. In a profile, the largest items were the kernel's
   switching and waking of threads. **Fewer, larger batches are what make replication cheap.**
 - Two choices were made by reasoning and not measured alone: Raft and its sockets have one thread of their own, and news of a commit waits
   up to 20 ms for entries to ride with. The second is why a follower's `read` can be that much behind.
