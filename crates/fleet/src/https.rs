@@ -1,6 +1,7 @@
 //! A phone's HTTPS: a connection of its own with a full handshake, or one borrowed from a few that stay open.
 
 use std::{
+    collections::VecDeque,
     convert::Infallible,
     io,
     pin::Pin,
@@ -62,7 +63,7 @@ pub struct Connection {
 /// At most so many connections, which phones take turns on.
 pub struct Pool {
     turns: Semaphore,
-    idle: Mutex<Vec<Connection>>,
+    idle: Mutex<VecDeque<Connection>>,
 }
 
 /// One attempt's way to a front. Once a call has failed it carries no more, so an attempt times out only once.
@@ -280,15 +281,14 @@ impl Pool {
         let reply = connection.call(call).await?;
         // A front that cannot serve gives way, so that the next connection may go to another.
         if !reply.status.is_server_error() {
-            self.idle.lock().unwrap().push(connection);
+            self.idle.lock().unwrap().push_back(connection);
         }
         Ok(reply)
     }
 
     fn take(&self) -> Option<Connection> {
         let mut idle = self.idle.lock().unwrap();
-        idle.retain(|connection| !connection.sender.is_closed());
-        (!idle.is_empty()).then(|| idle.remove(0))
+        std::iter::from_fn(|| idle.pop_front()).find(|connection| !connection.sender.is_closed())
     }
 }
 

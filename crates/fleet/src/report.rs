@@ -28,7 +28,7 @@ pub struct Report {
     pub release_delay_ms: Spread,
     /// Sent and received by phones checking in, with TLS and retries.
     pub bytes_per_checkin: f64,
-    /// For each acknowledged check-in. `None` if the cluster is not ours.
+    /// For each acknowledged check-in. `None` if there was none, or if the cluster is not ours.
     pub server_cpu_us_per_checkin: Option<f64>,
     /// The same, by role.
     pub server_cpu_us_per_checkin_by_role: BTreeMap<&'static str, f64>,

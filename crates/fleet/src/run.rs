@@ -216,7 +216,8 @@ fn report(
         longest_stall_ms: meter.longest_stall.as_secs_f64() * 1000.0,
         release_delay_ms: meter.release_delay.spread(),
         bytes_per_checkin: world.check_ins.bytes() as f64 / total.offered.max(1) as f64,
-        server_cpu_us_per_checkin: (!cpu.is_empty()).then(|| per_check_in(cpu.values().sum())),
+        server_cpu_us_per_checkin: (!cpu.is_empty() && total.acknowledged > 0)
+            .then(|| per_check_in(cpu.values().sum())),
         server_cpu_us_per_checkin_by_role: cpu
             .iter()
             .map(|(role, cpu)| (*role, per_check_in(*cpu)))
