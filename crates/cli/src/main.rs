@@ -1,5 +1,6 @@
 //! `tally`: every untrusted role, and every command of operators and engineers. Each command has a file.
 
+mod audit;
 mod bench;
 mod build;
 mod check;
@@ -45,6 +46,8 @@ enum Command {
     /// Read a job's results
     #[command(subcommand)]
     Release(release::Command),
+    /// Check the public ledger, a release or a phone's evidence, trusting no server
+    Audit(audit::Args),
     /// Tell replicas about their machines
     #[command(subcommand)]
     Machine(machine::Command),
@@ -70,6 +73,7 @@ async fn main() -> ExitCode {
         Command::Model(command) => model::run(command).await,
         Command::Job(command) => job::run(command).await,
         Command::Release(command) => release::run(command).await,
+        Command::Audit(args) => return audit::run(args).await,
         Command::Machine(command) => machine::run(command).await,
         Command::Fleet(args) => fleet::run(args).await,
         Command::Check(args) => check::run(&args),

@@ -1,6 +1,8 @@
 //! `tally release`.
 
-use anyhow::{Context, Result};
+use std::io::{IsTerminal, Write, stdout};
+
+use anyhow::{Context, Result, ensure};
 use front::api::{Estimate, ReleaseReport, ReleaseStanding, ReleaseSummary, Role};
 
 use crate::{
@@ -37,6 +39,8 @@ pub enum Format {
     Table,
     Csv,
     Json,
+    /// The bytes that the ledger's entry names, for `tally audit release`
+    Raw,
 }
 
 pub async fn run(command: Command) -> Result<()> {
@@ -54,6 +58,12 @@ pub async fn run(command: Command) -> Result<()> {
     match format {
         Format::Table => say!("{title}\n\n{}", as_table(&report)),
         Format::Json => say!("{}", serde_json::to_string_pretty(&report)?),
+        Format::Raw => {
+            ensure!(!stdout().is_terminal(), "a raw release is not text; send it to a file with `> FILE`");
+            let mut output = stdout();
+            output.write_all(&client.raw_release(job.id, slots).await?)?;
+            output.flush()?;
+        }
         Format::Csv => {
             say!("{}", as_csv(&report)?.trim_end_matches('\n'));
             withheld(&report).inspect(|note| eprintln!("{note}"));
@@ -81,7 +91,7 @@ fn choose(releases: &[ReleaseSummary], number: Option<usize>) -> Result<&Release
     release.with_context(|| format!("this job's releases are numbered 1 to {}", releases.len()))
 }
 
-fn as_table(report: &ReleaseReport) -> String {
+pub fn as_table(report: &ReleaseReport) -> String {
     let heading = report.dimensions.iter().chain(report.columns.iter().map(|column| &column.name));
     let cell = |estimate: &Estimate| {
         vec![format!("{} ± {}", estimate.value, estimate.high.abs_diff(estimate.value))]

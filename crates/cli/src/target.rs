@@ -24,7 +24,7 @@ pub struct Target {
     token: Option<String>,
 }
 
-const DEFAULT: &str = "tally-local";
+pub const DEFAULT: &str = "tally-local";
 
 impl Folder {
     pub fn open(&self) -> Result<Deployment> {

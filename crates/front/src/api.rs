@@ -20,10 +20,12 @@ mod client;
 mod lists;
 mod tokens;
 
-use privacy::{Budget, Fraction};
+use privacy::Fraction;
 use protocol::{Hash, Job, Slots, Value};
 use serde::{Deserialize, Serialize};
 
+pub use crate::engineers::report::label;
+pub use audit::Spending;
 pub use client::{Client, Error, tls_client};
 pub use lists::move_long_lists_out;
 pub use tokens::{Role, TokenGrant};
@@ -82,17 +84,6 @@ pub enum JobState {
     Running,
     /// No longer. Its last releases may still be to come.
     Ended,
-}
-
-/// What a job's releases so far have cost the phone that they cost most.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Spending {
-    /// The published total.
-    pub budget: Budget,
-    /// At the published delta. It grows faster at first: epsilons do not add up, their squares nearly do.
-    pub epsilon_spent: f64,
-    /// The published epsilon, less what is spent.
-    pub epsilon_left: f64,
 }
 
 /// All about a job.

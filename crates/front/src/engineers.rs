@@ -4,7 +4,7 @@ mod auth;
 mod jobs;
 mod publish;
 mod releases;
-mod report;
+pub(crate) mod report;
 
 use std::{
     collections::HashSet,

@@ -112,6 +112,7 @@ async fn show_numbers(stage: &Stage, truth: &Truth) -> Result<Numbers> {
     let warned = 100 * truth.warned / truth.phones.max(1);
     aside("± and ├─┤ are 95% intervals. Only the simulator knows the true counts.");
     aside(format!("The rate is inflated for so small a crowd: {warned}% of phones saw a warning."));
+    aside("These phones also accept smaller cohorts (k = 10) than real ones would.");
     Ok(numbers)
 }
 
@@ -162,6 +163,7 @@ fn suggest_commands(stage: &Stage) -> Result<()> {
     for command in ["status", "job list", "release list warnings-by-region", "release get what-people-did"] {
         say!("   {tally} {command}");
     }
+    say!("   {tally} audit   {}", style("# finds the operator's attempt").dim());
     Ok(())
 }
 

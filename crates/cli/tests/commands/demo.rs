@@ -51,12 +51,13 @@ fn the_demo_tells_its_story_and_ends_by_itself() {
 fn the_demo_stays_up_for_the_commands_that_it_suggests() {
     let site = Site::empty();
     let mut demo = site.start("demo --phones 500");
-    demo.wait_for("what-people-did");
+    demo.wait_for("tally audit");
     let story = demo.output();
     let (folder, commands) = story.split_once("export TALLY_DIR=").unwrap().1.split_once('\n').unwrap();
-    for command in commands.lines().map(|line| line.split_once("/tally ").unwrap().1) {
+    for command in commands.lines().take(4).map(|line| line.split_once("/tally ").unwrap().1) {
         eventually(|| site.run(&format!("{command} --dir {folder}")));
     }
+    site.fails(&format!("audit --dir {folder}"), "unlogged-build");
     assert!(demo.signal(Signal::INT).success());
     assert_nothing_is_left(&site);
 }

@@ -7,20 +7,25 @@ use rustix::process::{Signal, kill_process};
 
 use crate::site::{Site, eventually, has_row, repository};
 
-/// Runs the outside auditor, which also checks that the log extends what it saw last time.
 fn audit(site: &Site) {
+    check_tlog(site, &format!("https://{}/log/", site.deployment().fronts().unwrap()[0]));
+}
+
+/// Runs the outside auditor, which also checks that the log extends what it saw last time.
+pub fn check_tlog(site: &Site, url: &str) {
     let (deployment, seen) = (site.deployment(), site.path("seen-checkpoint"));
     let policy = deployment.trust().unwrap().ledger;
     let mut auditor = Command::new(repository("tools/check-tlog/run"));
     auditor.env("SSL_CERT_FILE", deployment.ca_path());
-    auditor.args(["--url", &format!("https://{}/log/", deployment.fronts().unwrap()[0])]);
+    auditor.args(["--url", url]);
     auditor.args(["--key", &policy.log.to_string(), "--quorum", "3"]).arg("--save").arg(&seen);
     auditor.args(policy.witnesses.iter().flat_map(|key| ["--witness".to_owned(), key.to_string()]));
     if seen.exists() {
         auditor.arg("--since").arg(&seen);
     }
     let verdict = auditor.output().unwrap();
-    assert!(verdict.status.success(), "{}", String::from_utf8_lossy(&verdict.stderr));
+    let complaint = String::from_utf8_lossy(&verdict.stderr);
+    assert!(verdict.status.success() && !complaint.contains("warning:"), "{complaint}");
 }
 
 fn wait_until_nothing_runs(site: &Site) {

@@ -70,6 +70,12 @@ impl Site {
         assert!(complaint.contains(advice), "tally {line} should say {advice:?}, but said: {complaint}");
     }
 
+    /// The bytes that `tally` printed, and its exit status.
+    pub fn output(&self, line: &str) -> (Vec<u8>, i32) {
+        let output = self.command(line).output().unwrap();
+        (output.stdout, output.status.code().unwrap())
+    }
+
     /// Returns at once.
     pub fn start(&self, line: &str) -> Up {
         let output = NamedTempFile::new().unwrap();

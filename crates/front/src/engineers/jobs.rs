@@ -12,7 +12,7 @@ use ledger_client::Shelf;
 use protocol::{Catalog, CheckedJob, Domain, Entry, Hash, Job, JobError, Layout, LoggedJob, Slot, decode};
 use transport::{Problem, StatusCode};
 
-use super::{Shared, ledger_down, read_document, report::spending};
+use super::{Shared, ledger_down, read_document};
 use crate::api::{JobReport, JobState, JobSummary, move_long_lists_out};
 
 pub(super) async fn create(State(shared): State<Shared>, body: Body) -> Result<Json<JobReport>, Problem> {
@@ -105,7 +105,7 @@ fn summary(catalog: &Catalog, logged: &LoggedJob) -> JobSummary {
         },
         releases_scheduled: job.schedule().len(),
         releases_charged: logged.releases.len(),
-        spending: spending(job, logged.releases.values().map(|entry| (entry.slots, entry.share))),
+        spending: audit::spending(job, logged.releases.values().map(|entry| (entry.slots, entry.share))),
     }
 }
 

@@ -1,42 +1,15 @@
 //! From what the ledger holds to what a person wants to read. No I/O.
 
-use std::collections::BTreeMap;
+use protocol::{CheckedJob, Domain, Hash, Release, Value};
 
-use privacy::{Budget, Fraction};
-use protocol::{CheckedJob, Day, Domain, Hash, Release, Slot, Slots, Value};
-
-use crate::api::{Column, Estimate, LabelledRow, ReleaseReport, Spending};
+use crate::api::{Column, Estimate, LabelledRow, ReleaseReport};
 
 /// A normal variable is within this many standard deviations of its mean 95 times in 100.
 const Z_95: f64 = 1.959_964;
 
-/// What the `charged` releases have cost. The budget is split evenly over the job's days, and on each day a
-/// phone uploads into one window: at worst, the one that has paid most.
-pub(super) fn spending(
-    job: &CheckedJob,
-    charged: impl Iterator<Item = (Slots, Fraction)>,
-) -> Option<Spending> {
-    let budget = job.budget?;
-    let mut paid = BTreeMap::<Slot, f64>::new();
-    for (slots, share) in charged {
-        slots.iter().for_each(|slot| *paid.entry(slot).or_default() += share.to_f64());
-    }
-    let mut worst = BTreeMap::<Day, f64>::new();
-    for (slot, share) in paid {
-        worst.entry(slot.day()).and_modify(|most| *most = most.max(share)).or_insert(share);
-    }
-    let part = worst.values().sum::<f64>() / f64::from(job.slots.days_touched());
-    let epsilon_spent = match part {
-        ..=0.0 => 0.0,
-        1.0.. => budget.epsilon,
-        _ => Budget::from_rho(budget.rho() * part, budget.delta).epsilon.min(budget.epsilon),
-    };
-    Some(Spending { budget, epsilon_spent, epsilon_left: budget.epsilon - epsilon_spent })
-}
-
 /// Names the release's cohorts from `domains`, which are the job's with any lists fetched. `None` if the
 /// release does not fit the job.
-pub(super) fn label(
+pub fn label(
     job: &CheckedJob,
     domains: &[Domain],
     release: &Release,
@@ -91,7 +64,8 @@ fn estimate(value: i64, column: &Column) -> Estimate {
 #[cfg(test)]
 mod tests {
     use attest::VendorKey;
-    use protocol::{Job, ReleaseKind, Row, Rows, Trust};
+    use privacy::{Budget, Fraction};
+    use protocol::{Job, ReleaseKind, Row, Rows, Slot, Slots, Trust};
     use tlog::{Policy, Signer};
 
     use super::*;
@@ -117,18 +91,6 @@ mod tests {
             releases: vec![ReleaseKind::new(6, HALF), ReleaseKind::new(24, HALF)],
         };
         job.calibrated().unwrap().check(&trust).unwrap()
-    }
-
-    #[test]
-    fn windows_of_one_day_cost_once_and_days_add_up() {
-        let part_spent = |ranges: &[(u32, u32)]| {
-            let charged = ranges.iter().map(|&(start, length)| (Slots::starting(Slot(start), length), HALF));
-            let epsilon = spending(&job(), charged).unwrap().epsilon_spent;
-            Budget { epsilon, ..BUDGET }.rho() / BUDGET.rho()
-        };
-        assert!((part_spent(&[(0, 6), (6, 6)]) - 0.125).abs() < 1e-6);
-        assert!((part_spent(&[(0, 6), (0, 24)]) - 0.25).abs() < 1e-6);
-        assert!((part_spent(&[(0, 6), (0, 24), (24, 6)]) - 0.375).abs() < 1e-6);
     }
 
     #[test]

@@ -1,0 +1,201 @@
+//! Following the log, and judging what is in it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use phone::Limits;
+use protocol::{Catalog, CheckedJob, Domain, Hash, Ignored, OfferError, Release, Trust, decode};
+use tlog::{Ed25519, Signed, Tree, Witnessed};
+use transport::Bytes;
+
+use crate::{Error, Fault, Finding, Memory, Report, Source, evidence, tiles};
+
+/// One URL may stand for several fronts or caches, of which one is a moment behind. So a log that seems short, or
+/// to lack a file, is read again this many times before that is believed.
+const SECOND_CHANCES: u32 = 3;
+const SECOND_CHANCE_AFTER: Duration = Duration::from_secs(1);
+
+/// One log, as far as it has been read. Auditing again fetches only what is new.
+pub struct Auditor {
+    source: Source,
+    memory: Memory,
+    /// The last checkpoint accepted, by this run or an earlier one.
+    head: Option<Witnessed>,
+    /// Empty until this run accepts a checkpoint, and from then on that of `head`.
+    tree: Tree,
+    catalog: Catalog,
+    checked_blobs: BTreeSet<Hash>,
+    /// About entries, and so for good.
+    findings: Vec<Finding>,
+    notes: Vec<String>,
+}
+
+impl Auditor {
+    /// Fetches nothing yet.
+    pub fn new(trust: Trust, source: Source, memory: Memory) -> Result<Self, Error> {
+        Ok(Self {
+            head: memory.recall(&trust.ledger)?,
+            tree: Tree::default(),
+            catalog: Catalog::new(Arc::new(trust)),
+            checked_blobs: BTreeSet::new(),
+            findings: Vec::new(),
+            notes: Vec::new(),
+            source,
+            memory,
+        })
+    }
+
+    /// Where it reads.
+    pub fn source(&self) -> &Source {
+        &self.source
+    }
+
+    /// Makes every check. `now`, in Unix seconds, only bounds how old the checkpoint may be.
+    pub async fn audit(&mut self, now: u64) -> Result<Report, Error> {
+        let extends = self.head.as_ref().map(|head| head.checkpoint().size);
+        let head = self.catch_up().await?;
+        let mut report =
+            Report { extends, findings: self.findings.clone(), ..Report::of(&self.catalog, &head) };
+        report.notes.extend(self.notes.iter().cloned());
+        // Or else the operator could show an auditor a past in which he had done nothing yet.
+        if now.saturating_sub(head.time()) > Limits::default().max_staleness_seconds {
+            report
+                .findings
+                .push(Fault::Stale.because("the checkpoint is so old that phones would refuse it"));
+        }
+        for (blob, entry) in self.unchecked_blobs() {
+            match self.source.blob(&blob).await {
+                Ok(_) => drop(self.checked_blobs.insert(blob)),
+                Err(Error::Caught(finding)) => report.findings.push(finding.at(entry)),
+                Err(other) => return Err(other),
+            }
+        }
+        Ok(Report { blobs_checked: self.checked_blobs.len(), ..report })
+    }
+
+    /// Checks that `bytes` are exactly the numbers for which the log charged their job and range.
+    pub async fn check_release(&mut self, bytes: &[u8]) -> Result<(Arc<CheckedJob>, Release), Error> {
+        let refuse = |why| Error::from(Fault::UnloggedRelease.because(why));
+        let release: Release = decode(bytes)
+            .map_err(|_| refuse("the file is not a release; `tally release get --format raw` writes one"))?;
+        self.catch_up().await?;
+        let logged =
+            self.catalog.jobs().get(&release.job).ok_or_else(|| refuse("its job is not in the log"))?;
+        match logged.releases.get(&release.slots) {
+            Some(entry) if entry.numbers == Hash::of(bytes) => Ok((logged.job.clone(), release)),
+            Some(_) => Err(refuse("the log charged its job and hours for other numbers")),
+            None => Err(refuse("the log has charged its job nothing for its hours")),
+        }
+    }
+
+    /// Checks that `signed` is a past or present state of the public log.
+    pub async fn check_checkpoint(&mut self, signed: &Signed) -> Result<(), Error> {
+        let (head, size) = (self.catch_up().await?, signed.checkpoint().size);
+        if size > self.tree.size() {
+            return Err(rollback(size, self.tree.size()));
+        }
+        self.check_prefix(signed, head.note(), &self.tree)
+    }
+
+    async fn catch_up(&mut self) -> Result<Witnessed, Error> {
+        for _ in 0..SECOND_CHANCES {
+            match self.read().await {
+                Err(Error::Caught(Finding { fault: Fault::Missing | Fault::Rollback, .. })) => {}
+                outcome => return outcome,
+            }
+            tokio::time::sleep(SECOND_CHANCE_AFTER).await;
+        }
+        self.read().await
+    }
+
+    /// Changes nothing unless every check on the log passes.
+    async fn read(&mut self) -> Result<Witnessed, Error> {
+        let policy = &self.catalog.trust().ledger;
+        let note = String::from_utf8_lossy(&self.source.get("log/checkpoint").await?).into_owned();
+        if let Some(head) = self.head.as_ref().filter(|head| head.note() == note && self.tree.size() > 0) {
+            return Ok(head.clone());
+        }
+        // The witnesses come last, since a fork convicts the log whether or not they signed it.
+        let signed =
+            Signed::verify(&note, &policy.log, &Ed25519).map_err(|why| Fault::Unwitnessed.because(why))?;
+        let (tree, gained) = self.read_entries(&signed).await?;
+        let head = policy.verify(&note, &Ed25519).map_err(|why| Fault::Unwitnessed.because(why))?;
+
+        self.memory.remember(&head)?;
+        (self.head, self.tree) = (Some(head.clone()), tree);
+        gained.into_iter().for_each(|entry| self.replay(entry));
+        Ok(head)
+    }
+
+    /// The tree of `new`, proven to extend the last checkpoint, and the entries that we lacked.
+    async fn read_entries(&self, new: &Signed) -> Result<(Tree, Vec<Bytes>), Error> {
+        let (head, log) = (new.checkpoint(), &self.catalog.trust().ledger.log);
+        let Some(last) = &self.head else { return tiles::extend(&self.source, Tree::default(), head).await };
+        let last =
+            Signed::verify(last.note(), log, &Ed25519).map_err(|why| Fault::Unwitnessed.because(why))?;
+        if head.size < last.checkpoint().size {
+            self.check_prefix(new, last.note(), &self.tree)?;
+            return Err(rollback(last.checkpoint().size, head.size));
+        }
+        let grown = tiles::extend(&self.source, self.tree.clone(), head).await;
+        match &grown {
+            Ok((tree, _)) => self.check_prefix(&last, new.note(), tree)?,
+            // Entries that do not fit the ones we hold may be a fork, which only the whole new tree can prove.
+            Err(Error::Caught(_)) if self.tree.size() > 0 => {
+                let (tree, _) = tiles::extend(&self.source, Tree::default(), head).await?;
+                self.check_prefix(&last, new.note(), &tree)?;
+            }
+            Err(_) => {}
+        }
+        grown
+    }
+
+    /// Fails if `tree`, whose note is `long`, shows that it does not begin with `short`.
+    fn check_prefix(&self, short: &Signed, long: &str, tree: &Tree) -> Result<(), Error> {
+        let size = short.checkpoint().size;
+        if tree.root(size).is_none_or(|root| root == short.checkpoint().root) {
+            return Ok(());
+        }
+        let kept = self.memory.keep(&evidence::against(short.note(), size, long, tree));
+        Err(Fault::Fork
+            .because(format!("the log has signed two histories of its first {size} entries; {kept}"))
+            .into())
+    }
+
+    fn replay(&mut self, entry: Bytes) {
+        let index = self.catalog.position().size();
+        let Err(why) = self.catalog.push(entry) else { return };
+        let fault = match why {
+            // Races and restarts cause these, as when two leaders each log a release.
+            Ignored::Conflict(_) => return self.notes.push(format!("entry {index} has no effect: {why}")),
+            Ignored::Offer(OfferError::UnloggedReader(_)) => Fault::UnloggedBuild,
+            Ignored::Key(_) => Fault::BadKey,
+            Ignored::Malformed(_) | Ignored::Job(_) | Ignored::Offer(_) => Fault::BadEntry,
+        };
+        self.findings.push(fault.because(why).at(index));
+    }
+
+    /// Builds, models' files and jobs' lists of names, each with an entry that names it.
+    fn unchecked_blobs(&self) -> BTreeMap<Hash, u64> {
+        let catalog = &self.catalog;
+        let builds = catalog.builds().iter().map(|(id, build)| (build.measurement, id));
+        let files =
+            catalog.models().iter().flat_map(|(id, model)| model.files.values().map(move |file| (*file, id)));
+        let lists = catalog.jobs().iter().flat_map(|(id, logged)| {
+            logged.job.dimensions.iter().filter_map(move |dimension| match dimension.domain {
+                Domain::Listed { blob, .. } => Some((blob, id)),
+                Domain::Names(_) | Domain::Range { .. } => None,
+            })
+        });
+        let unchecked =
+            builds.chain(files).chain(lists).filter(|(blob, _)| !self.checked_blobs.contains(blob));
+        unchecked.filter_map(|(blob, id)| Some((blob, catalog.index_of(id)?))).collect()
+    }
+}
+
+fn rollback(had: u64, has: u64) -> Error {
+    Fault::Rollback.because(format!("the log signed for {had} entries, and now shows {has}")).into()
+}

@@ -1,0 +1,99 @@
+//! What an audit can find, and why one can end early.
+
+use std::fmt;
+
+use serde::{Serialize, Serializer};
+
+/// Something that an honest, working deployment never shows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
+#[error("{fault}: {detail}")]
+pub struct Finding {
+    /// What kind of thing.
+    pub fault: Fault,
+    /// The place in the log of the entry at fault, if one is.
+    pub entry: Option<u64>,
+    /// For people. It may quote the operator.
+    pub detail: String,
+}
+
+/// The kinds of [`Finding`]. Each is written as a short code that will not change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// The checkpoint lacks the log's signature or the witnesses' quorum.
+    Unwitnessed,
+    /// The checkpoint is so old that phones would refuse it.
+    Stale,
+    /// A file that the checkpoint or an entry calls for is not served.
+    Missing,
+    /// A tile or a bundle of entries is not of the checkpoint's tree.
+    ForgedTile,
+    /// The log has signed two histories.
+    Fork,
+    /// The log is shorter than it was.
+    Rollback,
+    /// A blob does not have the hash that names it.
+    SwappedBlob,
+    /// An offer sends uploads to a build that is not published.
+    UnloggedBuild,
+    /// A key's quote or terms are false.
+    BadKey,
+    /// Any other entry that phones would refuse.
+    BadEntry,
+    /// A release is not the one that the log was charged for.
+    UnloggedRelease,
+}
+
+/// Why an audit gave no report.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// What was served cannot be believed, so there is nothing to report on.
+    #[error(transparent)]
+    Caught(#[from] Finding),
+    /// No verdict: the server did not answer, or said to try later.
+    #[error("{0}")]
+    Unreachable(String),
+    /// No verdict: something is wrong on the auditor's side.
+    #[error("{0}")]
+    Local(String),
+}
+
+impl Fault {
+    /// Its code.
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::Unwitnessed => "unwitnessed",
+            Self::Stale => "stale",
+            Self::Missing => "missing",
+            Self::ForgedTile => "forged-tile",
+            Self::Fork => "fork",
+            Self::Rollback => "rollback",
+            Self::SwappedBlob => "swapped-blob",
+            Self::UnloggedBuild => "unlogged-build",
+            Self::BadKey => "bad-key",
+            Self::BadEntry => "bad-entry",
+            Self::UnloggedRelease => "unlogged-release",
+        }
+    }
+
+    pub(crate) fn because(self, detail: impl ToString) -> Finding {
+        Finding { fault: self, entry: None, detail: detail.to_string() }
+    }
+}
+
+impl Finding {
+    pub(crate) fn at(self, entry: u64) -> Self {
+        Self { entry: Some(entry), ..self }
+    }
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.code())
+    }
+}
+
+impl Serialize for Fault {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(self.code())
+    }
+}

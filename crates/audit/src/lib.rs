@@ -1,0 +1,22 @@
+//! Checks a deployment from outside, trusting only the [`Trust`](protocol::Trust) that phones carry.
+//!
+//! An [`Auditor`] reads the log's static files and the public blobs from a [`Source`], which may be a front, a
+//! cache or a copy. It holds the log against the checkpoint in its [`Memory`], and gives a [`Report`].
+//! `docs/auditing.md` lists each check.
+
+mod auditor;
+mod budget;
+mod evidence;
+mod finding;
+mod memory;
+mod report;
+mod source;
+mod tiles;
+
+pub use auditor::Auditor;
+pub use budget::{DailyLoss, Spending, spending};
+pub use evidence::proves_fork;
+pub use finding::{Error, Fault, Finding};
+pub use memory::Memory;
+pub use report::{JobAccount, Report};
+pub use source::Source;

@@ -1,0 +1,121 @@
+//! What the log adds up to. No I/O.
+
+use std::collections::BTreeSet;
+
+use protocol::{Build, Catalog, CheckedJob, Hash, LoggedJob, Model, Slot, Slots};
+use serde::Serialize;
+use tlog::Witnessed;
+
+use crate::{DailyLoss, Finding, Spending, budget::daily_loss, spending};
+
+/// The result of auditing a log that is whole, witnessed and consistent with the last one seen.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// The deployment's name.
+    pub deployment: String,
+    /// How many entries were replayed.
+    pub size: u64,
+    /// Their root.
+    pub root: Hash,
+    /// In Unix seconds.
+    pub witnessed_time: u64,
+    /// The size of the earlier checkpoint that this one is proven to extend. `None` on a first audit.
+    pub extends: Option<u64>,
+    /// Every build, oldest first.
+    pub builds: Vec<Build>,
+    /// Every model, oldest first.
+    pub models: Vec<Model>,
+    /// How many blobs were found to have their hashes.
+    pub blobs_checked: usize,
+    /// How many keys have genuine quotes.
+    pub keys_checked: usize,
+    /// Every job, oldest first.
+    pub jobs: Vec<JobAccount>,
+    /// On the day of witnessed time.
+    pub loss_today: DailyLoss,
+    /// On the costliest day, past or to come.
+    pub loss_worst_day: DailyLoss,
+    /// What is odd but harms nobody, or has an innocent cause.
+    pub notes: Vec<String>,
+    /// Empty if the audit passed.
+    pub findings: Vec<Finding>,
+}
+
+/// A job, and what the log has charged to it.
+#[derive(Clone, Debug, Serialize)]
+pub struct JobAccount {
+    /// The id of its entry.
+    pub id: Hash,
+    /// As the operator wrote it.
+    pub name: String,
+    /// When it collects.
+    pub slots: Slots,
+    /// How many releases were charged.
+    pub releases: usize,
+    /// `None` for a job without noise.
+    pub spending: Option<Spending>,
+}
+
+impl Report {
+    /// All that needs only the entries.
+    pub(crate) fn of(catalog: &Catalog, head: &Witnessed) -> Self {
+        let jobs = in_log_order(catalog, catalog.jobs());
+        let checked: Vec<&CheckedJob> = jobs.iter().map(|logged| &*logged.job).collect();
+        let (builds, models) =
+            (in_log_order(catalog, catalog.builds()), in_log_order(catalog, catalog.models()));
+        Self {
+            deployment: catalog.trust().deployment.clone(),
+            size: head.checkpoint().size,
+            root: head.checkpoint().root,
+            witnessed_time: head.time(),
+            extends: None,
+            blobs_checked: 0,
+            keys_checked: catalog.keys().count(),
+            jobs: jobs.iter().map(JobAccount::of).collect(),
+            loss_today: daily_loss(&checked, Slot::at(head.time()).day().slots()),
+            loss_worst_day: daily_loss(&checked, Slots::starting(Slot(0), u32::MAX)),
+            notes: notes(catalog, &builds, &models),
+            findings: Vec::new(),
+            builds,
+            models,
+        }
+    }
+}
+
+impl JobAccount {
+    fn of(LoggedJob { job, releases, .. }: &LoggedJob) -> Self {
+        Self {
+            id: job.id(),
+            name: job.name.clone(),
+            slots: job.slots,
+            releases: releases.len(),
+            spending: spending(job, releases.values().map(|entry| (entry.slots, entry.share))),
+        }
+    }
+}
+
+fn notes(catalog: &Catalog, builds: &[Build], models: &[Model]) -> Vec<String> {
+    let mut notes = BTreeSet::new();
+    if catalog.trust().no_noise_jobs {
+        notes.insert("this is a test deployment: it allows jobs without noise".to_owned());
+    }
+    // A group's first keys are logged before its build is published. Only an offer of them is a fault.
+    let published: BTreeSet<_> = builds.iter().map(|build| build.measurement).collect();
+    for reader in catalog.keys().flat_map(|key| &key.readers).filter(|reader| !published.contains(reader)) {
+        notes.insert(format!("a key may be read by build {}, which is not published", reader.short()));
+    }
+    let mut versions = BTreeSet::new();
+    for model in models.iter().filter(|model| !versions.insert(model.version)) {
+        notes.insert(format!("several models claim version {}", model.version));
+    }
+    notes.into_iter().collect()
+}
+
+fn in_log_order<'a, T: Clone + 'a>(
+    catalog: &Catalog,
+    entries: impl IntoIterator<Item = (&'a Hash, &'a T)>,
+) -> Vec<T> {
+    let mut entries: Vec<_> = entries.into_iter().collect();
+    entries.sort_by_cached_key(|(id, _)| catalog.index_of(id));
+    entries.into_iter().map(|(_, entry)| entry.clone()).collect()
+}

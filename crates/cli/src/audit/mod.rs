@@ -1,0 +1,235 @@
+//! `tally audit`. It reads no secret, and no file of a deployment but those in `public/`.
+
+mod print;
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::ExitCode,
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use audit::{Auditor, Error, Memory, Report, Source};
+use front::api;
+use host::Clock;
+use indicatif::ProgressBar;
+use phone::Evidence;
+use protocol::{Domain, Hash, Trust, decode};
+use rustls::{
+    ClientConfig, RootCertStore,
+    pki_types::{CertificateDer, pem::PemObject},
+};
+use serde_json::json;
+use tlog::{Ed25519, Signed};
+
+use self::print::Printer;
+use crate::{output::period, release};
+
+const FOLLOW_EVERY: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Exit status: 0 passed, 1 failed, 2 a mistake on this side, 3 no verdict. See docs/auditing.md."
+)]
+pub struct Args {
+    #[command(subcommand)]
+    subject: Option<Subject>,
+    /// A front, or any server of its public files [default: the first in the fronts.txt beside the policy]
+    #[arg(long, global = true)]
+    url: Option<String>,
+    /// The trust.toml that phones carry [default: public/trust.toml in --dir]
+    #[arg(long, global = true, value_name = "FILE")]
+    policy: Option<PathBuf>,
+    /// The deployment's folder, if --policy is not given
+    #[arg(long, global = true, env = "TALLY_DIR", default_value = crate::target::DEFAULT, value_name = "FOLDER")]
+    dir: PathBuf,
+    /// Where the last checkpoint is remembered [default: beside the policy, as NAME.checkpoint]
+    #[arg(long, global = true, value_name = "FILE")]
+    state: Option<PathBuf>,
+    /// A TLS authority to accept besides the system's [default: any ca.pem beside the policy]
+    #[arg(long, global = true, value_name = "FILE")]
+    ca: Option<PathBuf>,
+    /// Keep watching until Ctrl-C, or until the log itself fails a check
+    #[arg(long)]
+    follow: bool,
+    /// Print each result as one line of JSON
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Subject {
+    /// Check a release against its entry in the ledger, and print its numbers
+    Release {
+        /// As `tally release get --format raw` writes it
+        file: PathBuf,
+    },
+    /// Check that evidence proves a fork. Offline, unless --url is given
+    Evidence {
+        /// As a phone or an audit kept it, in JSON
+        file: PathBuf,
+    },
+}
+
+/// How a command ends. The numbers are its exit status.
+#[derive(Clone, Copy, PartialEq)]
+enum Verdict {
+    Passed = 0,
+    Failed = 1,
+    Mistake = 2,
+    Unknown = 3,
+}
+
+pub async fn run(args: Args) -> ExitCode {
+    let printer = Printer::new(args.json);
+    let outcome = match &args.subject {
+        None if args.follow => follow(&args, &printer).await,
+        None => audit_once(&args, &printer).await,
+        Some(Subject::Release { file }) => check_release(&args, file, &printer).await,
+        Some(Subject::Evidence { file }) => check_evidence(&args, file, &printer).await,
+    };
+    ExitCode::from(outcome.unwrap_or_else(|error| printer.error(&error)) as u8)
+}
+
+async fn audit_once(args: &Args, printer: &Printer) -> Result<Verdict> {
+    let report = args.auditor(printer.spinner())?.audit(Clock::system().now()).await?;
+    printer.report(&report);
+    Ok(Verdict::of(&report))
+}
+
+/// Ends with the last verdict. An outage is waited out, but leaves none until it is over.
+async fn follow(args: &Args, printer: &Printer) -> Result<Verdict> {
+    let (told_to_stop, mut auditor) = (host::shutdown_signal(), args.auditor(printer.spinner())?);
+    let (mut last, mut verdict, mut cut_off) = (None::<Report>, Verdict::Unknown, false);
+    let watch = async {
+        loop {
+            match auditor.audit(Clock::system().now()).await {
+                Ok(report) => {
+                    printer.news(last.as_ref(), &report, cut_off);
+                    (verdict, last, cut_off) = (Verdict::of(&report), Some(report), false);
+                }
+                Err(Error::Unreachable(_)) if cut_off => {}
+                Err(error @ Error::Unreachable(_)) => {
+                    let unknown = printer.error(&error.into());
+                    (verdict, cut_off) = (if verdict == Verdict::Failed { verdict } else { unknown }, true);
+                }
+                Err(error) => return error,
+            }
+            tokio::time::sleep(FOLLOW_EVERY).await;
+        }
+    };
+    tokio::select! {
+        error = watch => Err(error.into()),
+        () = told_to_stop => Ok(verdict),
+    }
+}
+
+async fn check_release(args: &Args, file: &Path, printer: &Printer) -> Result<Verdict> {
+    let (bytes, mut auditor) = (read(file)?, args.auditor(printer.spinner())?);
+    let (job, release) = auditor.check_release(&bytes).await?;
+    let mut domains = Vec::new();
+    for dimension in &job.dimensions {
+        domains.push(match &dimension.domain {
+            Domain::Listed { blob, .. } => Domain::Names(decode(&auditor.source().blob(blob).await?)?),
+            domain => domain.clone(),
+        });
+    }
+    let Some(report) = api::label(&job, &domains, &release, Hash::of(&bytes)) else {
+        return Ok(printer.conclude(
+            Verdict::Failed,
+            "The release is logged, but does not fit its job.",
+            json!({}),
+        ));
+    };
+    let text = format!(
+        "{}, {}\n\n{}\n\nPassed: these are the numbers that the ledger's entry names.",
+        job.name,
+        period(release.slots),
+        release::as_table(&report)
+    );
+    Ok(printer.conclude(Verdict::Passed, &text, json!({ "release": report })))
+}
+
+/// Here it is the evidence that passes or fails, not the log.
+async fn check_evidence(args: &Args, file: &Path, printer: &Printer) -> Result<Verdict> {
+    let evidence: Evidence = serde_json::from_slice(&read(file)?)
+        .with_context(|| format!("{} is not evidence", file.display()))?;
+    let policy = args.trust()?.ledger;
+    let conclude =
+        |verdict, code: &str, text: &str| Ok(printer.conclude(verdict, text, json!({ "evidence": code })));
+    match audit::proves_fork(&evidence, &policy) {
+        Ok(true) => return conclude(Verdict::Passed, "fork", "Proven: the log has signed two histories."),
+        Err(why) => return conclude(Verdict::Failed, "not-genuine", &format!("This is no evidence: {why}")),
+        Ok(false) if args.url.is_some() => {}
+        Ok(false) => {
+            let text = "Undecided: the log signed both checkpoints, but nothing here shows that they conflict.\n\
+                        Add --url to compare each with the public log.";
+            return conclude(Verdict::Unknown, "undecided", text);
+        }
+    }
+    let mut auditor = args.auditor(printer.spinner())?;
+    for note in [&evidence.ours, &evidence.theirs] {
+        match auditor.check_checkpoint(&Signed::verify(note, &policy.log, &Ed25519)?).await {
+            Ok(()) => {}
+            Err(Error::Caught(found)) if found.fault == audit::Fault::Fork => {
+                return conclude(Verdict::Passed, "fork", &format!("Proven: {}", found.detail));
+            }
+            Err(why) => return conclude(Verdict::Unknown, "undecided", &format!("Undecided: {why}")),
+        }
+    }
+    conclude(Verdict::Failed, "consistent", "This is no evidence: both checkpoints are of the public log.")
+}
+
+impl Args {
+    fn policy(&self) -> PathBuf {
+        self.policy.clone().unwrap_or_else(|| self.dir.join("public/trust.toml"))
+    }
+
+    fn trust(&self) -> Result<Trust> {
+        let trust: Trust =
+            deployment::read_toml(&self.policy()).context("--policy must name a trust.toml")?;
+        trust.ledger.check()?;
+        Ok(trust)
+    }
+
+    fn auditor(&self, spinner: ProgressBar) -> Result<Auditor> {
+        let (trust, policy) = (self.trust()?, self.policy());
+        let fronts = || fs::read_to_string(policy.with_file_name("fronts.txt")).ok();
+        let url = self.url.clone().or_else(|| Some(format!("https://{}", fronts()?.lines().next()?)));
+        let source = Source::new(&url.context("say where the log is, with --url")?, self.tls()?)?;
+        let source = source.with_progress(move |file| spinner.set_message(file.to_owned()));
+        let memory = Memory(self.state.clone().unwrap_or_else(|| policy.with_extension("checkpoint")));
+        Ok(Auditor::new(trust, source, memory)?)
+    }
+
+    fn tls(&self) -> Result<Arc<ClientConfig>> {
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+        let beside = Some(self.policy().with_file_name("ca.pem")).filter(|path| path.exists());
+        if let Some(path) = self.ca.clone().or(beside) {
+            let not_one = || format!("{} is not a certificate", path.display());
+            roots
+                .add(CertificateDer::from_pem_slice(&read(&path)?).with_context(not_one)?)
+                .with_context(not_one)?;
+        }
+        let builder =
+            ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+        Ok(builder
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots)
+            .with_no_client_auth()
+            .into())
+    }
+}
+
+impl Verdict {
+    fn of(report: &Report) -> Self {
+        if report.findings.is_empty() { Self::Passed } else { Self::Failed }
+    }
+}
+
+fn read(path: &Path) -> Result<Vec<u8>> {
+    fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}
