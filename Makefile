@@ -8,7 +8,8 @@ demo: release
 	target/release/tally demo
 
 # Tests launch both binaries, so they are built first.
-test: tools
+test:
+	@tools/install tests
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- -D warnings
 	cargo build --locked --workspace

@@ -4,6 +4,7 @@ mod auditing;
 mod bad_input;
 mod demo;
 mod operating;
+mod outsiders;
 mod releases;
 mod running;
 mod site;
