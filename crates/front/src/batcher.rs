@@ -100,3 +100,6 @@ impl Shared {
         });
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -142,3 +142,6 @@ impl Replica {
         *self.health.lock().expect("no holder panics") = health;
     }
 }
+
+#[cfg(test)]
+pub(crate) mod tests;

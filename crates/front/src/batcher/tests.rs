@@ -1,0 +1,50 @@
+//! These run on one thread, so no batch's timer can fire between two submissions.
+
+use futures_util::future::join_all;
+use tokio::time::timeout;
+
+use super::*;
+use crate::dispatch::tests::{DEADLINE, Fake, Mood, dispatcher, eventually, receipt, upload};
+
+#[tokio::test]
+async fn every_phone_gets_its_own_receipt_while_replicas_fail() {
+    let fakes = Fake::group([Mood::Dead, Mood::Frozen, Mood::Well]).await;
+    let batcher = Batcher::start(dispatcher(&fakes));
+    join_all((0..2 * FULL_UPLOADS + 1).map(|number| deliver(&batcher, upload(number)))).await;
+    assert_eq!(fakes[2].batches.lock().unwrap().iter().max(), Some(&FULL_UPLOADS));
+}
+
+#[tokio::test]
+async fn batches_of_the_largest_uploads_fit_what_an_aggregator_accepts() {
+    let fakes = Fake::group([Mood::Well]).await;
+    let batcher = Batcher::start(dispatcher(&fakes));
+    let large = |number| Bytes::from([&upload(number)[..], &[0; MAX_UPLOAD_BYTES - 17]].concat());
+    // Not retried one by one, since a batch that is too large would then pass as several small ones.
+    eventually(async || {
+        let outcomes: Vec<_> = (0..300).map(|number| batcher.submit(large(number)).unwrap()).collect();
+        join_all(outcomes).await.iter().all(Result::is_ok).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_silent_group_holds_a_bounded_number_of_uploads_and_gives_their_places_back() {
+    let fakes = Fake::group([Mood::Frozen]).await;
+    let batcher = Batcher::start(dispatcher(&fakes));
+    let mut waiting: Vec<_> =
+        (0..MAX_WAITING).map(|number| batcher.submit(upload(number)).unwrap()).collect();
+    assert!(batcher.submit(upload(0)).is_none());
+    // Some phones hang up.
+    waiting.drain(..100);
+    assert!(timeout(DEADLINE, join_all(waiting)).await.unwrap().iter().all(Result::is_err));
+    assert_eq!(batcher.0.waiting.load(Relaxed), 0);
+
+    fakes[0].mood.send_replace(Mood::Well);
+    deliver(&batcher, upload(7)).await;
+}
+
+/// Sends `upload` until it has an outcome, which must be its own.
+async fn deliver(batcher: &Batcher, upload: Bytes) {
+    let outcome = eventually(async || batcher.submit(upload.clone())?.await.ok()).await;
+    assert_eq!(outcome, receipt(&upload));
+}

@@ -1,0 +1,155 @@
+//! A busy machine can make any one call run out of patience, so these tests retry as a phone would.
+
+use axum::{Router, body::Body, extract::State, routing::post};
+use protocol::service::{MAX_BATCH_BYTES, MAX_BATCH_UPLOADS};
+use tokio::{sync::watch, task::JoinHandle};
+use transport::{Problem, listen, read_body, serve};
+
+use super::*;
+
+pub const DEADLINE: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Mood {
+    Well,
+    /// Hangs up on everyone.
+    Dead,
+    /// Holds each request until its mood changes.
+    Frozen,
+    Refusing,
+    Garbling,
+    /// Answers, but only after it has been passed over.
+    Slow,
+}
+
+/// A replica whose receipt for an upload is the upload's first bytes.
+pub struct Fake {
+    pub mood: watch::Sender<Mood>,
+    /// How many uploads were in each batch that reached it.
+    pub batches: Arc<Mutex<Vec<usize>>>,
+    address: String,
+    server: JoinHandle<()>,
+}
+
+#[tokio::test]
+async fn a_batch_gets_past_two_bad_replicas_to_the_third() {
+    for bad in [Mood::Dead, Mood::Frozen, Mood::Refusing, Mood::Garbling] {
+        for last in [Mood::Well, Mood::Slow] {
+            let fakes = Fake::group([bad, bad, last]).await;
+            // A new dispatcher each time, so that the bad ones are always tried first.
+            let outcomes =
+                eventually(async || dispatcher(&fakes).send(vec![upload(1), upload(2)]).await).await;
+            assert_eq!(outcomes, [receipt(&upload(1)), receipt(&upload(2))], "{bad:?}, {last:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn with_no_good_replica_there_is_no_outcome() {
+    let fakes = Fake::group([Mood::Dead, Mood::Frozen, Mood::Refusing, Mood::Garbling]).await;
+    for dispatcher in [dispatcher(&fakes), dispatcher(&[])] {
+        assert_eq!(timeout(DEADLINE, dispatcher.send(vec![upload(1)])).await, Ok(None));
+    }
+}
+
+#[tokio::test]
+async fn a_batch_that_all_refuse_during_an_election_is_offered_again() {
+    let outcomes = eventually(async || {
+        let fakes = Fake::group([Mood::Refusing; 3]).await;
+        let elect = async {
+            eventually(async || (fakes[2].batches() > 0).then_some(())).await;
+            fakes[1].mood.send_replace(Mood::Well);
+            std::future::pending().await
+        };
+        let dispatcher = dispatcher(&fakes);
+        tokio::select! { outcomes = dispatcher.send(vec![upload(1)]) => outcomes, never = elect => never }
+    });
+    assert_eq!(outcomes.await, [receipt(&upload(1))]);
+}
+
+#[tokio::test]
+async fn a_replica_that_was_passed_over_goes_last_until_a_probe_finds_it_back() {
+    for bad in [Mood::Frozen, Mood::Refusing] {
+        let fakes = Fake::group([bad, Mood::Well]).await;
+        let dispatcher = dispatcher(&fakes);
+        let comes_first = async || {
+            dispatcher.send(vec![upload(1)]).await?;
+            Some([(); 2].iter().filter(|()| dispatcher.in_order()[0].address == fakes[0].address).count())
+        };
+        eventually(async || comes_first().await.filter(|turns| *turns == 0)).await;
+        fakes[0].mood.send_replace(Mood::Well);
+        eventually(async || comes_first().await.filter(|turns| *turns == 1)).await;
+    }
+}
+
+impl Fake {
+    pub async fn group<const N: usize>(moods: [Mood; N]) -> Vec<Self> {
+        futures_util::future::join_all(moods.map(Self::start)).await
+    }
+
+    async fn start(first: Mood) -> Self {
+        let listener = listen("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let (mood, batches) = (watch::Sender::new(first), Arc::default());
+        let router = Router::new().route(UPLOADS_PATH, post(answer));
+        let router = router.with_state((mood.subscribe(), Arc::clone(&batches)));
+        let server = tokio::spawn(async move {
+            if first != Mood::Dead {
+                match serve(listener, router).await {}
+            }
+            // The port stays ours, so that no other test's server can take it.
+            while listener.accept().await.is_ok() {}
+        });
+        Self { mood, batches, address, server }
+    }
+
+    fn batches(&self) -> usize {
+        self.batches.lock().unwrap().len()
+    }
+}
+
+impl Drop for Fake {
+    fn drop(&mut self) {
+        self.server.abort();
+    }
+}
+
+type FakeState = State<(watch::Receiver<Mood>, Arc<Mutex<Vec<usize>>>)>;
+
+async fn answer(State((mut mood, batches)): FakeState, body: Body) -> Result<Vec<u8>, Problem> {
+    let batch: Batch = decode(&read_body(body, MAX_BATCH_BYTES, DEADLINE).await?).unwrap();
+    assert!(batch.len() <= MAX_BATCH_UPLOADS);
+    let mood = mood.wait_for(|mood| *mood != Mood::Frozen).await.map_or(Mood::Refusing, |mood| *mood);
+    batches.lock().unwrap().push(batch.len());
+    match mood {
+        Mood::Refusing => return Err(Problem::unavailable("unavailable", "there is no leader")),
+        Mood::Garbling => return Ok(b"\xff\xff".to_vec()),
+        Mood::Slow => sleep(3 * SILENCE).await,
+        _ => {}
+    }
+    Ok(encode(&batch.iter().map(|upload| receipt(upload)).collect::<Vec<_>>()))
+}
+
+pub fn dispatcher(fakes: &[Fake]) -> Dispatcher {
+    Dispatcher::new(Client::plain(), fakes.iter().map(|fake| fake.address.clone()).collect())
+}
+
+pub fn upload(number: usize) -> Bytes {
+    format!("{number:017}").into()
+}
+
+pub fn receipt(upload: &[u8]) -> Outcome {
+    Outcome::Receipt(*upload.first_chunk().unwrap())
+}
+
+pub async fn eventually<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+    let attempts = async {
+        loop {
+            match attempt().await {
+                Some(done) => return done,
+                None => sleep(Duration::from_millis(5)).await,
+            }
+        }
+    };
+    timeout(DEADLINE, attempts).await.expect("it never happened")
+}
