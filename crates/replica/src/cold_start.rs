@@ -64,6 +64,14 @@ pub struct Standing {
     pub lost: Machines,
 }
 
+impl Standing {
+    /// What a new process may believe of it. The disk may be an old copy, from before a machine that
+    /// was declared lost was replaced, so a declaration lasts only as long as the process that heard it.
+    pub fn after_restart(self) -> Self {
+        Self { lost: Machines::new(), ..self }
+    }
+}
+
 /// The last position that each cold start inherited, oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Lineage(pub Vec<Position>);
@@ -185,11 +193,10 @@ fn awaited(size: usize, reports: &BTreeMap<MachineId, Report>) -> Machines {
     machines
 }
 
-/// One stale disk must not bring back a declaration about a machine that has since been replaced,
-/// so every disk that is not empty has to agree.
+/// All must have been told, and so have run ever since. Then each still holds whatever it went on to
+/// acknowledge, and a replacement cannot have the only good copy of anything.
 fn is_lost(machine: MachineId, reports: &BTreeMap<MachineId, Report>) -> bool {
-    let says_so = |report: &Report| report.standing.lost.contains(&machine);
-    reports.values().any(says_so) && reports.values().filter(|report| report.standing.whole).all(says_so)
+    reports.values().all(|report| report.standing.lost.contains(&machine))
 }
 
 #[cfg(test)]
@@ -283,6 +290,12 @@ mod tests {
         assert_eq!(decide_for(5, [aware.clone(), aware.clone()]), Decision::Wait([2, 3, 4].into()));
         let whole = plan(5, [aware.clone(), aware.clone(), aware.clone()]);
         assert_eq!((whole.voters.len(), whole.may_have_lost), (4, false));
-        assert!(plan(5, [aware.clone(), aware, Report::default()]).may_have_lost);
+        let mut empty = Report::default();
+        assert_eq!(
+            decide_for(5, [aware.clone(), aware.clone(), empty.clone()]),
+            Decision::Wait([3, 4].into())
+        );
+        empty.standing.lost = aware.standing.lost.clone();
+        assert!(plan(5, [aware.clone(), aware, empty]).may_have_lost);
     }
 }

@@ -194,7 +194,7 @@ impl<S: StateMachine> Replica<S> {
     }
 
     /// Tells every machine that answers to stop waiting for `machine` in a cold start. No quorum is
-    /// needed. Repeat it if some other machine was down at the time.
+    /// needed. Repeat it if some other machine was down at the time, or restarts while it is needed.
     ///
     /// A replacement needs no command: start it under the same name, with an empty folder.
     pub async fn declare_lost(&self, machine: &str) -> Result<(), Unavailable> {

@@ -11,7 +11,7 @@
 //! So nothing acknowledged is lost while a majority of disks is intact, even if every machine loses
 //! power, and the other disks are empty, damaged or restored from old copies.
 //!
-//! To read the code, start with [`cold_start`] and `roster`, which hold the decisions and do no I/O.
+//! To read the code, start with [`cold_start`] and [`roster`], which hold the decisions and do no I/O.
 //! `node` carries them out, `store` holds the log and the state, and `disk` and `net` lie beneath.
 //!
 //! openraft logs a great deal under the target `openraft`; programs should turn that target off.
@@ -26,7 +26,7 @@ mod net;
 mod node;
 mod pinned;
 mod raft;
-mod roster;
+pub mod roster;
 mod store;
 
 pub use api::{

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use crate::ids::{NodeId, fewest_voters};
 
 /// A membership.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Roster {
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Roster {
     /// One set of voters, or the old and the new set during a change.
     pub voters: Vec<BTreeSet<NodeId>>,
     /// Every voter and learner.
@@ -15,10 +15,12 @@ pub(crate) struct Roster {
 
 /// How a member looks to the leader.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Health {
+pub enum Health {
     /// Silent, or too slow ever to catch up from the log.
     Failing,
+    /// It answers, but lacks entries.
     Behind,
+    /// It keeps up.
     CaughtUp,
 }
 

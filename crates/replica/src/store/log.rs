@@ -36,7 +36,7 @@ impl Log {
     pub(super) fn start(wal: Wal, entries: Entries, alarm: Alarm) -> io::Result<Self> {
         let (tasks, queue) = mpsc::channel();
         let entries = Arc::new(Mutex::new(entries));
-        let standing = Mutex::new(wal.standing().clone());
+        let standing = Mutex::new(wal.standing().clone().after_restart());
         let shared = entries.clone();
         std::thread::Builder::new().name("replica-log".into()).spawn(move || {
             if let Err(error) = writer::run(wal, queue, || shared.lock().committed) {

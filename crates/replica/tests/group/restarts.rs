@@ -186,6 +186,33 @@ async fn a_machine_declared_lost_is_not_awaited_and_can_be_replaced() {
 }
 
 #[tokio::test]
+async fn a_replacement_is_awaited_by_a_machine_that_it_never_reached() {
+    let group = Group::running(3, RARELY).await;
+    let [a, b, c] = group.by_role().await;
+    group.kill(&[c]).await;
+    group.replica(a).declare_lost(&group.name(c)).await.unwrap();
+    let backup = group.back_up(a);
+    group.network.wall(b, c);
+    group.network.wall(c, b);
+    group.wipe(c);
+    group.start(c).await;
+    group.read(c, |_| ()).await;
+    group.until_voters(&[0, 1, 2]).await;
+    group.kill(&[b]).await;
+    group.write(a, 5).await;
+
+    // Only C holds those writes now, and both of the others were once told that it is lost.
+    group.kill_all().await;
+    group.restore(a, &backup);
+    group.start(a).await;
+    group.start(b).await;
+    group.until_waiting_for(b, c).await;
+    group.network.heal();
+    group.start(c).await;
+    group.check_nothing_lost().await;
+}
+
+#[tokio::test]
 async fn losing_a_majority_is_reported_and_a_disk_from_before_is_set_aside() {
     let group = Group::running(3, RARELY).await;
     let [a, b, c] = group.by_role().await;
