@@ -1,0 +1,223 @@
+//! A group of three, through restarts and cold starts. Who may start a generation, from whose log, and who
+//! votes next are decided by `replica`'s own `cold_start` and `roster`.
+//!
+//! Nothing here has a timer: any id may campaign, any member may seem silent and anyone may begin a cold start,
+//! at any moment. So every pause and partition is among the orders tried.
+
+mod group;
+mod machine;
+mod tests;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use replica::cold_start::{MachineId, Machines};
+use stateright::{Model, Property};
+
+use self::{
+    group::{Group, MACHINES},
+    machine::Disk,
+};
+
+const NOTHING_LOST: &str = "nothing acknowledged is lost, unless the group says that it may be";
+const NO_FALSE_ALARM: &str = "a minority of bad disks is never reported as a loss";
+
+#[derive(Clone, Debug)]
+struct Restarts {
+    /// How often each kind of event may happen. The other steps are free.
+    budget: Budget,
+    /// How many disks may be bad at once.
+    bad_disks: usize,
+    without: Option<Defence>,
+}
+
+type Budget = BTreeMap<Event, u8>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Event {
+    Write,
+    Election,
+    /// A request to join, a promotion or a removal.
+    RosterChange,
+    ColdStart,
+    Restart,
+    Wipe,
+    Backup,
+    Rollback,
+    Loss,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Defence {
+    /// No process resumes an old Raft id.
+    NewIds,
+    /// A machine stops its id for good before it reports to a cold start.
+    IdsStopBeforeReporting,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Action {
+    Write(MachineId),
+    Elect {
+        candidate: MachineId,
+        voter: MachineId,
+    },
+    Replicate {
+        leader: MachineId,
+        follower: MachineId,
+    },
+    Ask {
+        machine: MachineId,
+        leader: MachineId,
+    },
+    Join(MachineId),
+    ChangeRoster {
+        leader: MachineId,
+        silent: Option<MachineId>,
+    },
+    Poll {
+        absent: Option<MachineId>,
+        tag: u64,
+    },
+    Promise {
+        start: usize,
+        machine: MachineId,
+    },
+    Begin {
+        start: usize,
+        machine: MachineId,
+    },
+    Restart(MachineId),
+    Wipe(MachineId),
+    Backup(MachineId),
+    Rollback(MachineId),
+    Lose(MachineId),
+    /// A new machine, with an empty disk, takes the name of one that was lost.
+    Replace(MachineId),
+}
+
+impl Model for Restarts {
+    type State = (Group, Budget);
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<Self::State> {
+        vec![(Group::settled(), self.budget.clone())]
+    }
+
+    fn actions(&self, (group, budget): &Self::State, actions: &mut Vec<Action>) {
+        let polls = u64::from(budget.get(&Event::ColdStart).copied().unwrap_or(0));
+        // Tags are random, so a later one may be lower or higher than an earlier one.
+        let is_first = Some(&(polls as u8)) == self.budget.get(&Event::ColdStart);
+        for tag in if is_first { vec![100] } else { vec![polls, 200 - polls] } {
+            actions.extend([None, Some(0), Some(1), Some(2)].map(|absent| Action::Poll { absent, tag }));
+        }
+        for machine in MACHINES {
+            if group.machine(machine).dead {
+                actions.push(Action::Replace(machine));
+                continue;
+            }
+            actions.extend([Action::Restart(machine), Action::Backup(machine)]);
+            if group.damaged.iter().filter(|other| **other != machine).count() < self.bad_disks {
+                actions.extend([Action::Wipe(machine), Action::Rollback(machine), Action::Lose(machine)]);
+            }
+            for start in 0..group.cold_starts.len() {
+                actions.extend([Action::Promise { start, machine }, Action::Begin { start, machine }]);
+            }
+            actions.extend(group.machine(machine).joining.is_some().then_some(Action::Join(machine)));
+            let Some(member) = group.machine(machine).member() else { continue };
+            let (leader, others) = (machine, MACHINES.into_iter().filter(|other| *other != machine));
+            if !member.leads {
+                actions.extend(others.map(|voter| Action::Elect { candidate: machine, voter }));
+                continue;
+            }
+            actions.extend([Action::Write(leader), Action::ChangeRoster { leader, silent: None }]);
+            for other in others {
+                actions.extend([
+                    Action::Replicate { leader, follower: other },
+                    Action::Ask { machine: other, leader },
+                    Action::ChangeRoster { leader, silent: Some(other) },
+                ]);
+            }
+        }
+        actions.retain(|action| action.cost(group).is_none_or(|event| budget.get(&event) > Some(&0)));
+    }
+
+    fn next_state(&self, before: &Self::State, action: Action) -> Option<Self::State> {
+        let (mut group, mut budget) = before.clone();
+        if let Some(event) = action.cost(&group) {
+            *budget.get_mut(&event)? -= 1;
+        }
+        match action {
+            Action::Write(leader) => group.write(leader)?,
+            Action::Elect { candidate, voter } => group.elect(candidate, voter)?,
+            Action::Replicate { leader, follower } => group.replicate(leader, follower)?,
+            Action::Ask { machine, leader } => group.ask(machine, leader)?,
+            Action::Join(machine) => group.join(machine)?,
+            Action::ChangeRoster { leader, silent } => group.change_roster(leader, silent)?,
+            Action::Poll { absent, tag } => {
+                group.poll(
+                    MACHINES.into_iter().filter(|machine| Some(*machine) != absent).collect::<Machines>(),
+                    tag,
+                )?;
+            }
+            Action::Promise { start, machine } => group.promise(start, machine, self.without)?,
+            Action::Begin { start, machine } => group.begin(start, machine, self.without)?,
+            Action::Restart(machine) => {
+                group.restart(machine, group.machine(machine).disk.clone(), self.without)
+            }
+            Action::Backup(machine) => {
+                group.backup = Some((machine, Arc::new(group.machine(machine).disk.clone())))
+            }
+            Action::Wipe(machine) | Action::Replace(machine) => {
+                group.restart(machine, Disk::default(), self.without);
+                group.damaged.insert(machine);
+            }
+            Action::Rollback(machine) => {
+                let (_, disk) = group.backup.take().filter(|(owner, _)| *owner == machine)?;
+                group.restart(machine, Disk::clone(&disk), self.without);
+                group.damaged.insert(machine);
+            }
+            Action::Lose(machine) => {
+                group.declare_lost(machine);
+                group.damaged.insert(machine);
+            }
+        }
+        (group != before.0).then_some((group, budget))
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(NOTHING_LOST, |_, (group, _): &Self::State| !group.lost_silently),
+            Property::always(NO_FALSE_ALARM, |model: &Self, (group, _): &Self::State| {
+                // The very first start, with every disk empty, does say so.
+                let mut later = group.acknowledged.iter().skip(1);
+                model.bad_disks > 1 || later.all(|entry| !matches!(entry.cold_start, Some((_, true))))
+            }),
+            Property::sometimes(
+                "every event happens, and then all three catch up",
+                |_, state: &Self::State| {
+                    let (group, budget) = state;
+                    budget.values().all(|left| *left == 0)
+                        && group.machines.iter().all(|machine| machine.is_caught_up())
+                },
+            ),
+        ]
+    }
+}
+
+impl Action {
+    fn cost(&self, group: &Group) -> Option<Event> {
+        Some(match self {
+            Self::Write(_) => Event::Write,
+            // The first election of a generation is part of its cold start.
+            Self::Elect { candidate, .. } if group.machine(*candidate).last()?.term > 0 => Event::Election,
+            Self::Ask { .. } | Self::ChangeRoster { .. } => Event::RosterChange,
+            Self::Poll { .. } => Event::ColdStart,
+            Self::Restart(_) => Event::Restart,
+            Self::Wipe(_) => Event::Wipe,
+            Self::Backup(_) => Event::Backup,
+            Self::Rollback(_) => Event::Rollback,
+            Self::Lose(_) => Event::Loss,
+            _ => return None,
+        })
+    }
+}
