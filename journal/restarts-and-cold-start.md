@@ -25,7 +25,7 @@ stale disk loses acknowledged entries. None was seen in a run; each now has a de
    commit index for this, at no extra fsync under load.
 2. **A generation that one machine only promised.** A and C commit in it; A returns stale; B's log knows nothing of C. So a promise
    records who was invited, and they are awaited until the promiser has caught up again.
-3. **A stale declaration of loss** would excuse a machine's replacement. So every disk that is not empty must hold the declaration.
+3. **A stale declaration of loss** would excuse a machine's replacement. Asking every disk that is not empty to agree was not enough: see [model-checking.md](model-checking.md).
 4. **A half-refilled disk** is not empty, but may lack what its predecessor acknowledged. It counts as empty until it holds its own admission.
 5. **A report that has gone out of date**, because its machine gave up and rejoined the old group. So the winner begins only after every
    loser has confirmed that it still holds its promise.
