@@ -17,7 +17,8 @@ without it, and drop the commit without a word, although only one disk was bad.
 - *First try:* withdraw the declaration on seeing the machine in a membership or an invitation. That ended the first
   two stories, but a search of 3.8 million states found a third, in which C has been removed and sees nothing at all.
 - *Chosen:* a declaration lasts only as long as the process that heard it, and all who report must have heard it.
-  They have then all run ever since, and every later quorum includes one of them.
+  They have then all run ever since, and every later quorum includes one of them. The same budget then passed,
+  in 11.5 million states, which is too many for CI; the story is kept as a test of its own.
 - *Cost:* if a machine restarts while the lost one is still a member, the operator must declare it again. Of three
   machines the lost one is gone once a removal or a cold start commits; of five with two lost, one keeps its seat.
 
