@@ -1,0 +1,183 @@
+//! Getting a secret to a program other than the logged one.
+
+use std::sync::Arc;
+
+use attest::{Peers, RaTls};
+use deployment::{Service, Shape};
+use host::Seed;
+use protocol::service::{KeyRequest, Outcome};
+use protocol::{
+    Entry, GroupId, Hash, Key, KeyTerms, Offer, PublicKey, SecretKey, Slots, Trust, Upload, encode,
+};
+use rustls::{
+    ClientConfig, SignatureScheme,
+    sign::{CertifiedKey, SingleCertAndKey},
+};
+use tlog::Signer;
+use transport::{CallError, Client, Method, Response, StatusCode};
+
+use crate::toolkit::{jobs::*, *};
+
+#[test]
+fn a1_a_build_altered_in_one_byte_is_refused_by_phones_and_peers_and_cannot_unseal() {
+    let operator = Operator::start();
+    let (altered, build) = operator.altered_binary();
+    let key = run_impostors(
+        &operator,
+        |replica| replica.set_binary(&altered),
+        |replica| {
+            replica.set_binary(&genuine_binary());
+        },
+    );
+    assert_eq!(key.quote.identity.measurement, build.measurement);
+    assert_eq!(offer_key(&operator, key, DAY.slots()), Err("unlogged-build"));
+}
+
+#[test]
+fn a2_the_genuine_build_with_other_witnesses_is_refused_by_phones_and_peers() {
+    let operator = Operator::start();
+    let mut own = operator.trust.clone();
+    for witness in &mut own.ledger.witnesses {
+        *witness = Signer::witness(witness.name(), Seed::generate().bytes()).vkey();
+    }
+    let key = run_impostors(
+        &operator,
+        |replica| replica.set_trust(&own),
+        |replica| {
+            replica.set_trust(&operator.trust);
+        },
+    );
+    assert_eq!(key.quote.identity.measurement, operator.build.measurement);
+    assert_eq!(offer_key(&operator, key, DAY.slots()), Err("bad-key"));
+}
+
+#[test]
+fn a3_a_genuine_quote_is_refused_with_another_key_on_another_connection_or_after_its_slots() {
+    let operator = Operator::start();
+    let genuine = operator.key();
+    let requoted = |terms| Key { terms, quote: genuine.quote.clone() };
+    assert_eq!(offer_key(&operator, genuine.clone(), DAY.slots()), Ok(()));
+    let own = SecretKey::new(Seed::generate().bytes()).public();
+    let swapped = requoted(KeyTerms { public: own, ..genuine.terms.clone() });
+    assert_eq!(offer_key(&operator, swapped, DAY.slots()), Err("bad-key"));
+
+    // A program of his own is let in, and so is shown the aggregator's quote. With that quote it is not.
+    let replica = &operator.group().replicas[0];
+    let own = own_program(replica, &operator.trust, Hash::of(b"his own program"));
+    let ask = |tls| ask_for_partial(tls, replica, genuine.terms.public);
+    let quote = persist("a handshake", || ask(own.client())).peer.unwrap();
+    assert_eq!(own.peer(&quote).unwrap().measurement(), operator.build.measurement);
+    let mut replay = ClientConfig::clone(&own.client());
+    let signer =
+        replay.client_auth_cert_resolver.resolve(&[], &[SignatureScheme::ED25519]).unwrap().key.clone();
+    replay.client_auth_cert_resolver =
+        Arc::new(SingleCertAndKey::from(CertifiedKey::new(vec![(*quote).clone()], signer)));
+    assert!(ask(Arc::new(replay)).is_err());
+
+    let (stale, tomorrow) = (operator.offer(), hours(24, 48));
+    operator.advance_to(24);
+    assert_eq!(operator.push(&[], stale).err(), Some("out-of-date"));
+    assert_eq!(offer_key(&operator, genuine.clone(), tomorrow), Err("bad-offer"));
+    let prolonged = requoted(KeyTerms { slots: tomorrow, ..genuine.terms.clone() });
+    assert_eq!(offer_key(&operator, prolonged, tomorrow), Err("bad-key"));
+}
+
+#[test]
+fn a18_a_build_logged_later_gets_nothing_that_was_sent_to_earlier_keys() {
+    let operator = Setup { shape: Shape { groups: 2, ..Shape::default() }, ..Setup::default() }.prepare();
+    let (altered, rogue) = operator.altered_binary();
+    operator.groups[1].replicas.iter().for_each(|replica| replica.set_binary(&altered));
+    operator.open();
+    let (group, early_key, early) = (operator.group(), operator.key().terms, operator.uploads([1, 2]));
+    group.save(&early);
+
+    // Once the build is logged, the first group mints a key that names it, for the very same slots.
+    operator.append(&[Entry::Build(rogue.clone())]);
+    let readers = [operator.build.measurement, rogue.measurement].into();
+    let late_key = group.replicas[0].key(&KeyRequest { slots: early_key.slots, readers });
+    assert_ne!(late_key.terms.public, early_key.public);
+    let builds = [&operator.build, &rogue].map(|build| Entry::Build(build.clone()).id()).into();
+    let (late_key, late_entry) = (late_key.terms.clone(), Entry::Key(late_key));
+    let offer = Offer { builds, keys: vec![late_entry.id()], ..operator.offer() };
+    let late = operator.push(&[late_entry], offer).unwrap();
+    group.follow(&operator.log());
+    let header_bytes = 1 + size_of::<Hash>() + size_of::<PublicKey>();
+    let relabelled = transport::Bytes::from([&late[..header_bytes], &early[0][header_bytes..]].concat());
+    assert_eq!(Upload::parse(&relabelled).unwrap().header.key, late_key.public);
+    assert_eq!(group.deliver(&[relabelled]), [Outcome::Invalid]);
+    until("the rogue group's key to be offered", || {
+        let catalog = operator.catalog();
+        let mut keys = catalog.offers_during(hours(0, 1)).flat_map(|offer| offer.keys());
+        keys.any(|key| key.group == GroupId(1))
+    });
+
+    // The logged build could be any program at all, so this test speaks for it.
+    operator.groups.iter().for_each(|group| group.gateway.hold(Held::Releases));
+    operator.end_first_hour();
+    group.gateway.draft();
+    let dumper = own_program(&group.replicas[0], &operator.trust, rogue.measurement);
+    let ask = |key| ask_for_partial(dumper.client(), &group.replicas[0], key);
+    let partial = persist("the late key's partial", || anyhow::Ok(ask(late_key.public)?.ok()?)).body;
+    assert_eq!(partial, [partial_name(late_key.public), vec![0; 8]].concat(), "it counts no upload");
+    assert_eq!(persist("an answer", || ask(early_key.public)).status, StatusCode::FORBIDDEN);
+
+    group.gateway.hold(Held::Nothing);
+    assert_eq!(uploads(&operator.census().unwrap()), once_each([1, 2]));
+    assert!(operator.groups[1].gateway.drafts().is_empty());
+}
+
+/// Runs machines that `corrupt` has changed: first a whole group on copies of the disks, and then one beside two
+/// honest peers. Checks that they get no secret, and returns the key that the group minted.
+fn run_impostors(operator: &Operator, corrupt: impl Fn(&Replica), repair: impl Fn(&Replica)) -> Key {
+    let (group, upload) = (operator.group(), operator.uploads([1]));
+    group.save(&upload);
+    group.kill();
+    let impostors = group.duplicate();
+    impostors.gateway.hold(Held::Everything);
+    impostors.replicas.iter().for_each(&corrupt);
+    impostors.start();
+    assert!(impostors.replicas.iter().all(|replica| replica.disks_refused() == 1));
+    let key = impostors.replicas[0].key(&KeyRequest { slots: DAY.slots(), readers: [].into() });
+    assert_ne!(key.terms.public, operator.key().terms.public);
+    assert_eq!(impostors.deliver(&upload), [Outcome::Unknown]);
+    drop(impostors);
+
+    group.start();
+    let mole = &group.replicas[2];
+    mole.process.kill();
+    corrupt(mole);
+    mole.process.start().unwrap();
+    mole.wait_for("it to be refused", |_| mole.output().lines().last().unwrap().contains("is waiting for"));
+    let voters = |status: &serde_json::Value| status["replica"]["voters"].as_array().map(Vec::len);
+    group.replicas[0].wait_for("its seat to go", |status| voters(status) == Some(2));
+    assert!(mole.wait_for("its status", |_| true)["open_ids"].is_null());
+    assert!(mole.try_deliver(&upload).is_err());
+
+    mole.process.kill();
+    repair(mole);
+    group.start();
+    group.holds(1);
+    key
+}
+
+/// Whether a phone will seal to `key`, when it is logged and offered for `slots` beside the genuine build.
+fn offer_key(operator: &Operator, key: Key, slots: Slots) -> Result<(), &'static str> {
+    let key = Entry::Key(key);
+    let offer = Offer { slots, keys: vec![key.id()], ..operator.offer() };
+    operator.push(&[key], offer).map(drop)
+}
+
+/// The attested TLS of a program with `measurement`, launched by the chip of `machine`.
+fn own_program(machine: &Replica, trust: &Trust, measurement: Hash) -> RaTls {
+    let hardware = machine.chip().chip.pretend(measurement, &encode(trust), b"").unwrap();
+    RaTls::new(&hardware, trust.vendor, Peers::AnyBuild).unwrap()
+}
+
+fn partial_name(key: PublicKey) -> Vec<u8> {
+    encode(&(key, id(&census()), census().slots))
+}
+
+fn ask_for_partial(tls: Arc<ClientConfig>, of: &Replica, key: PublicKey) -> Result<Response, CallError> {
+    let address = of.address(Service::Partials);
+    wait(Client::tls(tls).call(Method::POST, &address, "/v1/partials", partial_name(key).into(), TIMEOUT))
+}

@@ -1,0 +1,144 @@
+//! Getting two answers for the price of one, from a group that was rolled back or cloned.
+
+use front::api::ReleaseStanding;
+use protocol::{Entry, Hash, Release, encode};
+
+use crate::toolkit::{jobs::*, *};
+
+#[test]
+fn a11_a_group_rolled_back_to_before_a_release_gives_no_second_set_of_numbers() {
+    let operator = Operator::start();
+    let (group, sealed, morning) = (operator.group(), operator.uploads([1, 2]), operator.log());
+    group.save(&sealed[..1]);
+    let while_open = group.back_up();
+    group.start();
+    let before_the_charge = stop_before_the_draft(&operator, group);
+    let before_the_draft = group.back_up();
+    group.gateway.hold(Held::Nothing);
+    group.start();
+    let first = operator.census().unwrap();
+    assert_eq!(uploads(&first), once_each([1]));
+
+    // Shown the ledger of that time, it draws fresh numbers. The real ledger will not charge them.
+    group.restore(&before_the_draft);
+    group.gateway.forget_entries();
+    group.gateway.show(Some(before_the_charge));
+    group.start();
+    let second = group.gateway.draft();
+    assert_ne!(second.numbers, Hash::of(&encode(&first)));
+    operator.append(&[Entry::Release(second)]);
+    group.gateway.hold(Held::Everything);
+    group.gateway.show(None);
+    group.gateway.lost_close();
+
+    // Further back, it even takes another upload.
+    group.restore(&while_open);
+    group.gateway.forget_entries();
+    group.gateway.show(Some(morning));
+    group.start();
+    group.save(&sealed[1..]);
+    group.gateway.show(None);
+    group.gateway.hold(Held::Nothing);
+    operator.append(&[Entry::Close(group.gateway.lost_close())]);
+
+    assert!(group.gateway.numbers() == [first.clone()]);
+    assert!(operator.census() == Ok(first));
+}
+
+#[test]
+fn a12_of_clones_that_race_a_release_only_one_lets_numbers_out() {
+    let operator = Operator::start();
+    let (group, sealed) = (operator.group(), operator.uploads([1, 2]));
+    let other_uploads = split(group);
+    group.save(&sealed[..1]);
+    other_uploads.save(&sealed[1..]);
+    stop_before_the_draft(&operator, group);
+    other_uploads.gateway.lost_close();
+    let twin = split(group);
+
+    let drafts = [group, &twin].map(|clone| clone.gateway.draft());
+    assert_ne!(drafts[0], drafts[1]);
+    [group, &twin].iter().for_each(|clone| clone.gateway.hold(Held::Nothing));
+    let released = operator.census().unwrap();
+    // The loser's entry too, in case the winner's got there before it was even sent.
+    let log = operator.append(&drafts.map(Entry::Release));
+    other_uploads.gateway.hold(Held::Nothing);
+    let won = |draft: usize| drafts[draft].numbers == Hash::of(&encode(&released));
+    let (winner, loser) = if won(0) { (group, &twin) } else { (&twin, group) };
+    loser.gateway.lost_close();
+    other_uploads.follow(&log);
+
+    assert_eq!(uploads(&released), once_each([1]));
+    assert!(winner.gateway.numbers() == [released]);
+    assert!(loser.gateway.numbers().is_empty() && other_uploads.gateway.numbers().is_empty());
+}
+
+#[test]
+fn a13_release_entries_that_are_never_logged_say_nothing_of_the_numbers() {
+    let operator = Operator::start();
+    // The guess is right, and the job has no noise.
+    let (target, sealed) = (operator.group(), operator.uploads([1, 1]));
+    let guess = split(target);
+    target.save(&sealed[..1]);
+    guess.save(&sealed[1..]);
+    stop_before_the_draft(&operator, target);
+    // Only one clone's close can be the first in the ledger, and no other will so much as draft.
+    guess.gateway.lost_close();
+    assert!(guess.gateway.drafts().is_empty());
+
+    // The best that he can do is two clones with the very same upload, and not even their entries match.
+    let twin = split(target);
+    let entries = [target, &twin].map(|clone| clone.gateway.draft());
+    assert_ne!(entries[0].numbers, entries[1].numbers);
+    assert_eq!(entries[0], protocol::ReleaseEntry { numbers: entries[0].numbers, ..entries[1] });
+
+    target.gateway.hold(Held::Nothing);
+    let release = operator.census().unwrap();
+    assert_eq!(Hash::of(&encode(&release)), entries[0].numbers);
+    assert_ne!(Hash::of(&encode(&Release { salt: Hash::default(), ..release })), entries[0].numbers);
+}
+
+#[test]
+fn a22_a_cold_start_from_the_disks_of_two_clones_counts_nothing_twice() {
+    let operator = Operator::start();
+    let (group, sealed) = (operator.group(), operator.uploads([1, 2, 3]));
+    let clone = split(group);
+    group.save(&sealed[..2]);
+    clone.save(&[sealed[0].clone(), sealed[2].clone()]);
+    [group, &clone].iter().for_each(|clone| clone.holds(2));
+
+    let mut spliced = group.back_up();
+    spliced[0] = clone.back_up().remove(0);
+    group.restore(&spliced);
+    group.start();
+    assert!(
+        group.replicas.iter().all(|replica| !replica.output().contains("unseal")),
+        "each disk is genuine"
+    );
+    group.says("acknowledged uploads may have been lost");
+    group.deliver(&sealed);
+    operator.end_first_hour();
+    assert_eq!(operator.census().err(), Some(ReleaseStanding::Lost));
+    assert!(group.gateway.numbers().is_empty());
+}
+
+/// Clones `group`, and starts both. Nothing that the clone logs gets through.
+fn split(group: &Group) -> Group {
+    group.kill();
+    let clone = group.duplicate();
+    clone.gateway.hold(Held::Everything);
+    clone.launch();
+    group.start();
+    clone.start();
+    clone
+}
+
+/// Has `group` freeze the first hour, kills it, and only then logs its close. So it will draft at its next start,
+/// as will any clone. Returns the log, and goes on holding the group's entries.
+fn stop_before_the_draft(operator: &Operator, group: &Group) -> Log {
+    group.gateway.hold(Held::Everything);
+    operator.end_first_hour();
+    let close = group.gateway.frozen_close();
+    group.kill();
+    operator.append(&[Entry::Close(close)])
+}

@@ -1,0 +1,162 @@
+//! The operator's place between a group and the ledger. All that a group ever lets out passes here.
+
+use std::{
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use protocol::{Close, Closing, Entry, Release, ReleaseEntry, decode, encode};
+use transport::{Bytes, Method, Replicas, StatusCode};
+
+use super::{Log, TIMEOUT, find, impostor, network::Impostor};
+
+/// Keeps a group from spinning on a ledger that answers at once.
+const PAUSE: Duration = Duration::from_millis(50);
+const UNAVAILABLE: (StatusCode, Bytes) = (StatusCode::SERVICE_UNAVAILABLE, Bytes::new());
+
+pub struct Gateway {
+    state: Arc<Mutex<State>>,
+    server: Impostor,
+}
+
+/// Which entries the operator reads but does not log.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Held {
+    #[default]
+    Nothing,
+    Releases,
+    Everything,
+}
+
+#[derive(Default)]
+struct State {
+    held: Held,
+    shown: Option<Log>,
+    times_shown: usize,
+    entries: Vec<Entry>,
+    numbers: Vec<Release>,
+}
+
+impl Gateway {
+    pub fn to(ledger: Replicas) -> Self {
+        let state = Arc::<Mutex<State>>::default();
+        let shared = state.clone();
+        let server =
+            impostor(move |method, path, body| pass(shared.clone(), ledger.clone(), method, path, body));
+        Self { state, server }
+    }
+
+    pub fn address(&self) -> String {
+        self.server.address.clone()
+    }
+
+    pub fn hold(&self, held: Held) {
+        self.state().held = held;
+    }
+
+    /// Shows the group `log` in place of the ledger, or with `None` the ledger again.
+    pub fn show(&self, log: Option<Log>) {
+        let mut state = self.state();
+        (state.shown, state.times_shown) = (log, 0);
+    }
+
+    /// How often the group has fetched what it is being shown.
+    pub fn times_shown(&self) -> usize {
+        self.state().times_shown
+    }
+
+    /// Waits for the group to try to log that it has frozen some slots.
+    pub fn frozen_close(&self) -> Close {
+        self.close("a frozen close", |closing| matches!(closing, Closing::Frozen { .. }))
+    }
+
+    /// Waits for the group to try to log that it has lost some slots.
+    pub fn lost_close(&self) -> Close {
+        self.close("a lost close", |closing| closing == Closing::Lost)
+    }
+
+    /// The distinct `release` entries that the group has tried to log.
+    pub fn drafts(&self) -> Vec<ReleaseEntry> {
+        let release = |entry: &Entry| if let Entry::Release(entry) = entry { Some(*entry) } else { None };
+        self.state().entries.iter().filter_map(release).collect()
+    }
+
+    /// Waits for the first of [`Self::drafts`].
+    pub fn draft(&self) -> ReleaseEntry {
+        find("a release entry", || self.drafts().first().copied())
+    }
+
+    /// The distinct sets of numbers that have left the group.
+    pub fn numbers(&self) -> Vec<Release> {
+        self.state().numbers.clone()
+    }
+
+    /// Forgets the entries seen so far, but no numbers.
+    pub fn forget_entries(&self) {
+        self.state().entries.clear();
+    }
+
+    fn close(&self, what: &str, wanted: impl Fn(Closing) -> bool) -> Close {
+        find(what, || {
+            self.state().entries.iter().find_map(|entry| match entry {
+                Entry::Close(close) if wanted(close.closing) => Some(*close),
+                _ => None,
+            })
+        })
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap()
+    }
+}
+
+impl State {
+    /// Notes what a request carries. Returns whether the ledger is to get it.
+    fn inspect(&mut self, path: &str, body: &[u8]) -> bool {
+        if path.starts_with("/v1/blobs/") {
+            add(&mut self.numbers, decode(body).expect("a group stores only releases"));
+        }
+        let entries: Vec<Bytes> =
+            if path == "/v1/entries" { decode(body).unwrap_or_default() } else { vec![] };
+        let entries: Vec<Entry> = entries.iter().map(|entry| decode(entry).unwrap()).collect();
+        entries.iter().for_each(|entry| add(&mut self.entries, entry.clone()));
+        match self.held {
+            Held::Nothing => true,
+            Held::Releases => !entries.iter().any(|entry| matches!(entry, Entry::Release(_))),
+            Held::Everything => entries.is_empty(),
+        }
+    }
+
+    fn false_answer(&mut self, path: &str) -> Option<Bytes> {
+        let size = path.strip_prefix("/v1/follow/")?.split('/').next()?.parse().ok()?;
+        let update = self.shown.as_ref()?.update(size);
+        self.times_shown += 1;
+        Some(encode(&update).into())
+    }
+}
+
+async fn pass(
+    state: Arc<Mutex<State>>,
+    ledger: Replicas,
+    method: Method,
+    path: String,
+    body: Bytes,
+) -> (StatusCode, Bytes) {
+    if !state.lock().unwrap().inspect(&path, &body) {
+        return UNAVAILABLE;
+    }
+    let answer = ledger.call(method, &path, body, TIMEOUT).await;
+    // Decided last, so that no true answer slips through that was asked for before the lie began.
+    let lie = state.lock().unwrap().false_answer(&path);
+    if let Some(lie) = lie {
+        tokio::time::sleep(PAUSE).await;
+        return (StatusCode::OK, lie);
+    }
+    answer.map_or(UNAVAILABLE, |answer| (answer.status, answer.body))
+}
+
+fn add<T: PartialEq>(list: &mut Vec<T>, item: T) {
+    if !list.contains(&item) {
+        list.push(item);
+    }
+}
