@@ -64,7 +64,7 @@ enum Goal {
 
 impl<S: Storage> Phone<S> {
     /// Begins a check-in, abandoning any that was under way. `now` is the phone's clock in Unix seconds, and
-    /// serves only to refuse a stale view. To retry after a [`Refusal`], call this again.
+    /// serves only to refuse a view that is far from it. To retry after a [`Refusal`], call this again.
     pub fn check_in(&mut self, now: u64) -> Result<Step, Refusal> {
         self.waiting = None;
         if self.state.opted_out {
@@ -162,6 +162,10 @@ impl<S: Storage> Phone<S> {
         let behind = now.saturating_sub(head.time);
         if behind > self.config.limits().max_staleness_seconds {
             return Err(Refusal::Stale { hours: behind / 3600 });
+        }
+        let ahead = head.time.saturating_sub(now);
+        if ahead > self.config.limits().max_lead_seconds {
+            return Err(Refusal::Early { hours: ahead / 3600 });
         }
         self.read_on(Box::new(Reading::begin(view, head, self.known.clone())?), goal)
     }

@@ -17,6 +17,9 @@ pub struct Limits {
     pub max_daily_delta: f64,
     /// How far witnessed time may be behind the phone's clock, in seconds.
     pub max_staleness_seconds: u64,
+    /// How far it may be ahead. Whoever could race the witnesses' clocks would otherwise get a fresh day's
+    /// allowance out of every retry.
+    pub max_lead_seconds: u64,
     /// Whether to answer jobs without noise. The trust configuration must allow them too.
     pub no_noise_jobs: bool,
 }
@@ -67,6 +70,7 @@ impl Default for Limits {
             max_daily_rho: 0.25,
             max_daily_delta: 1e-8,
             max_staleness_seconds: 36 * 3600,
+            max_lead_seconds: 36 * 3600,
             no_noise_jobs: false,
         }
     }
@@ -81,6 +85,7 @@ impl Limits {
             min_k: 1,
             max_daily_rho: f64::INFINITY,
             max_daily_delta: f64::INFINITY,
+            max_lead_seconds: u64::MAX,
             no_noise_jobs: true,
             ..Self::default()
         }

@@ -28,6 +28,8 @@ pub enum Refusal {
     Older,
     #[error("the ledger's checkpoint is {hours} hours behind the phone's clock")]
     Stale { hours: u64 },
+    #[error("the ledger's checkpoint is {hours} hours ahead of the phone's clock")]
+    Early { hours: u64 },
     #[error("the ledger's checkpoint is not proven to extend the phone's; the phone kept both")]
     Inconsistent,
     #[error("the log has signed two histories; the phone kept the proof")]
@@ -82,6 +84,7 @@ impl Refusal {
             Self::Malformed => ("malformed", Retry),
             Self::Older => ("older", Retry),
             Self::Stale { .. } => ("stale", Retry),
+            Self::Early { .. } => ("early", Retry),
             Self::OutOfDate => ("out-of-date", Retry),
             Self::Storage(_) => ("storage", Retry),
             Self::OutOfStep => ("out-of-step", Retry),

@@ -121,13 +121,15 @@ fn a4_an_older_checkpoint_or_time_is_refused() {
 }
 
 #[test]
-fn a4_a_stale_view_is_refused_and_the_clock_decides_nothing_else() {
+fn a4_a_stale_or_early_view_is_refused_and_the_clock_decides_nothing_else() {
     let mut world = World::new([job("a")]);
     let time = world.time;
     let stale = world.phone().check_in_with(time + 36 * HOUR + 1, |request| world.serve(request));
     assert_eq!(stale.unwrap_err().code(), "stale");
+    let early = world.phone().check_in_with(time - 36 * HOUR - 1, |request| world.serve(request));
+    assert_eq!(early.unwrap_err().code(), "early");
     assert!(world.posts().is_empty());
-    for now in [0, time + 36 * HOUR] {
+    for now in [time - 36 * HOUR, time + 36 * HOUR] {
         let outcome = world.phone().check_in_with(now, |request| world.serve(request)).unwrap();
         assert_eq!(outcome, Outcome::Answered { verdict: Verdict::Saved, slot: Slot::at(time) });
     }

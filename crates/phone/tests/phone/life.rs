@@ -97,10 +97,11 @@ fn a_pending_upload_blocks_the_next_day_until_its_grace_is_over_by_witnessed_tim
     phone.check_in_with(far_future, |request| drop_receipts(request, world.serve(request))).unwrap_err();
     assert_eq!(phone.pending(), Some(&at_23));
 
-    // Not even a clock that stands at 1970 keeps the phone from moving on.
+    // A clock that is still in the day before does not keep the phone from moving on.
     world.time += 1;
-    let outcome = phone
-        .check_in_with(0, |request| world.serve(request).filter(|_| request.body != Some(at_23.clone())));
+    let outcome = phone.check_in_with(world.time - 36 * 3600, |request| {
+        world.serve(request).filter(|_| request.body != Some(at_23.clone()))
+    });
     assert_eq!(outcome.unwrap(), Outcome::Answered { verdict: Verdict::Saved, slot: Slot::at(world.time) });
 }
 
