@@ -36,7 +36,7 @@ do, and about 1 KB for each phone that has woken. A history takes 350 bytes an u
   attempts of about 12,700 went unanswered, and cost their phones a second of `Retry-After`. The likely cause is
   that a front offers a new job a moment before the aggregators know the offer.
 - All three aggregators put back 4 s, with no slot closed in between: 1,242 acknowledged uploads were missing from
-  releases that passed for whole. This is the rollback that the design says cannot be seen, and the run fails on it. Put
+  releases that passed for whole. That led to [bookmarks](closes-and-loss.md), with which they are reported lost. Put
   back 10 s, past a `close`, they reported 8 releases lost and none wrong.
 - All three ledger replicas put back 6 s: the ledger signs nothing again, as designed, so no release ever comes and the run
   fails on that. Uploads were still acknowledged, all into the last witnessed slot.

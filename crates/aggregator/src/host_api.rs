@@ -12,13 +12,17 @@ use axum::{
 };
 use protocol::{
     Key, decode, encode,
-    service::{Batch, KEYS_PATH, KeyRequest, MAX_BATCH_BYTES, MAX_BATCH_UPLOADS, STATUS_PATH, UPLOADS_PATH},
+    service::{
+        BOOKMARK_HEADER, BOOKMARKS_PATH, Batch, KEYS_PATH, KeyRequest, MAX_BATCH_BYTES, MAX_BATCH_UPLOADS,
+        STATUS_PATH, UPLOADS_PATH,
+    },
 };
 use replica::Unavailable;
 use serde::{Serialize, de::DeserializeOwned};
 use transport::{Problem, read_body};
 
 use crate::{
+    bookmarks,
     node::{Node, random},
     state::{Command, Secret},
 };
@@ -29,13 +33,14 @@ const MAX_KEY_REQUEST_BYTES: usize = 4096;
 pub(crate) fn router(node: Arc<Node>) -> Router {
     Router::new()
         .route(UPLOADS_PATH, post(uploads))
+        .route(BOOKMARKS_PATH, post(bookmarks::compare))
         .route(KEYS_PATH, post(key))
         .route(STATUS_PATH, get(status))
         .route("/v1/machines/{name}/lost", post(declare_lost))
         .with_state(node)
 }
 
-async fn uploads(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Problem> {
+async fn uploads(State(node): State<Arc<Node>>, body: Body) -> Result<impl IntoResponse, Problem> {
     let batch: Batch = read(body, MAX_BATCH_BYTES).await?;
     if batch.len() > MAX_BATCH_UPLOADS {
         return Err(Problem::bad_request(
@@ -43,7 +48,9 @@ async fn uploads(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, P
             format!("a batch holds at most {MAX_BATCH_UPLOADS} uploads"),
         ));
     }
-    Ok(encode(&node.intake.take(batch).await.map_err(unavailable)?))
+    let (outcomes, bookmark) = node.intake.take(batch).await.map_err(unavailable)?;
+    let bookmark = bookmark.map(|bookmark| [(BOOKMARK_HEADER, hex::encode(encode(&bookmark)))]);
+    Ok((bookmark, encode(&outcomes)))
 }
 
 async fn key(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Problem> {

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc, thread::available_parallelism};
 use bytes::Bytes;
 use protocol::{
     Hash, Header, Opener, ReceiptKey, Upload, Verdict,
-    service::{Batch, Outcome},
+    service::{Batch, Bookmark, Outcome},
 };
 use replica::{Replica, Unavailable};
 use tokio::sync::Semaphore;
@@ -38,8 +38,9 @@ impl Intake {
         Self { replica, trust, in_flight: Semaphore::new(MAX_BATCHES_IN_FLIGHT), cores }
     }
 
-    /// After an error, the batch may still have been counted; sending it again does no harm.
-    pub async fn take(&self, batch: Batch) -> Result<Vec<Outcome>, Unavailable> {
+    /// After an error, the batch may still have been counted; sending it again does no harm. There is a bookmark
+    /// if anything was committed.
+    pub async fn take(&self, batch: Batch) -> Result<(Vec<Outcome>, Option<Bookmark>), Unavailable> {
         let _in_flight = self.in_flight.try_acquire().map_err(|_| Unavailable::Busy)?;
         let core = self.cores.clone().acquire_owned().await.expect("the semaphore is never closed");
         let (replica, trust) = (self.replica.clone(), self.trust);
@@ -50,10 +51,11 @@ impl Intake {
         });
         let (records, opened) = opening.await.map_err(|_| Unavailable::Stopped)??;
         if records.is_empty() {
-            return Ok(opened.outcomes);
+            return Ok((opened.outcomes, None));
         }
         // Commit point. The verdicts are decided as the command is applied, after a majority's fsync.
-        Ok(opened.answer(self.replica.propose(Command::Count(records)).await?))
+        let reply = self.replica.propose(Command::Count(records)).await?;
+        Ok((opened.answer(reply.verdicts), Some(reply.bookmark)))
     }
 }
 

@@ -8,6 +8,7 @@
 //!
 //! The host is the adversary. Its configuration says where things are, never whom to trust.
 
+mod bookmarks;
 mod config;
 mod draft;
 mod following;

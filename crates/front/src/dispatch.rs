@@ -20,6 +20,8 @@ use protocol::{
 use tokio::time::{sleep, timeout};
 use transport::{Client, Method};
 
+use crate::bookmarks::Bookmarks;
+
 /// Long enough for an election. After it, phones are told to retry.
 const PATIENCE: Duration = Duration::from_millis(1500);
 /// A replica that answers nothing at all for this long, while it has a batch, is passed over. One that is only
@@ -38,6 +40,7 @@ pub struct Dispatcher {
 struct Replica {
     client: Client,
     address: String,
+    bookmarks: Bookmarks,
     health: Mutex<Health>,
 }
 
@@ -50,8 +53,24 @@ enum Health {
 impl Dispatcher {
     pub fn new(client: Client, addresses: Vec<String>) -> Self {
         let health = || Mutex::new(Health::Answering { last: Instant::now() });
-        let replica = |address| Arc::new(Replica { client: client.clone(), address, health: health() });
+        let bookmarks = Bookmarks::default();
+        let replica = |address| {
+            Arc::new(Replica {
+                client: client.clone(),
+                address,
+                bookmarks: bookmarks.clone(),
+                health: health(),
+            })
+        };
         Self { replicas: addresses.into_iter().map(replica).collect(), turn: AtomicUsize::new(0) }
+    }
+
+    /// Starts the tasks that show each replica how far the group had got when it answered us.
+    pub fn with_reminders(self) -> Self {
+        for replica in &self.replicas {
+            tokio::spawn(replica.bookmarks.clone().remind(replica.client.clone(), replica.address.clone()));
+        }
+        self
     }
 
     /// One outcome for each upload, or `None` if no replica answered in time.
@@ -107,6 +126,7 @@ impl Dispatcher {
 impl Replica {
     async fn call(&self, body: Bytes) -> Option<Vec<Outcome>> {
         let answer = self.client.call(Method::POST, &self.address, UPLOADS_PATH, body, PATIENCE).await;
+        let answer = answer.inspect(|answer| self.bookmarks.hear(&answer.headers));
         let outcomes = answer.ok().and_then(|answer| decode(&answer.ok().ok()?.body).ok());
         let now = Instant::now();
         self.set(if outcomes.is_some() {

@@ -24,7 +24,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let mirror = Mirror::follow(ledger.clone(), Arc::new(config.trust), clock);
 
     let client = Client::plain().with_token(config.token.clone());
-    let batcher = |addresses| Batcher::start(Dispatcher::new(client.clone(), addresses));
+    let batcher = |addresses| Batcher::start(Dispatcher::new(client.clone(), addresses).with_reminders());
     let groups = config.groups.into_iter().map(|group| (group.id, batcher(group.addresses))).collect();
     let others = public::router(mirror.clone(), ledger.clone()).merge(engineers::router(
         mirror.clone(),

@@ -150,7 +150,7 @@ impl StateMachine for State {
         true
     }
 
-    fn cold_started(&mut self, _may_have_lost: bool) {
+    fn cold_started(&mut self, _generation: u64, _may_have_lost: bool) {
         // Three old disks look as whole as three current ones, so the witnesses are asked either way.
         self.gate = Gate::Unchecked;
     }

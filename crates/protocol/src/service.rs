@@ -13,6 +13,10 @@ use crate::{Receipt, Slots};
 pub const UPLOADS_PATH: &str = "/v1/uploads";
 /// `POST` a [`KeyRequest`]; the answer is a [`Key`](crate::Key).
 pub const KEYS_PATH: &str = "/v1/keys";
+/// `POST` a list of [`Bookmark`]s; the answer is one that stands for them all.
+pub const BOOKMARKS_PATH: &str = "/v1/bookmarks";
+/// Comes with the answer to a batch that was committed: its [`Bookmark`], encoded, in hex.
+pub const BOOKMARK_HEADER: &str = "tally-bookmark";
 /// `GET` the node's state as JSON. Every role answers it.
 pub const STATUS_PATH: &str = "/status";
 
@@ -20,6 +24,8 @@ pub const STATUS_PATH: &str = "/status";
 pub const MAX_BATCH_UPLOADS: usize = 4096;
 /// The largest encoded batch.
 pub const MAX_BATCH_BYTES: usize = 2 << 20;
+/// The most bookmarks that are shown at once.
+pub const MAX_BOOKMARKS: usize = 16;
 
 /// Uploads, as phones sent them. Sending a batch twice, or to two replicas at once, is harmless.
 pub type Batch = Vec<Bytes>;
@@ -35,6 +41,15 @@ pub enum Outcome {
     Invalid,
     /// The group cannot decide just now.
     Retry,
+}
+
+/// A place in a group's history. A group that is shown one which it has lost reports its open slots lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bookmark {
+    /// Drawn at random by each cold start.
+    pub generation: u64,
+    /// How many batches that generation had committed.
+    pub batches: u64,
 }
 
 /// Asks a group for its key for `slots`. Asking again gives the same key, for as long as the group holds it.

@@ -35,7 +35,7 @@ impl StateMachine for Sink {
 
     fn apply(&mut self, _: Bytes) {}
 
-    fn cold_started(&mut self, _: bool) {}
+    fn cold_started(&mut self, _: u64, _: bool) {}
 
     fn checkpoint(&self) -> Vec<Part> {
         Vec::new()

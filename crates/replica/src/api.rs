@@ -32,7 +32,9 @@ pub trait StateMachine: Send + Sync + Sized + 'static {
     ///
     /// `may_have_lost` is true if empty and lost machines were a majority. That is so at a group's
     /// first start too, which nothing here can tell from the loss of every disk.
-    fn cold_started(&mut self, may_have_lost: bool);
+    ///
+    /// `generation` is drawn at random, so it differs even between two starts from the same backup.
+    fn cold_started(&mut self, generation: u64, may_have_lost: bool);
 
     /// Must be quick: the slow work goes in [`Part::bytes`], which runs in the background.
     fn checkpoint(&self) -> Vec<Part>;

@@ -11,7 +11,9 @@ use replica::{Part, StateMachine};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::{Context, Counts, Secret, State, Totals, ids::IdSet, keys::HeldKey, releases::HeldDraft};
+use super::{
+    Context, Counts, Secret, State, Totals, history::History, ids::IdSet, keys::HeldKey, releases::HeldDraft,
+};
 
 const ENTRIES_PER_PART: usize = 1024;
 
@@ -22,6 +24,7 @@ struct Outline {
     keys: Vec<KeyOutline>,
     drafts: Vec<HeldDraft>,
     in_doubt: bool,
+    history: History,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,6 +50,7 @@ pub(super) fn write(state: &State) -> Vec<Part> {
         keys: state.keys.values().map(|key| write_key(key, &mut parts)).collect(),
         drafts: state.drafts.values().cloned().collect(),
         in_doubt: state.in_doubt,
+        history: state.history.clone(),
     };
     parts.insert(
         0,
@@ -105,6 +109,7 @@ pub(super) fn read(context: &Context, parts: Vec<(String, Bytes)>) -> Result<Sta
     state.drafts =
         outline.drafts.into_iter().map(|draft| ((draft.entry.job, draft.entry.slots), draft)).collect();
     state.in_doubt = outline.in_doubt;
+    state.history = outline.history;
     Ok(state)
 }
 

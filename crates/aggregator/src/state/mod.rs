@@ -3,6 +3,7 @@
 mod checkpoint;
 mod closing;
 mod counts;
+mod history;
 mod ids;
 mod keys;
 mod releases;
@@ -14,7 +15,7 @@ use std::{collections::BTreeMap, error::Error, sync::Arc};
 use bytes::Bytes;
 use protocol::{
     Advance, Catalog, Entry, GroupId, Hash, PublicKey, ReleaseEntry, Slot, Slots, Trust, Verdict, decode,
-    service::KeyRequest,
+    service::{Bookmark, KeyRequest},
 };
 use replica::{Part, StateMachine};
 use serde::{Deserialize, Serialize};
@@ -24,7 +25,7 @@ pub(crate) use self::{
     keys::{Records, Secret},
     releases::{Charged, Due, PartialName, Piece, Withheld},
 };
-use self::{keys::HeldKey, releases::HeldDraft};
+use self::{history::History, keys::HeldKey, releases::HeldDraft};
 
 pub(crate) struct State {
     catalog: Catalog,
@@ -33,6 +34,7 @@ pub(crate) struct State {
     drafts: BTreeMap<(Hash, Slots), HeldDraft>,
     /// Acknowledged uploads may be missing, and the slots that they were in have not been marked yet.
     in_doubt: bool,
+    history: History,
 }
 
 #[derive(Clone)]
@@ -43,7 +45,7 @@ pub(crate) struct Context {
 /// Each is harmless when applied a second time.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Command {
-    /// Counts uploads. The reply has a verdict for each [`Records`], or `None` for "retry".
+    /// Counts uploads.
     Count(Vec<Records>),
     /// Takes in news from the ledger.
     Follow(Advance),
@@ -51,6 +53,8 @@ pub(crate) enum Command {
     Mint { group: GroupId, request: KeyRequest, secret: Secret },
     /// Freezes every open slot before `before`, and drops its ids.
     Close { before: Slot, mark: Hash },
+    /// Begins a doubt if any of these bookmarks is from a history that was lost.
+    Compare(Vec<Bookmark>),
     /// Ends a doubt, by marking every slot that it touches as lost.
     GiveUpDoubtfulSlots,
     /// Stores part of a release that has not been charged.
@@ -59,9 +63,22 @@ pub(crate) enum Command {
     Published(ReleaseEntry),
 }
 
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Reply {
+    /// To [`Command::Count`]: a verdict for each [`Records`], or `None` for "retry".
+    pub verdicts: Vec<Option<Verdict>>,
+    /// Where the history stands with this command in it.
+    pub bookmark: Bookmark,
+}
+
 impl State {
     pub fn catalog(&self) -> &Catalog {
         &self.catalog
+    }
+
+    fn doubt_keys(&mut self) {
+        // Keys that were lost whole need no flag: the ledger names them.
+        self.in_doubt |= !self.keys.is_empty();
     }
 
     fn follow(&mut self, advance: Advance) {
@@ -81,29 +98,42 @@ impl State {
 impl StateMachine for State {
     type Context = Context;
     type Command = Command;
-    type Reply = Vec<Option<Verdict>>;
+    type Reply = Reply;
 
     fn new(context: &Context) -> Self {
         let catalog = Catalog::new(context.trust.clone());
-        Self { catalog, keys: BTreeMap::new(), drafts: BTreeMap::new(), in_doubt: false }
+        Self {
+            catalog,
+            keys: BTreeMap::new(),
+            drafts: BTreeMap::new(),
+            in_doubt: false,
+            history: History::default(),
+        }
     }
 
     fn apply(&mut self, command: Command) -> Self::Reply {
+        let mut verdicts = Vec::new();
         match command {
-            Command::Count(records) => return records.iter().map(|records| self.count(records)).collect(),
+            Command::Count(records) => {
+                verdicts.extend(records.iter().map(|records| self.count(records)));
+                self.history.step();
+            }
             Command::Follow(advance) => self.follow(advance),
             Command::Mint { group, request, secret } => self.mint(group, request, secret),
             Command::Close { before, mark } => self.close(before, mark),
+            Command::Compare(shown) => shown.into_iter().for_each(|shown| self.compare_with_bookmark(shown)),
             Command::GiveUpDoubtfulSlots => self.give_up_doubtful_slots(),
             Command::Draft(piece) => self.store_draft(piece),
             Command::Published(entry) => self.forget_draft(&entry),
         }
-        Vec::new()
+        Reply { verdicts, bookmark: self.bookmark() }
     }
 
-    fn cold_started(&mut self, may_have_lost: bool) {
-        // Keys that were lost whole need no flag: the ledger names them.
-        self.in_doubt |= may_have_lost && !self.keys.is_empty();
+    fn cold_started(&mut self, generation: u64, may_have_lost: bool) {
+        self.history.begin(generation);
+        if may_have_lost {
+            self.doubt_keys();
+        }
     }
 
     fn checkpoint(&self) -> Vec<Part> {

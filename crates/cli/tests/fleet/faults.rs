@@ -83,3 +83,15 @@ fn a_lost_majority_loses_windows_and_releases_nothing_wrong() {
     assert!(lost_a_majority(&run));
     assert!(run.count("/releases/lost") > 0);
 }
+
+#[test]
+fn a_rollback_of_every_disk_with_no_close_in_between_is_reported_as_a_loss() {
+    // No slot is due to close before 25 s. The last one is after the loss, and gives the judge totals to check.
+    let phases = "days = 0.1\nphase = [{ duration_s = 30, rate = 40 }]";
+    let fault =
+        r#"{ at_s = 10, action = "restore-old-disk", role = "aggregator", count = 3, for_s = 1, age_s = 4 }"#;
+    let small = SMALL.replace("phones = 2000", "phones = 20000");
+    let run = Run::of(&format!("{small}\n{phases}\nfault = [{fault}]"), "");
+    assert_eq!(sizes(&run), [3]);
+    assert!(run.count("/releases/lost") > 0 && run.count("/releases/released") > 0);
+}

@@ -210,7 +210,7 @@ impl<S: StateMachine> Store<S> {
                 reply = Some(state.apply(command));
             }
             EntryPayload::Normal(Action::ColdStart { may_have_lost, .. }) => {
-                state.cold_started(*may_have_lost)
+                state.cold_started(raft::position(entry.log_id).generation.tag, *may_have_lost)
             }
             EntryPayload::Membership(_) | EntryPayload::Blank => {}
         }

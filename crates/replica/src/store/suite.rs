@@ -39,7 +39,7 @@ impl StateMachine for Stateless {
 
     fn apply(&mut self, (): ()) {}
 
-    fn cold_started(&mut self, _: bool) {}
+    fn cold_started(&mut self, _: u64, _: bool) {}
 
     fn checkpoint(&self) -> Vec<Part> {
         Vec::new()

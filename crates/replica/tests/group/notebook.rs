@@ -49,7 +49,7 @@ impl StateMachine for Notebook {
         self.notes.len()
     }
 
-    fn cold_started(&mut self, may_have_lost: bool) {
+    fn cold_started(&mut self, _: u64, may_have_lost: bool) {
         self.cold_starts.push(may_have_lost);
     }
 

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use protocol::{CheckedJob, Close, Closing, Entry, Standing, decode};
-use replica::StateMachine;
 
 use super::{
     group::{
@@ -124,7 +123,7 @@ fn f12_disks_restored_to_before_the_last_close_report_those_slots_lost() {
         group.save(&world, 2, &[(0, 1)]);
         group.close(&mut world);
 
-        restored[0].state.cold_started(false);
+        restored[0].cold_start(false);
         if closes_before_it_hears_the_ledger {
             restored[0].apply(restored[0].closing());
         }
@@ -141,6 +140,45 @@ fn f12_disks_restored_to_before_the_last_close_report_those_slots_lost() {
 }
 
 #[test]
+fn f12_disks_restored_to_after_the_last_close_are_found_out_by_a_bookmark_once() {
+    for backup_predates_the_generation in [false, true] {
+        let (mut world, [mut group], job) = World::collecting(job(DENSE));
+        let mut restored = [group.copy()];
+        if backup_predates_the_generation {
+            group.cold_start(false);
+        }
+        let earlier = group.save(&world, 0, &[(0, 1)]);
+        let first = group.state.bookmark();
+        group.send(&earlier);
+
+        restored[0].cold_start(false);
+        restored[0].apply(Command::Compare(vec![first]));
+        world.settle(&mut restored);
+        restored[0].save(&world, 1, &[(0, 2)]);
+        restored[0] = restored[0].copy();
+        restored[0].apply(Command::Compare(vec![first, group.state.bookmark()]));
+        world.pass(1);
+        world.settle(&mut restored);
+        assert!(matches!(world.standing(&job, hour(0)), Standing::Lost));
+        assert_eq!(world.released(&job, hour(1)).unwrap(), [(0, [1, 2])].into());
+    }
+}
+
+#[test]
+fn bookmarks_cause_no_doubt_after_cold_starts_that_lost_nothing() {
+    let (world, [mut group], _) = World::collecting(job(DENSE));
+    let mut bookmarks = Vec::new();
+    for _ in 0..3 {
+        group.save(&world, 0, &[(0, 1)]);
+        bookmarks.push(group.state.bookmark());
+        group.cold_start(false);
+        group = group.copy();
+    }
+    group.apply(Command::Compare(bookmarks));
+    assert!(!group.state.is_in_doubt());
+}
+
+#[test]
 fn f12_after_a_majority_of_disks_is_lost_only_slots_with_a_logged_close_are_released() {
     let (mut world, [mut group], job) = World::collecting(job(DENSE));
     group.save(&world, 0, &[(0, 1)]);
@@ -149,7 +187,7 @@ fn f12_after_a_majority_of_disks_is_lost_only_slots_with_a_logged_close_are_rele
     let mut survivor = group.copy();
     let forgotten = group.save(&world, 1, &[(0, 1)]);
 
-    survivor.state.cold_started(true);
+    survivor.cold_start(true);
     let mut survivor = [survivor.copy()];
     assert_eq!(survivor[0].send(&forgotten), Retry);
     world.pass(1);
@@ -167,7 +205,7 @@ fn f12_a_group_that_lost_every_disk_says_so_and_carries_on_from_the_next_slot() 
     let (mut world, [mut group], job) = World::collecting(job(DENSE));
     group.save(&world, 0, &[(0, 1)]);
     let mut empty = [world.group(0)];
-    empty[0].state.cold_started(true);
+    empty[0].cold_start(true);
     world.settle(&mut empty);
     let key = world.log_key_of(&mut empty[0], &[]);
     world.log_offer(&[key], &[&job]);

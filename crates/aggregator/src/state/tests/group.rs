@@ -40,7 +40,11 @@ impl Group {
 
     /// Applies `command` as it would come out of the Raft log.
     pub fn apply(&mut self, command: Command) -> Vec<Option<Verdict>> {
-        self.state.apply(decode(&encode(&command)).unwrap())
+        self.state.apply(decode(&encode(&command)).unwrap()).verdicts
+    }
+
+    pub fn cold_start(&mut self, may_have_lost: bool) {
+        self.state.cold_started(u64::from_le_bytes(*random().first_chunk().unwrap()), may_have_lost);
     }
 
     pub fn checkpoint(&self) -> Vec<File> {
