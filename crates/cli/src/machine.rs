@@ -1,14 +1,22 @@
 //! `tally machine`.
 
 use anyhow::{Result, ensure};
-use deployment::Operator;
+use deployment::{Deployment, Node, Operator, replace_machine};
 
 use crate::{output::say, target::Folder};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Declare a machine and its disk gone for good, so that its fellow replicas stop waiting for it
+    /// Declare machines and their disks gone for good, so that their fellow replicas stop waiting for them
     Lost {
+        /// Every machine that is lost
+        #[arg(required = true)]
+        names: Vec<String>,
+        #[command(flatten)]
+        folder: Folder,
+    },
+    /// Ready a lost machine's folder for new hardware, which takes over its name and address
+    Replace {
         /// The machine's name
         name: String,
         #[command(flatten)]
@@ -16,27 +24,51 @@ pub enum Command {
     },
 }
 
-pub async fn run(Command::Lost { name, folder }: Command) -> Result<()> {
-    let deployment = folder.open()?;
-    let (nodes, operator) = (deployment.topology()?.nodes(), Operator::new(&deployment)?);
-    let lost: Vec<_> =
-        nodes.iter().filter(|node| node.machine == name && node.role.is_replicated()).collect();
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Lost { names, folder } => declare_lost(&folder.open()?, &names).await,
+        Command::Replace { name, folder } => replace(&folder.open()?, &name).await,
+    }
+}
+
+/// The replicas on the machine `name`, none of which may answer.
+async fn silent_replicas(deployment: &Deployment, name: &str) -> Result<Vec<Node>> {
+    let (mut lost, operator) = (deployment.topology()?.nodes(), Operator::new(deployment)?);
+    lost.retain(|node| node.machine == name && node.role.is_replicated());
     ensure!(!lost.is_empty(), "no machine named {name} runs a replica; `tally status` lists them");
     for node in &lost {
         ensure!(operator.status(node).await.is_err(), "{} still answers, so {name} is not lost", node.name);
     }
-    for node in lost {
-        let mut told = 0;
-        for fellow in nodes.iter().filter(|other| other.is_peer_of(node) && *other != node) {
-            match operator.declare_lost(fellow, &name).await {
-                Ok(()) => {
-                    say!("{} no longer waits for {name}.", fellow.name);
-                    told += 1;
-                }
-                Err(error) => say!("{} was not told: {error:#}", fellow.name),
+    Ok(lost)
+}
+
+async fn replace(deployment: &Deployment, name: &str) -> Result<()> {
+    silent_replicas(deployment, name).await?;
+    let kept = replace_machine(deployment, name)?;
+    say!("What was left of the old {name} is in {}.", kept.display());
+    say!("Copy {} to the new machine, and run `tally up` on it.", deployment.machine(name).path().display());
+    say!("Its replicas will catch up, and then vote.");
+    Ok(())
+}
+
+/// A cold start believes a declaration only if every surviving disk holds it, so telling some is no success.
+async fn declare_lost(deployment: &Deployment, names: &[String]) -> Result<()> {
+    let (nodes, operator) = (deployment.topology()?.nodes(), Operator::new(deployment)?);
+    let (mut lost, mut untold) = (Vec::new(), String::new());
+    for name in names {
+        lost.extend(silent_replicas(deployment, name).await?);
+    }
+    for node in &lost {
+        for fellow in nodes.iter().filter(|other| other.is_peer_of(node) && !lost.contains(other)) {
+            match operator.declare_lost(fellow, &node.machine).await {
+                Ok(()) => say!("{} knows that {} is lost.", fellow.name, node.machine),
+                Err(error) => untold += &format!("\n  {} was not told: {error:#}", fellow.name),
             }
         }
-        ensure!(told > 0, "none of {}'s fellows could be told; start them, and try again", node.name);
     }
+    ensure!(
+        untold.is_empty(),
+        "every surviving replica must be told. Start these and try again, or name them too if they are lost:{untold}"
+    );
     Ok(())
 }

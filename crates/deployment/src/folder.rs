@@ -20,6 +20,7 @@ pub(crate) const TRUST: &str = "public/trust.toml";
 pub(crate) const CA: &str = "public/ca.pem";
 pub(crate) const FRONTS: &str = "public/fronts.txt";
 pub(crate) const TOPOLOGY: &str = "admin/topology.toml";
+pub(crate) const VENDOR: &str = "admin/vendor.toml";
 pub(crate) const OPERATOR: &str = "operator";
 const MACHINE: &str = "machine.toml";
 

@@ -20,7 +20,7 @@ use transport::Token;
 use crate::{
     Binaries, Deployment, Machine, MachineFolder, Node, Role, Service, Topology,
     authority::Authority,
-    folder::{CA, FRONTS, OPERATOR, TOPOLOGY, TRUST},
+    folder::{CA, FRONTS, OPERATOR, TOPOLOGY, TRUST, VENDOR},
     topology::WITNESS_QUORUM,
 };
 
@@ -137,7 +137,7 @@ impl Secrets {
             write(&deployment.token_path(holder), SECRET, token.reveal())?;
         }
         let path = |name| deployment.path().join(name);
-        write_toml(&path("admin/vendor.toml"), &BTreeMap::from([("seed", &self.vendor)]))?;
+        write_toml(&path(VENDOR), &BTreeMap::from([("seed", &self.vendor)]))?;
         write(&path("admin/ca-key.pem"), SECRET, self.authority.key_pem())?;
         write_toml(&path(TOPOLOGY), topology)
     }
@@ -296,7 +296,7 @@ impl<'a> Writer<'a, '_> {
     }
 }
 
-fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
+pub(crate) fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
     write(path, SECRET, toml::to_string_pretty(value)?)
 }
 

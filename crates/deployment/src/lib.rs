@@ -32,6 +32,7 @@ mod kernel;
 mod loopback;
 mod node;
 mod process;
+mod replace;
 mod status;
 mod topology;
 
@@ -42,5 +43,6 @@ pub use kernel::Usage;
 pub use loopback::Loopback;
 pub use node::{Node, Role, Service};
 pub use process::{Binaries, Process};
+pub use replace::replace_machine;
 pub use status::{NodeStatus, Operator};
 pub use topology::{AggregatorPort, Machine, Port, Shape, Topology};

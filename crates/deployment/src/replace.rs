@@ -1,0 +1,35 @@
+//! Readying a machine's folder for the hardware that takes its place.
+
+use std::{collections::BTreeMap, fs, path::PathBuf};
+
+use anyhow::{Context, Result};
+use chip::Vendor;
+use host::{Seed, real_ms};
+
+use crate::{Deployment, Role, folder::VENDOR, init::write_toml, read_toml};
+
+/// Gives the machine `name` a new chip, and its replicas empty disks. It keeps its name and address, so no other
+/// machine's files change. The old chip, and whatever data is here, go to the folder that is returned.
+pub fn replace_machine(deployment: &Deployment, name: &str) -> Result<PathBuf> {
+    let vendor: BTreeMap<String, Seed> = read_toml(&deployment.path().join(VENDOR))?;
+    let vendor = Vendor::from_seed(vendor.get("seed").context("the vendor's file has no seed")?.bytes());
+    let (machine, kept) =
+        (deployment.machine(name), deployment.path().join(format!("admin/replaced/{name}-{}", real_ms())));
+    let nodes = machine.nodes()?;
+    fs::create_dir_all(&kept).with_context(|| format!("cannot make {}", kept.display()))?;
+    let keep = |path: PathBuf| {
+        fs::rename(&path, kept.join(path.file_name().unwrap_or_default()))
+            .with_context(|| format!("cannot move {} to {}", path.display(), kept.display()))
+    };
+    for role in nodes.iter().map(|node| node.role).filter(|role| role.is_replicated()) {
+        if machine.data(role).exists() {
+            keep(machine.data(role))?;
+        }
+        if role == Role::Aggregator {
+            let config = chip::Config { chip: vendor.make_chip(), ..read_toml(&machine.config(role))? };
+            keep(machine.config(role))?;
+            write_toml(&machine.config(role), &config)?;
+        }
+    }
+    Ok(kept)
+}
