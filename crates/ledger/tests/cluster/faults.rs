@@ -69,6 +69,17 @@ async fn p4_leaders_die_under_load_and_every_acknowledged_entry_is_in_one_histor
         cluster.start_replica(leader);
         progress().await;
 
+        // That leaves the double failure to chance. Here two votes of three are certainly gone.
+        let leader = cluster.leader().await;
+        let follower = (leader + 1) % 3;
+        (cluster.replicas[follower], cluster.replicas[leader]) = (None, None);
+        cluster.start_replica(follower);
+        let waits = async || cluster.status(follower).await?.replica.waiting_for;
+        let for_the_leader = |what: &String| what.contains(&format!("for ledger-{leader} to answer"));
+        eventually("a wait for the dead leader", async || waits().await.filter(for_the_leader)).await;
+        cluster.start_replica(leader);
+        progress().await;
+
         cluster.power_cut(|_| ());
         progress().await;
         done.store(true, Relaxed);
