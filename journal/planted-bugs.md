@@ -1,0 +1,34 @@
+# Showing that the checks can fail
+
+## The problem
+A checker that has only ever said "ok" may be blind. We plant bugs and demand that a *named* check breaks, since a run
+that merely crashes has caught nothing. The bugs are patches, so the shipped code has no switch for them. They carry no
+context lines, so they go stale only when the very line that they change does.
+
+## A disk that forgets
+Killing a process does not lose its unsynced writes, so a receipt before fsync is invisible to `kill-all`.
+
+| Option | Verdict |
+|---|---|
+| A preloaded library that holds writes back | A chip empties the environment, exactly so that this cannot be done |
+| A device-mapper or FUSE disk | Closest to the truth, but needs root or a kernel module wherever it runs. Not tried |
+| **Two functions of the C library, replaced at link time in the scratch copy** | Works anywhere, and the log's own code is untouched |
+
+The control runs on the same disk, and so also shows that the real log loses nothing there. Only the log's frames pass
+through it: the head and checkpoints are written and renamed by other calls, and their syncs remain untested by it.
+
+## Wrong guesses
+- The first form of that bug moved the fsync before the write. The checker did fail the run, but on `releases-arrive`
+  (6 of 8 lost), not on `acknowledged-counted`. Our reading is that each segment's last frame was then never synced, so
+  all three logs were damaged and set aside. That is another bug. The patch now tells Raft early and changes nothing
+  else, and the disk takes 25 ms to sync so that a cut finds a write under way.
+- We expected redrawn noise to show in a calm run with many releases. None of 81 was drawn twice: the leader sees its
+  charge before its next pass. It takes a ledger that stalls between the draft and the charge.
+- A fork signed by the log alone never reaches the phone's consistency check, since the witness quorum stops it first.
+  So that bug became two: one that old checkpoints expose, and one that only the phone's own test does.
+
+## What the tests on real binaries found
+`tally machine lost` succeeded once any one survivor had heard it, but a cold start believes it only if every surviving
+disk does. In the first run of the F8 test the command came just before one aggregator was listening. It exited with 0,
+and the group then waited until the test gave up, two minutes later. The command now fails unless it has told all, and
+takes several names for when more than one machine is lost. The test now stages that case on purpose.
