@@ -1,0 +1,232 @@
+//! Disks that fill, rot, tear, go back in time or come back empty.
+
+use std::{
+    fs,
+    os::unix::fs::symlink,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use anyhow::{Context, ensure};
+use deployment::{Process, Role};
+use phone::Verdict;
+
+use crate::stage::{Stage, cut_power, eventually, hours, job, slot};
+
+/// No test here gets as far as a checkpoint, so log segments are small and are numbered in order.
+const NO_CHECKPOINT: u64 = 1 << 20;
+const FRAME_BLOCK: usize = 4096;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f10_a_ledger_restored_from_a_backup_signs_nothing_until_its_newest_disks_are_back() {
+    let stage = Stage::start().await;
+    back_up(&stage, Role::Ledger, "old").await;
+    stage.save_some().await;
+    let forgotten = stage.publish(&job(2, 2, 2)).await;
+    stage.look_again(1).await;
+    let witnessed = eventually("the log", async || stage.log().await).await;
+
+    back_up(&stage, Role::Ledger, "newest").await;
+    restore(&stage, Role::Ledger, "old");
+    stage.until_waiting_for(stage.all(Role::Ledger), "rolled back").await;
+    let rival = job(2, 3, 3);
+    eventually("a refusal that says why", async || {
+        let refusal =
+            stage.api.create_job(&rival).await.expect_err("it would take a witnessed entry's place");
+        refusal.to_string().contains("rolled back").then_some(()).ok_or(refusal)
+    })
+    .await;
+    stage.save_some().await;
+
+    restore(&stage, Role::Ledger, "newest");
+    stage.go_to(2).await;
+    stage.save_some().await;
+    stage.go_to(5).await;
+    stage.assert_whole(1).await;
+    assert_eq!(stage.counted(forgotten, hours(2, 2)).await, stage.acknowledged(hours(2, 2)));
+    let log = eventually("the log", async || stage.log().await).await;
+    assert!(log.entries().starts_with(witnessed.entries()));
+    assert_eq!(log.jobs().len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f11_an_aggregator_whose_disk_fills_stops_and_holds_all_that_it_acknowledged() {
+    let stage = Stage::with_checkpoints_every(NO_CHECKPOINT).await;
+    let [a, b, c] = stage.aggregators().await;
+    // From here every receipt needs B's word.
+    c.kill();
+    stage.save_some().await;
+    let full = segment(b, newest_segment(b) + 2);
+    symlink("/dev/full", &full).unwrap();
+    let mut upload = stage.seal().await;
+    let ending = eventually("a full disk", async || {
+        while stage.send(&upload).await.is_some() {
+            upload = stage.seal().await;
+            assert!(upload.serial < 10_000, "receipts go on");
+        }
+        b.check_alive().err().context("it still runs")
+    })
+    .await;
+    assert!(ending.to_string().contains("No space left on device"), "{ending}");
+    assert_eq!(stage.send(&upload).await, None);
+
+    // With A's disk gone and C's far behind, what was acknowledged can come only from B's.
+    a.kill();
+    fs::remove_dir_all(a.data_folder()).unwrap();
+    fs::remove_file(&full).unwrap();
+    fs::write(&full, []).unwrap();
+    stage.recover().await;
+    assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f11_an_aggregator_with_a_flipped_bit_rebuilds_from_its_peers() {
+    let stage = Stage::start().await;
+    let is_number = |name: &str| name.parse::<u64>().is_ok();
+    let damage: [(&str, &dyn Fn(&str) -> bool); 3] =
+        [("log", &is_number), ("log", &|name| name == "head"), ("checkpoint", &|name| name != "manifest")];
+    // Each replica in turn, so that in the end every copy is a rebuilt one.
+    for (victim, (folder, is_hit)) in stage.all(Role::Aggregator).into_iter().zip(damage) {
+        let sealed = victim.data_folder().join("sealed");
+        stage.save_some().await;
+        let has_checkpoint = async || fs::metadata(sealed.join("checkpoint/manifest"));
+        eventually("a checkpoint", has_checkpoint).await;
+        cut_power(stage.all(Role::Aggregator));
+        for name in names(&sealed.join(folder)).iter().filter(|name| is_hit(name)) {
+            edit(&sealed.join(folder).join(name), |bytes| {
+                bytes.iter_mut().skip(30).take(1).for_each(|b| *b ^= 1)
+            });
+        }
+        stage.recover().await;
+        assert!(has_set_its_data_aside(victim), "{}", victim.log_tail());
+    }
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f11_an_aggregator_whose_last_write_is_torn_keeps_the_rest_of_its_log() {
+    let stage = Stage::with_checkpoints_every(NO_CHECKPOINT).await;
+    for victim in stage.all(Role::Aggregator) {
+        stage.save_some().await;
+        cut_power(stage.all(Role::Aggregator));
+        let newest = segment(victim, newest_segment(victim));
+        edit(&newest, |bytes| bytes.truncate(bytes.len().saturating_sub(FRAME_BLOCK - 30)));
+        stage.recover().await;
+        assert!(!has_set_its_data_aside(victim), "{}", victim.log_tail());
+    }
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f12_disks_restored_to_before_a_close_lose_the_open_slots_and_count_the_later_ones() {
+    lose_every_disk_in_hour_3(async |stage| restore(stage, Role::Aggregator, "hour 1")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f12_disks_that_are_all_wiped_lose_the_open_slots_and_count_the_later_ones() {
+    lose_every_disk_in_hour_3(async |stage| {
+        let old_key = stage.seal().await.header.key;
+        cut_power(stage.all(Role::Aggregator));
+        stage
+            .all(Role::Aggregator)
+            .iter()
+            .for_each(|process| fs::remove_dir_all(process.data_folder()).unwrap());
+        stage.recover().await;
+        eventually("a new key on offer", async || {
+            let log = stage.log().await?;
+            ensure!(log.current_offer(slot(4)).is_some_and(|offer| offer.keys()[0].public != old_key));
+            Ok(())
+        })
+        .await;
+    })
+    .await;
+}
+
+async fn lose_every_disk_in_hour_3(accident: impl AsyncFnOnce(&Stage)) {
+    let stage = Stage::start().await;
+    let long = stage.publish(&job(2, 4, 2)).await;
+    stage.save_some().await;
+    back_up(&stage, Role::Aggregator, "hour 1").await;
+    for hour in 1..=3 {
+        stage.go_to(hour).await;
+        stage.save_some().await;
+    }
+    stage.assert_whole(1).await;
+    let released = stage.release(stage.hourly, hours(1, 1)).await;
+
+    accident(&stage).await;
+    let is_logged = async || {
+        let log = stage.log().await?;
+        ensure!(log.keys().any(|key| log.closing(&key.public, slot(3)) == Some(protocol::Closing::Lost)));
+        Ok(())
+    };
+    eventually("the loss to be logged", is_logged).await;
+    for hour in 4..=5 {
+        stage.go_to(hour).await;
+        stage.save_some().await;
+    }
+    stage.go_to(7).await;
+
+    assert_eq!(stage.release(stage.hourly, hours(1, 1)).await, released, "what was out stays out");
+    for (job, slots) in [(stage.hourly, hours(2, 1)), (stage.hourly, hours(3, 1)), (long, hours(2, 2))] {
+        assert_eq!(stage.release(job, slots).await, Err("lost".into()), "{slots}");
+    }
+    let complaint = stage.tally("release get every-2h 1").unwrap_err();
+    assert!(complaint.contains("will never be released"), "{complaint}");
+    stage.assert_whole(4).await;
+    assert_eq!(stage.counted(long, hours(4, 2)).await, stage.acknowledged(hours(4, 2)));
+}
+
+/// Stops every node of `role` for as long as it takes to copy its disk.
+async fn back_up(stage: &Stage, role: Role, backup: &str) {
+    cut_power(stage.all(role));
+    stage.all(role).iter().for_each(|process| copy(&process.data_folder(), &copy_of(process, backup)));
+    stage.recover().await;
+}
+
+fn restore(stage: &Stage, role: Role, backup: &str) {
+    cut_power(stage.all(role));
+    for process in stage.all(role) {
+        fs::remove_dir_all(process.data_folder()).unwrap();
+        copy(&copy_of(process, backup), &process.data_folder());
+    }
+    stage.cluster.start_all().unwrap();
+}
+
+fn copy_of(process: &Process, backup: &str) -> PathBuf {
+    process.data_folder().with_file_name(backup)
+}
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-R").args([from, to]).status().unwrap().success());
+}
+
+fn names(folder: &Path) -> Vec<String> {
+    fs::read_dir(folder).unwrap().map(|file| file.unwrap().file_name().into_string().unwrap()).collect()
+}
+
+fn edit(file: &Path, change: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(file).unwrap();
+    change(&mut bytes);
+    fs::write(file, bytes).unwrap();
+}
+
+fn segment(process: &Process, number: u64) -> PathBuf {
+    process.data_folder().join(format!("sealed/log/{number}"))
+}
+
+fn newest_segment(process: &Process) -> u64 {
+    names(&process.data_folder().join("sealed/log"))
+        .iter()
+        .filter_map(|name| name.parse().ok())
+        .max()
+        .unwrap()
+}
+
+fn has_set_its_data_aside(process: &Process) -> bool {
+    names(&process.data_folder()).iter().any(|name| name.starts_with("set-aside-"))
+}

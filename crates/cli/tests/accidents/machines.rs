@@ -1,0 +1,126 @@
+//! Power cuts, and machines that never come back.
+
+use std::{cell::Cell, fs, time::Duration};
+
+use anyhow::ensure;
+use deployment::{Process, Role};
+use futures_util::future::join_all;
+use phone::Verdict;
+use tokio::time::sleep;
+
+use crate::stage::{Stage, cut_power, eventually, hours};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f7_power_cuts_under_load_and_during_recovery_lose_nothing() {
+    let stage = Stage::start().await;
+    // From before a process has read its disk to after it serves, on a quick machine or a slow one.
+    let cut_again_and_again = async || {
+        for running_ms in [0, 20, 50, 100, 200, 400, 800, 1600] {
+            sleep(Duration::from_millis(running_ms)).await;
+            cut_power(stage.cluster.processes());
+            stage.cluster.start_all().unwrap();
+        }
+        stage.recover().await;
+    };
+    let (early, over) = (stage.save_some().await, Cell::new(false));
+    let load = async |_| {
+        while !over.get() {
+            stage.save_some().await;
+        }
+    };
+    tokio::join!(join_all((0..4).map(load)), async {
+        cut_again_and_again().await;
+        over.set(true);
+    });
+    for upload in &early {
+        assert_eq!(stage.deliver(upload).await, Verdict::Saved);
+    }
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+
+    let released = stage.release(stage.hourly, hours(1, 1)).await;
+    stage.save_some().await;
+    stage.set_clock(5);
+    cut_again_and_again().await;
+    stage.assert_whole(3).await;
+    assert_eq!(stage.release(stage.hourly, hours(1, 1)).await, released);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f8_with_one_machine_dead_another_restarts_without_an_operator() {
+    let stage = Stage::start().await;
+    let [a, b, c] = stage.aggregators().await;
+    stage.save_some().await;
+    c.kill();
+    eventually("the dead machine's removal", async || {
+        for survivor in [a, b] {
+            let replica = stage.cluster.status(survivor).await?.replica.unwrap();
+            ensure!(replica.voters.len() == 2, "the voters are {:?}", replica.voters);
+        }
+        Ok(())
+    })
+    .await;
+    for survivor in [b, a] {
+        stage.save_some().await;
+        survivor.restart().unwrap();
+    }
+    stage.save_some().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f8_machines_that_die_in_a_power_cut_are_declared_lost_and_replaced() {
+    let stage = Stage::start().await;
+    stage.save_some().await;
+    stage.recover().await;
+    let gone = [stage.aggregators().await[0], stage.all(Role::Ledger)[0]];
+    let refusal = stage.tally(&format!("machine lost {}", gone[0].node().machine)).unwrap_err();
+    assert!(refusal.contains("is not lost"), "{refusal}");
+
+    cut_power(stage.cluster.processes());
+    let is_gone = |process: &Process| gone.iter().any(|gone| gone.node() == process.node());
+    let slow = stage.all(Role::Aggregator).into_iter().find(|process| !is_gone(process)).unwrap();
+    for process in stage.cluster.processes() {
+        if !is_gone(process) && process.node() != slow.node() {
+            process.start().unwrap();
+        }
+    }
+    stage.until_waiting_for(stage.all(Role::Aggregator), "to answer").await;
+    let refusal = stage.tally(&format!("machine lost {}", gone[0].node().machine)).unwrap_err();
+    assert!(refusal.contains(&format!("{} was not told", slow.node().name)), "{refusal}");
+    slow.start().unwrap();
+    for process in stage.cluster.processes().iter().filter(|process| process.node().role.is_replicated()) {
+        let awaited = gone.iter().find(|gone| gone.node().role == process.node().role).unwrap();
+        if !is_gone(process) {
+            stage
+                .until_waiting_for(vec![process], &format!("for {} to answer", awaited.node().machine))
+                .await;
+        }
+    }
+    assert_eq!(stage.send(&stage.seal().await).await, None, "the dead machine may hold the only good log");
+    let line = format!("machine lost {} {}", gone[0].node().machine, gone[1].node().machine);
+    eventually(&line, async || stage.tally(&line)).await;
+    stage.save_some().await;
+
+    for process in gone {
+        let config = stage.cluster.deployment().machine(&process.node().machine).config(process.node().role);
+        let before = fs::read(&config).unwrap();
+        stage.tally(&format!("machine replace {}", process.node().machine)).unwrap();
+        assert!(!process.data_folder().exists());
+        assert_eq!(
+            fs::read(&config).unwrap() != before,
+            process.node().role == Role::Aggregator,
+            "a new chip"
+        );
+    }
+    stage.recover().await;
+
+    // From here no quorum is without a replacement.
+    for process in gone {
+        stage.all(process.node().role).iter().find(|other| other.node() != process.node()).unwrap().kill();
+    }
+    stage.save_some().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}

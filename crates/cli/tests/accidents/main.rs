@@ -1,0 +1,9 @@
+//! The accidents of `docs/accidents.md`, on the real binaries.
+
+mod disks;
+mod machines;
+mod planted;
+mod releases;
+mod slots;
+mod stage;
+mod tap;

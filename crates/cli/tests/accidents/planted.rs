@@ -1,0 +1,37 @@
+//! `make planted-bugs` takes too long for every commit. This keeps what it needs from going stale.
+
+use std::{fs, path::Path, process::Command};
+
+use fleet::Workload;
+
+#[test]
+fn every_planted_bug_still_applies_and_names_what_catches_it() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").canonicalize().unwrap();
+    let (folder, checks) =
+        (root.join("planted-bugs"), fs::read_to_string(root.join("docs/promises.md")).unwrap());
+    let assert_applies = |patch: &Path| {
+        let mut git = Command::new("git");
+        git.args(["apply", "--check", "--unidiff-zero"]).arg(patch).current_dir(&root);
+        // Inside somebody else's repository, git would skip the patch without a word.
+        let applies = git.env("GIT_CEILING_DIRECTORIES", root.parent().unwrap()).status().unwrap().success();
+        assert!(applies, "move {} to where the code now is, and run `make planted-bugs`", patch.display());
+    };
+    assert_applies(&folder.join("rig/rig.patch"));
+
+    let files = fs::read_dir(&folder).unwrap().map(|file| file.unwrap().path());
+    let patches: Vec<_> = files.filter(|file| file.extension().is_some_and(|it| it == "patch")).collect();
+    assert!(!patches.is_empty());
+    for patch in patches {
+        assert_applies(&patch);
+        let text = fs::read_to_string(&patch).unwrap();
+        let header = |name| text.lines().find_map(|line| line.strip_prefix(name)?.split(' ').next());
+        match (header("Workload: "), header("Caught by: "), header("Test: ")) {
+            (Some(workload), Some(check), None) => {
+                Workload::read(&folder.join("workloads").join(workload)).unwrap();
+                assert!(checks.contains(&format!("`{check}`")), "there is no check named {check}");
+            }
+            (None, None, Some(_)) => {}
+            _ => panic!("{} must name a workload and a check, or else a test", patch.display()),
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Uploads that meet the end of their slot, or a ledger that is out of reach.
+
+use std::time::Duration;
+
+use deployment::Role;
+use futures_util::future::join_all;
+use phone::Verdict;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    stage::{PATIENCE, Stage, cut_power, hours, job},
+    tap::Link,
+};
+
+/// Twice what a group waits before it closes a slot that is due.
+const OUTAGE: Duration = Duration::from_secs(4);
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f4_uploads_that_race_a_close_are_counted_or_told_closed() {
+    let stage = Stage::start().await;
+    let early = stage.save_some().await;
+
+    // The phones' view stays in hour 1, and they keep batches in flight until the close has passed them.
+    stage.set_clock(3);
+    let race = async |_| while stage.deliver(&stage.seal().await).await == Verdict::Saved {};
+    timeout(PATIENCE, join_all((0..16).map(race))).await.unwrap();
+    let late = stage.seal().await;
+    assert_eq!(stage.deliver(&late).await, Verdict::Closed);
+    assert_eq!(stage.deliver(&early[0]).await, Verdict::Closed, "its id is gone, so it must not look new");
+
+    // `closed` does not say "uncounted": an earlier copy of a racing batch may have got in.
+    let counted = stage.counted(stage.hourly, hours(1, 1)).await;
+    assert!(counted.is_superset(&stage.acknowledged(hours(1, 1))));
+    assert!(!counted.contains(&late.serial));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f5_an_upload_for_an_offer_that_the_group_has_not_seen_waits_and_then_counts_for_every_job() {
+    let stage = Stage::start().await;
+    stage.tap.set(Link::Cut);
+    let unseen = stage.publish(&job(2, 2, 2)).await;
+    stage.go_to(2).await;
+    let upload = stage.seal().await;
+    for _ in 0..3 {
+        assert_eq!(stage.send(&upload).await, None);
+    }
+
+    stage.tap.set(Link::Open);
+    assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
+    stage.go_to(5).await;
+    stage.assert_whole(2).await;
+    assert_eq!(stage.counted(unseen, hours(2, 2)).await, [upload.serial].into());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f9_without_the_ledger_or_two_witnesses_slots_stay_open_and_releases_wait() {
+    let stage = Stage::start().await;
+    for (hour, role, count) in [(1, Role::Ledger, 3), (4, Role::Witness, 2)] {
+        stage.save_some().await;
+        cut_power(stage.all(role)[..count].to_vec());
+        stage.set_clock(hour + 3);
+        let began = Instant::now();
+        while began.elapsed() < OUTAGE {
+            stage.save_some().await;
+            let refusal = stage.api.raw_release(stage.hourly, hours(hour, 1)).await.unwrap_err();
+            assert!(refusal.code() == Some("open") || refusal.is_transient(), "{refusal}");
+            sleep(Duration::from_millis(200)).await;
+        }
+        stage.save_some().await;
+
+        stage.recover().await;
+        stage.assert_whole(hour).await;
+        stage.go_to(hour + 3).await;
+    }
+}

@@ -1,0 +1,121 @@
+//! Stands between the aggregators and the ledger, to cut that link at a chosen step of a release.
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex},
+};
+
+use axum::{
+    Router,
+    body::Body,
+    http::{Request, request::Parts},
+};
+use protocol::{Entry, Hash, Release, Slot, decode};
+use tokio::net::TcpListener;
+use transport::{Bytes, Client, Method, Problem, read_body};
+
+use crate::stage::PATIENCE;
+
+/// What a leader asks of the ledger on the way to a release.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    LogClose,
+    LogRelease,
+    StoreNumbers,
+}
+
+/// When the link is cut. Either way, the leader gets no answer.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Moment {
+    Before(Step),
+    After(Step),
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Link {
+    #[default]
+    Open,
+    Cut,
+    /// Open until that moment comes for that slot.
+    CutAt(Moment, Slot),
+}
+
+#[derive(Default)]
+pub struct Tap {
+    link: Mutex<Link>,
+    /// The hash of every set of numbers that an aggregator has tried to log or store, with its first slot.
+    numbers: Mutex<BTreeSet<(Slot, Hash)>>,
+}
+
+impl Tap {
+    /// Serves the ledger replica at `ledger` on a new port, and returns its address.
+    pub fn before(self: &Arc<Self>, ledger: String) -> String {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let (address, tap) = (listener.local_addr().unwrap().to_string(), self.clone());
+        let client = Client::plain();
+        let relay = async move |head: Parts, body: Body| {
+            let body = read_body(body, 1 << 20, PATIENCE).await?;
+            let steps = tap.steps(&head.method, &body);
+            tap.pass(&steps, Moment::Before)?;
+            let answer = client.send(&ledger, Request::from_parts(head, body), PATIENCE).await;
+            let answer = answer.map_err(|error| Problem::unavailable("no_ledger", error))?.ok()?;
+            tap.pass(&steps, Moment::After).map(|()| answer.body)
+        };
+        tokio::spawn(transport::serve(
+            TcpListener::from_std(listener).unwrap(),
+            Router::new().fallback(relay),
+        ));
+        address
+    }
+
+    pub fn set(&self, link: Link) {
+        *self.link.lock().unwrap() = link;
+    }
+
+    pub fn is_cut(&self) -> bool {
+        *self.link.lock().unwrap() == Link::Cut
+    }
+
+    pub fn numbers_for(&self, slot: Slot) -> Vec<Hash> {
+        self.numbers
+            .lock()
+            .unwrap()
+            .iter()
+            .filter(|(first, _)| *first == slot)
+            .map(|(_, hash)| *hash)
+            .collect()
+    }
+
+    fn pass(&self, steps: &[(Step, Slot)], moment: fn(Step) -> Moment) -> Result<(), Problem> {
+        let mut link = self.link.lock().unwrap();
+        if steps.iter().any(|(step, slot)| *link == Link::CutAt(moment(*step), *slot)) {
+            *link = Link::Cut;
+        }
+        if *link == Link::Cut { Err(Problem::unavailable("cut", "the link is cut")) } else { Ok(()) }
+    }
+
+    /// What a request does, and for which slots.
+    fn steps(&self, method: &Method, body: &[u8]) -> Vec<(Step, Slot)> {
+        let (mut steps, mut numbers) = (Vec::new(), self.numbers.lock().unwrap());
+        if method == Method::PUT {
+            let slot = decode::<Release>(body).unwrap().slots.start;
+            numbers.insert((slot, Hash::of(body)));
+            steps.push((Step::StoreNumbers, slot));
+        } else if method == Method::POST {
+            for entry in decode::<Vec<Bytes>>(body).unwrap() {
+                match decode(&entry).unwrap() {
+                    Entry::Close(close) => {
+                        steps.extend(close.slots.iter().map(|slot| (Step::LogClose, slot)))
+                    }
+                    Entry::Release(release) => {
+                        numbers.insert((release.slots.start, release.numbers));
+                        steps.push((Step::LogRelease, release.slots.start));
+                    }
+                    _ => panic!("aggregators log only closes and releases"),
+                }
+            }
+        }
+        steps
+    }
+}
