@@ -28,7 +28,7 @@ through it: the head and checkpoints are written and renamed by other calls, and
   So that bug became two: one that old checkpoints expose, and one that only the phone's own test does.
 
 ## What the tests on real binaries found
-`tally machine lost` succeeded once any one survivor had heard it, but a cold start believes it only if every surviving
-disk does. In the first run of the F8 test the command came just before one aggregator was listening. It exited with 0,
+`tally machine lost` succeeded once any one survivor had heard it, but a cold start believes it only if every survivor
+has. In the first run of the F8 test the command came just before one aggregator was listening. It exited with 0,
 and the group then waited until the test gave up, two minutes later. The command now fails unless it has told all, and
 takes several names for when more than one machine is lost. The test now stages that case on purpose.

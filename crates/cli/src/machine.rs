@@ -51,7 +51,7 @@ async fn replace(deployment: &Deployment, name: &str) -> Result<()> {
     Ok(())
 }
 
-/// A cold start believes a declaration only if every surviving disk holds it, so telling some is no success.
+/// A cold start believes a declaration only if every surviving replica has heard it, so telling some is no success.
 async fn declare_lost(deployment: &Deployment, names: &[String]) -> Result<()> {
     let (nodes, operator) = (deployment.topology()?.nodes(), Operator::new(deployment)?);
     let (mut lost, mut untold) = (Vec::new(), String::new());
@@ -69,6 +69,9 @@ async fn declare_lost(deployment: &Deployment, names: &[String]) -> Result<()> {
     ensure!(
         untold.is_empty(),
         "every surviving replica must be told. Start these and try again, or name them too if they are lost:{untold}"
+    );
+    say!(
+        "A replica forgets this when it restarts. If its group then waits for a lost machine, run this again."
     );
     Ok(())
 }

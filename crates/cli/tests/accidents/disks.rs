@@ -84,9 +84,10 @@ async fn f11_an_aggregator_whose_disk_fills_stops_and_holds_all_that_it_acknowle
 #[tokio::test(flavor = "multi_thread")]
 async fn f11_an_aggregator_with_a_flipped_bit_rebuilds_from_its_peers() {
     let stage = Stage::start().await;
-    let is_number = |name: &str| name.parse::<u64>().is_ok();
-    let damage: [(&str, &dyn Fn(&str) -> bool); 3] =
-        [("log", &is_number), ("log", &|name| name == "head"), ("checkpoint", &|name| name != "manifest")];
+    type IsHit = fn(&str) -> bool;
+    let is_number: IsHit = |name| name.parse::<u64>().is_ok();
+    let damage: [(&str, IsHit); 3] =
+        [("log", is_number), ("log", |name| name == "head"), ("checkpoint", |name| name != "manifest")];
     // Each replica in turn, so that in the end every copy is a rebuilt one.
     for (victim, (folder, is_hit)) in stage.all(Role::Aggregator).into_iter().zip(damage) {
         let sealed = victim.data_folder().join("sealed");
