@@ -50,6 +50,10 @@ impl Known {
     }
 
     fn add(&mut self, id: Hash, entry: &[u8], config: &Config) -> Result<(), Refusal> {
+        // The file's checksum says only that it is as it was written.
+        if Hash::leaf(entry) != id {
+            return Err(Refusal::NotLogged(id));
+        }
         match decode(entry) {
             Ok(Entry::Build(build)) => drop(self.builds.insert(id, build)),
             Ok(Entry::Model(model)) => drop(self.models.insert(id, model)),

@@ -181,3 +181,20 @@ fn damage_stops_the_phone_unless_it_can_be_fetched_again() {
     let mut phone = damaged(File::Entries).unwrap();
     world.collect(&mut phone);
 }
+
+#[test]
+fn an_entry_stored_under_the_id_of_another_is_fetched_again() {
+    let mut world = World::new([job("misfiled")]);
+    let mut phone = world.phone();
+    world.refresh(&mut phone).unwrap();
+    let mut storage = phone.into_storage();
+    let file = storage.read(File::Entries).unwrap().unwrap();
+    let mut body = file[1..file.len() - 32].to_vec();
+    let name = body.windows(8).position(|bytes| bytes == b"misfiled").unwrap();
+    body[name] = b'M';
+    let checksum = tlog::Hash::of_parts(&[b"entries\n", &body]);
+    storage.write(File::Entries, [&file[..1], &body, &checksum.0].concat().into()).unwrap();
+    let mut phone = Phone::open(world.config(), storage).unwrap();
+    phone.record(warning(7)).unwrap();
+    assert_eq!(world.collect(&mut phone), [[(7, vec![1])]]);
+}
