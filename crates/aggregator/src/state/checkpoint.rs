@@ -32,8 +32,8 @@ struct KeyOutline {
     terms: KeyTerms,
     secret: Option<Secret>,
     closings: BTreeMap<Slot, Closing>,
-    /// Each open slot, with its number of ids and of parts.
-    ids: Vec<(Slot, usize, usize)>,
+    /// Each open slot, with the number of parts that hold its ids.
+    ids: Vec<(Slot, usize)>,
     counts: Vec<(Hash, Slots)>,
 }
 
@@ -77,7 +77,7 @@ fn write_key(key: &HeldKey, parts: &mut Vec<Part>) -> KeyOutline {
         terms: key.terms.clone(),
         secret: key.secret.clone(),
         closings: key.closings.clone(),
-        ids: key.ids.iter().map(|(slot, ids)| (*slot, ids.len(), ids.full_chunks().len() + 1)).collect(),
+        ids: key.ids.iter().map(|(slot, ids)| (*slot, ids.full_chunks().len() + 1)).collect(),
         counts: key.counts.keys().copied().collect(),
     }
 }
@@ -93,11 +93,9 @@ pub(super) fn read(context: &Context, parts: Vec<(String, Bytes)>) -> Result<Sta
     state.catalog.witness(outline.time);
     for KeyOutline { terms, secret, closings, ids, counts } in outline.keys {
         let mut key = HeldKey::new(terms, secret, closings);
-        for (slot, count, chunks) in ids {
-            let ids = key.ids.entry(slot).or_insert(IdSet::with_capacity(count));
-            for _ in 0..chunks {
-                next()?.as_chunks().0.iter().for_each(|id| _ = ids.insert(id));
-            }
+        for (slot, chunks) in ids {
+            let chunks = (0..chunks).map(|_| next()).collect::<Result<Vec<_>, _>>()?;
+            key.ids.insert(slot, IdSet::from_chunks(&chunks));
         }
         for (job, window) in counts {
             let logged = state.catalog.jobs().get(&job).ok_or(Malformed("checkpoint"))?;

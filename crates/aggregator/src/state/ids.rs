@@ -38,12 +38,13 @@ impl Default for IdSet {
 }
 
 impl IdSet {
-    /// A set that will take `count` ids without growing much.
-    pub fn with_capacity(count: usize) -> Self {
-        Self {
-            index: (0..SHARDS).map(|_| HashTable::with_capacity(count / SHARDS)).collect(),
-            ..Self::default()
-        }
+    /// The set whose chunks these were. Room is made for the ids that are there, never for a number claimed.
+    pub fn from_chunks(chunks: &[Bytes]) -> Self {
+        let count = chunks.iter().map(Bytes::len).sum::<usize>() / ID_BYTES;
+        let index = (0..SHARDS).map(|_| HashTable::with_capacity(count / SHARDS)).collect();
+        let mut set = Self { index, ..Self::default() };
+        chunks.iter().flat_map(|chunk| chunk.as_chunks().0).for_each(|id| _ = set.insert(id));
+        set
     }
 
     /// Adds `id`, and says whether it was new.

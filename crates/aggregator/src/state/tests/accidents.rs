@@ -287,3 +287,17 @@ fn release_entries(world: &World) -> usize {
     let entries = world.catalog.entries().iter();
     entries.filter(|entry| matches!(decode(entry), Ok(Entry::Release(_)))).count()
 }
+
+#[test]
+fn a_checkpoint_with_a_huge_number_anywhere_in_its_outline_cannot_stop_the_process() {
+    let (world, [mut group], _) = World::collecting(job(DENSE));
+    group.save(&world, 0, &[(0, 1)]);
+    let parts: Vec<_> = group.checkpoint().into_iter().map(|(role, _, bytes)| (role, bytes)).collect();
+    let (outline, huge) = (&parts[0].1, protocol::encode(&(1u64 << 60)));
+    let context = crate::state::Context { trust: world.catalog.trust().clone() };
+    for at in 0..outline.len() {
+        let mut parts = parts.clone();
+        parts[0].1 = [&outline[..at], &huge, &outline[at + 1..]].concat().into();
+        _ = <crate::state::State as replica::StateMachine>::restore(&context, parts);
+    }
+}
