@@ -4,6 +4,7 @@
 use std::{
     collections::HashMap,
     sync::{Arc, Mutex},
+    time::Duration,
 };
 
 use axum::{
@@ -17,18 +18,23 @@ use http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use ledger_client::{Ledger, Shelf};
 use protocol::{Hash, encode};
 use tlog::{TilePath, encode_bundle};
+use tokio::{sync::Semaphore, time::timeout};
 use transport::Problem;
 
 use crate::mirror::{Log, Mirror};
 
 /// Blobs kept in memory, so that a fleet fetching a new model does not reach the ledger.
 const MAX_KEPT_BLOB_BYTES: usize = 256 << 20;
+/// Blobs being fetched from the ledger. Anyone can ask for one, and each costs a connection and up to a whole blob.
+const MAX_FETCHES: usize = 8;
+const FETCH_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 struct Shared {
     mirror: Mirror,
     ledger: Ledger,
     blobs: Arc<Mutex<HashMap<Hash, Bytes>>>,
+    fetches: Arc<Semaphore>,
 }
 
 pub fn router(mirror: Mirror, ledger: Ledger) -> Router {
@@ -40,7 +46,12 @@ pub fn router(mirror: Mirror, ledger: Ledger) -> Router {
         .fallback(async || {
             Problem::not_found("no_such_path", "nothing is served at this path; see docs/protocol.md")
         })
-        .with_state(Shared { mirror, ledger, blobs: Arc::default() })
+        .with_state(Shared {
+            mirror,
+            ledger,
+            blobs: Arc::default(),
+            fetches: Semaphore::new(MAX_FETCHES).into(),
+        })
 }
 
 async fn checkpoint(State(shared): State<Shared>) -> Result<Response, Problem> {
@@ -77,6 +88,12 @@ async fn entry(
 
 async fn blob(State(shared): State<Shared>, Path(hash): Path<Hash>) -> Result<Response, Problem> {
     let kept = || shared.blobs.lock().expect("no holder panics");
+    if let Some(blob) = kept().get(&hash).cloned() {
+        return Ok(immutable(blob));
+    }
+    let overloaded = |_| Problem::unavailable("overloaded", "too many blobs are being fetched; try again");
+    let _fetching = timeout(FETCH_WAIT, shared.fetches.acquire()).await.map_err(overloaded)?;
+    // A crowd waits for the same new model, and the first of them has brought it by now.
     if let Some(blob) = kept().get(&hash).cloned() {
         return Ok(immutable(blob));
     }

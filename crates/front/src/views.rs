@@ -11,6 +11,8 @@ use crate::mirror::Log;
 /// With more keys than this, a phone fetches only the one that it picks.
 const MAX_KEYS_INCLUDED: usize = 2;
 const MAX_KEPT_VIEWS: usize = 4096;
+/// Anyone can ask for the view of every size, and one view can hold every job.
+const MAX_KEPT_BYTES: usize = 64 << 20;
 
 pub struct Views {
     offer: ProvenEntry,
@@ -18,7 +20,13 @@ pub struct Views {
     keys: Vec<ProvenEntry>,
     /// Included if they were logged after the phone's last checkpoint.
     others: Vec<ProvenEntry>,
-    made: RwLock<HashMap<u64, Bytes>>,
+    made: RwLock<Made>,
+}
+
+#[derive(Default)]
+struct Made {
+    views: HashMap<u64, Bytes>,
+    bytes: usize,
 }
 
 impl Views {
@@ -37,7 +45,7 @@ impl Views {
 
     /// The encoded view for a phone whose checkpoint has `since` entries, unless that is more than `log` has.
     pub fn since(&self, log: &Log, since: u64) -> Option<Bytes> {
-        if let Some(view) = self.made.read().expect("no writer panics").get(&since) {
+        if let Some(view) = self.made.read().expect("no writer panics").views.get(&since) {
             return Some(view.clone());
         }
         let unseen = self.others.iter().filter(|entry| entry.index >= since);
@@ -48,8 +56,9 @@ impl Views {
             entries: self.keys.iter().chain(unseen).cloned().collect(),
         }));
         let mut made = self.made.write().expect("no writer panics");
-        if made.len() < MAX_KEPT_VIEWS {
-            made.insert(since, view.clone());
+        if made.views.len() < MAX_KEPT_VIEWS && made.bytes < MAX_KEPT_BYTES {
+            made.bytes += view.len();
+            made.views.insert(since, view.clone());
         }
         Some(view)
     }
