@@ -1,7 +1,7 @@
 # rustup installs here, and a shell that was already open does not know it.
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
-.PHONY: demo test planted-bugs release tools
+.PHONY: demo test fuzz planted-bugs release reproduce tools
 
 # A cluster, a few jobs and a day of phones, on this machine.
 demo: release
@@ -11,9 +11,17 @@ demo: release
 test:
 	@tools/install tests
 	cargo fmt --all --check
+	cargo deny --locked check licenses bans sources
 	cargo clippy --locked --workspace --all-targets -- -D warnings
 	cargo build --locked --workspace
 	cargo test --locked --workspace --no-fail-fast
+	cargo clippy --locked --package fuzz --features libfuzzer -- --cfg fuzzing -D warnings
+	rm -rf target/fuzz-check && SEED=1 RESULTS=target/fuzz-check fuzz/run 5000
+
+# Ten million inputs for each fuzz target: two hours or so. Try `make fuzz INPUTS=100000 TARGETS=catalog`.
+INPUTS = 10000000
+fuzz: tools
+	fuzz/run $(INPUTS) $(TARGETS)
 
 # Plants each bug of planted-bugs/ in a scratch copy, and demands that it is caught. See docs/accidents.md.
 planted-bugs: tools
@@ -21,7 +29,11 @@ planted-bugs: tools
 
 # target/release/tally and target/release/tally-aggregator.
 release: tools
-	cargo build --locked --release --bin tally --bin tally-aggregator
+	tools/build-release cli
+
+# Builds the aggregator from two clean copies, and compares the measurements.
+reproduce: tools
+	tools/reproduce
 
 tools:
 	@tools/install

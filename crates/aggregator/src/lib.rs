@@ -21,3 +21,5 @@ mod state;
 
 pub use config::HostConfig;
 pub use node::{Fatal, run};
+#[cfg(fuzzing)]
+pub use state::fuzzing;

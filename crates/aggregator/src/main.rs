@@ -1,17 +1,12 @@
 //! `tally-aggregator`. Only a chip launches it; it takes no arguments and reads no environment.
 
-use std::process::ExitCode;
+mod logging;
 
-use tracing::Level;
-use tracing_subscriber::{filter::Targets, prelude::*};
+use std::process::ExitCode;
 
 #[tokio::main]
 async fn main() -> ExitCode {
-    tracing_subscriber::fmt()
-        .with_writer(std::io::stderr)
-        .finish()
-        .with(Targets::new().with_target("aggregator", Level::INFO).with_target("replica", Level::INFO))
-        .init();
+    tracing::subscriber::set_global_default(logging::Logger).expect("no logger was set before");
     match aggregator::run().await {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

@@ -32,5 +32,7 @@ mod store;
 pub use api::{
     Config, Failure, MAX_COMMAND_BYTES, Machine, Part, Role, StartError, StateMachine, Status, Unavailable,
 };
+#[cfg(fuzzing)]
+pub use disk::fuzzing;
 pub use handle::Replica;
 pub use pinned::pinned_tls;

@@ -3,6 +3,9 @@
 mod checkpoint;
 mod closing;
 mod counts;
+#[cfg(fuzzing)]
+#[path = "../../../../fuzz/inside/aggregator.rs"]
+pub mod fuzzing;
 mod history;
 mod ids;
 mod keys;

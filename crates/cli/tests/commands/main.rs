@@ -8,3 +8,4 @@ mod outsiders;
 mod releases;
 mod running;
 mod site;
+mod slow_clients;

@@ -31,21 +31,21 @@ const JOB: &str = r#"
 "#;
 
 /// Phones, and their way to a front.
-struct Phones {
-    config: Config,
-    https: Client,
-    front: String,
+pub struct Phones {
+    pub config: Config,
+    pub https: Client,
+    pub front: String,
 }
 
 impl Phones {
-    async fn send(&self, path: &str, body: Option<Bytes>) -> Result<Bytes, Problem> {
+    pub async fn send(&self, path: &str, body: Option<Bytes>) -> Result<Bytes, Problem> {
         let method = if body.is_some() { Method::POST } else { Method::GET };
         let answer = self.https.call(method, &self.front, path, body.unwrap_or_default(), PATIENCE).await;
         Ok(answer.unwrap().ok()?.body)
     }
 
     /// A new phone that was warned three times about `site` checks in. Returns its upload.
-    async fn check_in(&self, site: &str, now: u64) -> Bytes {
+    pub async fn check_in(&self, site: &str, now: u64) -> Bytes {
         let mut phone = Phone::open(self.config.clone(), MemoryStorage::default()).unwrap();
         for _ in 0..3 {
             phone

@@ -11,6 +11,9 @@
 
 pub(crate) mod checkpoint;
 pub(crate) mod folder;
+#[cfg(fuzzing)]
+#[path = "../../../../fuzz/inside/replica.rs"]
+pub mod fuzzing;
 pub(crate) mod seal;
 mod segment;
 pub(crate) mod wal;

@@ -1,0 +1,58 @@
+//! What goes into the measured binary. Every name added here is more for each auditor to read.
+
+use std::{collections::BTreeSet, fs, path::Path, process::Command};
+
+const MEASURED: &str = "aggregator attest ledger-client privacy protocol replica tlog transport x25519-batch";
+
+/// The libraries that a measured crate may name.
+const LIBRARIES: &str = "aws-lc-rs axum base64 bytes chacha20 futures-util hashbrown hex hmac http http-body-util \
+    hyper hyper-util openraft parking_lot postcard rustix rustls serde serde_json sha2 thiserror tokio \
+    tokio-rustls tracing zeroize";
+
+/// Where `unsafe` is allowed: starting a process, and the processor's vector instructions.
+const UNSAFE: [&str; 3] = ["chip/src/launch.rs", "deployment/src/process.rs", "x25519-batch/src/ifma"];
+
+#[test]
+fn the_binary_holds_only_measured_crates_and_the_libraries_listed() {
+    let tree = "tree --locked --offline --package aggregator --edges no-dev --prefix depth";
+    let output = Command::new(env!("CARGO")).args(tree.split(' ')).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let listed = |list: &str, name| list.split(' ').any(|allowed| allowed == name);
+
+    let (tree, mut parents, mut ours) =
+        (String::from_utf8(output.stdout).unwrap(), Vec::new(), BTreeSet::new());
+    for line in tree.lines() {
+        let (depth, package) = line.split_at(line.find(char::is_alphabetic).unwrap());
+        let name = package.split(' ').next().unwrap();
+        parents.truncate(depth.parse().unwrap());
+        // A package from a folder is printed with its path.
+        if package.contains(" (/") {
+            assert!(listed(MEASURED, name), "{parents:?} must not depend on {name}, which is not measured");
+            ours.insert(name);
+        } else if parents.last().is_some_and(|parent| ours.contains(parent)) {
+            assert!(listed(LIBRARIES, name), "{parents:?} brings {name} into the measured binary");
+        }
+        parents.push(name);
+    }
+    assert!(ours.contains("tlog"), "the tree was not understood: {tree}");
+}
+
+/// The workspace's lints deny `unsafe`, but a crate could leave them out, or a file allow it again.
+#[test]
+fn unsafe_code_is_allowed_only_where_listed() {
+    fn check(path: &Path) {
+        if path.is_dir() {
+            return fs::read_dir(path).unwrap().for_each(|entry| check(&entry.unwrap().path()));
+        }
+        let (name, text) = (path.to_str().unwrap(), fs::read_to_string(path).unwrap_or_default());
+        if name.ends_with("Cargo.toml") {
+            assert!(text.contains("[lints]\nworkspace = true"), "{name} leaves out the workspace's lints");
+        } else if name.ends_with(".rs")
+            && !name.ends_with("tests/measured.rs")
+            && text.contains("unsafe_code")
+        {
+            assert!(UNSAFE.iter().any(|allowed| name.contains(allowed)), "{name} allows unsafe code");
+        }
+    }
+    check(Path::new(".."));
+}

@@ -1,0 +1,159 @@
+//! The fuzzer's way in to the aggregator's private state. It is compiled as a module of that crate, and only
+//! under `--cfg fuzzing`.
+
+#![allow(missing_docs)]
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use protocol::{
+    Catalog, CheckedJob, Entry, GroupId, Hash, Header, Layout, PublicKey, Release, ReleaseEntry, Slot, Slots,
+    Trust, Verdict, decode, encode,
+    service::{Bookmark, KeyRequest, Outcome},
+};
+use replica::StateMachine;
+
+use super::{Command, Context, Counts, Due, PartialName, Records, State};
+use crate::{
+    draft::{Draft, unpad},
+    intake,
+};
+
+const GROUP: GroupId = GroupId(0);
+const PIECE_BYTES: usize = 128;
+
+/// One group's state, and what its leader would do next.
+pub struct Group {
+    state: State,
+    trust: Hash,
+}
+
+/// A command for the Raft log.
+pub struct Order(Command);
+
+/// A release that was due: its numbers, and the commands that store them.
+pub struct Drafted {
+    pub job: Arc<CheckedJob>,
+    pub keys: Vec<PublicKey>,
+    pub release: Release,
+    pub pieces: Vec<Order>,
+}
+
+impl Order {
+    pub fn mint(secret: [u8; 32], slots: Slots, build: Hash) -> Self {
+        let request = KeyRequest { slots, readers: [build].into() };
+        Self(Command::Mint { group: GROUP, request, secret: secret.into() })
+    }
+
+    /// `bytes` are ids and records, by turns.
+    pub fn count(header: Header, bytes: Vec<u8>) -> Self {
+        Self(Command::Count(vec![Records { header, bytes: bytes.into() }]))
+    }
+
+    pub fn compare(shown: Bookmark) -> Self {
+        Self(Command::Compare(vec![shown]))
+    }
+
+    pub fn give_up() -> Self {
+        Self(Command::GiveUpDoubtfulSlots)
+    }
+}
+
+impl Group {
+    pub fn new(catalog: Catalog) -> Self {
+        let (trust, empty) =
+            (catalog.trust().digest(), State::new(&Context { trust: catalog.trust().clone() }));
+        Self { state: State { catalog, ..empty }, trust }
+    }
+
+    pub fn restore(trust: Arc<Trust>, parts: Vec<Bytes>) -> Option<Self> {
+        let parts = parts.into_iter().map(|bytes| (String::new(), bytes)).collect();
+        Some(Self {
+            state: State::restore(&Context { trust: trust.clone() }, parts).ok()?,
+            trust: trust.digest(),
+        })
+    }
+
+    pub fn checkpoint(&self) -> Vec<Bytes> {
+        self.state.checkpoint().into_iter().map(|part| (part.bytes)()).collect()
+    }
+
+    pub fn cold_started(&mut self, generation: u64, may_have_lost: bool) {
+        self.state.cold_started(generation, may_have_lost);
+    }
+
+    pub fn apply(&mut self, order: &Order) -> Vec<Option<Verdict>> {
+        self.state.apply(order.0.clone()).verdicts
+    }
+
+    /// Opens, counts and answers a batch.
+    pub fn take(&mut self, batch: &[Bytes]) -> Vec<Outcome> {
+        let (records, opened) =
+            intake::open(batch, &self.trust, |header| Ok(self.state.recipient(header))).unwrap();
+        opened.answer(self.state.apply(Command::Count(records)).verdicts)
+    }
+
+    pub fn open_ids(&self) -> usize {
+        self.state.open_ids()
+    }
+
+    /// The size of a record under `header`, if the group would open it.
+    pub fn record_bytes(&self, header: &Header) -> Option<usize> {
+        self.state.recipient(header).ok().map(|(_, bytes)| bytes)
+    }
+
+    /// All that is new in `ledger`, as if it had been witnessed.
+    pub fn follow(&self, ledger: &Catalog) -> Order {
+        let from = self.state.catalog.position().size();
+        let advance = (from, ledger.position().time(), &ledger.entries()[from as usize..]);
+        Order(Command::Follow(decode(&encode(&advance)).unwrap()))
+    }
+
+    pub fn close(&self, mark: Hash) -> Order {
+        Order(Command::Close { before: Slot::first_not_due(self.state.catalog.position().time()), mark })
+    }
+
+    pub fn unlogged_closes(&self) -> Vec<Entry> {
+        self.state.unlogged_closes(GROUP).into_iter().map(Entry::Close).collect()
+    }
+
+    pub fn unlogged_releases(&self) -> Vec<Entry> {
+        self.state.unlogged_releases().map(Entry::Release).collect()
+    }
+
+    pub fn drafts(&self) -> Vec<Drafted> {
+        let draft = |Due { job, slots, keys }| {
+            let mut partials = Vec::new();
+            for key in &keys {
+                let name = PartialName { key: key.public, job: job.id(), slots };
+                let (_, windows) = self.state.partial(&name, &key.build()).ok()?;
+                partials.push(Counts::sum(&job, &windows).to_padded_bytes(&[]));
+            }
+            let draft = Draft::new(&job, &job.scheduled(slots).unwrap(), &partials).unwrap();
+            let pieces = draft.pieces(PIECE_BYTES).map(|piece| Order(Command::Draft(piece))).collect();
+            let release = decode(&unpad(&[draft.padded])).unwrap();
+            Some(Drafted { job, keys: keys.iter().map(|key| key.public).collect(), release, pieces })
+        };
+        self.state.releases_due(GROUP).into_iter().filter_map(draft).collect()
+    }
+
+    /// The numbers that may leave, each with the command that says that they have.
+    pub fn charged(&self) -> Vec<(ReleaseEntry, Bytes, Order)> {
+        let with_entry = self.state.charged_releases().into_iter().map(|charged| (*charged.entry(), charged));
+        with_entry
+            .map(|(entry, charged)| (entry, charged.numbers(), Order(Command::Published(entry))))
+            .collect()
+    }
+}
+
+/// The partial of one upload, for the job in `section`.
+pub fn partial_of(layout: &Layout, section: usize, record: &[u8]) -> Bytes {
+    let mut counts = Counts::new(layout.jobs().nth(section).unwrap());
+    counts.add_uploads(&[record], layout, section);
+    counts.totals().to_padded_bytes(&[])
+}
+
+/// What the host would see of a draft of the job's first release, unless the partials are refused.
+pub fn draft_size(job: &CheckedJob, partials: &[Bytes]) -> Option<usize> {
+    Draft::new(job, &job.schedule()[0], partials).ok().map(|draft| draft.padded.len())
+}

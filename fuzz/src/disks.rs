@@ -1,0 +1,125 @@
+//! What a host can do to sealed files, and what is decoded once they unseal.
+
+use std::{path::Path, sync::LazyLock};
+
+use aggregator::fuzzing::{Group, Order};
+use bytes::Bytes;
+use protocol::{Entry, decode, encode};
+use replica::fuzzing::{SealedCheckpoint, SealedSegment};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    operator::{OPERATOR, TRUST},
+    script, uploads, write_script,
+};
+
+const MAX_DAMAGES: usize = 8;
+
+/// Sealed bytes differ in every process, so an input says what to do to them. Places count round.
+#[derive(Serialize, Deserialize)]
+enum Damage {
+    Flip {
+        at: u16,
+        bits: u8,
+    },
+    Zero {
+        at: u16,
+        length: u16,
+    },
+    /// Within the file: a replay or a reordering. Both places are in units of 16 bytes, so they meet frames often.
+    Copy {
+        from: u16,
+        to: u16,
+        length: u16,
+    },
+    Cut {
+        at: u16,
+    },
+    Append(Bytes),
+}
+
+/// A segment of the log replays a prefix of what was written, or is called damaged: see [`SealedSegment::replay`].
+pub fn wal(input: &[u8]) -> bool {
+    static SEGMENT: LazyLock<SealedSegment> = LazyLock::new(|| SealedSegment::write(Path::new("segment")));
+    let Some((newest, damages)) = input.split_first() else { return false };
+    let file = damaged(SEGMENT.file(), damages);
+    let changed = file != SEGMENT.file();
+    SEGMENT.replay(file, newest % 2 == 0);
+    changed
+}
+
+/// A checkpoint reads as it was written, or is called damaged: see [`SealedCheckpoint::read_with`].
+pub fn checkpoint_files(input: &[u8]) -> bool {
+    static CHECKPOINT: LazyLock<SealedCheckpoint> =
+        LazyLock::new(|| SealedCheckpoint::write(Path::new("folder")));
+    let [replaced, damages @ ..] = input else { return false };
+    // Any file may stand in for any other.
+    let (files, replaced) = (CHECKPOINT.files(), usize::from(*replaced));
+    let (replaced, by) = (replaced % files.len(), replaced / files.len() % files.len());
+    let contents = damaged(&files[by].1, damages);
+    let changed = contents != files[replaced].1;
+    CHECKPOINT.read_with(replaced, &contents);
+    changed
+}
+
+pub fn damage_seeds() -> Vec<Vec<u8>> {
+    let damages = [
+        Damage::Flip { at: 30, bits: 1 },
+        Damage::Zero { at: 4096, length: 4096 },
+        Damage::Copy { from: 0, to: 257, length: 4096 },
+        Damage::Cut { at: 8200 },
+        Damage::Append(vec![1; 4].into()),
+    ];
+    crate::numbered(damages.map(|damage| write_script(&[damage])))
+}
+
+fn damaged(file: &[u8], damages: &[u8]) -> Vec<u8> {
+    let mut file = file.to_vec();
+    for damage in script(damages).take(MAX_DAMAGES) {
+        let size = file.len();
+        let place = |at: u16, unit: usize| usize::from(at) * unit % (size + 1);
+        match damage {
+            Damage::Flip { at, bits } => {
+                file[place(at, 1)..].iter_mut().take(1).for_each(|byte| *byte ^= bits)
+            }
+            Damage::Zero { at, length } => {
+                file[place(at, 1)..size.min(place(at, 1) + usize::from(length))].fill(0)
+            }
+            Damage::Copy { from, to, length } => {
+                let (from, to) = (place(from, 16), place(to, 16));
+                file.copy_within(from..from + usize::from(length).min(size - from.max(to)), to);
+            }
+            Damage::Cut { at } => file.truncate(place(at, 1)),
+            Damage::Append(bytes) => file.extend(bytes),
+        }
+    }
+    file
+}
+
+/// The parts of an aggregator's checkpoint, less the ledger's entries. What restores can be written out again.
+pub fn restore(input: &[u8]) -> bool {
+    // Counts need only their jobs, and a key's quote would cost more to check than all the rest.
+    static JOBS: LazyLock<Bytes> = LazyLock::new(|| {
+        let is_job = |entry: &&Bytes| matches!(decode(entry), Ok(Entry::Job(_)));
+        encode(&OPERATOR.catalog.entries().iter().filter(is_job).collect::<Vec<_>>()).into()
+    });
+    let mut parts: Vec<_> = input.split(|byte| *byte == *PART_END).map(Bytes::copy_from_slice).collect();
+    parts.insert(1, JOBS.clone());
+    Group::restore(TRUST.clone(), parts).map(|group| group.checkpoint()).is_some()
+}
+
+pub fn restore_seeds() -> Vec<Vec<u8>> {
+    vec![RESTORE_SEED.join(&*PART_END)]
+}
+
+static RESTORE_SEED: LazyLock<Vec<Bytes>> = LazyLock::new(|| {
+    let mut group = uploads::group();
+    group.apply(&Order::count(OPERATOR.header(), [0x55; 64].into()));
+    let mut parts = group.checkpoint();
+    parts.remove(1);
+    parts
+});
+
+/// A byte that the seed lacks. With lengths in its place, no number in a part could grow by a byte.
+static PART_END: LazyLock<u8> =
+    LazyLock::new(|| (0x60..).find(|byte| !RESTORE_SEED.concat().contains(byte)).unwrap());

@@ -1,0 +1,90 @@
+//! Counts on their way in: sealed by a phone, in the clear, and summed by another group.
+
+use std::{cell::RefCell, sync::LazyLock};
+
+use aggregator::fuzzing::{self, Group, Order};
+use bytes::Bytes;
+use protocol::{
+    Layout, decode, encode, seal,
+    service::{Batch, Outcome},
+};
+
+use crate::{
+    entries::cells,
+    numbered,
+    operator::{BUILD, DIGEST, OPERATOR, TODAY, secret},
+};
+
+static GENUINE: LazyLock<Batch> = LazyLock::new(|| {
+    let record = vec![0x55; layout().bytes()];
+    [1, 2].map(|phone| seal(&DIGEST, &OPERATOR.header(), &record, &secret(phone)).unwrap().0.into()).into()
+});
+
+/// A group that has read the [`OPERATOR`]'s ledger, and holds the key on offer.
+pub fn group() -> Group {
+    static MINT: LazyLock<Order> = LazyLock::new(|| Order::mint(secret(0), TODAY, BUILD));
+    let mut group = Group::new(OPERATOR.catalog.clone());
+    group.apply(&MINT);
+    group
+}
+
+/// A batch. Exactly the uploads that phones sealed get a receipt, and however often they come they count once.
+pub fn batches(input: &[u8]) -> bool {
+    thread_local!(static GROUP: RefCell<Group> = RefCell::new(group()));
+    let Ok(batch) = decode::<Batch>(input) else { return false };
+    let outcomes = GROUP.with_borrow_mut(|group| group.take(&batch));
+    assert_eq!(outcomes.len(), batch.len());
+    for (upload, outcome) in batch.iter().zip(outcomes) {
+        assert_eq!(matches!(outcome, Outcome::Receipt(_)), GENUINE.contains(upload));
+    }
+    assert!(GROUP.with_borrow(Group::open_ids) <= GENUINE.len());
+    let header = OPERATOR.header();
+    batch.iter().any(|bytes| protocol::Upload::parse(bytes).is_ok_and(|upload| upload.header == header))
+}
+
+pub fn batch_seeds() -> Vec<Vec<u8>> {
+    vec![encode(&GENUINE[..1].to_vec()), encode(&*GENUINE)]
+}
+
+/// What a dishonest phone may seal. It stays within each job's bounds, and packs to the same cells again.
+pub fn records(input: &[u8]) -> bool {
+    let layout = layout();
+    let read =
+        |record: &[u8]| (0..layout.jobs().len()).map(|at| cells(layout, record, at)).collect::<Vec<_>>();
+    let sections = read(input);
+    let mut each = sections.iter().cloned();
+    assert!(read(&layout.pack(|_| each.next().unwrap())) == sections);
+    sections.iter().any(|cells| !cells.is_empty())
+}
+
+pub fn record_seeds() -> Vec<Vec<u8>> {
+    vec![vec![0x55; layout().bytes()]]
+}
+
+/// A partial from the operator's own build, beside an honest one. Whether a draft is made, and its size, must not
+/// depend on the honest counts (P7).
+pub fn partials(input: &[u8]) -> bool {
+    let Some((job, partial)) = input.split_first() else { return false };
+    let (job, partial) = (*job % 3, Bytes::copy_from_slice(partial));
+    let size = |honest: &[Bytes; 3]| {
+        let partials = [partial.clone(), honest[usize::from(job)].clone()];
+        fuzzing::draft_size(OPERATOR.job(job), &partials)
+    };
+    let quiet = size(&HONEST[0]);
+    assert_eq!(quiet, size(&HONEST[1]));
+    quiet.is_some()
+}
+
+pub fn partial_seeds() -> Vec<Vec<u8>> {
+    numbered(HONEST[1].iter().map(|partial| partial.to_vec()))
+}
+
+/// Each job's partial of one upload that says nothing, and of one that says something.
+static HONEST: LazyLock<[[Bytes; 3]; 2]> = LazyLock::new(|| {
+    [0, 0x55]
+        .map(|byte| [0, 1, 2].map(|job| fuzzing::partial_of(layout(), job, &vec![byte; layout().bytes()])))
+});
+
+fn layout() -> &'static Layout {
+    OPERATOR.catalog.offer(&OPERATOR.header().offer).unwrap().layout()
+}
