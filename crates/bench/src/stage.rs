@@ -42,7 +42,8 @@ impl Stage {
         let shape = Shape { groups: scenario.groups, fronts: scenario.fronts, ..Shape::default() };
         let (cores, plan) = (Some(&scenario.cores.servers[..]), ClockPlan::starting_now(first.time(), 1.0));
         let cluster =
-            TestCluster::start_on(cores, folder.path(), shape, Binaries::current()?, &plan, false).await?;
+            TestCluster::start_on(cores, folder.path(), shape, Binaries::current()?, &plan, false, None)
+                .await?;
         let (trust, ledger) = (Arc::new(cluster.deployment().trust()?), cluster.deployment().ledger()?);
 
         // The first is the fleet's own job by serial number, which no real deployment has.

@@ -4,7 +4,7 @@ use std::{fs, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use deployment::{Binaries, Deployment, Shape};
-use fleet::{Options, Target, Workload};
+use fleet::{Options, Schedule, Target, Workload};
 
 use crate::output::say;
 
@@ -22,27 +22,48 @@ pub struct Args {
     /// Multiply every rate by this, for a smaller machine
     #[arg(long, value_name = "X", default_value_t = 1.0)]
     rate_scale: f64,
-    /// Groups of aggregators
-    #[arg(long, default_value_t = Shape::default().groups)]
-    groups: u8,
-    /// Aggregators in each group: 3 or 5
-    #[arg(long, default_value_t = Shape::default().replicas)]
-    replicas: u8,
-    /// Fronts
-    #[arg(long, default_value_t = Shape::default().fronts)]
-    fronts: u8,
+    /// Groups of aggregators [default: 1]
+    #[arg(long)]
+    groups: Option<u8>,
+    /// Aggregators in each group: 3 or 5 [default: 3]
+    #[arg(long)]
+    replicas: Option<u8>,
+    /// Fronts [default: 1]
+    #[arg(long)]
+    fronts: Option<u8>,
+    /// The log that an aggregator writes between checkpoints [default: 64 MiB]
+    #[arg(long, value_name = "BYTES")]
+    checkpoint_bytes: Option<u64>,
     /// Leave the cluster's files and logs in this new folder
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,
+    #[command(flatten, next_help_heading = "Faults")]
+    faults: Faults,
     #[command(flatten, next_help_heading = "On other machines")]
     elsewhere: Elsewhere,
+}
+
+#[derive(clap::Args)]
+struct Faults {
+    /// Add faults drawn from this seed. It also draws the cluster's sizes, where they are not given
+    #[arg(long, value_name = "SEED", conflicts_with = "agreed")]
+    random_faults: Option<u32>,
+    /// The mean time between them
+    #[arg(long, value_name = "SECONDS", default_value_t = 2.0, requires = "random_faults")]
+    fault_every: f64,
+    /// Have one of them wipe most of a group's disks
+    #[arg(long, requires = "random_faults")]
+    lose_majority: bool,
+    /// Fail if a group gives no receipt for this long with no fault in force, or a node crashes or never serves again
+    #[arg(long, value_name = "SECONDS")]
+    recover_within: Option<f64>,
 }
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("agreed").requires("start_at"))]
 struct Elsewhere {
     /// Start no cluster: drive this one, which was made with `tally init --test-clock` and is up
-    #[arg(long, value_name = "DIR", group = "agreed", conflicts_with_all = ["groups", "replicas", "fronts"])]
+    #[arg(long, value_name = "DIR", group = "agreed", conflicts_with_all = ["groups", "replicas", "fronts", "checkpoint_bytes"])]
     deployment: Option<PathBuf>,
     /// Run nothing: write the clock plan that every machine of that deployment is to follow
     #[arg(long, value_name = "FILE", group = "agreed")]
@@ -53,8 +74,11 @@ struct Elsewhere {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let Args { groups, replicas, fronts, history, keep, .. } = args;
-    let workload = Workload::read(&args.workload)?.scaled(args.rate_scale)?;
+    let Args { groups, replicas, fronts, checkpoint_bytes, history, keep, .. } = args;
+    let Faults { random_faults, fault_every: every_s, lose_majority: loses_majority, recover_within } =
+        args.faults;
+    let schedule = random_faults.map(|seed| Schedule { seed, every_s, loses_majority });
+    let mut workload = Workload::read(&args.workload)?.scaled(args.rate_scale)?;
     let target = match args.elsewhere {
         Elsewhere { write_clock: Some(path), start_at: Some(start_s), .. } => {
             return fleet::agreed_plan(&workload, start_s)?.write(path);
@@ -62,7 +86,20 @@ pub async fn run(args: Args) -> Result<()> {
         Elsewhere { deployment: Some(folder), start_at: Some(start_s), .. } => {
             Target::Running { deployment: Deployment::open(folder)?, start_s }
         }
-        _ => Target::Local(Shape { groups, replicas, fronts }),
+        _ => {
+            let (usual, drawn_bytes) = schedule.as_ref().map(Schedule::cluster).unzip();
+            let usual = usual.unwrap_or_default();
+            let shape = Shape {
+                groups: groups.unwrap_or(usual.groups),
+                replicas: replicas.unwrap_or(usual.replicas),
+                fronts: fronts.unwrap_or(usual.fronts),
+            };
+            if let Some(schedule) = &schedule {
+                ensure!(shape.groups > 0 && shape.replicas > 0, "there must be some aggregators");
+                workload = workload.with_faults(schedule, shape)?;
+            }
+            Target::Local { shape, checkpoint_bytes: checkpoint_bytes.or(drawn_bytes) }
+        }
     };
     let write_report = |json: &[u8]| {
         let write = |path: &PathBuf| {
@@ -77,5 +114,5 @@ pub async fn run(args: Args) -> Result<()> {
     say!("{report}");
     write_report(&serde_json::to_vec_pretty(&report)?)?;
     ensure!(report.ok, "the run did not pass; docs/promises.md explains each check");
-    Ok(())
+    recover_within.map_or(Ok(()), |limit_s| report.demand_recovery(limit_s))
 }

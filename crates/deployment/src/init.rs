@@ -33,7 +33,7 @@ pub struct Options<'a> {
     pub no_noise_jobs: bool,
     /// A [`host::ClockPlan`] for every node to follow. It must exist before they start.
     pub clock_plan: Option<PathBuf>,
-    /// How much log an aggregator writes between checkpoints.
+    /// How much log an aggregator writes between checkpoints. A ledger replica writes an eighth of that.
     pub checkpoint_every_bytes: u64,
     /// Redirects links, for instance through proxies that can cut them.
     pub dial: Option<Dial<'a>>,
@@ -198,6 +198,7 @@ impl<'a> Writer<'a, '_> {
             peer_seed: self.secrets.ledger_peers.clone(),
             witnesses: self.witnesses(node),
             machines: self.peers(node),
+            checkpoint_every_bytes: self.options.checkpoint_every_bytes / 8,
             groups: groups.map(|(id, addresses)| ledger::Group { id, addresses }).collect(),
             trust: self.secrets.trust.clone(),
         })

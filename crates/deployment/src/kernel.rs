@@ -47,11 +47,19 @@ impl Stat {
         pids.filter(in_group).filter_map(Self::of).collect()
     }
 
+    pub fn resident_bytes(&self) -> Option<u64> {
+        self.memory("VmRSS:")
+    }
+
+    /// Some sandboxes' kernels keep no peak.
     fn peak_rss_bytes(&self) -> Option<u64> {
+        self.memory("VmHWM:").or_else(|| self.resident_bytes())
+    }
+
+    fn memory(&self, name: &str) -> Option<u64> {
         let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).ok()?;
-        let field = |name| status.lines().find_map(|line| line.strip_prefix(name));
-        // Some sandboxes' kernels keep no peak.
-        let kib: u64 = field("VmHWM:").or(field("VmRSS:"))?.split_whitespace().next()?.parse().ok()?;
+        let field = status.lines().find_map(|line| line.strip_prefix(name))?;
+        let kib: u64 = field.split_whitespace().next()?.parse().ok()?;
         Some(kib * 1024)
     }
 }

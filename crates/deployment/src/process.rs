@@ -171,6 +171,12 @@ impl Process {
         state.used.then(present)
     }
 
+    /// The memory that it holds now, the chip's child included.
+    pub fn resident_bytes(&self) -> u64 {
+        let members = self.state().running.as_ref().map(|running| Stat::of_group(running.group()));
+        members.iter().flatten().filter_map(Stat::resident_bytes).sum()
+    }
+
     /// The last lines of its log, indented for quoting in an error.
     pub fn log_tail(&self) -> String {
         let tail = read_tail(&self.log_path()).unwrap_or_default();

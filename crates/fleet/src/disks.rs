@@ -32,6 +32,12 @@ pub fn wipe(folder: &Path) -> io::Result<()> {
     unless_gone(fs::remove_dir_all(folder))
 }
 
+/// The bytes in a folder's files.
+pub fn size(folder: &Path) -> u64 {
+    let files = files(folder).unwrap_or_default();
+    files.iter().filter_map(|file| fs::metadata(folder.join(file)).ok()).map(|file| file.len()).sum()
+}
+
 /// Every file under `folder`, by its path from there.
 fn files(folder: &Path) -> io::Result<BTreeSet<PathBuf>> {
     let mut found = BTreeSet::new();

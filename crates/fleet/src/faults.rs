@@ -44,6 +44,8 @@ pub struct Faults {
     old_disks: PathBuf,
     /// By the node's name.
     harm: Mutex<BTreeMap<String, Harm>>,
+    /// Held from the count of good disks until the strike, so that two faults cannot each take the last spare.
+    striking: Mutex<()>,
 }
 
 /// What became of one fault.
@@ -78,7 +80,7 @@ struct Harm {
 impl Faults {
     /// Copies of disks go under `old_disks`.
     pub fn new(world: Arc<World>, cluster: Option<Arc<TestCluster>>, old_disks: PathBuf) -> Self {
-        Self { world, cluster, old_disks, harm: Mutex::default() }
+        Self { world, cluster, old_disks, harm: Mutex::default(), striking: Mutex::default() }
     }
 
     /// Plays the workload's fault numbered `number` from start to end. The end of the drain cuts it short.
@@ -111,9 +113,12 @@ impl Faults {
             let _impostor = Impostor::start(world, lie, fault.share).await?;
             began_ms = self.hold(fault, &mut report, false).await;
         } else if let Some(cluster) = &self.cluster {
-            let victims = self.victims(cluster, number).await;
+            let mut victims = self.victims(cluster, number).await;
+            let majority_lost = block_in_place(|| self.strike(cluster, &mut victims, number))?;
+            if victims.is_empty() {
+                return Ok(FaultReport { skipped: Some("no disk could be spared"), ..report });
+            }
             report.nodes = victims.iter().map(|victim| victim.node().name.clone()).collect();
-            let majority_lost = block_in_place(|| self.strike(cluster, &victims, number))?;
             began_ms = self.hold(fault, &mut report, majority_lost).await;
             block_in_place(|| {
                 victims.iter().try_for_each(|victim| self.change(cluster, victim, action, -1))
@@ -159,7 +164,7 @@ impl Faults {
         {
             // Who is hit is not known until then.
             let copy = |member: &Process| disks::copy(&member.data_folder(), &self.old_disk(number, member));
-            block_in_place(|| members(cluster, fault.role).into_iter().try_for_each(copy))
+            block_in_place(|| members(cluster, fault).into_iter().try_for_each(copy))
                 .context("cannot copy a disk")?;
         }
         if !reaches(fault.at_s).await {
@@ -223,8 +228,9 @@ impl Faults {
 
     /// Members that no other fault holds are taken first.
     async fn victims<'a>(&self, cluster: &'a TestCluster, number: usize) -> Vec<&'a Process> {
-        let Fault { role, action, count, .. } = self.world.workload.fault[number];
-        let mut victims = members(cluster, role);
+        let fault = &self.world.workload.fault[number];
+        let Fault { role, action, count, .. } = *fault;
+        let mut victims = members(cluster, fault);
         victims.shuffle(&mut dice(&self.world.workload, Purpose::Fault, number as u64));
         victims.sort_by_key(|victim| Harm { behind: false, ..self.harm_to(victim) } != Harm::default());
         let leaders = matches!(role, Role::AggregatorLeader | Role::LedgerLeader);
@@ -243,15 +249,21 @@ impl Faults {
         victims
     }
 
-    /// Returns whether a majority of some group's disks is now lost.
-    fn strike(&self, cluster: &TestCluster, victims: &[&Process], number: usize) -> Result<bool> {
-        let action = self.world.workload.fault[number].action;
+    /// Drops the victims that must be spared. Returns whether a majority of some group's disks is now lost.
+    fn strike(&self, cluster: &TestCluster, victims: &mut Vec<&Process>, number: usize) -> Result<bool> {
+        let Fault { action, spare_majority, .. } = self.world.workload.fault[number];
+        let _striking = self.striking.lock().unwrap();
+        if spare_majority && matches!(action, Action::WipeDisk | Action::RestoreOldDisk) {
+            while victims.iter().any(|victim| self.would_lose_half(cluster, victim, victims)) {
+                victims.pop();
+            }
+        }
         // Killing takes a moment each. Frozen first, they all stop at once.
         if action != Action::Isolate {
             victims.iter().for_each(|victim| victim.pause());
         }
         victims.iter().try_for_each(|victim| self.change(cluster, victim, action, 1))?;
-        for victim in victims {
+        for victim in &*victims {
             match action {
                 Action::WipeDisk => disks::wipe(&victim.data_folder()),
                 Action::RestoreOldDisk => disks::copy(&self.old_disk(number, victim), &victim.data_folder()),
@@ -260,10 +272,17 @@ impl Faults {
             .with_context(|| format!("cannot replace the disk of {}", victim.node().name))?;
         }
         disks::wipe(&self.old_disks.join(number.to_string()))?;
-        Ok(victims.iter().filter(|victim| victim.node().role.is_replicated()).any(|victim| {
-            let peers = || cluster.processes().iter().filter(|peer| peer.node().is_peer_of(victim.node()));
-            2 * peers().filter(|peer| self.harm_to(peer).behind).count() > peers().count()
-        }))
+        let mut replicas = victims.iter().filter(|victim| victim.node().role.is_replicated());
+        Ok(replicas.any(|victim| self.would_lose_half(cluster, victim, victims)))
+    }
+
+    /// Whether half or more of `member`'s kind are behind, once `victims` are: most of a group, or two witnesses.
+    fn would_lose_half(&self, cluster: &TestCluster, member: &Process, victims: &[&Process]) -> bool {
+        let peers = || cluster.processes().iter().filter(|peer| peer.node().is_peer_of(member.node()));
+        let is_lost = |peer: &&Process| {
+            self.harm_to(peer).behind || victims.iter().any(|hit| hit.node() == peer.node())
+        };
+        member.node().role != Kind::Front && 2 * peers().filter(is_lost).count() >= peers().count()
     }
 
     /// Adds `holds` of `action` on a node, and makes the node be as all its holds say.
@@ -295,9 +314,9 @@ impl Faults {
     }
 }
 
-/// Everyone who could have `role`. Of several groups of aggregators, it is the first that is hit.
-fn members(cluster: &TestCluster, role: Role) -> Vec<&Process> {
-    let kind = match role {
+/// Everyone who could have the fault's role.
+fn members<'a>(cluster: &'a TestCluster, fault: &Fault) -> Vec<&'a Process> {
+    let kind = match fault.role {
         Role::AggregatorLeader | Role::AggregatorFollower | Role::Aggregator => Kind::Aggregator,
         Role::LedgerLeader | Role::LedgerFollower | Role::Ledger => Kind::Ledger,
         Role::Witness => Kind::Witness,
@@ -306,7 +325,7 @@ fn members(cluster: &TestCluster, role: Role) -> Vec<&Process> {
     };
     cluster
         .with_role(kind)
-        .filter(|member| member.node().group.is_none_or(|group| group == GroupId(0)))
+        .filter(|member| member.node().group.is_none_or(|group| group == GroupId(fault.group.into())))
         .collect()
 }
 

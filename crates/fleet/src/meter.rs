@@ -7,6 +7,8 @@ use protocol::Verdict;
 use serde::Serialize;
 use tokio::time::Instant;
 
+use crate::recovery::Receipts;
+
 /// How often each thing happened, by name.
 pub type Counts = BTreeMap<String, u64>;
 
@@ -29,6 +31,8 @@ pub struct Meter {
     pub release_delay: Times,
     /// The longest that an attempt had been waiting when some receipt next came.
     pub longest_stall: Duration,
+    /// When each group gave none.
+    pub receipts: Receipts,
     waiting_since: Option<Instant>,
 }
 

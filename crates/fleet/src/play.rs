@@ -21,6 +21,7 @@ use crate::{
     attacks::attacks,
     check_in::{check_ins, polls},
     faults::{FaultReport, Faults},
+    footprint::{self, Footprint},
     jobs::Jobs,
     meter::Counts,
     publish,
@@ -42,6 +43,10 @@ pub struct Played {
     pub releases: Counts,
     /// In words.
     pub unexpected_exits: Vec<String>,
+    /// What nodes were still waiting for, long after the last fault.
+    pub unhealed: Option<String>,
+    /// In order.
+    pub footprint: Vec<Footprint>,
 }
 
 /// Plays the workload, and returns once the mirror holds every entry that any client relied on.
@@ -78,17 +83,23 @@ pub async fn play(
 
     let story = async {
         let undone = try_join_all(playing.into_iter().map(async |fault| fault.await?));
-        let (reports, ()) = tokio::try_join!(undone, drain(world, jobs, cluster, &busy))?;
+        let sampled = footprint::sample(world, cluster).map(Ok);
+        let (reports, footprint, ()) = tokio::try_join!(undone, sampled, drain(world, jobs, cluster, &busy))?;
         await_releases(world, &analysts).await;
-        anyhow::Ok(reports)
+        anyhow::Ok((reports, footprint))
     };
-    let faults = tokio::select! {
+    let (faults, footprint) = tokio::select! {
         reports = story => reports?,
         Err(error) = first_failure(&mut background) => return Err(error),
     };
     background.shutdown().await;
     catch_up(world).await?;
-    Ok(Played { faults, releases: analysts.standings(), unexpected_exits: exits.try_iter().collect() })
+    let unhealed = match cluster {
+        Some(cluster) => cluster.wait_until_ready(CATCH_UP_WAIT).await.err().map(|why| why.to_string()),
+        None => None,
+    };
+    let unexpected_exits = exits.try_iter().collect();
+    Ok(Played { faults, releases: analysts.standings(), unexpected_exits, unhealed, footprint })
 }
 
 fn start_publishing(world: &Arc<World>, jobs: &Jobs, busy: &TaskTracker, tasks: &mut JoinSet<Result<()>>) {

@@ -2,12 +2,15 @@
 
 use std::{collections::BTreeMap, fmt};
 
+use anyhow::{Result, ensure};
 use checker::Judgement;
 use serde::Serialize;
 
 use crate::{
     faults::FaultReport,
+    footprint::Footprint,
     meter::{CLOSED, CheckIns, Counts, Spread},
+    recovery::Gap,
 };
 
 /// The outcome of a run. `docs/workloads.md` explains each figure.
@@ -24,6 +27,14 @@ pub struct Report {
     pub failed_attempts: Counts,
     /// The longest time in which phones were waiting and no receipt came.
     pub longest_stall_ms: f64,
+    /// Each time that a group gave no receipt for 0.1 s or more.
+    pub gaps: Vec<Gap>,
+    /// The longest that one of them went on while no fault held any node.
+    pub slowest_recovery_ms: f64,
+    /// What nodes were still waiting for, long after the last fault.
+    pub unhealed: Option<String>,
+    /// Memory and disk, from start to end.
+    pub footprint: Vec<Footprint>,
     /// From the end of a window's grace until an analyst had its numbers.
     pub release_delay_ms: Spread,
     /// Sent and received by phones checking in, with TLS and retries.
@@ -82,6 +93,18 @@ pub struct Tally {
     pub violations: u64,
 }
 
+impl Report {
+    /// Fails unless receipts always came back within `limit_s` of the faults' end, every node is serving again, and
+    /// none crashed.
+    pub fn demand_recovery(&self, limit_s: f64) -> Result<()> {
+        let slowest_s = self.slowest_recovery_ms / 1000.0;
+        ensure!(slowest_s <= limit_s, "a group gave no receipt for {slowest_s:.1} s with no fault in force");
+        ensure!(self.unhealed.is_none(), "some nodes never served again");
+        ensure!(self.unexpected_exits.is_empty(), "a node ended by itself");
+        Ok(())
+    }
+}
+
 impl From<&CheckIns> for CheckInReport {
     fn from(figures: &CheckIns) -> Self {
         let unfinished =
@@ -120,6 +143,10 @@ impl fmt::Display for Report {
             )?;
         }
         line("longest stall", format!("{:.0} ms", self.longest_stall_ms))?;
+        if !self.faults.is_empty() {
+            line("slowest recovery", format!("{:.0} ms", self.slowest_recovery_ms))?;
+        }
+        line("not healed", self.unhealed.clone().unwrap_or_default())?;
         line("simulator lag", self.simulator_lag_ms.to_string())?;
         line("releases", list(&self.releases))?;
         line("release delay", self.release_delay_ms.to_string())?;

@@ -1,7 +1,7 @@
 //! A run from start to end: set-up, the phases, the drain, the last releases and the judgement.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::BufReader,
     path::{Path, PathBuf},
@@ -30,6 +30,7 @@ use crate::{
     population::Population,
     prepare::{join, prepare},
     recorder::Recorder,
+    recovery,
     report::Tally,
     timeline::{self, Timeline, agreed_plan, midnight, seconds},
     workload::Action,
@@ -53,8 +54,13 @@ pub struct Options {
 
 /// What a workload is run on.
 pub enum Target {
-    /// A cluster of this shape, started for the run.
-    Local(Shape),
+    /// A cluster that is started for the run.
+    Local {
+        /// How many of each node.
+        shape: Shape,
+        /// How much log its aggregators write between checkpoints, if not the usual amount.
+        checkpoint_bytes: Option<u64>,
+    },
     /// A new test deployment that is already up, and follows the [`agreed_plan`] for `start_s`.
     Running {
         /// Its folder.
@@ -71,7 +77,7 @@ struct Teardown(Option<Arc<TestCluster>>);
 /// several threads. However it ends, Ctrl-C included, it leaves no process behind.
 pub async fn run(workload: Workload, options: Options) -> Result<Report> {
     let first = midnight(match options.target {
-        Target::Local(_) => real_ms() / 1000,
+        Target::Local { .. } => real_ms() / 1000,
         Target::Running { start_s, .. } => start_s,
     });
     let jobs = Jobs::compile(&workload, first)?;
@@ -84,7 +90,9 @@ pub async fn run(workload: Workload, options: Options) -> Result<Report> {
         outcome = run_in(&folder, workload, jobs, first, &options) => outcome,
         _ = host::shutdown_signal() => Err(anyhow!("the run was interrupted")),
     };
-    let passed = outcome.as_ref().is_ok_and(|report| report.ok && report.unexpected_exits.is_empty());
+    let passed = outcome
+        .as_ref()
+        .is_ok_and(|report| report.ok && report.unexpected_exits.is_empty() && report.unhealed.is_none());
     if passed && options.keep.is_none() {
         fs::remove_dir_all(&folder).with_context(|| format!("cannot remove {}", folder.display()))?;
     } else {
@@ -103,15 +111,19 @@ async fn run_in(
     let history = options.history.clone().unwrap_or_else(|| folder.join("history.jsonl"));
     let recorder = Recorder::create(&history, columns::start(&workload))?;
     let (deployment, teardown) = match &options.target {
-        Target::Local(shape) => {
+        Target::Local { shape, checkpoint_bytes } => {
+            let beyond = workload.fault.iter().any(|fault| fault.group >= shape.groups);
+            ensure!(!beyond, "a fault names a group that the cluster lacks; they are numbered from 0");
             eprintln!("starting a cluster");
             let proxied = workload.fault.iter().any(|fault| fault.action == Action::Isolate);
-            let cluster = TestCluster::start(
+            let cluster = TestCluster::start_on(
+                None,
                 folder,
                 *shape,
                 options.binaries.clone(),
                 &timeline::stopped(first),
                 proxied,
+                *checkpoint_bytes,
             )
             .await?;
             (cluster.deployment().clone(), Teardown(Some(Arc::new(cluster))))
@@ -179,7 +191,7 @@ fn start_clock(
     cluster: Option<&Arc<TestCluster>>,
 ) -> Result<Timeline> {
     let (plan, start_ms) = match *target {
-        Target::Local(_) => {
+        Target::Local { .. } => {
             let start_ms = real_ms() + NOTICE.as_millis() as u64;
             (timeline::running(workload, first, start_ms), start_ms)
         }
@@ -208,12 +220,18 @@ fn report(
     let per_check_in = |cpu: Duration| cpu.as_micros() as f64 / total.acknowledged.max(1) as f64;
     let tally =
         |promise: &checker::Promise| Tally { checked: promise.checked, violations: promise.violations };
+    let groups: BTreeSet<_> = world.mirror.borrow().catalog.keys().map(|key| key.group).collect();
+    let gaps = meter.receipts.gaps(groups.into_iter(), world.workload.duration_s());
     Report {
         ok: judgement.ok(),
         check_ins: (&total).into(),
         phases: meter.phases.iter().map(Into::into).collect(),
         failed_attempts: meter.failed_attempts.clone(),
         longest_stall_ms: meter.longest_stall.as_secs_f64() * 1000.0,
+        slowest_recovery_ms: recovery::slowest_s(&gaps, &played.faults) * 1000.0,
+        gaps,
+        unhealed: played.unhealed,
+        footprint: played.footprint,
         release_delay_ms: meter.release_delay.spread(),
         bytes_per_checkin: world.check_ins.bytes() as f64 / total.offered.max(1) as f64,
         server_cpu_us_per_checkin: (!cpu.is_empty() && total.acknowledged > 0)

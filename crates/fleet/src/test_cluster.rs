@@ -33,10 +33,11 @@ impl TestCluster {
         plan: &ClockPlan,
         proxied: bool,
     ) -> Result<Self> {
-        Self::start_on(None, folder, shape, binaries, plan, proxied).await
+        Self::start_on(None, folder, shape, binaries, plan, proxied, None).await
     }
 
-    /// As [`start`](Self::start), with every server kept on `cpus` if they are given.
+    /// As [`start`](Self::start), with every server kept on `cpus` if they are given, and with so much log
+    /// between checkpoints.
     pub async fn start_on(
         cpus: Option<&[usize]>,
         folder: &Path,
@@ -44,6 +45,7 @@ impl TestCluster {
         binaries: Binaries,
         plan: &ClockPlan,
         proxied: bool,
+        checkpoint_bytes: Option<u64>,
     ) -> Result<Self> {
         let (loopback, clock) = (Loopback::reserve()?, folder.join("clock.json"));
         plan.write(&clock)?;
@@ -59,7 +61,7 @@ impl TestCluster {
             no_noise_jobs: true,
             clock_plan: Some(clock.clone()),
             dial: if proxied { Some(&mut dial) } else { None },
-            ..Options::default()
+            checkpoint_every_bytes: checkpoint_bytes.unwrap_or(Options::default().checkpoint_every_bytes),
         };
         let deployment =
             init(&Topology::local(shape, &loopback.address()), folder.join("deployment"), options)?;

@@ -169,7 +169,7 @@ impl<'a> Visit<'a> {
         self.injected += spread;
         let answer = sent.answer(reply.as_ref());
         if matches!(answer, Answer::Saved | Answer::Closed) {
-            self.world.meter().receipt_came();
+            self.world.receipt_came(sent);
         }
         if lost_ack {
             self.lost = true;

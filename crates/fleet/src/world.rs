@@ -10,7 +10,7 @@ use std::{
 };
 
 use deployment::Deployment;
-use protocol::{CheckedJob, Trust};
+use protocol::{CheckedJob, Trust, Upload};
 use rand::RngExt;
 use tokio::sync::watch;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
@@ -84,6 +84,15 @@ impl World {
     /// The figures.
     pub fn meter(&self) -> MutexGuard<'_, Meter> {
         self.meter.lock().unwrap()
+    }
+
+    /// Notes that the servers have sent a genuine receipt for `sent`.
+    pub fn receipt_came(&self, sent: &Sent) {
+        let key = Upload::parse(&sent.bytes).expect("a phone seals uploads").header.key;
+        let group = self.mirror.borrow().catalog.key(&key).map(|(key, _)| key.group);
+        let mut meter = self.meter();
+        meter.receipt_came();
+        group.into_iter().for_each(|group| meter.receipts.came(group, self.timeline.now_s()));
     }
 
     /// A serial number that no upload has.

@@ -29,6 +29,8 @@ pub struct Config {
     /// A simulation's [`ClockPlan`](host::ClockPlan). Without one, time is the machine's own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub clock_plan: Option<PathBuf>,
+    /// How much log it writes between checkpoints of its state.
+    pub checkpoint_every_bytes: u64,
     /// The operator's token: demanded of callers, and shown to aggregators.
     pub token: Token,
     /// The secret of the log's key, `trust.ledger.log`.

@@ -17,9 +17,6 @@ use crate::{
     state::{Context, State},
 };
 
-/// How much Raft log a restart may have to replay.
-const CHECKPOINT_EVERY_BYTES: u64 = 8 << 20;
-
 /// This process's replica.
 pub(crate) struct Node {
     pub replica: Replica<State>,
@@ -73,7 +70,7 @@ fn replica_config(config: &Config) -> replica::Config {
         sealing_key: derive(b"tally ledger files v1\n"),
         tls_client,
         tls_server,
-        checkpoint_every_bytes: CHECKPOINT_EVERY_BYTES,
+        checkpoint_every_bytes: config.checkpoint_every_bytes,
     }
 }
 

@@ -6,8 +6,11 @@ mod tables;
 use std::{fs, path::Path};
 
 use anyhow::{Context, Result};
+use deployment::Shape;
 use serde::{Serialize, de::DeserializeOwned};
 pub use tables::*;
+
+use crate::Schedule;
 
 /// The dimension that a published model extends.
 pub const MODEL_VERSION: &str = "model_version";
@@ -55,6 +58,15 @@ impl Workload {
         file.ledger.poll_rate *= scale;
         file.analysts.rate *= scale;
         file.phones = (f64::from(file.phones) * scale.max(1.0)).ceil() as u32;
+        Self::new(file)
+    }
+
+    /// The same workload with the faults of `schedule` as well, for a cluster of `shape`, and with its seed.
+    pub fn with_faults(self, schedule: &Schedule, shape: Shape) -> Result<Self> {
+        anyhow::ensure!(schedule.every_s >= 0.1, "faults must be at least 0.1 s apart on average");
+        let mut file = self.file;
+        file.seed = schedule.seed.into();
+        file.fault.extend(schedule.faults(shape, file.duration_s()));
         Self::new(file)
     }
 

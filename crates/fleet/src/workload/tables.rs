@@ -150,6 +150,8 @@ pub struct Fault {
     pub action: Action,
     pub role: Role,
     #[serde(default)]
+    pub group: u8,
+    #[serde(default)]
     pub when: When,
     #[serde(default = "count::<1>")]
     pub count: u32,
@@ -159,6 +161,8 @@ pub struct Fault {
     pub age_s: f64,
     #[serde(default = "one_in::<10>")]
     pub share: f64,
+    #[serde(default)]
+    pub spare_majority: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -146,6 +146,7 @@ impl Cluster {
             listen: self.ports[n].address.clone(),
             listen_peers: self.peer_ports[n].address.clone(),
             clock_plan: Some(self.path("clock")),
+            checkpoint_every_bytes: 8 << 20,
             token: self.token.clone(),
             log_seed: Seed::from([9; 32]),
             peer_seed: Seed::from([8; 32]),

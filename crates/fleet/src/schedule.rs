@@ -1,0 +1,145 @@
+//! Fault schedules, and clusters to run them on, drawn from a seed.
+//!
+//! A seed fixes what is struck and when. It does not fix how threads interleave, so a failure may take several runs
+//! of its seed to show again.
+
+use deployment::Shape;
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+
+use crate::{
+    chance::Dice,
+    workload::{Action, Fault, Role, When},
+};
+
+/// Faults are timed to be over this long before the load is, so that a cluster that stays down is seen to.
+const CALM_S: f64 = 12.0;
+
+/// From several checkpoints a second, so that whoever returns must be sent one, to the usual size.
+const CHECKPOINT_BYTES: [u64; 5] = [16 << 10, 64 << 10, 256 << 10, 1 << 20, 64 << 20];
+
+/// With their weights.
+const ACTIONS: [(Action, u32); 8] = [
+    (Action::Kill, 5),
+    (Action::Pause, 4),
+    (Action::Isolate, 4),
+    (Action::WipeDisk, 3),
+    (Action::RestoreOldDisk, 3),
+    (Action::KillAll, 2),
+    (Action::StaleView, 1),
+    (Action::ForkView, 1),
+];
+const ROLES: [(Role, u32); 8] = [
+    (Role::AggregatorLeader, 5),
+    (Role::AggregatorFollower, 2),
+    (Role::Aggregator, 3),
+    (Role::LedgerLeader, 3),
+    (Role::LedgerFollower, 1),
+    (Role::Ledger, 2),
+    (Role::Witness, 2),
+    (Role::Front, 1),
+];
+
+/// A random schedule.
+#[derive(Clone, Copy, Debug)]
+pub struct Schedule {
+    /// Fixes all that is drawn.
+    pub seed: u32,
+    /// The mean time between faults.
+    pub every_s: f64,
+    /// Whether one group loses most of its disks at once. No other fault ever leaves that many behind.
+    pub loses_majority: bool,
+}
+
+impl Schedule {
+    /// A cluster for it, and how much log its aggregators write between checkpoints.
+    pub fn cluster(&self) -> (Shape, u64) {
+        let dice = &mut self.dice(0);
+        let replicas = if dice.random_bool(0.3) { 5 } else { 3 };
+        let shape = Shape { groups: dice.random_range(1..=2), replicas, fronts: dice.random_range(1..=2) };
+        (shape, CHECKPOINT_BYTES[dice.random_range(0..CHECKPOINT_BYTES.len())])
+    }
+
+    /// Its faults, for a cluster of `shape` under load for `duration_s`.
+    pub(crate) fn faults(&self, shape: Shape, duration_s: f64) -> Vec<Fault> {
+        let (dice, end_s) = (&mut self.dice(1), (duration_s - CALM_S).max(duration_s / 2.0));
+        let (mut faults, mut at_s) = (Vec::new(), 0.5);
+        loop {
+            // Exponential gaps put many a fault inside the recovery from the one before.
+            at_s += -(1.0 - dice.random::<f64>()).ln() * self.every_s;
+            if at_s >= end_s {
+                break;
+            }
+            let fault = fault(dice, shape, at_s);
+            faults.push(Fault { for_s: fault.for_s.min(end_s - at_s), ..fault });
+        }
+        if self.loses_majority {
+            let at_s = dice.random_range(0.3..0.8) * end_s;
+            faults.push(Fault {
+                action: Action::WipeDisk,
+                role: Role::Aggregator,
+                count: dice.random_range(shape.replicas / 2 + 1..=shape.replicas).into(),
+                spare_majority: false,
+                ..fault(dice, shape, at_s)
+            });
+        }
+        faults
+    }
+
+    fn dice(&self, stream: u64) -> Dice {
+        Dice::seed_from_u64(u64::from(self.seed) << 1 | stream)
+    }
+}
+
+fn fault(dice: &mut Dice, shape: Shape, at_s: f64) -> Fault {
+    let action = weighted(dice, &ACTIONS);
+    let role = match action {
+        Action::KillAll => {
+            weighted(dice, &[(Role::All, 3), (Role::Aggregator, 3), (Role::Ledger, 2), (Role::Witness, 1)])
+        }
+        Action::StaleView | Action::ForkView => Role::Front,
+        _ => weighted(dice, &ROLES),
+    };
+    Fault {
+        at_s,
+        action,
+        role,
+        group: dice.random_range(0..shape.groups),
+        when: if dice.random_bool(0.25) { When::Release } else { When::Time },
+        count: if dice.random_bool(0.2) { 2 } else { 1 },
+        // From less than an election takes to more than a silent voter is given.
+        for_s: 0.1 * 60f64.powf(dice.random::<f64>().sqrt()),
+        age_s: dice.random_range(0.5..20.0),
+        share: 0.1,
+        spare_majority: true,
+    }
+}
+
+fn weighted<T: Copy>(dice: &mut Dice, choices: &[(T, u32)]) -> T {
+    choices.choose_weighted(dice, |(_, weight)| *weight).expect("the weights are positive").0
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn faults(seed: u32) -> Vec<Fault> {
+        Schedule { seed, every_s: 2.0, loses_majority: false }.faults(Shape::default(), 45.0)
+    }
+
+    #[test]
+    fn a_few_seeds_draw_every_action_and_role() {
+        let all: Vec<_> = (1..=20).flat_map(faults).collect();
+        let kinds = |name: fn(&Fault) -> String| all.iter().map(name).collect::<BTreeSet<_>>().len();
+        assert_eq!((kinds(|fault| fault.action.to_string()), kinds(|fault| fault.role.to_string())), (8, 9));
+        assert!(all.iter().all(|fault| fault.spare_majority && fault.at_s + fault.for_s < 33.001));
+    }
+
+    /// Tests and documents name seeds, and must go on meaning the same faults.
+    #[test]
+    fn a_seed_keeps_its_meaning() {
+        let name = |fault: &Fault| format!("{:.1} {} {}", fault.at_s, fault.action, fault.role);
+        assert_eq!(faults(1)[..3].iter().map(name).collect::<Vec<_>>(), ["PIN"]);
+    }
+}
