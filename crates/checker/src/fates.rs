@@ -34,7 +34,11 @@ pub fn judge(evidence: &Evidence, released: &[Released], findings: &mut Findings
     for release in released.iter().filter(|release| is_serial(release.job)) {
         read_serials(evidence, release, &mut fates, findings);
     }
-    let open = fates.iter().filter(|fate| **fate == Fate::Open).count();
+    // A stale view can offer no job at all. An upload under it is in no total, whatever became of it.
+    let has_jobs = |upload: &Upload| !evidence.offers[&upload.offer].jobs.is_empty();
+    let open = (evidence.uploads.iter().zip(&fates))
+        .filter(|(upload, fate)| **fate == Fate::Open && has_jobs(upload))
+        .count();
     if open > 0 && evidence.majority_lost_ms.is_none() {
         findings.gap(format!("{open} uploads have no receipt, and no release by serial number covers them"));
     }
