@@ -1,7 +1,7 @@
 # rustup installs here, and a shell that was already open does not know it.
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
-.PHONY: demo test fuzz planted-bugs release reproduce tools
+.PHONY: demo test faults fuzz planted-bugs release reproduce tools
 
 # A cluster, a few jobs and a day of phones, on this machine.
 demo: release
@@ -26,6 +26,11 @@ fuzz: tools
 # Plants each bug of planted-bugs/ in a scratch copy, and demands that it is caught. See docs/accidents.md.
 planted-bugs: tools
 	planted-bugs/run
+
+# 240 random fault schedules, and 32 that lose most of a group's disks. About four core-hours.
+faults: release
+	tools/fault-campaign 1 240
+	tools/fault-campaign 1001 1032 --lose-majority
 
 # target/release/tally and target/release/tally-aggregator.
 release: tools

@@ -140,6 +140,9 @@ mod tests {
     #[test]
     fn a_seed_keeps_its_meaning() {
         let name = |fault: &Fault| format!("{:.1} {} {}", fault.at_s, fault.action, fault.role);
-        assert_eq!(faults(1)[..3].iter().map(name).collect::<Vec<_>>(), ["PIN"]);
+        assert_eq!(
+            faults(1)[..3].iter().map(name).collect::<Vec<_>>(),
+            ["2.5 wipe-disk aggregator-leader", "4.8 pause ledger-leader", "7.5 fork-view front"]
+        );
     }
 }

@@ -255,6 +255,20 @@ fn a_history_that_shows_too_little_is_not_ok() {
 }
 
 #[test]
+fn only_an_upload_that_names_a_job_needs_a_fate() {
+    let gaps = |jobs: Vec<String>| {
+        let mut run = Run::clean();
+        let unsure = find!(run, Sealed, |it| it.serial == UNSURE_DROPPED).clone();
+        run.add(Event::Offer(Offer { offer: 1, id: id(99), jobs }));
+        run.add(Event::Sealed(Sealed { serial: 1 << 30, offer: 1, ..unsure }));
+        let attempt = Attempt { serial: 1 << 30, hash: 0, sent_ms: 0, done_ms: 0, answer: Answer::Unknown };
+        run.add(Event::Attempt(attempt));
+        run.judge().gaps.len()
+    };
+    assert_eq!((gaps(vec![]), gaps(vec![id(3)])), (0, 1));
+}
+
+#[test]
 fn a_name_that_was_never_defined_is_an_error() {
     let mut run = Run::clean();
     run.add(saw(None, 77, None));

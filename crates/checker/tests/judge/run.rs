@@ -267,7 +267,7 @@ fn ledger() -> Vec<Logged> {
     all
 }
 
-fn id(index: usize) -> String {
+pub fn id(index: usize) -> String {
     format!("{index:064x}")
 }
 

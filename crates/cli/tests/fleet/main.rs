@@ -6,3 +6,4 @@ mod command;
 mod faults;
 mod phones;
 mod run;
+mod seeds;
