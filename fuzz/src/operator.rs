@@ -231,6 +231,7 @@ pub fn script_seeds() -> Vec<Vec<u8>> {
             Move::Time(27),
             Move::Close { key: 0, slots: TODAY, closing: 0 },
             Move::Release { job: 0, slots: hour, share },
+            Move::Release { job: 0, slots: Slots::starting(TODAY.start, 2), share },
         ]),
     ];
     jobs().map(renamed).into_iter().chain(others).collect()

@@ -83,8 +83,8 @@ pub fn run(input: &[u8]) -> bool {
 pub fn seeds() -> Vec<Vec<u8>> {
     let upload = |id| Step::Upload { offer: 0, key: 0, slot: TODAY.start, id, record: vec![0x55; 16].into() };
     let story = |before: Vec<Step>, after: Vec<Step>| {
-        let close =
-            [Step::Operator(Move::Time(26)), Step::Follow, Step::Close, Step::LogCloses, Step::Follow];
+        let due = Step::Operator(Move::Time(26));
+        let close = [due, Step::Follow, Step::Close, upload(3), Step::LogCloses, Step::Follow];
         let release = [Step::Draft { pieces: 9 }, Step::LogReleases, Step::Follow, Step::Publish];
         [write_script(&before), write_script(&close), write_script(&release), write_script(&after)].concat()
     };
