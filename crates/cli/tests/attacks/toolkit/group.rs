@@ -78,10 +78,9 @@ impl Group {
         self.launch();
         self.replicas.iter().for_each(|replica| {
             replica.wait_for("three voters", |status| {
-                let voters = status["replica"]["voters"].as_array().map(Vec::len);
-                voters == Some(3)
-                    && status["replica"]["waiting_for"].is_null()
-                    && !status["open_ids"].is_null()
+                let own: replica::Status = serde_json::from_value(status["replica"].clone()).unwrap();
+                let votes = matches!(own.role, replica::Role::Leader | replica::Role::Follower);
+                votes && own.voters.len() == 3 && own.waiting_for.is_none() && !status["open_ids"].is_null()
             });
         });
     }
