@@ -63,10 +63,11 @@ fn a12_of_clones_that_race_a_release_only_one_lets_numbers_out() {
     let released = persist("the release", || operator.census().map_err(ReleaseStanding::code));
     // The loser's entry too, in case the winner's got there before it was even sent.
     let log = operator.append(&drafts.map(Entry::Release));
-    other_uploads.gateway.hold(Held::Nothing);
     let won = |draft: usize| drafts[draft].numbers == Hash::of(&encode(&released));
     let (winner, loser) = if won(0) { (group, &twin) } else { (&twin, group) };
     loser.gateway.lost_close();
+    // Not sooner: once the ledger says that the slot is lost, the loser has no reason to say so too.
+    other_uploads.gateway.hold(Held::Nothing);
     other_uploads.follow(&log);
 
     assert_eq!(uploads(&released), once_each([1]));
