@@ -47,8 +47,10 @@ pub enum Outcome {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bookmark {
     /// Drawn at random by each cold start.
+    #[serde(with = "postcard::fixint::le")]
     pub generation: u64,
     /// How many batches that generation had committed.
+    #[serde(with = "postcard::fixint::le")]
     pub batches: u64,
 }
 

@@ -13,7 +13,8 @@ use super::State;
 /// A bookmark that was not shown for this many cold starts is taken for a loss.
 const MAX_PAST_GENERATIONS: usize = 256;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+/// It always encodes to the same size, so that two checkpoints of the same uploads can be seen to be alike.
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct History {
     now: Bookmark,
     /// The last bookmark of each earlier generation that is no cause for doubt, oldest first.
@@ -44,6 +45,12 @@ impl State {
     }
 }
 
+impl Default for History {
+    fn default() -> Self {
+        Self { now: Bookmark::default(), past: [Bookmark::default(); MAX_PAST_GENERATIONS].into() }
+    }
+}
+
 impl History {
     pub fn step(&mut self) {
         self.now.batches += 1;
@@ -55,9 +62,7 @@ impl History {
     }
 
     fn remember(&mut self, end: Bookmark) {
-        if self.past.len() == MAX_PAST_GENERATIONS {
-            self.past.pop_front();
-        }
+        self.past.pop_front();
         self.past.push_back(end);
     }
 }
