@@ -20,7 +20,7 @@ fn a11_a_group_rolled_back_to_before_a_release_gives_no_second_set_of_numbers() 
     assert_eq!(uploads(&first), once_each([1]));
 
     // Shown the ledger of that time, it draws fresh numbers. The real ledger will not charge them.
-    group.restore(&before_the_draft);
+    operator.roll_back(&before_the_draft);
     group.gateway.forget_entries();
     group.gateway.show(Some(before_the_charge));
     group.start();
@@ -32,7 +32,7 @@ fn a11_a_group_rolled_back_to_before_a_release_gives_no_second_set_of_numbers() 
     group.gateway.lost_close();
 
     // Further back, it even takes another upload.
-    group.restore(&while_open);
+    operator.roll_back(&while_open);
     group.gateway.forget_entries();
     group.gateway.show(Some(morning));
     group.start();
@@ -111,7 +111,7 @@ fn a22_a_cold_start_from_the_disks_of_two_clones_counts_nothing_twice() {
 
     let mut spliced = group.back_up();
     spliced[0] = clone.back_up().remove(0);
-    group.restore(&spliced);
+    operator.roll_back(&spliced);
     group.start();
     assert!(
         group.replicas.iter().all(|replica| !replica.output().contains("unseal")),

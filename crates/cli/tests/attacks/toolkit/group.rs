@@ -96,12 +96,6 @@ impl Group {
         self.replicas.iter().map(Replica::disk).collect()
     }
 
-    /// Kills it, and puts `disks` in.
-    pub fn restore(&self, disks: &[Files]) {
-        self.kill();
-        self.replicas.iter().zip(disks).for_each(|(replica, disk)| replica.set_disk(disk));
-    }
-
     /// From its next start, it takes a checkpoint after every command.
     pub fn checkpoint_always(&self) {
         self.replicas.iter().for_each(|replica| replica.edit_host(|host| host.checkpoint_every_bytes = 1));

@@ -19,7 +19,10 @@ use tempfile::TempDir;
 use tlog::{Checkpoint, Signer};
 use transport::{Bytes, Client, Method};
 
-use super::{DAY, Group, HOUR, Log, PATIENCE, TIMEOUT, find, jobs, network::Wiretap, persist, until, wait};
+use super::{
+    DAY, Group, HOUR, Log, PATIENCE, TIMEOUT, files::Files, find, jobs, network::Wiretap, persist, until,
+    wait,
+};
 
 pub const TALLY: &str = env!("CARGO_BIN_EXE_tally");
 /// A cluster is at least 14 processes.
@@ -131,6 +134,13 @@ impl Operator {
 
     pub fn group(&self) -> &Group {
         &self.groups[0]
+    }
+
+    /// Kills the first group and puts `disks` in. The fronts are restarted, or they would tell it what it has lost.
+    pub fn roll_back(&self, disks: &[Files]) {
+        self.group().kill();
+        self.group().replicas.iter().zip(disks).for_each(|(replica, disk)| replica.set_disk(disk));
+        self.cluster.with_role(Role::Front).for_each(|front| front.restart().unwrap());
     }
 
     /// A copy of the genuine binary in which one letter of a message is changed.
