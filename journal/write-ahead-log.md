@@ -51,4 +51,4 @@ commands of 16 MB took 82 ms at the median, and caused no election.
   a majority of disks is good covers it.
 - A checkpoint is verified when it is loaded or sent, and the log only at a start. Nothing scrubs a running replica's disk.
 - Entries and network buffers are not zeroed when they are freed.
-- Folders that were set aside are never deleted, since the cause may be only a wrong key.
+- Of the folders that were set aside, the first is kept, since the cause may be only a wrong key, and so is the latest.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use aws_lc_rs::digest;
 
-use super::seal::{Sealer, random};
+use super::seal::Sealer;
 use super::{read_if_present, replace, sync};
 use crate::StartError;
 
@@ -61,9 +61,16 @@ impl Folder {
         folders.iter().try_for_each(|folder| fs::create_dir_all(folder).and_then(|()| sync(folder)))
     }
 
-    /// Leaves the folder empty. Nothing is deleted: the cause may be only a wrong key.
+    /// Leaves the folder empty. The cause may be only a wrong key, so the first data to be set aside is
+    /// never deleted. Of any after that, only the latest is kept.
     pub fn set_aside(&self, reason: &dyn std::fmt::Display) -> io::Result<()> {
-        let aside = self.path.join(format!("set-aside-{:08x}", u32::from_le_bytes(random())));
+        let mut aside = self.path.join("set-aside-first");
+        if aside.try_exists()? {
+            aside.set_file_name("set-aside-latest");
+        }
+        if aside.try_exists()? {
+            fs::remove_dir_all(&aside)?;
+        }
         fs::rename(self.sealed(), &aside)?;
         tracing::warn!(
             "this replica's data cannot be used: {reason}. It will rebuild from its peers; once it has, delete {}",
@@ -93,4 +100,24 @@ fn lock(path: &Path) -> io::Result<Option<File>> {
         }
     }
     Ok(None)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_first_and_the_latest_data_to_be_set_aside_are_kept() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = Folder::claim(root.path(), "ours", &[0; 32]).unwrap();
+        for round in ["1", "2", "3", "4"] {
+            folder.prepare().unwrap();
+            fs::write(folder.log().join("round"), round).unwrap();
+            folder.set_aside(&"a test").unwrap();
+        }
+        let round = |aside: fs::DirEntry| fs::read_to_string(aside.path().join("log/round")).ok();
+        let mut kept: Vec<_> = fs::read_dir(root.path()).unwrap().flatten().filter_map(round).collect();
+        kept.sort();
+        assert_eq!(kept, ["1", "4"]);
+    }
 }

@@ -6,7 +6,7 @@
 //! sealed/log/<number>          a segment: chained frames, one for each fsync
 //! sealed/checkpoint/manifest   the newest checkpoint's parts, by role and hash
 //! sealed/checkpoint/<salt>     one part
-//! set-aside-<random>/          a former `sealed` that did not verify
+//! set-aside-{first,latest}/    a former `sealed` that did not verify
 //! ```
 
 pub(crate) mod checkpoint;
