@@ -16,8 +16,8 @@ frozen or lying, and the ledger's own disks may have come from a backup (F10).
   report that the log lacks is believed only after a Raft barrier: a deposed leader lacks entries too.
 - **The refusal of entries is in the state machine.** A check in the leader alone would miss appends that other
   replicas propose, and each would take a rolled-back log further from the one that can still be recovered.
-- **Blobs are pieces of 1 MiB named by hash**, proposed one at a time. There is no half-finished upload to
-  track or expire, and a retry skips the pieces that arrived.
+- **Blobs are pieces of 1 MiB named by hash**, proposed one at a time. A retry skips the pieces that arrived.
+  The leader frees those that belong to no blob at two looks ten minutes apart.
 
 ## Measured
 Three replicas and four witnesses in one process, test profile, on a machine overloaded by other work (load
@@ -47,7 +47,8 @@ average over 100 on 32 cores), one run each. These show proportions, and are no 
 
 ## Limits
 - So losing the witness with the fastest clock can stall the ledger for as long as honest clocks differ.
-- A rolled-back ledger stays shut. It cannot yet take the missing entries from a front or an auditor.
+- A rolled-back ledger stays shut unless a group holds its missing entries: see [refilling it](refilling-the-ledger.md).
 - A checkpoint that only one witness cosigned before a rollback does not shut the ledger, and that witness
   then refuses the log until its disk is emptied.
-- Every blob is in every replica's memory, and the pieces of an abandoned upload are never freed.
+- Every blob is in every replica's memory for good. One is at most 64 MiB, and only holders of a token can store any, but
+  nothing caps their sum: size a replica for all builds, models, lists of names and releases together.

@@ -38,5 +38,5 @@ do, and about 1 KB for each phone that has woken. A history takes 350 bytes an u
 - All three aggregators put back 4 s, with no slot closed in between: 1,242 acknowledged uploads were missing from
   releases that passed for whole. That led to [bookmarks](closes-and-loss.md), with which they are reported lost. Put
   back 10 s, past a `close`, they reported 8 releases lost and none wrong.
-- All three ledger replicas put back 6 s: the ledger signs nothing again, as designed, so no release ever comes and the run
-  fails on that. Uploads were still acknowledged, all into the last witnessed slot.
+- All three ledger replicas put back 6 s: the ledger signed nothing again, so no release ever came and the run failed on
+  that. It now [refills itself](refilling-the-ledger.md).

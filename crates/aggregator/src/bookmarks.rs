@@ -15,8 +15,8 @@ use crate::{
     state::Command,
 };
 
-/// Room for [`MAX_BOOKMARKS`] of the longest encoding, and their number.
-const MAX_BYTES: usize = 20 * MAX_BOOKMARKS + 1;
+/// Room for [`MAX_BOOKMARKS`], and their number.
+const MAX_BYTES: usize = size_of::<Bookmark>() * MAX_BOOKMARKS + 1;
 
 /// Answers with a bookmark that stands for all those shown. Nothing is proposed unless one of them is news.
 pub(crate) async fn compare(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Problem> {

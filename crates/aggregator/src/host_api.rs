@@ -13,8 +13,8 @@ use axum::{
 use protocol::{
     Key, decode, encode,
     service::{
-        BOOKMARK_HEADER, BOOKMARKS_PATH, Batch, KEYS_PATH, KeyRequest, MAX_BATCH_BYTES, MAX_BATCH_UPLOADS,
-        STATUS_PATH, UPLOADS_PATH,
+        BOOKMARK_HEADER, BOOKMARKS_PATH, Batch, KEYS_PATH, KeyRequest, LOG_PATH, MAX_BATCH_BYTES,
+        MAX_BATCH_UPLOADS, STATUS_PATH, UNPUBLISHED_PATH, UPLOADS_PATH,
     },
 };
 use replica::Unavailable;
@@ -22,7 +22,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use transport::{Problem, read_body};
 
 use crate::{
-    bookmarks,
+    bookmarks, ledger_copy,
     node::{Node, random},
     state::{Command, Secret},
 };
@@ -35,6 +35,8 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route(UPLOADS_PATH, post(uploads))
         .route(BOOKMARKS_PATH, post(bookmarks::compare))
         .route(KEYS_PATH, post(key))
+        .route(&format!("{LOG_PATH}/{{from}}"), get(ledger_copy::entries))
+        .route(UNPUBLISHED_PATH, get(ledger_copy::unpublished))
         .route(STATUS_PATH, get(status))
         .route("/v1/machines/{name}/lost", post(declare_lost))
         .with_state(node)

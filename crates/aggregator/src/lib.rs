@@ -14,6 +14,7 @@ mod draft;
 mod following;
 mod host_api;
 mod intake;
+mod ledger_copy;
 mod node;
 mod partial;
 mod releasing;

@@ -7,7 +7,7 @@ mod releases;
 pub(crate) mod report;
 
 use std::{
-    collections::HashSet,
+    collections::{BTreeMap, HashSet},
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -20,12 +20,13 @@ use axum::{
     routing::{get, post},
 };
 use ledger_client::{Ledger, LedgerError};
-use protocol::{Catalog, Hash, LoggedJob};
+use protocol::{Catalog, GroupId, Hash, LoggedJob};
 use serde::de::DeserializeOwned;
-use transport::{Problem, read_body};
+use transport::{Problem, Replicas, read_body};
 
 use crate::{
     api::{Role, Time, TokenGrant},
+    blobs::Blobs,
     mirror::Mirror,
 };
 
@@ -38,12 +39,20 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 struct Shared {
     mirror: Mirror,
     ledger: Ledger,
-    /// Releases known to be in the blob store, which never gives one up. At most one for each entry.
+    blobs: Blobs,
+    groups: Arc<BTreeMap<GroupId, Replicas>>,
+    /// Releases known to be in the blob store. At most one for each entry.
     released: Arc<Mutex<HashSet<Hash>>>,
 }
 
 /// Every route under `/api/`.
-pub fn router(mirror: Mirror, ledger: Ledger, tokens: Vec<TokenGrant>) -> Router {
+pub fn router(
+    mirror: Mirror,
+    ledger: Ledger,
+    blobs: Blobs,
+    groups: BTreeMap<GroupId, Replicas>,
+    tokens: Vec<TokenGrant>,
+) -> Router {
     let tokens: Arc<[TokenGrant]> = tokens.into();
     let only = |role| from_fn_with_state((role, tokens.clone()), auth::require);
     let publishing = Router::new()
@@ -62,7 +71,7 @@ pub fn router(mirror: Mirror, ledger: Ledger, tokens: Vec<TokenGrant>) -> Router
         .route_layer(only(Role::Publisher))
         .merge(creating.route_layer(only(Role::Engineer)))
         .merge(reading.route_layer(only(Role::Reader)))
-        .with_state(Shared { mirror, ledger, released: Arc::default() })
+        .with_state(Shared { mirror, ledger, blobs, groups: groups.into(), released: Arc::default() })
 }
 
 async fn time(State(shared): State<Shared>) -> Result<Json<Time>, Problem> {

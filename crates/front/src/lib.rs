@@ -5,6 +5,7 @@
 
 pub mod api;
 mod batcher;
+mod blobs;
 mod bookmarks;
 mod config;
 mod dispatch;

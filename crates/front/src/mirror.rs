@@ -2,14 +2,14 @@
 
 use std::{
     sync::{Arc, RwLock},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use host::Clock;
 use ledger_client::{Ledger, LedgerError};
 use protocol::{Catalog, Hash, ProvenEntry, Trust};
 use tlog::{Tree, Witnessed};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 use crate::views::Views;
 
@@ -24,6 +24,7 @@ pub struct Mirror(Arc<Shared>);
 struct Shared {
     log: RwLock<Log>,
     changed: Notify,
+    contact: watch::Sender<Option<Instant>>,
 }
 
 /// One consistent state of the log.
@@ -48,12 +49,19 @@ impl Mirror {
             views: None,
             cache_control: cache_control(&clock),
         };
-        let mirror = Self(Arc::new(Shared { log: RwLock::new(log), changed: Notify::new() }));
+        let mirror = Self(Arc::new(Shared {
+            log: RwLock::new(log),
+            changed: Notify::new(),
+            contact: watch::Sender::new(None),
+        }));
         let follower = mirror.clone();
         tokio::spawn(async move {
             let mut complained = false;
             loop {
                 let outcome = follower.catch_up(&ledger, &trust, &clock).await;
+                if follower.0.contact.borrow().is_some() != outcome.is_ok() {
+                    follower.0.contact.send_replace(outcome.is_ok().then(Instant::now));
+                }
                 if let Err(why) = &outcome {
                     if !complained {
                         tracing::warn!("serving the last checkpoint until the ledger can be followed: {why}");
@@ -80,6 +88,11 @@ impl Mirror {
     /// Resolves at the next checkpoint.
     pub async fn changed(&self) {
         self.0.changed.notified().await;
+    }
+
+    /// Since when the ledger has been followed without a break, or `None` during one.
+    pub fn contact(&self) -> watch::Receiver<Option<Instant>> {
+        self.0.contact.subscribe()
     }
 
     async fn catch_up(&self, ledger: &Ledger, trust: &Trust, clock: &Clock) -> Result<(), LedgerError> {

@@ -1,11 +1,7 @@
 //! What anyone may read: the log as C2SP static files, single entries with their proofs, and public blobs.
 //! Everything but the checkpoint is immutable, so any HTTP cache can serve it.
 
-use std::{
-    collections::HashMap,
-    sync::{Arc, Mutex},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Router,
@@ -15,16 +11,17 @@ use axum::{
 };
 use bytes::Bytes;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
-use ledger_client::{Ledger, Shelf};
+use ledger_client::Shelf;
 use protocol::{Hash, encode};
 use tlog::{TilePath, encode_bundle};
 use tokio::{sync::Semaphore, time::timeout};
 use transport::Problem;
 
-use crate::mirror::{Log, Mirror};
+use crate::{
+    blobs::Blobs,
+    mirror::{Log, Mirror},
+};
 
-/// Blobs kept in memory, so that a fleet fetching a new model does not reach the ledger.
-const MAX_KEPT_BLOB_BYTES: usize = 256 << 20;
 /// Blobs being fetched from the ledger. Anyone can ask for one, and each costs a connection and up to a whole blob.
 const MAX_FETCHES: usize = 8;
 const FETCH_WAIT: Duration = Duration::from_secs(2);
@@ -32,12 +29,11 @@ const FETCH_WAIT: Duration = Duration::from_secs(2);
 #[derive(Clone)]
 struct Shared {
     mirror: Mirror,
-    ledger: Ledger,
-    blobs: Arc<Mutex<HashMap<Hash, Bytes>>>,
+    blobs: Blobs,
     fetches: Arc<Semaphore>,
 }
 
-pub fn router(mirror: Mirror, ledger: Ledger) -> Router {
+pub fn router(mirror: Mirror, blobs: Blobs) -> Router {
     Router::new()
         .route("/log/checkpoint", get(checkpoint))
         .route("/log/{*tile}", get(tile))
@@ -46,12 +42,7 @@ pub fn router(mirror: Mirror, ledger: Ledger) -> Router {
         .fallback(async || {
             Problem::not_found("no_such_path", "nothing is served at this path; see docs/protocol.md")
         })
-        .with_state(Shared {
-            mirror,
-            ledger,
-            blobs: Arc::default(),
-            fetches: Semaphore::new(MAX_FETCHES).into(),
-        })
+        .with_state(Shared { mirror, blobs, fetches: Semaphore::new(MAX_FETCHES).into() })
 }
 
 async fn checkpoint(State(shared): State<Shared>) -> Result<Response, Problem> {
@@ -87,24 +78,15 @@ async fn entry(
 }
 
 async fn blob(State(shared): State<Shared>, Path(hash): Path<Hash>) -> Result<Response, Problem> {
-    let kept = || shared.blobs.lock().expect("no holder panics");
-    if let Some(blob) = kept().get(&hash).cloned() {
+    if let Some(blob) = shared.blobs.kept_copy(Shelf::Public, &hash) {
         return Ok(immutable(blob));
     }
     let overloaded = |_| Problem::unavailable("overloaded", "too many blobs are being fetched; try again");
     let _fetching = timeout(FETCH_WAIT, shared.fetches.acquire()).await.map_err(overloaded)?;
     // A crowd waits for the same new model, and the first of them has brought it by now.
-    if let Some(blob) = kept().get(&hash).cloned() {
-        return Ok(immutable(blob));
-    }
-    let blob = shared.ledger.blob(Shelf::Public, &hash).await;
+    let blob = shared.blobs.get(Shelf::Public, &hash).await;
     let blob = blob.map_err(|why| Problem::unavailable("ledger_unavailable", why))?;
     let blob = blob.ok_or_else(|| Problem::not_found("no_such_blob", "no public blob has that hash"))?;
-    let mut kept = kept();
-    if kept.values().map(Bytes::len).sum::<usize>() + blob.len() > MAX_KEPT_BLOB_BYTES {
-        kept.clear();
-    }
-    kept.insert(hash, blob.clone());
     Ok(immutable(blob))
 }
 

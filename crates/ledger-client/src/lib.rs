@@ -7,7 +7,7 @@
 //! | `GET /v1/follow/{size}/{time}` | A [`LogUpdate`], as soon as there is a witnessed checkpoint with more entries or a later time, or else after [`FOLLOW_WAIT`]. It may hold only the first of the new entries |
 //! | `POST /v1/entries` | The body is a list of encoded entries, appended in order unless already logged. Answers once a witnessed checkpoint holds them all |
 //! | `PUT /v1/blobs/{public or private}` | Answers once the body is on a majority of disks |
-//! | `GET /v1/blobs/{public or private}/{hash}` | The blob, or 404 |
+//! | `GET` or `HEAD /v1/blobs/{public or private}/{hash}` | The blob, or 404 |
 
 use std::time::Duration;
 
@@ -108,6 +108,13 @@ impl Ledger {
             .await?
             .ok()?;
         Ok(Hash::of(&blob))
+    }
+
+    /// Whether the blob named `hash` is stored.
+    pub async fn has_blob(&self, shelf: Shelf, hash: &Hash) -> Result<bool, LedgerError> {
+        let path = format!("/v1/blobs/{}/{hash}", shelf.name());
+        let answer = self.0.call(Method::HEAD, &path, Bytes::new(), BLOB_READ_TIMEOUT).await?;
+        Ok(answer.status != StatusCode::NOT_FOUND && answer.ok().map(|_| true)?)
     }
 
     /// The blob named `hash`, checked against its name, or `None` if it has not been stored.

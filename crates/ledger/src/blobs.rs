@@ -1,7 +1,7 @@
 //! The blob store. A blob is kept as pieces named by their hashes, so that a large one travels as many
 //! small commands, a retry adds nothing twice, and no piece is written to a checkpoint more than once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use ledger_client::Shelf;
@@ -39,7 +39,7 @@ pub(crate) fn split(shelf: Shelf, blob: &[u8]) -> (Hash, Vec<Command>) {
 }
 
 impl Blobs {
-    /// False if an earlier piece is missing, which takes a rollback in the middle of an upload.
+    /// False if an earlier piece is missing, which takes a rollback or a [`free`](Self::free) in mid-upload.
     pub fn apply(&mut self, Command { piece, completes }: Command) -> bool {
         self.pieces.entry(Hash::of(&piece)).or_insert(piece);
         let Some((blob, hashes)) = completes else { return true };
@@ -58,6 +58,17 @@ impl Blobs {
     /// The pieces of a blob, in order.
     pub fn get(&self, shelf: Shelf, name: Hash) -> Option<Vec<Bytes>> {
         self.index.get(&(shelf, name))?.iter().map(|hash| self.pieces.get(hash).cloned()).collect()
+    }
+
+    /// The pieces that belong to no blob: their upload is under way, or was abandoned.
+    pub fn loose(&self) -> BTreeSet<Hash> {
+        let used: BTreeSet<_> = self.index.values().flatten().collect();
+        self.pieces.keys().filter(|hash| !used.contains(hash)).copied().collect()
+    }
+
+    /// Drops those of `pieces` that are still loose.
+    pub fn free(&mut self, pieces: &BTreeSet<Hash>) {
+        self.loose().intersection(pieces).for_each(|hash| drop(self.pieces.remove(hash)));
     }
 
     pub fn index(&self) -> &Index {
@@ -80,5 +91,24 @@ impl Blobs {
 
     fn has_all(&self, hashes: &[Hash]) -> bool {
         hashes.iter().all(|hash| self.pieces.contains_key(hash))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_pieces_that_no_blob_came_to_need_are_freed() {
+        let [(_, abandoned), (name, slow)] =
+            [1, 2].map(|byte| split(Shelf::Public, &vec![byte; PIECE_BYTES + 1]));
+        let mut blobs = Blobs::default();
+        assert!(blobs.apply(abandoned[0].clone()) && blobs.apply(slow[0].clone()));
+        let loose = blobs.loose();
+        assert!(blobs.apply(slow[1].clone()));
+        blobs.free(&loose);
+        assert_eq!(blobs.parts().count(), 2);
+        assert_eq!(blobs.get(Shelf::Public, name).unwrap().concat(), vec![2; PIECE_BYTES + 1]);
+        assert!(!blobs.apply(abandoned[1].clone()), "a blob that lacks a piece is refused");
     }
 }

@@ -15,7 +15,7 @@ use tokio::{
 };
 use witness::client::{Cosignature, Witness};
 
-use crate::{node::Node, reconcile::reconcile, state::Command};
+use crate::{node::Node, reconcile::reconcile, refill::Copies, state::Command};
 
 /// How often an idle log is cosigned, in protocol time. This is what moves witnessed time.
 const RENEW_EVERY: Duration = Duration::from_secs(5 * 60);
@@ -34,6 +34,7 @@ pub(crate) struct Cosigning {
     pub signer: Signer,
     pub policy: Policy,
     pub witnesses: Vec<Witness>,
+    pub copies: Copies,
     pub clock: Clock,
 }
 
@@ -76,7 +77,7 @@ impl Cosigning {
     }
 
     async fn publish_until_stalled(&self, node: &Node, rounds: &Rounds) -> Result<Infallible, Stall> {
-        let reconciled = reconcile(node, &self.witnesses, self.policy.quorum);
+        let reconciled = reconcile(node, &self.witnesses, self.policy.quorum, &self.copies);
         tokio::pin!(reconciled);
         match timeout(ROUND_TIMEOUT, &mut reconciled).await {
             Ok(outcome) => outcome?,

@@ -17,6 +17,7 @@ mod node;
 mod offers;
 mod plan;
 mod reconcile;
+mod refill;
 mod server;
 mod state;
 mod status;

@@ -1,6 +1,6 @@
 //! Starting a replica, and what its tasks share.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use host::Clock;
@@ -13,9 +13,13 @@ use crate::{
     Config,
     cosign::Cosigning,
     offers::Offering,
+    refill::Copies,
     server,
-    state::{Context, State},
+    state::{Command, Context, State},
 };
+
+/// Far longer than any client waits for a blob to be stored.
+const ABANDONED_AFTER: Duration = Duration::from_secs(10 * 60);
 
 /// This process's replica.
 pub(crate) struct Node {
@@ -34,6 +38,7 @@ pub async fn run(config: Config) -> Result<()> {
         signer: config.signer(),
         policy: config.trust.ledger.clone(),
         witnesses: config.witness_clients()?,
+        copies: Copies::new(&config),
         clock: Clock::new(config.clock_plan.as_deref())?,
     };
     let clients = transport::listen(&config.listen).await?;
@@ -49,12 +54,27 @@ pub async fn run(config: Config) -> Result<()> {
     tracing::info!("serving the ledger as {} on {}", config.machine, clients.local_addr()?);
 
     let lead = || async {
-        tokio::join!(cosigning.run(&node), offering.run(&node));
+        tokio::join!(cosigning.run(&node), offering.run(&node), free_abandoned_pieces(&node));
     };
     tokio::select! {
         never = transport::serve(clients, config.token.guard(server::router(node.clone()))) => match never {},
         never = node.replica.lead(lead) => match never {},
         failure = node.replica.failed() => Err(failure.into()),
+    }
+}
+
+/// Frees the pieces that belonged to no blob at two looks in a row.
+async fn free_abandoned_pieces(node: &Node) {
+    let mut before = BTreeSet::new();
+    loop {
+        let now = node.replica.read(|state| state.blobs.loose()).unwrap_or_default();
+        let abandoned = &now & &before;
+        if !abandoned.is_empty() {
+            // If this fails, they are still loose at the next look.
+            let _ = node.replica.propose(Command::Free(abandoned)).await;
+        }
+        before = now;
+        tokio::time::sleep(ABANDONED_AFTER).await;
     }
 }
 

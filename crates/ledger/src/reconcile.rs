@@ -13,55 +13,72 @@ use witness::client::Witness;
 
 use crate::{
     node::Node,
+    refill::Copies,
     state::{Command, Gate},
 };
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
-/// While the gate is shut. Little but an operator can change the answer.
-const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(10);
+/// While the gate is shut. A group that has the missing entries may come up at any moment.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// Returns once `quorum` witnesses hold nothing that the log lacks, and the gate is open.
-pub(crate) async fn reconcile(node: &Node, witnesses: &[Witness], quorum: usize) -> Result<(), Unavailable> {
+pub(crate) async fn reconcile(
+    node: &Node,
+    witnesses: &[Witness],
+    quorum: usize,
+    copies: &Copies,
+) -> Result<(), Unavailable> {
+    let mut complained = false;
     loop {
-        let gate = judge(node, witnesses, quorum).await?;
+        let (gate, lacking) = judge(node, witnesses, quorum).await?;
         if node.replica.read(|state| state.gate != gate)? {
             node.replica.propose(Command::SetGate(gate.clone())).await?;
         }
         let Some(reason) = gate.refusal() else { return Ok(()) };
-        tracing::error!("{reason}");
+        if copies.refill(node, &lacking).await? {
+            continue;
+        }
+        if !std::mem::replace(&mut complained, true) {
+            tracing::error!("{reason}");
+        }
         sleep(LOOK_AGAIN_AFTER).await;
     }
 }
 
-/// Waits for as many witnesses as it takes to decide, and no more.
-async fn judge(node: &Node, witnesses: &[Witness], quorum: usize) -> Result<Gate, Unavailable> {
+/// Waits for as many witnesses as it takes to decide, and no more. With the gate come the checkpoints that
+/// shut it.
+async fn judge(
+    node: &Node,
+    witnesses: &[Witness],
+    quorum: usize,
+) -> Result<(Gate, Vec<Checkpoint>), Unavailable> {
     let mut reports: FuturesUnordered<_> = witnesses.iter().map(|witness| report(node, witness)).collect();
     let (mut agreeing, mut objections) = (0, Vec::new());
     while let Some(report) = reports.next().await {
         match report? {
             None => agreeing += 1,
-            Some(objection) => {
-                tracing::warn!("{objection}");
-                objections.push(objection);
-            }
+            Some(objection) => objections.push(objection),
         }
         if agreeing >= quorum {
-            return Ok(Gate::Open);
+            objections.iter().for_each(|(words, _)| tracing::warn!("{words}"));
+            return Ok((Gate::Open, Vec::new()));
         }
         if objections.len() > witnesses.len() - quorum {
             break;
         }
     }
+    let (mut objections, lacking): (Vec<_>, _) = objections.into_iter().unzip();
     objections.sort();
-    Ok(Gate::Shut(format!(
-        "the ledger was rolled back or forked, so it signs nothing and takes no entries ({}); stop its \
-         replicas and start them on their newest disks",
+    let reason = format!(
+        "the ledger was rolled back or forked, so it signs nothing and takes no entries ({}); start a \
+         group of aggregators that holds the missing entries, or start its replicas on their newest disks",
         objections.join("; ")
-    )))
+    );
+    Ok((Gate::Shut(reason), lacking))
 }
 
-/// What `witness` holds that the log does not, in words. It cannot make this up: the log signed it.
-async fn report(node: &Node, witness: &Witness) -> Result<Option<String>, Unavailable> {
+/// What `witness` holds that the log does not, also in words. It cannot make this up: the log signed it.
+async fn report(node: &Node, witness: &Witness) -> Result<Option<(String, Checkpoint)>, Unavailable> {
     let Some(theirs) = last_cosigned(witness).await else { return Ok(None) };
     if node.replica.read(|state| state.holds(&theirs))? {
         return Ok(None);
@@ -70,10 +87,11 @@ async fn report(node: &Node, witness: &Witness) -> Result<Option<String>, Unavai
     node.replica.barrier().await?;
     node.replica.read(|state| {
         let (name, size, ours) = (witness.key().name(), theirs.size, state.tree.size());
-        (!state.holds(&theirs)).then(|| match size > ours {
+        let words = match size > ours {
             true => format!("{name} has cosigned {size} entries, and the log has only {ours}"),
             false => format!("{name} has cosigned {size} entries that differ from the log's"),
-        })
+        };
+        (!state.holds(&theirs)).then_some((words, theirs))
     })
 }
 

@@ -1,6 +1,6 @@
 //! What the replicas agree on: the entries, the newest witnessed checkpoint, and the blobs.
 
-use std::{error::Error, sync::Arc};
+use std::{collections::BTreeSet, error::Error, sync::Arc};
 
 use bytes::Bytes;
 use protocol::{Catalog, Slot, Trust, decode, encode};
@@ -61,10 +61,17 @@ pub(crate) enum Command {
         now: Slot,
         entries: Vec<Bytes>,
     },
+    /// Puts back witnessed entries that a rollback took, the first of which was number `from`.
+    Refill {
+        from: u64,
+        entries: Vec<Bytes>,
+    },
     /// Makes this the checkpoint that is served, unless that would be a step back.
     Publish(Published),
     SetGate(Gate),
     Store(blobs::Command),
+    /// Frees these pieces, unless a blob has come to need them.
+    Free(BTreeSet<Hash>),
 }
 
 /// The checkpoint's first part. The blobs' pieces follow it.
@@ -142,9 +149,16 @@ impl StateMachine for State {
             Command::Append(_) | Command::AppendPlanned { .. } if self.gate != Gate::Open => return false,
             Command::AppendPlanned { now, .. } if self.slot() != Some(now) => return false,
             Command::Append(entries) | Command::AppendPlanned { entries, .. } => self.append(entries),
+            Command::Refill { from, .. } if from != self.tree.size() => return false,
+            Command::Refill { entries, .. } => {
+                self.append(entries);
+                // Its time is from before the rollback, and offers must not be planned by it.
+                self.published = None;
+            }
             Command::Publish(published) => self.publish(published),
             Command::SetGate(gate) => self.gate = gate,
             Command::Store(command) => return self.blobs.apply(command),
+            Command::Free(pieces) => self.blobs.free(&pieces),
         }
         self.changes.send_replace(());
         true

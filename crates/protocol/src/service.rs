@@ -17,6 +17,10 @@ pub const KEYS_PATH: &str = "/v1/keys";
 pub const BOOKMARKS_PATH: &str = "/v1/bookmarks";
 /// Comes with the answer to a batch that was committed: its [`Bookmark`], encoded, in hex.
 pub const BOOKMARK_HEADER: &str = "tally-bookmark";
+/// `GET` this, a slash and an index: the next entries of the group's copy of the log, as a list.
+pub const LOG_PATH: &str = "/v1/log";
+/// `GET` the group's [`Unpublished`] releases.
+pub const UNPUBLISHED_PATH: &str = "/v1/unpublished";
 /// `GET` the node's state as JSON. Every role answers it.
 pub const STATUS_PATH: &str = "/status";
 
@@ -44,6 +48,8 @@ pub enum Outcome {
 }
 
 /// A place in a group's history. A group that is shown one which it has lost reports its open slots lost.
+///
+/// Its size is fixed, so that a checkpoint which holds one has the same size in every run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bookmark {
     /// Drawn at random by each cold start.
@@ -52,6 +58,15 @@ pub struct Bookmark {
     /// How many batches that generation had committed.
     #[serde(with = "postcard::fixint::le")]
     pub batches: u64,
+}
+
+/// The charged releases whose numbers a group has yet to hand to the blob store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unpublished {
+    /// How many entries of the log it has read.
+    pub log_size: u64,
+    /// The hashes of their numbers, as the log has them.
+    pub numbers: BTreeSet<Hash>,
 }
 
 /// Asks a group for its key for `slots`. Asking again gives the same key, for as long as the group holds it.

@@ -9,7 +9,9 @@ use std::{
 
 use anyhow::{Context, ensure};
 use deployment::{Process, Role};
+use ledger_client::Shelf;
 use phone::Verdict;
+use protocol::{Entry, decode};
 
 use crate::stage::{Stage, cut_power, eventually, hours, job, slot};
 
@@ -22,11 +24,12 @@ async fn f10_a_ledger_restored_from_a_backup_signs_nothing_until_its_newest_disk
     let stage = Stage::start().await;
     back_up(&stage, Role::Ledger, "old").await;
     stage.save_some().await;
+    // The group never sees this entry, so it cannot give it back.
+    cut_power(stage.all(Role::Aggregator));
     let forgotten = stage.publish(&job(2, 2, 2)).await;
-    stage.look_again(1).await;
     let witnessed = eventually("the log", async || stage.log().await).await;
 
-    back_up(&stage, Role::Ledger, "newest").await;
+    stop_and_copy(&stage, Role::Ledger, "newest");
     restore(&stage, Role::Ledger, "old");
     stage.until_waiting_for(stage.all(Role::Ledger), "rolled back").await;
     let rival = job(2, 3, 3);
@@ -47,6 +50,40 @@ async fn f10_a_ledger_restored_from_a_backup_signs_nothing_until_its_newest_disk
     let log = eventually("the log", async || stage.log().await).await;
     assert!(log.entries().starts_with(witnessed.entries()));
     assert_eq!(log.jobs().len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f10_a_restored_ledger_is_refilled_and_a_release_that_nobody_kept_is_lost_and_not_redrawn() {
+    let stage = Stage::start().await;
+    back_up(&stage, Role::Ledger, "old").await;
+    stage.save_some().await;
+    stage.go_to(4).await;
+    let stored = async |hour| {
+        eventually("a stored release", async || {
+            let log = stage.log().await?;
+            let entry = *log.jobs()[&stage.hourly].releases.get(&hours(hour, 1)).context("not logged")?;
+            let ledger = stage.cluster.deployment().ledger()?;
+            ensure!(ledger.has_blob(Shelf::Private, &entry.numbers).await?, "not stored");
+            Ok(entry)
+        })
+        .await
+    };
+    let (_, unread) = (stored(1).await, stored(2).await);
+    stage.assert_whole(1).await;
+    // Once the group has published a later release, it has forgotten these two, and has read the whole log.
+    stage.go_to(5).await;
+    stored(3).await;
+    stage.save_some().await;
+
+    restore(&stage, Role::Ledger, "old");
+    stage.go_to(7).await;
+    stage.assert_whole(5).await;
+    assert_eq!(stage.release(stage.hourly, hours(2, 1)).await, Err("lost".into()));
+    stored(1).await;
+    stage.assert_whole(1).await;
+    let log = eventually("the log", async || stage.log().await).await;
+    let redrawn = |entry| matches!(entry, Entry::Release(it) if it.slots == unread.slots && it != unread);
+    assert!(!log.entries().iter().filter_map(|entry| decode(entry).ok()).any(redrawn));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -184,9 +221,13 @@ async fn lose_every_disk_in_hour_3(accident: impl AsyncFnOnce(&Stage)) {
 
 /// Stops every node of `role` for as long as it takes to copy its disk.
 async fn back_up(stage: &Stage, role: Role, backup: &str) {
+    stop_and_copy(stage, role, backup);
+    stage.recover().await;
+}
+
+fn stop_and_copy(stage: &Stage, role: Role, backup: &str) {
     cut_power(stage.all(role));
     stage.all(role).iter().for_each(|process| copy(&process.data_folder(), &copy_of(process, backup)));
-    stage.recover().await;
 }
 
 fn restore(stage: &Stage, role: Role, backup: &str) {

@@ -3,6 +3,7 @@
 use std::{
     collections::HashSet,
     sync::{Arc, MutexGuard, PoisonError},
+    time::Duration,
 };
 
 use axum::{
@@ -12,14 +13,21 @@ use axum::{
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger_client::Shelf;
-use protocol::{Catalog, CheckedJob, Domain, Hash, Release, Slot, Slots, Standing, decode};
-use transport::{Problem, StatusCode};
+use protocol::{
+    Catalog, CheckedJob, Domain, Entry, Hash, Release, ReleaseEntry, Slot, Slots, Standing, decode,
+    service::{UNPUBLISHED_PATH, Unpublished},
+};
+use transport::{Method, Problem, StatusCode};
 
 use super::{Shared, ledger_down, report::label};
 use crate::api::{ReleaseReport, ReleaseStanding, ReleaseSummary};
 
 /// How many releases one listing looks for in the blob store at once.
 const PARALLEL_LOOKUPS: usize = 8;
+/// After the ledger returns, other fronts have this long to give back the blobs that it lacks.
+const GIVE_BACK_WITHIN: Duration = Duration::from_secs(5);
+/// For each of a group's replicas.
+const ASK_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A job's id, a first slot and the slot after the last.
 type ReleasePath = Path<(String, String, String)>;
@@ -31,16 +39,14 @@ pub(super) async fn list(
     let schedule: Vec<_> = shared.read_job(&id, |catalog, logged| {
         let schedule = logged.job.schedule().into_iter();
         Ok(schedule
-            .map(|release| {
-                (release.slots, release.share, numbers(catalog, catalog.standing(logged, &release)))
-            })
+            .map(|release| (release.slots, release.share, charged(catalog.standing(logged, &release))))
             .collect())
     })?;
     let shared = &shared;
-    let summaries = stream::iter(schedule).map(|(slots, share, numbers)| async move {
-        let standing = match numbers {
-            Ok((hash, _)) if shared.is_stored(&hash).await? => ReleaseStanding::Released,
-            Ok((_, standing)) | Err(standing) => standing,
+    let summaries = stream::iter(schedule).map(|(slots, share, entry)| async move {
+        let standing = match entry {
+            Ok(entry) => shared.standing_of(&entry).await?,
+            Err(standing) => standing,
         };
         Ok(ReleaseSummary { slots, share, standing })
     });
@@ -77,27 +83,55 @@ impl Shared {
         let Path((id, start, end)) = path;
         let slots = start.parse().ok().zip(end.parse().ok());
         let slots = slots.map(|(start, end)| Slots { start: Slot(start), end: Slot(end) });
-        let (job, slots, (hash, if_missing)) = self.read_job(&id, |catalog, logged| {
+        let (job, slots, entry) = self.read_job(&id, |catalog, logged| {
             let release = logged.job.schedule().into_iter().find(|release| Some(release.slots) == slots);
             let detail = "the job has no release of those slots; see `tally release list`";
             let release = release.ok_or_else(|| Problem::not_found("unknown_release", detail))?;
-            let numbers = numbers(catalog, catalog.standing(logged, &release)).map_err(not_out)?;
-            Ok((logged.job.clone(), release.slots, numbers))
+            let entry = charged(catalog.standing(logged, &release)).map_err(not_out)?;
+            Ok((logged.job.clone(), release.slots, entry))
         })?;
-        Ok((job, slots, self.fetch(&hash).await?.ok_or_else(|| not_out(if_missing))?))
+        Ok((job, slots, self.numbers(&entry).await?.map_err(not_out)?))
     }
 
-    async fn is_stored(&self, hash: &Hash) -> Result<bool, Problem> {
-        let known = self.known_releases().contains(hash);
-        Ok(known || self.fetch(hash).await?.is_some())
-    }
-
-    async fn fetch(&self, hash: &Hash) -> Result<Option<Bytes>, Problem> {
-        let blob = self.ledger.blob(Shelf::Private, hash).await.map_err(ledger_down)?;
-        if blob.is_some() {
-            self.known_releases().insert(*hash);
+    async fn standing_of(&self, entry: &ReleaseEntry) -> Result<ReleaseStanding, Problem> {
+        if self.known_releases().contains(&entry.numbers) {
+            return Ok(ReleaseStanding::Released);
         }
-        Ok(blob)
+        Ok(self.numbers(entry).await?.err().unwrap_or(ReleaseStanding::Released))
+    }
+
+    /// The numbers that `entry` names, or else whether they can still come.
+    async fn numbers(&self, entry: &ReleaseEntry) -> Result<Result<Bytes, ReleaseStanding>, Problem> {
+        let fetch = async || self.blobs.get(Shelf::Private, &entry.numbers).await.map_err(ledger_down);
+        let mut blob = fetch().await?;
+        if blob.is_none() {
+            if !self.nobody_will_store(entry).await {
+                return Ok(Err(ReleaseStanding::Pending));
+            }
+            // They may have been stored since the first look.
+            blob = fetch().await?;
+        }
+        if blob.is_some() {
+            self.known_releases().insert(entry.numbers);
+        }
+        Ok(blob.ok_or(ReleaseStanding::Lost))
+    }
+
+    /// Whether the only group that knew the numbers has lost them, or has handed them over and forgotten them.
+    async fn nobody_will_store(&self, entry: &ReleaseEntry) -> bool {
+        let look = |catalog: &Catalog| {
+            let index = catalog.index_of(&Entry::Release(*entry).id())?;
+            Some((catalog.draft_is_lost(entry), catalog.drafter(entry)?.group, index))
+        };
+        let Some((is_lost, group, index)) = self.mirror.read(look).flatten() else { return false };
+        let settled = self.mirror.contact().borrow().is_some_and(|since| since.elapsed() > GIVE_BACK_WITHIN);
+        let has_forgotten = async {
+            let answer =
+                self.groups.get(&group)?.call(Method::GET, UNPUBLISHED_PATH, Bytes::new(), ASK_TIMEOUT);
+            let held: Unpublished = decode(&answer.await.ok()?.ok().ok()?.body).ok()?;
+            Some(held.log_size > index && !held.numbers.contains(&entry.numbers))
+        };
+        is_lost || (settled && has_forgotten.await == Some(true))
     }
 
     fn known_releases(&self) -> MutexGuard<'_, HashSet<Hash>> {
@@ -105,13 +139,10 @@ impl Shared {
     }
 }
 
-/// The hash of a charged release's numbers and what it means if they are not stored, or else why there are none.
-fn numbers(catalog: &Catalog, standing: Standing) -> Result<(Hash, ReleaseStanding), ReleaseStanding> {
+/// A charged release's entry, or else why there are no numbers.
+fn charged(standing: Standing) -> Result<ReleaseEntry, ReleaseStanding> {
     match standing {
-        Standing::Charged(entry) if catalog.draft_is_lost(&entry) => {
-            Ok((entry.numbers, ReleaseStanding::Lost))
-        }
-        Standing::Charged(entry) => Ok((entry.numbers, ReleaseStanding::Pending)),
+        Standing::Charged(entry) => Ok(entry),
         Standing::Open => Err(ReleaseStanding::Open),
         Standing::Ready(_) => Err(ReleaseStanding::Pending),
         Standing::Lost => Err(ReleaseStanding::Lost),

@@ -3,16 +3,21 @@
 use std::{
     collections::BTreeSet,
     fs,
-    sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+    },
 };
 
+use axum::{Router, extract::Path, routing::get};
 use bytes::Bytes;
 use futures_util::future::join_all;
+use ledger::Group;
 use ledger_client::{LedgerError, Shelf};
-use protocol::{Catalog, FollowError, Hash};
+use protocol::{Catalog, Entry, FollowError, GroupId, Hash, encode};
 use transport::{Method, StatusCode};
 
-use crate::rig::{Cluster, copy_folder, entries, eventually};
+use crate::rig::{Cluster, Port, Process, copy_folder, entries, eventually};
 
 #[tokio::test]
 async fn p4_leaders_die_under_load_and_every_acknowledged_entry_is_in_one_history_once() {
@@ -170,6 +175,34 @@ async fn f10_disks_restored_from_a_backup_sign_nothing_and_take_nothing() {
     cluster.power_cut(|disks| copy_folder(&newest, disks));
     cluster.append(&entries([6])).await;
     cluster.assert_serves(0, &entries([0, 1, 2, 6])).await;
+}
+
+#[tokio::test]
+async fn f10_missing_entries_are_taken_from_a_group_only_if_they_are_what_was_witnessed() {
+    let (port, mut cluster) = (Port::reserve(), Cluster::new());
+    cluster.groups = vec![Group { id: GroupId(0), addresses: vec![port.address.clone()] }];
+    let mut cluster = cluster.started();
+    cluster.append(&entries([0, 1, 2])).await;
+
+    // One entry to a page, and a count of how often the third was asked for.
+    let asked = Arc::new(AtomicU32::new(0));
+    let group = |log: Vec<Entry>| {
+        let asked = asked.clone();
+        let page = async move |Path(from): Path<usize>| {
+            asked.fetch_add((from == 2).into(), Relaxed);
+            encode(&log.get(from).iter().map(|entry| Bytes::from(encode(entry))).collect::<Vec<_>>())
+        };
+        Process::serve(&port, Router::new().route("/v1/log/{from}", get(page)))
+    };
+    let liar = group(entries([0, 7, 2]));
+    cluster.power_cut(|disks| fs::remove_dir_all(disks).unwrap());
+    eventually("a second look", async || (asked.load(Relaxed) >= 2).then_some(())).await;
+    cluster.is_waiting_for("has cosigned 3 entries, and the log has only 0").await;
+
+    drop(liar);
+    let _honest = group(entries([0, 1, 2]));
+    cluster.append(&entries([3])).await;
+    cluster.assert_serves(0, &entries([0, 1, 2, 3])).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,30 @@
+//! What a group can tell a ledger that has lost its disks, and those who read from it. All of it is in the log.
+
+use std::sync::Arc;
+
+use axum::extract::{Path, State};
+use bytes::Bytes;
+use protocol::{encode, service::Unpublished};
+use transport::Problem;
+
+use crate::{host_api::unavailable, node::Node};
+
+const ENTRIES_PER_PAGE: usize = 64;
+
+pub(crate) async fn entries(
+    State(node): State<Arc<Node>>,
+    Path(from): Path<usize>,
+) -> Result<Vec<u8>, Problem> {
+    let page = node.replica.read(|state| -> Vec<Bytes> {
+        state.catalog().entries().iter().skip(from).take(ENTRIES_PER_PAGE).cloned().collect()
+    });
+    Ok(encode(&page.map_err(unavailable)?))
+}
+
+pub(crate) async fn unpublished(State(node): State<Arc<Node>>) -> Result<Vec<u8>, Problem> {
+    let unpublished = node.replica.read(|state| Unpublished {
+        log_size: state.catalog().position().size(),
+        numbers: state.charged_releases().iter().map(|charged| charged.entry().numbers).collect(),
+    });
+    Ok(encode(&unpublished.map_err(unavailable)?))
+}
