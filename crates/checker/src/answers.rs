@@ -46,7 +46,7 @@ pub fn judge<'a>(evidence: &'a Evidence, findings: &mut Findings) -> Vec<Release
                     .any(|place| evidence.uploads[place].saved)
                     .then_some("was reported as not collected, though uploads to it were acknowledged"),
                 Some(Reply::Unaffordable) => Some("was reported unaffordable, though its job scheduled it"),
-                _ => Some("never came"),
+                _ => (!evidence.log_lost).then_some("never came"),
             };
             findings.case_during(span, Check::ReleasesArrive, failure.is_none(), || {
                 format!("\"{}\", {} {}", job.name, terms.slots, failure.unwrap_or_default())

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::{
+    Cohorts,
     answers::Released,
     evidence::Evidence,
     fates::{Fate, is_serial},
@@ -27,14 +28,14 @@ pub struct CohortError {
     pub errors: Option<Vec<i64>>,
 }
 
-/// Returns the errors of the releases that have noise.
+/// Returns the errors of the releases that have noise, and what became of the cohorts of all.
 pub fn judge<'a>(
     evidence: &Evidence,
     released: &'a [Released<'a>],
     fates: &[Fate],
     findings: &mut Findings,
-) -> Vec<Errors<'a>> {
-    let mut all = Vec::new();
+) -> (Vec<Errors<'a>>, Cohorts) {
+    let (mut all, mut seen) = (Vec::new(), Cohorts::default());
     for release in released {
         let rows = &release.numbers.rows;
         let well_formed = rows.is_sorted_by(|(a, _), (b, _)| a < b)
@@ -51,6 +52,8 @@ pub fn judge<'a>(
         rows.iter().for_each(|(cohort, values)| cohorts.entry(*cohort).or_default().1 = Some(values));
         for (cohort, (total, shown)) in &cohorts {
             compare(release, *cohort, total, *shown, findings);
+            seen.released += u64::from(shown.is_some());
+            seen.withheld += u64::from(shown.is_none() && total.least[0] > 0);
         }
         if release.job.budget.is_some() {
             let cohorts =
@@ -58,7 +61,7 @@ pub fn judge<'a>(
             all.push(Errors { release, cohorts: cohorts.collect() });
         }
     }
-    all
+    (all, seen)
 }
 
 fn compare(release: &Released, cohort: u64, total: &Total, shown: Option<&[i64]>, findings: &mut Findings) {

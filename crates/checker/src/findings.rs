@@ -1,5 +1,6 @@
 //! The list of checks, and the score of each.
 
+use crate::Accuracy;
 use crate::{Finding, Judgement, Promise, evidence::Fault};
 
 const MAX_EXAMPLES: usize = 3;
@@ -139,7 +140,7 @@ impl<'a> Findings<'a> {
         self.gaps.push(what);
     }
 
-    pub fn conclude(mut self) -> Judgement {
+    pub fn conclude(mut self, accuracy: Accuracy) -> Judgement {
         let idle =
             ESSENTIAL.iter().map(|check| &self.all[*check as usize]).filter(|found| found.checked == 0);
         self.gaps.extend(idle.map(|found| format!("the run had no case for {}", found.check)));
@@ -156,7 +157,7 @@ impl<'a> Findings<'a> {
             let violations = checks.iter().map(|found| found.violations).sum();
             Promise { promise, says, checked, violations, checks }
         });
-        Judgement { promises: promises.into(), gaps: self.gaps }
+        Judgement { promises: promises.into(), gaps: self.gaps, accuracy }
     }
 }
 

@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::Serialize;
 
+use crate::Accuracy;
+
 /// The verdict on a history. Its `Display` is a table for people.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct Judgement {
@@ -11,6 +13,9 @@ pub struct Judgement {
     pub promises: Vec<Promise>,
     /// Why the history is not evidence enough, if it is not. Any of these fails the run.
     pub gaps: Vec<String>,
+    /// What the releases were worth. It has no part in the verdict.
+    #[serde(skip)]
+    pub accuracy: Accuracy,
 }
 
 /// One promise, and the checks that judge it.

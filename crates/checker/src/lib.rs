@@ -3,6 +3,7 @@
 //! [`history`] is the record of a run, and [`judge`] holds it against the promises. `docs/promises.md` lists the
 //! checks.
 
+mod accuracy;
 mod answers;
 mod budget;
 mod comparison;
@@ -21,6 +22,7 @@ mod totals;
 use std::io;
 
 use crate::{evidence::Evidence, findings::Findings, history::Event, ledger::Ledger};
+pub use accuracy::{Accuracy, Cohorts, ErrorSizes};
 pub use judgement::{Finding, Judgement, Promise};
 
 /// Judges a history against the promises.
@@ -34,7 +36,7 @@ pub fn judge(events: impl Iterator<Item = io::Result<Event>>) -> io::Result<Judg
 
     let released = answers::judge(&evidence, &mut findings);
     let fates = fates::judge(&evidence, &released, &mut findings);
-    let errors = comparison::judge(&evidence, &released, &fates, &mut findings);
+    let (errors, cohorts) = comparison::judge(&evidence, &released, &fates, &mut findings);
     noise::judge(&errors, &mut findings);
     budget::judge(&evidence, &mut findings);
     spending::judge(&evidence, &released, &fates, &mut findings);
@@ -43,5 +45,5 @@ pub fn judge(events: impl Iterator<Item = io::Result<Event>>) -> io::Result<Judg
     if !evidence.ended {
         findings.gap("the history was cut short".into());
     }
-    Ok(findings.conclude())
+    Ok(findings.conclude(Accuracy { cohorts, error: ErrorSizes::of(&errors) }))
 }

@@ -77,6 +77,13 @@ struct Harm {
     behind: bool,
 }
 
+impl FaultReport {
+    /// Whether it left no server that holds the log.
+    pub(crate) fn lost_the_log(&self) -> bool {
+        self.fired_s.is_some() && wipes_every_disk(self.action, self.role)
+    }
+}
+
 impl Faults {
     /// Copies of disks go under `old_disks`.
     pub fn new(world: Arc<World>, cluster: Option<Arc<TestCluster>>, old_disks: PathBuf) -> Self {
@@ -217,7 +224,14 @@ impl Faults {
         report.fired_s = Some(world.timeline.now_s());
         eprintln!("{:6.1} s  {action} {}", world.timeline.now_s(), nodes.join(", "));
         let at_ms = world.recorder.now_ms();
-        world.recorder.record(Event::Fault(history::Fault { at_ms, action, nodes, majority_of_disks_lost }));
+        let every_disk_wiped = wipes_every_disk(fault.action, fault.role);
+        world.recorder.record(Event::Fault(history::Fault {
+            at_ms,
+            action,
+            nodes,
+            majority_of_disks_lost,
+            every_disk_wiped,
+        }));
         if world.drained.is_cancelled() {
             sleep(seconds(fault.for_s).min(LAST_FAULT_LASTS)).await;
         } else {
@@ -312,6 +326,10 @@ impl Faults {
     fn old_disk(&self, number: usize, process: &Process) -> PathBuf {
         self.old_disks.join(number.to_string()).join(&process.node().name)
     }
+}
+
+fn wipes_every_disk(action: Action, role: Role) -> bool {
+    (action, role) == (Action::WipeDisk, Role::All)
 }
 
 /// Everyone who could have the fault's role.

@@ -32,6 +32,8 @@ use crate::{
 const TELL_EVERY: Duration = Duration::from_secs(5);
 /// The wait for the last releases ends when none has come for this long.
 const PATIENCE: Duration = Duration::from_secs(120);
+/// The same, once no server holds the log. None is expected then, but a wrong one would be judged.
+const PATIENCE_WITHOUT_A_LOG: Duration = Duration::from_secs(5);
 const CATCH_UP_WAIT: Duration = Duration::from_secs(30);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
@@ -85,7 +87,9 @@ pub async fn play(
         let undone = try_join_all(playing.into_iter().map(async |fault| fault.await?));
         let sampled = footprint::sample(world, cluster).map(Ok);
         let (reports, footprint, ()) = tokio::try_join!(undone, sampled, drain(world, jobs, cluster, &busy))?;
-        await_releases(world, &analysts).await;
+        let patience =
+            if reports.iter().any(FaultReport::lost_the_log) { PATIENCE_WITHOUT_A_LOG } else { PATIENCE };
+        await_releases(world, &analysts, patience).await;
         anyhow::Ok((reports, footprint))
     };
     let (faults, footprint) = tokio::select! {
@@ -141,20 +145,20 @@ async fn drain(
     cluster.map_or(Ok(()), |cluster| cluster.set_clock(&world.timeline.jump_past(jobs.end())))
 }
 
-async fn await_releases(world: &World, analysts: &Analysts) {
+async fn await_releases(world: &World, analysts: &Analysts, patience: Duration) {
     // A cluster that is not ours jumps only when the whole drain has passed.
     let drained = world.timeline.at(world.workload.duration_s() + world.workload.drain_s);
-    let (mut known, mut deadline) = (0, drained.max(Instant::now()) + PATIENCE);
+    let (mut known, mut deadline) = (0, drained.max(Instant::now()) + patience);
     loop {
         let (settled, all) = analysts.progress();
         if settled == all {
             break;
         }
         if settled > known {
-            (known, deadline) = (settled, deadline.max(Instant::now() + PATIENCE));
+            (known, deadline) = (settled, deadline.max(Instant::now() + patience));
         }
         if Instant::now() > deadline {
-            eprintln!("giving up on {} releases: none has come for {} s", all - settled, PATIENCE.as_secs());
+            eprintln!("giving up on {} releases: none has come for {} s", all - settled, patience.as_secs());
             break;
         }
         sleep(LOOK_EVERY).await;

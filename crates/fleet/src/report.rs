@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt};
 
 use anyhow::{Result, ensure};
-use checker::Judgement;
+use checker::{Accuracy, Cohorts, ErrorSizes, Judgement};
 use serde::Serialize;
 
 use crate::{
@@ -16,7 +16,7 @@ use crate::{
 /// The outcome of a run. `docs/workloads.md` explains each figure.
 #[derive(Serialize)]
 pub struct Report {
-    /// The judge's verdict.
+    /// The judge found no promise broken, and no node ended without being told to.
     pub ok: bool,
     /// Of all the phases.
     #[serde(flatten)]
@@ -49,6 +49,9 @@ pub struct Report {
     pub simulator_lag_ms: Spread,
     /// Scheduled releases, by how they stood at the end.
     pub releases: Counts,
+    /// The cohorts that they released and withheld, and the error in their numbers.
+    #[serde(flatten)]
+    pub accuracy: Accuracy,
     /// Polls of the ledger, by outcome.
     pub polls: Counts,
     /// Loads of a published model, by outcome.
@@ -63,7 +66,7 @@ pub struct Report {
     pub skipped_jobs: Vec<String>,
     /// The judgement in short.
     pub promises: BTreeMap<&'static str, Tally>,
-    /// In full, with the releases' errors and the cohorts released and withheld.
+    /// In full.
     pub judgement: Judgement,
 }
 
@@ -150,6 +153,17 @@ impl fmt::Display for Report {
         line("simulator lag", self.simulator_lag_ms.to_string())?;
         line("releases", list(&self.releases))?;
         line("release delay", self.release_delay_ms.to_string())?;
+        let Cohorts { released, withheld } = self.accuracy.cohorts;
+        line("cohorts", format!("{released} released, {withheld} withheld"))?;
+        let ErrorSizes { numbers, mean_absolute, root_mean_square, max } = self.accuracy.error;
+        if numbers > 0 {
+            line(
+                "error",
+                format!(
+                    "mean {mean_absolute:.1}, rms {root_mean_square:.1}, max {max} in {numbers} noisy numbers"
+                ),
+            )?;
+        }
         line("traffic", format!("{:.0} bytes per check-in", self.bytes_per_checkin))?;
         if let Some(cpu) = self.server_cpu_us_per_checkin {
             line(
@@ -170,7 +184,11 @@ impl fmt::Display for Report {
         self.faults.iter().try_for_each(|fault| line("fault", fault.to_string()))?;
         self.unexpected_exits.iter().try_for_each(|exit| line("unexpected exit", exit.clone()))?;
         self.skipped_jobs.iter().try_for_each(|job| line("skipped", job.clone()))?;
-        write!(f, "\n{}", self.judgement)
+        write!(f, "\n{}", self.judgement)?;
+        if !self.unexpected_exits.is_empty() {
+            write!(f, "\nThe run fails, since a node ended without being told to.")?;
+        }
+        Ok(())
     }
 }
 

@@ -90,9 +90,7 @@ pub async fn run(workload: Workload, options: Options) -> Result<Report> {
         outcome = run_in(&folder, workload, jobs, first, &options) => outcome,
         _ = host::shutdown_signal() => Err(anyhow!("the run was interrupted")),
     };
-    let passed = outcome
-        .as_ref()
-        .is_ok_and(|report| report.ok && report.unexpected_exits.is_empty() && report.unhealed.is_none());
+    let passed = outcome.as_ref().is_ok_and(|report| report.ok && report.unhealed.is_none());
     if passed && options.keep.is_none() {
         fs::remove_dir_all(&folder).with_context(|| format!("cannot remove {}", folder.display()))?;
     } else {
@@ -223,7 +221,7 @@ fn report(
     let groups: BTreeSet<_> = world.mirror.borrow().catalog.keys().map(|key| key.group).collect();
     let gaps = meter.receipts.gaps(groups.into_iter(), world.workload.duration_s());
     Report {
-        ok: judgement.ok(),
+        ok: judgement.ok() && played.unexpected_exits.is_empty(),
         check_ins: (&total).into(),
         phases: meter.phases.iter().map(Into::into).collect(),
         failed_attempts: meter.failed_attempts.clone(),
@@ -243,6 +241,7 @@ fn report(
         peak_rss_mb,
         simulator_lag_ms: meter.lag.spread(),
         releases: played.releases,
+        accuracy: judgement.accuracy.clone(),
         polls: meter.polls.clone(),
         models: meter.models.clone(),
         hostile: meter.attacks.clone(),

@@ -96,6 +96,34 @@ fn a_release_may_be_lost_only_after_a_majority_of_disks() {
 }
 
 #[test]
+fn a_release_may_never_come_only_if_every_disk_of_every_server_was_wiped() {
+    let wipe = |run: &mut Run, everything| {
+        run.fault(500, "wipe-disk", true);
+        find!(run, Fault, |it| it.majority_of_disks_lost).every_disk_wiped = everything;
+        run.answer(SERIAL, 0, &Reply::Pending);
+    };
+    allowed(|run| wipe(run, true));
+    caught(&["releases-arrive"], |run| wipe(run, false));
+    caught(&["exact-totals"], |run| {
+        wipe(run, true);
+        run.rows(EXACT, 0)[50].1[0] -= 2;
+    });
+}
+
+#[test]
+fn the_cohorts_and_their_errors_are_summed_up() {
+    let mut run = Run::clean();
+    let before = run.judge().accuracy;
+    assert!(before.cohorts.withheld > 0 && before.error.mean_absolute > 0.0, "{before:?}");
+    run.rows(EXACT, 0).remove(50);
+    run.rows(NOISY, 0)[50].1[0] += 1_000_000;
+    let after = run.judge().accuracy;
+    assert_eq!(after.cohorts.released, before.cohorts.released - 1);
+    assert_eq!(after.cohorts.withheld, before.cohorts.withheld + 1);
+    assert!(after.error.max > 900_000 && before.error.max < 1000);
+}
+
+#[test]
 fn totals_must_be_right() {
     caught(&["exact-totals"], |run| run.rows(EXACT, 1)[7].1[0] -= 1);
     caught(&["exact-totals"], |run| run.rows(EXACT, 0)[55].1[1] += 297);

@@ -146,7 +146,13 @@ impl Run {
     }
 
     pub fn fault(&mut self, at_ms: u64, action: &str, majority_of_disks_lost: bool) {
-        self.add(Event::Fault(Fault { at_ms, action: action.into(), nodes: vec![], majority_of_disks_lost }));
+        self.add(Event::Fault(Fault {
+            at_ms,
+            action: action.into(),
+            nodes: vec![],
+            majority_of_disks_lost,
+            every_disk_wiped: false,
+        }));
     }
 
     pub fn rows(&mut self, job: u32, window: usize) -> &mut Vec<(u64, Vec<i64>)> {

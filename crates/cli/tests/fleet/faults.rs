@@ -95,3 +95,22 @@ fn a_rollback_of_every_disk_with_no_close_in_between_is_reported_as_a_loss() {
     assert_eq!(sizes(&run), [3]);
     assert!(run.count("/releases/lost") > 0 && run.count("/releases/released") > 0);
 }
+
+#[test]
+fn a_ledger_whose_disks_are_all_old_or_empty_refills_itself_and_carries_on() {
+    for action in ["restore-old-disk", "wipe-disk"] {
+        let fault = format!(
+            r#"{{ at_s = 10, action = "{action}", role = "ledger", count = 3, for_s = 1, age_s = 7 }}"#
+        );
+        let run = run(&fault, "--fronts 2");
+        assert!(lost_a_majority(&run));
+        assert!(run.count("/releases/released") > run.count("/releases/lost"));
+        assert!(run.count("/cohorts/released") > 0 && run.count("/error/numbers") > 0);
+    }
+}
+
+#[test]
+fn with_every_disk_of_every_server_wiped_releases_are_refused_and_none_is_wrong() {
+    let run = run(r#"{ at_s = 10, action = "wipe-disk", role = "all", for_s = 1 }"#, "");
+    assert!(run.count("/releases/pending") > 0);
+}
