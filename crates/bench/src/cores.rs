@@ -1,7 +1,11 @@
 //! Keeping servers and phones out of each other's way.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+const NAP: Duration = Duration::from_micros(200);
 
 /// This process's cores, split in two.
 #[derive(Clone, Debug)]
@@ -51,6 +55,19 @@ pub(crate) fn run_on<T: Send + 'static>(
         let _ = done.send(run());
     });
     async { outcome.await? }
+}
+
+/// From now on the calling runtime looks at its sockets between short naps, and never sleeps on them.
+///
+/// Over loopback, whoever writes to a socket pays to wake the core that sleeps on it, and in a virtual machine that
+/// can cost more than the request. A real server does not pay to wake its callers, so ours should not, nor the floor's.
+pub(crate) fn never_wait_to_be_woken() {
+    tokio::task::spawn_local(async {
+        loop {
+            std::thread::sleep(NAP);
+            tokio::task::yield_now().await;
+        }
+    });
 }
 
 /// The CPU time that the calling thread has used, in microseconds.

@@ -30,7 +30,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::{
     Mode, Scenario,
-    cores::{run_on, thread_cpu_us},
+    cores::{never_wait_to_be_woken, run_on, thread_cpu_us},
     returning::Sizes,
     stage::Stage,
 };
@@ -65,6 +65,7 @@ pub(crate) async fn floor_us(stage: &Stage, scenario: &Scenario, sizes: Sizes) -
         let (dialer, address, count) =
             (Dialer::new(&client_tls), address.clone(), CALLERS.div_ceil(scenario.cores.phones.len()));
         run_on(*core, async move || {
+            never_wait_to_be_woken();
             try_join_all((0..count).map(|_| call(&dialer, &address, mode, sizes, end))).await
         })
     });

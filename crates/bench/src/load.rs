@@ -23,7 +23,7 @@ use transport::StatusCode;
 
 use crate::{
     Mode,
-    cores::thread_cpu_us,
+    cores::{never_wait_to_be_woken, thread_cpu_us},
     tally::Tally,
     traffic::{Sealed, Traffic},
 };
@@ -95,6 +95,7 @@ impl Load {
 impl Ready {
     /// Offers `rate` check-ins a second for `seconds` from `start`, and waits for the last to end.
     pub async fn offer(self: Rc<Self>, start: Instant, rate: f64, seconds: f64) -> Results {
+        never_wait_to_be_woken();
         let (cpu_before, mut check_ins) = (thread_cpu_us(), JoinSet::new());
         let gap = || -(1.0 - rand::random::<f64>()).ln() / rate;
         for at in std::iter::successors(Some(gap()), |at| Some(at + gap())).take_while(|at| *at < seconds) {
