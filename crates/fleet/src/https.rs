@@ -125,7 +125,7 @@ impl Dialer {
         address: &str,
     ) -> io::Result<impl AsyncRead + AsyncWrite + Send + Unpin + use<>> {
         let _permit = SOCKETS.acquire().await.map_err(io::Error::other)?;
-        let socket = TcpStream::connect(address).await?;
+        let socket = crate::ports::connect(address).await?;
         let (local, peer) = (socket.local_addr()?, socket.peer_addr()?);
         // A closed local port, dialled often enough, ends up connected to itself and cannot be listened on.
         // Elsewhere, ports left in TIME-WAIT are not reused, and would run out within seconds.

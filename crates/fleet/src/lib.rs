@@ -23,6 +23,7 @@ mod meter;
 mod mirror;
 mod play;
 pub mod population;
+mod ports;
 mod prepare;
 mod publish;
 mod recorder;
