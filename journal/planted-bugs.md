@@ -24,6 +24,9 @@ through it: the head and checkpoints are written and renamed by other calls, and
   else, and the disk takes 25 ms to sync so that a cut finds a write under way.
 - We expected redrawn noise to show in a calm run with many releases. None of 81 was drawn twice: the leader sees its
   charge before its next pass. It takes a ledger that stalls between the draft and the charge.
+- With that stall, **the bug found a blind spot in the checker**. The ledger held two entries for each of 13 releases, and
+  `charged-once` said "ok", because it looked only at releases that were served. These never were: the second draw had
+  displaced the one that was charged. (The run did fail, on `releases-arrive`.) The check now covers every logged range.
 - A fork signed by the log alone never reaches the phone's consistency check, since the witness quorum stops it first.
   So that bug became two: one that old checkpoints expose, and one that only the phone's own test does.
 

@@ -34,8 +34,17 @@ pub fn judge(evidence: &Evidence, released: &[Released], fates: &[Fate], finding
             _ => {}
         }
     }
+    // A group that lost a majority of its disks may forget a draw. It is the ledger that stops the second.
+    let once = |all: &[Charge]| all.len() == 1 || evidence.majority_lost_ms.is_some();
+    let served: BTreeSet<_> = released.iter().map(|release| (&release.job.id, release.terms.slots)).collect();
     for job in evidence.jobs.values() {
         let logged = charges.get(job.id.as_str()).into_iter().flatten();
+        // A second draw tends to displace the one that was charged, so that neither is served.
+        for (slots, all) in logged.clone().filter(|(slots, _)| !served.contains(&(&job.id, **slots))) {
+            findings.case(Check::ChargedOnce, once(all), || {
+                format!("\"{}\", slots {}..{} has {} entries", job.name, slots.start, slots.end, all.len())
+            });
+        }
         shares_fit(job, "logged", logged.map(|(slots, all)| (*slots, all[0].share)), findings);
         shares_fit(job, "scheduled", job.releases.iter().map(|terms| (terms.slots, terms.share)), findings);
     }
@@ -48,10 +57,9 @@ pub fn judge(evidence: &Evidence, released: &[Released], fates: &[Fate], finding
             format!("{release}: the ledger's first entry for it is missing, or is for other numbers or another share")
         });
         let (Some(all), Some(first)) = (all, first) else { continue };
-        // A group that lost a majority of its disks may forget a draw. It is the ledger that stops the second.
-        let once = all.len() == 1 || evidence.majority_lost_ms.is_some();
-        findings
-            .case_during(span, Check::ChargedOnce, once, || format!("{release} has {} entries", all.len()));
+        findings.case_during(span, Check::ChargedOnce, once(all), || {
+            format!("{release} has {} entries", all.len())
+        });
 
         let counted = evidence.uploads_to(job, terms.slots).filter(|place| fates[*place] == Fate::Counts);
         let mut used = BTreeSet::new();

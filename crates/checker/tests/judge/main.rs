@@ -164,6 +164,10 @@ fn numbers_must_be_paid_for_in_the_ledger() {
     });
     caught(&["charged-once"], |run| run.log(release_entry(NOISY, WINDOWS[0], 99)));
     caught(&["shares-fit"], |run| run.log(release_entry(NOISY, day, 99)));
+    caught(&["charged-once", "releases-arrive"], |run| {
+        run.log(release_entry(NOISY, WINDOWS[0], 99));
+        run.answer(NOISY, 0, &Reply::Lost);
+    });
     caught(&["closed-before-release"], |run| {
         let close = &mut find!(run, Entry, |it| matches!(it.logged, Logged::Close { .. })).logged;
         let late = std::mem::replace(close, Logged::Malformed);
