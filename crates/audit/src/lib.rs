@@ -5,7 +5,6 @@
 //! `docs/auditing.md` lists each check.
 
 mod auditor;
-mod budget;
 mod evidence;
 mod finding;
 mod memory;
@@ -14,9 +13,9 @@ mod source;
 mod tiles;
 
 pub use auditor::Auditor;
-pub use budget::{DailyLoss, Spending, spending};
 pub use evidence::proves_fork;
 pub use finding::{Error, Fault, Finding};
 pub use memory::Memory;
 pub use report::{JobAccount, Report};
 pub use source::Source;
+pub use spending::{DailyLoss, Spending};

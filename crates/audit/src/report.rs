@@ -6,7 +6,9 @@ use protocol::{Build, Catalog, CheckedJob, Hash, LoggedJob, Model, Slot, Slots};
 use serde::Serialize;
 use tlog::Witnessed;
 
-use crate::{DailyLoss, Finding, Spending, budget::daily_loss, spending};
+use spending::{DailyLoss, Spending, daily_loss, spending};
+
+use crate::Finding;
 
 /// The result of auditing a log that is whole, witnessed and consistent with the last one seen.
 #[derive(Clone, Debug, Serialize)]

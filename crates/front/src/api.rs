@@ -25,9 +25,9 @@ use protocol::{Hash, Job, Slots, Value};
 use serde::{Deserialize, Serialize};
 
 pub use crate::engineers::report::label;
-pub use audit::Spending;
 pub use client::{Client, Error, tls_client};
 pub use lists::move_long_lists_out;
+pub use spending::Spending;
 pub use tokens::{Role, TokenGrant};
 
 /// The deployment's clock, as one front knows it.

@@ -105,7 +105,7 @@ fn summary(catalog: &Catalog, logged: &LoggedJob) -> JobSummary {
         },
         releases_scheduled: job.schedule().len(),
         releases_charged: logged.releases.len(),
-        spending: audit::spending(job, logged.releases.values().map(|entry| (entry.slots, entry.share))),
+        spending: spending::spending(job, logged.releases.values().map(|entry| (entry.slots, entry.share))),
     }
 }
 

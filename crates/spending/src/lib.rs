@@ -1,4 +1,7 @@
 //! What jobs have spent, and what they can cost a phone. No I/O.
+//!
+//! These figures are for people: fronts show them to engineers, and auditors work them out for themselves. No
+//! promise rests on them, since `privacy::Accountant` decides what may be released.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -55,7 +58,7 @@ pub fn spending(job: &CheckedJob, charged: impl Iterator<Item = (Slots, Fraction
 
 /// The cost of the costliest upload during `slots`. A phone uploads once a day, and each of a job's days costs an
 /// equal part of its budget. Every logged job counts, offered or not, since one entry more would offer it.
-pub(crate) fn daily_loss(jobs: &[&CheckedJob], slots: Slots) -> DailyLoss {
+pub fn daily_loss(jobs: &[&CheckedJob], slots: Slots) -> DailyLoss {
     let at = |slot: Slot| {
         let mut loss = DailyLoss::default();
         for job in jobs.iter().filter(|job| job.slots.contains(slot)) {
