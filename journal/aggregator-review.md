@@ -23,4 +23,5 @@ entries arrived, although time alone, or a late piece of an old draft, can make 
 Each of 21 defences was then taken out in turn, and at least one test failed each time.
 
 **Left open.** A partial over 1 GiB, or a release over the 64 MiB of a blob, is retried for ever; only a sparse job at
-the scale of the whole fleet gets there. The host may have a group mint any number of keys.
+the scale of the whole fleet gets there. The host may have a group mint any number of keys. Both were
+closed later: see `bounds.md`.

@@ -27,7 +27,11 @@ impl Draft {
             sum.absorb(&Totals::from_padded_bytes(job, partial)?);
         }
         // Nothing may fail from here on: the host would see that it had.
-        let (totals, mut noise, salt) = (sum.totals(), Noise::from_seed(*random()), Hash(*random()));
+        let totals = sum.totals();
+        if job.room_in(release).is_some_and(|room| totals.uploads() > room) {
+            return Ok(Self::padded(job, release, Release::TOO_LARGE, Release::TOO_LARGE.len()));
+        }
+        let (mut noise, salt) = (Noise::from_seed(*random()), Hash(*random()));
         let noisy =
             |(cohort, exact)| Some(Row { cohort, values: release.calibration.release(exact, &mut noise)? });
         let mut rows: Vec<Row> = totals.cohorts().filter_map(noisy).collect();
@@ -37,17 +41,20 @@ impl Draft {
 
         // A cohort needs `gate` uploads, and an upload names only so many cohorts.
         let most_rows = job.cohorts().min(totals.most_cells() / release.calibration.gate.max(1));
-        let size = LENGTH_BYTES + Release::max_bytes(most_rows as usize, job.columns());
-        let mut padded = Zeroizing::new(vec![0; size]);
+        Ok(Self::padded(job, release, &numbers, Release::max_bytes(most_rows as usize, job.columns())))
+    }
+
+    fn padded(job: &CheckedJob, release: &Scheduled<'_>, numbers: &[u8], size: usize) -> Self {
+        let mut padded = Zeroizing::new(vec![0; LENGTH_BYTES + size]);
         padded[..LENGTH_BYTES].copy_from_slice(&(numbers.len() as u64).to_le_bytes());
-        padded[LENGTH_BYTES..][..numbers.len()].copy_from_slice(&numbers);
+        padded[LENGTH_BYTES..][..numbers.len()].copy_from_slice(numbers);
         let entry = ReleaseEntry {
             job: job.id(),
             slots: release.slots,
             share: release.share,
-            numbers: Hash::of(&numbers),
+            numbers: Hash::of(numbers),
         };
-        Ok(Self { entry, padded: Bytes::from_owner(padded) })
+        Self { entry, padded: Bytes::from_owner(padded) }
     }
 
     /// The draft in order, at most `size` bytes at a time.

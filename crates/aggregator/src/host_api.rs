@@ -19,12 +19,12 @@ use protocol::{
 };
 use replica::Unavailable;
 use serde::{Serialize, de::DeserializeOwned};
-use transport::{Problem, read_body};
+use transport::{Problem, StatusCode, read_body};
 
 use crate::{
     bookmarks, ledger_copy,
     node::{Node, random},
-    state::{Command, Secret},
+    state::{Command, MAX_MINTS_PER_DAY, Secret},
 };
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -64,6 +64,10 @@ async fn key(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Probl
     let held =
         || node.replica.read(|state| state.key_for(node.group, &request).cloned()).map_err(unavailable);
     if held()?.is_none() {
+        if node.replica.read(|state| state.minted_today()).map_err(unavailable)? >= MAX_MINTS_PER_DAY {
+            let detail = format!("this group has made {MAX_MINTS_PER_DAY} keys today; ask again tomorrow");
+            return Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, "too_many_keys", detail));
+        }
         // Commit point. A key is shown to nobody until a majority holds its secret.
         let mint =
             Command::Mint { group: node.group, request: request.clone(), secret: Secret::from(*random()) };

@@ -26,8 +26,8 @@ pub type Fatal = Box<dyn Error + Send + Sync>;
 /// Why a background step must be tried again. Its text never depends on counts.
 pub(crate) type Setback = Box<dyn Error + Send + Sync>;
 
-/// The largest partial that is accepted from another group.
-const MAX_PARTIAL_BYTES: usize = 1 << 30;
+/// The largest partial that is accepted from another group: its counts, and a short head.
+const MAX_PARTIAL_BYTES: usize = protocol::MAX_COUNTS_BYTES + 1024;
 
 /// One running replica.
 pub(crate) struct Node {

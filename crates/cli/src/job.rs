@@ -84,7 +84,9 @@ async fn create(path: &Path, dry_run: bool, target: &Target) -> Result<()> {
         show(&client.job(twin.id).await?);
         return Ok(());
     }
-    check_phones_would_answer(&job, &others, &client, &target.folder.open()?.trust()?).await?;
+    let trust = target.folder.open()?.trust()?;
+    check_phones_would_answer(&job, &others, &client, &trust).await?;
+    warn_of_little_room(job.clone(), &trust)?;
     if dry_run {
         show_terms(&job);
         say!("\nPhones would answer this job. It was not logged.");
@@ -130,6 +132,21 @@ async fn list(client: &Client) -> Result<()> {
     };
     let heading = ["ID", "NAME", "STATE", "STARTS (UTC)", "LASTS", "RELEASES", "EPSILON SPENT"];
     say!("{}", table(heading, jobs.iter().map(row)));
+    Ok(())
+}
+
+/// Only the engineer knows how many phones to expect.
+fn warn_of_little_room(mut job: Job, trust: &Trust) -> Result<()> {
+    move_long_lists_out(&mut job);
+    let job = job.check(trust)?;
+    if let Some(room) = job.schedule().iter().filter_map(|release| job.room_in(release)).min() {
+        say!(
+            "With so many cohorts, a release has room for {room} uploads, counting those with nothing to say."
+        );
+        say!(
+            "One that gets more is reported as too large. For more room, lower `max_cohorts` or use fewer cohorts.\n"
+        );
+    }
     Ok(())
 }
 

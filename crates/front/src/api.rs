@@ -122,6 +122,8 @@ pub enum ReleaseStanding {
     NotCollected,
     /// Entries that the schedule did not call for have used up its share of the budget.
     Unaffordable,
+    /// It had more uploads than a job with so many cohorts has room for, so it will never be released.
+    TooLarge,
 }
 
 impl ReleaseStanding {
@@ -134,6 +136,7 @@ impl ReleaseStanding {
             Self::Lost => "lost",
             Self::NotCollected => "not_collected",
             Self::Unaffordable => "unaffordable",
+            Self::TooLarge => "too_large",
         }
     }
 
@@ -150,6 +153,9 @@ impl ReleaseStanding {
                 "phones were never offered the job in those hours, so there is nothing to release"
             }
             Self::Unaffordable => "entries outside the job's schedule have used up its share of the budget",
+            Self::TooLarge => {
+                "it had more uploads than the job has room for; make a job with fewer cohorts or shorter releases"
+            }
         }
     }
 

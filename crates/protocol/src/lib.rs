@@ -33,7 +33,7 @@ pub use job::{CheckedJob, Condition, Counter, Dimension, Domain, Job, JobError, 
 pub use key::{CheckedKey, GroupId, Key, KeyError, KeyTerms};
 pub use offer::{CheckedOffer, Offer, OfferError};
 pub use record::{Cell, Layout, MAX_RECORD_BYTES};
-pub use release::{Release, Row};
+pub use release::{MAX_COUNTS_BYTES, MAX_RELEASE_BYTES, Release, Row};
 pub use schedule::{ReleaseKind, Scheduled};
 pub use standing::{Standing, coordinator};
 pub use time::{Day, GRACE_SECONDS, Slot, Slots};

@@ -3,7 +3,12 @@
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
-use crate::Slots;
+use crate::{CheckedJob, ReleaseEntry, Scheduled, Slots};
+
+/// The largest encoded [`Release`].
+pub const MAX_RELEASE_BYTES: usize = 64 << 20;
+/// The most that a job's exact counts for one release may take, padding included.
+pub const MAX_COUNTS_BYTES: usize = 1 << 30;
 
 /// One job's noisy totals over a range of slots. Its encoding is the blob that its
 /// [`ReleaseEntry`](crate::ReleaseEntry) names.
@@ -29,9 +34,40 @@ pub struct Row {
 }
 
 impl Release {
+    /// Stands in for the encoding of a release that had more uploads than [`CheckedJob::room_in`] it.
+    pub const TOO_LARGE: &[u8] = b"tally release too large v1\n";
+
     /// No release with at most `rows` rows of `columns` values encodes to more than this.
     pub fn max_bytes(rows: usize, columns: usize) -> usize {
         const INTEGER: usize = 10;
         2 * size_of::<Hash>() + 3 * INTEGER + rows * (1 + (1 + columns) * INTEGER)
+    }
+}
+
+impl ReleaseEntry {
+    /// Whether it names [`Release::TOO_LARGE`], and so there will never be any numbers.
+    pub fn is_too_large(&self) -> bool {
+        self.numbers == Hash::of(Release::TOO_LARGE)
+    }
+}
+
+/// Sizes are worked out as if every upload named new cohorts. How many they really name is private (P7).
+impl CheckedJob {
+    /// The most uploads whose counts fit in [`MAX_COUNTS_BYTES`], or `None` if any number of them do.
+    pub fn room_in_counts(&self) -> Option<u64> {
+        self.room(MAX_COUNTS_BYTES / ((1 + self.columns()) * size_of::<u64>()), 1)
+    }
+
+    /// The most uploads that `release` can cover, or `None` if there is no limit.
+    pub fn room_in(&self, release: &Scheduled<'_>) -> Option<u64> {
+        let bytes = |rows| Release::max_bytes(rows, self.columns());
+        let rows = (MAX_RELEASE_BYTES - bytes(0)) / (bytes(1) - bytes(0));
+        [self.room(rows, release.calibration.gate.max(1)), self.room_in_counts()].into_iter().flatten().min()
+    }
+
+    /// The most uploads that cannot fill more than `rows`, if a cohort gets a row once `gate` of them name it.
+    fn room(&self, rows: usize, gate: u64) -> Option<u64> {
+        let rows = rows as u64;
+        (self.cohorts() > rows).then(|| rows.saturating_mul(gate) / u64::from(self.max_cohorts))
     }
 }

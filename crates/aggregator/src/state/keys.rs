@@ -4,13 +4,17 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use protocol::{
-    Closing, GroupId, Hash, Header, KeyTerms, SecretKey, Slot, Slots, UploadId, Verdict,
+    Closing, Day, GroupId, Hash, Header, KeyTerms, SecretKey, Slot, Slots, UploadId, Verdict,
     service::{KeyRequest, Outcome},
 };
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::{Counts, State, ids::IdSet};
+
+/// A group needs one key a day, and one more for each change of readers. Each leaves a trace for good, so the
+/// host may not have any number of them.
+pub(crate) const MAX_MINTS_PER_DAY: u32 = 64;
 
 pub(super) struct HeldKey {
     pub terms: KeyTerms,
@@ -62,8 +66,18 @@ impl State {
         self.keys.values().flat_map(|key| key.ids.values()).map(IdSet::len).sum()
     }
 
+    /// How many keys have been made today, by witnessed time.
+    pub fn minted_today(&self) -> u32 {
+        self.minted.filter(|(day, _)| *day == self.today()).map_or(0, |(_, count)| count)
+    }
+
+    fn today(&self) -> Day {
+        Slot::at(self.catalog.position().time()).day()
+    }
+
     pub(super) fn mint(&mut self, group: GroupId, request: KeyRequest, secret: Secret) {
-        if self.key_for(group, &request).is_none() {
+        if self.key_for(group, &request).is_none() && self.minted_today() < MAX_MINTS_PER_DAY {
+            self.minted = Some((self.today(), self.minted_today() + 1));
             let public = secret.key().public();
             let terms = KeyTerms { public, group, slots: request.slots, readers: request.readers };
             self.keys.entry(public).or_insert(HeldKey::new(terms, Some(secret), BTreeMap::new()));

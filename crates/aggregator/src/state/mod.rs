@@ -17,7 +17,8 @@ use std::{collections::BTreeMap, error::Error, sync::Arc};
 
 use bytes::Bytes;
 use protocol::{
-    Advance, Catalog, Entry, GroupId, Hash, PublicKey, ReleaseEntry, Slot, Slots, Trust, Verdict, decode,
+    Advance, Catalog, Day, Entry, GroupId, Hash, PublicKey, ReleaseEntry, Slot, Slots, Trust, Verdict,
+    decode,
     service::{Bookmark, KeyRequest},
 };
 use replica::{Part, StateMachine};
@@ -25,7 +26,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
     counts::{Counts, Totals},
-    keys::{Records, Secret},
+    keys::{MAX_MINTS_PER_DAY, Records, Secret},
     releases::{Charged, Due, PartialName, Piece, Withheld},
 };
 use self::{history::History, keys::HeldKey, releases::HeldDraft};
@@ -33,6 +34,8 @@ use self::{history::History, keys::HeldKey, releases::HeldDraft};
 pub(crate) struct State {
     catalog: Catalog,
     keys: BTreeMap<PublicKey, HeldKey>,
+    /// The last day on which a key was made, and how many were.
+    minted: Option<(Day, u32)>,
     /// By job and range.
     drafts: BTreeMap<(Hash, Slots), HeldDraft>,
     /// Acknowledged uploads may be missing, and the slots that they were in have not been marked yet.
@@ -52,7 +55,7 @@ pub(crate) enum Command {
     Count(Vec<Records>),
     /// Takes in news from the ledger.
     Follow(Advance),
-    /// Makes a key from `secret`, unless one that answers `request` is held.
+    /// Makes a key from `secret`, unless one that answers `request` is held or today's are all made.
     Mint { group: GroupId, request: KeyRequest, secret: Secret },
     /// Freezes every open slot before `before`, and drops its ids.
     Close { before: Slot, mark: Hash },
@@ -108,6 +111,7 @@ impl StateMachine for State {
         Self {
             catalog,
             keys: BTreeMap::new(),
+            minted: None,
             drafts: BTreeMap::new(),
             in_doubt: false,
             history: History::default(),

@@ -142,6 +142,7 @@ impl Shared {
 /// A charged release's entry, or else why there are no numbers.
 fn charged(standing: Standing) -> Result<ReleaseEntry, ReleaseStanding> {
     match standing {
+        Standing::Charged(entry) if entry.is_too_large() => Err(ReleaseStanding::TooLarge),
         Standing::Charged(entry) => Ok(entry),
         Standing::Open => Err(ReleaseStanding::Open),
         Standing::Ready(_) => Err(ReleaseStanding::Pending),

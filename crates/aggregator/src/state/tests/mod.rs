@@ -3,6 +3,7 @@
 
 mod accidents;
 mod attacks;
+mod bounds;
 mod counting;
 mod group;
 mod leaks;
