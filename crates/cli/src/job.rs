@@ -105,11 +105,11 @@ async fn check_phones_would_answer(
 ) -> Result<()> {
     let mut checked = Vec::new();
     for other in others {
-        checked.push(client.job(other.id).await?.job.check(trust)?);
+        checked.push(client.job(other.id).await?.job);
     }
     let mut job = job.clone();
     move_long_lists_out(&mut job);
-    Limits::default().would_accept(&job.check(trust)?, &checked).context("phones would refuse this job")
+    Limits::default().would_accept(&*job.check(trust)?, &checked).context("phones would refuse this job")
 }
 
 async fn list(client: &Client) -> Result<()> {

@@ -5,22 +5,24 @@ use std::cmp::Reverse;
 use protocol::{Cell, CheckedJob, Condition, Domain, Rows, Value};
 use zeroize::Zeroizing;
 
-use crate::{Action, Columns, Limits, known::Known, reading::Verified, state::State};
+use crate::{Action, Columns, Limits, WARNINGS_SEEN, known::Known, reading::Verified, state::State};
 
 /// One thing that a job may count.
 struct Row<'a> {
     columns: &'a Columns,
-    action: Option<Value>,
+    /// The one column that the library fills in, and the app cannot.
+    own: (&'static str, Value),
 }
 
 /// The record for all the offer's jobs. Those that run in the slot draw on the day's allowance in the offer's
 /// order, whether or not the phone has anything to tell them; the rest get empty sections.
 pub(crate) fn record(verified: &Verified, state: &State, limits: &Limits) -> Zeroizing<Vec<u8>> {
-    let check_in = [Row { columns: &state.columns, action: None }];
+    let seen = Value::Integer(state.warnings.len() as i64);
+    let check_in = [Row { columns: &state.columns, own: (WARNINGS_SEEN, seen) }];
     let warnings: Vec<_> = (state.warnings.iter())
         .map(|(_, warning)| Row {
             columns: &warning.columns,
-            action: Some(Value::Name(warning.action.name().into())),
+            own: (Action::COLUMN, Value::Name(warning.action.name().into())),
         })
         .collect();
     let mut allowance = limits.allowance();
@@ -60,7 +62,7 @@ fn cells(job: &CheckedJob, rows: &[Row<'_>], known: &Known) -> Vec<Cell> {
 
 impl Row<'_> {
     fn get(&self, column: &str) -> Option<&Value> {
-        if column == Action::COLUMN { self.action.as_ref() } else { self.columns.get(column) }
+        if column == self.own.0 { Some(&self.own.1) } else { self.columns.get(column) }
     }
 
     fn meets(&self, filter: &[Condition]) -> bool {

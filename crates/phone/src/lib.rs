@@ -53,7 +53,7 @@ pub use protocol::{Value, Verdict};
 pub use refusal::{Advice, Refusal};
 pub use request::{Request, Response};
 pub use storage::{File, MemoryStorage, Storage, StorageError};
-pub use warning::{Action, Columns, MAX_COLUMNS_BYTES, MAX_WARNINGS, Warning, WarningId};
+pub use warning::{Action, Columns, MAX_COLUMNS_BYTES, MAX_WARNINGS, WARNINGS_SEEN, Warning, WarningId};
 
 fn random<const N: usize>() -> zeroize::Zeroizing<[u8; N]> {
     let mut bytes = zeroize::Zeroizing::new([0; N]);

@@ -1,6 +1,6 @@
 //! The phone's own limits. The operator can log any job; these decide which get an answer.
 
-use protocol::{CheckedJob, Slot};
+use protocol::{Job, Slot};
 
 /// What a phone will agree to. A job that exceeds them gets an empty section, which looks like any other.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -95,12 +95,12 @@ impl Limits {
     /// its sake, in whatever order an offer lists them.
     pub fn would_accept<'a>(
         &self,
-        job: &CheckedJob,
-        others: impl IntoIterator<Item = &'a CheckedJob>,
+        job: &Job,
+        others: impl IntoIterator<Item = &'a Job>,
     ) -> Result<(), Excess> {
         self.check_alone(job)?;
-        let competes = |other: &&CheckedJob| {
-            other.id() != job.id() && other.slots.overlaps(job.slots) && self.check_alone(other).is_ok()
+        let competes = |other: &&Job| {
+            *other != job && other.slots.overlaps(job.slots) && self.check_alone(other).is_ok()
         };
         let mut all: Vec<_> =
             others.into_iter().filter(competes).map(|other| (other.slots, Cost::of(other))).collect();
@@ -113,11 +113,17 @@ impl Limits {
         })
     }
 
+    /// The share of a day's allowance that `job` takes: of its ρ or its delta, whichever is the greater.
+    pub fn share_of_day(&self, job: &Job) -> f64 {
+        let Cost { rho, delta } = Cost::of(job);
+        (rho / self.max_daily_rho).max(delta / self.max_daily_delta)
+    }
+
     pub(crate) fn allowance(&self) -> Allowance<'_> {
         Allowance { limits: self, spent: Cost::default() }
     }
 
-    fn check_alone(&self, job: &CheckedJob) -> Result<(), Excess> {
+    fn check_alone(&self, job: &Job) -> Result<(), Excess> {
         require(job.k >= self.min_k, Excess::K(self.min_k))?;
         let Some(budget) = job.budget else { return require(self.no_noise_jobs, Excess::NoNoise) };
         require(budget.epsilon <= self.max_epsilon, Excess::Epsilon(self.max_epsilon))?;
@@ -135,7 +141,7 @@ impl Limits {
 
 impl Allowance<'_> {
     /// Takes `cost` for `job`, if the limits allow. What the phone counted has no say in it.
-    pub fn spend(&mut self, job: &CheckedJob, cost: Cost) -> Result<(), Excess> {
+    pub fn spend(&mut self, job: &Job, cost: Cost) -> Result<(), Excess> {
         let total = self.spent.plus(cost);
         self.limits.check_alone(job)?;
         self.limits.check_daily(total)?;
@@ -146,7 +152,7 @@ impl Allowance<'_> {
 
 impl Cost {
     /// A job's noise is calibrated so that each of its days costs an equal part of its budget.
-    pub fn of(job: &CheckedJob) -> Self {
+    pub fn of(job: &Job) -> Self {
         let days = f64::from(job.slots.days_touched());
         job.budget
             .map_or(Self::default(), |budget| Self { rho: budget.rho() / days, delta: budget.delta / days })

@@ -9,6 +9,10 @@ pub const MAX_WARNINGS: usize = 1000;
 /// The most that one set of columns takes up. A column that would exceed it is left out.
 pub const MAX_COLUMNS_BYTES: usize = 1024;
 
+/// The column of a check-in that says how many warnings it carries, so that one job can give a rate and its
+/// denominator.
+pub const WARNINGS_SEEN: &str = "warnings_seen";
+
 /// Named values, such as a region or a model's version. A job says which it groups and filters by.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Columns(Vec<(String, Value)>);

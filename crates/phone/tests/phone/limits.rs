@@ -60,7 +60,7 @@ fn would_accept_looks_at_the_busiest_slot() {
     let trust = World::new([]).trust;
     let check = |job: Job| job.check(&trust).unwrap();
     let accepts = |job: &CheckedJob, others: &[&CheckedJob]| {
-        Limits::default().would_accept(job, others.iter().copied())
+        Limits::default().would_accept(job, others.iter().map(|other| &***other))
     };
     // Each of the short ones takes about four fifths of a day's cap, and the long one about a third.
     let [first, second] = [0, 1].map(|day| check(spending(4.0, 1e-9, day, 1)));

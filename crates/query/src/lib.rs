@@ -1,0 +1,35 @@
+//! From a question in SQL to a [`protocol::Job`], and what that job will show and cost. No I/O.
+//!
+//! Nothing here is trusted: phones and aggregators see only the job, and check it for themselves.
+//!
+//! ```
+//! use query::{Fleet, Schema, compile, plan};
+//!
+//! let schema: Schema = Schema::EXAMPLE.parse()?;
+//! let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1)
+//!              region, COUNT(*, contribution_bounds_per_group => (0, 3)) AS warnings
+//!            FROM warnings GROUP BY region";
+//! let job = compile("by-region", sql, &schema, protocol::Slot(500_000))?;
+//! let plan = plan(&job, &schema, &Fleet::default())?;
+//! assert!(plan.releases[0].share_released > 0.8);
+//! println!("{plan}");
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod compile;
+mod error;
+mod filter;
+mod forecast;
+mod options;
+mod parse;
+mod plan;
+mod schema;
+mod set;
+mod words;
+
+pub use compile::compile;
+pub use error::SqlError;
+pub use forecast::{Fleet, FleetError};
+pub use plan::{ColumnNoise, PhoneCost, Plan, ReleasePlan, plan};
+pub use schema::{Column, Schema, SchemaError, Subject, Values};
+pub use words::Section;

@@ -1,0 +1,155 @@
+//! The privacy clause's `OPTIONS`.
+
+use std::ops::RangeInclusive;
+
+use jiff::{Timestamp, civil::Date, tz::TimeZone};
+use privacy::{Budget, Fraction};
+use protocol::{ReleaseKind, Slot, Slots};
+use sqlparser::{
+    ast::{Expr, Ident, Spanned},
+    tokenizer::Span,
+};
+
+use crate::{
+    error::{Result, SqlError, suggest},
+    parse::{number, text},
+};
+
+const NAMES: [&str; 7] =
+    ["epsilon", "delta", "max_groups_contributed", "threshold", "days", "releases", "start"];
+const DAY: u32 = 24;
+
+/// The options, with defaults for those left out.
+pub(crate) struct Options {
+    pub budget: Budget,
+    pub max_cohorts: u32,
+    pub k: u64,
+    pub slots: Slots,
+    pub releases: Vec<ReleaseKind>,
+}
+
+impl Options {
+    pub fn read(written: &[(Ident, Expr)], at: Span, earliest: Slot) -> Result<Self> {
+        check_names(written)?;
+        let get = |wanted: &str| {
+            written.iter().find(|(name, _)| name.value.eq_ignore_ascii_case(wanted)).map(|(_, value)| value)
+        };
+        let whole = |name, default, range| get(name).map_or(Ok(default), |value| whole(name, value, range));
+        let epsilon = get("epsilon").ok_or_else(|| {
+            SqlError::new(
+                at,
+                "the job has no epsilon",
+                "add epsilon = 1; more means less noise and less privacy",
+            )
+        })?;
+        let budget = Budget {
+            epsilon: positive("epsilon", epsilon, 1000.0, "4")?,
+            delta: get("delta").map_or(Ok(1e-9), |value| positive("delta", value, 1.0, "1e-9"))?,
+        };
+        let hours = whole("days", 28, 1..=399)? * DAY;
+        let releases = match get("releases") {
+            Some(value) => releases(value, hours)?,
+            None => vec![ReleaseKind::new(DAY, Fraction::ONE)],
+        };
+        let start = get("start").map_or(Ok(aligned(earliest, &releases)), |value| start(value, earliest))?;
+        Ok(Self {
+            budget,
+            max_cohorts: whole("max_groups_contributed", 1, 1..=64)?,
+            k: whole("threshold", 100, 1..=u32::MAX)?.into(),
+            slots: Slots::starting(start, hours),
+            releases,
+        })
+    }
+}
+
+fn check_names(written: &[(Ident, Expr)]) -> Result<()> {
+    for (index, (name, _)) in written.iter().enumerate() {
+        let is = |other: &str| name.value.eq_ignore_ascii_case(other);
+        let (message, hint) = if written[..index].iter().any(|(earlier, _)| is(&earlier.value)) {
+            (format!("{name} is given twice"), "keep one".into())
+        } else if is("privacy_unit_column") {
+            (format!("{name} is not supported"), "leave it out: the unit is always one phone".into())
+        } else if !NAMES.into_iter().any(is) {
+            (format!("there is no option {name}"), suggest(&name.value, NAMES.into_iter()))
+        } else {
+            continue;
+        };
+        return Err(SqlError::new(name.span, message, hint));
+    }
+    Ok(())
+}
+
+fn whole(name: &str, value: &Expr, range: RangeInclusive<u32>) -> Result<u32> {
+    number(value).and_then(|digits| digits.parse().ok()).filter(|whole| range.contains(whole)).ok_or_else(
+        || {
+            let hint = format!("give a whole number from {} to {}", range.start(), range.end());
+            SqlError::new(value.span(), format!("{name} cannot be {value}"), hint)
+        },
+    )
+}
+
+fn positive(name: &str, value: &Expr, limit: f64, example: &str) -> Result<f64> {
+    let parsed = number(value).and_then(|digits| digits.parse().ok());
+    parsed.filter(|number| 0.0 < *number && *number < limit).ok_or_else(|| {
+        let hint = format!("give a number above 0 and below {limit}, such as {example}");
+        SqlError::new(value.span(), format!("{name} cannot be {value}"), hint)
+    })
+}
+
+/// Reads `'6h, 1d'`, or with shares `'6h 1/4, 1d 3/4'`.
+fn releases(value: &Expr, job_hours: u32) -> Result<Vec<ReleaseKind>> {
+    let refuse = |message: &str, hint| SqlError::new(value.span(), message, hint);
+    let unreadable = || {
+        let hint =
+            "list whole hours, days or weeks, as '6h, 1d'; or give each its share, as '1d 3/4, 1w 1/4'";
+        refuse(&format!("releases cannot be {value}"), hint)
+    };
+    let parts: Vec<Vec<_>> = text(value)
+        .ok_or_else(unreadable)?
+        .split(',')
+        .map(|part| part.split_whitespace().collect())
+        .collect();
+    let kind = |part: &Vec<&str>| match part[..] {
+        _ if part.len() != parts[0].len() => None,
+        [length] => Some(ReleaseKind::new(hours(length)?, Fraction::new(1, parts.len() as u32)?)),
+        [length, share] => Some(ReleaseKind::new(hours(length)?, share.parse().ok()?)),
+        _ => None,
+    };
+    let mut kinds: Vec<_> = parts.iter().map(kind).collect::<Option<_>>().ok_or_else(unreadable)?;
+    kinds.sort_by_key(|kind| kind.length);
+    if kinds.iter().any(|kind| kind.length > job_hours) {
+        return Err(refuse("a release is longer than the job", "raise days, or release more often"));
+    }
+    Ok(kinds)
+}
+
+fn hours(length: &str) -> Option<u32> {
+    let with =
+        |(unit, hours): (char, u32)| length.strip_suffix(unit)?.parse::<u32>().ok()?.checked_mul(hours);
+    [('h', 1), ('d', DAY), ('w', 7 * DAY)].into_iter().find_map(with).filter(|hours| *hours > 0)
+}
+
+/// The first slot from which no release straddles a midnight needlessly. One that does can hold two uploads of
+/// each phone, and pays for that with 41% more noise and twice the threshold.
+fn aligned(earliest: Slot, releases: &[ReleaseKind]) -> Slot {
+    let suits =
+        |step: &u32| DAY.is_multiple_of(*step) && releases.iter().all(|it| step.is_multiple_of(it.length));
+    let step = (1..DAY).find(suits).unwrap_or(DAY);
+    Slot(earliest.0.div_ceil(step).saturating_mul(step))
+}
+
+fn start(value: &Expr, earliest: Slot) -> Result<Slot> {
+    let read = |text: &str| {
+        let time = match text.parse::<Timestamp>() {
+            _ if text == "next hour" => return Some(earliest),
+            Ok(time) => time,
+            Err(_) => Date::strptime("%Y-%m-%d", text).ok()?.to_zoned(TimeZone::UTC).ok()?.timestamp(),
+        };
+        let seconds = u64::try_from(time.as_second()).ok()?;
+        Some(Slot::at(seconds)).filter(|slot| slot.time() == seconds)
+    };
+    text(value).and_then(read).ok_or_else(|| {
+        let hint = "give a day, as '2030-01-31'; a whole hour, as '2030-01-31T09:00:00Z'; or 'next hour'";
+        SqlError::new(value.span(), format!("start cannot be {value}"), hint)
+    })
+}

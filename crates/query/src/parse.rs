@@ -1,0 +1,232 @@
+//! From text to clauses. `sqlparser` reads the tokens and every expression. It does not know BigQuery's privacy
+//! clause, so the order of the clauses is read here, which also means that no other clause can slip through.
+
+use sqlparser::{
+    ast::{Expr, Ident, Spanned, UnaryOperator, Value},
+    dialect::BigQueryDialect,
+    parser::{Parser, ParserError},
+    tokenizer::{Location, Span, Token, TokenWithSpan, Tokenizer},
+};
+
+use crate::error::{Result, SqlError};
+
+const MAX_BYTES: usize = 32 << 10;
+/// These two bound the depth of an expression, and so the stack and the time that it takes.
+const MAX_WORDS: usize = 600;
+const MAX_NESTING: usize = 12;
+
+const OPENING: &str = "a job begins SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1)";
+const SHAPE: &str = "a job is SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (...) columns, counts FROM table \
+                     [WHERE ...] [GROUP BY columns]";
+
+/// A job's clauses, not yet compared with a schema.
+pub(crate) struct Statement {
+    pub options_at: Span,
+    pub options: Vec<(Ident, Expr)>,
+    pub items: Vec<Item>,
+    pub table: Ident,
+    pub filter: Option<Expr>,
+    pub groups: Vec<Expr>,
+}
+
+/// One thing selected.
+pub(crate) struct Item {
+    pub expression: Expr,
+    pub alias: Option<Ident>,
+}
+
+struct Reader {
+    parser: Parser<'static>,
+    /// Just after the last token.
+    end: Span,
+}
+
+pub(crate) fn statement(sql: &str) -> Result<Statement> {
+    let mut reader = Reader::new(sql)?;
+    for word in ["SELECT", "WITH", "DIFFERENTIAL_PRIVACY"] {
+        reader.expect(word, OPENING)?;
+    }
+    let options_at = reader.here();
+    reader.expect("OPTIONS", OPENING)?;
+    reader.expect("(", OPENING)?;
+    let options = reader.list(")", Reader::option)?;
+    reader.expect(")", "options are separated by commas")?;
+    let items = reader.list("FROM", Reader::item)?;
+    reader.expect("FROM", "columns and counts are separated by commas, and a count is named with AS")?;
+    if reader.sees("(") {
+        return Err(SqlError::new(reader.here(), "a subquery is not supported", "select from a table"));
+    }
+    let table = reader.run(Parser::parse_identifier)?;
+    let filter = reader.take("WHERE").then(|| reader.expression()).transpose()?;
+    let mut groups = Vec::new();
+    if reader.take("GROUP") {
+        reader.expect("BY", SHAPE)?;
+        groups = reader.list(";", Reader::expression)?;
+    }
+    reader.finish()?;
+    Ok(Statement { options_at, options, items, table, filter, groups })
+}
+
+/// The digits of a literal number, with its sign.
+pub(crate) fn number(expression: &Expr) -> Option<String> {
+    match expression {
+        Expr::Value(literal) => match &literal.value {
+            Value::Number(digits, _) => Some(digits.clone()),
+            _ => None,
+        },
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => Some(format!("-{}", number(expr)?)),
+        _ => None,
+    }
+}
+
+/// A literal string.
+pub(crate) fn text(expression: &Expr) -> Option<&str> {
+    let Expr::Value(literal) = expression else { return None };
+    match &literal.value {
+        Value::SingleQuotedString(text) | Value::DoubleQuotedString(text) => Some(text),
+        _ => None,
+    }
+}
+
+/// Refuses an expression by the name of its outermost part.
+pub(crate) fn unsupported(expression: &Expr, hint: &str) -> SqlError {
+    let name = match expression {
+        Expr::Function(function) => function.name.to_string().to_uppercase(),
+        Expr::BinaryOp { op, .. } => format!("the operator {op}"),
+        Expr::Like { .. } | Expr::ILike { .. } => "LIKE".into(),
+        Expr::IsNull(_) | Expr::IsNotNull(_) => "a test for NULL".into(),
+        Expr::Case { .. } => "CASE".into(),
+        Expr::Cast { .. } => "CAST".into(),
+        Expr::Subquery(_) | Expr::Exists { .. } => "a subquery".into(),
+        other => other.to_string(),
+    };
+    SqlError::new(expression.span(), format!("{name} is not supported here"), hint)
+}
+
+impl Reader {
+    fn new(sql: &str) -> Result<Self> {
+        let too_long = |at| SqlError::new(at, "the job is too long", "ask several smaller questions");
+        if sql.len() > MAX_BYTES {
+            return Err(too_long(Span::empty()));
+        }
+        let mut tokens = Tokenizer::new(&BigQueryDialect, sql).tokenize_with_location().map_err(|error| {
+            SqlError::new(point(error.location), lower_first(&error.message), "look for a missing quote")
+        })?;
+        tokens.retain(|each| !matches!(each.token, Token::Whitespace(_)));
+        let is_word = |each: &&TokenWithSpan| {
+            !matches!(each.token, Token::Comma | Token::Number(..) | Token::SingleQuotedString(_))
+        };
+        if let Some(excess) = tokens.iter().filter(is_word).nth(MAX_WORDS) {
+            return Err(too_long(excess.span));
+        }
+        let end = tokens.last().map_or(Span::empty(), |last| point(last.span.end));
+        let parser = Parser::new(&BigQueryDialect).with_recursion_limit(MAX_NESTING);
+        Ok(Self { parser: parser.with_tokens_with_locations(tokens), end })
+    }
+
+    fn option(&mut self) -> Result<(Ident, Expr)> {
+        let name = self.run(Parser::parse_identifier)?;
+        self.expect("=", "an option is written name = value")?;
+        Ok((name, self.expression()?))
+    }
+
+    fn item(&mut self) -> Result<Item> {
+        if let Some(word) = ["*", "DISTINCT"].into_iter().find(|word| self.sees(word)) {
+            let hint = "no row ever leaves a phone; select the columns to group by, and counts";
+            return Err(SqlError::new(self.here(), format!("SELECT {word} is not supported"), hint));
+        }
+        let expression = self.expression()?;
+        let alias = self.take("AS").then(|| self.run(Parser::parse_identifier)).transpose()?;
+        Ok(Item { expression, alias })
+    }
+
+    fn expression(&mut self) -> Result<Expr> {
+        self.run(Parser::parse_expr)
+    }
+
+    /// One or more, with commas between, and perhaps one more before `closer`.
+    fn list<T>(&mut self, closer: &str, read: fn(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+        if self.sees(closer) {
+            return Err(SqlError::new(self.here(), format!("something is missing before {closer}"), SHAPE));
+        }
+        let mut all = vec![read(self)?];
+        while self.take(",") && !self.sees(closer) {
+            all.push(read(self)?);
+        }
+        Ok(all)
+    }
+
+    fn finish(&mut self) -> Result<()> {
+        let ended = self.take(";");
+        let (name, hint) = match self.parser.peek_token_ref().token.to_string().to_uppercase().as_str() {
+            _ if self.at_end() => return Ok(()),
+            _ if ended => ("a second statement".into(), "put each job in a file of its own"),
+            "HAVING" => ("HAVING".into(), "the option threshold withholds small cohorts"),
+            "ORDER" => ("ORDER BY".into(), "sort the release once you have it"),
+            "JOIN" | "INNER" | "LEFT" | "RIGHT" | "FULL" | "CROSS" | "," => {
+                ("JOIN".into(), "make a job for each table, and join their releases")
+            }
+            word @ ("LIMIT" | "OFFSET" | "QUALIFY" | "WINDOW") => {
+                (word.into(), "a release has every cohort that is large enough; cut it down afterwards")
+            }
+            word @ ("UNION" | "INTERSECT" | "EXCEPT") => (word.into(), "make a job for each SELECT"),
+            "AS" => ("an alias for the table".into(), "write the columns' names alone"),
+            _ => return Err(self.unexpected("the end of the job", SHAPE)),
+        };
+        let name: String = name;
+        Err(SqlError::new(self.here(), format!("{name} is not supported"), hint))
+    }
+
+    fn expect(&mut self, wanted: &str, hint: &str) -> Result<()> {
+        if self.take(wanted) { Ok(()) } else { Err(self.unexpected(wanted, hint)) }
+    }
+
+    fn unexpected(&self, wanted: &str, hint: &str) -> SqlError {
+        let found = if self.at_end() { "nothing".into() } else { self.parser.peek_token_ref().to_string() };
+        SqlError::new(self.here(), format!("expected {wanted}, found {found}"), hint)
+    }
+
+    fn take(&mut self, wanted: &str) -> bool {
+        self.sees(wanted).then(|| self.parser.advance_token()).is_some()
+    }
+
+    fn sees(&self, wanted: &str) -> bool {
+        self.parser.peek_token_ref().to_string().eq_ignore_ascii_case(wanted)
+    }
+
+    fn at_end(&self) -> bool {
+        self.parser.peek_token_ref().token == Token::EOF
+    }
+
+    fn here(&self) -> Span {
+        if self.at_end() { self.end } else { self.parser.peek_token_ref().span }
+    }
+
+    fn run<T>(&mut self, step: fn(&mut Parser<'static>) -> std::result::Result<T, ParserError>) -> Result<T> {
+        let start = self.here();
+        step(&mut self.parser).map_err(|error| match error {
+            ParserError::RecursionLimitExceeded => {
+                SqlError::new(start, "this is nested too deeply", "use fewer parentheses")
+            }
+            ParserError::ParserError(text) | ParserError::TokenizerError(text) => {
+                let (message, at) = located(&text).unwrap_or((&text, self.here()));
+                SqlError::new(at, lower_first(message).replace(": ", " ").replace("EOF", "nothing"), SHAPE)
+            }
+        })
+    }
+}
+
+/// `sqlparser` gives a position only at the end of its message.
+fn located(text: &str) -> Option<(&str, Span)> {
+    let (message, place) = text.rsplit_once(" at Line: ")?;
+    let (line, column) = place.split_once(", Column: ")?;
+    Some((message, point(Location::new(line.parse().ok()?, column.parse().ok()?))))
+}
+
+fn point(at: Location) -> Span {
+    Span::new(at, at)
+}
+
+fn lower_first(text: &str) -> String {
+    text.chars().take(1).flat_map(char::to_lowercase).chain(text.chars().skip(1)).collect()
+}

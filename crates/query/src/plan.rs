@@ -1,0 +1,127 @@
+//! What a job will show and what it will cost, before anything is spent.
+
+use std::f64::consts::SQRT_2;
+
+use phone::Limits;
+use privacy::Budget;
+use protocol::{GRACE_SECONDS, Job, ReleaseKind, Rows, Slot, Slots};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Fleet, FleetError, Schema,
+    forecast::{Cohorts, Forecast, ratio},
+    schema::UPLOADS,
+};
+
+/// Standard deviations that the noise stays within, either way and one way, 19 times in 20.
+const BOTH_WAYS: f64 = 1.96;
+const ONE_WAY: f64 = 1.645;
+
+/// A job's prospects. Shares run from 0 to 1. [`sections`](Self::sections) and `Display` put it in words.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    /// What the job counts.
+    pub rows: Rows,
+    /// When it collects.
+    pub slots: Slots,
+    /// How many cohorts it has, most of which may be empty.
+    pub cohorts: f64,
+    /// The guesses that the forecasts rest on.
+    pub fleet: Fleet,
+    /// A forecast: the share of the job's rows that its bounds let phones report.
+    pub share_within_bounds: f64,
+    /// One for each kind of release, shortest first.
+    pub releases: Vec<ReleasePlan>,
+    /// What phones pay.
+    pub phone: PhoneCost,
+}
+
+/// One kind of release, at its noisiest.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReleasePlan {
+    /// How long each covers.
+    pub hours: u32,
+    /// The longest from an upload until its release is due.
+    pub due_within_hours: u32,
+    /// On each of its numbers, `uploads` first.
+    pub noise: Vec<ColumnNoise>,
+    /// A cohort with this many uploads appears half the time.
+    pub threshold: u64,
+    /// A cohort with this many uploads appears 19 times in 20.
+    pub smallest_likely_cohort: u64,
+    /// A forecast: how many cohorts appear.
+    pub cohorts_released: f64,
+    /// A forecast: the share of the job's rows that lie in cohorts that appear.
+    pub share_released: f64,
+}
+
+/// The noise on one number. It is the same for large and small cohorts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ColumnNoise {
+    /// Its name in a release.
+    pub column: String,
+    /// The standard deviation.
+    pub sd: f64,
+    /// The noise is within this much, either way, 19 times in 20.
+    pub margin: f64,
+}
+
+/// What a job costs a phone with the default limits.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PhoneCost {
+    /// Over the job's life. `None` for a test job without noise.
+    pub life: Option<Budget>,
+    /// For one day's upload.
+    pub daily: Option<Budget>,
+    /// The share that it takes of what a phone allows all jobs together each day. Unlike epsilons, these add up.
+    pub share_of_daily_cap: f64,
+    /// Why phones would refuse it even as their only job.
+    pub refusal: Option<String>,
+}
+
+/// The plan for a job that was compiled against `schema`.
+pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetError> {
+    fleet.check()?;
+    let forecast = Forecast::of(job, schema, fleet);
+    let (limits, days) = (Limits::default(), f64::from(job.slots.days_touched()));
+    Ok(Plan {
+        rows: job.rows,
+        slots: job.slots,
+        cohorts: job.dimensions.iter().map(|dimension| dimension.domain.size() as f64).product(),
+        fleet: *fleet,
+        share_within_bounds: forecast.within_bounds,
+        releases: job.releases.iter().filter_map(|kind| release(job, kind, &forecast.cohorts)).collect(),
+        phone: PhoneCost {
+            life: job.budget,
+            daily: job.budget.map(|life| Budget::from_rho(life.rho() / days, life.delta / days)),
+            share_of_daily_cap: limits.share_of_day(job),
+            refusal: limits.would_accept(job, []).err().map(|excess| excess.to_string()),
+        },
+    })
+}
+
+fn release(job: &Job, kind: &ReleaseKind, cohorts: &[Cohorts]) -> Option<ReleasePlan> {
+    let (_, calibration) = kind.calibrations.last_key_value()?;
+    let (variance, threshold) = (*calibration.variances.first()? as f64, calibration.threshold as f64);
+    // A cohort's true size varies by chance too, with a variance equal to its mean.
+    let appears = |cohort: &Cohorts| {
+        let uploads = cohort.uploads * f64::from(kind.length) / 24.0;
+        libm::erfc((threshold - 0.5 - uploads) / (variance + uploads).sqrt() / SQRT_2) / 2.0
+    };
+    let sum = |of: &dyn Fn(&Cohorts) -> f64| cohorts.iter().map(|cohort| cohort.count * of(cohort)).sum();
+    let names = [UPLOADS].into_iter().chain(job.counters.iter().map(|counter| counter.name.as_str()));
+    let noise = names.zip(&calibration.variances).map(|(column, &variance)| {
+        let sd = (variance as f64).sqrt();
+        ColumnNoise { column: column.into(), sd, margin: BOTH_WAYS * sd }
+    });
+    Some(ReleasePlan {
+        hours: kind.length,
+        due_within_hours: kind.length + Slot::at(GRACE_SECONDS).0,
+        noise: noise.collect(),
+        threshold: calibration.threshold,
+        smallest_likely_cohort: (threshold + ONE_WAY * variance.sqrt()).ceil() as u64,
+        // An empty cohort never passes the gate, however many of them there are.
+        cohorts_released: sum(&|cohort| appears(cohort) * cohort.uploads.min(1.0)),
+        share_released: ratio(sum(&|cohort| cohort.rows * appears(cohort)), sum(&|cohort| cohort.rows)),
+    })
+}

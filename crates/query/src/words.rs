@@ -1,0 +1,132 @@
+//! A plan in plain words.
+
+use std::fmt;
+
+use protocol::Rows;
+use serde::{Deserialize, Serialize};
+
+use crate::{Fleet, Plan, ReleasePlan};
+
+/// Below this share of rows, a plan says what would help.
+const POOR: f64 = 0.5;
+/// Below this share of rows, the bounds bias the totals enough to say what would help.
+const TIGHT: f64 = 0.85;
+
+/// A few sentences on one subject.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Section {
+    /// The subject.
+    pub title: String,
+    /// Each stands alone.
+    pub sentences: Vec<String>,
+}
+
+impl Plan {
+    /// The plan for someone who does not know what epsilon is.
+    pub fn sections(&self) -> Vec<Section> {
+        let releases = self.releases.iter().map(|release| self.release(release));
+        releases.chain([self.cost(), self.guesses()]).collect()
+    }
+
+    fn release(&self, release: &ReleasePlan) -> Section {
+        let margins = release.noise.iter().map(|it| format!("{} ±{}", it.column, grouped(it.margin.ceil())));
+        let mut sentences = vec![
+            format!("Noise, 19 times in 20: {}.", margins.collect::<Vec<_>>().join(", ")),
+            format!(
+                "A cohort needs about {} uploads to appear reliably; at {} it appears half the time.",
+                grouped(release.smallest_likely_cohort as f64),
+                grouped(release.threshold as f64)
+            ),
+            format!(
+                "Expect {} of the {} to be released, in about {} of {} cohorts.",
+                percent(release.share_released),
+                self.noun(),
+                grouped(release.cohorts_released),
+                grouped(self.cohorts)
+            ),
+            format!("An upload's release is due within {} hours.", release.due_within_hours),
+        ];
+        if release.share_released < POOR {
+            sentences.push("To see more, release less often, group by less, or raise epsilon.".into());
+        }
+        let title = match release.hours {
+            1 => "Every hour".into(),
+            24 => "Every day".into(),
+            hours if hours.is_multiple_of(24) => format!("Every {} days", hours / 24),
+            hours => format!("Every {hours} hours"),
+        };
+        Section { title, sentences }
+    }
+
+    fn cost(&self) -> Section {
+        let mut sentences = match self.phone.life.zip(self.phone.daily) {
+            Some((life, daily)) => vec![
+                format!(
+                    "It takes {} of the privacy loss that a phone allows all jobs together each day.",
+                    percent(self.phone.share_of_daily_cap)
+                ),
+                format!(
+                    "That is epsilon {:.2} for one day, and epsilon {} (delta {:e}) over the job's life.",
+                    daily.epsilon, life.epsilon, life.delta
+                ),
+            ],
+            None => vec!["This is a test job without noise, and gives no privacy.".into()],
+        };
+        sentences.extend(self.phone.refusal.iter().map(|why| format!("Phones would refuse it: {why}.")));
+        Section { title: "Cost to a phone".into(), sentences }
+    }
+
+    fn guesses(&self) -> Section {
+        let Fleet { phones, warned, warnings_each, skew } = self.fleet;
+        let mut sentences = vec![
+            format!(
+                "{} phones check in each day; {} see warnings, {warnings_each} each on average.",
+                grouped(phones as f64),
+                percent(warned)
+            ),
+            format!("Values are spread as the schema expects, or else with a skew of {skew} (0 is even)."),
+        ];
+        if self.rows == Rows::Warnings && self.share_within_bounds > 0.0 {
+            sentences.push(format!(
+                "The job's bounds then leave {} of the warnings uncounted, which the noise above does not cover.",
+                percent(1.0 - self.share_within_bounds)
+            ));
+            if self.share_within_bounds < TIGHT {
+                sentences.push(
+                    "To count more, with more noise, raise max_groups_contributed or the bounds.".into(),
+                );
+            }
+        }
+        Section { title: "Assuming".into(), sentences }
+    }
+
+    fn noun(&self) -> &'static str {
+        if self.rows == Rows::Warnings { "warnings" } else { "check-ins" }
+    }
+}
+
+impl fmt::Display for Plan {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let text = |Section { title, sentences }| format!("{title}\n  {}", sentences.join("\n  "));
+        f.write_str(&self.sections().into_iter().map(text).collect::<Vec<_>>().join("\n\n"))
+    }
+}
+
+/// Never rounds "nearly all" up to 100%.
+fn percent(share: f64) -> String {
+    match share.clamp(0.0, 1.0) * 100.0 {
+        percent if percent < 0.05 => "0%".into(),
+        percent if percent < 9.95 => format!("{percent:.1}%").replace(".0%", "%"),
+        percent if (99.5..99.9999).contains(&percent) => "over 99%".into(),
+        percent => format!("{percent:.0}%"),
+    }
+}
+
+/// Rounded, with commas between the thousands.
+fn grouped(number: f64) -> String {
+    let mut digits = format!("{:.0}", number.abs());
+    for place in (1..digits.len()).rev().skip(2).step_by(3) {
+        digits.insert(place, ',');
+    }
+    digits
+}
