@@ -6,7 +6,6 @@
 use std::{
     io,
     net::{Ipv4Addr, SocketAddr},
-    os::fd::AsRawFd,
 };
 
 use tokio::net::{TcpSocket, TcpStream};
@@ -16,22 +15,11 @@ pub async fn connect(address: &str) -> io::Result<TcpStream> {
     match address.parse() {
         Ok(SocketAddr::V4(peer)) if peer.ip().is_loopback() => {
             let socket = TcpSocket::new_v4()?;
-            if choose_port_late(&socket) {
-                socket.bind((Ipv4Addr::new(127, 0, 1, rand::random_range(1..=250)), 0).into())?;
-            }
+            socket.bind((Ipv4Addr::new(127, 0, 1, rand::random_range(1..=250)), 0).into())?;
             socket.connect(peer.into()).await
         }
         _ => TcpStream::connect(address).await,
     }
-}
-
-/// Leaves the port to `connect`, which can share one among many peers, as `bind` cannot. False if the kernel will not.
-#[allow(unsafe_code)]
-fn choose_port_late(socket: &TcpSocket) -> bool {
-    let (on, size): (libc::c_int, _) = (1, size_of::<libc::c_int>() as libc::socklen_t);
-    let (level, option) = (libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT);
-    // SAFETY: the socket is open, and the pointer is to `size` bytes that outlive the call.
-    unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, (&raw const on).cast(), size) == 0 }
 }
 
 #[cfg(test)]
