@@ -63,7 +63,8 @@ async fn a16_tampered_files_are_detected_and_the_replica_rebuilds() {
         attack(&group.folder(2), earlier.path());
         group.start_all().await;
         group.check_nothing_lost().await;
-        assert_eq!(group.set_aside(2), number + 1, "attack {number} went unnoticed");
+        assert_eq!(group.set_aside(2), 1, "attack {number} went unnoticed");
+        fs::remove_dir_all(group.folder(2).join("set-aside-first")).unwrap();
     }
 }
 
