@@ -18,7 +18,7 @@ test:
 	cargo clippy --locked --package fuzz --features libfuzzer -- --cfg fuzzing -D warnings
 	rm -rf target/fuzz-check && SEED=1 RESULTS=target/fuzz-check fuzz/run 5000
 
-# Ten million inputs for each fuzz target: two hours or so. Try `make fuzz INPUTS=100000 TARGETS=catalog`.
+# Ten million inputs for each fuzz target: some hours. Try `make fuzz INPUTS=100000 TARGETS=catalog`.
 INPUTS = 10000000
 fuzz: tools
 	fuzz/run $(INPUTS) $(TARGETS)
