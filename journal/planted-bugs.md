@@ -21,7 +21,10 @@ through it: the head and checkpoints are written and renamed by other calls, and
 - The first form of that bug moved the fsync before the write. The checker did fail the run, but on `releases-arrive`
   (6 of 8 lost), not on `acknowledged-counted`. Our reading is that each segment's last frame was then never synced, so
   all three logs were damaged and set aside. That is another bug. The patch now tells Raft early and changes nothing
-  else, and the disk takes 25 ms to sync so that a cut finds a write under way.
+  else, and the disk is slow to sync so that a cut finds a write under way.
+- With a sync of 25 ms and four cuts, three runs lost 17, 0 and 21 acknowledged uploads: one miss in three. The rig also
+  made a real fsync after its data was already safe, which on a busy disk we suspect was most of the time. It now takes
+  60 ms, makes no real one, and there are seven cuts.
 - We expected redrawn noise to show in a calm run with many releases. None of 81 was drawn twice: the leader sees its
   charge before its next pass. It takes a ledger that stalls between the draft and the charge.
 - With that stall, **the bug found a blind spot in the checker**. The ledger held two entries for each of 13 releases, and

@@ -15,7 +15,7 @@ use std::{
 };
 
 /// A slow disk, so that a power cut under load mostly comes in the middle of a sync.
-const SYNC_TAKES: Duration = Duration::from_millis(25);
+const SYNC_TAKES: Duration = Duration::from_millis(60);
 
 struct Unsynced {
     descriptor: RawFd,
@@ -42,7 +42,8 @@ extern "C" fn fdatasync(descriptor: RawFd) -> i32 {
         write.file.seek(SeekFrom::Start(write.offset)).unwrap();
         write.file.write_all(&write.bytes).unwrap();
     }
-    duplicate(descriptor).sync_all().map_or(-1, |()| 0)
+    // What the kernel holds survives a kill. A real sync would only add time in which nothing is at risk.
+    0
 }
 
 fn duplicate(descriptor: RawFd) -> File {
