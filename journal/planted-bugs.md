@@ -25,7 +25,8 @@ through it: the head and checkpoints are written and renamed by other calls, and
 - With a sync of 25 ms and four cuts, three runs lost 17, 0 and 21 acknowledged uploads: one miss in three. The rig also
   made a real fsync after its data was already safe, which on a busy disk we suspect was most of the time. It now takes
   60 ms, makes no real one, and there are seven cuts. Five of six runs then lost 29 to 48. In the sixth the group noticed
-  a loss, apparently of a close that was already logged, and reported its slots lost. So no slot now closes between cuts.
+  a loss, apparently of a close that was already logged, and reported its slots lost. So no slot now closes between cuts,
+  and six runs of six lost 38 to 52.
 - We expected redrawn noise to show in a calm run with many releases. None of 81 was drawn twice: the leader sees its
   charge before its next pass. It takes a ledger that stalls between the draft and the charge.
 - With that stall, **the bug found a blind spot in the checker**. The ledger held two entries for each of 13 releases, and
