@@ -110,6 +110,25 @@ pub struct Status {
     pub waiting_for: Option<String>,
 }
 
+impl Status {
+    /// Whether it has caught up, votes and has a leader.
+    pub fn is_serving(&self) -> bool {
+        matches!(self.role, Role::Follower | Role::Leader) && self.in_touch && self.waiting_for.is_none()
+    }
+
+    /// For monitors: the name, meaning and value of each number.
+    pub fn gauges(&self) -> [(&'static str, &'static str, u64); 5] {
+        let leads = self.role == Role::Leader && self.in_touch;
+        [
+            ("replica_leader", "Whether it leads, and a quorum follows.", leads.into()),
+            ("replica_voters", "Machines that vote in its group.", self.voters.len() as u64),
+            ("replica_generation", "Rises with every cold start.", self.generation),
+            ("replica_term", "Rises with every election in a generation.", self.term),
+            ("replica_applied_index", "The last Raft entry that it has applied.", self.applied),
+        ]
+    }
+}
+
 /// A replica's part in its group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {

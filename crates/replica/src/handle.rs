@@ -40,6 +40,9 @@ const MIN_SHARE: usize = 32 << 10;
 /// A machine that answers within this time cannot be declared lost.
 const LOST_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The longest that a leader which is stopping waits for another to take over.
+const HAND_OVER_WITHIN: Duration = Duration::from_secs(1);
+
 /// This process's member of a group. It stops when the last clone is dropped.
 ///
 /// It runs on threads of its own, so that a busy caller does not delay heartbeats.
@@ -214,6 +217,26 @@ impl<S: StateMachine> Replica<S> {
             .filter(|other| ![lost, node.peers.me].contains(other));
         join_all(others.map(|other| node.call(other, Request::DeclareLost(lost), LOST_TIMEOUT))).await;
         node.note_lost(lost).await.ok_or(Unavailable::CatchingUp)
+    }
+
+    /// To be called before the process exits. If it leads, it has another elected at once, which spares the group
+    /// the wait to notice that it is gone. Returns whether one took over.
+    pub async fn hand_over(&self) -> bool {
+        let Some(member) = self.0.node.member() else { return false };
+        let Some(successor) = member.successor() else { return false };
+        let mut routes = self.0.node.route.subscribe();
+        let taken_over = async {
+            member.raft.trigger().transfer_leader(successor).await.ok()?;
+            let other = |machine| machine != self.0.node.peers.me;
+            routes
+                .wait_for(|route| route.as_ref().is_some_and(|route| other(route.leader)))
+                .await
+                .ok()
+                .map(drop)
+        };
+        let done = timeout(HAND_OVER_WITHIN, taken_over).await.ok().flatten().is_some();
+        tracing::info!(handed_over = done, "this replica is stopping, and led its group");
+        done
     }
 
     /// Resolves when the disk has failed. The replica has then stopped, and the process must exit.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use openraft::raft::{VoteRequest, VoteResponse};
+use openraft::raft::{TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
@@ -47,6 +47,8 @@ pub(crate) enum Request {
         voters: Vec<NodeId>,
     },
     DeclareLost(MachineId),
+    /// From a leader that is about to stop: elect the successor that it names.
+    HandOver(Target, TransferLeaderRequest<Types>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -58,6 +60,7 @@ pub(crate) enum Answer {
     ReadPosition(Position),
     Joined(Lineage),
     Report { report: Box<Report>, coordinating: bool },
+    HandedOver(TransferLeaderResponse<Types>),
 }
 
 type Call = (Request, oneshot::Sender<Answer>);

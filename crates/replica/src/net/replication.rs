@@ -11,8 +11,8 @@ use futures_util::{FutureExt, Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, VoteRequest,
-    VoteResponse,
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use serde::{Deserialize, Serialize};
@@ -113,10 +113,14 @@ pub(crate) struct Client<S: StateMachine> {
 }
 
 impl<S: StateMachine> Client<S> {
-    async fn ballot(&mut self, request: Request) -> Result<VoteResponse<Types>, RPCError<Types>> {
+    async fn call(&mut self, request: Request) -> Result<Answer, RPCError<Types>> {
         let caller =
             self.callers.get(usize::from(self.target.id.machine)).ok_or_else(|| unreachable(refused()))?;
-        match caller.call(request, VOTE_TIMEOUT).await.map_err(unreachable)? {
+        Ok(caller.call(request, VOTE_TIMEOUT).await.map_err(unreachable)?)
+    }
+
+    async fn ballot(&mut self, request: Request) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        match self.call(request).await? {
             Answer::Vote(response) => Ok(response),
             _ => Err(unreachable(refused()).into()),
         }
@@ -245,6 +249,17 @@ impl<S: StateMachine> RaftNetworkV2<Types> for Client<S> {
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         self.ballot(Request::PreVote(self.target, request)).await
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        match self.call(Request::HandOver(self.target, request)).await? {
+            Answer::HandedOver(response) => Ok(response),
+            _ => Err(unreachable(refused()).into()),
+        }
     }
 
     async fn full_snapshot(

@@ -64,6 +64,9 @@ pub(crate) fn answer<S: StateMachine>(node: &Arc<Node<S>>, request: Request) -> 
             Request::Vote(target, ballot) => {
                 Answer::Vote(node.member_named(target)?.raft.vote(ballot).await.ok()?)
             }
+            Request::HandOver(target, request) => Answer::HandedOver(
+                node.member_named(target)?.raft.handle_transfer_leader(request).await.ok()?,
+            ),
             Request::Propose(command) => Answer::Reply(node.member()?.commit(command).await?),
             Request::ReadPosition => Answer::ReadPosition(node.member()?.read_position().await?),
             Request::Join(target) => Answer::Joined(node.member()?.admit(target).await?),

@@ -10,7 +10,7 @@ use openraft::{EntryPayload, Instant, Precondition, Raft, ReadPolicy, ServerStat
 
 use crate::StateMachine;
 use crate::cold_start::Lineage;
-use crate::ids::Position;
+use crate::ids::{NodeId, Position};
 use crate::net::replication::Network;
 use crate::net::wire::Target;
 use crate::raft::{self, Action, LEASE, LogId, Membership, Metrics, Term, Types, Vote};
@@ -62,6 +62,17 @@ impl<S: StateMachine> Member<S> {
         self.leads_within(limit)
             || self
                 .metrics(|metrics| metrics.last_leader_contact.is_some_and(|heard| heard.elapsed() < limit))
+    }
+
+    /// If this id leads: the voter, among those that still answer, that holds most of its log.
+    pub fn successor(&self) -> Option<NodeId> {
+        self.metrics(|metrics| {
+            let (heard, held) = (metrics.heartbeat.as_ref()?, metrics.replication.as_ref()?);
+            let answers =
+                |id: &NodeId| heard.get(id).copied().flatten().is_some_and(|at| at.elapsed() < LEASE);
+            let others = metrics.membership_config.voter_ids().filter(|id| *id != self.target.id);
+            others.filter(answers).max_by_key(|id| held.get(id).copied().flatten())
+        })
     }
 
     /// Returns the encoded reply, or `None` if this id does not lead, or stops leading.

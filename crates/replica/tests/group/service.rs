@@ -84,3 +84,27 @@ async fn a_machine_must_be_in_its_group() {
     let outcome = group.start_with(0, Config { me: "nobody".into(), ..group.config(0) }).await;
     assert!(matches!(outcome, Err(StartError::Machines(_))));
 }
+
+#[tokio::test]
+async fn a_leader_that_is_about_to_stop_hands_over_and_loses_nothing() {
+    let group = Group::running(3, RARELY).await;
+    let load = group.load();
+    for _ in 0..3 {
+        // A busy machine can make a handover late. But a healthy leader is never replaced without one.
+        let mut handed_over = None;
+        for _ in 0..20 {
+            let [leader, _, _] = group.by_role().await;
+            group.write(leader, 3).await;
+            if group.replica(leader).hand_over().await {
+                handed_over = Some(leader);
+                break;
+            }
+        }
+        let old = handed_over.expect("no handover ever worked");
+        group.kill(&[old]).await;
+        group.write((old + 1) % 3, 3).await;
+        group.start(old).await;
+    }
+    drop(load);
+    group.check_nothing_lost().await;
+}
