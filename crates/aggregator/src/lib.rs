@@ -12,6 +12,7 @@ mod bookmarks;
 mod config;
 mod draft;
 mod following;
+mod health;
 mod host_api;
 mod intake;
 mod ledger_copy;

@@ -1,4 +1,4 @@
-//! Log lines, in the same form as the other roles'. Written out here, it spares the measured binary four libraries.
+//! Log lines in logfmt, as the other roles write them. Written out here, it spares the measured binary four libraries.
 
 use std::{
     fmt::{Debug, Write as _},
@@ -23,12 +23,9 @@ impl Subscriber for Logger {
 
     fn event(&self, event: &Event<'_>) {
         let (now, about) = (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), event.metadata());
-        let mut line = format!("{} {:>5} {}:", timestamp(now), about.level(), about.target());
+        let mut line = format!("time={} level={} target={}", timestamp(now), about.level(), about.target());
         event.record(&mut |field: &Field, value: &dyn Debug| {
-            _ = match field.name() {
-                "message" => write!(line, " {value:?}"),
-                name => write!(line, " {name}={value:?}"),
-            }
+            _ = write!(line, " {field}={:?}", format!("{value:?}"));
         });
         _ = std::io::stderr().write_all((line + "\n").as_bytes());
     }

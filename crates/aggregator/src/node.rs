@@ -10,7 +10,7 @@ use tokio::{
     signal::unix::{SignalKind, signal},
     sync::Notify,
 };
-use transport::{Client, Replicas, listen, serve, serve_tls};
+use transport::{Client, Replicas, health_routes, listen, serve, serve_tls};
 use zeroize::Zeroizing;
 
 use crate::{
@@ -86,15 +86,19 @@ pub async fn run() -> Result<(), Fatal> {
     });
     tracing::info!(group = %node.group, measurement = %node.measurement(), "started");
 
-    tokio::spawn(serve(from_host, host.token.guard(host_api::router(node.clone()))));
+    let health = health_routes(node.clone(), Some(&host.token));
+    tokio::spawn(serve(from_host, host.token.guard(host_api::router(node.clone())).merge(health)));
     tokio::spawn(serve_tls(from_groups, node.other_builds.server(), partial::router(node.clone())));
     let duties = || async { tokio::join!(following::follow(&node), releasing::release(&node)).0 };
     tokio::select! {
         never = node.replica.lead(duties) => match never {},
-        failure = node.replica.failed() => Err(failure.into()),
-        _ = terminate.recv() => Ok(()),
-        _ = interrupt.recv() => Ok(()),
+        failure = node.replica.failed() => return Err(failure.into()),
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
     }
+    // Batches that are still in hand are not waited for: their fronts send them to another replica at once.
+    node.replica.hand_over().await;
+    Ok(())
 }
 
 impl Node {

@@ -26,8 +26,12 @@ pub async fn run(args: Args) -> Result<()> {
     let folder = path.with_file_name("");
     env::set_current_dir(&folder).with_context(|| format!("cannot enter {}", folder.display()))?;
     match args.role {
-        Role::Witness => witness::run(read_toml(&path)?).await,
-        Role::Ledger => ledger::run(read_toml(&path)?).await,
+        Role::Witness => tokio::select! {
+            outcome = witness::run(read_toml(&path)?) => outcome,
+            // A write that is under way runs to its end, and the ledger asks again for what it did not get.
+            () = host::shutdown_signal() => Ok(()),
+        },
+        Role::Ledger => ledger::run(read_toml(&path)?, host::shutdown_signal()).await,
         Role::Front => front::run(read_toml(&path)?).await,
         Role::Aggregator => {
             let config: chip::Config = read_toml(&path)?;

@@ -75,6 +75,12 @@ impl Operator {
         join_all(nodes.into_iter().map(|node| self.status(node))).await
     }
 
+    /// The releases that should be out and are not, by the ledger replica `node`.
+    pub async fn backlog(&self, node: &Node) -> Result<Vec<ledger::Missing>> {
+        let answer = self.call(node, Method::GET, "/v1/backlog", COMMAND_TIMEOUT).await?;
+        serde_json::from_slice(&answer).context("its list of releases makes no sense")
+    }
+
     /// Tells the replica `node` that its fellow on `machine` is gone for good, and not to be waited for.
     pub async fn declare_lost(&self, node: &Node, machine: &str) -> Result<()> {
         self.call(node, Method::POST, &format!("/v1/machines/{machine}/lost"), COMMAND_TIMEOUT)

@@ -4,12 +4,14 @@
 
 mod clock;
 mod folder;
+mod logging;
 mod plan;
 mod process;
 mod seed;
 
 pub use clock::{Clock, real_ms};
 pub use folder::{DataFolder, replace_file};
+pub use logging::init_logging;
 pub use plan::{ClockPlan, Leg};
-pub use process::{init_logging, shutdown_signal};
+pub use process::shutdown_signal;
 pub use seed::Seed;

@@ -71,6 +71,10 @@ impl Blobs {
         self.loose().intersection(pieces).for_each(|hash| drop(self.pieces.remove(hash)));
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.pieces.values().map(|piece| piece.len() as u64).sum()
+    }
+
     pub fn index(&self) -> &Index {
         &self.index
     }

@@ -31,8 +31,8 @@ pub(crate) struct Node {
     changes: watch::Sender<()>,
 }
 
-/// Runs one replica until the future is dropped. It returns if it cannot start, or if its disk fails.
-pub async fn run(config: Config) -> Result<()> {
+/// Runs one replica until `stop`, when it hands over if it leads. It fails if it cannot start, or if its disk does.
+pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
     config.check()?;
     let cosigning = Cosigning {
         signer: config.signer(),
@@ -56,8 +56,15 @@ pub async fn run(config: Config) -> Result<()> {
     let lead = || async {
         tokio::join!(cosigning.run(&node), offering.run(&node), free_abandoned_pieces(&node));
     };
+    let health = transport::health_routes(node.clone(), Some(&config.token));
+    let routes = config.token.guard(server::router(node.clone())).merge(health);
+    let stopped = async {
+        stop.await;
+        node.replica.hand_over().await;
+    };
     tokio::select! {
-        never = transport::serve(clients, config.token.guard(server::router(node.clone()))) => match never {},
+        () = stopped => Ok(()),
+        never = transport::serve(clients, routes) => match never {},
         never = node.replica.lead(lead) => match never {},
         failure = node.replica.failed() => Err(failure.into()),
     }

@@ -19,7 +19,9 @@ use tokio::{task::spawn_blocking, time::timeout};
 use transport::{Problem, StatusCode, read_body};
 
 use crate::{
-    Status, blobs,
+    Status,
+    backlog::backlog,
+    blobs,
     node::Node,
     state::{Command, Gate, State},
 };
@@ -40,6 +42,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/v1/blobs/{shelf}", put(put_blob))
         .route("/v1/blobs/{shelf}/{hash}", get(get_blob))
         .route("/v1/machines/{name}/lost", post(declare_lost))
+        .route("/v1/backlog", get(missing_releases))
         .route(STATUS_PATH, get(status))
         .with_state(node)
 }
@@ -152,7 +155,16 @@ async fn declare_lost(node: Shared, Path(machine): Path<String>) -> Result<(), P
 }
 
 async fn status(node: Shared) -> impl IntoResponse {
-    let json = serde_json::to_vec(&Status::of(&node)).expect("strings and numbers always encode");
+    json(Status::of(&node))
+}
+
+async fn missing_releases(node: Shared) -> Result<impl IntoResponse, Problem> {
+    require_in_touch(&node)?;
+    in_background(move || backlog(&node)).await?.map(json).map_err(unavailable)
+}
+
+fn json(value: impl serde::Serialize) -> impl IntoResponse {
+    let json = serde_json::to_vec(&value).expect("strings and numbers always encode");
     ([(CONTENT_TYPE, "application/json")], json)
 }
 

@@ -2,7 +2,7 @@
 
 use std::{fmt, str::FromStr};
 
-use aws_lc_rs::constant_time::verify_slices_are_equal;
+use aws_lc_rs::{constant_time::verify_slices_are_equal, hmac};
 use axum::{
     Router,
     extract::Request,
@@ -36,6 +36,12 @@ impl Token {
         let mut secret = Zeroizing::new([0; 32]);
         aws_lc_rs::rand::fill(secret.as_mut()).expect("the system has randomness");
         Self(Zeroizing::new(hex::encode(secret.as_slice())))
+    }
+
+    /// A token that reads metrics and nothing else. This one cannot be worked out from it.
+    pub fn for_metrics(&self) -> Self {
+        let key = hmac::Key::new(hmac::HMAC_SHA256, self.0.as_bytes());
+        Self(Zeroizing::new(hex::encode(hmac::sign(&key, b"tally metrics token v1\n"))))
     }
 
     /// The secret itself, to hand to whoever should have it.

@@ -18,7 +18,7 @@ use tokio::{
     sync::Mutex,
     task::{JoinSet, spawn_blocking},
 };
-use transport::{Problem, StatusCode};
+use transport::{Health, Metrics, Problem, StatusCode, health_routes};
 
 use crate::{Config, Refusal, client::Witness, cosigner::Cosigner};
 
@@ -53,13 +53,27 @@ pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
     tracing::info!("witnessing {} on {}, with size {size} on disk", log.name(), listener.local_addr()?);
 
     let _asking: JoinSet<()> = peers.into_iter().map(|peer| ask(peer, cosigner.clone())).collect();
+    let shared = Shared { log: log.clone(), cosigner };
     let router = Router::new()
         .route("/add-checkpoint", post(add_checkpoint))
         .route(&format!("/{}/checkpoint", Hash::of(log.name().as_bytes())), get(checkpoint))
         .route("/report/{nonce}", get(report))
         .route("/status", get(status))
-        .with_state(Shared { log, cosigner });
+        .with_state(shared.clone())
+        .merge(health_routes(Arc::new(shared), None));
     match transport::serve(listener, router).await {}
+}
+
+impl Health for Shared {
+    /// Not until it has cosigned since it started: before that, a fellow that restarts learns nothing new from it.
+    fn is_ready(&self) -> bool {
+        self.cosigner.blocking_lock().status().caught_up
+    }
+
+    fn measure(&self, metrics: &mut Metrics) {
+        let status = self.cosigner.blocking_lock().status();
+        metrics.log(status.size, status.time);
+    }
 }
 
 /// Goes on after the judge is ready, because one of the first answers may prove to be a fork.

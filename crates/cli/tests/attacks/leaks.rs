@@ -142,7 +142,9 @@ fn log_lines(replica: &Replica) -> Vec<String> {
     let output = replica.output();
     let lines = output.lines().filter_map(|line| Some(line.split_once(' ')?.1.trim().to_owned()));
     lines
-        .filter(|line| !line.contains(" replica::") && !SETBACKS.iter().any(|words| line.contains(words)))
+        .filter(|line| {
+            !line.contains(" target=replica::") && !SETBACKS.iter().any(|words| line.contains(words))
+        })
         .collect()
 }
 

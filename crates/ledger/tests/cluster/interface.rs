@@ -97,6 +97,6 @@ async fn a_wrong_configuration_says_what_to_correct() {
     wrong_key.log_seed = Seed::generate();
     no_witness.witnesses.remove("witness-2");
     for (config, words) in [(wrong_key, "`log_seed`"), (no_witness, "add witness-2's address")] {
-        assert!(ledger::run(config).await.unwrap_err().to_string().contains(words));
+        assert!(ledger::run(config, std::future::pending()).await.unwrap_err().to_string().contains(words));
     }
 }

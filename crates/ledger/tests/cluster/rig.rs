@@ -159,7 +159,8 @@ impl Cluster {
 
     pub fn start_replica(&mut self, n: usize) {
         let file = toml::to_string(&self.config(n)).unwrap();
-        let process = Some(Process::start(ledger::run(toml::from_str(&file).unwrap())));
+        let process =
+            Some(Process::start(ledger::run(toml::from_str(&file).unwrap(), std::future::pending())));
         self.replicas[n] = Some(ReplicaProcess { process, config: self.config(n) });
     }
 

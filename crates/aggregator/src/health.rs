@@ -1,0 +1,33 @@
+//! What an aggregator tells its monitors. The host knows it all already. Memory use is left out: in a sparse job
+//! it follows the cohorts seen (P7).
+
+use transport::{Health, Metrics};
+
+use crate::node::Node;
+
+impl Health for Node {
+    fn is_ready(&self) -> bool {
+        self.replica.status().is_serving()
+    }
+
+    fn measure(&self, metrics: &mut Metrics) {
+        metrics.describe("build_info", "gauge", "The build, as its chip measured it.");
+        metrics.sample(&format!("build_info{{measurement=\"{}\"}}", self.measurement()), 1);
+        for (name, help, value) in self.replica.status().gauges() {
+            metrics.gauge(name, help, value);
+        }
+        _ = self.replica.read(|state| {
+            metrics.log(state.catalog().position().size(), state.catalog().position().time());
+            metrics.gauge(
+                "open_uploads",
+                "Uploads counted in slots that are still open.",
+                state.open_ids() as u64,
+            );
+            metrics.gauge(
+                "keys_made_today",
+                "Keys that the group has made today.",
+                state.minted_today().into(),
+            );
+        });
+    }
+}

@@ -1,0 +1,47 @@
+//! Log lines, in logfmt: `time=… level=… target=… message="…"`, and then any other fields.
+
+use std::{
+    env,
+    fmt::{self, Debug, Write},
+    io,
+};
+
+use tracing::{Event, Level, Subscriber, field::Field};
+use tracing_subscriber::{
+    filter::Targets,
+    fmt::{
+        FmtContext, FormatEvent, FormatFields,
+        format::Writer,
+        time::{FormatTime, SystemTime},
+    },
+    layer::SubscriberExt,
+    registry::LookupSpan,
+    util::SubscriberInitExt,
+};
+
+struct Logfmt;
+
+/// Sends log lines to standard error. `TALLY_LOG` chooses which, as in `debug` or `warn,ledger=debug`.
+/// Calling it again changes nothing.
+pub fn init_logging() {
+    let chosen = env::var("TALLY_LOG").ok().and_then(|text| text.parse().ok());
+    // Raft's own account of an election runs to pages; `replica` tells it in a line.
+    let usual = Targets::new().with_default(Level::INFO).with_target("openraft", None::<Level>);
+    let lines = tracing_subscriber::fmt::layer().event_format(Logfmt).with_writer(io::stderr);
+    tracing_subscriber::registry().with(lines).with(chosen.unwrap_or(usual)).try_init().ok();
+}
+
+impl<S: Subscriber + for<'a> LookupSpan<'a>, N: for<'a> FormatFields<'a> + 'static> FormatEvent<S, N>
+    for Logfmt
+{
+    fn format_event(&self, _: &FmtContext<'_, S, N>, mut line: Writer<'_>, event: &Event<'_>) -> fmt::Result {
+        write!(line, "time=")?;
+        SystemTime.format_time(&mut line)?;
+        let mut fields = String::new();
+        event.record(&mut |field: &Field, value: &dyn Debug| {
+            // Quoted, so that text from the network cannot forge a field or a line.
+            _ = write!(fields, " {field}={:?}", format!("{value:?}"));
+        });
+        writeln!(line, " level={} target={}{fields}", event.metadata().level(), event.metadata().target())
+    }
+}

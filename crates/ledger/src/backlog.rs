@@ -1,0 +1,86 @@
+//! The releases that should be out and are not, judged from the log and the blob store.
+
+use ledger_client::Shelf;
+use protocol::{GRACE_SECONDS, Hash, Slot, Slots, Standing};
+use replica::Unavailable;
+use serde::{Deserialize, Serialize};
+
+use crate::{node::Node, state::State};
+
+/// How long after its slots were due to close a release is late.
+const ALLOWED_SECONDS: u64 = 15 * 60;
+/// How far back an overdue release is looked for. It bounds the work, however long a job runs.
+const OVERDUE_FOR_SLOTS: u32 = 30 * 24;
+/// For how long a release that will never come is still mentioned.
+const MENTIONED_FOR_SLOTS: u32 = 2 * 24;
+
+/// A scheduled release that engineers cannot read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Missing {
+    /// Its job's id.
+    pub job: Hash,
+    /// Its job's name.
+    pub name: String,
+    /// What it covers.
+    pub slots: Slots,
+    /// Where it is stuck.
+    pub why: Why,
+}
+
+/// Why a release is [`Missing`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Why {
+    /// Some group has not closed its slots.
+    NotClosed,
+    /// Its coordinator has not logged it.
+    NotDrafted,
+    /// It is charged, but its numbers are not in the blob store.
+    NotStored,
+    /// It will never come: uploads or numbers were lost, or its share was spent on something else.
+    Lost,
+    /// It will never come: it had more uploads than its job has room for.
+    TooLarge,
+}
+
+impl Why {
+    /// Whether the release may still come.
+    pub fn is_overdue(self) -> bool {
+        !matches!(self, Self::Lost | Self::TooLarge)
+    }
+}
+
+/// Oldest first. It may take a while, and lets commands be applied between one job and the next.
+pub(crate) fn backlog(node: &Node) -> Result<Vec<Missing>, Unavailable> {
+    let mut missing = Vec::new();
+    for job in node.replica.read(|state| state.catalog.jobs().keys().copied().collect::<Vec<_>>())? {
+        missing.extend(node.replica.read(|state| of_job(state, &job))?);
+    }
+    missing.sort_by_key(|missing| missing.slots.end);
+    Ok(missing)
+}
+
+fn of_job(state: &State, job: &Hash) -> Vec<Missing> {
+    let (Some(logged), Some(published)) = (state.catalog.jobs().get(job), &state.published) else {
+        return Vec::new();
+    };
+    let end = Slot::at(published.time.saturating_sub(GRACE_SECONDS + ALLOWED_SECONDS));
+    let due = logged.job.schedule_during(Slots { start: Slot(end.0.saturating_sub(OVERDUE_FOR_SLOTS)), end });
+    let missing = due.into_iter().filter(|release| release.slots.end <= end).filter_map(|release| {
+        let why = match state.catalog.standing(logged, &release) {
+            Standing::NotCollected => return None,
+            Standing::Open => Why::NotClosed,
+            Standing::Ready(_) => Why::NotDrafted,
+            Standing::Lost | Standing::Unaffordable => Why::Lost,
+            Standing::Charged(entry) if entry.is_too_large() => Why::TooLarge,
+            Standing::Charged(entry) if state.blobs.get(Shelf::Private, entry.numbers).is_some() => {
+                return None;
+            }
+            Standing::Charged(entry) if state.catalog.draft_is_lost(&entry) => Why::Lost,
+            Standing::Charged(_) => Why::NotStored,
+        };
+        let is_news = why.is_overdue() || release.slots.end.plus(MENTIONED_FOR_SLOTS) > end;
+        is_news.then(|| Missing { job: *job, name: logged.job.name.clone(), slots: release.slots, why })
+    });
+    missing.collect()
+}

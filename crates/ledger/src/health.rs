@@ -1,0 +1,44 @@
+//! What a replica tells its monitors.
+
+use transport::{Health, Metrics};
+
+use crate::{Status, Why, backlog::backlog, node::Node};
+
+impl Health for Node {
+    fn is_ready(&self) -> bool {
+        self.replica.status().is_serving()
+    }
+
+    fn measure(&self, metrics: &mut Metrics) {
+        let status = Status::of(self);
+        for (name, help, value) in status.replica.gauges() {
+            metrics.gauge(name, help, value);
+        }
+        if let Some((size, time)) = status.log_size.zip(status.witnessed_time) {
+            metrics.log(size, time);
+        }
+        let whole = status.waiting_for.is_none();
+        metrics.gauge("offer_whole", "Whether a witnessed offer names every group.", whole.into());
+        if let Ok(bytes) = self.replica.read(|state| state.blobs.bytes()) {
+            metrics.gauge(
+                "blob_bytes",
+                "Builds, models and releases, all of which are held in memory.",
+                bytes,
+            );
+        }
+        let Ok(missing) = backlog(self) else { return };
+        let count = |is: fn(Why) -> bool| missing.iter().filter(|missing| is(missing.why)).count() as u64;
+        metrics.gauge(
+            "releases_overdue",
+            "Releases that are late, and may still come.",
+            count(Why::is_overdue),
+        );
+        metrics.gauge(
+            "releases_lost",
+            "Releases of the last two days that are lost.",
+            count(|why| why == Why::Lost),
+        );
+        let too_large = count(|why| why == Why::TooLarge);
+        metrics.gauge("releases_too_large", "Releases of the last two days that were too large.", too_large);
+    }
+}

@@ -1,0 +1,75 @@
+//! What every role tells its monitors: `/livez`, `/readyz`, and `/metrics` in Prometheus's text format.
+
+use std::{fmt::Write, sync::Arc};
+
+use axum::{Router, extract::State, http::header::CONTENT_TYPE, response::IntoResponse, routing::get};
+use http::StatusCode;
+use tokio::task::spawn_blocking;
+
+use crate::Token;
+
+/// A node that can say how it is. Its methods may block. Nothing that they say may depend on a phone's counts (P7).
+pub trait Health: Send + Sync + 'static {
+    /// Whether it is doing its whole part, so that one of its fellows may be stopped.
+    fn is_ready(&self) -> bool;
+
+    /// Writes its metrics.
+    fn measure(&self, metrics: &mut Metrics);
+}
+
+/// A page of metrics. Each name is given without the `tally_` with which they all begin.
+#[derive(Default)]
+pub struct Metrics(String);
+
+/// The routes of `node`. The probes tell one bit, and are open. `/metrics` takes `token`'s
+/// [`for_metrics`](Token::for_metrics), unless the node has no token.
+pub fn health_routes(node: Arc<dyn Health>, token: Option<&Token>) -> Router {
+    let mut routes = Router::new().route("/metrics", get(metrics));
+    if let Some(token) = token {
+        routes = token.for_metrics().guard(routes);
+    }
+    // The guard also covers the answer for unknown paths, which must not carry over to the caller's routes.
+    let routes = routes.reset_fallback().route("/livez", get(async || "live\n"));
+    routes.route("/readyz", get(readiness)).with_state(node)
+}
+
+impl Metrics {
+    /// A metric with one value.
+    pub fn gauge(&mut self, name: &str, help: &str, value: u64) {
+        self.describe(name, "gauge", help);
+        self.sample(name, value);
+    }
+
+    /// How far the node has followed the ledger.
+    pub fn log(&mut self, entries: u64, witnessed_time: u64) {
+        self.gauge("log_entries", "Entries in the newest checkpoint that it has.", entries);
+        self.gauge("witnessed_time_seconds", "The time of that checkpoint.", witnessed_time);
+    }
+
+    /// Begins a metric of any `kind`. Its samples come next.
+    pub fn describe(&mut self, name: &str, kind: &str, help: &str) {
+        _ = writeln!(self.0, "# HELP tally_{name} {help}\n# TYPE tally_{name} {kind}");
+    }
+
+    /// `series` is a name, and then any labels in braces.
+    pub fn sample(&mut self, series: &str, value: impl std::fmt::Display) {
+        _ = writeln!(self.0, "tally_{series} {value}");
+    }
+}
+
+async fn readiness(State(node): State<Arc<dyn Health>>) -> impl IntoResponse {
+    match spawn_blocking(move || node.is_ready()).await {
+        Ok(true) => (StatusCode::OK, "ready\n"),
+        _ => (StatusCode::SERVICE_UNAVAILABLE, "not ready; `tally status` says why\n"),
+    }
+}
+
+async fn metrics(State(node): State<Arc<dyn Health>>) -> Result<impl IntoResponse, StatusCode> {
+    let page = spawn_blocking(move || {
+        let mut metrics = Metrics::default();
+        metrics.gauge("ready", "Whether /readyz says yes.", node.is_ready().into());
+        node.measure(&mut metrics);
+        metrics.0
+    });
+    Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4")], page.await.or(Err(StatusCode::SERVICE_UNAVAILABLE))?))
+}
