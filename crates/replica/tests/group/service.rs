@@ -88,7 +88,7 @@ async fn a_machine_must_be_in_its_group() {
 #[tokio::test]
 async fn a_leader_that_is_about_to_stop_hands_over_and_loses_nothing() {
     let group = Group::running(3, RARELY).await;
-    let load = group.load();
+    let _load = group.load();
     for _ in 0..3 {
         // A busy machine can make a handover late. But a healthy leader is never replaced without one.
         let mut handed_over = None;
@@ -104,7 +104,7 @@ async fn a_leader_that_is_about_to_stop_hands_over_and_loses_nothing() {
         group.kill(&[old]).await;
         group.write((old + 1) % 3, 3).await;
         group.start(old).await;
+        // This also waits until it votes again. To stop the next one sooner would be to have two of three down.
+        group.check_nothing_lost().await;
     }
-    drop(load);
-    group.check_nothing_lost().await;
 }
