@@ -13,7 +13,7 @@ use std::sync::Arc;
 use protocol::{Header, OfferError, Slot, Verdict, View, decode};
 
 use crate::{
-    File, Phone, Refusal, Request, Response, Storage, StorageError, count, random,
+    Disclosure, File, Phone, Refusal, Request, Response, Storage, StorageError, count, random,
     reading::{Reading, Verified, Want},
     request::bounded,
     state::Pending,
@@ -196,7 +196,9 @@ impl<S: Storage> Phone<S> {
         let record = count::record(verified, &self.state, self.config.limits());
         let sealed = protocol::seal(self.config.digest(), &header, &record, &random());
         let (upload, receipt_key) = sealed.ok_or(OfferError::Keys)?;
-        let pending = Pending { slot, upload: upload.into(), receipt_key };
+        let disclose = || Box::new(Disclosure::of(&record, verified, self.config.limits()));
+        let disclosure = self.config.discloses().then(disclose);
+        let pending = Pending { slot, upload: upload.into(), receipt_key, disclosure };
         let request = Request::upload(pending.upload.clone());
         // Commit point. Crash earlier: these bytes never left, and the warnings are still there. Crash later: the
         // warnings are gone, the day is used, and only these bytes can be sent.

@@ -16,18 +16,25 @@ struct Parts {
     digest: Hash,
     limits: Limits,
     cache: Cache,
+    discloses: bool,
 }
 
 impl Config {
     /// For a real phone.
     pub fn new(trust: Trust, limits: Limits) -> Self {
-        Self(Arc::new(Parts { digest: trust.digest(), trust, limits, cache: Cache::default() }))
+        Self::of(trust, limits, Cache::default(), false)
+    }
+
+    /// For a real phone that shows its owner what it sends. It keeps a [`Disclosure`](crate::Disclosure), in
+    /// the clear, beside its pending upload.
+    pub fn disclosing(trust: Trust, limits: Limits) -> Self {
+        Self::of(trust, limits, Cache::default(), true)
     }
 
     /// For simulated phones. Those opened with clones of the result check each distinct signature and job once
     /// between them, and keep one copy of the checkpoints and entries that they have in common.
     pub fn shared(trust: Trust, limits: Limits) -> Self {
-        Self(Arc::new(Parts { digest: trust.digest(), trust, limits, cache: Cache::remembering() }))
+        Self::of(trust, limits, Cache::remembering(), false)
     }
 
     /// The roots of trust.
@@ -46,5 +53,13 @@ impl Config {
 
     pub(crate) fn cache(&self) -> &Cache {
         &self.0.cache
+    }
+
+    pub(crate) fn discloses(&self) -> bool {
+        self.0.discloses
+    }
+
+    fn of(trust: Trust, limits: Limits, cache: Cache, discloses: bool) -> Self {
+        Self(Arc::new(Parts { digest: trust.digest(), trust, limits, cache, discloses }))
     }
 }

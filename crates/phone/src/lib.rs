@@ -30,6 +30,7 @@ mod cache;
 mod check_in;
 mod config;
 mod count;
+mod disclosure;
 mod evidence;
 mod head;
 mod known;
@@ -45,6 +46,7 @@ mod warning;
 
 pub use check_in::{Outcome, Step};
 pub use config::Config;
+pub use disclosure::{Answer, Cohort, Disclosure};
 pub use evidence::{Evidence, Finding};
 pub use limits::{Excess, Limits};
 pub use model::{CheckedModel, ModelError};

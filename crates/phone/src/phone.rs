@@ -11,8 +11,8 @@ use protocol::Day;
 use tlog::Checkpoint;
 
 use crate::{
-    Action, Columns, Config, Evidence, File, MAX_WARNINGS, MemoryStorage, Storage, StorageError, Warning,
-    WarningId,
+    Action, Columns, Config, Disclosure, Evidence, File, MAX_WARNINGS, MemoryStorage, Storage, StorageError,
+    Warning, WarningId,
     check_in::Waiting,
     evidence,
     head::Head,
@@ -101,6 +101,11 @@ impl<S: Storage> Phone<S> {
     /// The upload that awaits its receipt. Sending these bytes more than once, anywhere, is harmless.
     pub fn pending(&self) -> Option<&Bytes> {
         self.state.pending.as_ref().map(|pending| &pending.upload)
+    }
+
+    /// What the pending upload holds, if the phone was [told to keep that](Config::disclosing).
+    pub fn disclosure(&self) -> Option<&Disclosure> {
+        self.state.pending.as_ref()?.disclosure.as_deref()
     }
 
     /// The witnessed day on which the phone last sealed an upload.

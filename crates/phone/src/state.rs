@@ -5,7 +5,7 @@ use bytes::Bytes;
 use protocol::{Day, ReceiptKey, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::{Columns, Warning, WarningId};
+use crate::{Columns, Disclosure, Warning, WarningId};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct State {
@@ -24,6 +24,7 @@ pub(crate) struct Pending {
     pub slot: Slot,
     pub upload: Bytes,
     pub receipt_key: ReceiptKey,
+    pub disclosure: Option<Box<Disclosure>>,
 }
 
 impl Pending {

@@ -7,5 +7,6 @@ mod operating;
 mod outsiders;
 mod releases;
 mod running;
+mod sdk;
 mod site;
 mod slow_clients;

@@ -43,18 +43,18 @@ impl Drop for Server {
 }
 
 /// `make test` has done this already, but `cargo test` has not.
-fn install() {
+pub fn install() {
     run(Command::new(repository("tools/install")).arg("tests"));
 }
 
-fn python_program(site: &Site, name: &str) -> Command {
+pub fn python_program(site: &Site, name: &str) -> Command {
     let mut command = Command::new(repository("target/outsiders/bin").join(name));
     command.current_dir(&site.folder);
     command
 }
 
 #[track_caller]
-fn run(command: &mut Command) -> String {
+pub fn run(command: &mut Command) -> String {
     let output = command.output().unwrap();
     assert!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap()

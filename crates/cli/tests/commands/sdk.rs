@@ -1,0 +1,85 @@
+//! The SDK's Python binding against a real cluster, from warnings to a release.
+
+use std::{env::join_paths, fs, process::Command};
+
+use deployment::Options;
+use front::api;
+use host::{Clock, ClockPlan};
+use privacy::{Budget, Fraction};
+use protocol::{
+    Condition, Counter, Dimension, Domain, Entry, Job, ReleaseKind, Rows, Slot, Slots, Test, Value,
+};
+
+use crate::{
+    outsiders::{install, python_program, run},
+    running::{grow, log, persist, start, wait_until_offered},
+    site::{Site, repository},
+};
+
+const CROWD: i64 = 120;
+
+/// Warnings and reports by model and region, for one hour.
+fn job(name: &str, slot: Slot, epsilon: f64) -> Job {
+    let reported =
+        Condition { column: "action".into(), test: Test::In(vec![Value::Name("reported".into())]) };
+    Job {
+        name: name.into(),
+        rows: Rows::Warnings,
+        filter: Vec::new(),
+        dimensions: vec![
+            Dimension { column: "model_version".into(), domain: Domain::Range { first: 1, count: 3 } },
+            Dimension { column: "region".into(), domain: Domain::Names(vec!["BR".into(), "PT".into()]) },
+        ],
+        counters: vec![
+            Counter { name: "warnings".into(), filter: Vec::new(), cap: 2 },
+            Counter { name: "reported".into(), filter: vec![reported], cap: 2 },
+        ],
+        max_cohorts: 1,
+        k: 50,
+        slots: Slots::starting(slot, 1),
+        budget: Some(Budget { epsilon, delta: 1e-9 }),
+        releases: vec![ReleaseKind::new(1, Fraction::ONE)],
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn python_phones_are_counted_once_and_can_say_what_they_sent() {
+    install();
+    run(Command::new(repository("tools/build-sdk")).arg("dev"));
+    for generated in ["kotlin/tally/sdk/tally_sdk.kt", "swift/TallySdk.swift"] {
+        let source = fs::read_to_string(repository("target/sdk").join(generated)).unwrap();
+        assert!(source.contains("recordWarning"), "{generated}");
+    }
+
+    // These phones read the machine's clock, so the cluster's stands still near it.
+    let site = Site::empty();
+    let (clock, slot) = (site.path("clock.json"), Slot::at(Clock::system().now()));
+    ClockPlan::starting_now(slot.time(), 0.0).write(&clock).unwrap();
+    let _cluster = start(&site, Options { clock_plan: Some(clock.clone()), ..Options::default() }).await;
+    grow(&site, 1..3).await;
+    let [modest, greedy] =
+        [job("modest", slot, 4.0), job("greedy", slot, 9.0)].map(|it| it.calibrated().unwrap());
+    let entries = [Entry::Job(modest.clone()), Entry::Job(greedy)];
+    log(&site, &entries).await;
+    wait_until_offered(&site, entries[1].id()).await;
+
+    let python = |program| {
+        let mut python = python_program(&site, "python");
+        python.env("PYTHONPATH", join_paths(["target/sdk/python", "examples/sdk"].map(repository)).unwrap());
+        python.env("TMPDIR", site.folder.path()).arg(repository(program)).arg("tally-local/public");
+        python
+    };
+    run(python("crates/sdk/tests/phones.py").arg(CROWD.to_string()));
+    let said = run(python("examples/sdk/app.py").arg("phone"));
+    println!("{said}");
+    assert!(said.contains("model_version 2, region PT: warnings 1, reported 0"), "{said}");
+
+    ClockPlan::starting_now(slot.plus(2).time(), 10.0).write(&clock).unwrap();
+    let api = site.deployment().api(api::Role::Reader).unwrap();
+    let report = persist(async || api.release(entries[0].id(), modest.slots).await).await;
+    let [row] = &report.rows[..] else { panic!("only the crowd's cohort is large enough: {report:?}") };
+    let truths = [CROWD + 1, 2 * CROWD + 1, CROWD];
+    for ((estimate, column), truth) in row.estimates.iter().zip(&report.columns).zip(truths) {
+        assert!(((estimate.value - truth).abs() as f64) < 7.0 * column.standard_deviation, "{report:?}");
+    }
+}

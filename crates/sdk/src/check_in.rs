@@ -1,0 +1,108 @@
+//! Driving a phone's exchanges with the front.
+
+use phone::{Advice, Phone, Refusal, Step, StorageError, Verdict};
+use protocol::Slot;
+
+use crate::{Https, Tally, folder::Folder, history, https::fetch, schedule::now};
+
+/// How a check-in ended. None of it depends on what the phone counted, so it may go into the app's own metrics.
+#[derive(uniffi::Record)]
+pub struct CheckIn {
+    /// What to do next.
+    pub outcome: Outcome,
+    /// A short name that will not change, such as `saved`, `day-used` or `unreachable`.
+    pub code: String,
+    /// For logs.
+    pub detail: String,
+}
+
+/// What the app does after a check-in.
+#[derive(uniffi::Enum)]
+pub enum Outcome {
+    /// Schedule tomorrow's.
+    Done,
+    /// Check in again after a pause. Nothing is lost, and nothing will be counted twice.
+    Retry,
+    /// The front showed something that an honest operator never would. Tell the app's maker, with the code and
+    /// any evidence, and schedule tomorrow's.
+    Report,
+}
+
+type Begin = fn(&mut Phone<Folder>, u64) -> Result<Step, Refusal>;
+
+#[uniffi::export]
+impl Tally {
+    /// Verifies the ledger and an aggregator, and sends the day's upload. It blocks on the network. Call it every
+    /// day, whether or not there was a warning. The app may be killed at any point in it.
+    pub fn check_in(&self) -> CheckIn {
+        let https = self.https();
+        let was_pending = self.phone().pending().is_some();
+        let result = self.exchange(&**https, Phone::check_in);
+        let Ok(phone::Outcome::Answered { slot, .. }) = result else { return result.into() };
+        if was_pending && slot.day() < Slot::at(now()).day() {
+            // That upload was an earlier day's. The ledger's clock decides whether there is room for today's.
+            match self.exchange(&**https, Phone::check_in) {
+                Err(Refusal::DayUsed) => {}
+                todays => return todays.into(),
+            }
+        }
+        result.into()
+    }
+}
+
+impl Tally {
+    pub(crate) fn exchange(&self, https: &dyn Https, begin: Begin) -> Result<phone::Outcome, Refusal> {
+        let mut step = self.step(|phone| begin(phone, now()))?;
+        loop {
+            match step {
+                Step::Send(requests) => {
+                    let responses = requests.iter().map(|request| fetch(https, request)).collect();
+                    step = self.step(|phone| phone.resume(responses))?;
+                }
+                Step::Done(outcome) => return Ok(outcome),
+            }
+        }
+    }
+
+    /// Takes one step, and brings the history up to date under the same lock, so that no opt-out comes between.
+    fn step(&self, take: impl FnOnce(&mut Phone<Folder>) -> Result<Step, Refusal>) -> Result<Step, Refusal> {
+        let mut phone = self.phone();
+        let step = match take(&mut phone) {
+            Err(Refusal::OutOfStep) if phone.is_opted_out() => return Err(Refusal::OptedOut),
+            step => step?,
+        };
+        match (&step, phone.disclosure()) {
+            // Commit point. No upload leaves that the history does not hold.
+            (Step::Send(requests), Some(disclosure)) if requests.iter().any(|it| it.body.is_some()) => {
+                history::add(&self.folder, disclosure)
+                    .map_err(|why| StorageError::Failed(phone::File::State, why))?;
+            }
+            (Step::Done(phone::Outcome::Answered { verdict, slot }), _) => {
+                // The upload is done with either way. If this fails, the history goes on saying "unconfirmed".
+                history::confirm(&self.folder, *slot, *verdict).ok();
+            }
+            _ => {}
+        }
+        Ok(step)
+    }
+}
+
+impl From<Result<phone::Outcome, Refusal>> for CheckIn {
+    fn from(result: Result<phone::Outcome, Refusal>) -> Self {
+        let (outcome, code, detail) = match result {
+            Ok(phone::Outcome::Answered { verdict: Verdict::Closed, .. }) => {
+                (Outcome::Done, "closed", "the upload's hour takes no more uploads".to_owned())
+            }
+            Ok(_) => (Outcome::Done, "saved", "the upload is saved".to_owned()),
+            Err(refusal) => {
+                let outcome = match refusal.advice() {
+                    Advice::Retry => Outcome::Retry,
+                    Advice::Wait => Outcome::Done,
+                    Advice::Report => Outcome::Report,
+                };
+                (outcome, refusal.code(), refusal.to_string())
+            }
+        };
+        Self { outcome, code: code.to_owned(), detail }
+    }
+}

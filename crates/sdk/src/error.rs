@@ -1,0 +1,41 @@
+//! What the SDK throws.
+
+use std::io;
+
+use phone::StorageError;
+
+/// Why a call failed. The message says what to do.
+#[derive(Debug, thiserror::Error, uniffi::Error)]
+#[uniffi(flat_error)]
+pub enum TallyError {
+    /// The app was built with something other than a deployment's `trust.toml`.
+    #[error("this is not a deployment's public/trust.toml: {0}")]
+    Trust(String),
+    /// The folder is open already, here or in another process.
+    #[error("Tally's folder is open already; open it once, in one process")]
+    InUse,
+    /// A file cannot be read or written. The call can be repeated.
+    #[error("{0}")]
+    Storage(String),
+    /// A file is not as it was written, and Tally will not guess what it has sent.
+    #[error("{0}")]
+    Damaged(String),
+    /// There is no model that the ledger vouches for.
+    #[error("{0}")]
+    Model(String),
+}
+
+impl From<StorageError> for TallyError {
+    fn from(error: StorageError) -> Self {
+        match error {
+            StorageError::Failed(..) => Self::Storage(error.to_string()),
+            StorageError::Damaged(_) => Self::Damaged(error.to_string()),
+        }
+    }
+}
+
+impl From<io::Error> for TallyError {
+    fn from(error: io::Error) -> Self {
+        Self::Storage(format!("Tally's folder cannot be read or written: {error}"))
+    }
+}

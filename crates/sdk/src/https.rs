@@ -1,0 +1,54 @@
+//! The network, which the app supplies.
+
+use uniffi::UnexpectedUniFFICallbackError;
+
+/// Sends requests to the deployment's front. It must add no cookie, account or device identifier.
+#[uniffi::export(with_foreign)]
+pub trait Https: Send + Sync {
+    /// Blocks until there is a response, or gives up after about 30 seconds. It may throw anything.
+    fn send(&self, request: Request) -> Result<Response, HttpsError>;
+}
+
+/// One request to the front.
+#[derive(uniffi::Record)]
+pub struct Request {
+    /// From the first slash on.
+    pub path: String,
+    /// POST these bytes. With none, GET.
+    pub body: Option<Vec<u8>>,
+    /// The app may stop reading a response that is longer.
+    pub max_response_bytes: u64,
+}
+
+/// The front's response.
+#[derive(uniffi::Record)]
+pub struct Response {
+    /// The HTTP status.
+    pub status: u16,
+    /// The body.
+    pub body: Vec<u8>,
+}
+
+/// There was no response.
+#[derive(Debug, thiserror::Error, uniffi::Error)]
+pub enum HttpsError {
+    /// For whatever reason: Tally treats them all alike.
+    #[error("the front did not answer")]
+    NoResponse,
+}
+
+impl From<UnexpectedUniFFICallbackError> for HttpsError {
+    fn from(_: UnexpectedUniFFICallbackError) -> Self {
+        Self::NoResponse
+    }
+}
+
+/// The body of a 200 response, which is all that a phone heeds.
+pub(crate) fn fetch(https: &dyn Https, request: &phone::Request) -> phone::Response {
+    let response = https.send(Request {
+        path: request.path.clone(),
+        body: request.body.as_deref().map(<[u8]>::to_vec),
+        max_response_bytes: request.max_response_bytes as u64,
+    });
+    response.ok().filter(|response| response.status == 200).map(|response| response.body.into())
+}

@@ -1,0 +1,80 @@
+//! Downloading classifiers, and loading only those that the ledger names (P3).
+
+use std::collections::{BTreeSet, HashMap};
+
+use phone::{Phone, Request};
+use protocol::Hash;
+
+use crate::{Https, Tally, TallyError, https::fetch};
+
+const PREFIX: &str = "model-";
+/// The largest blob that a ledger stores.
+const MAX_FILE_BYTES: usize = 64 << 20;
+
+/// A classifier whose every file has just been hashed and found in the ledger.
+#[derive(uniffi::Record)]
+pub struct Model {
+    /// What warnings should give as `model_version`.
+    pub version: u32,
+    /// By name. Run these bytes, and do not read the files again.
+    pub files: HashMap<String, Vec<u8>>,
+}
+
+#[uniffi::export]
+impl Tally {
+    /// Reads the ledger, downloads what the phone lacks of a model, and loads it: the given version, or else the
+    /// newest. It blocks on the network. It uploads nothing, and works after an opt-out too.
+    #[uniffi::method(default(version = None))]
+    pub fn update_model(&self, version: Option<u32>) -> Result<Model, TallyError> {
+        let https = self.https();
+        self.exchange(&**https, Phone::refresh).map_err(|why| TallyError::Model(why.to_string()))?;
+        let offered: Vec<_> = self.phone().models().into_iter().cloned().collect();
+        let wanted = offered.iter().rfind(|model| version.is_none_or(|version| version == model.version));
+        let wanted = wanted.ok_or_else(|| TallyError::Model("the ledger offers no such model".into()))?;
+        for (name, hash) in &wanted.files {
+            self.download(&**https, name, hash)?;
+        }
+        let kept: BTreeSet<_> =
+            offered.iter().flat_map(|model| model.files.values()).map(file_name).collect();
+        self.folder.remove(|name| name.starts_with(PREFIX) && !kept.contains(name))?;
+        self.load_model(Some(wanted.version))
+    }
+
+    /// Loads a model without the network: the given version, or else the newest that is downloaded and whole.
+    #[uniffi::method(default(version = None))]
+    pub fn load_model(&self, version: Option<u32>) -> Result<Model, TallyError> {
+        let phone = self.phone();
+        let newest_first = || phone.models().iter().rev().map(|model| model.version).collect();
+        let mut obstacle = "no model is known yet; update the model first".to_owned();
+        for version in version.map_or_else(newest_first, |version| vec![version]) {
+            match phone.load_model(version, |_, hash| self.folder.read(&file_name(hash)).ok()?) {
+                Ok(model) => {
+                    return Ok(Model { version, files: model.files().clone().into_iter().collect() });
+                }
+                Err(why) => obstacle = why.to_string(),
+            }
+        }
+        Err(TallyError::Model(obstacle))
+    }
+}
+
+impl Tally {
+    fn download(&self, https: &dyn Https, name: &str, hash: &Hash) -> Result<(), TallyError> {
+        if self.folder.read(&file_name(hash))?.is_some_and(|held| Hash::of(&held) == *hash) {
+            return Ok(());
+        }
+        let request =
+            Request { path: format!("/v1/blobs/{hash}"), body: None, max_response_bytes: MAX_FILE_BYTES };
+        let file = fetch(https, &request).filter(|file| Hash::of(file) == *hash).ok_or_else(|| {
+            TallyError::Model(format!(
+                "the front did not send the model's file {name} as it is logged; try again"
+            ))
+        })?;
+        Ok(self.folder.replace(&file_name(hash), &file)?)
+    }
+}
+
+/// Files go by their hashes, so no name that the operator chose becomes a path.
+fn file_name(hash: &Hash) -> String {
+    format!("{PREFIX}{hash}")
+}

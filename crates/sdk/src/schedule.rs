@@ -1,0 +1,55 @@
+//! When to wake up. Neither answer depends on what the phone recorded: the operator sees who uploads when.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+const DAY: u64 = 24 * 3600;
+const FIRST_RETRY: u64 = 30;
+/// An upload is good for an hour at least, which leaves room for several retries.
+const LONGEST_RETRY: u64 = 15 * 60;
+
+/// How long to wait for the next check-in: until a random moment of the next UTC day.
+#[uniffi::export]
+pub fn seconds_until_next_check_in() -> u64 {
+    DAY - now() % DAY + random_below(DAY)
+}
+
+/// How long to wait after this many check-ins in a row have said to retry. It is random, and doubles from about
+/// 30 seconds to at most 15 minutes.
+#[uniffi::export]
+pub fn seconds_until_retry(failures: u32) -> u64 {
+    let most = FIRST_RETRY.saturating_mul(2u64.saturating_pow(failures.saturating_sub(1))).min(LONGEST_RETRY);
+    most - random_below(most / 2)
+}
+
+/// The phone's clock, in Unix seconds.
+pub(crate) fn now() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_secs())
+}
+
+fn random_below(bound: u64) -> u64 {
+    let mut bytes = [0; 8];
+    aws_lc_rs::rand::fill(&mut bytes).expect("the system has randomness");
+    u64::from_le_bytes(bytes) % bound
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn check_ins_spread_over_every_hour_of_a_later_day() {
+        let today = now() / DAY;
+        let times: Vec<_> = (0..2000).map(|_| seconds_until_next_check_in() + now()).collect();
+        assert!(times.iter().all(|time| (today + 1..=now() / DAY + 2).contains(&(time / DAY))));
+        assert_eq!(times.iter().map(|time| time % DAY / 3600).collect::<BTreeSet<_>>().len(), 24);
+    }
+
+    #[test]
+    fn retries_back_off_to_a_limit() {
+        for (failures, most) in [(0, 30), (1, 30), (2, 60), (5, 480), (6, 900), (u32::MAX, 900)] {
+            assert!((most / 2..=most).contains(&seconds_until_retry(failures)), "{failures}");
+        }
+    }
+}

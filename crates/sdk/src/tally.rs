@@ -1,0 +1,139 @@
+//! The one object that an app holds, and its calls that need no network.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+};
+
+use phone::{Columns, Config, Limits, Phone, Warning, WarningId};
+use protocol::Trust;
+
+use crate::{Https, TallyError, Upload, folder::Folder, history};
+
+/// Tally on one phone. Any thread may call it. Every call may wait for the disk, so keep them off the main thread.
+#[derive(uniffi::Object)]
+pub struct Tally {
+    /// Never held while the network is awaited, so that warnings and opt-outs do not wait for it.
+    phone: Mutex<Phone<Folder>>,
+    /// Held for a whole exchange with the front, since a phone has one at a time.
+    https: Mutex<Arc<dyn Https>>,
+    pub(crate) folder: Folder,
+}
+
+/// What one column holds.
+#[derive(uniffi::Enum)]
+pub enum Value {
+    /// Such as a region.
+    Name {
+        /// As the deployment's schema spells it.
+        name: String,
+    },
+    /// Such as a model's version.
+    Integer {
+        /// Within the schema's range.
+        integer: i64,
+    },
+}
+
+/// What the user did about a warning.
+#[derive(uniffi::Enum)]
+pub enum Action {
+    /// Said that the sender can be trusted.
+    Trusted,
+    /// Blocked the sender.
+    Blocked,
+    /// Reported the message.
+    Reported,
+}
+
+#[uniffi::export]
+impl Tally {
+    /// Opens `folder`, which must be private to the app and left out of backups. `trust` is the text of the
+    /// deployment's `public/trust.toml`: ship it in the app, and never download it.
+    #[uniffi::constructor]
+    pub fn new(folder: String, trust: String, https: Arc<dyn Https>) -> Result<Self, TallyError> {
+        let trust: Trust =
+            toml::from_str(&trust).map_err(|error| TallyError::Trust(error.message().into()))?;
+        trust.ledger.check().map_err(|error| TallyError::Trust(error.to_string()))?;
+        let folder = Folder::claim(folder.into())?;
+        let phone = Phone::open(Config::disclosing(trust, Limits::default()), folder.clone())?;
+        if phone.is_opted_out() {
+            // The app may have been killed in the middle of opting out.
+            history::wipe(&folder)?;
+        }
+        Ok(Self { phone: phone.into(), https: https.into(), folder })
+    }
+
+    /// Sets the columns that describe the phone, such as its region. Later warnings take any that they lack.
+    pub fn describe(&self, columns: HashMap<String, Value>) -> Result<(), TallyError> {
+        Ok(self.phone().describe(to_columns(columns))?)
+    }
+
+    /// Keeps a warning for the next upload, and returns a number for it that never leaves the phone.
+    pub fn record_warning(&self, columns: HashMap<String, Value>) -> Result<u64, TallyError> {
+        Ok(self.phone().record(Warning::new(to_columns(columns)))?.0)
+    }
+
+    /// Sets what the user did about a warning. Returns false if the warning has been sent or dropped already.
+    pub fn record_action(&self, warning: u64, action: Action) -> Result<bool, TallyError> {
+        let action = match action {
+            Action::Trusted => phone::Action::Trusted,
+            Action::Blocked => phone::Action::Blocked,
+            Action::Reported => phone::Action::Reported,
+        };
+        Ok(self.phone().record_action(WarningId(warning), action)?)
+    }
+
+    /// Stops recording and uploading, and wipes the warnings and the history. If it throws, call it again.
+    /// It also forgets which models are logged, so update the model afterwards.
+    pub fn opt_out(&self) -> Result<(), TallyError> {
+        let mut phone = self.phone();
+        phone.opt_out()?;
+        Ok(history::wipe(&self.folder)?)
+    }
+
+    /// Takes part again; describe the phone afterwards. A new phone takes part from the start.
+    pub fn opt_in(&self) -> Result<(), TallyError> {
+        Ok(self.phone().opt_in()?)
+    }
+
+    /// Whether the user has opted out.
+    pub fn is_opted_out(&self) -> bool {
+        self.phone().is_opted_out()
+    }
+
+    /// The last 30 uploads, newest first, to show to the user.
+    pub fn history(&self) -> Result<Vec<Upload>, TallyError> {
+        Ok(history::read(&self.folder)?)
+    }
+
+    /// Checkpoints that the log should not have signed, each a JSON document for `tally audit evidence`.
+    /// They say nothing of what the phone counted.
+    pub fn evidence(&self) -> Result<Vec<String>, TallyError> {
+        let as_json = |evidence| serde_json::to_string(evidence).expect("strings and hashes always encode");
+        Ok(self.phone().evidence()?.iter().map(as_json).collect())
+    }
+}
+
+impl Tally {
+    /// A phone believes only what it has written, so one that panicked is as good as one that crashed.
+    pub(crate) fn phone(&self) -> MutexGuard<'_, Phone<Folder>> {
+        self.phone.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(crate) fn https(&self) -> MutexGuard<'_, Arc<dyn Https>> {
+        self.https.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn to_columns(columns: HashMap<String, Value>) -> Columns {
+    let mut columns: Vec<_> = (columns.into_iter())
+        .map(|(column, value)| match value {
+            Value::Name { name } => (column, phone::Value::Name(name)),
+            Value::Integer { integer } => (column, phone::Value::Integer(integer)),
+        })
+        .collect();
+    // So that the same ones are left out each time, if they do not all fit.
+    columns.sort();
+    columns.into_iter().collect()
+}

@@ -1,0 +1,28 @@
+# The phone SDK
+
+**The problem.** `phone` does no I/O, which suits a simulator and not an app. An app's engineer would have had to get
+atomic files, locking and retries right, in two languages.
+
+**Who owns what.** Storage could have been a callback, like HTTPS. But its contract (atomic, and durable on return) is
+what keeps a phone from sending counts twice, and a mistake in it shows only after a power cut. So the SDK owns the
+files and locks its folder. HTTPS stays with the app, which has its own proxies and pinning, and since only signed
+bytes change a phone's mind, a mistake there can delay an upload but not miscount it.
+
+**Blocking calls.** UniFFI has async calls, but a check-in runs in a background task that may block anyway. The phone's
+lock is released around each request, so a warning or an opt-out does not wait for the network. A test opts out from
+inside the HTTPS callback.
+
+**The record of what was sent.** Three places were considered.
+
+| Where | Why not |
+|---|---|
+| The SDK works it out from the warnings | A second copy of the counting rules, which could differ from the first |
+| The whole history in the phone's state file | Exact, but 30 days of it would be rewritten at every warning |
+| Beside the pending upload, copied to a history file before each send | Chosen |
+
+It is read back from the packed record with the aggregator's own reader, so it shows counts after their caps. It is
+committed with the upload, so no crash lets bytes leave that the history lacks. The cost is that 30 days of a phone's
+counts stay on it in the clear, until an opt-out. Simulated phones keep none of it.
+
+**Not done.** Kotlin and Swift were generated and not compiled: no toolchain for either was at hand. For the same reason
+the size (4.6 MB, 1.8 MB compressed) is of a stripped Linux `dev` build. The `phone` profile has not been measured.
