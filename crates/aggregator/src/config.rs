@@ -27,7 +27,7 @@ pub struct HostConfig {
     pub listen_partials: String,
     /// The ledger's replicas.
     pub ledger: Vec<String>,
-    /// Every group's `listen_partials` ports.
+    /// The `listen_partials` ports of every group so far. Later ones are found in the ledger's directory.
     pub groups: BTreeMap<GroupId, Vec<String>>,
     /// Shown to the ledger, and demanded on `listen_host`.
     pub token: Token,

@@ -1,6 +1,10 @@
 //! Starting one replica, and the handles that its tasks share.
 
-use std::{collections::BTreeMap, error::Error, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    error::Error,
+    sync::{Arc, Mutex},
+};
 
 use attest::{Hardware, Peers, RaTls};
 use ledger_client::Ledger;
@@ -39,7 +43,8 @@ pub(crate) struct Node {
     pub ledger: Ledger,
     /// Attests other groups, whatever their build.
     pub other_builds: RaTls,
-    pub groups: BTreeMap<GroupId, Replicas>,
+    to_groups: Client,
+    groups: Mutex<BTreeMap<GroupId, Replicas>>,
     /// Rung when new ledger entries have reached the state.
     pub news: Notify,
 }
@@ -47,6 +52,7 @@ pub(crate) struct Node {
 /// Runs the replica that the chip has launched, until SIGTERM or SIGINT.
 pub async fn run() -> Result<(), Fatal> {
     let hardware = Hardware::inherited()?;
+    transport::heed_moves();
     let trust: Arc<Trust> = Arc::new(decode(hardware.trust_configuration())?);
     trust.ledger.check()?;
     let host: HostConfig = serde_json::from_slice(hardware.host_configuration())
@@ -77,7 +83,8 @@ pub async fn run() -> Result<(), Fatal> {
         group: host.group,
         intake: Intake::new(replica.clone(), trust.digest()),
         ledger: Ledger::new(host.ledger, host.token.clone()),
-        groups: groups.collect(),
+        groups: Mutex::new(groups.collect()),
+        to_groups: client,
         news: Notify::new(),
         hardware,
         trust,
@@ -102,6 +109,17 @@ pub async fn run() -> Result<(), Fatal> {
 }
 
 impl Node {
+    /// Where `group` gives partials. One that came after this process was configured is in the ledger's directory.
+    pub async fn replicas_of(&self, group: GroupId) -> Result<Replicas, Setback> {
+        let groups = || self.groups.lock().expect("no holder panics");
+        if let Some(known) = groups().get(&group) {
+            return Ok(known.clone());
+        }
+        let added = self.ledger.directory().await?.added.remove(&group);
+        let addresses = added.ok_or_else(|| format!("group {group} has no address"))?.partials;
+        Ok(groups().entry(group).or_insert(Replicas::new(self.to_groups.clone(), addresses)).clone())
+    }
+
     /// Our own build, as the chip measured it.
     pub fn measurement(&self) -> Hash {
         self.hardware.identity().measurement

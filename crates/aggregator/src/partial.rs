@@ -35,8 +35,7 @@ pub(crate) async fn fetch(
     let partial = if key.group == node.group {
         write(node, name, node.measurement()).await?
     } else {
-        let group =
-            node.groups.get(&key.group).ok_or_else(|| format!("group {} has no address", key.group))?;
+        let group = node.replicas_of(key.group).await?;
         let timeout = LONGEST_TIMEOUT.min(TIMEOUT + Duration::from_secs(job.cohorts() / COHORTS_PER_SECOND));
         let answer = group.call(Method::POST, PATH, encode(&name).into(), timeout).await?.ok()?;
         let sender = node.other_builds.peer(answer.peer.as_ref().ok_or("the partial came without TLS")?)?;

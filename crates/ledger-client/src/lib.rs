@@ -8,6 +8,10 @@
 //! | `POST /v1/entries` | The body is a list of encoded entries, appended in order unless already logged. Answers once a witnessed checkpoint holds them all |
 //! | `PUT /v1/blobs/{public or private}` | Answers once the body is on a majority of disks |
 //! | `GET` or `HEAD /v1/blobs/{public or private}/{hash}` | The blob, or 404 |
+//! | `GET /v1/directory` | The [`Directory`], perhaps a moment old |
+//! | `POST /v1/directory` | Merges the body into the directory |
+
+mod directory;
 
 use std::time::Duration;
 
@@ -17,6 +21,8 @@ use protocol::{Advance, Entry, FollowError, LogPosition, LogUpdate, Malformed, d
 use serde::{Deserialize, Serialize};
 use tlog::{Hash, Policy, Witnessed};
 use transport::{CallError, Client, Problem, Replicas, Token};
+
+pub use crate::directory::{Addresses, Directory};
 
 /// How long a replica holds a follower's request when it has nothing new.
 pub const FOLLOW_WAIT: Duration = Duration::from_millis(500);
@@ -129,6 +135,20 @@ impl Ledger {
             return Err(Malformed("copy of the blob").into());
         }
         Ok(Some(blob))
+    }
+
+    /// What the operator has changed.
+    pub async fn directory(&self) -> Result<Directory, LedgerError> {
+        Ok(decode(&self.0.call(Method::GET, "/v1/directory", Bytes::new(), MARGIN).await?.ok()?.body)?)
+    }
+
+    /// Adds `changes` to the directory, for good.
+    pub async fn amend(&self, changes: &Directory) -> Result<(), LedgerError> {
+        self.0
+            .call(Method::POST, "/v1/directory", encode(changes).into(), APPEND_WAIT + MARGIN)
+            .await?
+            .ok()?;
+        Ok(())
     }
 }
 

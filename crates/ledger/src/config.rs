@@ -41,7 +41,7 @@ pub struct Config {
     pub witnesses: BTreeMap<String, String>,
     /// Every replica, this one included, and where this one dials its `listen_peers`.
     pub machines: Vec<Machine>,
-    /// The groups whose keys are offered to phones.
+    /// The first groups whose keys are offered to phones. The directory adds to them, and drains them.
     pub groups: Vec<Group>,
     /// The deployment's roots of trust.
     pub trust: Trust,

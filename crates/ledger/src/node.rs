@@ -4,13 +4,13 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use host::Clock;
-use protocol::{GroupId, Hash};
+use protocol::Hash;
 use replica::{Replica, Unavailable};
 use tokio::sync::watch;
 use zeroize::Zeroizing;
 
 use crate::{
-    Config,
+    Config, Group,
     cosign::Cosigning,
     offers::Offering,
     refill::Copies,
@@ -24,8 +24,7 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(10 * 60);
 /// This process's replica.
 pub(crate) struct Node {
     pub replica: Replica<State>,
-    /// The groups that every offer should name.
-    pub groups: Vec<GroupId>,
+    first_groups: Vec<Group>,
     /// While this replica leads: what keeps its checkpoints from being witnessed.
     pub stalled: watch::Sender<Option<String>>,
     changes: watch::Sender<()>,
@@ -48,7 +47,7 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
     let node = Arc::new(Node {
         changes: context.changes.clone(),
         replica: Replica::start(replica_config(&config), peers, context).await?,
-        groups: config.groups.iter().map(|group| group.id).collect(),
+        first_groups: config.groups.clone(),
         stalled: watch::Sender::new(None),
     });
     tracing::info!("serving the ledger as {} on {}", config.machine, clients.local_addr()?);
@@ -102,6 +101,15 @@ fn replica_config(config: &Config) -> replica::Config {
 }
 
 impl Node {
+    /// The groups that every offer should name.
+    pub fn groups(&self, state: &State) -> Vec<Group> {
+        let is_new = |id| self.first_groups.iter().all(|first| first.id != id);
+        let added = state.directory.added.iter().filter(|(id, _)| is_new(**id));
+        let added = added.map(|(&id, addresses)| Group { id, addresses: addresses.hosts.clone() });
+        let all = self.first_groups.iter().cloned().chain(added);
+        all.filter(|group| !state.directory.drained.contains(&group.id)).collect()
+    }
+
     /// Waits until `look` finds something in the committed state. It looks again after each change.
     pub async fn wait_for<T>(&self, mut look: impl FnMut(&State) -> Option<T>) -> Result<T, Unavailable> {
         let mut changes = self.changes.subscribe();

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use futures_util::future::join_all;
+use futures_util::{FutureExt, future::join_all};
 use protocol::{
     GroupId, Hash, Key, Trust, decode, encode,
     service::{KEYS_PATH, KeyRequest},
@@ -18,7 +18,7 @@ use tokio::{
 use transport::{Client, Method, Replicas};
 
 use crate::{
-    Config,
+    Config, Group,
     node::Node,
     plan::{Answers, plan},
     state::{Command, Gate, State},
@@ -31,10 +31,10 @@ const RETRY_AFTER: Duration = Duration::from_millis(250);
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_ANSWER_BYTES: usize = protocol::MAX_ENTRY_BYTES - 1;
 
-/// The groups whose keys are offered.
+/// Calls the groups whose keys are offered.
 pub(crate) struct Offering {
     trust: Trust,
-    groups: Vec<(GroupId, Replicas)>,
+    client: Client,
 }
 
 /// Where the planner and those who call the groups leave things for each other.
@@ -47,26 +47,35 @@ struct Desk {
 impl Offering {
     pub fn new(config: &Config) -> Self {
         let client = Client::plain().with_token(config.token.clone()).with_response_limit(MAX_ANSWER_BYTES);
-        let groups = config.groups.iter();
-        let groups = groups.map(|group| (group.id, Replicas::new(client.clone(), group.addresses.clone())));
-        Self { trust: config.trust.clone(), groups: groups.collect() }
+        Self { trust: config.trust.clone(), client }
     }
 
     /// Runs for as long as this replica leads.
     pub async fn run(&self, node: &Node) -> Infallible {
         let desk = Desk::default();
-        let asking = join_all(self.groups.iter().map(|(id, group)| self.keep_asking(*id, group, &desk)));
-        let planning = async {
-            loop {
-                let Err(error) = keep_planning(node, &desk).await;
+        loop {
+            if let Err(error) = self.follow_directory(node, &desk).await {
                 tracing::debug!("offers cannot be logged just now: {error}");
                 sleep(RETRY_AFTER).await;
             }
-        };
-        tokio::join!(planning, asking).0
+        }
     }
 
-    async fn keep_asking(&self, id: GroupId, group: &Replicas, desk: &Desk) {
+    /// Asks and plans until the directory changes.
+    async fn follow_directory(&self, node: &Node, desk: &Desk) -> Result<(), Unavailable> {
+        let (groups, directory) = node.replica.read(|state| (node.groups(state), state.directory.clone()))?;
+        let ids: Vec<_> = groups.iter().map(|group| group.id).collect();
+        let asking = join_all(groups.into_iter().map(|group| self.keep_asking(group, desk)));
+        let working = async { tokio::try_join!(keep_planning(node, &ids, desk), asking.map(Ok)) };
+        tokio::select! {
+            biased;
+            changed = node.wait_for(|state| (state.directory != directory).then_some(())) => changed,
+            Err(error) = working => Err(error),
+        }
+    }
+
+    async fn keep_asking(&self, Group { id, addresses }: Group, desk: &Desk) {
+        let group = &Replicas::new(self.client.clone(), addresses);
         let (mut requests, mut failing) = (desk.requests.subscribe(), false);
         loop {
             let wanted = requests.borrow_and_update().clone();
@@ -97,7 +106,7 @@ impl Offering {
 }
 
 /// Plans again whenever the log grows, a slot begins or a group gives a new key.
-async fn keep_planning(node: &Node, desk: &Desk) -> Result<Infallible, Unavailable> {
+async fn keep_planning(node: &Node, groups: &[GroupId], desk: &Desk) -> Result<Infallible, Unavailable> {
     let inputs =
         |state: &State| Some((state.slot()?, state.tree.size())).filter(|_| state.gate == Gate::Open);
     let (mut answers, mut left_out) = (desk.answers.subscribe(), BTreeSet::<Hash>::new());
@@ -105,7 +114,8 @@ async fn keep_planning(node: &Node, desk: &Desk) -> Result<Infallible, Unavailab
         let ((now, size), next) = node
             .wait_for(|state| {
                 let (now, size) = inputs(state)?;
-                Some(((now, size), plan(&state.catalog, now, &node.groups, &answers.borrow_and_update())))
+                let (retired, answers) = (&state.directory.retired, answers.borrow_and_update());
+                Some(((now, size), plan(&state.catalog, now, groups, retired, &answers)))
             })
             .await?;
 

@@ -1,6 +1,6 @@
 //! Which keys and offers the log should gain next, for the rest of today and for tomorrow. No I/O.
 //!
-//! A plan depends only on the log and on the groups' latest answers, and is empty once it has been carried
+//! A plan depends only on the log, the directory and the groups' latest answers, and is empty once it has been carried
 //! out. So a new leader needs nothing from the old one, and changes nothing by taking over.
 
 use std::{
@@ -32,10 +32,17 @@ pub(crate) struct Plan {
     pub left_out: BTreeSet<Hash>,
 }
 
-/// The next step towards offering every job under a key of each of `groups`, from the slot `now` on.
-pub(crate) fn plan(catalog: &Catalog, now: Slot, groups: &[GroupId], answers: &Answers) -> Plan {
+/// The next step towards offering all that is not `retired`, under a key of each of `groups`, from the slot
+/// `now` on.
+pub(crate) fn plan(
+    catalog: &Catalog,
+    now: Slot,
+    groups: &[GroupId],
+    retired: &BTreeSet<Hash>,
+    answers: &Answers,
+) -> Plan {
     let today = Slots { start: now, ..now.day().slots() };
-    let days = [today, today.end.day().slots()].map(|slots| DayPlanner::new(catalog, slots));
+    let days = [today, today.end.day().slots()].map(|slots| DayPlanner::new(catalog, retired, slots));
     let new_keys = answers.iter().filter(|(_, key)| catalog.key(&key.terms.public).is_none());
     let new_keys = new_keys.filter(|((day, _), _)| *day >= now.day()).map(|(_, key)| Entry::Key(key.clone()));
     let mut plan = Plan {
@@ -60,6 +67,7 @@ fn is_current(catalog: &Catalog, wanted: &Offer) -> bool {
 /// Plans what is left of one day.
 struct DayPlanner<'a> {
     catalog: &'a Catalog,
+    retired: &'a BTreeSet<Hash>,
     slots: Slots,
     jobs: Vec<Hash>,
     left_out: Vec<Hash>,
@@ -69,10 +77,11 @@ struct DayPlanner<'a> {
 }
 
 impl<'a> DayPlanner<'a> {
-    fn new(catalog: &'a Catalog, slots: Slots) -> Self {
+    fn new(catalog: &'a Catalog, retired: &'a BTreeSet<Hash>, slots: Slots) -> Self {
         let day = slots.start.day().slots();
         let jobs = in_log_order(catalog, catalog.jobs()).map(|(_, logged)| &logged.job);
-        let jobs: Vec<_> = jobs.filter(|job| job.slots.overlaps(day)).collect();
+        let jobs: Vec<_> =
+            jobs.filter(|job| job.slots.overlaps(day) && !retired.contains(&job.id())).collect();
         let releases = jobs.iter().flat_map(|job| job.schedule_during(day)).map(|release| release.slots);
         let reach = releases.fold(day, |a, b| Slots { start: a.start.min(b.start), end: a.end.max(b.end) });
         let readers = catalog.offers_during(reach).flat_map(|offer| offer.keys()).map(|key| key.build());
@@ -85,7 +94,7 @@ impl<'a> DayPlanner<'a> {
             }
         }
         let jobs = fitting.iter().map(|job| job.id()).collect();
-        Self { catalog, slots, jobs, left_out, readers: readers.collect() }
+        Self { catalog, retired, slots, jobs, left_out, readers: readers.collect() }
     }
 
     /// For the whole day, and with readers that can only grow, so that keys are not minted over and over.
@@ -98,13 +107,14 @@ impl<'a> DayPlanner<'a> {
         let keys = self.keys(groups, answers);
         let readers: BTreeSet<_> = keys.iter().flat_map(|(key, _)| &key.readers).collect();
         let models = in_log_order(self.catalog, self.catalog.models()).map(|(id, _)| *id);
+        let models: Vec<_> = models.filter(|id| !self.retired.contains(id)).collect();
         (!keys.is_empty()).then(|| Offer {
             serial: self.catalog.offer_count(),
             slots: self.slots,
             builds: readers.into_iter().filter_map(|reader| self.build_entry(reader)).collect(),
             keys: keys.iter().map(|(_, id)| *id).collect(),
             jobs: self.jobs.clone(),
-            models: models.skip(self.catalog.models().len().saturating_sub(MODELS_OFFERED)).collect(),
+            models: models[models.len().saturating_sub(MODELS_OFFERED)..].to_vec(),
         })
     }
 
@@ -133,10 +143,12 @@ impl<'a> DayPlanner<'a> {
         chosen
     }
 
-    /// Whether phones would accept `key`, and its group has not given it up for the rest of the day.
+    /// Whether phones would accept `key`, its build is not retired, and its group has not given it up for the
+    /// rest of the day.
     fn is_usable(&self, key: &CheckedKey) -> bool {
         let last = self.slots.iter().last().and_then(|slot| self.catalog.closing(&key.public, slot));
         key.slots.covers(self.slots)
+            && !self.retired.contains(&key.build())
             && !matches!(last, Some(Closing::Lost | Closing::Unused))
             && key.readers.iter().all(|reader| self.build_entry(reader).is_some())
     }

@@ -28,6 +28,7 @@ use crate::{
 
 /// The longest list of entries in one request.
 const MAX_APPEND_BYTES: usize = 4 << 20;
+const MAX_AMENDMENT_BYTES: usize = 1 << 20;
 const APPEND_BODY_TIMEOUT: Duration = Duration::from_secs(10);
 const BLOB_BODY_TIMEOUT: Duration = Duration::from_secs(120);
 /// An answer to a follower ends with the entry that takes it past this.
@@ -41,6 +42,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/v1/entries", post(append))
         .route("/v1/blobs/{shelf}", put(put_blob))
         .route("/v1/blobs/{shelf}/{hash}", get(get_blob))
+        .route("/v1/directory", get(directory).post(amend))
         .route("/v1/machines/{name}/lost", post(declare_lost))
         .route("/v1/backlog", get(missing_releases))
         .route(STATUS_PATH, get(status))
@@ -145,6 +147,20 @@ async fn get_blob(node: Shared, Path((shelf, name)): Path<(String, String)>) -> 
     let missing = || Problem::not_found("no_blob", format!("there is no {} blob {name}", shelf.name()));
     let pieces = pieces.ok_or_else(missing)?;
     in_background(move || pieces.concat()).await
+}
+
+async fn directory(node: Shared) -> Result<Vec<u8>, Problem> {
+    require_in_touch(&node)?;
+    node.replica.read(|state| encode(&state.directory)).map_err(unavailable)
+}
+
+async fn amend(node: Shared, body: Body) -> Result<(), Problem> {
+    let changes = decode(&read_body(body, MAX_AMENDMENT_BYTES, APPEND_BODY_TIMEOUT).await?)
+        .map_err(|_| Problem::bad_request("malformed", "the body must be an encoded directory"))?;
+    require_in_touch(&node)?;
+    node.replica.propose(Command::Amend(changes)).await.map_err(unavailable)?;
+    // So that the caller finds its change here.
+    node.replica.barrier().await.map_err(unavailable)
 }
 
 async fn declare_lost(node: Shared, Path(machine): Path<String>) -> Result<(), Problem> {

@@ -1,8 +1,9 @@
-//! What the replicas agree on: the entries, the newest witnessed checkpoint, and the blobs.
+//! What the replicas agree on: the entries, the newest witnessed checkpoint, the blobs and the directory.
 
 use std::{collections::BTreeSet, error::Error, sync::Arc};
 
 use bytes::Bytes;
+use ledger_client::Directory;
 use protocol::{Catalog, Slot, Trust, decode, encode};
 use replica::{Part, StateMachine};
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,7 @@ pub(crate) struct State {
     pub published: Option<Published>,
     pub gate: Gate,
     pub blobs: Blobs,
+    pub directory: Directory,
     changes: watch::Sender<()>,
 }
 
@@ -72,6 +74,7 @@ pub(crate) enum Command {
     Store(blobs::Command),
     /// Frees these pieces, unless a blob has come to need them.
     Free(BTreeSet<Hash>),
+    Amend(Directory),
 }
 
 /// The checkpoint's first part. The blobs' pieces follow it.
@@ -81,6 +84,7 @@ struct Saved {
     published: Option<Published>,
     gate: Gate,
     blobs: blobs::Index,
+    directory: Directory,
 }
 
 impl State {
@@ -140,6 +144,7 @@ impl StateMachine for State {
             published: None,
             gate: Gate::Unchecked,
             blobs: Blobs::default(),
+            directory: Directory::default(),
             changes: context.changes.clone(),
         }
     }
@@ -159,6 +164,7 @@ impl StateMachine for State {
             Command::SetGate(gate) => self.gate = gate,
             Command::Store(command) => return self.blobs.apply(command),
             Command::Free(pieces) => self.blobs.free(&pieces),
+            Command::Amend(changes) => self.directory.merge(changes),
         }
         self.changes.send_replace(());
         true
@@ -175,6 +181,7 @@ impl StateMachine for State {
             published: self.published.clone(),
             gate: self.gate.clone(),
             blobs: self.blobs.index().clone(),
+            directory: self.directory.clone(),
         };
         let log =
             Part { role: "log".to_owned(), frozen: false, bytes: Box::new(move || encode(&saved).into()) };
@@ -185,7 +192,7 @@ impl StateMachine for State {
         let mut parts = parts.into_iter().map(|(_, bytes)| bytes);
         let saved: Saved = decode(&parts.next().ok_or("the checkpoint has no parts")?)?;
         let blobs = Blobs::restore(saved.blobs, parts).ok_or("the checkpoint lacks a piece of a blob")?;
-        let mut state = Self { gate: saved.gate, blobs, ..Self::new(context) };
+        let mut state = Self { gate: saved.gate, blobs, directory: saved.directory, ..Self::new(context) };
         state.append(saved.entries);
         if let Some(published) = saved.published {
             state.publish(published);

@@ -4,7 +4,7 @@ use protocol::{GroupId, Slot};
 use replica::Role;
 use serde::{Deserialize, Serialize};
 
-use crate::{node::Node, state::State};
+use crate::{Group, node::Node, state::State};
 
 /// The answer to `GET /status`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,7 +27,7 @@ impl Status {
         let look = |state: &State| {
             let refusal = state.gate.refusal().map(str::to_owned);
             let published = state.published.as_ref().map(|published| (published.size, published.time));
-            (published, refusal.or(stalled).or_else(|| lacking(state, &node.groups)))
+            (published, refusal.or(stalled).or_else(|| lacking(state, &node.groups(state))))
         };
         let (published, waiting_for) =
             node.replica.read(look).unwrap_or_else(|error| (None, Some(error.to_string())));
@@ -36,14 +36,14 @@ impl Status {
     }
 }
 
-fn lacking(state: &State, groups: &[GroupId]) -> Option<String> {
+fn lacking(state: &State, groups: &[Group]) -> Option<String> {
     let Some(now) = state.slot() else { return Some("no checkpoint has been witnessed yet".to_owned()) };
     if state.catalog.builds().is_empty() {
         return Some("no build is logged: run `tally build publish`".to_owned());
     }
     let offer = state.catalog.current_offer(now);
     let offered = |group| offer.is_some_and(|offer| offer.keys().iter().any(|key| key.group == group));
-    if let Some(&group) = groups.iter().find(|&&group| !offered(group)) {
+    if let Some(group) = groups.iter().map(|group| group.id).find(|&group| !offered(group)) {
         return Some(why_not_offered(state, group, now));
     }
     (!state.is_witnessed(&offer?.id())).then(|| "the newest offer is not witnessed yet".to_owned())

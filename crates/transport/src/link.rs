@@ -11,13 +11,10 @@ use http_body_util::Full;
 use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
-use tokio::{
-    io::{AsyncRead, AsyncWrite},
-    net::TcpStream,
-};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
 
-use crate::{PeerCertificate, Response, body::collect};
+use crate::{PeerCertificate, Response, body::collect, connect};
 
 pub(crate) struct Link {
     sender: SendRequest<Full<Bytes>>,
@@ -37,7 +34,7 @@ pub(crate) enum Failure {
 
 impl Link {
     pub async fn open(address: &str, tls: Option<&TlsConnector>) -> io::Result<Self> {
-        let socket = TcpStream::connect(address).await?;
+        let socket = connect(address).await?;
         // Dialling a closed local port can, rarely, pick that very port to dial from. Keeping such a
         // socket would stop the port's server from starting.
         if socket.local_addr()? == socket.peer_addr()? {

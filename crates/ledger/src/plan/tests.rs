@@ -26,6 +26,7 @@ struct World {
     catalog: Catalog,
     now: Slot,
     groups: Vec<Group>,
+    retired: BTreeSet<Hash>,
     answers: Answers,
 }
 
@@ -37,7 +38,14 @@ impl World {
         let ledger = Policy { log: Signer::log("log", &[0; 32]).vkey(), witnesses, quorum: 1 };
         let trust = Trust { deployment: "test".into(), no_noise_jobs: true, vendor: vendor.key(), ledger };
         let (catalog, now) = (Catalog::new(Arc::new(trust)), hour(5));
-        let mut world = Self { vendor, catalog, now, groups: Vec::new(), answers: Answers::new() };
+        let mut world = Self {
+            vendor,
+            catalog,
+            now,
+            groups: Vec::new(),
+            retired: BTreeSet::new(),
+            answers: Answers::new(),
+        };
         builds.iter().for_each(|build| world.add_group(*build));
         for measurement in [OLD, NEW] {
             world.log(Entry::Build(Build { measurement, commit: "first".into() }));
@@ -58,7 +66,7 @@ impl World {
 
     fn plan(&self) -> Plan {
         let groups: Vec<_> = self.groups.iter().map(|group| group.id).collect();
-        plan(&self.catalog, self.now, &groups, &self.answers)
+        plan(&self.catalog, self.now, &groups, &self.retired, &self.answers)
     }
 
     fn answer(&self, group: &Group, request: &KeyRequest) -> Key {
@@ -277,6 +285,26 @@ fn after_an_upgrade_the_old_build_reads_keys_until_its_last_release_is_over() {
         assert_eq!((key.build(), &key.readers), (NEW, &readers), "on day {day}");
     }
     assert!(world.has_coordinator(first_release));
+}
+
+#[test]
+fn what_is_retired_is_left_out_from_this_slot_on() {
+    let mut world = World::new(&[OLD, NEW]);
+    let jobs = ["kept", "retired"].map(|name| world.log(entry(job(name, Slots::starting(hour(0), 96), 24))));
+    let models = [1, 2].map(|version| world.log(Entry::Model(Model { version, files: BTreeMap::new() })));
+    world.settle();
+    (world.now, world.retired) = (hour(7), BTreeSet::from([jobs[1], models[1], OLD]));
+    assert_eq!(world.settle(), 2, "an offer for each day");
+    for slot in [hour(7), hour(24)] {
+        assert_eq!((&world.offer(slot).jobs[..], &world.offer(slot).models[..]), (&jobs[..1], &models[..1]));
+        assert_eq!(world.keys(slot).iter().map(|key| key.build()).collect::<Vec<_>>(), [NEW]);
+        assert!(world.has_coordinator(slot.day().slots()));
+    }
+    assert_eq!((world.offer(hour(6)).jobs.len(), world.keys(hour(6)).len()), (2, 2));
+
+    world.now = hour(48);
+    world.settle();
+    assert_eq!(world.offer(hour(48)).builds.len(), 1, "no release needs the retired build to read any more");
 }
 
 #[test]

@@ -78,7 +78,7 @@ impl Peers {
 
     async fn dial(&self, to: MachineId, purpose: Purpose) -> io::Result<Wire> {
         let machine = self.machines.get(usize::from(to)).ok_or_else(refused)?;
-        let socket = within(CONNECT_TIMEOUT, TcpStream::connect(&machine.address)).await?;
+        let socket = within(CONNECT_TIMEOUT, transport::connect(&machine.address)).await?;
         within(HANDSHAKE_TIMEOUT, async {
             // The verifiers go by keys and quotes, not by names.
             let name = ServerName::try_from("replica").map_err(io::Error::other)?;

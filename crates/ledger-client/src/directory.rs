@@ -1,0 +1,41 @@
+//! What the operator has changed since the deployment began.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use protocol::GroupId;
+use serde::{Deserialize, Serialize};
+use tlog::Hash;
+
+/// The operator's changes. It only grows, so changes can be repeated and copies merged in any order.
+///
+/// It is replicated beside the log but is no part of it, and nobody trusts it: it says where to dial and what
+/// offers are to leave out, and whatever comes of either is checked.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Directory {
+    /// The groups that came after the first ones, which configurations name.
+    pub added: BTreeMap<GroupId, Addresses>,
+    /// Groups whose keys are no longer offered.
+    pub drained: BTreeSet<GroupId>,
+    /// What is no longer offered: jobs and models by their entries' ids, and builds by their measurements.
+    pub retired: BTreeSet<Hash>,
+}
+
+/// Where a group's replicas listen.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Addresses {
+    /// For fronts and the ledger.
+    pub hosts: Vec<String>,
+    /// For other groups.
+    pub partials: Vec<String>,
+}
+
+impl Directory {
+    /// Takes in `other`. A group keeps the addresses that it was first given.
+    pub fn merge(&mut self, other: Self) {
+        for (group, addresses) in other.added {
+            self.added.entry(group).or_insert(addresses);
+        }
+        self.drained.extend(other.drained);
+        self.retired.extend(other.retired);
+    }
+}
