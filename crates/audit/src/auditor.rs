@@ -53,6 +53,11 @@ impl Auditor {
         &self.source
     }
 
+    /// What the entries that it has checked add up to.
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
     /// Makes every check. `now`, in Unix seconds, only bounds how old the checkpoint may be.
     pub async fn audit(&mut self, now: u64) -> Result<Report, Error> {
         let extends = self.head.as_ref().map(|head| head.checkpoint().size);

@@ -3,11 +3,15 @@
 use std::{fs, path::PathBuf};
 
 use anyhow::{Context, Result};
-use deployment::Binaries;
+use deployment::{Binaries, Survey};
 use front::api::Role;
 use protocol::Hash;
 
-use crate::{output::say, target::Target};
+use crate::{
+    group,
+    output::say,
+    target::{Folder, Target},
+};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -21,14 +25,35 @@ pub enum Command {
         #[command(flatten)]
         target: Target,
     },
+    /// Drain a build's groups, and never offer phones a key of it again
+    Retire {
+        /// The start of its measurement, as in `tally group list`
+        build: String,
+        #[command(flatten)]
+        folder: Folder,
+    },
 }
 
-pub async fn run(Command::Publish { binary, commit, target }: Command) -> Result<()> {
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Publish { binary, commit, target } => publish(binary, &commit, &target).await,
+        Command::Retire { build, folder } => {
+            let survey = &mut Survey::of(&folder.open()?).await?;
+            let groups = survey.retire_build(&build).await?;
+            say!(
+                "Build {build} is retired. It can still read uploads until the releases that it began are out."
+            );
+            group::tell_drained(survey, &groups, &folder).await
+        }
+    }
+}
+
+async fn publish(binary: Option<PathBuf>, commit: &str, target: &Target) -> Result<()> {
     let client = target.client(Role::Publisher)?;
     let path = binary.unwrap_or(Binaries::current()?.aggregator);
     let binary = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
     let measurement = Hash::of(&binary);
-    let published = client.publish_build(binary.into(), &commit).await?;
+    let published = client.publish_build(binary.into(), commit).await?;
     say!("Build {measurement} is entry {} of the ledger.", published.index);
     Ok(())
 }

@@ -45,10 +45,11 @@ pub fn run(Args { folder, topology, groups, replicas, fronts, address, test_cloc
     let options =
         Options { no_noise_jobs: test_clock.is_some(), clock_plan: test_clock, ..Options::default() };
     let deployment = deployment::init(&topology, &folder.dir, options)?;
+    let own_machines = topology.machines.iter().filter(|machine| machine.witness_key.is_none());
     say!("Made the deployment {} in {}", deployment.trust()?.deployment, folder.dir.display());
-    say!("  public/     what phones and auditors trust");
+    say!("  public/     what phones and auditors trust, and all that another party's witness needs");
     say!("  admin/      tokens and the vendor's key: keep these to yourself");
-    say!("  machines/   {} folders, each with one machine's secrets", topology.machines.len());
+    say!("  machines/   {} folders, each with one machine's secrets", own_machines.count());
     say!("{next}");
     Ok(())
 }

@@ -37,12 +37,29 @@ pub enum Command {
         #[command(flatten)]
         target: Target,
     },
+    /// Stop collecting for a job, for good. What was collected is still released on its schedule
+    Retire {
+        /// Its name, or the start of its id
+        job: String,
+        #[command(flatten)]
+        target: Target,
+    },
 }
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Create { file, dry_run, target } => create(&file, dry_run, &target).await,
         Command::List { target } => list(&target.client(Role::Reader)?).await,
+        Command::Retire { job, target } => {
+            let client = target.client(Role::Engineer)?;
+            let name = client.retire_job(find(&client, &job).await?.id).await?.name;
+            say!("{name} is retired: phones stop answering it with the next offer.");
+            say!(
+                "`tally release list{} {job}` shows how much of each release was collected.",
+                target.folder.option()
+            );
+            Ok(())
+        }
         Command::Show { job, target } => {
             let client = target.client(Role::Reader)?;
             show(&client.job(find(&client, &job).await?.id).await?);
@@ -71,7 +88,7 @@ async fn create(path: &Path, dry_run: bool, target: &Target) -> Result<()> {
     let next_hour = Slot::at(client.time().await?.witnessed_time).plus(1);
     let job = file.compile(next_hour).with_context(unusable)?;
     let mut others = client.jobs().await?;
-    others.retain(|other| other.slots.overlaps(job.slots));
+    others.retain(|other| other.slots.overlaps(job.slots) && other.state != JobState::Retired);
 
     // Giving the command twice must not spend phones' privacy twice, even if the hour has turned in between.
     if let Some(twin) = others.iter().rfind(|other| other.name == job.name) {
@@ -212,6 +229,7 @@ fn state(job: &JobSummary) -> &'static str {
         JobState::Scheduled => "scheduled",
         JobState::Running => "running",
         JobState::Ended => "ended",
+        JobState::Retired => "retired",
     }
 }
 

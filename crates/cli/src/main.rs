@@ -6,6 +6,7 @@ mod build;
 mod check;
 mod demo;
 mod fleet;
+mod group;
 mod init;
 mod job;
 mod job_file;
@@ -17,6 +18,8 @@ mod run;
 mod status;
 mod target;
 mod up;
+mod upgrade;
+mod witness;
 
 use std::process::ExitCode;
 
@@ -34,13 +37,13 @@ enum Command {
     Up(up::Args),
     /// Show how every node is
     Status(status::Args),
-    /// Publish aggregator builds
+    /// Publish and retire aggregator builds
     #[command(subcommand)]
     Build(build::Command),
-    /// Publish models
+    /// Publish and retire models
     #[command(subcommand)]
     Model(model::Command),
-    /// Create and inspect jobs
+    /// Create, inspect and retire jobs
     #[command(subcommand)]
     Job(job::Command),
     /// Read a job's results
@@ -48,6 +51,14 @@ enum Command {
     Release(release::Command),
     /// Check the public ledger, a release or a phone's evidence, trusting no server
     Audit(audit::Args),
+    /// Add, drain and remove groups of aggregators
+    #[command(subcommand)]
+    Group(group::Command),
+    /// Move new uploads to another aggregator build, without stopping
+    Upgrade(upgrade::Args),
+    /// Set up a witness of someone else's deployment
+    #[command(subcommand)]
+    Witness(witness::Command),
     /// Tell replicas about their machines
     #[command(subcommand)]
     Machine(machine::Command),
@@ -74,6 +85,9 @@ async fn main() -> ExitCode {
         Command::Job(command) => job::run(command).await,
         Command::Release(command) => release::run(command).await,
         Command::Audit(args) => return audit::run(args).await,
+        Command::Group(command) => group::run(command).await,
+        Command::Upgrade(args) => upgrade::run(args).await,
+        Command::Witness(command) => witness::run(command),
         Command::Machine(command) => machine::run(command).await,
         Command::Fleet(args) => fleet::run(args).await,
         Command::Check(args) => check::run(&args),

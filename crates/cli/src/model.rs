@@ -6,9 +6,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use deployment::Survey;
 use front::api::Role;
 
-use crate::{output::say, target::Target};
+use crate::{
+    output::say,
+    target::{Folder, Target},
+};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -22,12 +26,30 @@ pub enum Command {
         #[command(flatten)]
         target: Target,
     },
+    /// Stop offering a model, for good. Phones drop it at their next check-in
+    Retire {
+        /// Its version
+        version: u32,
+        #[command(flatten)]
+        folder: Folder,
+    },
 }
 
-pub async fn run(Command::Publish { folder, version, target }: Command) -> Result<()> {
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Publish { folder, version, target } => publish(&folder, version, &target).await,
+        Command::Retire { version, folder } => {
+            Survey::of(&folder.open()?).await?.retire_model(version).await?;
+            say!("Model {version} is retired, and no longer offered.");
+            Ok(())
+        }
+    }
+}
+
+async fn publish(folder: &Path, version: u32, target: &Target) -> Result<()> {
     let client = target.client(Role::Publisher)?;
     let files =
-        read_files(&folder).with_context(|| format!("cannot read a model from {}", folder.display()))?;
+        read_files(folder).with_context(|| format!("cannot read a model from {}", folder.display()))?;
     let names = files.iter().map(|(name, _)| name.as_str()).collect::<Vec<_>>().join(", ");
     let published = client.publish_model(version, files).await?;
     say!("Model {version} ({names}) is entry {} of the ledger.", published.index);

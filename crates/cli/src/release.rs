@@ -66,18 +66,19 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Format::Csv => {
             say!("{}", as_csv(&report)?.trim_end_matches('\n'));
-            withheld(&report).inspect(|note| eprintln!("{note}"));
+            notes(&report).for_each(|note| eprintln!("{note}"));
         }
     }
     Ok(())
 }
 
 fn listing(releases: &[ReleaseSummary]) -> String {
-    let row = |(number, ReleaseSummary { slots, standing, .. }): (usize, &ReleaseSummary)| {
+    let row = |(number, ReleaseSummary { slots, standing, hours_missed, .. }): (usize, &ReleaseSummary)| {
         let (from, to) = (date(slots.start.time()), date(slots.end.time()));
-        vec![number.to_string(), from, to, length(slots.len()), standing.code().replace('_', " ")]
+        let missed = if *hours_missed > 0 { format!("{hours_missed}h") } else { String::new() };
+        vec![number.to_string(), from, to, length(slots.len()), standing.code().replace('_', " "), missed]
     };
-    table(["NUMBER", "FROM (UTC)", "TO", "LENGTH", "STANDING"], (1..).zip(releases).map(row))
+    table(["NUMBER", "FROM (UTC)", "TO", "LENGTH", "STANDING", "NOT OFFERED"], (1..).zip(releases).map(row))
 }
 
 fn choose(releases: &[ReleaseSummary], number: Option<usize>) -> Result<&ReleaseSummary> {
@@ -97,8 +98,8 @@ pub fn as_table(report: &ReleaseReport) -> String {
         vec![format!("{} ± {}", estimate.value, estimate.high.abs_diff(estimate.value))]
     };
     let numbers = table(heading.collect::<Vec<_>>(), rows(report, cell));
-    let withheld = withheld(report).map(|note| format!("\n{note}")).unwrap_or_default();
-    format!("{numbers}\n\n± is a 95% interval for the noise.{withheld}")
+    let notes: String = notes(report).map(|note| format!("\n{note}")).collect();
+    format!("{numbers}\n\n± is a 95% interval for the noise.{notes}")
 }
 
 fn as_csv(report: &ReleaseReport) -> Result<String> {
@@ -117,6 +118,12 @@ fn rows(report: &ReleaseReport, cells: fn(&Estimate) -> Vec<String>) -> impl Ite
     (report.rows.iter()).map(move |row| {
         row.labels.iter().map(output::value).chain(row.estimates.iter().flat_map(cells)).collect()
     })
+}
+
+fn notes(report: &ReleaseReport) -> impl Iterator<Item = String> {
+    let (missed, hours) = (report.hours_missed, report.slots.len());
+    let partial = format!("Partial: for {missed} of these {hours} hours, phones were not offered the job.");
+    withheld(report).into_iter().chain((missed > 0).then_some(partial))
 }
 
 fn withheld(ReleaseReport { withheld, threshold, rows, .. }: &ReleaseReport) -> Option<String> {

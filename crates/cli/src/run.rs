@@ -15,7 +15,7 @@ pub struct Args {
     role: Role,
     /// Its configuration. Paths in it are relative to its folder
     config: PathBuf,
-    /// What the chip launches [default: the configuration's `binary`, looked for beside this program]
+    /// What the chip launches [default: the configuration's `binary`, in its folder or else beside this program]
     #[arg(long, value_name = "BINARY")]
     aggregator: Option<PathBuf>,
 }
@@ -25,6 +25,7 @@ pub async fn run(args: Args) -> Result<()> {
     let (path, aggregator) = (absolute(args.config)?, args.aggregator.map(absolute).transpose()?);
     let folder = path.with_file_name("");
     env::set_current_dir(&folder).with_context(|| format!("cannot enter {}", folder.display()))?;
+    transport::heed_moves();
     match args.role {
         Role::Witness => tokio::select! {
             outcome = witness::run(read_toml(&path)?) => outcome,
@@ -35,7 +36,9 @@ pub async fn run(args: Args) -> Result<()> {
         Role::Front => front::run(read_toml(&path)?).await,
         Role::Aggregator => {
             let config: chip::Config = read_toml(&path)?;
-            let binary = aggregator.unwrap_or(env::current_exe()?.with_file_name("").join(&config.binary));
+            let own = Some(folder.join(&config.binary)).filter(|own| own.exists());
+            let binary =
+                aggregator.or(own).unwrap_or(env::current_exe()?.with_file_name("").join(&config.binary));
             refuse_another_builds_data(&binary, &config.host)?;
             chip::run(chip::Config { binary, ..config }).await
         }

@@ -1,15 +1,16 @@
-//! `tally up`: runs nodes, and starts again any that die.
+//! `tally up`: runs nodes, starts again any that die, and follows the topology as groups come and go.
 
-use std::{convert::Infallible, path::PathBuf, thread, time::Duration};
+use std::{path::PathBuf, thread, time::Duration};
 
 use anyhow::{Result, bail};
 use deployment::{Binaries, Cluster, MachineFolder, Process};
-use futures_util::future::join_all;
-use tokio::time::{Instant, sleep};
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{output::say, target::Folder};
 
 const POLL: Duration = Duration::from_millis(100);
+const FOLLOW_EVERY: Duration = Duration::from_millis(500);
 /// After this, a whole cluster that is not ready is reported, and left running.
 const READY_WITHIN: Duration = Duration::from_secs(60);
 /// One machine cannot tell when the rest are ready. A role that dies this soon is taken to be set up wrongly.
@@ -38,11 +39,17 @@ pub async fn run(args: Args) -> Result<()> {
             let nodes = folder.nodes()?.into_iter();
             let processes: Vec<_> =
                 nodes.map(|node| Process::new(node, folder.clone(), binaries.clone())).collect();
-            until_told_to_stop(&processes, settle(&processes)).await
+            let follow = || {
+                let nodes = folder.nodes()?;
+                processes.iter().for_each(|process| process.dismiss_unless_among(&nodes));
+                Ok(Vec::new())
+            };
+            until_told_to_stop(&processes, settle(&processes), follow).await
         }
         None => {
             let cluster = Cluster::new(args.folder.open()?, binaries)?;
-            until_told_to_stop(cluster.processes(), become_ready(&cluster, &args.folder)).await
+            let startup = become_ready(&cluster, &args.folder);
+            until_told_to_stop(cluster.processes(), startup, || cluster.follow_topology()).await
         }
     }
 }
@@ -58,12 +65,26 @@ fn machine_folder(folder: &Folder, name: Option<&str>) -> Result<Option<MachineF
 }
 
 /// Until `startup` is over, a death is an error: a port in use or a missing key does not heal by waiting.
-async fn until_told_to_stop(processes: &[Process], startup: impl Future<Output = Result<()>>) -> Result<()> {
-    let told_to_stop = host::shutdown_signal();
+/// Afterwards `follow` dismisses the nodes that have gone, and gives those that have come.
+async fn until_told_to_stop<'a>(
+    first: &'a [Process],
+    startup: impl Future<Output = Result<()>>,
+    follow: impl Fn() -> Result<Vec<&'a Process>>,
+) -> Result<()> {
+    let (told_to_stop, mut processes) = (host::shutdown_signal(), Vec::from_iter(first));
     let work = async {
-        processes.iter().try_for_each(Process::start)?;
+        first.iter().try_for_each(Process::start)?;
         startup.await?;
-        join_all(processes.iter().map(keep_alive)).await;
+        let mut keeping: FuturesUnordered<_> = first.iter().map(keep_alive).collect();
+        while !keeping.is_empty() {
+            timeout(FOLLOW_EVERY, keeping.next()).await.ok();
+            // A file that is being copied or edited is no reason to stop what is serving.
+            for process in follow().unwrap_or_default() {
+                start(process, "").await;
+                processes.push(process);
+                keeping.push(keep_alive(process));
+            }
+        }
         Ok(())
     };
     let outcome = tokio::select! {
@@ -104,9 +125,10 @@ async fn settle(processes: &[Process]) -> Result<()> {
     Ok(())
 }
 
-async fn keep_alive(process: &Process) -> Infallible {
+/// Until it is dismissed.
+async fn keep_alive(process: &Process) {
     let (mut started, mut pause) = (Instant::now(), FIRST_PAUSE);
-    loop {
+    while !process.is_dismissed() {
         sleep(POLL).await;
         let Err(death) = process.check_alive() else { continue };
         if started.elapsed() > LONGEST_PAUSE {
@@ -114,11 +136,16 @@ async fn keep_alive(process: &Process) -> Infallible {
         }
         say!("{death}");
         sleep(pause).await;
-        while let Err(error) = process.start() {
-            say!("{error:#}");
-            sleep(LONGEST_PAUSE).await;
-        }
-        say!("Started {} again.", process.node().name);
+        start(process, " again").await;
         (started, pause) = (Instant::now(), LONGEST_PAUSE.min(pause * 2));
     }
+    say!("Stopped {} for good.", process.node().name);
+}
+
+async fn start(process: &Process, again: &str) {
+    while let Err(error) = process.start() {
+        say!("{error:#}");
+        sleep(LONGEST_PAUSE).await;
+    }
+    say!("Started {}{again}.", process.node().name);
 }

@@ -1,7 +1,8 @@
 //! A whole deployment running on this host.
 
 use std::{
-    fs,
+    fs, iter,
+    sync::OnceLock,
     time::{Duration, Instant},
 };
 
@@ -12,7 +13,7 @@ use protocol::GroupId;
 use tokio::time::sleep;
 use transport::{Bytes, Client, Method};
 
-use crate::{Binaries, Deployment, NodeStatus, Operator, Process, Role};
+use crate::{Binaries, Deployment, Node, NodeStatus, Operator, Process, Role};
 
 const POLL: Duration = Duration::from_millis(50);
 const VIEW_TIMEOUT: Duration = Duration::from_secs(2);
@@ -23,15 +24,26 @@ pub struct Cluster {
     binaries: Binaries,
     operator: Operator,
     processes: Vec<Process>,
+    later: Later,
 }
+
+/// A list that can grow while its items are borrowed.
+#[derive(Default)]
+struct Later(OnceLock<Box<(Process, Later)>>);
 
 impl Cluster {
     /// With nothing started.
     pub fn new(deployment: Deployment, binaries: Binaries) -> Result<Self> {
-        let processes = (deployment.topology()?.nodes().into_iter())
+        let processes = (deployment.topology()?.own_nodes().into_iter())
             .map(|node| Process::new(node.clone(), deployment.machine(&node.machine), binaries.clone()))
             .collect();
-        Ok(Self { operator: Operator::new(&deployment)?, deployment, binaries, processes })
+        Ok(Self {
+            operator: Operator::new(&deployment)?,
+            deployment,
+            binaries,
+            processes,
+            later: Later::default(),
+        })
     }
 
     /// With every node started.
@@ -42,7 +54,20 @@ impl Cluster {
 
     /// Starts whatever is not running.
     pub fn start_all(&self) -> Result<()> {
-        self.processes.iter().try_for_each(Process::start)
+        self.present().try_for_each(Process::start)
+    }
+
+    /// Dismisses the nodes that have left the topology or moved, and returns a process, not yet started, for each
+    /// that has come. It has one caller at a time.
+    pub fn follow_topology(&self) -> Result<Vec<&Process>> {
+        let mut nodes = self.deployment.topology()?.own_nodes();
+        self.present().for_each(|process| process.dismiss_unless_among(&nodes));
+        nodes.retain(|node| !self.present().any(|process| node.is_in_place_of(process.node())));
+        let add = |node: Node| {
+            let folder = self.deployment.machine(&node.machine);
+            self.later.push(Process::new(node, folder, self.binaries.clone()))
+        };
+        Ok(nodes.into_iter().map(add).collect())
     }
 
     /// Its folder.
@@ -50,19 +75,29 @@ impl Cluster {
         &self.deployment
     }
 
-    /// Every node, by role and then by group.
+    /// The nodes that it was made with, by role and then by group.
     pub fn processes(&self) -> &[Process] {
         &self.processes
     }
 
+    /// Every node that it has ever had.
+    pub fn past_and_present(&self) -> impl Iterator<Item = &Process> {
+        self.processes.iter().chain(self.later.iter())
+    }
+
+    /// Those that have not been dismissed.
+    pub fn present(&self) -> impl Iterator<Item = &Process> {
+        self.past_and_present().filter(|process| !process.is_dismissed())
+    }
+
     /// The nodes that have `role`.
     pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Process> {
-        self.processes.iter().filter(move |process| process.node().role == role)
+        self.present().filter(move |process| process.node().role == role)
     }
 
     /// The node with this [name](crate::Node::name).
     pub fn process(&self, name: &str) -> Result<&Process> {
-        let process = self.processes.iter().find(|process| process.node().name == name);
+        let process = self.present().find(|process| process.node().name == name);
         process.with_context(|| format!("there is no node named {name}"))
     }
 
@@ -73,8 +108,7 @@ impl Cluster {
 
     /// The first to say that it leads `group`, or with `None` the ledger.
     pub async fn leader(&self, group: Option<GroupId>) -> Option<&Process> {
-        let replicas =
-            self.processes.iter().filter(|p| p.node().role.is_replicated() && p.node().group == group);
+        let replicas = self.present().filter(|p| p.node().role.is_replicated() && p.node().group == group);
         let mut answers = FuturesUnordered::new();
         for replica in replicas {
             answers.push(async move { (replica, self.status(replica).await) });
@@ -92,7 +126,7 @@ impl Cluster {
         let deadline = Instant::now() + limit;
         loop {
             self.check_alive()?;
-            let started: Vec<_> = self.processes.iter().filter(|process| process.pid().is_some()).collect();
+            let started: Vec<_> = self.present().filter(|process| process.pid().is_some()).collect();
             let nodes: Vec<_> = started.iter().map(|process| process.node()).collect();
             let mut complaints = Vec::new();
             for (process, status) in started.iter().zip(self.operator.statuses(nodes).await) {
@@ -115,7 +149,7 @@ impl Cluster {
 
     /// Fails, quoting its log, if any node has ended without being told to.
     pub fn check_alive(&self) -> Result<()> {
-        self.processes.iter().try_for_each(Process::check_alive)
+        self.present().try_for_each(Process::check_alive)
     }
 
     /// Logs the binary that the aggregators run. Until then phones are offered nothing.
@@ -145,6 +179,19 @@ impl Cluster {
             }
         }
         Ok(())
+    }
+}
+
+impl Later {
+    fn iter(&self) -> impl Iterator<Item = &Process> {
+        iter::successors(self.0.get(), |link| link.1.0.get()).map(|link| &link.0)
+    }
+
+    fn push(&self, process: Process) -> &Process {
+        match self.0.get() {
+            Some(link) => link.1.push(process),
+            None => &self.0.get_or_init(|| Box::new((process, Self::default()))).0,
+        }
     }
 }
 

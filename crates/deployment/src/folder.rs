@@ -2,13 +2,16 @@
 //! `public/` and one token, and a machine with its own folder. What is missing is an error, and is never made anew.
 
 use std::{
+    collections::BTreeMap,
     fs,
     path::{Path, PathBuf, absolute},
     sync::Arc,
 };
 
 use anyhow::{Context, Result, ensure};
+use chip::Vendor;
 use front::api;
+use host::Seed;
 use ledger_client::Ledger;
 use protocol::Trust;
 use serde::de::DeserializeOwned;
@@ -21,6 +24,8 @@ pub(crate) const CA: &str = "public/ca.pem";
 pub(crate) const FRONTS: &str = "public/fronts.txt";
 pub(crate) const TOPOLOGY: &str = "admin/topology.toml";
 pub(crate) const VENDOR: &str = "admin/vendor.toml";
+pub(crate) const WITNESSES: &str = "public/witnesses.toml";
+pub(crate) const MOVES: &str = "admin/moves.txt";
 pub(crate) const OPERATOR: &str = "operator";
 const MACHINE: &str = "machine.toml";
 
@@ -33,7 +38,7 @@ pub struct Deployment {
 /// One machine's folder. Paths in its configurations are relative to it.
 #[derive(Clone, Debug)]
 pub struct MachineFolder {
-    path: PathBuf,
+    pub(crate) path: PathBuf,
 }
 
 impl Deployment {
@@ -105,6 +110,11 @@ impl Deployment {
         MachineFolder { path: self.path.join("machines").join(name) }
     }
 
+    pub(crate) fn vendor(&self) -> Result<Vendor> {
+        let vendor: BTreeMap<String, Seed> = read_toml(&self.path.join(VENDOR))?;
+        Ok(Vendor::from_seed(vendor.get("seed").context("the vendor's file has no seed")?.bytes()))
+    }
+
     pub(crate) fn token_path(&self, holder: &str) -> PathBuf {
         self.path.join(format!("admin/{holder}.token"))
     }
@@ -144,6 +154,11 @@ impl MachineFolder {
     /// The role's output.
     pub fn log(&self, role: Role) -> PathBuf {
         self.path.join(format!("logs/{role}.log"))
+    }
+
+    /// Where the machine of a group that was added later has the aggregator that it runs.
+    pub fn own_build(&self) -> PathBuf {
+        self.path.join("tally-aggregator")
     }
 
     pub(crate) fn description(&self) -> PathBuf {

@@ -20,11 +20,13 @@ use transport::Token;
 use crate::{
     Binaries, Deployment, Machine, MachineFolder, Node, Role, Service, Topology,
     authority::Authority,
-    folder::{CA, FRONTS, OPERATOR, TOPOLOGY, TRUST, VENDOR},
+    folder::{CA, FRONTS, OPERATOR, TOPOLOGY, TRUST, VENDOR, WITNESSES},
+    outside_witness::Witnesses,
     topology::WITNESS_QUORUM,
 };
 
-const SECRET: u32 = 0o600;
+pub(crate) const SECRET: u32 = 0o600;
+pub(crate) const PROGRAM: u32 = 0o700;
 const PUBLIC: u32 = 0o644;
 
 /// What a test deployment changes. The default is production.
@@ -69,13 +71,13 @@ pub fn init(topology: &Topology, folder: impl AsRef<Path>, options: Options<'_>)
         deployment.path().display()
     );
     let nodes = topology.nodes();
-    let secrets = Secrets::generate(&topology.name, &nodes, options.no_noise_jobs)?;
+    let secrets = Secrets::generate(topology, options.no_noise_jobs)?;
     let mut writer = Writer { secrets: &secrets, nodes: &nodes, options };
-    for machine in &topology.machines {
+    for machine in topology.machines.iter().filter(|machine| machine.witness_key.is_none()) {
         writer.write_machine(machine, &deployment.machine(&machine.name))?;
     }
     secrets.write_admin(&deployment, topology)?;
-    secrets.write_public(&deployment, &nodes)?;
+    secrets.write_public(&deployment, topology)?;
     Ok(deployment)
 }
 
@@ -85,7 +87,7 @@ struct Secrets {
     vendor: Seed,
     log: Seed,
     ledger_peers: Seed,
-    /// By machine, which is also the witness's name in the policy.
+    /// By machine, which is also the witness's name in the policy. Other parties' are not here.
     witnesses: BTreeMap<String, Seed>,
     authority: Authority,
     operator: Token,
@@ -99,21 +101,20 @@ struct Writer<'a, 'o> {
 }
 
 impl Secrets {
-    fn generate(name: &str, nodes: &[Node], no_noise_jobs: bool) -> Result<Self> {
+    fn generate(topology: &Topology, no_noise_jobs: bool) -> Result<Self> {
         // Data folders remember this name, so no two deployments may share it.
-        let deployment = format!("{name}-{:08x}", rand::random::<u32>());
-        let witnesses = nodes.iter().filter(|node| node.role == Role::Witness);
-        let witnesses: BTreeMap<_, _> =
-            witnesses.map(|node| (node.machine.clone(), Seed::generate())).collect();
+        let deployment = format!("{}-{:08x}", topology.name, rand::random::<u32>());
+        let witnesses = topology.own_nodes().into_iter().filter(|node| node.role == Role::Witness);
+        let witnesses: BTreeMap<_, _> = witnesses.map(|node| (node.machine, Seed::generate())).collect();
         let (vendor, log) = (Seed::generate(), Seed::generate());
+        let own_keys = witnesses.iter().map(|(name, seed)| Signer::witness(name, seed.bytes()).vkey());
+        let outside_keys = topology.machines.iter().filter_map(|machine| machine.witness_key.clone());
         let ledger = Policy {
             log: Signer::log(&format!("{deployment}/log"), log.bytes()).vkey(),
-            witnesses: witnesses
-                .iter()
-                .map(|(name, seed)| Signer::witness(name, seed.bytes()).vkey())
-                .collect(),
+            witnesses: own_keys.chain(outside_keys).collect(),
             quorum: WITNESS_QUORUM,
         };
+        ledger.check().context("a witness_key is unusable")?;
         Ok(Self {
             authority: Authority::generate(&deployment)?,
             trust: Trust {
@@ -142,14 +143,11 @@ impl Secrets {
         write_toml(&path(TOPOLOGY), topology)
     }
 
-    fn write_public(&self, deployment: &Deployment, nodes: &[Node]) -> Result<()> {
+    fn write_public(&self, deployment: &Deployment, topology: &Topology) -> Result<()> {
         let path = |name| deployment.path().join(name);
-        let fronts = nodes.iter().filter(|node| node.role == Role::Front);
-        write(
-            &path(FRONTS),
-            PUBLIC,
-            fronts.map(|node| node.address(Service::Main) + "\n").collect::<String>(),
-        )?;
+        for (name, text) in public_addresses(topology)? {
+            write(&path(name), PUBLIC, text)?;
+        }
         write(&path(CA), PUBLIC, self.authority.certificate_pem())?;
         write(&path("public/policy.txt"), PUBLIC, self.trust.ledger.text())?;
         // Last, since it is what makes the folder a deployment.
@@ -204,7 +202,6 @@ impl<'a> Writer<'a, '_> {
         })
     }
 
-    /// Also writes the two files that the chip hands to the aggregator.
     fn chip(
         &mut self,
         node: &Node,
@@ -224,15 +221,7 @@ impl<'a> Writer<'a, '_> {
             token: self.secrets.operator.clone(),
             checkpoint_every_bytes: self.options.checkpoint_every_bytes,
         };
-        let config = chip::Config {
-            chip: Vendor::from_seed(self.secrets.vendor.bytes()).make_chip(),
-            binary: Binaries::beside("tally").aggregator,
-            trust: "aggregator-trust.bin".into(),
-            host: "aggregator-host.json".into(),
-        };
-        write(&folder.path().join(&config.trust), SECRET, encode(&self.secrets.trust))?;
-        write(&folder.path().join(&config.host), SECRET, serde_json::to_vec_pretty(&host)?)?;
-        Ok(config)
+        write_chip(folder, &Vendor::from_seed(self.secrets.vendor.bytes()), &self.secrets.trust, &host)
     }
 
     fn front(&mut self, node: &Node, listen: impl Fn(Service) -> String) -> Result<front::Config> {
@@ -297,16 +286,46 @@ impl<'a> Writer<'a, '_> {
     }
 }
 
+/// The public files that say where machines are, by name.
+pub(crate) fn public_addresses(topology: &Topology) -> Result<[(&'static str, String); 2]> {
+    let fronts = topology.nodes().into_iter().filter(|node| node.role == Role::Front);
+    let witnesses = topology.machines.iter().filter(|machine| machine.witness.is_some());
+    let witnesses =
+        witnesses.map(|all| Machine { ledger: None, aggregator: None, front: None, ..all.clone() });
+    Ok([
+        (FRONTS, fronts.map(|node| node.address(Service::Main) + "\n").collect()),
+        (WITNESSES, toml::to_string_pretty(&Witnesses { machine: witnesses.collect() })?),
+    ])
+}
+
+/// Makes a chip, and writes the two files that it hands to the aggregator.
+pub(crate) fn write_chip(
+    folder: &MachineFolder,
+    vendor: &Vendor,
+    trust: &Trust,
+    host: &aggregator::HostConfig,
+) -> Result<chip::Config> {
+    let config = chip::Config {
+        chip: vendor.make_chip(),
+        binary: Binaries::beside("tally").aggregator,
+        trust: "aggregator-trust.bin".into(),
+        host: "aggregator-host.json".into(),
+    };
+    write(&folder.path().join(&config.trust), SECRET, encode(trust))?;
+    write(&folder.path().join(&config.host), SECRET, serde_json::to_vec_pretty(host)?)?;
+    Ok(config)
+}
+
 pub(crate) fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
     write(path, SECRET, toml::to_string_pretty(value)?)
 }
 
 /// A secret's folder is its owner's alone too.
-fn write(path: &Path, mode: u32, contents: impl AsRef<[u8]>) -> Result<()> {
+pub(crate) fn write(path: &Path, mode: u32, contents: impl AsRef<[u8]>) -> Result<()> {
     let write = || {
         let folder = path.parent().expect("the path is absolute");
         fs::create_dir_all(folder.parent().unwrap_or(folder))?;
-        DirBuilder::new().recursive(true).mode(if mode == SECRET { 0o700 } else { 0o755 }).create(folder)?;
+        DirBuilder::new().recursive(true).mode(if mode == PUBLIC { 0o755 } else { 0o700 }).create(folder)?;
         let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
         file.write_all(contents.as_ref())?;
         file.sync_all()

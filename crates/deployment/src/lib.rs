@@ -3,7 +3,7 @@
 //! [`init`] writes a [`Deployment`]:
 //!
 //! ```text
-//! public/          for phones and auditors: trust.toml, policy.txt, ca.pem, fronts.txt
+//! public/          for phones, auditors and witnesses: trust.toml, policy.txt, ca.pem, fronts.txt, witnesses.toml
 //! admin/           for the operator: topology.toml, the tokens, the vendor's and the TLS authority's keys
 //! machines/NAME/   for that machine alone: its roles' configurations and keys, data/ and logs/
 //! ```
@@ -23,26 +23,35 @@
 //! # Ok(())
 //! # }
 //! ```
+//!
+//! A [`Survey`] changes one that is running: it adds, drains and upgrades groups, and retires builds and models.
 
 mod authority;
+mod change;
 mod cluster;
+mod extend;
 mod folder;
 mod init;
 mod kernel;
 mod loopback;
 mod node;
+mod outside_witness;
 mod process;
 mod replace;
 mod status;
+mod survey;
 mod topology;
 
+pub use change::Upgrade;
 pub use cluster::Cluster;
 pub use folder::{Deployment, MachineFolder, read_toml};
 pub use init::{Dial, Link, Options, init};
 pub use kernel::Usage;
 pub use loopback::Loopback;
 pub use node::{Node, Role, Service};
+pub use outside_witness::{join_as_witness, make_witness_key};
 pub use process::{Binaries, Process};
 pub use replace::replace_machine;
 pub use status::{NodeStatus, Operator};
+pub use survey::{Group, Phase, Survey};
 pub use topology::{AggregatorPort, Machine, Port, Shape, Topology};

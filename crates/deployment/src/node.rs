@@ -88,6 +88,11 @@ impl Node {
         (self.role, self.group) == (other.role, other.group)
     }
 
+    /// Whether the two are the same but for their names, which change when a machine loses a role.
+    pub(crate) fn is_in_place_of(&self, other: &Self) -> bool {
+        *self == Self { name: self.name.clone(), ..other.clone() }
+    }
+
     pub(crate) fn address_on(&self, host: &str, service: Service) -> String {
         let offset = self.role.services().iter().position(|own| *own == service).unwrap_or(0);
         let port = usize::from(self.port) + offset;

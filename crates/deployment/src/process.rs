@@ -32,7 +32,7 @@ const LOG_TAIL_LINES: usize = 8;
 pub struct Binaries {
     /// `tally`.
     pub tally: PathBuf,
-    /// What chips launch.
+    /// What chips launch, unless their machine has a [build of its own](MachineFolder::own_build).
     pub aggregator: PathBuf,
 }
 
@@ -48,6 +48,7 @@ struct State {
     binaries: Binaries,
     cpus: Option<CpuSet>,
     running: Option<Running>,
+    dismissed: bool,
     /// By starts that are over.
     used: Usage,
 }
@@ -75,7 +76,7 @@ impl Binaries {
 impl Process {
     /// Not yet started.
     pub fn new(node: Node, folder: MachineFolder, binaries: Binaries) -> Self {
-        let state = State { binaries, cpus: None, running: None, used: Usage::default() };
+        let state = State { binaries, cpus: None, running: None, dismissed: false, used: Usage::default() };
         Self { node, folder, state: Mutex::new(state) }
     }
 
@@ -108,10 +109,10 @@ impl Process {
         self.state().binaries = binaries;
     }
 
-    /// Starts it, unless it is running. It will not be ready yet.
+    /// Starts it, unless it is running or dismissed. It will not be ready yet.
     pub fn start(&self) -> Result<()> {
         let mut state = self.state();
-        if state.running.as_ref().is_none_or(|running| running.ending().is_some()) {
+        if !state.dismissed && state.running.as_ref().is_none_or(|running| running.ending().is_some()) {
             state.kill();
             let running = self.command(&state.binaries).and_then(|command| spawn(command, state.cpus));
             state.running = Some(running.with_context(|| format!("cannot start {}", self.node.name))?);
@@ -134,6 +135,19 @@ impl Process {
             wait_until(STOP_GRACE, || running.ending().is_some());
         }
         state.kill();
+    }
+
+    /// Stops it for good, unless it is one of `nodes` and listens where that does.
+    pub fn dismiss_unless_among(&self, nodes: &[Node]) {
+        if !nodes.iter().any(|node| node.is_in_place_of(&self.node)) {
+            self.state().dismissed = true;
+            self.stop();
+        }
+    }
+
+    /// Whether it has been stopped for good.
+    pub fn is_dismissed(&self) -> bool {
+        self.state().dismissed
     }
 
     /// Kills it and starts it.
@@ -196,7 +210,7 @@ impl Process {
         let log = log.with_context(|| format!("cannot write to {}", log_path.display()))?;
         let mut command = Command::new(&binaries.tally);
         command.args(["run", role.name()]).arg(self.folder.config(role));
-        if role == Role::Aggregator {
+        if role == Role::Aggregator && !self.folder.own_build().exists() {
             command.arg("--aggregator").arg(&binaries.aggregator);
         }
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);

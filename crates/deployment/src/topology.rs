@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
-use protocol::GroupId;
+use protocol::{GroupId, Hash};
 use serde::{Deserialize, Serialize};
+use tlog::VerifierKey;
 
 use crate::{Node, Role};
 
@@ -36,6 +37,10 @@ pub struct Machine {
     pub address: String,
     /// The address on which it listens, if not `address`.
     pub listen: Option<String>,
+    /// If another party runs this machine, which is then only a witness: the key that `tally witness keygen` gave it.
+    pub witness_key: Option<VerifierKey>,
+    /// If its group was added later: the measurement of the aggregator that is in its folder.
+    pub build: Option<Hash>,
     /// A witness.
     pub witness: Option<Port>,
     /// A replica of the ledger. It also takes the next port.
@@ -119,6 +124,12 @@ impl Topology {
         nodes
     }
 
+    /// The nodes that the operator runs: all but other parties' witnesses.
+    pub fn own_nodes(&self) -> Vec<Node> {
+        let own = self.machines.iter().filter(|machine| machine.witness_key.is_none());
+        Self { name: self.name.clone(), machines: own.cloned().collect() }.nodes()
+    }
+
     /// Says what is wrong with it, if anything.
     pub fn check(&self) -> Result<()> {
         check_name(&self.name)?;
@@ -134,6 +145,7 @@ impl Topology {
         if let Some(idle) = self.machines.iter().find(|machine| machine.nodes().is_empty()) {
             bail!("{} has no role; give it a witness, a ledger, an aggregator or a front", idle.name);
         }
+        self.machines.iter().try_for_each(check_witness_key)?;
         let nodes = self.nodes();
         check_ports(&nodes)?;
         check_counts(&nodes)
@@ -163,11 +175,21 @@ impl Machine {
 }
 
 /// Names become folders, parts of URLs and the names of keys.
-fn check_name(name: &str) -> Result<()> {
+pub(crate) fn check_name(name: &str) -> Result<()> {
     let plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c));
     ensure!(
         plain && name.starts_with(|c: char| c.is_ascii_alphanumeric()) && name.len() <= 64,
         "\"{name}\" cannot be a name: use 1 to 64 letters, digits, '-', '_' and '.', starting with a letter or digit"
+    );
+    Ok(())
+}
+
+fn check_witness_key(machine: &Machine) -> Result<()> {
+    let (name, Some(key)) = (&machine.name, &machine.witness_key) else { return Ok(()) };
+    ensure!(key.name() == name, "{name}'s witness_key is for {}; give both the same name", key.name());
+    ensure!(
+        machine.nodes().iter().all(|node| node.role == Role::Witness),
+        "{name} has a witness_key, so it is another party's and can only be a witness"
     );
     Ok(())
 }

@@ -135,13 +135,16 @@ impl Faults {
         Ok(FaultReport { undone_s: Some(world.timeline.now_s()), ..report })
     }
 
-    /// For as long as it is left to: notes which nodes have caught up, and restarts any that end by themselves, as
-    /// a supervisor would. `exited` is told of those.
+    /// For as long as it is left to: notes which nodes have caught up and, as `tally up` would, follows the topology
+    /// and restarts any that end by themselves. `exited` is told of those.
     pub async fn supervise(self: Arc<Self>, exited: impl Fn(String)) -> Result<()> {
         let Some(cluster) = &self.cluster else { return Ok(()) };
         loop {
             sleep(LOOK_EVERY).await;
-            for process in cluster.processes() {
+            for newcomer in block_in_place(|| cluster.follow_topology())? {
+                block_in_place(|| newcomer.start())?;
+            }
+            for process in cluster.present() {
                 let (name, harm) = (&process.node().name, self.harm_to(process));
                 if harm == (Harm { behind: true, ..Harm::default() })
                     && cluster.status(process).await.is_ok_and(|status| status.waiting_for().is_none())
@@ -248,8 +251,9 @@ impl Faults {
         victims.shuffle(&mut dice(&self.world.workload, Purpose::Fault, number as u64));
         victims.sort_by_key(|victim| Harm { behind: false, ..self.harm_to(victim) } != Harm::default());
         let leaders = matches!(role, Role::AggregatorLeader | Role::LedgerLeader);
-        if leaders || matches!(role, Role::AggregatorFollower | Role::LedgerFollower) {
-            let leader = find_leader(cluster, victims[0].node().group).await;
+        let followers = matches!(role, Role::AggregatorFollower | Role::LedgerFollower);
+        if let Some(member) = victims.first().filter(|_| leaders || followers) {
+            let leader = find_leader(cluster, member.node().group).await;
             let is_leader = |victim: &&Process| leader.is_some_and(|leader| leader.node() == victim.node());
             victims.sort_by_key(|victim| !is_leader(victim));
             if !leaders {
@@ -292,7 +296,7 @@ impl Faults {
 
     /// Whether half or more of `member`'s kind are behind, once `victims` are: most of a group, or two witnesses.
     fn would_lose_half(&self, cluster: &TestCluster, member: &Process, victims: &[&Process]) -> bool {
-        let peers = || cluster.processes().iter().filter(|peer| peer.node().is_peer_of(member.node()));
+        let peers = || cluster.present().filter(|peer| peer.node().is_peer_of(member.node()));
         let is_lost = |peer: &&Process| {
             self.harm_to(peer).behind || victims.iter().any(|hit| hit.node() == peer.node())
         };
@@ -339,7 +343,7 @@ fn members<'a>(cluster: &'a TestCluster, fault: &Fault) -> Vec<&'a Process> {
         Role::LedgerLeader | Role::LedgerFollower | Role::Ledger => Kind::Ledger,
         Role::Witness => Kind::Witness,
         Role::Front => Kind::Front,
-        Role::All => return cluster.processes().iter().collect(),
+        Role::All => return cluster.present().collect(),
     };
     cluster
         .with_role(kind)

@@ -113,9 +113,13 @@ fn start_publishing(world: &Arc<World>, jobs: &Jobs, busy: &TaskTracker, tasks: 
     for (version, model) in world.workload.models().filter(|(_, model)| model.logged) {
         tasks.spawn(busy.track_future(publish::model(world.clone(), version, model.at_s)));
     }
-    for build in world.workload.publish.iter().filter(|publish| publish.kind == PublishKind::Aggregator) {
+    let builds = world.workload.publish.iter().filter(|publish| publish.kind == PublishKind::Aggregator);
+    let (logged, unlogged): (Vec<_>, Vec<_>) = builds.partition(|build| build.logged);
+    for build in unlogged {
         tasks.spawn(publish::unlogged_build(world.clone(), build.at_s));
     }
+    let times = logged.iter().map(|build| build.at_s).collect();
+    tasks.spawn(busy.track_future(publish::builds(world.clone(), times)));
 }
 
 async fn first_failure(tasks: &mut JoinSet<Result<()>>) -> Result<()> {

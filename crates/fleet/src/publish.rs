@@ -3,13 +3,16 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
+use deployment::{Survey, Upgrade};
 use front::api;
 use protocol::Entry;
 use tokio::time::sleep;
+use transport::Bytes;
 
 use crate::{
     impostor::{Impostor, Lie},
     jobs::Planned,
+    prepare::TEST_COMMIT,
     world::World,
 };
 
@@ -56,6 +59,33 @@ pub async fn model(world: Arc<World>, version: u64, at_s: f64) -> Result<()> {
             outcome => return outcome.map(drop).with_context(|| format!("cannot publish model {version}")),
         }
     }
+}
+
+/// Upgrades at each of `times_s`, or when the upgrade before is over, to the serving build with a byte appended.
+pub async fn builds(world: Arc<World>, mut times_s: Vec<f64>) -> Result<()> {
+    times_s.sort_by(f64::total_cmp);
+    for at_s in times_s {
+        world.timeline.until(at_s).await;
+        let mut binary = None;
+        while let Err(error) = upgrade(&world, &mut binary).await {
+            eprintln!("{:6.1} s  the upgrade is held up: {error:#}", world.timeline.now_s());
+            sleep(TIMEOUT).await;
+        }
+        eprintln!("{:6.1} s  upgraded", world.timeline.now_s());
+    }
+    Ok(())
+}
+
+/// The first attempt to get that far chooses the `binary`.
+async fn upgrade(world: &World, binary: &mut Option<Bytes>) -> Result<()> {
+    let mut survey = Survey::of(&world.deployment).await?;
+    let binary = match binary {
+        Some(binary) => binary,
+        None => binary.insert([&survey.newest_serving_group().await?.1[..], b"\n"].concat().into()),
+    };
+    let Upgrade { new, old } = survey.begin_upgrade(binary.clone(), TEST_COMMIT).await?;
+    survey.wait_until_offered(&new).await?;
+    survey.drain(&old).await
 }
 
 /// From `at_s`, has a build that was never logged answer some attempts.

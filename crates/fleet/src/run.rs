@@ -254,9 +254,8 @@ fn report(
 }
 
 fn cpu_by_role(cluster: &TestCluster) -> BTreeMap<&'static str, Duration> {
-    Role::ALL
-        .map(|role| (role.name(), cluster.with_role(role).map(|process| process.usage().cpu).sum()))
-        .into()
+    let ever = |role| cluster.past_and_present().filter(move |process| process.node().role == role);
+    Role::ALL.map(|role| (role.name(), ever(role).map(|process| process.usage().cpu).sum())).into()
 }
 
 fn peak_rss_mb_by_role(cluster: &TestCluster) -> BTreeMap<&'static str, f64> {
@@ -278,7 +277,7 @@ fn empty_folder(folder: &Path) -> Result<PathBuf> {
 impl Drop for Teardown {
     fn drop(&mut self) {
         block_in_place(|| {
-            self.0.iter().flat_map(|cluster| cluster.processes()).for_each(|process| process.kill())
+            self.0.iter().flat_map(|cluster| cluster.present()).for_each(|process| process.kill())
         });
     }
 }

@@ -6,6 +6,7 @@
 //! | `POST /api/builds`, a [`Build`](protocol::Build) whose binary is stored | publisher | [`Published`] |
 //! | `POST /api/models`, a [`Model`](protocol::Model) whose files are stored | publisher | [`Published`] |
 //! | `POST /api/jobs`, a [`Job`] | engineer | [`JobReport`] |
+//! | `POST /api/jobs/{id}/retire` | engineer | [`JobSummary`] |
 //! | `GET /api/jobs` | reader | every [`JobSummary`], oldest first |
 //! | `GET /api/jobs/{id}` | reader | [`JobReport`] |
 //! | `GET /api/jobs/{id}/releases` | reader | every [`ReleaseSummary`] |
@@ -24,7 +25,7 @@ use privacy::Fraction;
 use protocol::{Hash, Job, Slots, Value};
 use serde::{Deserialize, Serialize};
 
-pub use crate::engineers::report::label;
+pub use crate::engineers::report::{hours_missed, label};
 pub use client::{Client, Error, tls_client};
 pub use lists::move_long_lists_out;
 pub use spending::Spending;
@@ -84,6 +85,8 @@ pub enum JobState {
     Running,
     /// No longer. Its last releases may still be to come.
     Ended,
+    /// No longer, whatever its slots: it was withdrawn. What it had collected is still released.
+    Retired,
 }
 
 /// All about a job.
@@ -104,6 +107,8 @@ pub struct ReleaseSummary {
     pub share: Fraction,
     /// Whether it can be read.
     pub standing: ReleaseStanding,
+    /// See [`ReleaseReport::hours_missed`]. Only hours that have begun count.
+    pub hours_missed: u32,
 }
 
 /// Whether a scheduled release can be read, and if not, why.
@@ -172,6 +177,9 @@ pub struct ReleaseReport {
     pub job: Hash,
     /// What it covers.
     pub slots: Slots,
+    /// In how many of those hours the job was not on offer, or was taken off it: it came late or was retired. The
+    /// totals are of the uploads that phones made for it, and are not scaled up.
+    pub hours_missed: u32,
     /// The hash that the ledger's entry gives for the raw release.
     pub numbers: Hash,
     /// What each row's labels are.

@@ -33,7 +33,7 @@ pub struct Config {
     pub clock_plan: Option<PathBuf>,
     /// What the ledger is checked against.
     pub trust: Trust,
-    /// Where uploads go.
+    /// Where uploads go. Groups that came later are found in the ledger's directory.
     pub groups: Vec<Group>,
     /// Who may use the engineers' API.
     pub grants: Vec<TokenGrant>,

@@ -7,7 +7,7 @@ mod releases;
 pub(crate) mod report;
 
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::HashSet,
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -20,13 +20,14 @@ use axum::{
     routing::{get, post},
 };
 use ledger_client::{Ledger, LedgerError};
-use protocol::{Catalog, GroupId, Hash, LoggedJob};
+use protocol::{Catalog, Hash, LoggedJob};
 use serde::de::DeserializeOwned;
-use transport::{Problem, Replicas, read_body};
+use transport::{Problem, read_body};
 
 use crate::{
     api::{Role, Time, TokenGrant},
     blobs::Blobs,
+    groups::Groups,
     mirror::Mirror,
 };
 
@@ -40,7 +41,7 @@ struct Shared {
     mirror: Mirror,
     ledger: Ledger,
     blobs: Blobs,
-    groups: Arc<BTreeMap<GroupId, Replicas>>,
+    groups: Arc<Groups>,
     /// Releases known to be in the blob store. At most one for each entry.
     released: Arc<Mutex<HashSet<Hash>>>,
 }
@@ -50,7 +51,7 @@ pub fn router(
     mirror: Mirror,
     ledger: Ledger,
     blobs: Blobs,
-    groups: BTreeMap<GroupId, Replicas>,
+    groups: Arc<Groups>,
     tokens: Vec<TokenGrant>,
 ) -> Router {
     let tokens: Arc<[TokenGrant]> = tokens.into();
@@ -59,7 +60,9 @@ pub fn router(
         .route("/api/files", post(publish::file))
         .route("/api/builds", post(publish::build))
         .route("/api/models", post(publish::model));
-    let creating = Router::new().route("/api/jobs", post(jobs::create));
+    let creating = Router::new()
+        .route("/api/jobs", post(jobs::create))
+        .route("/api/jobs/{id}/retire", post(jobs::retire));
     let reading = Router::new()
         .route("/api/time", get(time))
         .route("/api/jobs", get(jobs::list))
@@ -71,7 +74,7 @@ pub fn router(
         .route_layer(only(Role::Publisher))
         .merge(creating.route_layer(only(Role::Engineer)))
         .merge(reading.route_layer(only(Role::Reader)))
-        .with_state(Shared { mirror, ledger, blobs, groups: groups.into(), released: Arc::default() })
+        .with_state(Shared { mirror, ledger, blobs, groups, released: Arc::default() })
 }
 
 async fn time(State(shared): State<Shared>) -> Result<Json<Time>, Problem> {

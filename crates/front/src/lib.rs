@@ -10,6 +10,7 @@ mod bookmarks;
 mod config;
 mod dispatch;
 mod engineers;
+mod groups;
 mod mirror;
 mod phones;
 mod public;

@@ -1,6 +1,6 @@
 //! The two requests of a check-in. They are nearly all of a front's work, so they are matched before any router.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Router,
@@ -14,22 +14,22 @@ use http::{
 };
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
-use protocol::{GroupId, MAX_UPLOAD_BYTES, Upload, service::Outcome};
+use protocol::{MAX_UPLOAD_BYTES, Upload, service::Outcome};
 use transport::{Problem, RequestBody, read_body};
 
-use crate::{batcher::Batcher, mirror::Mirror};
+use crate::{groups::Groups, mirror::Mirror};
 
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Phones {
     mirror: Mirror,
-    groups: BTreeMap<GroupId, Batcher>,
+    groups: Arc<Groups>,
     others: TowerToHyperService<Router>,
 }
 
 impl Phones {
     /// `others` gets every request that is not part of a check-in.
-    pub fn new(mirror: Mirror, groups: BTreeMap<GroupId, Batcher>, others: Router) -> Self {
+    pub fn new(mirror: Mirror, groups: Arc<Groups>, others: Router) -> Self {
         Self { mirror, groups, others: TowerToHyperService::new(others) }
     }
 
@@ -68,8 +68,8 @@ impl Phones {
         let upload = read_body(body, MAX_UPLOAD_BYTES, UPLOAD_TIMEOUT).await?;
         let header = Upload::parse(&upload).map_err(|why| Problem::bad_request("malformed", why))?.header;
         let group = self.mirror.read(|catalog| catalog.key(&header.key).map(|(key, _)| key.group)).flatten();
-        let outcome = match group.and_then(|group| self.groups.get(&group)) {
-            Some(batcher) => batcher.submit(upload).ok_or_else(overloaded)?.await.unwrap_or(Outcome::Retry),
+        let outcome = match group.and_then(|group| self.groups.get(group)) {
+            Some(group) => group.batcher.submit(upload).ok_or_else(overloaded)?.await.unwrap_or(Outcome::Retry),
             None => Outcome::Unknown,
         };
         match outcome {

@@ -8,10 +8,10 @@ use host::Clock;
 use hyper::service::service_fn;
 use ledger_client::Ledger;
 use protocol::service::STATUS_PATH;
-use transport::{Client, Limits, Replicas, listen, serve, serve_tls_service};
+use transport::{Client, Limits, listen, serve, serve_tls_service};
 
 use crate::{
-    Config, Group, batcher::Batcher, blobs::Blobs, dispatch::Dispatcher, engineers, mirror::Mirror,
+Config, batcher::Batcher, blobs::Blobs, dispatch::Dispatcher, engineers, groups::Groups, mirror::Mirror,
     phones::Phones, public,
 };
 
@@ -25,16 +25,14 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let mirror = Mirror::follow(ledger.clone(), Arc::new(config.trust), clock);
 
     let client = Client::plain().with_token(config.token.clone());
-    let batcher = |addresses| Batcher::start(Dispatcher::new(client.clone(), addresses).with_reminders());
-    let replicas = |group: &Group| (group.id, Replicas::new(client.clone(), group.addresses.clone()));
-    let (blobs, drafters) =
-        (Blobs::start(ledger.clone(), &mirror), config.groups.iter().map(replicas).collect());
-    let groups = config.groups.into_iter().map(|group| (group.id, batcher(group.addresses))).collect();
+    let batcher = |client, addresses| Batcher::start(Dispatcher::new(client, addresses).with_reminders());
+    let groups = Groups::follow(config.groups, client, batcher, ledger.clone(), mirror.clone());
+    let blobs = Blobs::start(ledger.clone(), &mirror);
     let others = public::router(mirror.clone(), blobs.clone()).merge(engineers::router(
         mirror.clone(),
         ledger,
         blobs,
-        drafters,
+        groups.clone(),
         config.grants,
     ));
     let phones = Arc::new(Phones::new(mirror.clone(), groups, others));

@@ -16,6 +16,8 @@ pub struct Directory {
     pub added: BTreeMap<GroupId, Addresses>,
     /// Groups whose keys are no longer offered.
     pub drained: BTreeSet<GroupId>,
+    /// Drained groups that have been stopped, and are not to be dialled.
+    pub removed: BTreeSet<GroupId>,
     /// What is no longer offered: jobs and models by their entries' ids, and builds by their measurements.
     pub retired: BTreeSet<Hash>,
 }
@@ -36,6 +38,7 @@ impl Directory {
             self.added.entry(group).or_insert(addresses);
         }
         self.drained.extend(other.drained);
+        self.removed.extend(other.removed);
         self.retired.extend(other.retired);
     }
 }

@@ -17,23 +17,17 @@ const PAGE_TIMEOUT: Duration = Duration::from_secs(3);
 const ENTRIES_PER_COMMAND: usize = replica::MAX_COMMAND_BYTES / 2 / MAX_ENTRY_BYTES;
 
 /// The groups, as holders of the log.
-pub(crate) struct Copies(Vec<Replicas>);
+pub(crate) struct Copies(Client);
 
 impl Copies {
     pub fn new(config: &Config) -> Self {
-        let client = Client::plain().with_token(config.token.clone());
-        Self(
-            config
-                .groups
-                .iter()
-                .map(|group| Replicas::new(client.clone(), group.addresses.clone()))
-                .collect(),
-        )
+        Self(Client::plain().with_token(config.token.clone()))
     }
 
     /// Extends the log to one of the checkpoints in `wanted`. False if no group has the entries.
     pub async fn refill(&self, node: &Node, wanted: &[Checkpoint]) -> Result<bool, Unavailable> {
-        for group in &self.0 {
+        for group in node.replica.read(|state| node.groups(state))? {
+            let group = &Replicas::new(self.0.clone(), group.addresses);
             let tree = node.replica.read(|state| state.tree.clone())?;
             let from = tree.size();
             let entries = proven_entries(group, tree, wanted).await;

@@ -38,7 +38,6 @@ fn a_bad_workload_is_refused_with_the_reason() {
         ("window_h = 12", "window_h = 1.5", "whole number"),
         ("early = 0.1", "early = 1.1", "`analysts.early` must be between 0 and 1"),
         ("max_cohorts = 2, window_h", "max_cohorts = 65, window_h", "1 to 64"),
-        ("kind = \"model\"", "kind = \"aggregator\"", "not implemented"),
     ] {
         assert!(smoke.contains(from));
         let output =

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, ensure};
 use checker::history::SERIAL_COLUMN;
 
-use super::{Dimension, Fault, File, Job, Metric, Network, Phase, Publish, PublishKind, Scope, Warnings};
+use super::{Dimension, Fault, File, Job, Metric, Network, Phase, Publish, Scope, Warnings};
 
 /// Far beyond any real run, and small enough that no sum of times overflows.
 const LARGEST: f64 = 1e9;
@@ -131,10 +131,6 @@ fn check_job(file: &File, job: &Job) -> Result<()> {
 }
 
 fn check_publish(publish: &Publish) -> Result<()> {
-    ensure!(
-        publish.kind != PublishKind::Aggregator || !publish.logged,
-        "rolling out a logged aggregator build is not implemented yet; only `logged = false` is"
-    );
     amounts([("at_s", publish.at_s), ("adopt_h", publish.adopt_h)])?;
     shares([("adopt", publish.adopt)])
 }

@@ -112,6 +112,11 @@ impl Client {
         self.post("/api/jobs", job).await
     }
 
+    /// Has offers leave a job out, for good.
+    pub async fn retire_job(&self, id: Hash) -> Result<JobSummary, Error> {
+        self.post(&format!("/api/jobs/{id}/retire"), &()).await
+    }
+
     /// Every job, oldest first.
     pub async fn jobs(&self) -> Result<Vec<JobSummary>, Error> {
         self.get("/api/jobs").await

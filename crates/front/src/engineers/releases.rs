@@ -19,7 +19,10 @@ use protocol::{
 };
 use transport::{Method, Problem, StatusCode};
 
-use super::{Shared, ledger_down, report::label};
+use super::{
+    Shared, ledger_down,
+    report::{hours_missed, label},
+};
 use crate::api::{ReleaseReport, ReleaseStanding, ReleaseSummary};
 
 /// How many releases one listing looks for in the blob store at once.
@@ -39,16 +42,16 @@ pub(super) async fn list(
     let schedule: Vec<_> = shared.read_job(&id, |catalog, logged| {
         let schedule = logged.job.schedule().into_iter();
         Ok(schedule
-            .map(|release| (release.slots, release.share, charged(catalog.standing(logged, &release))))
+            .map(|release| (release.slots, release.share, hours_missed(catalog, &logged.job.id(), release.slots), charged(catalog.standing(logged, &release))))
             .collect())
     })?;
     let shared = &shared;
-    let summaries = stream::iter(schedule).map(|(slots, share, entry)| async move {
+    let summaries = stream::iter(schedule).map(|(slots, share, hours_missed, entry)| async move {
         let standing = match entry {
             Ok(entry) => shared.standing_of(&entry).await?,
             Err(standing) => standing,
         };
-        Ok(ReleaseSummary { slots, share, standing })
+        Ok(ReleaseSummary { slots, share, standing, hours_missed })
     });
     summaries.buffered(PARALLEL_LOOKUPS).try_collect().await.map(Json)
 }
@@ -74,7 +77,8 @@ pub(super) async fn labelled(
             domain => domain.clone(),
         });
     }
-    let report = label(&job, &domains, &release, Hash::of(&blob));
+    let missed = shared.read(|catalog| Ok(hours_missed(catalog, &job.id(), slots)))?;
+    let report = label(&job, &domains, &release, Hash::of(&blob), missed);
     report.filter(|report| report.slots == slots).map(Json).ok_or_else(unfit)
 }
 

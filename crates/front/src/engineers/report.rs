@@ -1,11 +1,19 @@
 //! From what the ledger holds to what a person wants to read. No I/O.
 
-use protocol::{CheckedJob, Domain, Hash, Release, Value};
+use protocol::{Catalog, CheckedJob, Domain, Hash, Release, Slot, Slots, Value};
 
 use crate::api::{Column, Estimate, LabelledRow, ReleaseReport};
 
 /// A normal variable is within this many standard deviations of its mean 95 times in 100.
 const Z_95: f64 = 1.959_964;
+
+/// See [`ReleaseReport::hours_missed`]. An hour is missed if its last offer lacks the job.
+pub fn hours_missed(catalog: &Catalog, job: &Hash, slots: Slots) -> u32 {
+    let now = Slot::at(catalog.position().time());
+    let missed =
+        |slot: &Slot| catalog.current_offer(*slot).is_none_or(|last| !last.offer().jobs.contains(job));
+    slots.iter().filter(|slot| *slot <= now).filter(missed).count() as u32
+}
 
 /// Names the release's cohorts from `domains`, which are the job's with any lists fetched. `None` if the
 /// release does not fit the job.
@@ -14,6 +22,7 @@ pub fn label(
     domains: &[Domain],
     release: &Release,
     numbers: Hash,
+    hours_missed: u32,
 ) -> Option<ReleaseReport> {
     let scheduled = job.schedule().into_iter().find(|scheduled| scheduled.slots == release.slots)?;
     let names = ["uploads"].into_iter().chain(job.counters.iter().map(|counter| counter.name.as_str()));
@@ -39,6 +48,7 @@ pub fn label(
     (release.job == job.id()).then_some(ReleaseReport {
         job: release.job,
         slots: release.slots,
+        hours_missed,
         numbers,
         dimensions: job.dimensions.iter().map(|dimension| dimension.column.clone()).collect(),
         columns,
@@ -98,8 +108,14 @@ mod tests {
         let job = job();
         let fits = |rows| {
             let slots = Slots::starting(Slot(0), 6);
-            label(&job, &[], &Release { salt: Hash::default(), job: job.id(), slots, rows }, Hash::default())
-                .is_some()
+            label(
+                &job,
+                &[],
+                &Release { salt: Hash::default(), job: job.id(), slots, rows },
+                Hash::default(),
+                0,
+            )
+            .is_some()
         };
         let row = |cohort, columns| Row { cohort, values: vec![i64::MAX; columns] };
         assert!(fits(vec![row(0, 1)]));

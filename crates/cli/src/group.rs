@@ -1,0 +1,132 @@
+//! `tally group`.
+
+use anyhow::Result;
+use deployment::{Group, Phase, Role, Survey};
+use protocol::GroupId;
+
+use crate::{
+    output::{date, say, table},
+    target::Folder,
+};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List the groups, and say when a drained one can be stopped
+    List {
+        #[command(flatten)]
+        folder: Folder,
+    },
+    /// Add a group of the build that is serving, and wait until phones are offered it
+    Add {
+        /// Its 3 or 5 machines' addresses [default: beside the newest serving group, on other ports]
+        #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',')]
+        at: Vec<String>,
+        #[command(flatten)]
+        folder: Folder,
+    },
+    /// Stop offering a group to phones, for good. It must keep running until its releases are out
+    Drain {
+        /// Its number
+        group: u32,
+        /// Return only when it can be stopped
+        #[arg(long)]
+        wait: bool,
+        #[command(flatten)]
+        folder: Folder,
+    },
+    /// Stop a drained group that nothing needs any more, and take it out of the topology
+    Remove {
+        /// Its number
+        group: u32,
+        #[command(flatten)]
+        folder: Folder,
+    },
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    use Command::{Add, Drain, List, Remove};
+    let (List { folder } | Add { folder, .. } | Drain { folder, .. } | Remove { folder, .. }) = &command;
+    let survey = &mut Survey::of(&folder.open()?).await?;
+    match &command {
+        List { .. } => list(survey).await,
+        Add { at, .. } => {
+            let group = survey.add_group(at).await?;
+            see_offered(survey, &[group], folder).await
+        }
+        &Drain { group, wait, .. } => {
+            let groups = [survey.group(GroupId(group))?];
+            survey.drain(&groups).await?;
+            tell_drained(survey, &groups, folder).await?;
+            if wait && survey.phase(GroupId(group)).await? != Phase::Finished {
+                survey.wait_until_finished(GroupId(group)).await?;
+                tell_drained(survey, &groups, folder).await?;
+            }
+            Ok(())
+        }
+        &Remove { group, .. } => remove(survey, GroupId(group), folder).await,
+    }
+}
+
+/// Says what new groups need from the operator, and waits until phones are offered them.
+pub async fn see_offered(survey: &mut Survey, groups: &[Group], folder: &Folder) -> Result<()> {
+    for group in groups {
+        say!("Group {} runs from these folders:", group.id);
+        for machine in &group.machines {
+            say!("  {}  at {}", folder.dir.join("machines").join(&machine.name).display(), machine.address);
+        }
+    }
+    say!(
+        "A `tally up` of the whole deployment starts them by itself. Otherwise copy each to its machine, and"
+    );
+    say!("there run: tally up --dir FOLDER");
+    say!("Waiting for them to give keys...");
+    survey.wait_until_offered(groups).await?;
+    groups.iter().for_each(|group| say!("Group {} is serving.", group.id));
+    Ok(())
+}
+
+/// Says when each of these drained groups can be stopped.
+pub async fn tell_drained(survey: &mut Survey, groups: &[Group], folder: &Folder) -> Result<()> {
+    for &Group { id, .. } in groups {
+        let (_, advice) = describe(survey.phase(id).await?);
+        say!("Group {id} is no longer offered, and {advice}: tally group remove{} {id}", folder.option());
+    }
+    Ok(())
+}
+
+async fn list(survey: &mut Survey) -> Result<()> {
+    let mut rows = Vec::new();
+    for Group { id, machines, build } in survey.groups()? {
+        let (state, advice) = describe(survey.phase(id).await?);
+        let build = build.map(|build| build.short()).unwrap_or_default();
+        rows.push(vec![id.to_string(), state.to_owned(), machines.len().to_string(), build, advice]);
+    }
+    say!("{}", table(["GROUP", "STATE", "REPLICAS", "BUILD", "NOTE"], rows));
+    Ok(())
+}
+
+async fn remove(survey: &mut Survey, group: GroupId, folder: &Folder) -> Result<()> {
+    let machines = survey.remove_group(group).await?;
+    say!("Group {group} is removed. `tally up` stops an aggregator that its machine.toml no longer names.");
+    say!("Copy these files to machines that run elsewhere, and then delete the data beside them:");
+    for machine in machines {
+        let path = folder.dir.join("machines").join(machine.name);
+        say!("  {}  data/{}", path.join("machine.toml").display(), Role::Aggregator);
+    }
+    Ok(())
+}
+
+fn describe(phase: Phase) -> (&'static str, String) {
+    match phase {
+        Phase::Joining => ("joining", "has given no usable key; see `tally status`".to_owned()),
+        Phase::Serving => ("serving", String::new()),
+        Phase::Draining { releases, until } => {
+            let when = date(until);
+            (
+                "draining",
+                format!("is needed by {releases} release(s); it can be stopped soon after {when} UTC"),
+            )
+        }
+        Phase::Finished => ("finished", "can be stopped now".to_owned()),
+    }
+}

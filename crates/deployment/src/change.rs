@@ -1,0 +1,183 @@
+//! Changing a running deployment. Each procedure works out what is left to do from the topology and the ledger,
+//! so one that was interrupted can simply be run again.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
+use front::api;
+use ledger_client::{Directory, Shelf};
+use protocol::{GroupId, Hash};
+use transport::Bytes;
+
+use crate::{
+    Group, Machine, Phase, Survey,
+    extend::{Editing, addresses},
+    survey::persist,
+};
+
+/// An upgrade whose new groups have their folders, and are in the directory.
+#[derive(Debug)]
+pub struct Upgrade {
+    /// The groups of the new build.
+    pub new: Vec<Group>,
+    /// The groups of other builds that are not drained.
+    pub old: Vec<Group>,
+}
+
+impl Survey {
+    /// Makes a group of the build that phones are offered, with a replica at each of `at`, or if that is empty
+    /// beside those of a serving group. Its key is offered once someone has started it.
+    pub async fn add_group(&mut self, at: &[String]) -> Result<Group> {
+        let groups = self.undrained_groups()?;
+        let unlisted = |group: &&Group| {
+            group.machines[0].build.is_some() && !self.directory.added.contains_key(&group.id)
+        };
+        let id = match groups.iter().find(unlisted) {
+            Some(interrupted) => interrupted.id,
+            None => {
+                let (like, binary) = self.newest_serving_group().await?;
+                self.make_group(if at.is_empty() { like.addresses() } else { at.to_vec() }, &binary)?
+            }
+        };
+        self.list_new_groups().await?;
+        self.group(id)
+    }
+
+    /// With the binary that it runs, from the ledger.
+    pub async fn newest_serving_group(&self) -> Result<(Group, Bytes)> {
+        let group = self.undrained_groups()?.into_iter().rfind(|group| self.is_offered(group.id));
+        let group = group.context("no group is serving yet; `tally status` says why")?;
+        let build = group.build.expect("it has given a key");
+        let binary = persist(|| self.ledger.blob(Shelf::Public, &build)).await?;
+        Ok((group, binary.context("the ledger lacks the serving build's binary; publish it again")?))
+    }
+
+    /// Logs `binary`, and makes a group of it beside each group of another build. Once they are
+    /// [offered](Self::wait_until_offered), the old ones can be [drained](Self::drain).
+    pub async fn begin_upgrade(&mut self, binary: Bytes, commit: &str) -> Result<Upgrade> {
+        let build = Hash::of(&binary);
+        ensure!(!self.directory.retired.contains(&build), "build {} is retired for good", build.short());
+        let api = self.deployment.api(api::Role::Publisher)?;
+        let publish = || async {
+            match api.publish_build(binary.clone(), commit).await {
+                Err(error) if error.is_transient() => Err(error),
+                outcome => Ok(outcome),
+            }
+        };
+        persist(publish).await??;
+        let Upgrade { new, old } = self.upgrade_to(build)?;
+        for group in old.iter().skip(new.len()) {
+            self.make_group(group.addresses(), &binary)?;
+        }
+        self.list_new_groups().await?;
+        self.upgrade_to(build)
+    }
+
+    /// Waits for as long as it takes for phones to be offered each of `groups`.
+    pub async fn wait_until_offered(&mut self, groups: &[Group]) -> Result<()> {
+        self.wait_until(|survey| groups.iter().all(|group| survey.is_offered(group.id))).await
+    }
+
+    /// Has offers leave `groups` out for good, and waits for the first that does.
+    pub async fn drain(&mut self, groups: &[Group]) -> Result<()> {
+        self.withdraw(groups, None).await
+    }
+
+    /// Waits for as long as it takes for the drained `group` to be [finished](Phase::Finished).
+    pub async fn wait_until_finished(&mut self, group: GroupId) -> Result<()> {
+        while self.phase(group).await? != Phase::Finished {
+            self.look_again().await?;
+        }
+        Ok(())
+    }
+
+    /// Takes a finished group out of the topology, and returns the machines that ran it.
+    pub async fn remove_group(&mut self, group: GroupId) -> Result<Vec<Machine>> {
+        ensure!(
+            self.phase(self.group(group)?.id).await? == Phase::Finished,
+            "group {group} is still needed; drain it, and `tally group list` will say until when"
+        );
+        self.amend(Directory { removed: [group].into(), ..Directory::default() }).await?;
+        Editing::begin(&self.deployment)?.remove_group(group)
+    }
+
+    /// Drains the groups of the build whose measurement starts so, and keeps its keys from being offered again.
+    /// Returns those groups.
+    pub async fn retire_build(&mut self, start: &str) -> Result<Vec<Group>> {
+        let builds = self.catalog.builds().values().map(|build| build.measurement);
+        let builds: BTreeSet<_> = builds.filter(|build| build.to_string().starts_with(start)).collect();
+        ensure!(builds.len() < 2, "several builds start with {start}; give more digits");
+        let build = builds.first().with_context(|| format!("no logged build starts with {start}"))?;
+        let groups = self.upgrade_to(*build)?.new;
+        self.withdraw(&groups, Some(*build)).await.map(|()| groups)
+    }
+
+    /// Has offers leave a model out for good, and waits for the first that does.
+    pub async fn retire_model(&mut self, version: u32) -> Result<()> {
+        let models = self.catalog.models().iter().filter(|(_, model)| model.version == version);
+        let retired: BTreeSet<_> = models.map(|(id, _)| *id).collect();
+        ensure!(!retired.is_empty(), "no model of version {version} is logged");
+        self.amend(Directory { retired: retired.clone(), ..Directory::default() }).await?;
+        self.wait_until(|survey| {
+            survey.offer().is_none_or(|offer| !offer.offer().models.iter().any(|id| retired.contains(id)))
+        })
+        .await
+    }
+
+    /// The group `id` of the topology.
+    pub fn group(&self, id: GroupId) -> Result<Group> {
+        let group = self.groups()?.into_iter().find(|group| group.id == id);
+        group.with_context(|| format!("there is no group {id}; `tally group list` shows them"))
+    }
+
+    async fn withdraw(&mut self, groups: &[Group], build: Option<Hash>) -> Result<()> {
+        let drained: BTreeSet<_> = groups.iter().map(|group| group.id).collect();
+        let remains = |group: &Group| !drained.contains(&group.id) && self.is_offered(group.id);
+        ensure!(
+            self.undrained_groups()?.iter().any(remains),
+            "no other group is serving, so phones would have nowhere to upload; add one, or upgrade, first"
+        );
+        self.amend(Directory { drained, retired: build.into_iter().collect(), ..Directory::default() })
+            .await?;
+        self.wait_until(|survey| !groups.iter().any(|group| survey.is_offered(group.id))).await
+    }
+
+    fn upgrade_to(&self, build: Hash) -> Result<Upgrade> {
+        let (new, old) = self.undrained_groups()?.into_iter().partition(|group| group.build == Some(build));
+        Ok(Upgrade { new, old })
+    }
+
+    fn undrained_groups(&self) -> Result<Vec<Group>> {
+        Ok(self.groups()?.into_iter().filter(|group| !self.directory.drained.contains(&group.id)).collect())
+    }
+
+    /// Under a number that no group has ever had.
+    fn make_group(&self, at: Vec<String>, binary: &[u8]) -> Result<GroupId> {
+        let mut editing = Editing::begin(&self.deployment)?;
+        let listed = self.directory.added.keys().chain(&self.directory.drained).copied();
+        let last = addresses(&editing.topology).into_keys().chain(listed).max().map_or(0, |last| last.0);
+        let id = GroupId(last.checked_add(1).context("no number is left for another group")?);
+        editing.add_group(id, &at, binary).map(|()| id)
+    }
+
+    async fn list_new_groups(&mut self) -> Result<()> {
+        let topology = self.deployment.topology()?;
+        let came_later = topology.machines.iter().filter(|machine| machine.build.is_some());
+        let came_later: BTreeSet<_> =
+            came_later.filter_map(|machine| Some(machine.aggregator?.group)).collect();
+        let added = addresses(&topology).into_iter().filter(|(id, _)| came_later.contains(id)).collect();
+        self.amend(Directory { added, ..Directory::default() }).await
+    }
+
+    async fn amend(&mut self, changes: Directory) -> Result<()> {
+        persist(|| self.ledger.amend(&changes)).await?;
+        self.directory.merge(changes);
+        Ok(())
+    }
+}
+
+impl Group {
+    fn addresses(&self) -> Vec<String> {
+        self.machines.iter().map(|machine| machine.address.clone()).collect()
+    }
+}

@@ -1,0 +1,125 @@
+//! Adding a group to a deployment's folder, and taking one out. The ledger is not told here.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+};
+
+use anyhow::{Context, Result};
+use ledger_client::Addresses;
+use protocol::{GroupId, Hash};
+use transport::MOVES_FILE;
+
+use crate::{
+    AggregatorPort, Deployment, Machine, Node, Options, Role, Service, Topology,
+    folder::{MOVES, TOPOLOGY},
+    init::{PROGRAM, SECRET, write, write_chip, write_toml},
+};
+
+/// The right to change the topology, which one command has at a time.
+pub(crate) struct Editing<'a> {
+    deployment: &'a Deployment,
+    pub topology: Topology,
+    _lock: File,
+}
+
+impl<'a> Editing<'a> {
+    pub fn begin(deployment: &'a Deployment) -> Result<Self> {
+        let admin = deployment.path().join("admin");
+        let lock = File::open(&admin).with_context(|| format!("cannot read {}", admin.display()))?;
+        lock.lock().with_context(|| format!("cannot lock {}", admin.display()))?;
+        Ok(Self { deployment, topology: deployment.topology()?, _lock: lock })
+    }
+
+    /// Makes a machine of `group` at each of `addresses`, on ports above any in use there. Each gets a new chip and
+    /// its own copy of `binary`.
+    pub fn add_group(&mut self, group: GroupId, addresses: &[String], binary: &[u8]) -> Result<()> {
+        let (before, build) = (self.topology.machines.len(), Some(Hash::of(binary)));
+        for (number, address) in (1..).zip(addresses) {
+            let beside = || self.topology.machines.iter().filter(|machine| machine.address == *address);
+            let after = |node: Node| node.port.saturating_add(node.role.services().len() as u16);
+            let usual = self.topology.machines.iter().find_map(|machine| Some(machine.aggregator?.port));
+            let port = beside().flat_map(Machine::nodes).map(after).max().or(usual).unwrap_or_default();
+            let machine = Machine {
+                name: format!("aggregator-{group}-{number}"),
+                address: address.clone(),
+                listen: beside().find_map(|machine| machine.listen.clone()),
+                aggregator: Some(AggregatorPort { group, port }),
+                build,
+                ..Machine::default()
+            };
+            self.topology.machines.push(machine);
+        }
+        self.topology.check()?;
+        self.topology.machines[before..].iter().try_for_each(|machine| self.write_folder(machine, binary))?;
+        // Commit point. Folders that the topology does not name have never run, and are made again.
+        self.save()
+    }
+
+    /// Takes the aggregator off each of the group's machines, and returns them. Their data is left where it is.
+    pub fn remove_group(&mut self, group: GroupId) -> Result<Vec<Machine>> {
+        let mut changed = Vec::new();
+        for machine in &mut self.topology.machines {
+            if machine.aggregator.take_if(|aggregator| aggregator.group == group).is_some() {
+                changed.push(machine.clone());
+            }
+        }
+        self.topology.machines.retain(|machine| !machine.nodes().is_empty());
+        self.topology.check()?;
+        for machine in &changed {
+            let folder = self.deployment.machine(&machine.name);
+            fs::create_dir_all(folder.path())?;
+            host::replace_file(folder.description(), toml::to_string_pretty(machine)?.as_bytes())?;
+        }
+        self.save().map(|()| changed)
+    }
+
+    pub fn save(&self) -> Result<()> {
+        let text = toml::to_string_pretty(&self.topology)?;
+        host::replace_file(self.deployment.path().join(TOPOLOGY), text.as_bytes())
+    }
+
+    fn write_folder(&self, machine: &Machine, binary: &[u8]) -> Result<()> {
+        let (deployment, nodes) = (self.deployment, self.topology.nodes());
+        let (folder, node) = (deployment.machine(&machine.name), &machine.nodes()[0]);
+        if folder.path().exists() && !folder.data(Role::Aggregator).exists() {
+            fs::remove_dir_all(folder.path())?;
+        }
+        let listen = |service| node.address_on(machine.listen.as_ref().unwrap_or(&node.host), service);
+        let peer =
+            |to: &Node| replica::Machine { name: to.machine.clone(), address: to.address(Service::Peers) };
+        let ledger = nodes.iter().filter(|node| node.role == Role::Ledger);
+        let host = aggregator::HostConfig {
+            group: node.group.expect("an aggregator has a group"),
+            machine: node.machine.clone(),
+            machines: nodes.iter().filter(|other| other.is_peer_of(node)).map(peer).collect(),
+            folder: crate::MachineFolder::relative_data(node.role),
+            listen_host: listen(Service::Main),
+            listen_peers: listen(Service::Peers),
+            listen_partials: listen(Service::Partials),
+            ledger: ledger.map(|node| node.address(Service::Main)).collect(),
+            groups: addresses(&self.topology).into_iter().map(|(id, at)| (id, at.partials)).collect(),
+            token: deployment.operator_token()?,
+            checkpoint_every_bytes: Options::default().checkpoint_every_bytes,
+        };
+        let chip = write_chip(&folder, &deployment.vendor()?, &deployment.trust()?, &host)?;
+        write_toml(&folder.config(node.role), &chip)?;
+        write_toml(&folder.description(), machine)?;
+        if let Ok(moves) = fs::read(deployment.path().join(MOVES)) {
+            write(&folder.path().join(MOVES_FILE), SECRET, moves)?;
+        }
+        write(&folder.own_build(), PROGRAM, binary)
+    }
+}
+
+/// Where every group listens.
+pub(crate) fn addresses(topology: &Topology) -> BTreeMap<GroupId, Addresses> {
+    let nodes = topology.nodes();
+    let of = |group, service| {
+        nodes.iter().filter(|node| node.group == Some(group)).map(|node| node.address(service)).collect()
+    };
+    let both = |group| {
+        (group, Addresses { hosts: of(group, Service::Main), partials: of(group, Service::Partials) })
+    };
+    nodes.iter().filter_map(|node| node.group).map(both).collect()
+}

@@ -1,0 +1,189 @@
+//! Where each group stands, judged from the ledger alone.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt::Display,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, bail};
+use ledger_client::{Directory, Ledger, Shelf};
+use protocol::{Catalog, CheckedKey, CheckedOffer, GRACE_SECONDS, GroupId, Hash, Slot, Slots, Standing};
+use tokio::time::sleep;
+
+use crate::{Deployment, Machine};
+
+/// Outlasts an election in the ledger, and a restart of all of it.
+const PATIENCE: Duration = Duration::from_secs(30);
+const PAUSE: Duration = Duration::from_millis(200);
+
+/// The operator's copy of a running deployment's log and directory.
+pub struct Survey {
+    pub(crate) deployment: Deployment,
+    pub(crate) ledger: Ledger,
+    pub(crate) catalog: Catalog,
+    pub(crate) directory: Directory,
+    /// Releases known to be in the blob store.
+    stored: BTreeSet<Hash>,
+}
+
+/// One group of the topology.
+#[derive(Clone, Debug)]
+pub struct Group {
+    /// Its number.
+    pub id: GroupId,
+    /// Where its replicas run.
+    pub machines: Vec<Machine>,
+    /// The measurement of what they run. Unknown for one of the first groups until it has given a key.
+    pub build: Option<Hash>,
+}
+
+/// Where a group stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// It is not drained, but phones are not offered its key.
+    Joining,
+    /// Phones are offered its key.
+    Serving,
+    /// It is drained, and must keep running: it has slots to close, or counts that releases need.
+    Draining {
+        /// How many releases need it.
+        releases: usize,
+        /// When the last of its work falls due, in Unix seconds.
+        until: u64,
+    },
+    /// It is drained, and nothing will ever need it again.
+    Finished,
+}
+
+impl Survey {
+    /// Reads the whole log. Needs the deployment's `admin/` folder.
+    pub async fn of(deployment: &Deployment) -> Result<Self> {
+        let mut survey = Self {
+            deployment: deployment.clone(),
+            ledger: deployment.ledger()?,
+            catalog: Catalog::new(Arc::new(deployment.trust()?)),
+            directory: Directory::default(),
+            stored: BTreeSet::new(),
+        };
+        survey.refresh().await.map(|()| survey)
+    }
+
+    /// The groups of the topology, in order.
+    pub fn groups(&self) -> Result<Vec<Group>> {
+        let mut groups = BTreeMap::new();
+        for machine in self.deployment.topology()?.machines {
+            let Some(id) = machine.aggregator.map(|aggregator| aggregator.group) else { continue };
+            let newest_key = || self.keys_of(id).max_by_key(|key| key.slots.start);
+            let build = machine.build.or_else(|| newest_key().map(|key| key.build()));
+            groups.entry(id).or_insert(Group { id, machines: Vec::new(), build }).machines.push(machine);
+        }
+        Ok(groups.into_values().collect())
+    }
+
+    /// Where `group` stands.
+    pub async fn phase(&mut self, group: GroupId) -> Result<Phase> {
+        if !self.directory.drained.contains(&group) {
+            return Ok(if self.is_offered(group) { Phase::Serving } else { Phase::Joining });
+        }
+        let catalog = &self.catalog;
+        let is_open = |key: &&Arc<CheckedKey>| {
+            key.slots.iter().any(|slot| catalog.closing(&key.public, slot).is_none())
+        };
+        let mut ends: Vec<_> = self.keys_of(group).filter(is_open).map(|key| key.slots.end).collect();
+        let open_keys = ends.len();
+        for ((_, slots), standing) in self.releases_of(group) {
+            let needed = match standing {
+                // Until its numbers are stored, only the group that drew them has them.
+                Standing::Charged(entry) => {
+                    catalog.drafter(&entry).is_some_and(|key| key.group == group)
+                        && !catalog.draft_is_lost(&entry)
+                        && !is_stored(&self.ledger, &mut self.stored, entry.numbers).await?
+                }
+                standing => standing.needs_counts(),
+            };
+            ends.extend(needed.then_some(slots.end));
+        }
+        Ok(ends.iter().max().map_or(Phase::Finished, |end| Phase::Draining {
+            releases: ends.len() - open_keys,
+            until: end.time() + GRACE_SECONDS,
+        }))
+    }
+
+    /// Waits a little for news.
+    pub(crate) async fn refresh(&mut self) -> Result<()> {
+        let (ledger, catalog) = (&self.ledger, &self.catalog);
+        let (advance, _) =
+            persist(|| ledger.follow(catalog.position().clone(), &catalog.trust().ledger)).await?;
+        self.catalog.advance(advance);
+        self.directory.merge(persist(|| self.ledger.directory()).await?);
+        Ok(())
+    }
+
+    pub(crate) async fn wait_until(&mut self, mut done: impl FnMut(&Self) -> bool) -> Result<()> {
+        while !done(self) {
+            self.look_again().await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn look_again(&mut self) -> Result<()> {
+        sleep(PAUSE).await;
+        self.refresh().await
+    }
+
+    /// What phones are offered now.
+    pub(crate) fn offer(&self) -> Option<&Arc<CheckedOffer>> {
+        self.catalog.current_offer(Slot::at(self.catalog.position().time()))
+    }
+
+    pub(crate) fn is_offered(&self, group: GroupId) -> bool {
+        self.offer().is_some_and(|offer| offer.keys().iter().any(|key| key.group == group))
+    }
+
+    fn keys_of(&self, group: GroupId) -> impl Iterator<Item = &Arc<CheckedKey>> {
+        self.catalog.keys().filter(move |key| key.group == group)
+    }
+
+    /// Every release that sums a key of `group`. An offer that was replaced counts too: a phone may have used it.
+    fn releases_of(&self, group: GroupId) -> BTreeMap<(Hash, Slots), Standing> {
+        let days: BTreeSet<_> = self.keys_of(group).map(|key| key.slots).collect();
+        let offers = days.into_iter().flat_map(|slots| self.catalog.offers_during(slots));
+        let mut releases = BTreeMap::new();
+        for offer in offers.filter(|offer| offer.keys().iter().any(|key| key.group == group)) {
+            for job in offer.layout().jobs() {
+                for release in job.schedule_during(offer.slots()) {
+                    let standing = || self.catalog.standing(&self.catalog.jobs()[&job.id()], &release);
+                    releases.entry((job.id(), release.slots)).or_insert_with(standing);
+                }
+            }
+        }
+        releases
+    }
+}
+
+async fn is_stored(ledger: &Ledger, known: &mut BTreeSet<Hash>, numbers: Hash) -> Result<bool> {
+    if !known.contains(&numbers) && persist(|| ledger.has_blob(Shelf::Private, &numbers)).await? {
+        known.insert(numbers);
+    }
+    Ok(known.contains(&numbers))
+}
+
+/// Repeats a call that is safe to repeat, through a short outage.
+pub(crate) async fn persist<T, E: Display, F>(mut call: impl FnMut() -> F) -> Result<T>
+where
+    F: Future<Output = Result<T, E>>,
+{
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match call().await {
+            Ok(value) => return Ok(value),
+            Err(error) if Instant::now() > deadline => {
+                bail!("{error}; see `tally status`, and then give the same command again")
+            }
+            Err(_) => {}
+        }
+        sleep(PAUSE).await;
+    }
+}

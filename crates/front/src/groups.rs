@@ -1,0 +1,100 @@
+//! Which groups there are, and what is retired: the configuration, as the ledger's directory amends it.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard, RwLock},
+    time::Duration,
+};
+
+use ledger_client::{Directory, Ledger, LedgerError};
+use protocol::{GroupId, Hash};
+use tokio::time::timeout;
+use transport::{Client, Replicas};
+
+use crate::{Group, batcher::Batcher, mirror::Mirror};
+
+/// The directory is read this often, and whenever the log grows: a group's key is logged before it is offered.
+const READ_EVERY: Duration = Duration::from_secs(1);
+
+pub struct Groups {
+    /// A drained group keeps its route until it is removed, since retries still come.
+    routes: RwLock<BTreeMap<GroupId, Arc<Route>>>,
+    directory: Mutex<Directory>,
+}
+
+/// The ways to one group.
+pub struct Route {
+    /// For uploads.
+    pub batcher: Batcher,
+    /// For anything else.
+    pub replicas: Replicas,
+}
+
+impl Groups {
+    /// Starts a task that follows the directory for good. `batcher` starts one for a group's addresses.
+    pub fn follow(
+        first: Vec<Group>,
+        client: Client,
+        batcher: impl Fn(Client, Vec<String>) -> Batcher + Send + Sync + 'static,
+        ledger: Ledger,
+        mirror: Mirror,
+    ) -> Arc<Self> {
+        let route = move |addresses: &[String]| {
+            let replicas = Replicas::new(client.clone(), addresses.to_vec());
+            Arc::new(Route { batcher: batcher(client.clone(), addresses.to_vec()), replicas })
+        };
+        let routes = first.iter().map(|group| (group.id, route(&group.addresses))).collect();
+        let groups = Arc::new(Self { routes: RwLock::new(routes), directory: Mutex::default() });
+        let follower = groups.clone();
+        tokio::spawn(async move {
+            let log_size = || mirror.read(|catalog| catalog.position().size());
+            loop {
+                let size = log_size();
+                // The mirror complains when the ledger cannot be reached.
+                follower.exchange(&ledger).await.ok();
+                follower.reroute(&route);
+                let growth = async {
+                    while log_size() == size {
+                        mirror.changed().await;
+                    }
+                };
+                timeout(READ_EVERY, growth).await.ok();
+            }
+        });
+        groups
+    }
+
+    pub fn get(&self, group: GroupId) -> Option<Arc<Route>> {
+        self.routes.read().expect("no writer panics").get(&group).cloned()
+    }
+
+    /// Takes in changes that the ledger has committed.
+    pub fn learn(&self, changes: Directory) {
+        self.directory().merge(changes);
+    }
+
+    pub fn is_retired(&self, id: &Hash) -> bool {
+        self.directory().retired.contains(id)
+    }
+
+    /// Reads the ledger's directory, and gives back whatever it has lost with its disks.
+    async fn exchange(&self, ledger: &Ledger) -> Result<(), LedgerError> {
+        let theirs = ledger.directory().await?;
+        self.learn(theirs.clone());
+        let ours = self.directory().clone();
+        if ours == theirs { Ok(()) } else { ledger.amend(&ours).await }
+    }
+
+    fn reroute(&self, route: impl Fn(&[String]) -> Arc<Route>) {
+        let Directory { added, removed, .. } = &*self.directory();
+        let mut routes = self.routes.write().expect("no writer panics");
+        routes.retain(|id, _| !removed.contains(id));
+        for (id, addresses) in added.iter().filter(|(id, _)| !removed.contains(id)) {
+            routes.entry(*id).or_insert_with(|| route(&addresses.hosts));
+        }
+    }
+
+    fn directory(&self) -> MutexGuard<'_, Directory> {
+        self.directory.lock().expect("no holder panics")
+    }
+}
