@@ -1,7 +1,8 @@
 //! `tally machine`.
 
-use anyhow::{Result, ensure};
-use deployment::{Deployment, Node, Operator, replace_machine};
+use anyhow::{Context, Result, ensure};
+use deployment::{Deployment, Node, Operator, move_machine, replace_machine};
+use transport::MOVES_FILE;
 
 use crate::{output::say, target::Folder};
 
@@ -15,10 +16,13 @@ pub enum Command {
         #[command(flatten)]
         folder: Folder,
     },
-    /// Ready a lost machine's folder for new hardware, which takes over its name and address
+    /// Ready a lost machine's folder for new hardware, which takes over its name
     Replace {
         /// The machine's name
         name: String,
+        /// Where the new hardware is, if not where the old was
+        #[arg(long)]
+        address: Option<String>,
         #[command(flatten)]
         folder: Folder,
     },
@@ -27,7 +31,9 @@ pub enum Command {
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Lost { names, folder } => declare_lost(&folder.open()?, &names).await,
-        Command::Replace { name, folder } => replace(&folder.open()?, &name).await,
+        Command::Replace { name, address, folder } => {
+            replace(&folder.open()?, &name, address.as_deref()).await
+        }
     }
 }
 
@@ -42,12 +48,29 @@ async fn silent_replicas(deployment: &Deployment, name: &str) -> Result<Vec<Node
     Ok(lost)
 }
 
-async fn replace(deployment: &Deployment, name: &str) -> Result<()> {
-    silent_replicas(deployment, name).await?;
-    let kept = replace_machine(deployment, name)?;
-    say!("What was left of the old {name} is in {}.", kept.display());
-    say!("Copy {} to the new machine, and run `tally up` on it.", deployment.machine(name).path().display());
-    say!("Its replicas will catch up, and then vote.");
+async fn replace(deployment: &Deployment, name: &str, address: Option<&str>) -> Result<()> {
+    let machine = deployment.topology()?.machines.into_iter().find(|machine| machine.name == name);
+    let machine =
+        machine.with_context(|| format!("no machine is named {name}; `tally status` lists them"))?;
+    if machine.nodes().iter().any(|node| node.role.is_replicated()) {
+        silent_replicas(deployment, name).await?;
+        let kept = replace_machine(deployment, name)?;
+        say!("What was left of the old {name} is in {}.", kept.display());
+    }
+    if let Some(address) = address {
+        move_machine(deployment, name, address)?;
+        say!(
+            "{name} is now at {address}. Copy admin/{MOVES_FILE} into the folder of every machine that runs"
+        );
+        say!("elsewhere; none needs a restart. If {name} is a front or a witness, hand out public/ again.");
+    }
+    if machine.witness_key.is_none() {
+        say!(
+            "Copy {} to the new machine, and run `tally up` on it.",
+            deployment.machine(name).path().display()
+        );
+        say!("Its replicas will catch up, and then vote.");
+    }
     Ok(())
 }
 

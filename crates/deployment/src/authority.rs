@@ -10,11 +10,16 @@ pub(crate) struct Authority(CertifiedIssuer<'static, KeyPair>);
 
 impl Authority {
     pub fn generate(deployment: &str) -> Result<Self> {
+        Self::with_key(deployment, &new_key()?.serialize_pem())
+    }
+
+    /// Its certificates are accepted by all who trust an earlier authority of this deployment and key.
+    pub fn with_key(deployment: &str, key_pem: &str) -> Result<Self> {
         let mut params = CertificateParams::default();
         params.distinguished_name.push(DnType::CommonName, format!("Tally {deployment}"));
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        Ok(Self(CertifiedIssuer::self_signed(params, new_key()?)?))
+        Ok(Self(CertifiedIssuer::self_signed(params, KeyPair::from_pem(key_pem)?)?))
     }
 
     pub fn certificate_pem(&self) -> String {
@@ -23,6 +28,13 @@ impl Authority {
 
     pub fn key_pem(&self) -> String {
         self.0.key().serialize_pem()
+    }
+
+    /// Gives a front new keys, and certificates for `host`.
+    pub fn reissue(&self, host: &str, config: front::Config) -> Result<front::Config> {
+        let (certificate, key) = self.issue(host)?;
+        let certificate_der_hex = vec![hex::encode(certificate.der())];
+        Ok(front::Config { certificate_der_hex, key_der_hex: hex::encode(key.serialized_der()), ..config })
     }
 
     /// For a server at `host`, which may also be reached through a tunnel or proxy on the caller's machine.

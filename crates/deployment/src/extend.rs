@@ -11,9 +11,10 @@ use protocol::{GroupId, Hash};
 use transport::MOVES_FILE;
 
 use crate::{
-    AggregatorPort, Deployment, Machine, Node, Options, Role, Service, Topology,
-    folder::{MOVES, TOPOLOGY},
+    AggregatorPort, Deployment, Machine, MachineFolder, Node, Options, Role, Service, Topology,
+    folder::TOPOLOGY,
     init::{PROGRAM, SECRET, write, write_chip, write_toml},
+    moves::Moves,
 };
 
 /// The right to change the topology, which one command has at a time.
@@ -35,12 +36,13 @@ impl<'a> Editing<'a> {
     /// its own copy of `binary`.
     pub fn add_group(&mut self, group: GroupId, addresses: &[String], binary: &[u8]) -> Result<()> {
         let (before, build) = (self.topology.machines.len(), Some(Hash::of(binary)));
+        let moves = Moves::read(self.deployment)?;
         for (number, address) in (1..).zip(addresses) {
             let beside = || self.topology.machines.iter().filter(|machine| machine.address == *address);
             let after = |node: Node| node.port.saturating_add(node.role.services().len() as u16);
             let usual = self.topology.machines.iter().find_map(|machine| Some(machine.aggregator?.port));
             let port = beside().flat_map(Machine::nodes).map(after).max().or(usual).unwrap_or_default();
-            let machine = Machine {
+            let mut machine = Machine {
                 name: format!("aggregator-{group}-{number}"),
                 address: address.clone(),
                 listen: beside().find_map(|machine| machine.listen.clone()),
@@ -48,6 +50,9 @@ impl<'a> Editing<'a> {
                 build,
                 ..Machine::default()
             };
+            while moves.diverts(&machine.nodes()[0]) {
+                machine.aggregator.iter_mut().for_each(|at| at.port = at.port.wrapping_add(1));
+            }
             self.topology.machines.push(machine);
         }
         self.topology.check()?;
@@ -85,7 +90,7 @@ impl<'a> Editing<'a> {
         if folder.path().exists() && !folder.data(Role::Aggregator).exists() {
             fs::remove_dir_all(folder.path())?;
         }
-        let listen = |service| node.address_on(machine.listen.as_ref().unwrap_or(&node.host), service);
+        let listen = |service| machine.listens_at(node, service);
         let peer =
             |to: &Node| replica::Machine { name: to.machine.clone(), address: to.address(Service::Peers) };
         let ledger = nodes.iter().filter(|node| node.role == Role::Ledger);
@@ -93,7 +98,7 @@ impl<'a> Editing<'a> {
             group: node.group.expect("an aggregator has a group"),
             machine: node.machine.clone(),
             machines: nodes.iter().filter(|other| other.is_peer_of(node)).map(peer).collect(),
-            folder: crate::MachineFolder::relative_data(node.role),
+            folder: MachineFolder::relative_data(node.role),
             listen_host: listen(Service::Main),
             listen_peers: listen(Service::Peers),
             listen_partials: listen(Service::Partials),
@@ -105,9 +110,7 @@ impl<'a> Editing<'a> {
         let chip = write_chip(&folder, &deployment.vendor()?, &deployment.trust()?, &host)?;
         write_toml(&folder.config(node.role), &chip)?;
         write_toml(&folder.description(), machine)?;
-        if let Ok(moves) = fs::read(deployment.path().join(MOVES)) {
-            write(&folder.path().join(MOVES_FILE), SECRET, moves)?;
-        }
+        write(&folder.path().join(MOVES_FILE), SECRET, Moves::read(deployment)?.text())?;
         write(&folder.own_build(), PROGRAM, binary)
     }
 }

@@ -23,6 +23,7 @@ pub(crate) const TRUST: &str = "public/trust.toml";
 pub(crate) const CA: &str = "public/ca.pem";
 pub(crate) const FRONTS: &str = "public/fronts.txt";
 pub(crate) const TOPOLOGY: &str = "admin/topology.toml";
+pub(crate) const CA_KEY: &str = "admin/ca-key.pem";
 pub(crate) const VENDOR: &str = "admin/vendor.toml";
 pub(crate) const WITNESSES: &str = "public/witnesses.toml";
 pub(crate) const MOVES: &str = "admin/moves.txt";

@@ -20,14 +20,14 @@ use transport::Token;
 use crate::{
     Binaries, Deployment, Machine, MachineFolder, Node, Role, Service, Topology,
     authority::Authority,
-    folder::{CA, FRONTS, OPERATOR, TOPOLOGY, TRUST, VENDOR, WITNESSES},
+    folder::{CA, CA_KEY, FRONTS, OPERATOR, TOPOLOGY, TRUST, VENDOR, WITNESSES},
     outside_witness::Witnesses,
     topology::WITNESS_QUORUM,
 };
 
 pub(crate) const SECRET: u32 = 0o600;
 pub(crate) const PROGRAM: u32 = 0o700;
-const PUBLIC: u32 = 0o644;
+pub(crate) const PUBLIC: u32 = 0o644;
 
 /// What a test deployment changes. The default is production.
 pub struct Options<'a> {
@@ -139,7 +139,7 @@ impl Secrets {
         }
         let path = |name| deployment.path().join(name);
         write_toml(&path(VENDOR), &BTreeMap::from([("seed", &self.vendor)]))?;
-        write(&path("admin/ca-key.pem"), SECRET, self.authority.key_pem())?;
+        write(&path(CA_KEY), SECRET, self.authority.key_pem())?;
         write_toml(&path(TOPOLOGY), topology)
     }
 
@@ -159,7 +159,7 @@ impl<'a> Writer<'a, '_> {
     fn write_machine(&mut self, machine: &Machine, folder: &MachineFolder) -> Result<()> {
         write_toml(&folder.description(), machine)?;
         for node in &machine.nodes() {
-            let listen = |service| node.address_on(machine.listen.as_ref().unwrap_or(&node.host), service);
+            let listen = |service| machine.listens_at(node, service);
             let path = folder.config(node.role);
             match node.role {
                 Role::Witness => write_toml(&path, &self.witness(node, listen)?),

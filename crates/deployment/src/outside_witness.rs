@@ -1,7 +1,10 @@
 //! A witness that another party runs. Its seed is made on its own machine and never leaves it: the operator is
 //! given a public key, and the party is given `public/`.
 
-use std::path::{Path, absolute};
+use std::{
+    fs,
+    path::{Path, absolute},
+};
 
 use anyhow::{Context, Result, ensure};
 use host::Seed;
@@ -53,7 +56,7 @@ pub fn join_as_witness(folder: &Path, deployment: &Deployment) -> Result<()> {
     let own = machines.iter().zip(&nodes).find(|(machine, _)| machine.name == key.name);
     let (machine, node) = own.with_context(|| format!("{WITNESSES} gives no address for {}", key.name))?;
     let config = witness::Config {
-        listen: node.address_on(machine.listen.as_ref().unwrap_or(&node.host), Service::Main),
+        listen: machine.listens_at(node, Service::Main),
         folder: MachineFolder::relative_data(Role::Witness),
         clock_plan: None,
         peers: nodes.iter().map(|node| (node.machine.clone(), node.address(Service::Main))).collect(),
@@ -61,6 +64,10 @@ pub fn join_as_witness(folder: &Path, deployment: &Deployment) -> Result<()> {
         seed: key.seed,
         policy,
     };
+    // Both follow from the key and from `public/`, so joining again, after an address has changed, loses nothing.
+    for old in [folder.config(Role::Witness), folder.description()].iter().filter(|old| old.exists()) {
+        fs::remove_file(old)?;
+    }
     write_toml(&folder.config(Role::Witness), &config)?;
     write_toml(&folder.description(), machine)
 }

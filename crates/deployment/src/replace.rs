@@ -1,18 +1,16 @@
 //! Readying a machine's folder for the hardware that takes its place.
 
-use std::{collections::BTreeMap, fs, path::PathBuf};
+use std::{fs, path::PathBuf};
 
 use anyhow::{Context, Result};
-use chip::Vendor;
-use host::{Seed, real_ms};
+use host::real_ms;
 
-use crate::{Deployment, Role, folder::VENDOR, init::write_toml, read_toml};
+use crate::{Deployment, Role, init::write_toml, read_toml};
 
 /// Gives the machine `name` a new chip, and its replicas empty disks. It keeps its name and address, so no other
 /// machine's files change. The old chip, and whatever data is here, go to the folder that is returned.
 pub fn replace_machine(deployment: &Deployment, name: &str) -> Result<PathBuf> {
-    let vendor: BTreeMap<String, Seed> = read_toml(&deployment.path().join(VENDOR))?;
-    let vendor = Vendor::from_seed(vendor.get("seed").context("the vendor's file has no seed")?.bytes());
+    let vendor = deployment.vendor()?;
     let (machine, kept) =
         (deployment.machine(name), deployment.path().join(format!("admin/replaced/{name}-{}", real_ms())));
     let nodes = machine.nodes()?;

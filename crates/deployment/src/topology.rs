@@ -7,7 +7,7 @@ use protocol::{GroupId, Hash};
 use serde::{Deserialize, Serialize};
 use tlog::VerifierKey;
 
-use crate::{Node, Role};
+use crate::{Node, Role, Service};
 
 /// The design's restart rules for witnesses are argued for exactly these numbers.
 const WITNESSES: usize = 4;
@@ -171,6 +171,10 @@ impl Machine {
             port,
         };
         roles.into_iter().flatten().map(node).collect()
+    }
+
+    pub(crate) fn listens_at(&self, node: &Node, service: Service) -> String {
+        node.address_on(self.listen.as_ref().unwrap_or(&self.address), service)
     }
 }
 

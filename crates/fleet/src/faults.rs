@@ -121,6 +121,9 @@ impl Faults {
             began_ms = self.hold(fault, &mut report, false).await;
         } else if let Some(cluster) = &self.cluster {
             let mut victims = self.victims(cluster, number).await;
+            if victims.is_empty() {
+                return Ok(FaultReport { skipped: Some("that group was not running"), ..report });
+            }
             let majority_lost = block_in_place(|| self.strike(cluster, &mut victims, number))?;
             if victims.is_empty() {
                 return Ok(FaultReport { skipped: Some("no disk could be spared"), ..report });

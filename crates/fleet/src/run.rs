@@ -33,7 +33,7 @@ use crate::{
     recovery,
     report::Tally,
     timeline::{self, Timeline, agreed_plan, midnight, seconds},
-    workload::Action,
+    workload::{Action, Fault, PublishKind},
     world::World,
 };
 
@@ -110,8 +110,13 @@ async fn run_in(
     let recorder = Recorder::create(&history, columns::start(&workload))?;
     let (deployment, teardown) = match &options.target {
         Target::Local { shape, checkpoint_bytes } => {
-            let beyond = workload.fault.iter().any(|fault| fault.group >= shape.groups);
+            let upgrades =
+                workload.publish.iter().filter(|it| it.kind == PublishKind::Aggregator && it.logged);
+            let groups = usize::from(shape.groups) * (1 + upgrades.count());
+            let beyond = workload.fault.iter().any(|fault| usize::from(fault.group) >= groups);
             ensure!(!beyond, "a fault names a group that the cluster lacks; they are numbered from 0");
+            let uncut = |fault: &Fault| fault.group >= shape.groups && fault.action == Action::Isolate;
+            ensure!(!workload.fault.iter().any(uncut), "a group that an upgrade adds cannot be isolated");
             eprintln!("starting a cluster");
             let proxied = workload.fault.iter().any(|fault| fault.action == Action::Isolate);
             let cluster = TestCluster::start_on(

@@ -14,7 +14,10 @@ use protocol::{
     MAX_UPLOAD_BYTES,
     service::{Batch, MAX_BATCH_BYTES, Outcome},
 };
-use tokio::sync::{Notify, oneshot};
+use tokio::{
+    sync::{Notify, oneshot},
+    task::AbortHandle,
+};
 
 use crate::dispatch::Dispatcher;
 
@@ -27,7 +30,8 @@ const FULL_BYTES: usize = MAX_BATCH_BYTES - MAX_UPLOAD_BYTES - 4 * FULL_UPLOADS;
 /// Uploads that may wait for one group. Beyond this, phones are told at once to come back later.
 const MAX_WAITING: usize = 16_384;
 
-pub struct Batcher(Arc<Shared>);
+/// Dropping it ends its task, and its dispatcher's.
+pub struct Batcher(Arc<Shared>, AbortHandle);
 
 struct Shared {
     dispatcher: Dispatcher,
@@ -51,7 +55,7 @@ impl Batcher {
             Shared { dispatcher, filling: Mutex::default(), begun: Notify::new(), waiting: 0.into() };
         let shared = Arc::new(shared);
         let timer = shared.clone();
-        tokio::spawn(async move {
+        let task = tokio::spawn(async move {
             loop {
                 timer.begun.notified().await;
                 tokio::time::sleep(LINGER).await;
@@ -59,7 +63,7 @@ impl Batcher {
                 timer.send(batch);
             }
         });
-        Self(shared)
+        Self(shared, task.abort_handle())
     }
 
     /// Where the outcome will arrive, or `None` if too many uploads are waiting. If the group gives no answer
@@ -81,6 +85,12 @@ impl Batcher {
             shared.begun.notify_one();
         }
         Some(outcome)
+    }
+}
+
+impl Drop for Batcher {
+    fn drop(&mut self) {
+        self.1.abort();
     }
 }
 

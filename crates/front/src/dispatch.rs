@@ -17,7 +17,10 @@ use protocol::{
     decode, encode,
     service::{Batch, Outcome, UPLOADS_PATH},
 };
-use tokio::time::{sleep, timeout};
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout},
+};
 use transport::{Client, Method};
 
 use crate::bookmarks::Bookmarks;
@@ -35,6 +38,7 @@ const PROBE_EVERY: Duration = Duration::from_millis(500);
 pub struct Dispatcher {
     replicas: Vec<Arc<Replica>>,
     turn: AtomicUsize,
+    reminders: JoinSet<()>,
 }
 
 struct Replica {
@@ -62,13 +66,18 @@ impl Dispatcher {
                 health: health(),
             })
         };
-        Self { replicas: addresses.into_iter().map(replica).collect(), turn: AtomicUsize::new(0) }
+        Self {
+            replicas: addresses.into_iter().map(replica).collect(),
+            turn: AtomicUsize::new(0),
+            reminders: JoinSet::new(),
+        }
     }
 
     /// Starts the tasks that show each replica how far the group had got when it answered us.
-    pub fn with_reminders(self) -> Self {
+    pub fn with_reminders(mut self) -> Self {
         for replica in &self.replicas {
-            tokio::spawn(replica.bookmarks.clone().remind(replica.client.clone(), replica.address.clone()));
+            self.reminders
+                .spawn(replica.bookmarks.clone().remind(replica.client.clone(), replica.address.clone()));
         }
         self
     }

@@ -69,7 +69,9 @@ impl Phones {
         let header = Upload::parse(&upload).map_err(|why| Problem::bad_request("malformed", why))?.header;
         let group = self.mirror.read(|catalog| catalog.key(&header.key).map(|(key, _)| key.group)).flatten();
         let outcome = match group.and_then(|group| self.groups.get(group)) {
-            Some(group) => group.batcher.submit(upload).ok_or_else(overloaded)?.await.unwrap_or(Outcome::Retry),
+            Some(group) => {
+                group.batcher.submit(upload).ok_or_else(overloaded)?.await.unwrap_or(Outcome::Retry)
+            }
             None => Outcome::Unknown,
         };
         match outcome {

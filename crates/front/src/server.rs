@@ -11,7 +11,7 @@ use protocol::service::STATUS_PATH;
 use transport::{Client, Limits, listen, serve, serve_tls_service};
 
 use crate::{
-Config, batcher::Batcher, blobs::Blobs, dispatch::Dispatcher, engineers, groups::Groups, mirror::Mirror,
+    Config, batcher::Batcher, blobs::Blobs, dispatch::Dispatcher, engineers, groups::Groups, mirror::Mirror,
     phones::Phones, public,
 };
 

@@ -2,6 +2,7 @@
 
 mod auditing;
 mod bad_input;
+mod changing;
 mod demo;
 mod operating;
 mod outsiders;

@@ -42,7 +42,14 @@ pub(super) async fn list(
     let schedule: Vec<_> = shared.read_job(&id, |catalog, logged| {
         let schedule = logged.job.schedule().into_iter();
         Ok(schedule
-            .map(|release| (release.slots, release.share, hours_missed(catalog, &logged.job.id(), release.slots), charged(catalog.standing(logged, &release))))
+            .map(|release| {
+                (
+                    release.slots,
+                    release.share,
+                    hours_missed(catalog, &logged.job.id(), release.slots),
+                    charged(catalog.standing(logged, &release)),
+                )
+            })
             .collect())
     })?;
     let shared = &shared;
@@ -130,8 +137,8 @@ impl Shared {
         let Some((is_lost, group, index)) = self.mirror.read(look).flatten() else { return false };
         let settled = self.mirror.contact().borrow().is_some_and(|since| since.elapsed() > GIVE_BACK_WITHIN);
         let has_forgotten = async {
-            let answer =
-                self.groups.get(&group)?.call(Method::GET, UNPUBLISHED_PATH, Bytes::new(), ASK_TIMEOUT);
+            let route = self.groups.get(group)?;
+            let answer = route.replicas.call(Method::GET, UNPUBLISHED_PATH, Bytes::new(), ASK_TIMEOUT);
             let held: Unpublished = decode(&answer.await.ok()?.ok().ok()?.body).ok()?;
             Some(held.log_size > index && !held.numbers.contains(&entry.numbers))
         };

@@ -1,0 +1,124 @@
+//! `docs/changing.md` on a deployment whose clock is ours. The fleet's tests make the same changes under load.
+
+use std::fs;
+
+use deployment::{Binaries, Loopback, Shape, Topology};
+use host::ClockPlan;
+use protocol::Day;
+use rustix::process::{Signal, kill_process};
+
+use crate::site::{Site, TALLY, eventually, has_row};
+
+const DAY: Day = Day(21_915);
+
+fn set_day(site: &Site, days: u32) {
+    let noon = Day(DAY.0 + days).slots().start.plus(12).time();
+    ClockPlan::starting_now(noon, 10.0).write(site.path("clock.json")).unwrap();
+}
+
+fn wait_for_row(site: &Site, line: &str, words: &str) -> String {
+    eventually(|| site.run(line).and_then(|said| if has_row(&said, words) { Ok(said) } else { Err(said) }))
+}
+
+#[test]
+fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
+    let site = Site::empty();
+    set_day(&site, 0);
+    site.ok(&format!("init --address {} --test-clock clock.json", site.loopback.address()));
+    let mut up = site.up();
+    site.fails("group add", "no group is serving");
+    let old = site.ok("build publish --commit one")["Build ".len()..][..12].to_owned();
+    site.ok("model publish --version 1 @models/1");
+    site.ok("job create @examples/jobs/what-people-did.toml");
+    wait_for_row(&site, "group list", &format!("0 serving 3 {old}"));
+    site.fails(&format!("build retire {old}"), "no other group is serving");
+
+    let binary = fs::read(Binaries::beside(TALLY).aggregator).unwrap();
+    fs::write(site.path("old"), &binary).unwrap();
+    fs::write(site.path("new"), [&binary[..], b"!"].concat()).unwrap();
+    let said = site.ok("upgrade new --commit two");
+    assert!(said.contains("Group 1 is serving") && said.contains("Group 0 is no longer offered"), "{said}");
+    assert!(!site.ok("upgrade new --commit two").contains("Group"), "nothing is left to do");
+    site.ok(&format!("build retire {old}"));
+    site.fails("upgrade old --commit one", "retired for good");
+    site.ok("model retire 1");
+    site.fails("model retire 2", "no model");
+
+    // Its keys have closed by then, but the job's first weekly release is still to come.
+    set_day(&site, 3);
+    let list = wait_for_row(&site, "group list", &format!("0 draining 3 {old} is needed by 1 release(s)"));
+    assert!(list.contains("soon after 2030-01-08 14:00"), "{list}");
+    site.fails("group remove 0", "still needed");
+    site.ok("job retire what-people-did");
+
+    set_day(&site, 8);
+    assert!(site.ok("group drain 0 --wait").contains("can be stopped now"));
+    let releases = wait_for_row(&site, "release list what-people-did", "7d released");
+    let weekly = releases.lines().find(|line| has_row(line, "7d released")).unwrap();
+    let release = site.ok(&format!("release get what-people-did {}", weekly.split(' ').next().unwrap()));
+    assert!(release.contains("of these 168 hours, phones were not offered the job"), "{release}");
+
+    site.ok("group remove 0");
+    (1..=3).for_each(|number| up.wait_for(&format!("Stopped aggregator-0-{number} for good")));
+    eventually(|| site.processes("aggregator-0-").is_empty().then_some(()).ok_or("it still runs".to_owned()));
+    assert!(site.ok("group add").contains("Group 2 is serving"));
+
+    // The front gives the directory back to a ledger that has lost every disk, so the log can be refilled too.
+    let ledgers = (1..=3).map(|number| format!("machines/ledger-{number}/"));
+    let pids: Vec<_> = ledgers.clone().flat_map(|folder| site.processes(&folder)).collect();
+    pids.iter().for_each(|pid| kill_process(*pid, Signal::STOP).unwrap());
+    ledgers
+        .for_each(|folder| fs::remove_dir_all(site.path("tally-local").join(folder).join("data")).unwrap());
+    pids.iter().for_each(|pid| kill_process(*pid, Signal::KILL).unwrap());
+    wait_for_row(&site, "group list", "2 serving");
+    site.fails("upgrade old --commit one", "retired for good");
+
+    assert!(up.signal(Signal::INT).success());
+    let _up = site.up();
+    wait_for_row(&site, "group list", "2 serving");
+    assert!(!eventually(|| site.run("status")).contains(&old));
+}
+
+#[test]
+fn other_parties_run_witnesses_whose_seeds_the_operator_never_sees() {
+    let (site, names) = (Site::empty(), ["witness-1", "witness-2"]);
+    let mut topology = Topology::local(Shape { replicas: 5, ..Shape::default() }, &site.loopback.address());
+    for machine in topology.machines.iter_mut().filter(|machine| names.contains(&&*machine.name)) {
+        let said = site.ok(&format!("witness keygen {0} --name {0}", machine.name));
+        machine.witness_key = Some(said.split('"').nth(1).unwrap().parse().unwrap());
+    }
+    site.fails("witness keygen witness-1 --name witness-1", "never replaced");
+    fs::write(site.path("topology.toml"), toml::to_string(&topology).unwrap()).unwrap();
+    site.ok("init --topology topology.toml");
+    assert!(!site.path("tally-local/machines/witness-1").exists());
+
+    fs::create_dir_all(site.path("given/public")).unwrap();
+    for name in ["public/trust.toml", "public/witnesses.toml"] {
+        fs::copy(site.path("tally-local").join(name), site.path("given").join(name)).unwrap();
+    }
+    site.ok("witness keygen stranger --name witness-1");
+    site.fails("witness join stranger --dir given", "does not name your key");
+    // Two of the four are theirs, so there is no quorum without one of them.
+    let _witnesses = names.map(|name| {
+        site.ok(&format!("witness join {name} --dir given"));
+        site.start(&format!("up --dir {name}"))
+    });
+    let _up = site.up();
+    site.ok("build publish --commit one");
+    wait_for_row(&site, "group list", "0 serving 5");
+    eventually(|| site.run("status"));
+}
+
+#[test]
+fn a_front_and_a_witness_move_to_new_addresses() {
+    let (site, elsewhere) = (Site::initialised(), Loopback::reserve().unwrap());
+    let mut up = site.up();
+    // With two witnesses gone from where the ledger was told to dial, a quorum needs one at its new address.
+    for name in ["front-1", "witness-1", "witness-2"] {
+        site.ok(&format!("machine replace {name} --address {}", elsewhere.address()));
+        up.wait_for(&format!("Started {name}."));
+        eventually(|| site.run("status"));
+    }
+    assert!(site.deployment().fronts().unwrap()[0].starts_with(&elsewhere.address()));
+    site.ok("model publish --version 1 @models/1");
+}

@@ -1,0 +1,148 @@
+//! Changing a deployment while phones check in and nodes fail, with the commands of `docs/changing.md`.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::{self, File},
+    path::Path,
+    thread::{scope, sleep},
+    time::Duration,
+};
+
+use checker::history::Event;
+use deployment::Loopback;
+use host::{ClockPlan, real_ms};
+
+use crate::run::{Run, SMALL, folder_with, tally};
+
+/// One exact release covers the whole run, and so spans every change.
+const WHOLE_RUN: &str = r#"job = [{ group_by = ["action"], k = 2, window_h = 12, audit = true },"#;
+
+fn workload(rest: &str) -> String {
+    let phases = "days = 0.5\ndrain_s = 15\nphase = [{ duration_s = 60, rate = 30 }]";
+    format!("{}\n{phases}\n{rest}", SMALL.replace("job = [", WHOLE_RUN))
+}
+
+/// Runs a workload, and `operate` once its clock has run for half an hour. `operate` is given a way to run commands.
+fn run_while(workload: &str, options: &str, operate: impl FnOnce(&dyn Fn(&str) -> Answer, &Path)) -> Run {
+    let folder = folder_with(workload);
+    let folder = folder.path();
+    let command = |line: &str| {
+        let output = tally(folder, &format!("{line} --dir kept/deployment")).output().unwrap();
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        println!("tally {line}\n{said}");
+        if output.status.success() { Ok(said) } else { Err(said) }
+    };
+    let run = scope(|scope| {
+        let run = scope.spawn(|| Run::within(folder, &format!("--keep kept {options}")));
+        let has_begun = |plan: ClockPlan| plan.at(real_ms()) % 86_400 >= 1800;
+        while !ClockPlan::read(folder.join("kept/clock.json")).is_ok_and(has_begun) && !run.is_finished() {
+            sleep(Duration::from_millis(100));
+        }
+        operate(&command, folder);
+        run.join().unwrap()
+    });
+    let verdict = File::create(folder.join("verdict")).unwrap();
+    assert!(tally(folder, "check history.jsonl").stdout(verdict).status().unwrap().success());
+    assert_eq!(run.count("/releases/lost"), 0);
+    run
+}
+
+type Answer = Result<String, String>;
+
+/// Repeats a command until the fault that it meets, or waits for, has come or gone.
+fn insist(command: &dyn Fn(&str) -> Answer, line: &str) -> String {
+    let attempt = |_| command(line).inspect_err(|_| sleep(Duration::from_millis(250))).ok();
+    (0..120).find_map(attempt).unwrap_or_else(|| panic!("tally {line} never worked"))
+}
+
+/// The builds that were sent uploads, each with the readers of those uploads' keys.
+fn readers_by_build(run: &Run) -> BTreeMap<&str, BTreeSet<&str>> {
+    let mut builds = BTreeMap::<_, BTreeSet<_>>::new();
+    for event in &run.events {
+        if let Event::Key(key) = event {
+            builds.entry(&*key.build).or_default().extend(key.readers.iter().map(String::as_str));
+        }
+    }
+    builds
+}
+
+#[test]
+fn a_release_that_spans_an_added_and_a_drained_group_is_exact() {
+    let faults = r#"fault = [
+        { at_s = 2, action = "kill", role = "ledger-leader", for_s = 2 },
+        { at_s = 5, action = "kill", role = "aggregator-leader", for_s = 2 },
+        { at_s = 40, action = "kill-all", role = "all", for_s = 1 },
+    ]"#;
+    let run = run_while(&workload(faults), "--replicas 5", |tally, _| {
+        assert!(tally("group drain 0").unwrap_err().contains("no other group is serving"));
+        assert!(tally("group add").unwrap().contains("Group 1 is serving"));
+        assert!(tally("group drain 0").unwrap().contains("it can be stopped soon after"));
+        assert!(tally("group remove 0").unwrap_err().contains("still needed"));
+    });
+    assert_eq!(run.victims()[2].len(), 8 + 2 * 5);
+    let keys: Vec<_> = run.sealed().map(|sealed| sealed.key).collect();
+    assert!(keys.last().is_some_and(|last| *last != keys[0]), "phones moved to the new group");
+    assert_eq!(run.count("/releases/released"), run.sum("/releases"));
+}
+
+#[test]
+fn a_logged_build_is_rolled_out_through_a_power_cut() {
+    let upgrade = r#"publish = [{ at_s = 4, kind = "aggregator" }]
+        fault = [{ at_s = 5, action = "kill-all", role = "all", for_s = 1 }]"#;
+    let run = run_while(&workload(upgrade), "--groups 2", |_, _| {});
+    let builds = readers_by_build(&run);
+    assert_eq!(builds.len(), 2);
+    assert!(builds.values().any(|readers| readers.len() == 2), "one build may read the other's uploads");
+    assert_eq!(run.count("/releases/released"), run.sum("/releases"));
+}
+
+#[test]
+fn a_retired_job_leaves_the_offer_and_its_release_says_that_it_is_partial() {
+    let fault = r#"fault = [{ at_s = 2, action = "kill", role = "ledger-leader", for_s = 2 }]"#;
+    let mut retired = String::new();
+    let run = run_while(&workload(fault), "", |tally, _| {
+        let jobs = insist(tally, "job list");
+        retired = jobs.lines().find(|line| line.contains("by [action]")).unwrap()[..8].to_owned();
+        insist(tally, &format!("job retire {retired}"));
+        assert!(insist(tally, &format!("job show {retired}")).contains("retired"));
+        let is_partial = |_| {
+            sleep(Duration::from_millis(250));
+            insist(tally, &format!("release list {retired}")).trim_end().ends_with('h')
+        };
+        assert!((0..120).any(is_partial));
+    });
+    let offers = run
+        .events
+        .iter()
+        .filter_map(|event| if let Event::Offer(offer) = event { Some(offer) } else { None });
+    let named: Vec<_> = offers.map(|offer| offer.jobs.iter().any(|job| job.starts_with(&retired))).collect();
+    assert_eq!((named[0], named[named.len() - 1]), (true, false));
+    assert_eq!(run.count("/releases/released"), run.sum("/releases"));
+}
+
+#[test]
+fn machines_are_replaced_at_new_addresses_and_then_hold_the_quorum() {
+    // The first two victims never return. The last two faults leave a quorum only if their successors vote.
+    let faults = r#"fault = [
+        { at_s = 2, action = "kill", role = "aggregator-leader", for_s = 1000 },
+        { at_s = 2, action = "kill", role = "ledger-leader", for_s = 1000 },
+        { at_s = 40, action = "kill", role = "aggregator", for_s = 1000 },
+        { at_s = 40, action = "kill", role = "ledger", for_s = 1000 },
+    ]"#;
+    let hosts = [Loopback::reserve().unwrap(), Loopback::reserve().unwrap()];
+    let run = run_while(&workload(faults), "", |tally, folder| {
+        for (role, host) in ["aggregator-0", "ledger"].into_iter().zip(&hosts) {
+            let replace = |n| tally(&format!("machine replace {role}-{n} --address {}", host.address()));
+            let attempt = |n| replace(1 + n % 3).inspect_err(|_| sleep(Duration::from_millis(100))).is_ok();
+            assert!((0..300).any(attempt));
+        }
+        insist(tally, "status");
+        assert_eq!(
+            fs::read_to_string(folder.join("kept/deployment/admin/moves.txt")).unwrap().lines().count(),
+            5
+        );
+    });
+    let last = run.sealed().map(|sealed| sealed.slot).max().unwrap() - run.sealed().next().unwrap().slot;
+    assert!(last >= 10, "witnessed time went on to the end");
+    assert_eq!(run.count("/releases/released"), run.sum("/releases"));
+}

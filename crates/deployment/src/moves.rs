@@ -1,0 +1,137 @@
+//! Giving a machine a new address. Other machines' configurations keep the old one, and are told where to dial
+//! instead by a [`MOVES_FILE`].
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, Permissions},
+    io::ErrorKind,
+    os::unix::fs::PermissionsExt,
+    path::Path,
+};
+
+use anyhow::{Context, Result, ensure};
+use host::replace_file;
+use serde::{Serialize, de::DeserializeOwned};
+use transport::MOVES_FILE;
+
+use crate::{
+    Deployment, Machine, Node, Role, Service,
+    authority::Authority,
+    extend::Editing,
+    folder::{CA_KEY, MOVES},
+    init::{PUBLIC, public_addresses},
+    read_toml,
+};
+
+/// Each `host:port` that was left, and where its service is now.
+pub(crate) struct Moves(BTreeMap<String, String>);
+
+/// Has the machine `name` listen at `address`, on the same ports, and writes the move into every machine's folder.
+pub fn move_machine(deployment: &Deployment, name: &str, address: &str) -> Result<()> {
+    let (mut editing, mut moves) = (Editing::begin(deployment)?, Moves::read(deployment)?);
+    let machine = editing.topology.machines.iter_mut().find(|machine| machine.name == name);
+    let machine = machine.with_context(|| format!("there is no machine named {name}"))?;
+    for node in machine.nodes() {
+        for &service in node.role.services() {
+            moves.add(node.address(service), node.address_on(address, service))?;
+        }
+    }
+    machine.address = address.to_owned();
+    let machine = machine.clone();
+    editing.topology.check()?;
+
+    if machine.witness_key.is_none() {
+        machine.nodes().iter().try_for_each(|node| listen_anew(deployment, &machine, node))?;
+        replace_file(deployment.machine(name).description(), toml::to_string_pretty(&machine)?.as_bytes())?;
+    }
+    let folders = editing.topology.machines.iter().map(|machine| deployment.machine(&machine.name));
+    let copies = folders.filter(|folder| folder.path().exists()).map(|folder| folder.path().join(MOVES_FILE));
+    for path in copies.chain([deployment.path().join(MOVES)]) {
+        replace_file(path, moves.text().as_bytes())?;
+    }
+    for (name, text) in public_addresses(&editing.topology)? {
+        let path = deployment.path().join(name);
+        replace_file(&path, text.as_bytes())?;
+        fs::set_permissions(path, Permissions::from_mode(PUBLIC))?;
+    }
+    // Commit point. All the above is done again if it is not reached.
+    editing.save()
+}
+
+impl Moves {
+    pub fn read(deployment: &Deployment) -> Result<Self> {
+        let text = match fs::read_to_string(deployment.path().join(MOVES)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
+            text => text.with_context(|| format!("cannot read {MOVES}"))?,
+        };
+        let moves = text.lines().filter_map(|line| line.split_once(' '));
+        Ok(Self(moves.map(|(old, new)| (old.to_owned(), new.to_owned())).collect()))
+    }
+
+    pub fn text(&self) -> String {
+        self.0.iter().map(|(old, new)| format!("{old} {new}\n")).collect()
+    }
+
+    /// Whether a call to one of `node`'s ports would be sent elsewhere.
+    pub fn diverts(&self, node: &Node) -> bool {
+        node.role.services().iter().any(|service| self.0.contains_key(&node.address(*service)))
+    }
+
+    /// A dial follows one line, so earlier moves are brought up to date.
+    fn add(&mut self, old: String, new: String) -> Result<()> {
+        ensure!(
+            self.0.get(&new).is_none_or(|now| *now == old),
+            "another machine has moved away from {new}, and is still dialled there; choose another address"
+        );
+        self.0.values_mut().filter(|now| **now == old).for_each(|now| now.clone_from(&new));
+        self.0.insert(old, new);
+        self.0.retain(|old, new| old != new);
+        Ok(())
+    }
+}
+
+fn listen_anew(deployment: &Deployment, machine: &Machine, node: &Node) -> Result<()> {
+    let (folder, at) = (deployment.machine(&machine.name), |service| machine.listens_at(node, service));
+    let path = folder.config(node.role);
+    match node.role {
+        Role::Witness => edit(&path, |old| Ok(witness::Config { listen: at(Service::Main), ..old })),
+        Role::Ledger => edit(&path, |old| {
+            Ok(ledger::Config { listen: at(Service::Main), listen_peers: at(Service::Peers), ..old })
+        }),
+        Role::Front => edit(&path, |old| {
+            let key = fs::read_to_string(deployment.path().join(CA_KEY)).context(CA_KEY)?;
+            let config =
+                Authority::with_key(&deployment.trust()?.deployment, &key)?.reissue(&node.host, old)?;
+            Ok(front::Config { listen: at(Service::Main), listen_status: at(Service::Status), ..config })
+        }),
+        Role::Aggregator => {
+            let path = folder.path().join(read_toml::<chip::Config>(&path)?.host);
+            let host = aggregator::HostConfig {
+                listen_host: at(Service::Main),
+                listen_peers: at(Service::Peers),
+                listen_partials: at(Service::Partials),
+                ..serde_json::from_slice(&fs::read(&path)?)?
+            };
+            replace_file(&path, &serde_json::to_vec_pretty(&host)?)
+        }
+    }
+}
+
+fn edit<T: Serialize + DeserializeOwned>(path: &Path, change: impl FnOnce(T) -> Result<T>) -> Result<()> {
+    replace_file(path, toml::to_string_pretty(&change(read_toml(path)?)?)?.as_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_old_address_leads_to_the_newest_and_to_no_other_machine() {
+        let mut moves = Moves(BTreeMap::new());
+        let mut add = |old: &str, new: &str| moves.add(old.into(), new.into()).map(|()| moves.text()).ok();
+        add("a:1", "b:1");
+        assert_eq!(add("b:1", "c:1").unwrap(), "a:1 c:1\nb:1 c:1\n");
+        assert_eq!(add("other:1", "a:1"), None);
+        assert_eq!(add("c:1", "a:1").unwrap(), "b:1 a:1\nc:1 a:1\n");
+    }
+}
