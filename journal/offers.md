@@ -19,7 +19,7 @@ These were weighed on paper. Only the last was built.
 | No offers: phones work out what is current | Every phone would have to read the whole log to know what was left out. |
 | **The ledger's leader** | Already unique and replicated, holds the catalog, and hears of an entry first. Without it nothing can be logged anyway. |
 
-The price is that the ledger knows the groups' addresses, so adding a group changes its configuration.
+The price is that the ledger knows the groups' addresses, and must learn those of later groups: see `changing.md`.
 
 ## How it plans
 `plan` is a pure function of the log, the witnessed slot and each group's latest answer. It says what the
@@ -43,5 +43,4 @@ elsewhere, so a new leader that has heard from no group logs nothing, and a sile
 ## Limits
 - Witnessed time is read when the offer is committed. A checkpoint that is already with the witnesses can come
   back with a later time and without the offer, so a phone may see the old offer once more.
-- Replicas whose `groups` differ, in the middle of a change, log a new offer at each change of leader.
 - Groups answer one by one, so a first start logs up to one offer for each group and day.
