@@ -1,4 +1,4 @@
-//! Where each group stands, judged from the ledger alone.
+//! Where each group stands, judged from the ledger.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -9,13 +9,19 @@ use std::{
 
 use anyhow::{Result, bail};
 use ledger_client::{Directory, Ledger, Shelf};
-use protocol::{Catalog, CheckedKey, CheckedOffer, GRACE_SECONDS, GroupId, Hash, Slot, Slots, Standing};
+use protocol::{
+    Catalog, CheckedKey, CheckedOffer, Entry, GRACE_SECONDS, GroupId, Hash, ReleaseEntry, Slot, Slots,
+    Standing, decode,
+    service::{UNPUBLISHED_PATH, Unpublished},
+};
 use tokio::time::sleep;
+use transport::{Bytes, Client, Method, Replicas};
 
-use crate::{Deployment, Machine};
+use crate::{Deployment, Machine, extend::addresses};
 
 /// Outlasts an election in the ledger, and a restart of all of it.
 const PATIENCE: Duration = Duration::from_secs(30);
+const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(200);
 
 /// The operator's copy of a running deployment's log and directory.
@@ -100,6 +106,7 @@ impl Survey {
                     catalog.drafter(&entry).is_some_and(|key| key.group == group)
                         && !catalog.draft_is_lost(&entry)
                         && !is_stored(&self.ledger, &mut self.stored, entry.numbers).await?
+                        && !self.has_handed_over(group, &entry).await?
                 }
                 standing => standing.needs_counts(),
             };
@@ -140,6 +147,19 @@ impl Survey {
 
     pub(crate) fn is_offered(&self, group: GroupId) -> bool {
         self.offer().is_some_and(|offer| offer.keys().iter().any(|key| key.group == group))
+    }
+
+    /// Whether `group` says that it no longer has the numbers of `entry`, which the blob store may have lost since.
+    async fn has_handed_over(&self, group: GroupId, entry: &ReleaseEntry) -> Result<bool> {
+        let hosts = addresses(&self.deployment.topology()?).remove(&group).map(|at| at.hosts);
+        let client = Client::plain().with_token(self.deployment.operator_token()?);
+        let replicas = Replicas::new(client, hosts.unwrap_or_default());
+        let answer = replicas.call(Method::GET, UNPUBLISHED_PATH, Bytes::new(), ASK_TIMEOUT).await;
+        let held = answer.ok().and_then(|answer| decode::<Unpublished>(&answer.ok().ok()?.body).ok());
+        let index = self.catalog.index_of(&Entry::Release(*entry).id());
+        Ok(held
+            .zip(index)
+            .is_some_and(|(held, index)| held.log_size > index && !held.numbers.contains(&entry.numbers)))
     }
 
     fn keys_of(&self, group: GroupId) -> impl Iterator<Item = &Arc<CheckedKey>> {

@@ -11,6 +11,18 @@ use crate::site::{Site, TALLY, eventually, has_row};
 
 const DAY: Day = Day(21_915);
 
+/// No front ever fetches its release, and so none keeps a copy.
+const UNREAD: &str = r#"
+    name = "unread"
+    rows = "check_ins"
+    lasts = "1d"
+    epsilon = 1.0
+    delta = 1e-9
+    k = 50
+    max_cohorts = 1
+    release = [{ every = "1d" }]
+"#;
+
 fn set_day(site: &Site, days: u32) {
     let noon = Day(DAY.0 + days).slots().start.plus(12).time();
     ClockPlan::starting_now(noon, 10.0).write(site.path("clock.json")).unwrap();
@@ -25,11 +37,13 @@ fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
     let site = Site::empty();
     set_day(&site, 0);
     site.ok(&format!("init --address {} --test-clock clock.json", site.loopback.address()));
+    fs::write(site.path("unread.toml"), UNREAD).unwrap();
     let mut up = site.up();
     site.fails("group add", "no group is serving");
     let old = site.ok("build publish --commit one")["Build ".len()..][..12].to_owned();
     site.ok("model publish --version 1 @models/1");
     site.ok("job create @examples/jobs/what-people-did.toml");
+    site.ok("job create unread.toml");
     wait_for_row(&site, "group list", &format!("0 serving 3 {old}"));
     site.fails(&format!("build retire {old}"), "no other group is serving");
 
@@ -58,21 +72,23 @@ fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
     let release = site.ok(&format!("release get what-people-did {}", weekly.split(' ').next().unwrap()));
     assert!(release.contains("of these 168 hours, phones were not offered the job"), "{release}");
 
-    site.ok("group remove 0");
-    (1..=3).for_each(|number| up.wait_for(&format!("Stopped aggregator-0-{number} for good")));
-    eventually(|| site.processes("aggregator-0-").is_empty().then_some(()).ok_or("it still runs".to_owned()));
-    assert!(site.ok("group add").contains("Group 2 is serving"));
-
     // The front gives the directory back to a ledger that has lost every disk, so the log can be refilled too.
+    // The old group's releases that nobody fetched are gone, which must not keep that group from finishing.
     let ledgers = (1..=3).map(|number| format!("machines/ledger-{number}/"));
     let pids: Vec<_> = ledgers.clone().flat_map(|folder| site.processes(&folder)).collect();
     pids.iter().for_each(|pid| kill_process(*pid, Signal::STOP).unwrap());
     ledgers
         .for_each(|folder| fs::remove_dir_all(site.path("tally-local").join(folder).join("data")).unwrap());
     pids.iter().for_each(|pid| kill_process(*pid, Signal::KILL).unwrap());
-    wait_for_row(&site, "group list", "2 serving");
+    wait_for_row(&site, "group list", "0 finished");
     site.fails("upgrade old --commit one", "retired for good");
 
+    site.ok("group remove 0");
+    (1..=3).for_each(|number| up.wait_for(&format!("Stopped aggregator-0-{number} for good")));
+    eventually(|| site.processes("aggregator-0-").is_empty().then_some(()).ok_or("it still runs".to_owned()));
+    site.fails("group add", "publish it again");
+    site.ok("build publish new --commit two");
+    assert!(site.ok("group add").contains("Group 2 is serving"));
     assert!(up.signal(Signal::INT).success());
     let _up = site.up();
     wait_for_row(&site, "group list", "2 serving");
