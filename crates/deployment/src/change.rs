@@ -134,7 +134,7 @@ impl Survey {
         let drained: BTreeSet<_> = groups.iter().map(|group| group.id).collect();
         let remains = |group: &Group| !drained.contains(&group.id) && self.is_offered(group.id);
         ensure!(
-            self.undrained_groups()?.iter().any(remains),
+            drained.is_subset(&self.directory.drained) || self.undrained_groups()?.iter().any(remains),
             "no other group is serving, so phones would have nowhere to upload; add one, or upgrade, first"
         );
         self.amend(Directory { drained, retired: build.into_iter().collect(), ..Directory::default() })
