@@ -1,0 +1,56 @@
+//! Looks for a dependence of running time on secrets, after "Dude, is my code constant time?" (Reparaz, Balasch
+//! and Verbauwhede, 2017). Run it after a change of compiler, on one core:
+//! `taskset -c 3 cargo run --release -p x25519-batch --example timing`.
+//!
+//! Two classes of input are timed in random order. Welch's t above about 4.5 means that they differ.
+
+use std::{
+    hint::black_box,
+    time::{Duration, Instant},
+};
+
+use rand::random;
+use x25519_batch::{Point, Secret};
+
+const SAMPLES: usize = 400_000;
+
+type Input = ([u8; 32], [Point; 8]);
+
+fn main() {
+    let (scalar, peers): Input = random();
+    let mut two = [0; 32];
+    two[0] = 2;
+    let none = Duration::ZERO;
+    compare("scalar that never swaps, or random", none, || ([0; 32], peers), || (random(), peers));
+    compare("scalar that always swaps, or random", none, || ([0x55; 32], peers), || (random(), peers));
+    compare("one scalar, or random", none, || (scalar, random()), random);
+    compare("small peers, or random", none, || (scalar, [two; 8]), || (scalar, random()));
+    compare("control: a planted 50 ns must show", Duration::from_nanos(50), random, random);
+}
+
+fn compare(what: &str, planted: Duration, first: impl Fn() -> Input, second: impl Fn() -> Input) {
+    // The inputs are made beforehand, so that making them cannot disturb one class more than the other.
+    let inputs: Vec<_> = (0..SAMPLES).map(|_| if random() { (0, first()) } else { (1, second()) }).collect();
+    let time = |(class, (scalar, peers)): &(u32, Input)| {
+        let (secret, peers) = (Secret::new(scalar), black_box(*peers));
+        let start = Instant::now();
+        black_box(secret.agree_all(&peers));
+        (start.elapsed() + planted * *class, *class)
+    };
+    let mut samples: Vec<_> = inputs.iter().map(time).collect();
+
+    // Interruptions make a long tail that would hide a small difference, so try several cuts.
+    samples.sort_by_key(|(time, _)| *time);
+    let cuts = [25, 50, 75, 90, 99].map(|percent| welch(&samples[..SAMPLES * percent / 100]).abs());
+    println!("{what:<40} largest |t| {:.1}", cuts.into_iter().fold(0.0, f64::max));
+}
+
+fn welch(samples: &[(Duration, u32)]) -> f64 {
+    let [(mean_0, error_0), (mean_1, error_1)] = [0, 1].map(|class| {
+        let times = samples.iter().filter(|sample| sample.1 == class).map(|sample| sample.0.as_secs_f64());
+        let n = times.clone().count() as f64;
+        let mean = times.clone().sum::<f64>() / n;
+        (mean, times.map(|time| (time - mean).powi(2)).sum::<f64>() / (n - 1.0) / n)
+    });
+    (mean_0 - mean_1) / (error_0 + error_1).sqrt()
+}
