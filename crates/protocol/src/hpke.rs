@@ -1,22 +1,25 @@
 //! HPKE (RFC 9180) in base mode, for one message, with DHKEM(X25519, HKDF-SHA256), HKDF-SHA256 and AES-128-GCM.
 //!
-//! The primitives are aws-lc's. The key schedule is written out because we need its exporter, which rustls's
-//! HPKE does not offer, and because all uploads with one header share the hash of their `info`.
+//! The key schedule is written out because we need its exporter, which rustls's HPKE does not offer, and because
+//! all uploads with one header share the hash of their `info`. HMAC is RustCrypto's, which is quicker on short
+//! messages; AES-GCM is aws-lc's.
 
-use std::fmt;
+use std::{fmt, sync::LazyLock};
 
-use aws_lc_rs::{
-    aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey},
-    agreement::{self, PrivateKey, UnparsedPublicKey, X25519},
-    hmac::{self, HMAC_SHA256},
-};
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
+use sha2::Sha256;
 use tlog::Hash;
+use x25519_batch::{Secret, Shared};
 use zeroize::Zeroizing;
 
 const KEM: &[u8] = b"KEM\x00\x20";
 const SUITE: &[u8] = b"HPKE\x00\x20\x00\x01\x00\x01";
 pub(crate) const TAG_BYTES: usize = 16;
+
+/// HMAC under the empty salt, which every upload needs once.
+static UNSALTED: LazyLock<Keyed> = LazyLock::new(|| Keyed::new(b""));
 
 /// An X25519 public key.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -25,7 +28,7 @@ pub struct PublicKey(pub [u8; 32]);
 
 /// An X25519 secret key.
 pub struct SecretKey {
-    private: PrivateKey,
+    private: Secret,
     public: PublicKey,
 }
 
@@ -44,12 +47,14 @@ pub(crate) struct Context {
 #[serde(from = "[u8; 32]", into = "[u8; 32]")]
 pub(crate) struct Exporter(Zeroizing<[u8; 32]>);
 
+/// HMAC-SHA256 that has taken in its key. That is half the cost of a short message, so it is worth reusing.
+struct Keyed(Hmac<Sha256>);
+
 impl SecretKey {
     /// The key whose scalar is `secret`, which must be 32 random bytes.
     pub fn new(secret: &[u8; 32]) -> Self {
-        let private = PrivateKey::from_private_key(&X25519, secret).expect("any 32 bytes are an X25519 key");
-        let public = private.compute_public_key().expect("every X25519 key has a public half");
-        Self { public: PublicKey(public.as_ref().try_into().expect("it has 32 bytes")), private }
+        let private = Secret::new(secret);
+        Self { public: PublicKey(private.public()), private }
     }
 
     /// Its public half.
@@ -58,30 +63,34 @@ impl SecretKey {
     }
 
     /// `None` if `peer` has low order, which would make the result zero whatever the secret.
-    pub(crate) fn agree(&self, peer: &PublicKey) -> Option<Zeroizing<[u8; 32]>> {
-        let keep = |shared: &[u8]| shared.try_into().map(Zeroizing::new).map_err(drop);
-        agreement::agree(&self.private, UnparsedPublicKey::new(&X25519, &peer.0), (), keep).ok()
+    pub(crate) fn agree(&self, peer: &PublicKey) -> Option<Shared> {
+        self.private.agree(&peer.0)
+    }
+
+    /// [`agree`](Self::agree) with each of `peers`.
+    pub(crate) fn agree_all(&self, peers: impl Iterator<Item = PublicKey>) -> Vec<Option<Shared>> {
+        self.private.agree_all(&peers.map(|peer| peer.0).collect::<Vec<_>>())
     }
 }
 
 impl Schedule {
     pub(crate) fn new(info: &[u8]) -> Self {
         let mut context = [0; 65];
-        context[1..33].copy_from_slice(&*extract(SUITE, b"", b"psk_id_hash", b""));
-        context[33..].copy_from_slice(&*extract(SUITE, b"", b"info_hash", info));
+        context[1..33].copy_from_slice(&*UNSALTED.extract(SUITE, b"psk_id_hash", b""));
+        context[33..].copy_from_slice(&*UNSALTED.extract(SUITE, b"info_hash", info));
         Self(context)
     }
 
     /// Sections 4.1 and 5.1, from the X25519 result `dh`.
     pub(crate) fn context(&self, dh: &[u8; 32], ephemeral: &PublicKey, recipient: &PublicKey) -> Context {
-        let prk = extract(KEM, b"", b"eae_prk", dh);
-        let shared = expand::<32>(KEM, &prk, b"shared_secret", &[ephemeral.0, recipient.0].concat());
-        let secret = extract(SUITE, &*shared, b"secret", b"");
-        let key = expand::<16>(SUITE, &secret, b"key", &self.0);
+        let prk = Keyed::new(&*UNSALTED.extract(KEM, b"eae_prk", dh));
+        let shared = prk.expand::<32>(KEM, b"shared_secret", [ephemeral.0, recipient.0].as_flattened());
+        let secret = Keyed::new(&*Keyed::new(&*shared).extract(SUITE, b"secret", b""));
+        let key = secret.expand::<16>(SUITE, b"key", &self.0);
         Context {
             key: LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &*key).expect("the key has 16 bytes")),
-            nonce: *expand(SUITE, &secret, b"base_nonce", &self.0),
-            exporter: Exporter(expand(SUITE, &secret, b"exp", &self.0)),
+            nonce: *secret.expand(SUITE, b"base_nonce", &self.0),
+            exporter: Exporter(secret.expand(SUITE, b"exp", &self.0)),
         }
     }
 }
@@ -107,24 +116,30 @@ impl Context {
 
 impl Exporter {
     pub(crate) fn export(&self, context: &[u8]) -> [u8; 16] {
-        *expand(SUITE, &self.0, b"sec", context)
+        *Keyed::new(&*self.0).expand(SUITE, b"sec", context)
     }
 }
 
-/// `LabeledExtract` of section 4.
-fn extract(suite: &[u8], salt: &[u8], label: &[u8], input: &[u8]) -> Zeroizing<[u8; 32]> {
-    mac(salt, &[b"HPKE-v1", suite, label, input])
-}
+impl Keyed {
+    fn new(key: &[u8]) -> Self {
+        Self(Hmac::new_from_slice(key).expect("HMAC takes a key of any length"))
+    }
 
-/// `LabeledExpand` of section 4, for at most one block.
-fn expand<const N: usize>(suite: &[u8], prk: &[u8; 32], label: &[u8], info: &[u8]) -> Zeroizing<[u8; N]> {
-    mac(prk, &[&(N as u16).to_be_bytes(), b"HPKE-v1", suite, label, info, &[1]])
-}
+    /// `LabeledExtract` of section 4. The key is the salt.
+    fn extract(&self, suite: &[u8], label: &[u8], input: &[u8]) -> Zeroizing<[u8; 32]> {
+        self.mac(&[b"HPKE-v1", suite, label, input])
+    }
 
-fn mac<const N: usize>(key: &[u8], parts: &[&[u8]]) -> Zeroizing<[u8; N]> {
-    let mut context = hmac::Context::with_key(&hmac::Key::new(HMAC_SHA256, key));
-    parts.iter().for_each(|part| context.update(part));
-    Zeroizing::new(*context.sign().as_ref().first_chunk().expect("at most one block is asked for"))
+    /// `LabeledExpand` of section 4, for at most one block. The key is `prk`.
+    fn expand<const N: usize>(&self, suite: &[u8], label: &[u8], info: &[u8]) -> Zeroizing<[u8; N]> {
+        self.mac(&[&(N as u16).to_be_bytes(), b"HPKE-v1", suite, label, info, &[1]])
+    }
+
+    fn mac<const N: usize>(&self, parts: &[&[u8]]) -> Zeroizing<[u8; N]> {
+        let mut mac = self.0.clone();
+        parts.iter().for_each(|part| mac.update(part));
+        Zeroizing::new(*mac.finalize().as_bytes().first_chunk().expect("at most one block is asked for"))
+    }
 }
 
 impl From<[u8; 32]> for Exporter {

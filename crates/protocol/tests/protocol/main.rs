@@ -1,5 +1,6 @@
 //! The wire formats and the checks on them.
 
+mod batches;
 mod catalog;
 mod codec;
 mod fixtures;
