@@ -13,8 +13,8 @@ use axum::{
 use protocol::{
     Key, decode, encode,
     service::{
-        BOOKMARK_HEADER, BOOKMARKS_PATH, Batch, KEYS_PATH, KeyRequest, LOG_PATH, MAX_BATCH_BYTES,
-        MAX_BATCH_UPLOADS, STATUS_PATH, UNPUBLISHED_PATH, UPLOADS_PATH,
+        BOOKMARK_HEADER, BOOKMARKS_PATH, Batch, FOLLOWER_HEADER, KEYS_PATH, KeyRequest, LOG_PATH,
+        MAX_BATCH_BYTES, MAX_BATCH_UPLOADS, STATUS_PATH, UNPUBLISHED_PATH, UPLOADS_PATH,
     },
 };
 use replica::Unavailable;
@@ -52,7 +52,8 @@ async fn uploads(State(node): State<Arc<Node>>, body: Body) -> Result<impl IntoR
     }
     let (outcomes, bookmark) = node.intake.take(batch).await.map_err(unavailable)?;
     let bookmark = bookmark.map(|bookmark| [(BOOKMARK_HEADER, hex::encode(encode(&bookmark)))]);
-    Ok((bookmark, encode(&outcomes)))
+    let follows = (!node.replica.leads()).then_some([(FOLLOWER_HEADER, "1")]);
+    Ok((bookmark, follows, encode(&outcomes)))
 }
 
 async fn key(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Problem> {

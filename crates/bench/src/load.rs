@@ -80,7 +80,10 @@ enum Fate {
 impl Load {
     pub async fn connect(self) -> Result<Rc<Ready>> {
         let mut idle = Vec::new();
-        if self.mode == Mode::Pooled {
+        if self.mode == Mode::Pooled && std::env::var("X_H2").is_ok() {
+            let connection = self.dialer.multiplexing().open(&self.fronts[0]).await?;
+            idle.extend((0..self.connections).filter_map(|_| connection.share()));
+        } else if self.mode == Mode::Pooled {
             for front in self.fronts.iter().cycle().take(self.connections) {
                 let mut connection = self.dialer.open(front).await?;
                 connection.call(Call::Get(format!("/v1/view/{}", self.yesterday))).await?;

@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 use rcgen::{
-    BasicConstraints, Certificate, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
-    KeyPair, KeyUsagePurpose,
+    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa, KeyPair,
+    KeyUsagePurpose,
 };
 
 pub(crate) struct Authority(CertifiedIssuer<'static, KeyPair>);
@@ -38,13 +38,21 @@ impl Authority {
     }
 
     /// For a server at `host`, which may also be reached through a tunnel or proxy on the caller's machine.
-    pub fn issue(&self, host: &str) -> Result<(Certificate, KeyPair)> {
+    /// Ed25519 signs fastest. P-256 is for clients that lack it, such as browsers.
+    pub fn issue(&self, host: &str) -> Result<Vec<front::Certificate>> {
+        [KeyPair::generate_for(&rcgen::PKCS_ED25519)?, new_key()?]
+            .iter()
+            .map(|key| self.certify(host, key))
+            .collect()
+    }
+
+    fn certify(&self, host: &str, key: &KeyPair) -> Result<front::Certificate> {
         let mut params = CertificateParams::new([host, "localhost", "127.0.0.1"].map(str::to_owned))?;
         params.distinguished_name.push(DnType::CommonName, "Tally front");
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         params.use_authority_key_identifier_extension = true;
-        let key = new_key()?;
-        Ok((params.signed_by(&key, &self.0)?, key))
+        let chain_der_hex = vec![hex::encode(params.signed_by(key, &self.0)?.der())];
+        Ok(front::Certificate { chain_der_hex, key_der_hex: hex::encode(key.serialized_der()) })
     }
 }
 

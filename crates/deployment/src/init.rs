@@ -225,13 +225,12 @@ impl<'a> Writer<'a, '_> {
     }
 
     fn front(&mut self, node: &Node, listen: impl Fn(Service) -> String) -> Result<front::Config> {
-        let (certificate, key) = self.secrets.authority.issue(&node.host)?;
+        let certificates = self.secrets.authority.issue(&node.host)?;
         let groups = self.groups(node, Service::Main).into_iter();
         Ok(front::Config {
             listen: listen(Service::Main),
             listen_status: listen(Service::Status),
-            certificate_der_hex: vec![hex::encode(certificate.der())],
-            key_der_hex: hex::encode(key.serialized_der()),
+            certificates,
             trust: self.secrets.trust.clone(),
             clock_plan: self.clock_plan()?,
             ledger: self.ledger_replicas(node),

@@ -19,9 +19,9 @@ use http::{Method, Request, StatusCode, header};
 use http_body_util::{BodyExt, Full, Limited, StreamBody, combinators::UnsyncBoxBody};
 use hyper::{
     body::Frame,
-    client::conn::http1::{SendRequest, handshake},
+    client::conn::{http1, http2},
 };
-use hyper_util::rt::TokioIo;
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use phone::{Outcome, Phone, Refusal, Step, Storage};
 use rustix::process::{Resource, getrlimit};
 use rustls::{ClientConfig, client::Resumption, pki_types::ServerName};
@@ -56,8 +56,15 @@ pub struct Dialer {
 /// One open connection. Dropping it closes it.
 pub struct Connection {
     address: String,
-    sender: SendRequest<UnsyncBoxBody<Bytes, Infallible>>,
-    driver: JoinHandle<()>,
+    sender: Sender,
+    _driver: Arc<Driver>,
+}
+
+struct Driver(JoinHandle<()>);
+
+enum Sender {
+    OneAtATime(http1::SendRequest<UnsyncBoxBody<Bytes, Infallible>>),
+    Multiplexed(http2::SendRequest<UnsyncBoxBody<Bytes, Infallible>>),
 }
 
 /// At most so many connections, which phones take turns on.
@@ -143,13 +150,23 @@ impl Dialer {
 
     /// A connection to `address`, which is `host:port`.
     pub async fn open(&self, address: &str) -> io::Result<Connection> {
-        let stream = self.connect(address).await?;
-        let (sender, driver) = handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
-        Ok(Connection {
-            address: address.to_owned(),
-            sender,
-            driver: tokio::spawn(async { drop(driver.await) }),
-        })
+        let stream = TokioIo::new(self.connect(address).await?);
+        let (sender, driver) = if self.tls.config().alpn_protocols.is_empty() {
+            let (sender, driver) = http1::handshake(stream).await.map_err(io::Error::other)?;
+            (Sender::OneAtATime(sender), tokio::spawn(async { drop(driver.await) }))
+        } else {
+            let (sender, driver) =
+                http2::handshake(TokioExecutor::new(), stream).await.map_err(io::Error::other)?;
+            (Sender::Multiplexed(sender), tokio::spawn(async { drop(driver.await) }))
+        };
+        Ok(Connection { address: address.to_owned(), sender, _driver: Arc::new(Driver(driver)) })
+    }
+
+    /// This dialer, but for connections that speak HTTP/2, as a relay's would.
+    pub fn multiplexing(&self) -> Self {
+        let mut tls = ClientConfig::clone(self.tls.config());
+        tls.alpn_protocols = vec![b"h2".to_vec()];
+        Self { tls: Arc::new(tls).into(), bytes: self.bytes.clone() }
     }
 }
 
@@ -238,18 +255,45 @@ impl<'a> Line<'a> {
 }
 
 impl Connection {
+    /// Another handle to a connection that can carry many requests at once.
+    pub fn share(&self) -> Option<Self> {
+        let Sender::Multiplexed(sender) = &self.sender else { return None };
+        Some(Self {
+            address: self.address.clone(),
+            sender: Sender::Multiplexed(sender.clone()),
+            _driver: self._driver.clone(),
+        })
+    }
+
+    /// Whether it has ended.
+    pub fn is_closed(&self) -> bool {
+        match &self.sender {
+            Sender::OneAtATime(sender) => sender.is_closed(),
+            Sender::Multiplexed(sender) => sender.is_closed(),
+        }
+    }
+
     /// One request and its answer. It waits for as long as the caller does.
     pub async fn call(&mut self, call: Call) -> io::Result<Reply> {
-        let request = Request::builder().header(header::HOST, &self.address);
+        let to = |path: &str| match self.sender {
+            Sender::OneAtATime(_) => Request::builder().uri(path).header(header::HOST, &self.address),
+            Sender::Multiplexed(_) => Request::builder().uri(format!("https://{}{path}", self.address)),
+        };
         let request = match call {
-            Call::Get(path) => request.uri(path).body(Full::default().boxed_unsync()),
+            Call::Get(path) => to(&path).body(Full::default().boxed_unsync()),
             Call::Upload { body, spread } => {
-                let request = request.method(Method::POST).uri("/v1/upload");
+                let request = to("/v1/upload").method(Method::POST);
                 request.header(header::CONTENT_LENGTH, body.len()).body(paced(body, spread))
             }
         };
-        self.sender.ready().await.map_err(io::Error::other)?;
-        let answer = self.sender.send_request(request.map_err(io::Error::other)?).await;
+        let request = request.map_err(io::Error::other)?;
+        let answer = match &mut self.sender {
+            Sender::OneAtATime(sender) => {
+                sender.ready().await.map_err(io::Error::other)?;
+                sender.send_request(request).await
+            }
+            Sender::Multiplexed(sender) => sender.send_request(request).await,
+        };
         let (head, body) = answer.map_err(io::Error::other)?.into_parts();
         let body = Limited::new(body, MAX_ANSWER_BYTES).collect().await.map_err(io::Error::other)?.to_bytes();
         let seconds =
@@ -258,9 +302,9 @@ impl Connection {
     }
 }
 
-impl Drop for Connection {
+impl Drop for Driver {
     fn drop(&mut self) {
-        self.driver.abort();
+        self.0.abort();
     }
 }
 
@@ -288,7 +332,7 @@ impl Pool {
 
     fn take(&self) -> Option<Connection> {
         let mut idle = self.idle.lock().unwrap();
-        std::iter::from_fn(|| idle.pop_front()).find(|connection| !connection.sender.is_closed())
+        std::iter::from_fn(|| idle.pop_front()).find(|connection| !connection.is_closed())
     }
 }
 

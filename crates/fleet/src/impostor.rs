@@ -15,10 +15,6 @@ use protocol::{
     Build, CheckedOffer, Entry, Hash, Key, KeyTerms, MAX_UPLOAD_BYTES, Offer, ProvenEntry, SecretKey, View,
     encode,
 };
-use rustls::{
-    ServerConfig,
-    pki_types::{CertificateDer, PrivatePkcs8KeyDer},
-};
 use serde::de::DeserializeOwned;
 use tlog::{Checkpoint, Signer};
 use tokio::task::JoinHandle;
@@ -55,12 +51,7 @@ impl Impostor {
     /// Starts one.
     pub async fn start(world: &Arc<World>, lie: Lie, share: f64) -> Result<Self> {
         let front: front::Config = config_of(&world.deployment, Role::Front)?;
-        let chain = front.certificate_der_hex.iter().map(|der| Ok(CertificateDer::from(hex::decode(der)?)));
-        let key = PrivatePkcs8KeyDer::from(hex::decode(&front.key_der_hex)?);
-        let tls = ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_single_cert(chain.collect::<Result<_>>()?, key.into())?;
+        let tls = front.tls()?;
         let ledger: ledger::Config = config_of(&world.deployment, Role::Ledger)?;
         let log = Signer::log(world.trust.ledger.log.name(), ledger.log_seed.bytes());
         let chip = config_of::<chip::Config>(&world.deployment, Role::Aggregator)?.chip;

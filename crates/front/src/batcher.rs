@@ -15,6 +15,7 @@ use protocol::{
     service::{Batch, MAX_BATCH_BYTES, Outcome},
 };
 use tokio::{
+    runtime::Handle,
     sync::{Notify, oneshot},
     task::AbortHandle,
 };
@@ -35,6 +36,8 @@ pub struct Batcher(Arc<Shared>, AbortHandle);
 
 struct Shared {
     dispatcher: Dispatcher,
+    /// Where batches are sent from, whichever thread filled them.
+    home: Handle,
     filling: Mutex<Filling>,
     /// Rung when a batch gets its first upload.
     begun: Notify,
@@ -49,16 +52,20 @@ struct Filling {
 }
 
 impl Batcher {
-    /// Starts a task that sends each batch when it has lingered long enough.
+    /// Starts a task that sends each batch when it has lingered long enough. All its work stays on this runtime.
     pub fn start(dispatcher: Dispatcher) -> Self {
+        let home = Handle::current();
         let shared =
-            Shared { dispatcher, filling: Mutex::default(), begun: Notify::new(), waiting: 0.into() };
+            Shared { dispatcher, home, filling: Mutex::default(), begun: Notify::new(), waiting: 0.into() };
         let shared = Arc::new(shared);
         let timer = shared.clone();
         let task = tokio::spawn(async move {
             loop {
                 timer.begun.notified().await;
-                tokio::time::sleep(LINGER).await;
+                tokio::time::sleep(
+                    std::env::var("X_LINGER").map_or(LINGER, |n| Duration::from_millis(n.parse().unwrap())),
+                )
+                .await;
                 let batch = std::mem::take(&mut *timer.filling.lock().expect("no holder panics"));
                 timer.send(batch);
             }
@@ -100,7 +107,7 @@ impl Shared {
             return;
         }
         let shared = self.clone();
-        tokio::spawn(async move {
+        self.home.spawn(async move {
             let outcomes = shared.dispatcher.send(uploads).await.unwrap_or_default();
             shared.waiting.fetch_sub(phones.len(), Relaxed);
             for (phone, outcome) in phones.into_iter().zip(outcomes) {

@@ -1,17 +1,12 @@
 //! A front's configuration.
 
-use std::{path::PathBuf, sync::Arc};
+use std::path::PathBuf;
 
 use protocol::{GroupId, Trust};
-use rustls::{
-    ServerConfig,
-    pki_types::{CertificateDer, PrivatePkcs8KeyDer},
-    server::NoServerSessionStorage,
-};
 use serde::{Deserialize, Serialize};
 use transport::Token;
 
-use crate::api::TokenGrant;
+use crate::{Certificate, api::TokenGrant};
 
 /// Everything that a front needs to know.
 #[derive(Clone, Serialize, Deserialize)]
@@ -21,10 +16,6 @@ pub struct Config {
     pub listen: String,
     /// Where it tells the operator its status, over plain HTTP.
     pub listen_status: String,
-    /// Its certificate chain, its own first.
-    pub certificate_der_hex: Vec<String>,
-    /// That certificate's key, in PKCS #8.
-    pub key_der_hex: String,
     /// The ledger's replicas.
     pub ledger: Vec<String>,
     /// Shown to the ledger and the aggregators, and demanded on `listen_status`.
@@ -33,6 +24,8 @@ pub struct Config {
     pub clock_plan: Option<PathBuf>,
     /// What the ledger is checked against.
     pub trust: Trust,
+    /// In order of preference.
+    pub certificates: Vec<Certificate>,
     /// Where uploads go. Groups that came later are found in the ledger's directory.
     pub groups: Vec<Group>,
     /// Who may use the engineers' API.
@@ -47,21 +40,4 @@ pub struct Group {
     pub id: GroupId,
     /// Where each replica takes uploads.
     pub addresses: Vec<String>,
-}
-
-impl Config {
-    /// How it speaks TLS.
-    pub fn tls(&self) -> anyhow::Result<ServerConfig> {
-        let chain = self.certificate_der_hex.iter().map(|der| hex::decode(der).map(CertificateDer::from));
-        let key = PrivatePkcs8KeyDer::from(hex::decode(&self.key_der_hex)?);
-        let mut tls =
-            ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
-                .with_protocol_versions(&[&rustls::version::TLS13])?
-                .with_no_client_auth()
-                .with_single_cert(chain.collect::<Result<_, _>>()?, key.into())?;
-        // A resumed session would link one day's check-in to the next.
-        tls.session_storage = Arc::new(NoServerSessionStorage {});
-        tls.send_tls13_tickets = 0;
-        Ok(tls)
-    }
 }

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use protocol::{
     decode, encode,
-    service::{Batch, Outcome, UPLOADS_PATH},
+    service::{Batch, FOLLOWER_HEADER, Outcome, UPLOADS_PATH},
 };
 use tokio::{
     task::JoinSet,
@@ -50,13 +50,13 @@ struct Replica {
 
 #[derive(Clone, Copy)]
 enum Health {
-    Answering { last: Instant },
+    Answering { last: Instant, follows: bool },
     PassedOver { probed: Instant },
 }
 
 impl Dispatcher {
     pub fn new(client: Client, addresses: Vec<String>) -> Self {
-        let health = || Mutex::new(Health::Answering { last: Instant::now() });
+        let health = || Mutex::new(Health::Answering { last: Instant::now(), follows: false });
         let bookmarks = Bookmarks::default();
         let replica = |address| {
             Arc::new(Replica {
@@ -119,16 +119,15 @@ impl Dispatcher {
         None
     }
 
-    /// Those that are answering, taking turns to be first, and then the rest.
+    /// The leader; then followers, which take turns so that a new leader is soon found; then the rest.
     fn in_order(&self) -> Vec<&Replica> {
-        let (mut answering, rest): (Vec<_>, Vec<_>) = self
-            .replicas
-            .iter()
-            .map(Arc::as_ref)
-            .partition(|replica| matches!(replica.health(), Health::Answering { .. }));
-        let first = self.turn.fetch_add(1, Relaxed).checked_rem(answering.len());
-        answering.rotate_left(first.unwrap_or(0));
-        [answering, rest].concat()
+        let mut replicas: Vec<_> = self.replicas.iter().map(Arc::as_ref).collect();
+        replicas.rotate_left(self.turn.fetch_add(1, Relaxed).checked_rem(self.replicas.len()).unwrap_or(0));
+        replicas.sort_by_cached_key(|replica| match replica.health() {
+            Health::Answering { follows, .. } => u8::from(follows),
+            Health::PassedOver { .. } => 2,
+        });
+        replicas
     }
 }
 
@@ -136,10 +135,12 @@ impl Replica {
     async fn call(&self, body: Bytes) -> Option<Vec<Outcome>> {
         let answer = self.client.call(Method::POST, &self.address, UPLOADS_PATH, body, PATIENCE).await;
         let answer = answer.inspect(|answer| self.bookmarks.hear(&answer.headers));
+        let follows = answer.as_ref().is_ok_and(|answer| answer.headers.contains_key(FOLLOWER_HEADER))
+            || std::env::var("X_RR").is_ok();
         let outcomes = answer.ok().and_then(|answer| decode(&answer.ok().ok()?.body).ok());
         let now = Instant::now();
         self.set(if outcomes.is_some() {
-            Health::Answering { last: now }
+            Health::Answering { last: now, follows }
         } else {
             Health::PassedOver { probed: now }
         });
@@ -149,7 +150,7 @@ impl Replica {
     async fn falls_silent(&self) {
         loop {
             sleep(SILENCE).await;
-            if !matches!(self.health(), Health::Answering { last } if last.elapsed() < SILENCE) {
+            if !matches!(self.health(), Health::Answering { last, .. } if last.elapsed() < SILENCE) {
                 return self.set(Health::PassedOver { probed: Instant::now() });
             }
         }

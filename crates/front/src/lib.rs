@@ -15,7 +15,10 @@ mod mirror;
 mod phones;
 mod public;
 mod server;
+mod threads;
+mod tls;
 mod views;
 
 pub use config::{Config, Group};
 pub use server::run;
+pub use tls::Certificate;

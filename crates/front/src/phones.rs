@@ -15,6 +15,7 @@ use http::{
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
 use protocol::{MAX_UPLOAD_BYTES, Upload, service::Outcome};
+use tokio::{runtime::Handle, task::JoinSet};
 use transport::{Problem, RequestBody, read_body};
 
 use crate::{groups::Groups, mirror::Mirror};
@@ -25,12 +26,13 @@ pub struct Phones {
     mirror: Mirror,
     groups: Arc<Groups>,
     others: TowerToHyperService<Router>,
+    others_run_on: Handle,
 }
 
 impl Phones {
-    /// `others` gets every request that is not part of a check-in.
+    /// `others` gets every request that is not part of a check-in, on the calling runtime.
     pub fn new(mirror: Mirror, groups: Arc<Groups>, others: Router) -> Self {
-        Self { mirror, groups, others: TowerToHyperService::new(others) }
+        Self { mirror, groups, others: TowerToHyperService::new(others), others_run_on: Handle::current() }
     }
 
     pub async fn answer(&self, request: Request<RequestBody>) -> Response {
@@ -40,9 +42,19 @@ impl Phones {
         } else if let (&Method::GET, Some(since)) = (method, path.strip_prefix("/v1/view/")) {
             self.view(since)
         } else {
-            return Box::pin(self.others.call(request)).await.into_response();
+            return self.elsewhere(request).await;
         };
         answer.unwrap_or_else(refuse)
+    }
+
+    /// Some of these take a while, and must not hold up the check-ins that share their connection's thread.
+    async fn elsewhere(&self, request: Request<RequestBody>) -> Response {
+        let mut task = JoinSet::new();
+        task.spawn_on(self.others.call(request), &self.others_run_on);
+        match task.join_next().await {
+            Some(Ok(response)) => response.into_response(),
+            _ => refuse(Problem::unavailable("stopping", "this front is stopping; try another")),
+        }
     }
 
     fn view(&self, since: &str) -> Result<Response, Problem> {

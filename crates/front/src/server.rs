@@ -8,24 +8,30 @@ use host::Clock;
 use hyper::service::service_fn;
 use ledger_client::Ledger;
 use protocol::service::STATUS_PATH;
-use transport::{Client, Limits, listen, serve, serve_tls_service};
+use transport::{Client, Limits, listen, serve, serve_public};
 
 use crate::{
     Config, batcher::Batcher, blobs::Blobs, dispatch::Dispatcher, engineers, groups::Groups, mirror::Mirror,
-    phones::Phones, public,
+    phones::Phones, public, threads::Threads,
 };
 
 /// Serves until SIGTERM or SIGINT.
 pub async fn run(config: Config) -> anyhow::Result<()> {
     let tls =
         config.tls().context("the front's certificate or key is unusable; run `tally init` for new ones")?;
-    let (listener, status_listener) = (listen(&config.listen).await?, listen(&config.listen_status).await?);
+    let (threads, address) = (Arc::new(Threads::start()?), config.listen.clone());
+    let listener = threads.first().spawn(async move { listen(&address).await }).await??;
+    let status_listener = listen(&config.listen_status).await?;
     let clock = Clock::new(config.clock_plan.as_deref())?;
     let ledger = Ledger::new(config.ledger, config.token.clone());
     let mirror = Mirror::follow(ledger.clone(), Arc::new(config.trust), clock);
 
     let client = Client::plain().with_token(config.token.clone());
-    let batcher = |client, addresses| Batcher::start(Dispatcher::new(client, addresses).with_reminders());
+    let first = threads.first().clone();
+    let batcher = move |client, addresses| {
+        let _on_first_thread = first.enter();
+        Batcher::start(Dispatcher::new(client, addresses).with_reminders())
+    };
     let groups = Groups::follow(config.groups, client, batcher, ledger.clone(), mirror.clone());
     let blobs = Blobs::start(ledger.clone(), &mirror);
     let others = public::router(mirror.clone(), blobs.clone()).merge(engineers::router(
@@ -42,7 +48,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     });
 
     tokio::spawn(serve(status_listener, config.token.guard(status(mirror))));
-    tokio::spawn(serve_tls_service(listener, Arc::new(tls), service, Limits::default()));
+    threads.first().spawn(serve_public(listener, tls, service, Limits::default(), threads.clone()));
     tracing::info!(listen = config.listen, "started");
     host::shutdown_signal().await;
     Ok(())

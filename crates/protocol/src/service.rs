@@ -11,6 +11,8 @@ use crate::{Receipt, Slots};
 
 /// `POST` a [`Batch`]; the answer is one [`Outcome`] for each upload, in order.
 pub const UPLOADS_PATH: &str = "/v1/uploads";
+/// Marks an answer to a batch from a replica that had to pass it on. The leader can do it for less.
+pub const FOLLOWER_HEADER: &str = "tally-follower";
 /// `POST` a [`KeyRequest`]; the answer is a [`Key`](crate::Key).
 pub const KEYS_PATH: &str = "/v1/keys";
 /// `POST` a list of [`Bookmark`]s; the answer is one that stands for them all.

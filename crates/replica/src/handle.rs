@@ -159,6 +159,11 @@ impl<S: StateMachine> Replica<S> {
         }
     }
 
+    /// Whether this process is the caught-up leader, as far as it knows.
+    pub fn leads(&self) -> bool {
+        self.0.node.leading.borrow().is_some()
+    }
+
     /// What this replica is doing.
     pub fn status(&self) -> Status {
         let node = &self.0.node;

@@ -55,14 +55,14 @@ impl Connections {
         Self { limits, open: Vec::new(), tidy_at: MIN_TIDY }
     }
 
-    /// Runs a new connection, making room for it if need be.
-    pub fn admit(&mut self, activity: Arc<Activity>, work: impl Future<Output = ()> + Send + 'static) {
+    /// Takes charge of a new connection, making room for it if need be.
+    pub fn admit(&mut self, activity: Arc<Activity>, task: JoinHandle<()>) {
         let cap = self.limits.connections;
         if self.open.len() >= self.tidy_at.min(cap) {
             self.sweep();
             self.shed_to(cap.saturating_sub(cap.div_ceil(SHED_ONE_IN)));
         }
-        self.open.push(Connection { activity, task: tokio::spawn(work) });
+        self.open.push(Connection { activity, task });
     }
 
     /// Forgets the connections that have ended, and closes those that have timed out.

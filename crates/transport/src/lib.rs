@@ -15,6 +15,8 @@ mod link;
 mod listen;
 mod moves;
 mod problem;
+#[cfg(feature = "public")]
+mod public;
 mod replicas;
 mod server;
 mod token;
@@ -28,6 +30,8 @@ pub use http::{HeaderMap, Method, StatusCode};
 pub use listen::{ListenError, listen, raise_file_limit};
 pub use moves::{MOVES_FILE, connect, heed_moves};
 pub use problem::Problem;
+#[cfg(feature = "public")]
+pub use public::{Threads, serve_public};
 pub use replicas::Replicas;
 pub use server::{Handler, serve, serve_service, serve_tls, serve_tls_service};
 pub use token::{NotAToken, Token};

@@ -14,6 +14,7 @@ use rustls::ServerConfig;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpListener,
+    task::JoinHandle,
     time::{MissedTickBehavior, interval, sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
@@ -73,7 +74,10 @@ pub async fn serve_tls(listener: TcpListener, tls: Arc<ServerConfig>, router: Ro
 
 /// As [`serve`], without the cost of a router.
 pub async fn serve_service(listener: TcpListener, service: impl Handler, limits: Limits) -> Infallible {
-    accept(listener, limits, move |stream, activity| converse(stream, activity, None, service.clone())).await
+    accept(listener, limits, move |stream, activity| {
+        tokio::spawn(converse(stream, activity, None, service.clone()))
+    })
+    .await
 }
 
 /// As [`serve_tls`], without the cost of a router.
@@ -86,12 +90,12 @@ pub async fn serve_tls_service(
     let acceptor = TlsAcceptor::from(tls);
     accept(listener, limits, move |stream, activity| {
         let (acceptor, service) = (acceptor.clone(), service.clone());
-        async move {
+        tokio::spawn(async move {
             if let Ok(stream) = acceptor.accept(stream).await {
                 let peer = PeerCertificate::of(stream.get_ref().1);
                 converse(stream, activity, peer, service).await;
             }
-        }
+        })
     })
     .await
 }
@@ -101,14 +105,12 @@ fn handler(router: Router) -> impl Handler {
     TowerToHyperService::new(router.with_state::<()>(()))
 }
 
-async fn accept<F>(
+/// Has `start` spawn a task for each connection, and ends those that outstay `limits`.
+pub(crate) async fn accept(
     listener: TcpListener,
     limits: Limits,
-    mut start: impl FnMut(Watched, Arc<Activity>) -> F,
-) -> Infallible
-where
-    F: Future<Output = ()> + Send + 'static,
-{
+    mut start: impl FnMut(Watched, Arc<Activity>) -> JoinHandle<()>,
+) -> Infallible {
     // Strangers may never take the descriptors that this process needs for its files and its own calls.
     let cap = limits.connections.min(raise_file_limit() / 2);
     let mut connections = Connections::new(Limits { connections: cap, ..limits });
@@ -122,8 +124,8 @@ where
                     // This fails only if the client has already gone, which the first read will find.
                     let _ = socket.set_nodelay(true);
                     let activity = Arc::new(Activity::new());
-                    let work = start(Watched { socket, activity: activity.clone() }, activity.clone());
-                    connections.admit(activity, work);
+                    let task = start(Watched { socket, activity: activity.clone() }, activity.clone());
+                    connections.admit(activity, task);
                 }
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
                 // Out of descriptors or memory.
@@ -137,7 +139,7 @@ where
 }
 
 /// Answers one connection's requests until it ends. How it ends is the client's business, not an error.
-async fn converse(
+pub(crate) async fn converse(
     mut stream: impl AsyncRead + AsyncWrite + Unpin + Send,
     activity: Arc<Activity>,
     peer: Option<PeerCertificate>,
@@ -156,7 +158,7 @@ async fn converse(
 }
 
 /// Wraps `service` so that it notes when each request begins and ends.
-fn watch<S: Handler>(
+pub(crate) fn watch<S: Handler>(
     service: S,
     activity: Arc<Activity>,
     peer: Option<PeerCertificate>,
