@@ -5,10 +5,11 @@
 //! an HPKE open can: one X25519, one HKDF and one AES-GCM.
 
 use std::{
-    cell::Cell,
     convert::Infallible,
-    rc::Rc,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -23,8 +24,13 @@ use deployment::{Role, read_toml};
 use fleet::https::{Call, Dialer};
 use futures_util::future::try_join_all;
 use http_body_util::{BodyExt, Full};
-use hyper::{Request, Response, body::Incoming, server::conn::http1, service::service_fn};
-use hyper_util::rt::TokioIo;
+use hyper::{
+    Request, Response,
+    body::Incoming,
+    server::conn::{http1, http2},
+    service::service_fn,
+};
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::{net::TcpListener, task::spawn_local, time::sleep};
 use tokio_rustls::TlsAcceptor;
 
@@ -32,6 +38,7 @@ use crate::{
     Mode, Scenario,
     cores::{never_wait_to_be_woken, run_on, thread_cpu_us},
     returning::Sizes,
+    route::Route,
     stage::Stage,
 };
 
@@ -39,12 +46,14 @@ const WARM_UP: Duration = Duration::from_millis(500);
 /// The floor is the lowest of these rounds.
 const ROUNDS: u32 = 5;
 const ROUND: Duration = Duration::from_millis(500);
-const CALLERS: usize = 256;
+const DIRECT_CALLERS: usize = 256;
+/// Enough that each read and write carries many requests.
+const POOLED_CALLERS: usize = 1024;
 
 struct Bare {
     key: PrivateKey,
     view: Bytes,
-    served: Cell<u64>,
+    served: AtomicU64,
 }
 
 /// CPU microseconds for each check-in.
@@ -52,7 +61,9 @@ pub(crate) async fn floor_us(stage: &Stage, scenario: &Scenario, sizes: Sizes) -
     let (deployment, mode) = (stage.cluster.deployment(), scenario.mode);
     let front = stage.cluster.with_role(Role::Front).next().context("the cluster has no front")?.node();
     let config: front::Config = read_toml(&deployment.machine(&front.machine).config(Role::Front))?;
-    let tls = TlsAcceptor::from(Arc::new(config.tls()?));
+    let mut tls = config.tls()?;
+    tls.alpn_protocols = vec![b"h2".to_vec()];
+    let tls = TlsAcceptor::from(Arc::new(tls));
     let listener = transport::listen(&format!("{}:0", front.host)).await?.into_std()?;
     let address = listener.local_addr()?.to_string();
     let end = Instant::now() + WARM_UP + ROUND * (ROUNDS + 1);
@@ -62,31 +73,29 @@ pub(crate) async fn floor_us(stage: &Stage, scenario: &Scenario, sizes: Sizes) -
     });
     let client_tls = deployment.tls()?;
     let callers = scenario.cores.phones.iter().map(|core| {
-        let (dialer, address, count) =
-            (Dialer::new(&client_tls), address.clone(), CALLERS.div_ceil(scenario.cores.phones.len()));
+        let route = Route::new(mode, Dialer::new(&client_tls), address.clone());
+        let count = if mode == Mode::Direct { DIRECT_CALLERS } else { POOLED_CALLERS }
+            .div_ceil(scenario.cores.phones.len());
         run_on(*core, async move || {
             never_wait_to_be_woken();
-            try_join_all((0..count).map(|_| call(&dialer, &address, mode, sizes, end))).await
+            try_join_all((0..count).map(|_| call(&route, sizes, end))).await
         })
     });
     Ok(tokio::try_join!(server, try_join_all(callers))?.0)
 }
 
-async fn call(dialer: &Dialer, address: &str, mode: Mode, sizes: Sizes, end: Instant) -> Result<()> {
+async fn call(route: &Route, sizes: Sizes, end: Instant) -> Result<()> {
     let upload: Bytes = (0..sizes.upload).map(|_| rand::random::<u8>()).collect();
-    let mut connection = dialer.open(address).await?;
     while Instant::now() < end {
-        connection.call(Call::Get("/v1/view/100".into())).await?;
-        connection.call(Call::upload(upload.clone())).await?;
-        if mode == Mode::Direct {
-            connection = dialer.open(address).await?;
-        }
+        let mut connection = None;
+        route.call(&mut connection, Call::Get("/v1/view/100".into())).await?;
+        route.call(&mut connection, Call::upload(upload.clone())).await?;
     }
     Ok(())
 }
 
 async fn serve(listener: TcpListener, tls: TlsAcceptor, sizes: Sizes, end: Instant) -> Result<f64> {
-    let bare = Rc::new(Bare {
+    let bare = Arc::new(Bare {
         key: PrivateKey::generate(&X25519)?,
         view: vec![0; sizes.view].into(),
         served: 0.into(),
@@ -97,20 +106,24 @@ async fn serve(listener: TcpListener, tls: TlsAcceptor, sizes: Sizes, end: Insta
             let (tls, bare) = (tls.clone(), server.clone());
             spawn_local(async move {
                 socket.set_nodelay(true).ok()?;
-                let stream = TokioIo::new(tls.accept(socket).await.ok()?);
-                http1::Builder::new()
-                    .serve_connection(stream, service_fn(|request| bare.answer(request)))
-                    .await
-                    .ok()
+                let stream = tls.accept(socket).await.ok()?;
+                let multiplexed = stream.get_ref().1.alpn_protocol().is_some();
+                let (stream, service) =
+                    (TokioIo::new(stream), service_fn(move |request| bare.clone().answer(request)));
+                if multiplexed {
+                    http2::Builder::new(TokioExecutor::new()).serve_connection(stream, service).await.ok()
+                } else {
+                    http1::Builder::new().serve_connection(stream, service).await.ok()
+                }
             });
         }
     });
     sleep(WARM_UP).await;
     let mut lowest = f64::INFINITY;
     for _ in 0..ROUNDS {
-        let (cpu, served) = (thread_cpu_us(), bare.served.get());
+        let (cpu, served) = (thread_cpu_us(), bare.served.load(Relaxed));
         sleep(ROUND).await;
-        lowest = lowest.min((thread_cpu_us() - cpu) / (bare.served.get() - served) as f64);
+        lowest = lowest.min((thread_cpu_us() - cpu) / (bare.served.load(Relaxed) - served) as f64);
     }
     // The callers finish what they have begun.
     tokio::time::sleep_until((end + ROUND).into()).await;
@@ -118,7 +131,10 @@ async fn serve(listener: TcpListener, tls: TlsAcceptor, sizes: Sizes, end: Insta
 }
 
 impl Bare {
-    async fn answer(&self, request: Request<Incoming>) -> Result<Response<Full<Bytes>>, Infallible> {
+    async fn answer(
+        self: Arc<Self>,
+        request: Request<Incoming>,
+    ) -> Result<Response<Full<Bytes>>, Infallible> {
         let mut body =
             request.into_body().collect().await.map(|body| body.to_bytes().to_vec()).unwrap_or_default();
         let Some((peer, sealed)) = body.split_first_chunk_mut::<32>() else {
@@ -132,7 +148,7 @@ impl Bare {
                 .map(drop)
                 .map_err(drop)
         });
-        self.served.set(self.served.get() + 1);
+        self.served.fetch_add(1, Relaxed);
         Ok(Response::new(Bytes::from_static(&[0; 17]).into()))
     }
 }

@@ -10,6 +10,7 @@ mod load;
 mod preload;
 mod report;
 mod returning;
+mod route;
 mod scenario;
 mod search;
 mod stage;

@@ -10,10 +10,9 @@ use std::{
 };
 
 use anyhow::Result;
-use fleet::https::{Call, Connection, Dialer};
+use fleet::https::Call;
 use hdrhistogram::Histogram;
 use protocol::{Catalog, Slot, Slots, Verdict};
-use rand::seq::IndexedRandom;
 use tokio::{
     sync::{Semaphore, watch},
     task::JoinSet,
@@ -22,8 +21,8 @@ use tokio::{
 use transport::StatusCode;
 
 use crate::{
-    Mode,
     cores::{never_wait_to_be_woken, thread_cpu_us},
+    route::Route,
     tally::Tally,
     traffic::{Sealed, Traffic},
 };
@@ -36,11 +35,9 @@ const SIZES_YESTERDAY: u64 = 50;
 
 /// One thread's share of a trial.
 pub(crate) struct Load {
-    pub mode: Mode,
-    pub dialer: Dialer,
-    pub fronts: Vec<String>,
-    /// Connections kept open, or in [`Mode::Direct`] the most that may be open at once.
-    pub connections: usize,
+    pub route: Route,
+    /// The most check-ins in progress. Later ones wait, on the clock.
+    pub at_once: usize,
     pub catalog: watch::Receiver<Catalog>,
     pub slots: Slots,
     pub yesterday: u64,
@@ -65,9 +62,12 @@ pub(crate) struct Results {
 
 /// Load with its connections open.
 pub(crate) struct Ready {
-    load: RefCell<Load>,
+    route: Route,
     turns: Semaphore,
-    idle: RefCell<Vec<Connection>>,
+    catalog: watch::Receiver<Catalog>,
+    slots: Slots,
+    yesterday: u64,
+    traffic: RefCell<Traffic>,
     results: RefCell<Results>,
 }
 
@@ -79,19 +79,10 @@ enum Fate {
 
 impl Load {
     pub async fn connect(self) -> Result<Rc<Ready>> {
-        let mut idle = Vec::new();
-        if self.mode == Mode::Pooled && std::env::var("X_H2").is_ok() {
-            let connection = self.dialer.multiplexing().open(&self.fronts[0]).await?;
-            idle.extend((0..self.connections).filter_map(|_| connection.share()));
-        } else if self.mode == Mode::Pooled {
-            for front in self.fronts.iter().cycle().take(self.connections) {
-                let mut connection = self.dialer.open(front).await?;
-                connection.call(Call::Get(format!("/v1/view/{}", self.yesterday))).await?;
-                idle.push(connection);
-            }
-        }
-        let turns = Semaphore::new(self.connections);
-        Ok(Rc::new(Ready { load: self.into(), turns, idle: idle.into(), results: Results::new().into() }))
+        let Self { route, at_once, catalog, slots, yesterday, traffic } = self;
+        route.call(&mut None, Call::Get(format!("/v1/view/{yesterday}"))).await?;
+        let (turns, traffic, results) = (Semaphore::new(at_once), traffic.into(), Results::new().into());
+        Ok(Rc::new(Ready { route, turns, catalog, slots, yesterday, traffic, results }))
     }
 }
 
@@ -149,22 +140,16 @@ impl Ready {
 
     /// A view and then the upload, or for a retry just the same upload.
     async fn attempt(&self, upload: &mut Option<Sealed>) -> io::Result<Fate> {
-        let kept = self.idle.borrow_mut().pop();
-        let mut connection = match kept {
-            Some(connection) => connection,
-            None => self.open().await?,
-        };
-        let mut reply = None;
+        let (mut connection, mut reply) = (None, None);
         if upload.is_none() {
-            let since = self.load.borrow().yesterday + rand::random_range(0..SIZES_YESTERDAY);
-            let view = reply.insert(connection.call(Call::Get(format!("/v1/view/{since}"))).await?);
-            *upload = (view.status == StatusCode::OK).then(|| self.seal());
+            let since = self.yesterday + rand::random_range(0..SIZES_YESTERDAY);
+            let view = self.route.call(&mut connection, Call::Get(format!("/v1/view/{since}"))).await;
+            // A front that is swamped hangs up before the handshake.
+            let Ok(view) = view else { return Ok(Fate::Refused) };
+            *upload = (reply.insert(view).status == StatusCode::OK).then(|| self.seal());
         }
         if let Some(upload) = upload {
-            reply = Some(connection.call(Call::upload(upload.bytes.clone())).await?);
-        }
-        if self.load.borrow().mode == Mode::Pooled {
-            self.idle.borrow_mut().push(connection);
+            reply = Some(self.route.call(&mut connection, Call::upload(upload.bytes.clone())).await?);
         }
         let body = reply.expect("one request or the other was made").body;
         Ok(match upload.as_ref().and_then(|upload| upload.receipt_key.check(&body)) {
@@ -174,22 +159,13 @@ impl Ready {
         })
     }
 
-    async fn open(&self) -> io::Result<Connection> {
-        let (dialer, front) = {
-            let load = self.load.borrow();
-            (load.dialer.clone(), load.fronts.choose(&mut rand::rng()).cloned().unwrap_or_default())
-        };
-        dialer.open(&front).await
-    }
-
     fn seal(&self) -> Sealed {
-        let Load { catalog, slots, traffic, .. } = &mut *self.load.borrow_mut();
         let (offer, slot) = {
-            let catalog = catalog.borrow();
-            let slot = Slot::at(catalog.position().time()).min(Slot(slots.end.0 - 1));
+            let catalog = self.catalog.borrow();
+            let slot = Slot::at(catalog.position().time()).min(Slot(self.slots.end.0 - 1));
             (Arc::clone(catalog.current_offer(slot).expect("offers are logged a day ahead")), slot)
         };
-        traffic.next(&offer, slot)
+        self.traffic.borrow_mut().next(&offer, slot)
     }
 }
 

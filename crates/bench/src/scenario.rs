@@ -44,7 +44,7 @@ pub struct Scenario {
 pub enum Mode {
     /// Each on a new TCP and TLS connection.
     Direct,
-    /// Over long-lived connections, as from a relay or a CDN.
+    /// Over long-lived HTTP/2 connections, as from a relay or a CDN.
     Pooled,
 }
 

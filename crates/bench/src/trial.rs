@@ -21,12 +21,13 @@ use crate::{
     cores::run_on,
     load::{Load, Results},
     preload::preload,
+    route::Route,
     stage::{Stage, patiently},
     traffic::Traffic,
 };
 
-/// There are connections enough for every check-in to take this long.
-const CONNECTION_SECONDS: f64 = 0.15;
+/// As many as a front allows on one connection.
+const STREAMS: usize = 4096;
 
 /// Offers `rate` check-ins a second for `seconds`. Fails if any release is wrong.
 pub(crate) async fn trial(
@@ -46,8 +47,8 @@ pub(crate) async fn trial(
     // Every thread connects, and then all are told when to start.
     let (connected, start) =
         (Arc::new(Barrier::new(scenario.cores.phones.len() + 1)), watch::Sender::new(None));
-    let threads = scenario.cores.phones.iter().map(|core| {
-        let load = load(&stage, scenario, &workload, rate);
+    let threads = scenario.cores.phones.iter().enumerate().map(|(thread, core)| {
+        let load = load(&stage, scenario, &workload, thread);
         let (connected, mut start) = (connected.clone(), start.subscribe());
         let rate = rate / scenario.cores.phones.len() as f64;
         run_on(*core, async move || {
@@ -96,17 +97,19 @@ pub(crate) async fn trial(
     })
 }
 
-fn load(stage: &Stage, scenario: &Scenario, workload: &Arc<Workload>, rate: f64) -> Result<Load> {
+/// The load of the thread numbered `thread`. The threads share out the fronts.
+fn load(stage: &Stage, scenario: &Scenario, workload: &Arc<Workload>, thread: usize) -> Result<Load> {
     let deployment = stage.cluster.deployment();
-    let seconds =
-        if scenario.mode == Mode::Pooled && scenario.fault.is_none() { CONNECTION_SECONDS } else { 1.0 };
-    // A front gives at most half of its descriptors to connections, and ours are limited alike.
-    let connections = (rate * seconds).min(0.45 * transport::raise_file_limit().min(50_000) as f64);
+    let mut fronts = deployment.fronts()?;
+    let front = fronts.swap_remove(thread % fronts.len());
+    let at_once = match scenario.mode {
+        // A front gives at most half of its descriptors to connections, and ours are limited alike.
+        Mode::Direct => transport::raise_file_limit().min(50_000) * 2 / 5 / scenario.cores.phones.len(),
+        Mode::Pooled => STREAMS,
+    };
     Ok(Load {
-        mode: scenario.mode,
-        dialer: Dialer::new(&*deployment.tls()?),
-        fronts: deployment.fronts()?,
-        connections: (connections as usize / scenario.cores.phones.len()).max(16),
+        route: Route::new(scenario.mode, Dialer::new(&*deployment.tls()?), front),
+        at_once,
         catalog: stage.catalog.clone(),
         slots: stage.slots,
         yesterday: stage.yesterday,

@@ -25,10 +25,6 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
-#[cfg(feature = "mimalloc")]
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// Counts what happens on phones without anyone seeing one phone's counts.
 #[derive(Parser)]
 #[command(name = "tally", version)]

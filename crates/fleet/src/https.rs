@@ -1,13 +1,12 @@
 //! A phone's HTTPS: a connection of its own with a full handshake, or one borrowed from a few that stay open.
 
 use std::{
-    collections::VecDeque,
     convert::Infallible,
     io,
     pin::Pin,
     sync::{
-        Arc, LazyLock, Mutex,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        Arc, LazyLock,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     task::{Context, Poll},
     time::Duration,
@@ -21,20 +20,23 @@ use hyper::{
     body::Frame,
     client::conn::{http1, http2},
 };
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use phone::{Outcome, Phone, Refusal, Step, Storage};
 use rustix::process::{Resource, getrlimit};
 use rustls::{ClientConfig, client::Resumption, pki_types::ServerName};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
-    sync::{Semaphore, SemaphorePermit},
+    sync::{Mutex, Semaphore, SemaphorePermit},
     task::JoinHandle,
     time::{Instant, timeout, timeout_at},
 };
 use tokio_rustls::TlsConnector;
 
 const MAX_ANSWER_BYTES: usize = 64 << 20;
+
+/// A shared connection is pinged after this long without a word, and closed after as long again.
+const SILENCE: Duration = Duration::from_secs(1);
 
 /// A slow body leaves in this many pieces.
 const SLOW_PIECES: u32 = 10;
@@ -67,10 +69,10 @@ enum Sender {
     Multiplexed(http2::SendRequest<UnsyncBoxBody<Bytes, Infallible>>),
 }
 
-/// At most so many connections, which phones take turns on.
+/// So many connections, which carry many phones' requests at once, as a relay's do.
 pub struct Pool {
-    turns: Semaphore,
-    idle: Mutex<VecDeque<Connection>>,
+    connections: Vec<Mutex<Option<Connection>>>,
+    turn: AtomicUsize,
 }
 
 /// One attempt's way to a front. Once a call has failed it carries no more, so an attempt times out only once.
@@ -155,15 +157,17 @@ impl Dialer {
             let (sender, driver) = http1::handshake(stream).await.map_err(io::Error::other)?;
             (Sender::OneAtATime(sender), tokio::spawn(async { drop(driver.await) }))
         } else {
-            let (sender, driver) =
-                http2::handshake(TokioExecutor::new(), stream).await.map_err(io::Error::other)?;
+            let mut http2 = http2::Builder::new(TokioExecutor::new());
+            // A connection to a frozen front ends, so that the next may go to another.
+            http2.timer(TokioTimer::new()).keep_alive_interval(SILENCE).keep_alive_timeout(SILENCE);
+            let (sender, driver) = http2.handshake(stream).await.map_err(io::Error::other)?;
             (Sender::Multiplexed(sender), tokio::spawn(async { drop(driver.await) }))
         };
         Ok(Connection { address: address.to_owned(), sender, _driver: Arc::new(Driver(driver)) })
     }
 
     /// This dialer, but for connections that speak HTTP/2, as a relay's would.
-    pub fn multiplexing(&self) -> Self {
+    fn multiplexing(&self) -> Self {
         let mut tls = ClientConfig::clone(self.tls.config());
         tls.alpn_protocols = vec![b"h2".to_vec()];
         Self { tls: Arc::new(tls).into(), bytes: self.bytes.clone() }
@@ -256,7 +260,7 @@ impl<'a> Line<'a> {
 
 impl Connection {
     /// Another handle to a connection that can carry many requests at once.
-    pub fn share(&self) -> Option<Self> {
+    fn share(&self) -> Option<Self> {
         let Sender::Multiplexed(sender) = &self.sender else { return None };
         Some(Self {
             address: self.address.clone(),
@@ -266,7 +270,7 @@ impl Connection {
     }
 
     /// Whether it has ended.
-    pub fn is_closed(&self) -> bool {
+    fn is_closed(&self) -> bool {
         match &self.sender {
             Sender::OneAtATime(sender) => sender.is_closed(),
             Sender::Multiplexed(sender) => sender.is_closed(),
@@ -309,30 +313,22 @@ impl Drop for Driver {
 }
 
 impl Pool {
-    /// A pool that opens up to `size` connections as they are needed.
+    /// A pool that opens `size` connections as they are needed.
     pub fn new(size: usize) -> Self {
-        Self { turns: Semaphore::new(size), idle: Mutex::default() }
+        Self { connections: (0..size).map(|_| Mutex::default()).collect(), turn: AtomicUsize::new(0) }
     }
 
-    /// Makes `call` on the connection that has been idle longest, or else on a new one to `address`. A connection
-    /// is closed if its call fails or is dropped.
-    async fn call(&self, dialer: &Dialer, address: &str, call: Call) -> io::Result<Reply> {
-        let _turn = self.turns.acquire().await.map_err(io::Error::other)?;
-        let mut connection = match self.take() {
-            Some(connection) => connection,
-            None => dialer.open(address).await?,
+    /// Makes `call` on the next connection, which is opened to `address` if it has ended.
+    pub async fn call(&self, dialer: &Dialer, address: &str, call: Call) -> io::Result<Reply> {
+        let place = &self.connections[self.turn.fetch_add(1, Relaxed) % self.connections.len()];
+        let mut connection = {
+            let mut kept = place.lock().await;
+            if kept.as_ref().is_none_or(Connection::is_closed) {
+                *kept = Some(dialer.multiplexing().open(address).await?);
+            }
+            kept.as_ref().and_then(Connection::share).ok_or(io::ErrorKind::Unsupported)?
         };
-        let reply = connection.call(call).await?;
-        // A front that cannot serve gives way, so that the next connection may go to another.
-        if !reply.status.is_server_error() {
-            self.idle.lock().unwrap().push_back(connection);
-        }
-        Ok(reply)
-    }
-
-    fn take(&self) -> Option<Connection> {
-        let mut idle = self.idle.lock().unwrap();
-        std::iter::from_fn(|| idle.pop_front()).find(|connection| !connection.is_closed())
+        connection.call(call).await
     }
 }
 

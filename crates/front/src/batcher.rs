@@ -23,7 +23,7 @@ use tokio::{
 use crate::dispatch::Dispatcher;
 
 /// How long a batch's first upload waits for company.
-const LINGER: Duration = Duration::from_millis(10);
+const LINGER: Duration = Duration::from_millis(15);
 /// A larger batch would keep one of an aggregator's cores busy for too long.
 const FULL_UPLOADS: usize = 512;
 /// Leaves room for one more upload, and for the length before each.
@@ -62,10 +62,7 @@ impl Batcher {
         let task = tokio::spawn(async move {
             loop {
                 timer.begun.notified().await;
-                tokio::time::sleep(
-                    std::env::var("X_LINGER").map_or(LINGER, |n| Duration::from_millis(n.parse().unwrap())),
-                )
-                .await;
+                tokio::time::sleep(LINGER).await;
                 let batch = std::mem::take(&mut *timer.filling.lock().expect("no holder panics"));
                 timer.send(batch);
             }

@@ -135,8 +135,7 @@ impl Replica {
     async fn call(&self, body: Bytes) -> Option<Vec<Outcome>> {
         let answer = self.client.call(Method::POST, &self.address, UPLOADS_PATH, body, PATIENCE).await;
         let answer = answer.inspect(|answer| self.bookmarks.hear(&answer.headers));
-        let follows = answer.as_ref().is_ok_and(|answer| answer.headers.contains_key(FOLLOWER_HEADER))
-            || std::env::var("X_RR").is_ok();
+        let follows = answer.as_ref().is_ok_and(|answer| answer.headers.contains_key(FOLLOWER_HEADER));
         let outcomes = answer.ok().and_then(|answer| decode(&answer.ok().ok()?.body).ok());
         let now = Instant::now();
         self.set(if outcomes.is_some() {

@@ -14,13 +14,14 @@ use http::{
 };
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
-use protocol::{MAX_UPLOAD_BYTES, Upload, service::Outcome};
+use protocol::{Catalog, MAX_UPLOAD_BYTES, Upload, service::Outcome};
 use tokio::{runtime::Handle, task::JoinSet};
 use transport::{Problem, RequestBody, read_body};
 
 use crate::{groups::Groups, mirror::Mirror};
 
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
+const TRIES_WHILE_UNKNOWN: usize = 4;
 
 pub struct Phones {
     mirror: Mirror,
@@ -79,13 +80,19 @@ impl Phones {
     async fn upload(&self, body: RequestBody) -> Result<Response, Problem> {
         let upload = read_body(body, MAX_UPLOAD_BYTES, UPLOAD_TIMEOUT).await?;
         let header = Upload::parse(&upload).map_err(|why| Problem::bad_request("malformed", why))?.header;
-        let group = self.mirror.read(|catalog| catalog.key(&header.key).map(|(key, _)| key.group)).flatten();
-        let outcome = match group.and_then(|group| self.groups.get(group)) {
-            Some(group) => {
-                group.batcher.submit(upload).ok_or_else(overloaded)?.await.unwrap_or(Outcome::Retry)
-            }
-            None => Outcome::Unknown,
+        let group = |catalog: &Catalog| {
+            catalog.offer(&header.offer).and(catalog.key(&header.key)).map(|(key, _)| key.group)
         };
+        let route = self.mirror.read(group).flatten().and_then(|group| self.groups.get(group));
+        let mut outcome = Outcome::Unknown;
+        // We may have shown phones a new offer a moment before the group read it. A later batch will do.
+        for route in std::iter::repeat_n(route.as_ref(), TRIES_WHILE_UNKNOWN).flatten() {
+            outcome =
+                route.batcher.submit(upload.clone()).ok_or_else(overloaded)?.await.unwrap_or(Outcome::Retry);
+            if outcome != Outcome::Unknown {
+                break;
+            }
+        }
         match outcome {
             Outcome::Receipt(receipt) => Ok(Response::new(Body::from(Bytes::from_owner(receipt)))),
             Outcome::Unknown => Err(Problem::unavailable(

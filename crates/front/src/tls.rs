@@ -34,10 +34,8 @@ struct FirstUsable(Vec<Arc<CertifiedKey>>);
 impl Config {
     /// How the front speaks TLS.
     pub fn tls(&self) -> anyhow::Result<ServerConfig> {
-        let certificates = &self.certificates[..];
-        anyhow::ensure!(!certificates.is_empty(), "there is no certificate");
-        let level: u32 = std::env::var("X_TLS").map_or(3, |n| n.parse().unwrap());
-        let mut provider = CryptoProvider {
+        anyhow::ensure!(!self.certificates.is_empty(), "there is no certificate");
+        let provider = CryptoProvider {
             // Processors have instructions for SHA-256, and none for the other suites' SHA-384.
             cipher_suites: vec![
                 cipher_suite::TLS13_AES_128_GCM_SHA256,
@@ -47,17 +45,16 @@ impl Config {
             kx_groups: vec![kx_group::X25519, kx_group::SECP256R1],
             ..default_provider()
         };
-        if level < 2 {
-            provider.kx_groups = default_provider().kx_groups;
-        }
-        let certificates = if level < 3 { &certificates[1..] } else { certificates };
-        let keys =
-            certificates.iter().map(|certificate| certificate.load(&provider)).collect::<Result<_, _>>()?;
+        let keys = self
+            .certificates
+            .iter()
+            .map(|certificate| certificate.load(&provider))
+            .collect::<Result<_, _>>()?;
         let mut tls = ServerConfig::builder_with_provider(provider.into())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_no_client_auth()
             .with_cert_resolver(Arc::new(FirstUsable(keys)));
-        tls.ignore_client_order = level >= 1;
+        tls.ignore_client_order = true;
         // A resumed session would link one day's check-in to the next.
         tls.session_storage = Arc::new(NoServerSessionStorage {});
         tls.send_tls13_tickets = 0;

@@ -2,7 +2,11 @@
 //!
 //! Only fronts need this, so it is behind a feature and no part of the measured binary.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use hyper::server::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -10,7 +14,7 @@ use rustls::ServerConfig;
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Handle,
-    task::JoinSet,
+    task::{JoinSet, unconstrained},
 };
 use tokio_rustls::TlsAcceptor;
 
@@ -30,6 +34,9 @@ pub trait Threads: Send + Sync + 'static {
     fn for_new(&self) -> &Handle;
     /// For one that has turned out to speak HTTP/2, and so is likely to stay, and to be busy.
     fn for_busy(&self) -> &Handle;
+    /// Whether the calling thread, having kept a new connection waiting for `waited`, should close it unanswered.
+    /// Handshakes for callers who give up before the end would leave no time for anyone.
+    fn is_swamped(&self, waited: Duration) -> bool;
 }
 
 /// As [`serve_tls_service`](crate::serve_tls_service), on `threads`, and with HTTP/2 for clients that ask.
@@ -44,13 +51,17 @@ pub async fn serve_public(
     tls.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
     let acceptor = TlsAcceptor::from(Arc::new(tls));
     let here = Handle::current().id();
-    accept(listener, limits, move |mut socket, activity| {
+    // Unconstrained, so that callers queue here, where we can see them wait, and not in the kernel.
+    unconstrained(accept(listener, limits, move |mut socket, activity| {
         let (acceptor, service, others) = (acceptor.clone(), service.clone(), threads.clone());
         threads.for_new().spawn(async move {
             if Handle::current().id() != here {
                 // From now on its own thread is woken for it.
                 let Ok(moved) = socket.socket.into_std().and_then(TcpStream::from_std) else { return };
                 socket.socket = moved;
+            }
+            if socket.socket.readable().await.is_err() || others.is_swamped(activity.waited(Instant::now())) {
+                return;
             }
             let Ok(stream) = acceptor.accept(socket).await else { return };
             if stream.get_ref().1.alpn_protocol() != Some(b"h2") {
@@ -66,6 +77,6 @@ pub async fn serve_public(
             );
             moved.join_next().await;
         })
-    })
+    }))
     .await
 }
