@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// As many as a front allows on one connection.
-const STREAMS: usize = 4096;
+const STREAMS: usize = 256;
 
 /// Offers `rate` check-ins a second for `seconds`. Fails if any release is wrong.
 pub(crate) async fn trial(

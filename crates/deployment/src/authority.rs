@@ -32,9 +32,7 @@ impl Authority {
 
     /// Gives a front new keys, and certificates for `host`.
     pub fn reissue(&self, host: &str, config: front::Config) -> Result<front::Config> {
-        let (certificate, key) = self.issue(host)?;
-        let certificate_der_hex = vec![hex::encode(certificate.der())];
-        Ok(front::Config { certificate_der_hex, key_der_hex: hex::encode(key.serialized_der()), ..config })
+        Ok(front::Config { certificates: self.issue(host)?, ..config })
     }
 
     /// For a server at `host`, which may also be reached through a tunnel or proxy on the caller's machine.

@@ -25,22 +25,41 @@ const CROWDED_TASKS: usize = 256;
 /// A thread that is both turns away a caller who has waited this long for it, and might not wait for the rest.
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
 
+/// Lasting connections are spread over enough threads to keep each no busier than this.
+const TARGET_LOAD: f64 = 0.5;
+const MEASURE_EVERY: Duration = Duration::from_millis(50);
+
 /// One single-threaded runtime for each core. They last as long as the process.
 pub struct Threads {
     workers: Vec<Worker>,
-    turn: AtomicUsize,
+    seats: AtomicUsize,
+    demand: Mutex<Demand>,
+}
+
+/// How many threads the lasting connections are spread over, and the reading that said so.
+struct Demand {
+    threads: usize,
+    worked: Duration,
+    measured: Instant,
 }
 
 struct Worker {
     handle: Handle,
+    timesheet: Arc<Mutex<Timesheet>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Timesheet {
     /// `None` while it has nothing to do.
-    busy_since: Arc<Mutex<Option<Instant>>>,
+    busy_since: Option<Instant>,
+    earlier: Duration,
 }
 
 impl Threads {
     pub fn start() -> io::Result<Self> {
         let workers = (0..thread::available_parallelism()?.get()).map(|_| Worker::start());
-        Ok(Self { workers: workers.collect::<io::Result<_>>()?, turn: AtomicUsize::new(0) })
+        let demand = Mutex::new(Demand { threads: 1, worked: Duration::ZERO, measured: Instant::now() });
+        Ok(Self { workers: workers.collect::<io::Result<_>>()?, seats: AtomicUsize::new(0), demand })
     }
 
     /// The one that is awake whenever any is.
@@ -51,17 +70,32 @@ impl Threads {
 
 impl transport::Threads for Threads {
     fn for_new(&self) -> &Handle {
-        let keeps_up = |worker: &&Worker| worker.tasks() < CROWDED_TASKS && worker.busy_for() < BEHIND;
+        let keeps_up =
+            |worker: &&Worker| worker.tasks() < CROWDED_TASKS && worker.timesheet().busy_for() < BEHIND;
         let least_crowded = || self.workers.iter().min_by_key(|worker| worker.tasks());
         &self.workers.iter().find(keeps_up).or_else(least_crowded).expect("there is at least one").handle
     }
 
-    fn for_busy(&self) -> &Handle {
-        &self.workers[self.turn.fetch_add(1, Relaxed) % self.workers.len()].handle
+    fn seat(&self) -> usize {
+        self.seats.fetch_add(1, Relaxed)
+    }
+
+    fn for_seat(&self, seat: usize) -> &Handle {
+        let mut demand = self.demand.lock().expect("no holder panics");
+        if demand.measured.elapsed() >= MEASURE_EVERY {
+            let worked: Duration = self.workers.iter().map(|worker| worker.timesheet().worked()).sum();
+            let cores = worked.saturating_sub(demand.worked).div_duration_f64(demand.measured.elapsed());
+            // Threads are added at once and given up one at a time, so that a lull does not crowd them.
+            let threads =
+                ((cores / TARGET_LOAD).ceil() as usize).max(demand.threads - 1).clamp(1, self.workers.len());
+            *demand = Demand { threads, worked, measured: Instant::now() };
+        }
+        &self.workers[seat % demand.threads].handle
     }
 
     fn is_swamped(&self, waited: Duration) -> bool {
-        let is_swamped = |worker: &Worker| worker.tasks() >= CROWDED_TASKS && worker.busy_for() >= BEHIND;
+        let is_swamped =
+            |worker: &Worker| worker.tasks() >= CROWDED_TASKS && worker.timesheet().busy_for() >= BEHIND;
         let is_current = |worker: &&Worker| worker.handle.id() == Handle::current().id();
         waited > LONGEST_WAIT && self.workers.iter().find(is_current).is_some_and(is_swamped)
     }
@@ -69,31 +103,47 @@ impl transport::Threads for Threads {
 
 impl Worker {
     fn start() -> io::Result<Self> {
-        let busy_since = Arc::new(Mutex::new(None::<Instant>));
-        let (since, again) = (busy_since.clone(), busy_since.clone());
-        let nap = move || {
-            let worked = since
-                .lock()
-                .expect("no holder panics")
-                .take()
-                .map_or(Duration::ZERO, |since| since.elapsed());
-            thread::sleep(ROUND.saturating_sub(worked));
-        };
-        let busy = move || *again.lock().expect("no holder panics") = Some(Instant::now());
-        let runtime =
-            Builder::new_current_thread().enable_all().on_thread_park(nap).on_thread_unpark(busy).build()?;
+        let timesheet = Arc::new(Mutex::new(Timesheet::default()));
+        let (at_rest, at_work) = (timesheet.clone(), timesheet.clone());
+        let runtime = Builder::new_current_thread()
+            .enable_all()
+            .on_thread_park(move || {
+                let busy_for = at_rest.lock().expect("no holder panics").clock_out();
+                thread::sleep(ROUND.saturating_sub(busy_for));
+            })
+            .on_thread_unpark(move || {
+                at_work.lock().expect("no holder panics").busy_since = Some(Instant::now())
+            })
+            .build()?;
         let handle = runtime.handle().clone();
         thread::Builder::new()
             .name("front".into())
             .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
-        Ok(Self { handle, busy_since })
+        Ok(Self { handle, timesheet })
     }
 
     fn tasks(&self) -> usize {
         self.handle.metrics().num_alive_tasks()
     }
 
-    fn busy_for(&self) -> Duration {
-        self.busy_since.lock().expect("no holder panics").map_or(Duration::ZERO, |since| since.elapsed())
+    fn timesheet(&self) -> Timesheet {
+        *self.timesheet.lock().expect("no holder panics")
+    }
+}
+
+impl Timesheet {
+    /// Since its last break.
+    fn busy_for(self) -> Duration {
+        self.busy_since.map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    fn worked(self) -> Duration {
+        self.earlier + self.busy_for()
+    }
+
+    fn clock_out(&mut self) -> Duration {
+        let busy_for = self.busy_for();
+        *self = Self { busy_since: None, earlier: self.earlier + busy_for };
+        busy_for
     }
 }

@@ -1,5 +1,6 @@
 //! The front's TLS. It hides tokens and traffic from the network; no promise rests on it, since uploads are sealed
 //! and views are proven. A handshake is most of what a check-in costs, so the cheapest sound choices come first.
+//! The key exchange is the client's choice: to refuse its first would cost both sides a round trip.
 
 use std::sync::Arc;
 
@@ -7,7 +8,7 @@ use rustls::{
     ServerConfig,
     crypto::{
         CryptoProvider,
-        aws_lc_rs::{cipher_suite, default_provider, kx_group},
+        aws_lc_rs::{cipher_suite, default_provider},
     },
     pki_types::{CertificateDer, PrivatePkcs8KeyDer},
     server::{ClientHello, NoServerSessionStorage, ResolvesServerCert},
@@ -42,7 +43,6 @@ impl Config {
                 cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
                 cipher_suite::TLS13_AES_256_GCM_SHA384,
             ],
-            kx_groups: vec![kx_group::X25519, kx_group::SECP256R1],
             ..default_provider()
         };
         let keys = self

@@ -45,7 +45,15 @@ pub(crate) struct Activity {
 /// A socket that reports its progress to an [`Activity`].
 pub(crate) struct Watched {
     pub socket: TcpStream,
-    pub activity: Arc<Activity>,
+    activity: Arc<Activity>,
+    /// The client has closed its end, which ends the conversation. A farewell would only be answered with a reset.
+    hung_up: bool,
+}
+
+impl Watched {
+    pub fn new(socket: TcpStream, activity: Arc<Activity>) -> Self {
+        Self { socket, activity, hung_up: false }
+    }
 }
 
 impl Activity {
@@ -116,6 +124,7 @@ impl AsyncRead for Watched {
     ) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
+        self.hung_up = buffer.filled().len() == before && buffer.remaining() > 0;
         if self.activity.is(Turn::Idle) {
             self.activity.begin(Turn::Head);
         } else {
@@ -140,6 +149,9 @@ impl AsyncWrite for Watched {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        if self.hung_up {
+            return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
+        }
         let outcome = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
         self.activity.wrote(outcome)
     }

@@ -113,6 +113,8 @@ pub(crate) async fn accept(
 ) -> Infallible {
     // Strangers may never take the descriptors that this process needs for its files and its own calls.
     let cap = limits.connections.min(raise_file_limit() / 2);
+    // Accepted sockets inherit this.
+    let _ = rustix::net::sockopt::set_tcp_nodelay(&listener, true);
     let mut connections = Connections::new(Limits { connections: cap, ..limits });
     let mut sweeps = interval(SWEEP_EVERY);
     sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -121,10 +123,8 @@ pub(crate) async fn accept(
             _ = sweeps.tick() => connections.sweep(),
             accepted = listener.accept() => match accepted {
                 Ok((socket, _)) => {
-                    // This fails only if the client has already gone, which the first read will find.
-                    let _ = socket.set_nodelay(true);
                     let activity = Arc::new(Activity::new());
-                    let task = start(Watched { socket, activity: activity.clone() }, activity.clone());
+                    let task = start(Watched::new(socket, activity.clone()), activity.clone());
                     connections.admit(activity, task);
                 }
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}

@@ -62,7 +62,10 @@ impl Error {
 pub fn tls_client(ca_pem: &str) -> anyhow::Result<Arc<ClientConfig>> {
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_slice(ca_pem.as_bytes())?)?;
-    let builder = ClientConfig::builder_with_provider(Arc::new(default_provider()));
+    // Uploads are sealed with X25519, so a post-quantum exchange around them would hide nothing from the operator.
+    let mut provider = default_provider();
+    provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
+    let builder = ClientConfig::builder_with_provider(Arc::new(provider));
     Ok(Arc::new(
         builder
             .with_protocol_versions(&[&rustls::version::TLS13])?
