@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use deployment::{Options, Shape, Topology, read_toml};
 
-use crate::{output::say, target::Folder};
+use crate::{job_file::read_schema, output::say, target::Folder};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -14,6 +14,9 @@ pub struct Args {
     /// The machines and their roles, as in examples/topology.toml [default: all on this machine]
     #[arg(long, value_name = "FILE", conflicts_with_all = ["groups", "replicas", "fronts", "address"])]
     topology: Option<PathBuf>,
+    /// The columns that the app records [default: those of examples/schema.toml]
+    #[arg(long, value_name = "FILE")]
+    schema: Option<PathBuf>,
     /// Groups of aggregators
     #[arg(long, default_value_t = Shape::default().groups)]
     groups: u8,
@@ -32,7 +35,9 @@ pub struct Args {
     test_clock: Option<PathBuf>,
 }
 
-pub fn run(Args { folder, topology, groups, replicas, fronts, address, test_clock }: Args) -> Result<()> {
+pub fn run(
+    Args { folder, topology, schema, groups, replicas, fronts, address, test_clock }: Args,
+) -> Result<()> {
     let (topology, next) = match topology {
         Some(path) => {
             (read_toml(&path)?, "Copy each machine its folder, and there run: tally up --dir FOLDER".into())
@@ -42,12 +47,17 @@ pub fn run(Args { folder, topology, groups, replicas, fronts, address, test_cloc
             (Topology::local(Shape { groups, replicas, fronts }, &address), next)
         }
     };
-    let options =
+    let mut options =
         Options { no_noise_jobs: test_clock.is_some(), clock_plan: test_clock, ..Options::default() };
+    if let Some(path) = schema {
+        (options.schema, _) = read_schema(&path)?;
+    }
     let deployment = deployment::init(&topology, &folder.dir, options)?;
     let own_machines = topology.machines.iter().filter(|machine| machine.witness_key.is_none());
     say!("Made the deployment {} in {}", deployment.trust()?.deployment, folder.dir.display());
-    say!("  public/     what phones and auditors trust, and all that another party's witness needs");
+    say!(
+        "  public/     what phones and auditors trust, the schema, and all that another party's witness needs"
+    );
     say!("  admin/      tokens and the vendor's key: keep these to yourself");
     say!("  machines/   {} folders, each with one machine's secrets", own_machines.count());
     say!("{next}");

@@ -2,10 +2,13 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use front::api::{Client, JobReport, JobState, JobSummary, Role, move_long_lists_out};
+use host::Clock;
 use phone::Limits;
-use protocol::{Condition, Domain, Entry, Job, ReleaseKind, Rows, Slot, Test, Trust, Value};
+use protocol::{Condition, Domain, Entry, Job, ReleaseKind, Rows, Slot, Test, Value};
+use query::Fleet;
+use serde::Serialize;
 
 use crate::{
     job_file::JobFile,
@@ -13,20 +16,37 @@ use crate::{
     target::Target,
 };
 
+const REFUSED: &str = "phones would refuse this job";
+
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Log a job, for good. Unless its file says when, it starts on the next hour
-    Create {
-        /// A job file, such as those in examples/jobs/
+    /// Say what a job would show and what it would cost, without spending anything
+    Plan {
+        /// A file of SQL, such as those in examples/jobs/
         file: PathBuf,
-        /// Check it and show its noise, but do not log it
+        /// Plan against this schema, with no deployment [default: the deployment's, beside its other jobs]
+        #[arg(long, value_name = "FILE")]
+        schema: Option<PathBuf>,
+        #[command(flatten)]
+        guesses: Guesses,
+        /// Print JSON
         #[arg(long)]
-        dry_run: bool,
+        json: bool,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Log a job, for good, under its file's name. One with daily releases starts at the next midnight UTC
+    Create {
+        /// A file of SQL, such as those in examples/jobs/
+        file: PathBuf,
         #[command(flatten)]
         target: Target,
     },
     /// List every job
     List {
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
         #[command(flatten)]
         target: Target,
     },
@@ -34,6 +54,9 @@ pub enum Command {
     Show {
         /// Its name, or the start of its id
         job: String,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
         #[command(flatten)]
         target: Target,
     },
@@ -46,10 +69,31 @@ pub enum Command {
     },
 }
 
+#[derive(clap::Args)]
+pub struct Guesses {
+    /// Phones that check in each day
+    #[arg(long, default_value_t = Fleet::default().phones)]
+    phones: u64,
+    /// The share of them that saw a warning
+    #[arg(long, value_name = "SHARE", default_value_t = Fleet::default().warned)]
+    warned: f64,
+    /// Warnings on such a phone, on average
+    #[arg(long, value_name = "MEAN", default_value_t = Fleet::default().warnings_each)]
+    warnings_each: f64,
+    /// A column's nth value is 1/n^SKEW as common as its first, unless the schema says what to expect
+    #[arg(long, default_value_t = Fleet::default().skew)]
+    skew: f64,
+}
+
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::Create { file, dry_run, target } => create(&file, dry_run, &target).await,
-        Command::List { target } => list(&target.client(Role::Reader)?).await,
+        Command::Plan { file, schema, guesses, json, target } => {
+            let Guesses { phones, warned, warnings_each, skew } = guesses;
+            plan(&file, schema.as_deref(), &Fleet { phones, warned, warnings_each, skew }, json, &target)
+                .await
+        }
+        Command::Create { file, target } => create(&file, &target).await,
+        Command::List { json, target } => print(&target.client(Role::Reader)?.jobs().await?[..], json, list),
         Command::Retire { job, target } => {
             let client = target.client(Role::Engineer)?;
             let name = client.retire_job(find(&client, &job).await?.id).await?.name;
@@ -60,10 +104,9 @@ pub async fn run(command: Command) -> Result<()> {
             );
             Ok(())
         }
-        Command::Show { job, target } => {
+        Command::Show { job, json, target } => {
             let client = target.client(Role::Reader)?;
-            show(&client.job(find(&client, &job).await?.id).await?);
-            Ok(())
+            print(&client.job(find(&client, &job).await?.id).await?, json, show)
         }
     }
 }
@@ -81,59 +124,78 @@ pub async fn find(client: &Client, wanted: &str) -> Result<JobSummary> {
     }
 }
 
-async fn create(path: &Path, dry_run: bool, target: &Target) -> Result<()> {
-    let unusable = || format!("{} is not a usable job", path.display());
-    let file = JobFile::read(path).with_context(unusable)?;
-    let client = target.client(Role::Engineer)?;
-    let next_hour = Slot::at(client.time().await?.witnessed_time).plus(1);
-    let job = file.compile(next_hour).with_context(unusable)?;
-    let mut others = client.jobs().await?;
-    others.retain(|other| other.slots.overlaps(job.slots) && other.state != JobState::Retired);
+async fn plan(path: &Path, schema: Option<&Path>, fleet: &Fleet, json: bool, target: &Target) -> Result<()> {
+    let (file, job, others) = match schema {
+        Some(schema) => {
+            let file = JobFile::read(path, schema)?;
+            let job = file.compile(Slot::at(Clock::system().now()).plus(1))?;
+            (file, job, Vec::new())
+        }
+        None => {
+            let advice = "to plan without a deployment, pass --schema examples/schema.toml";
+            let deployment = target.folder.open().map_err(|error| anyhow!("{error}; {advice}"))?;
+            let file = JobFile::read(path, &deployment.schema_path())?;
+            let (job, mut others) = among_others(&file, &target.client(Role::Reader)?).await?;
+            others.retain(|other| other.name != job.name);
+            (file, job, others)
+        }
+    };
+    let mut plan = query::plan(&job, &file.schema, fleet)?;
+    let verdict = Limits::default().would_accept(&job, &others);
+    plan.phone.refusal = verdict.err().map(|excess| excess.to_string());
+    print(&plan, json, |plan| {
+        show_question(&job);
+        say!("\n{plan}");
+    })?;
+    verdict.context(REFUSED)
+}
 
-    // Giving the command twice must not spend phones' privacy twice, even if the hour has turned in between.
+async fn create(path: &Path, target: &Target) -> Result<()> {
+    let file = JobFile::read(path, &target.folder.open()?.schema_path())?;
+    let client = target.client(Role::Engineer)?;
+    let (job, others) = among_others(&file, &client).await?;
+
+    // Giving the command twice must not spend phones' privacy twice, even if the day has turned in between.
     if let Some(twin) = others.iter().rfind(|other| other.name == job.name) {
         let mut same = file.compile(twin.slots.start)?;
         move_long_lists_out(&mut same);
-        if Entry::Job(same).id() != twin.id {
-            bail!("another job named {} runs {}; choose another name", job.name, period(twin.slots));
+        if same != *twin {
+            bail!("another job named {} runs {}; give the file another name", job.name, period(twin.slots));
         }
         say!("This job is logged already.\n");
-        show(&client.job(twin.id).await?);
+        show(&client.job(Entry::Job(same).id()).await?);
         return Ok(());
     }
-    let trust = target.folder.open()?.trust()?;
-    check_phones_would_answer(&job, &others, &client, &trust).await?;
-    warn_of_little_room(job.clone(), &trust)?;
-    if dry_run {
-        show_terms(&job);
-        say!("\nPhones would answer this job. It was not logged.");
+    Limits::default().would_accept(&job, &others).context(REFUSED)?;
+    show(&client.create_job(&job).await?);
+    say!("\nLogged. Follow it with: tally release list{} {}", target.folder.option(), job.name);
+    Ok(())
+}
+
+/// The job as it would be if created now, and the logged jobs that run at the same time.
+async fn among_others(file: &JobFile, client: &Client) -> Result<(Job, Vec<Job>)> {
+    let now = Slot::at(client.time().await?.witnessed_time);
+    let job = file.compile(now.plus(1))?;
+    let mut others = Vec::new();
+    let competes = |other: &&JobSummary| other.slots.overlaps(job.slots) && other.state != JobState::Retired;
+    for other in client.jobs().await?.iter().filter(competes) {
+        others.push(client.job(other.id).await?.job);
+    }
+    Ok((job, others))
+}
+
+fn print<T: Serialize + ?Sized>(report: &T, json: bool, in_words: impl FnOnce(&T)) -> Result<()> {
+    if json {
+        say!("{}", serde_json::to_string_pretty(report)?);
     } else {
-        show(&client.create_job(&job).await?);
-        say!("\nLogged. Follow it with: tally release list{} {}", target.folder.option(), job.name);
+        in_words(report);
     }
     Ok(())
 }
 
-async fn check_phones_would_answer(
-    job: &Job,
-    others: &[JobSummary],
-    client: &Client,
-    trust: &Trust,
-) -> Result<()> {
-    let mut checked = Vec::new();
-    for other in others {
-        checked.push(client.job(other.id).await?.job);
-    }
-    let mut job = job.clone();
-    move_long_lists_out(&mut job);
-    Limits::default().would_accept(&*job.check(trust)?, &checked).context("phones would refuse this job")
-}
-
-async fn list(client: &Client) -> Result<()> {
-    let jobs = client.jobs().await?;
+fn list(jobs: &[JobSummary]) {
     if jobs.is_empty() {
-        say!("There are no jobs. `tally job create` makes one.");
-        return Ok(());
+        return say!("There are no jobs. `tally job create` makes one.");
     }
     let row = |job: &JobSummary| {
         vec![
@@ -149,7 +211,6 @@ async fn list(client: &Client) -> Result<()> {
     };
     let heading = ["ID", "NAME", "STATE", "STARTS (UTC)", "LASTS", "RELEASES", "EPSILON SPENT"];
     say!("{}", table(heading, jobs.iter().map(row)));
-    Ok(())
 }
 
 /// Only the engineer knows how many phones to expect.
@@ -178,10 +239,11 @@ fn show(JobReport { summary, job }: &JobReport) {
     if let Some(spending) = summary.spending {
         say!("epsilon    {:.2} spent, {:.2} left", spending.epsilon_spent, spending.epsilon_left);
     }
-    show_terms(job);
+    show_question(job);
+    show_noise(job);
 }
 
-fn show_terms(job: &Job) {
+fn show_question(job: &Job) {
     say!("name       {}", job.name);
     say!("collects   {}", period(job.slots));
     let rows = if job.rows == Rows::Warnings { "warnings" } else { "check-ins" };
@@ -198,10 +260,13 @@ fn show_terms(job: &Job) {
         );
     }
     say!(
-        "bounds     an upload names up to {} cohort(s); those under k = {} are withheld",
+        "bounds     an upload names up to {} cohort(s); those with under {} phones are withheld",
         job.max_cohorts,
         job.k
     );
+}
+
+fn show_noise(job: &Job) {
     match job.budget {
         Some(budget) => {
             say!("privacy    epsilon {}, delta {:e}, over the job's life", budget.epsilon, budget.delta)

@@ -43,7 +43,7 @@ enum Command {
     /// Publish and retire models
     #[command(subcommand)]
     Model(model::Command),
-    /// Create, inspect and retire jobs
+    /// Plan, create, inspect and retire jobs
     #[command(subcommand)]
     Job(job::Command),
     /// Read a job's results

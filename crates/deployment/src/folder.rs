@@ -22,6 +22,7 @@ use crate::{Machine, Node, Role, Service, Topology};
 pub(crate) const TRUST: &str = "public/trust.toml";
 pub(crate) const CA: &str = "public/ca.pem";
 pub(crate) const FRONTS: &str = "public/fronts.txt";
+const SCHEMA: &str = "public/schema.toml";
 pub(crate) const TOPOLOGY: &str = "admin/topology.toml";
 pub(crate) const CA_KEY: &str = "admin/ca-key.pem";
 pub(crate) const VENDOR: &str = "admin/vendor.toml";
@@ -72,6 +73,11 @@ impl Deployment {
     /// The certificate of the authority that vouches for its fronts.
     pub fn ca_path(&self) -> PathBuf {
         self.path.join(CA)
+    }
+
+    /// The columns that its jobs may use.
+    pub fn schema_path(&self) -> PathBuf {
+        self.path.join(SCHEMA)
     }
 
     /// TLS for reaching its fronts.

@@ -29,8 +29,10 @@ pub(crate) const SECRET: u32 = 0o600;
 pub(crate) const PROGRAM: u32 = 0o700;
 pub(crate) const PUBLIC: u32 = 0o644;
 
-/// What a test deployment changes. The default is production.
+/// What a deployment may change. The default is production.
 pub struct Options<'a> {
+    /// The text of its [`query::Schema`].
+    pub schema: String,
     /// See [`Trust::no_noise_jobs`].
     pub no_noise_jobs: bool,
     /// A [`host::ClockPlan`] for every node to follow. It must exist before they start.
@@ -57,7 +59,13 @@ pub struct Link<'a> {
 
 impl Default for Options<'_> {
     fn default() -> Self {
-        Self { no_noise_jobs: false, clock_plan: None, checkpoint_every_bytes: 64 << 20, dial: None }
+        Self {
+            schema: query::Schema::EXAMPLE.into(),
+            no_noise_jobs: false,
+            clock_plan: None,
+            checkpoint_every_bytes: 64 << 20,
+            dial: None,
+        }
     }
 }
 
@@ -76,6 +84,7 @@ pub fn init(topology: &Topology, folder: impl AsRef<Path>, options: Options<'_>)
     for machine in topology.machines.iter().filter(|machine| machine.witness_key.is_none()) {
         writer.write_machine(machine, &deployment.machine(&machine.name))?;
     }
+    write(&deployment.schema_path(), PUBLIC, &writer.options.schema)?;
     secrets.write_admin(&deployment, topology)?;
     secrets.write_public(&deployment, topology)?;
     Ok(deployment)
@@ -231,6 +240,7 @@ impl<'a> Writer<'a, '_> {
             listen: listen(Service::Main),
             listen_status: listen(Service::Status),
             certificates,
+            schema: self.options.schema.clone(),
             trust: self.secrets.trust.clone(),
             clock_plan: self.clock_plan()?,
             ledger: self.ledger_replicas(node),

@@ -62,6 +62,7 @@ impl TestCluster {
             clock_plan: Some(clock.clone()),
             dial: if proxied { Some(&mut dial) } else { None },
             checkpoint_every_bytes: checkpoint_bytes.unwrap_or(Options::default().checkpoint_every_bytes),
+            ..Options::default()
         };
         let deployment =
             init(&Topology::local(shape, &loopback.address()), folder.join("deployment"), options)?;

@@ -22,6 +22,8 @@ pub struct Config {
     pub token: Token,
     /// A [`host::ClockPlan`], in simulations. Only the lifetimes of cached answers depend on it.
     pub clock_plan: Option<PathBuf>,
+    /// The columns that jobs may use: the text of the deployment's `public/schema.toml`.
+    pub schema: String,
     /// What the ledger is checked against.
     pub trust: Trust,
     /// In order of preference.

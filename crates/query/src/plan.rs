@@ -75,7 +75,7 @@ pub struct PhoneCost {
     pub daily: Option<Budget>,
     /// The share that it takes of what a phone allows all jobs together each day. Unlike epsilons, these add up.
     pub share_of_daily_cap: f64,
-    /// Why phones would refuse it even as their only job.
+    /// Why phones would refuse it. [`plan`] looks at the job alone, as it knows of no others.
     pub refusal: Option<String>,
 }
 

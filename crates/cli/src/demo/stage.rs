@@ -14,13 +14,13 @@ use protocol::{Day, Entry, GRACE_SECONDS, Hash, Job, Slot};
 use tokio::time::sleep;
 
 use super::crowd::VERSIONS;
-use crate::job_file::JobFile;
 
+const SCHEMA: &str = include_str!("jobs/schema.toml");
 /// The first is the one that is charted.
-const JOBS: [&str; 3] = [
-    include_str!("jobs/warnings-by-region.toml"),
-    include_str!("jobs/what-people-did.toml"),
-    include_str!("jobs/phones-by-region.toml"),
+const JOBS: [(&str, &str); 3] = [
+    ("warnings-by-region", include_str!("jobs/warnings-by-region.sql")),
+    ("what-people-did", include_str!("jobs/what-people-did.sql")),
+    ("phones-by-region", include_str!("jobs/phones-by-region.sql")),
 ];
 
 /// Ample for two busy cores.
@@ -50,14 +50,15 @@ impl Stage {
         ClockPlan::starting_now(midnight.time(), 0.0).write(&plan)?;
         let topology =
             Topology { name: "demo".into(), ..Topology::local(Shape::default(), &loopback.address()) };
-        let options = Options { clock_plan: Some(plan.clone()), ..Options::default() };
+        let options = Options { schema: SCHEMA.into(), clock_plan: Some(plan.clone()), ..Options::default() };
         let deployment = init(&topology, folder.join("cluster"), options)?;
-        let compile = |text| toml::from_str::<JobFile>(text)?.compile(midnight);
+        let schema = SCHEMA.parse()?;
+        let compile = |(name, sql)| query::compile(name, sql, &schema, midnight);
         let stage = Self {
             reader: deployment.api(Role::Reader)?,
             cluster: Cluster::start(deployment, Binaries::current()?)?,
             clock: Clock::follow(&plan)?,
-            jobs: JOBS.into_iter().map(compile).collect::<Result<_>>()?,
+            jobs: JOBS.into_iter().map(compile).collect::<Result<_, _>>()?,
             day,
             plan,
             _loopback: loopback,

@@ -78,6 +78,7 @@ impl Stage {
             clock_plan: Some(clock),
             checkpoint_every_bytes,
             dial: Some(&mut dial),
+            ..Options::default()
         };
         let topology = Topology::local(Shape::default(), &loopback.address());
         let deployment = init(&topology, folder.path().join("tally-local"), options).unwrap();

@@ -17,16 +17,10 @@ use crate::{
     site::{PATIENCE, Site, eventually, has_row},
 };
 
-const JOB: &str = r#"
-    name = "phones\u001b[2J"
-    rows = "check_ins"
-    lasts = "10d"
-    epsilon = 2.0
-    delta = 1e-9
-    k = 50
-    max_cohorts = 1
-    release = [{ every = "1d" }]
-"#;
+const JOB: &str =
+    "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 2, days = 10) COUNT(*) AS uploads FROM check_ins";
+/// The job is named after it, and so tries to clear the auditor's screen.
+const JOB_FILE: &str = "phones\u{1b}[2J.sql";
 
 /// Somebody with a copy of the trust policy, and no other file.
 struct Outsider {
@@ -84,8 +78,8 @@ async fn an_outsider_accounts_for_budgets_and_checks_a_release() {
     ClockPlan::starting_now(eve, 0.0).write(&clock).unwrap();
     let _cluster = start(&site, Options { clock_plan: Some(clock.clone()), ..Options::default() }).await;
     site.ok("model publish --version 1 @models/1");
-    fs::write(site.path("job.toml"), JOB).unwrap();
-    site.ok("job create job.toml");
+    fs::write(site.path(JOB_FILE), JOB).unwrap();
+    site.ok(&format!("job create {JOB_FILE}"));
     let job = site.deployment().api(front::api::Role::Reader).unwrap().jobs().await.unwrap()[0].id;
 
     let mut outsider = Outsider::of(&site, &format!("https://{}", to_front(&site).1));

@@ -89,51 +89,51 @@ fn a_rebuilt_aggregator_is_kept_from_the_old_builds_data() {
 fn bad_job_files() {
     let site = Site::initialised();
     let _up = site.up();
-    let good = fs::read_to_string(repository("examples/jobs/warnings-by-region.toml")).unwrap();
+    let good = fs::read_to_string(repository("examples/jobs/warnings-by-region.sql")).unwrap();
     let mistakes = [
-        ("lasts = \"28d\"", "lasts = 28d", "TOML parse error at line"),
-        ("epsilon =", "epsilom =", "unknown field `epsilom`"),
-        ("k = 50", "", "missing field `k`"),
-        ("\"28d\"", "\"a month\"", "such as \"6h\""),
-        ("\"28d\"", "\"401d\"", "400 days"),
-        ("\"28d\"", "\"30h\"", "whole number of its shortest release"),
-        ("lasts =", "start = 2020-01-01\nlasts =", "in the past"),
-        ("lasts =", "start = 2100-01-01T09:30:00Z\nlasts =", "a whole hour"),
-        ("epsilon = 4.0", "epsilon = nan", "epsilon must be positive"),
-        ("epsilon = 4.0", "epsilon = 9.0", "an epsilon of at most 8"),
-        ("k = 50", "k = 5", "a k of at least 50"),
-        ("from = 1", "from = 20", "runs backwards"),
-        ("from = 1", "", "needs one of"),
-        ("\"asia\"", "\"africa\"", "may not repeat"),
-        ("cap = 5", "cap = 0", "cap must be between"),
-        ("cap = 5", "cap = 5\nfilter = { action = 1.5 }", "a filter is"),
-        (
-            "every = \"1d\"",
-            "every = \"1d\"\n[[release]]\nevery = \"7d\"\nshare = \"1/2\"",
-            "every [[release]] a share",
-        ),
+        ("epsilon =", "epsilom =", "job.sql:3:12"),
+        ("'internal'", "'intenral'", "did you mean internal?"),
+        ("days = 28", "days = 28, start = '2020-01-01'", "in the past"),
+        ("epsilon = 4", "epsilon = 9", "an epsilon of at most 8"),
+        ("threshold = 100", "threshold = 5", "a k of at least 50"),
     ];
     for (right, wrong, advice) in mistakes {
         assert!(good.contains(right));
-        fs::write(site.path("job.toml"), good.replace(right, wrong)).unwrap();
-        site.fails("job create job.toml", advice);
+        fs::write(site.path("job.sql"), good.replace(right, wrong)).unwrap();
+        site.fails("job create job.sql", advice);
     }
-    site.fails("job create missing.toml", "missing.toml");
+    site.fails("job create missing.sql", "cannot read missing.sql");
     site.fails("job show nothing", "tally job list");
-    site.ok("job create --dry-run @examples/jobs/warnings-by-region.toml");
+    site.ok("job plan @examples/jobs/warnings-by-region.sql");
     assert!(site.ok("job list").contains("no jobs"));
 
     // Either of these is within a phone's daily allowance. Both are not.
-    let greedy = good.replace("\"28d\"", "\"2d\"\nstart = 2100-01-01");
-    fs::write(site.path("job.toml"), &greedy).unwrap();
-    site.ok("job create job.toml");
-    fs::write(site.path("job.toml"), greedy.replace("cap = 5", "cap = 4")).unwrap();
-    site.fails("job create job.toml", "choose another name");
-    let greedier = greedy.replace("warnings-by-region", "more").replace("epsilon = 4.0", "epsilon = 5.5");
-    fs::write(site.path("job.toml"), &greedier).unwrap();
-    site.fails("job create job.toml", "the jobs together");
-    fs::write(site.path("job.toml"), greedier.replace("2100-01-01", "2100-01-03")).unwrap();
-    site.ok("job create job.toml");
+    let greedy = good.replace("days = 28", "days = 2, start = '2100-01-01'");
+    fs::write(site.path("job.sql"), &greedy).unwrap();
+    site.ok("job create job.sql");
+    fs::write(site.path("job.sql"), greedy.replace("(0, 3)", "(0, 4)")).unwrap();
+    site.fails("job create job.sql", "another name");
+    let greedier = greedy.replace("epsilon = 4", "epsilon = 5.5");
+    fs::write(site.path("more.sql"), &greedier).unwrap();
+    site.ok("job plan more.sql --schema @examples/schema.toml");
+    site.fails("job plan more.sql", "the jobs together");
+    site.fails("job create more.sql", "the jobs together");
+    fs::write(site.path("more.sql"), greedier.replace("2100-01-01", "2100-01-03")).unwrap();
+    site.ok("job create more.sql");
+}
+
+#[test]
+fn bad_schemas_and_bad_guesses() {
+    let (site, plan) = (Site::empty(), "job plan @examples/jobs/warnings-by-region.sql");
+    site.fails(plan, "--schema");
+    site.fails(&format!("{plan} --schema @examples/schema.toml --warned 2"), "at most 1");
+    let schema = "column = [{ name = 'model', of = 'phone', from = 1, to = 2 }]";
+    fs::write(site.path("schema.toml"), schema.replace("to = 2", "to = 0")).unwrap();
+    site.fails("init --schema schema.toml", "column model runs backwards");
+    fs::write(site.path("schema.toml"), schema).unwrap();
+    site.fails(&format!("{plan} --schema schema.toml"), "no column model_version");
+    site.ok("init --schema schema.toml");
+    assert_eq!(fs::read_to_string(site.deployment().schema_path()).unwrap(), schema);
 }
 
 #[tokio::test]
@@ -146,7 +146,7 @@ async fn bad_tokens_and_bad_requests() {
     site.fails("job list --token short", "at least 16");
     site.fails("job list --token 0123456789abcdef0123", "does not know that token");
     site.fails(
-        &format!("job create @examples/jobs/what-people-did.toml --token {reader}"),
+        &format!("job create @examples/jobs/what-people-did.sql --token {reader}"),
         "engineer's token",
     );
     site.fails(&format!("model publish --version 1 @models/1 --token {engineer}"), "publisher's token");

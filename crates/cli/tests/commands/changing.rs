@@ -12,16 +12,11 @@ use crate::site::{Site, TALLY, eventually, has_row};
 const DAY: Day = Day(21_915);
 
 /// No front ever fetches its release, and so none keeps a copy.
-const UNREAD: &str = r#"
-    name = "unread"
-    rows = "check_ins"
-    lasts = "1d"
-    epsilon = 1.0
-    delta = 1e-9
-    k = 50
-    max_cohorts = 1
-    release = [{ every = "1d" }]
-"#;
+const UNREAD: &str = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, days = 1, start = 'next hour')
+                      COUNT(*) AS uploads FROM check_ins";
+const WEEKLY: &str =
+    "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 4, releases = '1d, 1w', start = 'next hour')
+                      action FROM warnings GROUP BY action";
 
 fn set_day(site: &Site, days: u32) {
     let noon = Day(DAY.0 + days).slots().start.plus(12).time();
@@ -37,13 +32,14 @@ fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
     let site = Site::empty();
     set_day(&site, 0);
     site.ok(&format!("init --address {} --test-clock clock.json", site.loopback.address()));
-    fs::write(site.path("unread.toml"), UNREAD).unwrap();
+    fs::write(site.path("unread.sql"), UNREAD).unwrap();
+    fs::write(site.path("what-people-did.sql"), WEEKLY).unwrap();
     let mut up = site.up();
     site.fails("group add", "no group is serving");
     let old = site.ok("build publish --commit one")["Build ".len()..][..12].to_owned();
     site.ok("model publish --version 1 @models/1");
-    site.ok("job create @examples/jobs/what-people-did.toml");
-    site.ok("job create unread.toml");
+    site.ok("job create what-people-did.sql");
+    site.ok("job create unread.sql");
     wait_for_row(&site, "group list", &format!("0 serving 3 {old}"));
     site.fails(&format!("build retire {old}"), "no other group is serving");
 

@@ -46,14 +46,16 @@ fn a_cluster_stops_at_ctrl_c_and_starts_again_with_its_data() {
     let build = site.ok("build publish --commit abc123");
     assert_eq!(site.ok("build publish --commit abc123"), build);
     assert!(site.ok("model publish --version 1 @models/1").contains("weights.bin"));
-    for name in ["warnings-by-region", "what-people-did", "phones-by-country"] {
-        assert!(site.ok(&format!("job create @examples/jobs/{name}.toml")).contains("Logged."));
+    for name in ["warnings-by-region", "what-people-did", "phones-by-region"] {
+        assert!(site.ok(&format!("job create @examples/jobs/{name}.sql")).contains("Logged."));
     }
-    assert!(site.ok("job create @examples/jobs/what-people-did.toml").contains("logged already"));
+    assert!(site.ok("job create @examples/jobs/what-people-did.sql").contains("logged already"));
     let ids = |list: String| list.lines().map(|line| line[..8].to_owned()).collect::<Vec<_>>();
     let jobs = ids(site.ok("job list"));
     assert_eq!(jobs.len(), 1 + 3);
     assert!(has_row(&site.ok(&format!("job show {}", jobs[1])), "epsilon 0.00 spent, 4.00 left"));
+    let json = |line| serde_json::from_str::<serde_json::Value>(&site.ok(line)).unwrap();
+    assert_eq!(json("job list --json")[0]["id"], json("job show warnings-by-region --json")["id"]);
     assert!(has_row(&site.ok("release list what-people-did"), "7d open"));
     site.fails("release get what-people-did 1", "still open");
     let status = eventually(|| site.run("status"));

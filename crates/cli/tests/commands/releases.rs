@@ -16,19 +16,11 @@ use crate::site::{PATIENCE, Site, TALLY, eventually, has_row};
 const DAY: Day = Day(21915);
 const HOUR: u64 = 3600;
 const CROWD: i64 = 300;
-const JOB: &str = r#"
-    name = "sites"
-    rows = "warnings"
-    start = 2030-01-01T01:00:00Z
-    lasts = "4h"
-    epsilon = 4.0
-    delta = 1e-9
-    k = 50
-    max_cohorts = 1
-    dimension = [{ column = "model_version", from = 1, to = 2 }, { column = "site", names_file = "sites.txt" }]
-    counter = [{ name = "warnings", cap = 2 }]
-    release = [{ every = "2h" }]
-"#;
+const JOB: &str = "
+    SELECT WITH DIFFERENTIAL_PRIVACY
+      OPTIONS (epsilon = 4, threshold = 50, start = '2030-01-01', days = 1, releases = '2h')
+      model_version, site, COUNT(*, contribution_bounds_per_group => (0, 2)) AS warnings
+    FROM warnings GROUP BY model_version, site";
 
 /// Phones, and their way to a front.
 pub struct Phones {
@@ -107,28 +99,31 @@ async fn phones_are_counted_and_an_engineer_reads_the_release() {
     let site = Site::empty();
     let (clock, midnight) = (site.path("clock.json"), DAY.slots().start.time());
     let set_clock = |time| ClockPlan::starting_now(time, 10.0).write(&clock).unwrap();
-    set_clock(midnight);
+    set_clock(midnight - HOUR);
+    // Too many names for an entry, so they become a blob.
+    let sites: Vec<_> = (0..10_000).map(|n| format!("{n}.example")).collect();
+    let schema = format!(
+        "column = [{{ name = 'model_version', of = 'warning', from = 1, to = 2 }}, \
+                   {{ name = 'site', of = 'warning', values = {sites:?} }}]"
+    );
     let topology = Topology::local(Shape { groups: 2, ..Shape::default() }, &site.loopback.address());
-    let options = Options { clock_plan: Some(clock.clone()), ..Options::default() };
+    let options = Options { schema, clock_plan: Some(clock.clone()), ..Options::default() };
     let deployment = init(&topology, site.path("tally-local"), options).unwrap();
     let cluster = Cluster::start(deployment.clone(), Binaries::beside(TALLY)).unwrap();
     cluster.wait_until_ready(PATIENCE).await.unwrap();
     cluster.publish_build("abc123").await.unwrap();
     cluster.wait_for_offer(PATIENCE).await.unwrap();
 
-    // Too many names for an entry, so they become a blob.
-    fs::write(site.path("sites.txt"), (0..10_000).map(|n| format!("{n}.example\n")).collect::<String>())
-        .unwrap();
-    fs::write(site.path("job.toml"), JOB).unwrap();
-    site.ok("job create job.toml");
-    assert!(site.ok("job create job.toml").contains("logged already"));
+    fs::write(site.path("sites.sql"), JOB).unwrap();
+    site.ok("job create sites.sql");
+    assert!(site.ok("job create sites.sql").contains("logged already"));
     let api = deployment.api(api::Role::Engineer).unwrap();
     let job = api.jobs().await.unwrap()[0].id;
     let mut repetitive = api.job(job).await.unwrap().job;
     repetitive.dimensions[1].domain = Domain::Names(vec!["same.example".to_owned(); 10_000]);
     assert_eq!(api.create_job(&repetitive).await.unwrap_err().code(), Some("bad_job"));
 
-    let now = midnight + HOUR;
+    let now = midnight;
     set_clock(now);
     let phones = Phones {
         config: Config::shared(deployment.trust().unwrap(), Limits::default()),
@@ -154,7 +149,7 @@ async fn phones_are_counted_and_an_engineer_reads_the_release() {
     assert_eq!(Hash::of(&api.raw_release(job, report.slots).await.unwrap()), report.numbers);
 
     let (uploads, table) = (row.estimates[0], site.ok("release get sites"));
-    assert!(table.contains("2030-01-01 01:00 to 2030-01-01 03:00 UTC"), "{table}");
+    assert!(table.contains("2030-01-01 00:00 to 2030-01-01 02:00 UTC"), "{table}");
     assert!(has_row(&table, &format!("2 9999.example {} ± {}", uploads.value, uploads.high - uploads.value)));
     assert!(table.contains("19999 of 20000 cohorts are withheld") && !table.contains("7.example"), "{table}");
     let csv = site.ok("release get sites --format csv");
@@ -164,9 +159,9 @@ async fn phones_are_counted_and_an_engineer_reads_the_release() {
         "{csv}"
     );
     assert_eq!(csv.lines().count(), 2);
-    assert!(has_row(&site.ok("release list sites"), "03:00 2h released"));
+    assert!(has_row(&site.ok("release list sites"), "02:00 2h released"));
     site.fails("release get sites 2", "still open");
-    site.fails("release get sites 3", "numbered 1 to 2");
+    site.fails("release get sites 13", "numbered 1 to 12");
     assert!(has_row(&site.ok("job show sites"), "4.00 spent"), "a phone uploads into one window a day");
 
     cluster.leader(Some(GroupId(0))).await.unwrap().kill();

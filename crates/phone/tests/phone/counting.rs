@@ -82,6 +82,20 @@ fn the_phones_columns_describe_check_ins_and_fill_in_warnings() {
 }
 
 #[test]
+fn a_check_in_says_how_many_warnings_it_carries_whatever_the_app_says() {
+    let by_warnings = job_with("a", |job| {
+        (job.rows, job.counters) = (Rows::CheckIns, vec![]);
+        job.dimensions[0].column = phone::WARNINGS_SEEN.into();
+    });
+    assert_eq!(collect(by_warnings.clone(), []), [[(0, vec![])]]);
+    let mut world = World::new([by_warnings]);
+    let mut phone = world.phone();
+    phone.describe(Columns::default().integer(phone::WARNINGS_SEEN, 9)).unwrap();
+    phone.record_all(vec![warning(1); 3]).unwrap();
+    assert_eq!(world.collect(&mut phone), [[(3, vec![])]]);
+}
+
+#[test]
 fn a_job_that_is_not_running_gets_nothing() {
     assert_eq!(collect(job_with("a", |job| job.slots.start = job.slots.start.plus(24)), [warning(1)]), [[]]);
 }

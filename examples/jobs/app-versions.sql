@@ -1,0 +1,7 @@
+-- Which releases of the app are still in use?
+SELECT WITH DIFFERENTIAL_PRIVACY
+  OPTIONS (epsilon = 0.5)
+  platform, app_version,
+  COUNT(*) AS uploads
+FROM check_ins
+GROUP BY platform, app_version

@@ -1,0 +1,7 @@
+-- How fast does a new model reach phones?
+SELECT WITH DIFFERENTIAL_PRIVACY
+  OPTIONS (epsilon = 0.5, releases = '6h')
+  model_version, platform,
+  COUNT(*) AS uploads
+FROM check_ins
+GROUP BY model_version, platform

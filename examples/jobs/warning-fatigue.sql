@@ -1,0 +1,8 @@
+-- How many warnings does a phone see in a day? This also shows what bounds other jobs need.
+SELECT WITH DIFFERENTIAL_PRIVACY
+  OPTIONS (epsilon = 1)
+  warnings_seen,
+  COUNT(*) AS uploads
+FROM check_ins
+WHERE warnings_seen <= 20
+GROUP BY warnings_seen

@@ -1,0 +1,8 @@
+-- Where is the share of phones warned highest?
+SELECT WITH DIFFERENTIAL_PRIVACY
+  OPTIONS (epsilon = 4)
+  region,
+  COUNT(*) AS phones,
+  COUNTIF(warnings_seen > 0) AS warned
+FROM check_ins
+GROUP BY region

@@ -1,0 +1,8 @@
+-- What share of phones see a warning? Divide warned by phones.
+SELECT WITH DIFFERENTIAL_PRIVACY
+  OPTIONS (epsilon = 1)
+  model_version,
+  COUNT(*) AS phones,
+  COUNTIF(warnings_seen > 0) AS warned
+FROM check_ins
+GROUP BY model_version
