@@ -7,7 +7,7 @@ use front::api::{Client, JobReport, JobState, JobSummary, Role, move_long_lists_
 use host::Clock;
 use phone::Limits;
 use protocol::{Condition, Domain, Entry, Job, ReleaseKind, Rows, Slot, Test, Value};
-use query::Fleet;
+use query::{Fleet, ReleasePlan};
 use serde::Serialize;
 
 use crate::{
@@ -168,6 +168,8 @@ async fn create(path: &Path, target: &Target) -> Result<()> {
     }
     Limits::default().would_accept(&job, &others).context(REFUSED)?;
     show(&client.create_job(&job).await?);
+    let plan = query::plan(&job, &file.schema, &Fleet::default())?;
+    plan.releases.iter().filter_map(ReleasePlan::about_room).for_each(|warning| say!("\n{warning}"));
     say!("\nLogged. Follow it with: tally release list{} {}", target.folder.option(), job.name);
     Ok(())
 }
@@ -211,21 +213,6 @@ fn list(jobs: &[JobSummary]) {
     };
     let heading = ["ID", "NAME", "STATE", "STARTS (UTC)", "LASTS", "RELEASES", "EPSILON SPENT"];
     say!("{}", table(heading, jobs.iter().map(row)));
-}
-
-/// Only the engineer knows how many phones to expect.
-fn warn_of_little_room(mut job: Job, trust: &Trust) -> Result<()> {
-    move_long_lists_out(&mut job);
-    let job = job.check(trust)?;
-    if let Some(room) = job.schedule().iter().filter_map(|release| job.room_in(release)).min() {
-        say!(
-            "With so many cohorts, a release has room for {room} uploads, counting those with nothing to say."
-        );
-        say!(
-            "One that gets more is reported as too large. For more room, lower `max_cohorts` or use fewer cohorts.\n"
-        );
-    }
-    Ok(())
 }
 
 fn show(JobReport { summary, job }: &JobReport) {

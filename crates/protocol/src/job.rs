@@ -160,6 +160,11 @@ impl Job {
         Ok(CheckedJob { id: Hash::leaf(&entry), job: self, cohorts })
     }
 
+    /// How many numbers each cohort has: the uploads that name it, then each counter.
+    pub fn columns(&self) -> usize {
+        1 + self.counters.len()
+    }
+
     /// Returns the number of cohorts.
     pub(crate) fn check_shape(&self) -> Result<u64, JobError> {
         require(
@@ -203,11 +208,6 @@ impl CheckedJob {
     /// How many cohorts it has. They are numbered from 0.
     pub fn cohorts(&self) -> u64 {
         self.cohorts
-    }
-
-    /// How many numbers each cohort has: the uploads that name it, then each counter.
-    pub fn columns(&self) -> usize {
-        1 + self.counters.len()
     }
 
     /// The cohort with these positions in the dimensions' domains. The first dimension varies slowest.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
-use crate::{CheckedJob, ReleaseEntry, Scheduled, Slots};
+use crate::{Job, ReleaseEntry, Scheduled, Slots};
 
 /// The largest encoded [`Release`].
 pub const MAX_RELEASE_BYTES: usize = 64 << 20;
@@ -34,7 +34,7 @@ pub struct Row {
 }
 
 impl Release {
-    /// Stands in for the encoding of a release that had more uploads than [`CheckedJob::room_in`] it.
+    /// Stands in for the encoding of a release that had more uploads than [`Job::room_in`] it.
     pub const TOO_LARGE: &[u8] = b"tally release too large v1\n";
 
     /// No release with at most `rows` rows of `columns` values encodes to more than this.
@@ -52,7 +52,7 @@ impl ReleaseEntry {
 }
 
 /// Sizes are worked out as if every upload named new cohorts. How many they really name is private (P7).
-impl CheckedJob {
+impl Job {
     /// The most uploads whose counts fit in [`MAX_COUNTS_BYTES`], or `None` if any number of them do.
     pub fn room_in_counts(&self) -> Option<u64> {
         self.room(MAX_COUNTS_BYTES / ((1 + self.columns()) * size_of::<u64>()), 1)
@@ -68,6 +68,7 @@ impl CheckedJob {
     /// The most uploads that cannot fill more than `rows`, if a cohort gets a row once `gate` of them name it.
     fn room(&self, rows: usize, gate: u64) -> Option<u64> {
         let rows = rows as u64;
-        (self.cohorts() > rows).then(|| rows.saturating_mul(gate) / u64::from(self.max_cohorts))
+        let cohorts = self.dimensions.iter().map(|d| d.domain.size()).fold(1, u64::saturating_mul);
+        (cohorts > rows).then(|| rows.saturating_mul(gate) / u64::from(self.max_cohorts.max(1)))
     }
 }

@@ -108,7 +108,12 @@ impl Forecast {
             any * (1.0 - (again * any).powf(cap.into())) / (1.0 - again * any)
         };
         let (passing, touched) = (total(&by_row, |each| each), total(&by_row, |each| up_to(1, each)));
-        let named = ratio(up_to(job.max_cohorts, passing), touched).min(1.0);
+        // The cohorts that a phone touches are about geometric in number too. It names only so many of them.
+        let named = if total(&by_row, |_| 1.0) <= job.max_cohorts.into() {
+            1.0
+        } else {
+            1.0 - (1.0 - ratio(up_to(1, passing), touched)).powf(job.max_cohorts.into())
+        };
         let cap = job.counters.iter().map(|counter| counter.cap).max().unwrap_or(u32::MAX);
         let cohorts = by_phone.iter().flat_map(|phone| {
             by_row.iter().map(move |row| Cohorts {

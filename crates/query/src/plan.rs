@@ -4,7 +4,7 @@ use std::f64::consts::SQRT_2;
 
 use phone::Limits;
 use privacy::Budget;
-use protocol::{GRACE_SECONDS, Job, ReleaseKind, Rows, Slot, Slots};
+use protocol::{GRACE_SECONDS, Job, ReleaseKind, Rows, Scheduled, Slot, Slots};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -49,6 +49,8 @@ pub struct ReleasePlan {
     pub threshold: u64,
     /// A cohort with this many uploads appears 19 times in 20.
     pub smallest_likely_cohort: u64,
+    /// The most uploads, empty ones too, that one release can cover. Only jobs with very many cohorts have a limit.
+    pub room: Option<u64>,
     /// A forecast: how many cohorts appear.
     pub cohorts_released: f64,
     /// A forecast: the share of the job's rows that lie in cohorts that appear.
@@ -90,7 +92,11 @@ pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetErro
         cohorts: job.dimensions.iter().map(|dimension| dimension.domain.size() as f64).product(),
         fleet: *fleet,
         share_within_bounds: forecast.within_bounds,
-        releases: job.releases.iter().filter_map(|kind| release(job, kind, &forecast.cohorts)).collect(),
+        releases: job
+            .releases
+            .iter()
+            .filter_map(|kind| release(job, kind, fleet, &forecast.cohorts))
+            .collect(),
         phone: PhoneCost {
             life: job.budget,
             daily: job.budget.map(|life| Budget::from_rho(life.rho() / days, life.delta / days)),
@@ -100,12 +106,17 @@ pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetErro
     })
 }
 
-fn release(job: &Job, kind: &ReleaseKind, cohorts: &[Cohorts]) -> Option<ReleasePlan> {
+fn release(job: &Job, kind: &ReleaseKind, fleet: &Fleet, cohorts: &[Cohorts]) -> Option<ReleasePlan> {
     let (_, calibration) = kind.calibrations.last_key_value()?;
     let (variance, threshold) = (*calibration.variances.first()? as f64, calibration.threshold as f64);
+    let (days, (_, tightest)) = (f64::from(kind.length) / 24.0, kind.calibrations.first_key_value()?);
+    let slots = Slots::starting(job.slots.start, kind.length);
+    let room = job.room_in(&Scheduled { slots, share: kind.share, calibration: tightest });
+    let cohorts =
+        if room.is_some_and(|room| fleet.phones as f64 * days > room as f64) { &[] } else { cohorts };
     // A cohort's true size varies by chance too, with a variance equal to its mean.
     let appears = |cohort: &Cohorts| {
-        let uploads = cohort.uploads * f64::from(kind.length) / 24.0;
+        let uploads = cohort.uploads * days;
         libm::erfc((threshold - 0.5 - uploads) / (variance + uploads).sqrt() / SQRT_2) / 2.0
     };
     let sum = |of: &dyn Fn(&Cohorts) -> f64| cohorts.iter().map(|cohort| cohort.count * of(cohort)).sum();
@@ -120,6 +131,7 @@ fn release(job: &Job, kind: &ReleaseKind, cohorts: &[Cohorts]) -> Option<Release
         noise: noise.collect(),
         threshold: calibration.threshold,
         smallest_likely_cohort: (threshold + ONE_WAY * variance.sqrt()).ceil() as u64,
+        room,
         // An empty cohort never passes the gate, however many of them there are.
         cohorts_released: sum(&|cohort| appears(cohort) * cohort.uploads.min(1.0)),
         share_released: ratio(sum(&|cohort| cohort.rows * appears(cohort)), sum(&|cohort| cohort.rows)),

@@ -46,7 +46,8 @@ impl Plan {
             ),
             format!("An upload's release is due within {} hours.", release.due_within_hours),
         ];
-        if release.share_released < POOR {
+        sentences.extend(release.about_room());
+        if release.share_released < POOR && release.room.is_none() {
             sentences.push("To see more, release less often, group by less, or raise epsilon.".into());
         }
         let title = match release.hours {
@@ -102,6 +103,18 @@ impl Plan {
 
     fn noun(&self) -> &'static str {
         if self.rows == Rows::Warnings { "warnings" } else { "check-ins" }
+    }
+}
+
+impl ReleasePlan {
+    /// A warning, if there is a limit to its [`room`](Self::room).
+    pub fn about_room(&self) -> Option<String> {
+        Some(format!(
+            "With so many cohorts, a release of {} hours has room for {} uploads, empty ones too, and is given up \
+             if it gets more. For more room, group by less or lower max_groups_contributed.",
+            self.hours,
+            grouped(self.room? as f64)
+        ))
     }
 }
 

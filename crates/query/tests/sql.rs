@@ -1,0 +1,326 @@
+//! What SQL compiles to, what is refused, and what plans say.
+
+use std::{fs, path::Path};
+
+use phone::Limits;
+use privacy::{Budget, Fraction};
+use protocol::{Condition, Domain, Job, Layout, Rows, Slot, Slots, Test, Value};
+use query::{Fleet, Plan, Schema, SqlError, compile, plan};
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+
+const EXAMPLE: &str = include_str!("../../../examples/jobs/warnings-by-region.sql");
+const MIDNIGHT: Slot = Slot(21915 * 24);
+/// 07:00 on the day before.
+const EARLIEST: Slot = Slot(MIDNIGHT.0 - 17);
+
+fn schema() -> Schema {
+    Schema::EXAMPLE.parse().unwrap()
+}
+
+fn job(sql: &str) -> Result<Job, SqlError> {
+    compile("a", sql, &schema(), EARLIEST)
+}
+
+fn select(options: &str, rest: &str) -> String {
+    format!("select with differential_privacy options (epsilon = 1, {options}) {rest};")
+}
+
+fn planned(sql: &str, fleet: Fleet) -> Plan {
+    plan(&job(sql).unwrap(), &schema(), &fleet).unwrap()
+}
+
+fn examples() -> Vec<(String, String)> {
+    let folder = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/jobs")).unwrap();
+    let read = |path: &Path| (path.display().to_string(), fs::read_to_string(path).unwrap());
+    folder.map(|entry| read(&entry.unwrap().path())).collect()
+}
+
+#[test]
+fn the_example_means_what_it_says() {
+    let job = job(EXAMPLE).unwrap();
+    let named = |column: &str, test: fn(Vec<Value>) -> Test, name: &str| {
+        vec![Condition { column: column.into(), test: test(vec![Value::Name(name.into())]) }]
+    };
+    assert_eq!((job.rows, job.k, job.max_cohorts), (Rows::Warnings, 100, 1));
+    assert_eq!(job.budget, Some(Budget { epsilon: 4.0, delta: 1e-9 }));
+    assert_eq!(job.slots, Slots::starting(MIDNIGHT, 28 * 24));
+    assert_eq!(job.filter, named("link_category", Test::NotIn, "internal"));
+    let dimensions: Vec<_> = job.dimensions.iter().map(|it| (it.column.as_str(), it.domain.size())).collect();
+    assert_eq!(dimensions, [("model_version", 16), ("region", 250)]);
+    let counters: Vec<_> =
+        job.counters.iter().map(|it| (it.name.as_str(), it.cap, it.filter.clone())).collect();
+    assert_eq!(counters, [("warnings", 3, vec![]), ("reported", 3, named("action", Test::In, "reported"))]);
+    let (half, kinds) = (Fraction::new(1, 2).unwrap(), job.releases.iter().map(|it| (it.length, it.share)));
+    assert_eq!(kinds.collect::<Vec<_>>(), [(6, half), (24, half)]);
+}
+
+#[test]
+fn the_twenty_examples_fit_one_phone_together_and_each_shows_most_of_its_rows() {
+    let jobs: Vec<_> =
+        examples().iter().map(|(name, sql)| compile(name, sql, &schema(), MIDNIGHT).unwrap()).collect();
+    assert_eq!(jobs.len(), 20);
+    let mut cap = 0.0;
+    for job in &jobs {
+        Limits::default().would_accept(job, &jobs).unwrap();
+        let plan = plan(job, &schema(), &Fleet::default()).unwrap();
+        assert!(plan.releases.iter().all(|it| it.share_released > 0.6), "{}\n{plan}", job.name);
+        cap += plan.phone.share_of_daily_cap;
+    }
+    assert!(cap < 0.5, "they leave half of the cap for other jobs: {cap}");
+    let vectors: serde_json::Value =
+        serde_json::from_str(include_str!("../../../docs/protocol-vectors.json")).unwrap();
+    let trust = serde_json::from_value(vectors["trust"]["value"].clone()).unwrap();
+    assert!(Layout::new(jobs.into_iter().map(|job| job.check(&trust).unwrap().into()).collect()).is_some());
+}
+
+#[test]
+fn no_release_straddles_a_midnight_unless_asked_to() {
+    let start = |options| job(&select(options, "region from warnings group by 1")).unwrap().slots.start;
+    let starts = [
+        ("releases = '1h'", EARLIEST),
+        ("releases = '1h, 6h'", EARLIEST.plus(5)),
+        ("releases = '1h, 1d'", MIDNIGHT),
+        ("releases = '1w'", MIDNIGHT),
+        ("start = 'next hour'", EARLIEST),
+        ("start = '2030-01-02'", MIDNIGHT.plus(24)),
+        ("start = '2030-01-01T09:00:00+02:00'", MIDNIGHT.plus(7)),
+    ];
+    assert_eq!(starts.map(|(options, _)| start(options)), starts.map(|(_, slot)| slot));
+}
+
+#[test]
+fn counting_check_ins_costs_no_counter_unless_another_count_would_change_its_meaning() {
+    let counters =
+        |counts: &str| job(&select("", &format!("{counts} from check_ins"))).map(|job| job.counters);
+    assert_eq!(counters("count(*) as uploads"), Ok(vec![]));
+    let rate = counters("count(*) as phones, countif(warnings_seen > 0) as warned").unwrap();
+    assert_eq!((rate[0].cap, rate[1].cap, &rate[1].filter[0].test), (1, 1, &Test::Between(1, i64::MAX)));
+    assert!(counters("count(*) as uploads, countif(warnings_seen > 0) as warned").is_err());
+}
+
+#[test]
+fn a_filter_narrows_the_cohorts() {
+    let rest =
+        "score, sender from warnings where score > 7 and sender not in ('group', 'contact') group by all";
+    let domains: Vec<_> =
+        job(&select("", rest)).unwrap().dimensions.into_iter().map(|it| it.domain).collect();
+    assert_eq!(
+        domains,
+        [Domain::Range { first: 8, count: 2 }, Domain::Names(vec!["stranger".into(), "business".into()])]
+    );
+}
+
+/// A random test of `model_version`, and its answer for each of 0 to 17.
+fn random_test(dice: &mut ChaCha8Rng, depth: u32) -> (String, Vec<bool>) {
+    let (a, b): (i64, i64) = (dice.random_range(1..=16), dice.random_range(1..=16));
+    let each = |test: &dyn Fn(i64) -> bool| (0..18).map(test).collect();
+    if depth > 0 {
+        let ((left, x), (right, y)) = (random_test(dice, depth - 1), random_test(dice, depth - 1));
+        return match dice.random_range(0..3) {
+            0 => (format!("({left} and {right})"), each(&|n| x[n as usize] && y[n as usize])),
+            1 => (format!("({left} or {right})"), each(&|n| x[n as usize] || y[n as usize])),
+            _ => (format!("not ({left} or {right})"), each(&|n| !(x[n as usize] || y[n as usize]))),
+        };
+    }
+    let tests = [
+        (format!("# = {a}"), each(&|n| n == a)),
+        (format!("# != {a}"), each(&|n| n != a)),
+        (format!("# < {a}"), each(&|n| n < a)),
+        (format!("# <= {a}"), each(&|n| n <= a)),
+        (format!("# > {a}"), each(&|n| n > a)),
+        (format!("# >= {a}"), each(&|n| n >= a)),
+        (format!("{a} < #"), each(&|n| a < n)),
+        (format!("{a} <= #"), each(&|n| a <= n)),
+        (format!("{a} > #"), each(&|n| a > n)),
+        (format!("{a} >= #"), each(&|n| a >= n)),
+        (format!("# in ({a}, {b})"), each(&|n| n == a || n == b)),
+        (format!("# not between {a} and {b}"), each(&|n| n < a || n > b)),
+    ];
+    tests.choose(dice).unwrap().clone()
+}
+
+#[test]
+fn phones_evaluate_any_test_of_one_column_as_sql_would() {
+    let (mut dice, schema) = (ChaCha8Rng::seed_from_u64(1), schema());
+    for round in 0..2000 {
+        let (test, expected) = random_test(&mut dice, round % 4);
+        let sql = select(
+            "",
+            &format!("region from warnings where {} group by region", test.replace('#', "model_version")),
+        );
+        match compile("a", &sql, &schema, EARLIEST) {
+            Ok(Job { filter, .. }) => {
+                let passes = |value: Option<&Value>| filter.iter().all(|condition| condition.holds(value));
+                assert_eq!(
+                    (0..18).map(|n| passes(Some(&Value::Integer(n)))).collect::<Vec<_>>(),
+                    expected,
+                    "{test}"
+                );
+                assert!(!passes(None), "{test}");
+            }
+            Err(error) => assert!(!expected[1..=16].contains(&true), "{test}: {error}"),
+        }
+    }
+}
+
+#[test]
+fn mistakes_are_refused_by_name_with_a_place_and_a_hint() {
+    let (filter, count) =
+        ("link_category <> 'internal'", "COUNT(*, contribution_bounds_per_group => (0, 3))");
+    let end = "GROUP BY model_version, region";
+    // What is replaced; by what, with § where the error must point; and some words of the error.
+    let mistakes = [
+        ("WITH DIFFERENTIAL_PRIVACY", "§region", "a job begins SELECT WITH"),
+        ("epsilon = 4", "§epsilom = 4", "did you mean epsilon?"),
+        ("OPTIONS (epsilon = 4,", "§OPTIONS (", "no epsilon"),
+        ("epsilon = 4", "epsilon = §0", "above 0"),
+        ("epsilon = 4", "epsilon = 4, §EPSILON = 1", "given twice"),
+        ("days = 28", "§privacy_unit_column = phone", "always one phone"),
+        ("days = 28", "days = §1.5", "whole number from 1 to 399"),
+        ("days = 28", "start = §'2030-01-01T09:30:00Z'", "a whole hour"),
+        ("days = 28", "start = §'2030-01-01T09:00:00'", "a whole hour"),
+        ("'6h, 1d'", "§'monthly'", "whole hours, days or weeks"),
+        ("'6h, 1d'", "§'6h 1/2, 1d'", "each its share"),
+        ("'6h, 1d'", "§'5w'", "longer than the job"),
+        ("  model_version, region,", "§*,", "SELECT * is not supported"),
+        ("  model_version, region,", "model_version, §regoin,", "did you mean region?"),
+        ("  model_version, region,", "model_version, region AS §r,", "renaming"),
+        ("  model_version, region,", "model_version, region, §sender,", "add GROUP BY sender"),
+        (count, "§SUM(score)", "SUM is not supported"),
+        (count, "§COUNT(DISTINCT region)", "COUNT(DISTINCT ...) is not"),
+        (count, "§COUNT(region)", "write COUNT(*)"),
+        (count, "§COUNT(*)", "add contribution_bounds_per_group"),
+        (count, "§COUNT(*) OVER ()", "OVER is not"),
+        (count, "§COUNT(*, contribution_bounds_per_group => (0, 3) LIMIT 1)", "is not supported"),
+        (count, "COUNT(*, §contribution_bounds_per_group => (1, 3))", "(0, N)"),
+        (count, "§COUNT(*) / 2", "the operator / is not"),
+        ("AS reported", "AS §uploads", "already has a column"),
+        ("AS reported", "AS §region", "selected twice"),
+        ("AS reported", "§reported", "named with AS"),
+        ("FROM warnings", "FROM §warning", "did you mean warnings?"),
+        ("FROM warnings", "FROM §(SELECT 1)", "a subquery is not"),
+        ("FROM warnings", "FROM warnings §LEFT JOIN check_ins", "JOIN is not"),
+        (filter, "§warnings_seen > 1", "only the table check_ins"),
+        (filter, "link_category <> §'Internal'", "did you mean internal?"),
+        (filter, "link_category < §'other'", "no order"),
+        (filter, "score = §'high'", "a whole number"),
+        (filter, "score = §3", "from 5 to 9"),
+        (filter, "§score > 7 AND score < 6", "no row could pass"),
+        (filter, "score = 9 OR §sender = 'group'", "OR across columns"),
+        (filter, "§region LIKE 'A%'", "LIKE is not"),
+        (filter, "§region IS NULL", "NULL is not"),
+        (filter, "§LOWER(region) = 'pt'", "LOWER is not"),
+        (filter, "§region IN (SELECT 1)", "subquery is not"),
+        (filter, "score = §)", "expected an expression"),
+        (filter, "region = '§PT", "missing quote"),
+        (end, "GROUP BY model_version, region, §score", "not selected"),
+        (end, "GROUP BY 1, 2 §HAVING warnings > 5", "the option threshold"),
+        (end, "GROUP BY 1, 2 §ORDER BY 1", "ORDER BY is not"),
+        (end, "GROUP BY 1, 2 §LIMIT 5", "LIMIT is not"),
+        (end, "GROUP BY 1, 2; §SELECT 1", "a second statement"),
+        (end, "GROUP§", "found nothing"),
+    ];
+    for (right, wrong, words) in mistakes {
+        let marked = EXAMPLE.replacen(right, wrong, 1);
+        let error = job(&marked.replace('§', "")).expect_err(wrong);
+        let before = marked.split_once('§').expect(right).0;
+        let place = (before.split('\n').count(), 1 + before.rsplit('\n').next().unwrap().len());
+        assert_eq!((error.line as usize, error.column as usize), place, "{wrong}: {error}");
+        assert!(error.to_string().contains(words) && !error.hint.is_empty(), "{wrong}: {error}");
+    }
+}
+
+#[test]
+fn an_error_underlines_its_place() {
+    let sql = select("", "\n\tregoin from warnings");
+    let expected = "the table has no column regoin\n  --> a.sql:2:2\n   | \tregoin from warnings;\n   | \t^^^^^^\n\
+                    hint: did you mean region?";
+    assert_eq!(job(&sql).unwrap_err().render("a.sql", &sql), expected);
+}
+
+/// A front compiles and plans what it is sent, on a thread with a stack as small as this test's.
+#[test]
+fn no_text_causes_a_panic() {
+    let (mut dice, schema, examples) = (ChaCha8Rng::seed_from_u64(1), schema(), examples());
+    let attempt = |sql: &str| match compile("a", sql, &schema, EARLIEST) {
+        Ok(job) => plan(&job, &schema, &Fleet::default()).unwrap().to_string(),
+        Err(error) => error.render("a", sql),
+    };
+    for length in [10, 190, 280, 560, 5000] {
+        for (open, close) in
+            [("(", ")"), ("not ", ""), ("1 + ", ""), ("score = 5 or ", ""), ("f(", ")"), ("- ", "")]
+        {
+            let test = format!("{}score{} = 5", open.repeat(length), close.repeat(length));
+            attempt(&EXAMPLE.replace("link_category <> 'internal'", &test));
+        }
+    }
+    let odd = [
+        "-9223372036854775808",
+        "9223372036854775807",
+        "1e-300",
+        "1e999",
+        "0",
+        "''",
+        "é",
+        "(",
+        ")",
+        "NOT",
+        "`",
+    ];
+    let words: Vec<_> = examples.iter().flat_map(|(_, sql)| sql.split_whitespace()).collect();
+    for _ in 0..5000 {
+        let mut sql: Vec<_> = examples.choose(&mut dice).unwrap().1.split(' ').collect();
+        let (at, from) = (dice.random_range(0..sql.len()), if dice.random() { &odd[..] } else { &words[..] });
+        sql[at] = from.choose(&mut dice).unwrap();
+        attempt(&sql.join(" "));
+    }
+}
+
+#[test]
+fn schemas_are_checked() {
+    let refusal =
+        |keys: &str| format!("column = [{{ of = 'phone', {keys} }}]").parse::<Schema>().unwrap_err();
+    let mistakes = [
+        ("name = 'Region', values = ['a']", "small letters"),
+        ("name = 'uploads', values = ['a']", "built in"),
+        ("name = 'a', values = ['a', 'a']", "may not repeat"),
+        ("name = 'a', from = 1", "both `from` and `to`"),
+        ("name = 'a', from = -1, to = 9223372036854775807", "too wide"),
+        ("name = 'a', values = ['a'], expect = [1, 2]", "one for each value"),
+        ("name = 'a', values = ['a'], expect = [nan]", "`expect`"),
+        ("name = 'a', vaules = ['a']", "unknown field `vaules`"),
+    ];
+    for (keys, words) in mistakes {
+        assert!(refusal(keys).to_string().contains(words), "{keys}: {}", refusal(keys));
+    }
+}
+
+#[test]
+fn a_plan_follows_its_guesses_and_says_when_phones_would_refuse() {
+    let usual = planned(EXAMPLE, Fleet::default());
+    let daily = |fleet| planned(EXAMPLE, fleet).releases[1].share_released;
+    assert!(usual.releases[0].share_released >= 0.65 && usual.releases[1].share_released >= 0.9, "{usual}");
+    assert!(daily(Fleet { phones: 4_000_000, ..Fleet::default() }) < 0.7);
+    assert!(daily(Fleet { skew: 0.0, ..Fleet::default() }) != usual.releases[1].share_released);
+    assert!(planned(EXAMPLE, Fleet { phones: 1000, ..Fleet::default() }).to_string().contains("To see more"));
+    assert_eq!(usual.phone.refusal, None);
+    assert!(planned(&EXAMPLE.replace("= 100", "= 5"), Fleet::default()).to_string().contains("would refuse"));
+    assert!(
+        plan(&job(EXAMPLE).unwrap(), &schema(), &Fleet { warned: f64::NAN, ..Fleet::default() }).is_err()
+    );
+}
+
+#[test]
+fn the_widest_column_is_planned_without_listing_it() {
+    let schema =
+        "column = [{ name = 'id', of = 'warning', from = 0, to = 9223372036854775807 }]".parse().unwrap();
+    let job = compile("a", &select("", "id from warnings where id <> 70000 group by id"), &schema, EARLIEST)
+        .unwrap();
+    let release = |phones, warned| {
+        plan(&job, &schema, &Fleet { phones, warned, ..Fleet::default() }).unwrap().releases.remove(0)
+    };
+    let fits = release(800_000, 1.0);
+    assert!((0.05..0.2).contains(&fits.share_released) && fits.cohorts_released < 200.0, "{fits:?}");
+    assert_eq!(release(fits.room.unwrap() + 1, 0.02).share_released, 0.0);
+}
