@@ -4,7 +4,7 @@ The ledger is for good: a job cannot be edited, and what it spends is not refund
 that. They were weighed on paper; none needed a measurement.
 
 **Creating a job twice.** A job's id is its hash, so a repeated request is harmless. A repeated *command* is not:
-a file with no `start` begins on the next hour, so an hour later it is a different job, and phones would pay for
+a file with no `start` begins at the next round time, so a day later it is a different job, and phones would pay for
 both. Demanding a `start` would make every example file expire. Instead `tally job create` looks for an
 overlapping job of the same name, compiles the file at that job's start, and compares ids. Equal means "logged
 already"; different is refused.

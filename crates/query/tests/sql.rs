@@ -324,3 +324,12 @@ fn the_widest_column_is_planned_without_listing_it() {
     assert!((0.05..0.2).contains(&fits.share_released) && fits.cohorts_released < 200.0, "{fits:?}");
     assert_eq!(release(fits.room.unwrap() + 1, 0.02).share_released, 0.0);
 }
+
+#[test]
+fn the_guide_shows_the_real_example_its_real_plan_and_a_real_error() {
+    let (guide, misspelt) = (include_str!("../../../docs/jobs.md"), EXAMPLE.replace("internal", "intenral"));
+    let error = job(&misspelt).unwrap_err().render("job.sql", &misspelt);
+    for text in [EXAMPLE, &planned(EXAMPLE, Fleet::default()).to_string(), &error] {
+        assert!(guide.contains(text), "docs/jobs.md lacks:\n{text}");
+    }
+}
