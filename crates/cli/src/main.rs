@@ -12,6 +12,7 @@ mod job;
 mod job_file;
 mod machine;
 mod model;
+mod monitoring;
 mod output;
 mod release;
 mod run;
@@ -37,6 +38,8 @@ enum Command {
     Up(up::Args),
     /// Show how every node is
     Status(status::Args),
+    /// Write Prometheus's configuration and alert rules for a deployment
+    Monitoring(monitoring::Args),
     /// Publish and retire aggregator builds
     #[command(subcommand)]
     Build(build::Command),
@@ -80,6 +83,7 @@ async fn main() -> ExitCode {
         Command::Init(args) => init::run(args),
         Command::Up(args) => up::run(args).await,
         Command::Status(args) => status::run(args).await,
+        Command::Monitoring(args) => monitoring::run(&args),
         Command::Build(command) => build::run(command).await,
         Command::Model(command) => model::run(command).await,
         Command::Job(command) => job::run(command).await,

@@ -21,7 +21,7 @@ use rustix::{
 use crate::{MachineFolder, Node, Role, Usage, kernel::Stat};
 
 /// How long a node has to end after SIGTERM.
-const STOP_GRACE: Duration = Duration::from_secs(5);
+const STOP_GRACE: Duration = Duration::from_secs(10);
 /// A killed process ends at once, unless it is waiting for a disk.
 const KILL_WAIT: Duration = Duration::from_secs(30);
 const LOG_TAIL_BYTES: u64 = 8192;

@@ -18,6 +18,7 @@ mod server;
 mod threads;
 mod tls;
 mod views;
+mod vitals;
 
 pub use config::{Config, Group};
 pub use server::run;

@@ -1,6 +1,9 @@
 //! The two requests of a check-in. They are nearly all of a front's work, so they are matched before any router.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::{
     Router,
@@ -10,7 +13,7 @@ use axum::{
 use bytes::Bytes;
 use http::{
     HeaderValue, Method, Request, StatusCode,
-    header::{CACHE_CONTROL, RETRY_AFTER},
+    header::{CACHE_CONTROL, CONNECTION, RETRY_AFTER},
 };
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
@@ -18,12 +21,13 @@ use protocol::{Catalog, MAX_UPLOAD_BYTES, Upload, service::Outcome};
 use tokio::{runtime::Handle, task::JoinSet};
 use transport::{Problem, RequestBody, read_body};
 
-use crate::{groups::Groups, mirror::Mirror};
+use crate::{groups::Groups, mirror::Mirror, vitals::Vitals};
 
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 const TRIES_WHILE_UNKNOWN: usize = 4;
 
 pub struct Phones {
+    pub vitals: Arc<Vitals>,
     mirror: Mirror,
     groups: Arc<Groups>,
     others: TowerToHyperService<Router>,
@@ -33,13 +37,20 @@ pub struct Phones {
 impl Phones {
     /// `others` gets every request that is not part of a check-in, on the calling runtime.
     pub fn new(mirror: Mirror, groups: Arc<Groups>, others: Router) -> Self {
-        Self { mirror, groups, others: TowerToHyperService::new(others), others_run_on: Handle::current() }
+        Self {
+            vitals: Arc::new(Vitals::new(mirror.clone())),
+            mirror,
+            groups,
+            others: TowerToHyperService::new(others),
+            others_run_on: Handle::current(),
+        }
     }
 
     pub async fn answer(&self, request: Request<RequestBody>) -> Response {
+        let Some(_in_hand) = self.vitals.admit() else { return refuse(stopping()) };
         let (method, path) = (request.method(), request.uri().path());
         let answer = if method == Method::POST && path == "/v1/upload" {
-            self.upload(request.into_body()).await
+            Ok(self.answer_upload(request.into_body()).await)
         } else if let (&Method::GET, Some(since)) = (method, path.strip_prefix("/v1/view/")) {
             self.view(since)
         } else {
@@ -54,7 +65,7 @@ impl Phones {
         task.spawn_on(self.others.call(request), &self.others_run_on);
         match task.join_next().await {
             Some(Ok(response)) => response.into_response(),
-            _ => refuse(Problem::unavailable("stopping", "this front is stopping; try another")),
+            _ => refuse(stopping()),
         }
     }
 
@@ -77,8 +88,20 @@ impl Phones {
         }
     }
 
+    async fn answer_upload(&self, body: RequestBody) -> Response {
+        let answer = self.upload(body).await;
+        self.vitals.count_upload(answer.as_ref().err());
+        let mut response = answer.unwrap_or_else(refuse);
+        // So that a relay's pool turns to another front. After a view it would cut a check-in in two.
+        if self.vitals.is_draining() {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        response
+    }
+
     async fn upload(&self, body: RequestBody) -> Result<Response, Problem> {
         let upload = read_body(body, MAX_UPLOAD_BYTES, UPLOAD_TIMEOUT).await?;
+        let arrived = Instant::now();
         let header = Upload::parse(&upload).map_err(|why| Problem::bad_request("malformed", why))?.header;
         let group = |catalog: &Catalog| {
             catalog.offer(&header.offer).and(catalog.key(&header.key)).map(|(key, _)| key.group)
@@ -93,6 +116,7 @@ impl Phones {
                 break;
             }
         }
+        self.vitals.count_wait(arrived);
         match outcome {
             Outcome::Receipt(receipt) => Ok(Response::new(Body::from(Bytes::from_owner(receipt)))),
             Outcome::Unknown => Err(Problem::unavailable(
@@ -109,6 +133,10 @@ impl Phones {
             )),
         }
     }
+}
+
+fn stopping() -> Problem {
+    Problem::unavailable("stopping", "this front is stopping; try another")
 }
 
 fn overloaded() -> Problem {

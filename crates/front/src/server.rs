@@ -8,14 +8,14 @@ use host::Clock;
 use hyper::service::service_fn;
 use ledger_client::Ledger;
 use protocol::service::STATUS_PATH;
-use transport::{Client, Limits, listen, serve, serve_public};
+use transport::{Client, Limits, health_routes, listen, serve, serve_public};
 
 use crate::{
     Config, batcher::Batcher, blobs::Blobs, dispatch::Dispatcher, engineers, groups::Groups, mirror::Mirror,
     phones::Phones, public, threads::Threads,
 };
 
-/// Serves until SIGTERM or SIGINT.
+/// Serves until SIGTERM or SIGINT, and then drains.
 pub async fn run(config: Config) -> anyhow::Result<()> {
     let tls =
         config.tls().context("the front's certificate or key is unusable; run `tally init` for new ones")?;
@@ -42,15 +42,18 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
         config.grants,
     ));
     let phones = Arc::new(Phones::new(mirror.clone(), groups, others));
+    let vitals = phones.vitals.clone();
     let service = service_fn(move |request| {
         let phones = phones.clone();
         async move { Ok::<_, Infallible>(phones.answer(request).await) }
     });
 
-    tokio::spawn(serve(status_listener, config.token.guard(status(mirror))));
+    let health = health_routes(vitals.clone(), Some(&config.token));
+    tokio::spawn(serve(status_listener, config.token.guard(status(mirror)).merge(health)));
     threads.first().spawn(serve_public(listener, tls, service, Limits::default(), threads.clone()));
     tracing::info!(listen = config.listen, "started");
     host::shutdown_signal().await;
+    vitals.drain().await;
     Ok(())
 }
 

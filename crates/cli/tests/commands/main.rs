@@ -4,6 +4,7 @@ mod auditing;
 mod bad_input;
 mod changing;
 mod demo;
+mod monitoring;
 mod operating;
 mod outsiders;
 mod releases;

@@ -13,7 +13,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::run::{Run, SMALL, folder_with, shipped, tally};
 
 /// Far more than set-up takes on two loaded cores. The test cannot begin sooner.
-const SET_UP_S: u64 = 45;
+pub const SET_UP_S: u64 = 45;
 
 struct KillOnDrop(Child);
 

@@ -6,5 +6,6 @@ mod changes;
 mod command;
 mod faults;
 mod phones;
+mod rolling;
 mod run;
 mod seeds;

@@ -1,0 +1,138 @@
+# promtool test rules deploy/alerts.test.yml
+# Each alert is seen to keep quiet at one time, and to fire at another.
+rule_files: [alerts.yml]
+tests:
+  - name: a restart is not an outage
+    interval: 1m
+    input_series:
+      - { series: 'up{job="tally",node="a"}', values: 1 0 1x7 0x20 }
+      - { series: 'up{job="other",node="b"}', values: 0x30 }
+      - { series: 'tally_ready{node="c"}', values: 0x3 1x5 0x20 }
+    alert_rule_test:
+      - { alertname: TallyNodeDown, eval_time: 2m }
+      - alertname: TallyNodeDown
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { job: tally, node: a, severity: ticket }
+            exp_annotations: { summary: a does not answer. }
+      - { alertname: TallyNodeNotReady, eval_time: 12m }
+      - alertname: TallyNodeNotReady
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { node: c, severity: ticket }
+            exp_annotations: { summary: "c runs, but is not doing its part." }
+
+  - name: a group whose replicas are all gone has no leader
+    interval: 1m
+    input_series:
+      - { series: 'up{job="tally",role="aggregator",group="1"}', values: 1x9 0x20 }
+      - { series: 'tally_replica_leader{role="aggregator",group="1"}', values: 1x9 stale }
+      - { series: 'up{job="tally",role="ledger"}', values: 1x30 }
+      - { series: 'tally_replica_leader{role="ledger"}', values: 1x30 }
+    alert_rule_test:
+      - { alertname: TallyNoLeader, eval_time: 5m }
+      - alertname: TallyNoLeader
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { role: aggregator, group: "1", severity: page }
+            exp_annotations: { summary: No aggregator replica leads group 1. }
+
+  - name: a ledger that answers may still have no leader
+    interval: 1m
+    input_series:
+      - { series: 'up{job="tally",role="ledger"}', values: 1x30 }
+      - { series: 'tally_replica_leader{role="ledger"}', values: 1 0 1x7 0x20 }
+    alert_rule_test:
+      - { alertname: TallyNoLeader, eval_time: 2m }
+      - alertname: TallyNoLeader
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { role: ledger, severity: page }
+            exp_annotations: { summary: No ledger replica leads. }
+
+  - name: a front falls behind, and later the ledger stops
+    interval: 1m
+    input_series:
+      - { series: 'tally_witnessed_time_seconds{role="ledger",node="l"}', values: 0+60x40 2400x30 }
+      - { series: 'tally_witnessed_time_seconds{role="front",node="f"}', values: 0+60x10 600x60 }
+    alert_rule_test:
+      - { alertname: TallyNodeBehind, eval_time: 20m }
+      - alertname: TallyNodeBehind
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: { role: front, node: f, severity: ticket }
+            exp_annotations: { summary: f is 15 minutes behind the ledger. }
+      - { alertname: TallyTimeStopped, eval_time: 50m }
+      - alertname: TallyTimeStopped
+        eval_time: 60m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: The ledger has had nothing witnessed for 15 minutes. }
+
+  - name: one replica that is catching up does not speak for the offer
+    interval: 1m
+    input_series:
+      - { series: 'tally_offer_whole{node="a"}', values: 0x40 }
+      - { series: 'tally_offer_whole{node="b"}', values: 1x19 0x20 }
+    alert_rule_test:
+      - { alertname: TallyOfferIncomplete, eval_time: 15m }
+      - alertname: TallyOfferIncomplete
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: Phones are not offered every group. }
+
+  - name: junk from strangers is not a refusal
+    interval: 1m
+    input_series:
+      - { series: 'tally_uploads_total{outcome="receipt"}', values: 0+1000x60 }
+      - { series: 'tally_uploads_total{outcome="unknown_offer"}', values: 0+500x60 }
+      - { series: 'tally_uploads_total{outcome="no_quorum"}', values: 0+1x20 120+100x40 }
+      - { series: 'tally_upload_seconds_count', values: 0+1000x60 }
+      - { series: 'tally_upload_seconds_bucket{le="0.25"}', values: 0+999x20 20880+900x40 }
+    alert_rule_test:
+      - { alertname: TallyUploadsRefused, eval_time: 20m }
+      - alertname: TallyUploadsRefused
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: Over 1% of uploads are told to try again. }
+      - { alertname: TallyUploadsSlow, eval_time: 20m }
+      - alertname: TallyUploadsSlow
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations: { summary: Over 1% of uploads take more than 250 ms. }
+
+  - name: releases and keys
+    interval: 1m
+    input_series:
+      - { series: 'tally_releases_overdue', values: 0 3 0x7 3x20 }
+      - { series: 'tally_releases_lost', values: 0x9 2x20 }
+      - { series: 'tally_releases_too_large', values: 0x9 4x20 }
+      - { series: 'tally_keys_made_today{group="0"}', values: 2x9 20x20 }
+    alert_rule_test:
+      - { alertname: TallyReleaseOverdue, eval_time: 2m }
+      - alertname: TallyReleaseOverdue
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations: { summary: 3 releases are overdue. }
+      - { alertname: TallyReleaseLost, eval_time: 5m }
+      - alertname: TallyReleaseLost
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: 2 releases will never be made. }
+      - { alertname: TallyReleaseTooLarge, eval_time: 5m }
+      - alertname: TallyReleaseTooLarge
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations: { summary: 4 releases had more uploads than their jobs have room for. }
+      - { alertname: TallyManyKeys, eval_time: 5m }
+      - alertname: TallyManyKeys
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { group: "0", severity: ticket }
+            exp_annotations: { summary: "Group 0 has made 20 keys today, of the 64 allowed." }

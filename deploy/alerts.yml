@@ -1,0 +1,82 @@
+# Each alert has a procedure under its own name in docs/operations.md. `tally monitoring` adds the labels
+# node, role and group.
+groups:
+  - name: tally
+    rules:
+      - alert: TallyNodeDown
+        expr: up{job=~"tally.*"} == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.node }} does not answer." }
+
+      - alert: TallyNodeNotReady
+        expr: tally_ready == 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.node }} runs, but is not doing its part." }
+
+      - alert: TallyNoLeader
+        expr: >-
+          count by (role, group) (up{job="tally", role=~"ledger|aggregator"})
+          unless sum by (role, group) (tally_replica_leader) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "No {{ $labels.role }} replica leads{{ with $labels.group }} group {{ . }}{{ end }}." }
+
+      - alert: TallyTimeStopped
+        expr: time() - max(tally_witnessed_time_seconds{role="ledger"}) > 15 * 60
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "The ledger has had nothing witnessed for 15 minutes." }
+
+      - alert: TallyNodeBehind
+        expr: tally_witnessed_time_seconds < scalar(max(tally_witnessed_time_seconds{role="ledger"})) - 15 * 60
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.node }} is 15 minutes behind the ledger." }
+
+      - alert: TallyOfferIncomplete
+        expr: max(tally_offer_whole) == 0
+        for: 10m
+        labels: { severity: page }
+        annotations: { summary: "Phones are not offered every group." }
+
+      - alert: TallyUploadsRefused
+        expr: >-
+          sum(rate(tally_uploads_total{outcome=~"no_quorum|overloaded"}[5m]))
+          / sum(rate(tally_uploads_total[5m])) > 0.01
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "Over 1% of uploads are told to try again." }
+
+      - alert: TallyUploadsSlow
+        expr: >-
+          sum(rate(tally_upload_seconds_bucket{le="0.25"}[5m]))
+          / sum(rate(tally_upload_seconds_count[5m])) < 0.99
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "Over 1% of uploads take more than 250 ms." }
+
+      - alert: TallyReleaseOverdue
+        expr: max(tally_releases_overdue) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $value }} releases are overdue." }
+
+      - alert: TallyReleaseLost
+        expr: max(tally_releases_lost) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $value }} releases will never be made." }
+
+      - alert: TallyReleaseTooLarge
+        expr: max(tally_releases_too_large) > 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $value }} releases had more uploads than their jobs have room for." }
+
+      - alert: TallyManyKeys
+        expr: max by (group) (tally_keys_made_today) >= 16
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "Group {{ $labels.group }} has made {{ $value }} keys today, of the 64 allowed." }
