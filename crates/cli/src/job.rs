@@ -300,6 +300,8 @@ fn filter(conditions: &[Condition]) -> String {
     let describe = |Condition { column, test }: &Condition| match test {
         Test::In(values) => format!(", where {column} is {}", list(values)),
         Test::NotIn(values) => format!(", where {column} is not {}", list(values)),
+        Test::Between(low, i64::MAX) => format!(", where {column} is at least {low}"),
+        Test::Between(i64::MIN, high) => format!(", where {column} is at most {high}"),
         Test::Between(low, high) => format!(", where {column} is {low} to {high}"),
     };
     conditions.iter().map(describe).collect()
