@@ -1,0 +1,59 @@
+# Breaking the system at random
+
+The figures are in [docs/reliability.md](../docs/reliability.md). This is how they were got, and what went wrong.
+
+## A pass was not enough
+An early run gave no receipt for 38 s, and passed: refusing is never wrong. So a run can now demand recovery too.
+
+| Measure | Why not, or why |
+|---|---|
+| The share acknowledged | It depends on how long the faults last, and on the machine |
+| The longest stall | It counts time for which faults had taken the quorum, and with two groups the healthy one hides the other |
+| **Each group's gaps, less the time that a fault was in force** | It blames the system only for what it could help, and one bound fits every schedule |
+
+It does not see a trickle: the collapse below passed it.
+
+## Never losing a majority
+A random schedule wipes a second disk while the first is still refilling, and the judge then excuses every lost release.
+Spacing wipes far apart would skip the most interesting moments. So a drawn fault looks at who has caught up when it fires,
+and takes only disks that can be spared. About one in twelve of them finds none. A separate family loses a majority on purpose.
+
+## What failed
+**The judge, in 6 of the first 64 seeds.** "Uploads have no receipt, and no release by serial number covers them." We first
+suspected the attackers' oversized records. In fact a stale view had shown new phones an offer from before any job existed.
+Their uploads were 117 bytes of nothing, and belonged to no total. The judge now needs no fate for an upload whose offer
+names no job; it already checks that list against the ledger. The seeds, unchanged, are tests.
+
+**The simulator, after any long outage.** At 2,500 a second, runs passed with half their check-ins unfinished. We suspected
+the front of spending its handshakes on phones that had given up, and tried it: one front on one core, 3,000 a second, no
+aggregators for 15 s. It never recovered, but the front was nearly idle, and the simulator had six cores in the kernel. All
+phones dialled from one address, which had 16,384 ports, and `connect` was searching them. The cap on phones' sockets (7/8 of
+the file limit) protects files, but lay above that.
+
+| Phones dial | Acknowledged, of 269,512 | Backlog gone after |
+|---|---|---|
+| From one address | 40,912 | never |
+| From 250, with `IP_BIND_ADDRESS_NO_PORT` | 261,420 | 20 s |
+| **From 250, with a plain `bind`** | 258,888 | 35 s |
+
+One run each, the last on another machine. We kept the plain `bind`, which needs no `unsafe`. A lower cap would also have
+worked, by sparing the front the very storm that we wanted it to meet. The cap still does some of that: phones beyond it time
+out without reaching the front.
+
+**The 38 s stall** had been blamed, without proof, on the proxies between servers sharing the phones' threads. Its logs fit:
+three live replicas each waited for the other two to answer. We ran `failing-aggregators.toml` at 3,000 a second on two cores,
+with and without the proxies' own threads. Without, the longest stall was 71 s, with the same log lines; with, 2.1 s. Its
+beginning was real, though. A leader wiped while only two replicas vote stops the group until it is running again.
+
+**A ledger rolled back whole**, in 3 of 16 seeds. It had passed a fixed schedule; other faults around it found both of its
+[known limits](refilling-the-ledger.md). Taking entries from fronts too would narrow the worse one. That is not built.
+
+## False alarms
+- Some phones reported `fork` where we expected `unwitnessed`. They were ahead of the forged history, so they could prove it.
+- A 12.6 s gap with a majority always connected looked like a bug. It is the price of dropping a silent voter, which is what
+  lets two survivors restart without the third (F8).
+- One seed, 201, took 4.6 s to recover, after a replica was killed twice just after a cold start could begin. That fits the 4 s that
+  Raft is given to elect before another cold start. We did not confirm it.
+- In the first long run an aggregator's memory climbed by 0.5 MB a second until its next restart, which looked like a leak that
+  the faults were hiding. A run with no faults showed the same climb ending after three minutes, at about the size of the log
+  that is kept in memory.
