@@ -140,14 +140,12 @@ async fn plan(path: &Path, schema: Option<&Path>, fleet: &Fleet, json: bool, tar
             (file, job, others)
         }
     };
-    let mut plan = query::plan(&job, &file.schema, fleet)?;
-    let verdict = Limits::default().would_accept(&job, &others);
-    plan.phone.refusal = verdict.err().map(|excess| excess.to_string());
+    let plan = query::plan(&job, &file.schema, fleet)?.beside(&job, &others);
     print(&plan, json, |plan| {
         show_question(&job);
         say!("\n{plan}");
     })?;
-    verdict.context(REFUSED)
+    plan.phone.refusal.map_or(Ok(()), |why| Err(anyhow!(why).context(REFUSED)))
 }
 
 async fn create(path: &Path, target: &Target) -> Result<()> {

@@ -5,6 +5,7 @@ mod bench;
 mod build;
 mod check;
 mod demo;
+mod door;
 mod fleet;
 mod group;
 mod init;
@@ -36,6 +37,8 @@ enum Command {
     Init(init::Args),
     /// Run a deployment's machines here, until Ctrl-C
     Up(up::Args),
+    /// Open the console to a browser on this machine, until Ctrl-C
+    Console(door::Args),
     /// Show how every node is
     Status(status::Args),
     /// Write Prometheus's configuration and alert rules for a deployment
@@ -82,6 +85,7 @@ async fn main() -> ExitCode {
         Command::Demo(args) => demo::run(args).await,
         Command::Init(args) => init::run(args),
         Command::Up(args) => up::run(args).await,
+        Command::Console(args) => door::run(args).await,
         Command::Status(args) => status::run(args).await,
         Command::Monitoring(args) => monitoring::run(&args),
         Command::Build(command) => build::run(command).await,

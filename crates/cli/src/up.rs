@@ -110,6 +110,7 @@ async fn become_ready(cluster: &Cluster, folder: &Folder) -> Result<()> {
     say!("  tally model publish{dir} --version 1 models/1");
     say!("  tally job create{dir} examples/jobs/warnings-by-region.sql");
     say!("  tally status{dir}");
+    say!("  tally console{dir}");
     Ok(())
 }
 

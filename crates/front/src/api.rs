@@ -13,11 +13,17 @@
 //! | `GET /api/jobs/{id}/releases/{start}/{end}` | reader | [`ReleaseReport`] |
 //! | `GET /api/jobs/{id}/releases/{start}/{end}/raw` | reader | the bytes that the ledger's entry names |
 //! | `GET /api/time` | reader | [`Time`] |
+//! | `GET /api/schema` | reader | [`Schema`](query::Schema) |
+//! | `POST /api/sql/plan`, a [`Query`] | reader | [`Prospect`] |
+//! | `POST /api/sql/jobs`, a [`Query`] | engineer | [`JobReport`] |
+//! | `GET /api/health` | reader | [`ClusterHealth`] |
+//! | `GET /api/transparency` | no token | [`PublicRecord`] |
 //!
 //! Every request is safe to repeat. A refusal is an RFC 9457 problem. A release that is not out has its
 //! [`ReleaseStanding::code`] as the problem's code: 409 if it may yet come, 410 if it never will.
 
 mod client;
+mod console;
 mod lists;
 mod tokens;
 
@@ -27,6 +33,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::engineers::report::{hours_missed, label};
 pub use client::{Client, Error, tls_client};
+pub use console::*;
 pub use lists::move_long_lists_out;
 pub use spending::Spending;
 pub use tokens::{Role, TokenGrant};

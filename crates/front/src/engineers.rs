@@ -1,10 +1,13 @@
 //! The server of the engineers' [`api`](crate::api). It answers from the mirror, and writes to the ledger.
 
 mod auth;
+mod health;
 mod jobs;
 mod publish;
 mod releases;
 pub(crate) mod report;
+mod sql;
+mod transparency;
 
 use std::{
     collections::HashSet,
@@ -21,6 +24,7 @@ use axum::{
 };
 use ledger_client::{Ledger, LedgerError};
 use protocol::{Catalog, Hash, LoggedJob};
+use query::Schema;
 use serde::de::DeserializeOwned;
 use transport::{Problem, read_body};
 
@@ -44,6 +48,8 @@ struct Shared {
     groups: Arc<Groups>,
     /// Releases known to be in the blob store. At most one for each entry.
     released: Arc<Mutex<HashSet<Hash>>>,
+    schema: Arc<Schema>,
+    last_record: Arc<Mutex<Option<transparency::Kept>>>,
 }
 
 /// Every route under `/api/`.
@@ -52,6 +58,7 @@ pub fn router(
     ledger: Ledger,
     blobs: Blobs,
     groups: Arc<Groups>,
+    schema: Schema,
     tokens: Vec<TokenGrant>,
 ) -> Router {
     let tokens: Arc<[TokenGrant]> = tokens.into();
@@ -62,9 +69,13 @@ pub fn router(
         .route("/api/models", post(publish::model));
     let creating = Router::new()
         .route("/api/jobs", post(jobs::create))
+        .route("/api/sql/jobs", post(sql::create))
         .route("/api/jobs/{id}/retire", post(jobs::retire));
     let reading = Router::new()
         .route("/api/time", get(time))
+        .route("/api/schema", get(sql::schema))
+        .route("/api/sql/plan", post(sql::plan))
+        .route("/api/health", get(health::cluster))
         .route("/api/jobs", get(jobs::list))
         .route("/api/jobs/{id}", get(jobs::show))
         .route("/api/jobs/{id}/releases", get(releases::list))
@@ -74,7 +85,16 @@ pub fn router(
         .route_layer(only(Role::Publisher))
         .merge(creating.route_layer(only(Role::Engineer)))
         .merge(reading.route_layer(only(Role::Reader)))
-        .with_state(Shared { mirror, ledger, blobs, groups, released: Arc::default() })
+        .route("/api/transparency", get(transparency::record))
+        .with_state(Shared {
+            mirror,
+            ledger,
+            blobs,
+            groups,
+            released: Arc::default(),
+            schema: schema.into(),
+            last_record: Arc::default(),
+        })
 }
 
 async fn time(State(shared): State<Shared>) -> Result<Json<Time>, Problem> {
@@ -85,10 +105,7 @@ async fn time(State(shared): State<Shared>) -> Result<Json<Time>, Problem> {
 
 impl Shared {
     fn read<T>(&self, look: impl FnOnce(&Catalog) -> Result<T, Problem>) -> Result<T, Problem> {
-        self.mirror.read(look).unwrap_or_else(|| {
-            let detail = "this front has no witnessed checkpoint yet; `tally status` shows what is missing";
-            Err(Problem::unavailable("starting", detail))
-        })
+        self.mirror.read(look).ok_or_else(starting)?
     }
 
     /// Looks at the job that a path names.
@@ -109,6 +126,11 @@ async fn read_document<T: DeserializeOwned>(body: Body) -> Result<T, Problem> {
     serde_json::from_slice(&read_body(body, MAX_DOCUMENT_BYTES, BODY_TIMEOUT).await?).map_err(|error| {
         Problem::bad_request("bad_json", format!("the body is not the JSON expected: {error}"))
     })
+}
+
+fn starting() -> Problem {
+    let detail = "this front has no witnessed checkpoint yet; `tally status` shows what is missing";
+    Problem::unavailable("starting", detail)
 }
 
 fn ledger_down(error: LedgerError) -> Problem {

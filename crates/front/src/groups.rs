@@ -68,6 +68,10 @@ impl Groups {
         self.routes.read().expect("no writer panics").get(&group).cloned()
     }
 
+    pub fn all(&self) -> BTreeMap<GroupId, Arc<Route>> {
+        self.routes.read().expect("no writer panics").clone()
+    }
+
     /// Takes in changes that the ledger has committed.
     pub fn learn(&self, changes: Directory) {
         self.directory().merge(changes);

@@ -8,6 +8,7 @@ mod batcher;
 mod blobs;
 mod bookmarks;
 mod config;
+mod console;
 mod dispatch;
 mod engineers;
 mod groups;

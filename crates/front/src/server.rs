@@ -11,14 +11,15 @@ use protocol::service::STATUS_PATH;
 use transport::{Client, Limits, health_routes, listen, serve, serve_public};
 
 use crate::{
-    Config, batcher::Batcher, blobs::Blobs, dispatch::Dispatcher, engineers, groups::Groups, mirror::Mirror,
-    phones::Phones, public, threads::Threads,
+    Config, batcher::Batcher, blobs::Blobs, console, dispatch::Dispatcher, engineers, groups::Groups,
+    mirror::Mirror, phones::Phones, public, threads::Threads,
 };
 
 /// Serves until SIGTERM or SIGINT, and then drains.
 pub async fn run(config: Config) -> anyhow::Result<()> {
     let tls =
         config.tls().context("the front's certificate or key is unusable; run `tally init` for new ones")?;
+    let schema = config.schema.parse().context("the schema in the front's configuration is unusable")?;
     let (threads, address) = (Arc::new(Threads::start()?), config.listen.clone());
     let listener = threads.first().spawn(async move { listen(&address).await }).await??;
     let status_listener = listen(&config.listen_status).await?;
@@ -34,13 +35,9 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     };
     let groups = Groups::follow(config.groups, client, batcher, ledger.clone(), mirror.clone());
     let blobs = Blobs::start(ledger.clone(), &mirror);
-    let others = public::router(mirror.clone(), blobs.clone()).merge(engineers::router(
-        mirror.clone(),
-        ledger,
-        blobs,
-        groups.clone(),
-        config.grants,
-    ));
+    let others = public::router(mirror.clone(), blobs.clone())
+        .merge(console::router())
+        .merge(engineers::router(mirror.clone(), ledger, blobs, groups.clone(), schema, config.grants));
     let phones = Arc::new(Phones::new(mirror.clone(), groups, others));
     let vitals = phones.vitals.clone();
     let service = service_fn(move |request| {

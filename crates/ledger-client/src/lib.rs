@@ -75,6 +75,11 @@ impl Ledger {
         Self(Replicas::new(Client::plain().with_token(token), addresses))
     }
 
+    /// Where it is.
+    pub fn replicas(&self) -> &Replicas {
+        &self.0
+    }
+
     /// Waits a little for news after `position`, and checks what comes. There may be nothing new in it.
     pub async fn follow(
         &self,

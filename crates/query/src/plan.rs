@@ -106,6 +106,15 @@ pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetErro
     })
 }
 
+impl Plan {
+    /// The plan of `job` for phones that already answer `others`, and so may have no room for it.
+    pub fn beside(mut self, job: &Job, others: &[Job]) -> Self {
+        self.phone.refusal =
+            Limits::default().would_accept(job, others).err().map(|excess| excess.to_string());
+        self
+    }
+}
+
 fn release(job: &Job, kind: &ReleaseKind, fleet: &Fleet, cohorts: &[Cohorts]) -> Option<ReleasePlan> {
     let (_, calibration) = kind.calibrations.last_key_value()?;
     let (variance, threshold) = (*calibration.variances.first()? as f64, calibration.threshold as f64);

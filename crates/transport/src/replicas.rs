@@ -27,6 +27,11 @@ impl Replicas {
         Self { client, addresses: addresses.into(), preferred: Arc::default() }
     }
 
+    /// What it calls them with.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
     /// The addresses, as given.
     pub fn addresses(&self) -> &[String] {
         &self.addresses

@@ -22,7 +22,7 @@ use self::{
     screen::{aside, done, grouped, heading},
     stage::{Stage, patiently},
 };
-use crate::output::say;
+use crate::{door::Door, output::say};
 
 /// Phones that check in once the leader is dead, and phones that are shown the tampered build.
 const ENCORE_PHONES: u32 = 200;
@@ -69,7 +69,10 @@ async fn story(args: &Args, folder: &TempDir) -> Result<()> {
     kill_the_leader(&stage, &crowd, &numbers).await?;
     offer_a_tampered_build(&stage, &crowd).await?;
     if !args.exit {
+        let door = Door::open(stage.deployment(), 0).await?;
+        say!("\n{} This link signs you in:\n\n   {}", style("See it in the console.").bold(), door.link);
         suggest_commands(&stage)?;
+        door.show_in_browser();
         std::future::pending::<()>().await;
     }
     Ok(())

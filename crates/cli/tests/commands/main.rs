@@ -3,6 +3,7 @@
 mod auditing;
 mod bad_input;
 mod changing;
+mod console;
 mod demo;
 mod monitoring;
 mod operating;

@@ -19,7 +19,11 @@ use crate::{
 };
 
 pub(super) async fn create(State(shared): State<Shared>, body: Body) -> Result<Json<JobReport>, Problem> {
-    let mut job: Job = read_document(body).await?;
+    log(&shared, read_document(body).await?).await
+}
+
+/// Checks `job`, and logs it unless it is logged already.
+pub(super) async fn log(shared: &Shared, mut job: Job) -> Result<Json<JobReport>, Problem> {
     let trust = shared.read(|catalog| Ok(catalog.trust().clone()))?;
     let lists = move_long_lists_out(&mut job);
     let job = Arc::new(job.check(&trust).map_err(bad_job)?);
@@ -70,7 +74,7 @@ impl Shared {
         })
     }
 
-    fn summary(&self, catalog: &Catalog, logged: &LoggedJob) -> JobSummary {
+    pub(super) fn summary(&self, catalog: &Catalog, logged: &LoggedJob) -> JobSummary {
         summary(catalog, logged, self.groups.is_retired(&logged.job.id()))
     }
 

@@ -1,0 +1,32 @@
+// How a job stands, as several pages show it.
+
+import { badge, h } from "./dom.js";
+import { HOUR, number } from "./words.js";
+
+/** An upload may arrive this long after its hour has ended. */
+const GRACE = HOUR;
+const TONES = { running: "good", scheduled: "waiting" };
+
+export const stateBadge = ({ state }) => badge(TONES[state] ?? "plain", state);
+
+/** When the numbers for these slots should come out, in Unix seconds. */
+export const due = (slots) => slots.end * HOUR + GRACE;
+
+/** When the next release falls due after `now`, if any does. */
+export function nextRelease({ summary, job: { slots, releases } }, now) {
+  const window = releases[0].length;
+  const closed = Math.max(0, Math.floor(((now - GRACE) / HOUR - slots.start) / window));
+  const end = slots.start + (closed + 1) * window;
+  return end <= slots.end && summary.state !== "retired" ? due({ end }) : null;
+}
+
+export function budget({ spending }) {
+  if (!spending) return badge("bad", "no noise");
+  const { epsilon_spent: spent, epsilon_left: left, budget: whole } = spending;
+  return h(
+    "div",
+    { class: "budget" },
+    h("div", { class: "meter" }, h("i", { style: `width: ${(100 * spent) / whole.epsilon}%` })),
+    h("span", { class: "aside" }, `ε ${number(spent)} spent, ${number(left)} left`),
+  );
+}

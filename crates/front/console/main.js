@@ -1,0 +1,85 @@
+// Shows the page that the address names. A page is a function from its address to a promise of its contents.
+
+import { Problem, session } from "./api.js";
+import { h, loading, notice } from "./dom.js";
+import { health } from "./pages/health.js";
+import { jobs } from "./pages/jobs.js";
+import { newJob } from "./pages/new-job.js";
+import { results } from "./pages/results.js";
+import { signIn } from "./pages/sign-in.js";
+import { transparency } from "./pages/transparency.js";
+
+const PAGES = new Map([
+  ["jobs", { title: "Jobs", render: jobs }],
+  ["new", { title: "New job", render: newJob, under: "jobs" }],
+  ["results", { title: "Results", render: results }],
+  ["transparency", { title: "Transparency", render: transparency, isPublic: true }],
+  ["health", { title: "Health", render: health }],
+]);
+const MISSING = {
+  title: "No such page",
+  isPublic: true,
+  render: () => notice("h1", "There is no such page", "", h("a", { href: "#/" }, "Go to the start")),
+};
+
+const main = document.querySelector("main");
+const signOut = document.querySelector("#sign-out");
+let visit = new AbortController();
+
+async function show() {
+  // A sign-in link has its token after the #, which browsers send to no server.
+  if (location.hash.startsWith("#token=")) {
+    session.start(location.hash.slice("#token=".length));
+    history.replaceState(null, "", "#/results");
+  }
+  const [path, query] = location.hash.slice(2).split("?");
+  const [given, id] = path.split("/");
+  const name = given || (session.token ? "results" : "transparency");
+  const page = PAGES.get(name) ?? MISSING;
+
+  visit.abort();
+  const { signal } = (visit = new AbortController());
+  document.title = `${page.title} · Tally`;
+  signOut.hidden = !session.token;
+  for (const link of document.querySelectorAll("nav a")) {
+    link.ariaCurrent = link.hash === `#/${page.under ?? name}` ? "page" : null;
+  }
+
+  main.replaceChildren(loading());
+  const contents = await contentsOf(page, { id, query: new URLSearchParams(query), signal });
+  if (signal.aborted) return;
+  main.replaceChildren(contents);
+  (main.querySelector("[autofocus]") ?? main).focus({ preventScroll: true });
+}
+
+async function contentsOf(page, address) {
+  if (!page.isPublic && !session.token) return signIn(show);
+  try {
+    return await page.render(address);
+  } catch (error) {
+    if (error instanceof Problem && error.status === 401) {
+      session.end();
+      signOut.hidden = true;
+      return signIn(show, error.message);
+    }
+    const failure = notice(
+      "h1",
+      "This page could not be loaded",
+      error.message,
+      h("button", { onclick: show }, "Try again"),
+    );
+    failure.role = "alert";
+    return failure;
+  }
+}
+
+document.querySelector("#skip").onclick = () => main.focus();
+signOut.onclick = () => {
+  session.end();
+  show();
+};
+addEventListener("hashchange", () => {
+  scrollTo(0, 0);
+  show();
+});
+show();

@@ -1,0 +1,86 @@
+// Every replica, as this front sees it. The page keeps itself up to date.
+
+import { get } from "../api.js";
+import { aside, badge, card, h, heading, message, page, redraw, table } from "../dom.js";
+import { count, number, short, time } from "../words.js";
+import { cosigning } from "./transparency.js";
+
+const REFRESH_MS = 2000;
+const TONES = { leader: "good", follower: "good", catching_up: "waiting", cut_off: "bad", down: "bad" };
+
+export async function health({ signal }) {
+  const [verdict, details] = [h("p", { role: "status" }), h("div", { class: "page" })];
+  const announce = (tone, words) => {
+    verdict.className = `banner ${tone}`;
+    details.classList.remove("stale");
+    if (verdict.textContent !== words) verdict.textContent = words;
+  };
+  async function look() {
+    const health = await get("health");
+    const sets = [
+      ["The ledger", health.ledger],
+      ...health.groups.map(({ id, replicas }) => [`Aggregator group ${id}`, replicas]),
+    ];
+    announce(...judge(health, sets));
+    redraw(details, sets.map(replicaSet), witnesses(health));
+  }
+  async function keepLooking() {
+    if (signal.aborted) return;
+    await look().catch((error) => {
+      announce("bad", `${error.message} What follows is out of date.`);
+      details.classList.add("stale");
+    });
+    setTimeout(keepLooking, REFRESH_MS);
+  }
+  await look();
+  setTimeout(keepLooking, REFRESH_MS);
+  return page(heading("Health", "The cluster as this front sees it, refreshed every few seconds."), verdict, details);
+}
+
+const isServing = ({ state }) => TONES[state] === "good";
+
+/** The worst that is so. */
+function judge(health, sets) {
+  const stopped = sets.find(([, replicas]) => !replicas.some(isServing));
+  const ailing = sets.flatMap(([, replicas]) => replicas).filter((replica) => !isServing(replica));
+  if (stopped)
+    return ["bad", `${stopped[0]} has no leader. Uploads or releases wait until most of its replicas are back.`];
+  if (!health.has_offer)
+    return ["waiting", "Phones cannot check in: they have nothing on offer. The ledger’s notes say why."];
+  if (health.ledger.some(({ state, note }) => state === "leader" && note))
+    return ["waiting", "The ledger is held up. Its leader’s note says why."];
+  if (ailing.length > 0)
+    return [
+      "waiting",
+      `Phones can check in, but ${count(ailing.length, "replica")} ${ailing.length === 1 ? "is" : "are"} not serving.`,
+    ];
+  return ["good", "Every replica is serving, and phones can check in."];
+}
+
+function replicaSet([title, replicas]) {
+  const row = (replica) => [
+    h("code", {}, replica.address),
+    badge(TONES[replica.state], replica.state.replace("_", " ")),
+    replica.log_size === null ? "–" : number(replica.log_size),
+    replica.witnessed_time ? time(replica.witnessed_time) : "–",
+    [
+      replica.measurement && aside("build ", h("code", {}, short(replica.measurement))),
+      replica.note && aside(message(replica.note)),
+    ],
+  ];
+  const rows = table(["Replica", "State", "Entries", "Witnessed (UTC)", "Notes"], replicas.map(row));
+  rows.className = "replicas";
+  return card(title, aside(`${replicas.filter(isServing).length} of ${replicas.length} serving`), rows);
+}
+
+const witnesses = ({ witnesses }) =>
+  card(
+    "Witnesses",
+    aside(
+      "They belong to other parties, so only their signatures are known. A checkpoint is published without waiting for the slowest.",
+    ),
+    table(
+      ["Witness", "Latest checkpoint"],
+      witnesses.map((witness) => [witness.name, cosigning(witness)]),
+    ),
+  );

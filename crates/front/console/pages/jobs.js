@@ -1,0 +1,55 @@
+// Every job, newest first, with its budget and its next release.
+
+import { get } from "../api.js";
+import { aside, h, heading, notice, page, table } from "../dom.js";
+import { budget, nextRelease, stateBadge } from "../job.js";
+import { number, question, span, time, wait } from "../words.js";
+
+export async function jobs({ query }) {
+  // The public record has every job whole, but would not notice a token that has stopped working.
+  const [{ witnessed_time: now }, { jobs }] = await Promise.all([get("time"), get("transparency")]);
+  const create = h("a", { class: "button primary", href: "#/new" }, "New job");
+  const lead = "A job is a question put to the fleet. Each has a privacy budget, which its releases spend.";
+  if (jobs.length === 0) {
+    return page(
+      heading("Jobs", lead),
+      notice(
+        "h2",
+        "No jobs yet",
+        "Write a query, and see how noisy its answer will be before you spend anything.",
+        create,
+      ),
+    );
+  }
+  const created = jobs.find(({ summary }) => summary.id === query.get("created"));
+  return page(
+    heading("Jobs", lead, create),
+    created &&
+      h(
+        "p",
+        { class: "banner good", role: "status" },
+        `“${created.job.name}” is in the public ledger. Phones will answer it once it starts.`,
+      ),
+    h(
+      "div",
+      { class: "card jobs" },
+      table(
+        ["Job", "State", "Budget", "Next release"],
+        jobs.toReversed().map((job) => row(job, now)),
+      ),
+    ),
+  );
+}
+
+function row(report, now) {
+  const [{ summary, job }, next] = [report, nextRelease(report, now)];
+  return [
+    [h("a", { href: `#/results/${summary.id}` }, job.name), aside(question(job))],
+    [stateBadge(summary), aside(span(job.slots))],
+    budget(summary),
+    [
+      next ? h("span", { title: `${time(next)} UTC` }, wait(next - now)) : "none",
+      aside(`${number(summary.releases_charged)} of ${number(summary.releases_scheduled)} made`),
+    ],
+  ];
+}

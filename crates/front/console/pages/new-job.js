@@ -1,0 +1,177 @@
+// Writing a job in SQL, beside a plan that follows each keystroke.
+
+import { get, post } from "../api.js";
+import { aside, card, complaint, fact, facts, field, h, heading, loading, page, redraw, table } from "../dom.js";
+import { HOUR, every, list, number, percent, question, time } from "../words.js";
+
+/** The plan waits for a pause in the typing. */
+const PAUSE_MS = 200;
+const VALUES_NAMED = 6;
+const TABLES = { phone: "both", warning: "warnings", check_in: "check_ins" };
+
+export async function newJob() {
+  const { columns } = await get("schema");
+  const draft = JSON.parse(sessionStorage.getItem("draft")) ?? example(columns);
+  const input = (id, value, attributes) =>
+    h("input", { id, value, required: true, autocomplete: "off", ...attributes });
+  const name = input("name", draft.name, { maxlength: 100 });
+  const sql = h(
+    "textarea",
+    { id: "sql", rows: 12, wrap: "off", spellcheck: "false", autocapitalize: "off" },
+    draft.sql,
+  );
+  const phones = input("phones", draft.fleet.phones, { type: "number", min: 1 });
+  const warned = input("warned", number(100 * draft.fleet.warned), { type: "number", min: 0, max: 100, step: "any" });
+  const skew = input("skew", draft.fleet.skew, { type: "number", min: 0, step: "any" });
+  const create = h("button", { class: "primary", disabled: true }, "Create job");
+  const [plan, mistake, trouble] = [h("div", { class: "page" }, loading()), h("div"), h("div")];
+  let pause, latest;
+
+  const query = () => {
+    const fleet = { phones: Math.round(phones.value), warned: warned.value / 100, skew: Number(skew.value) };
+    return JSON.stringify({ name: name.value.trim(), sql: sql.value, fleet });
+  };
+  async function replan() {
+    const asked = (latest = query());
+    const answer = await post("sql/plan", asked).catch((error) => ({ error }));
+    if (asked !== latest) return;
+    sql.ariaInvalid = Boolean(answer.mistake);
+    create.disabled = !answer.planned || answer.planned.plan.phone.refusal !== null;
+    redraw(mistake, answer.mistake && pointAt(answer.mistake, sql.value));
+    redraw(
+      plan,
+      answer.planned
+        ? planned(answer.planned)
+        : answer.error
+          ? complaint(answer.error.message)
+          : aside("The plan will be back when the SQL is right."),
+    );
+  }
+  function edited() {
+    sessionStorage.setItem("draft", query());
+    [create.disabled, latest] = [true, null];
+    redraw(trouble);
+    clearTimeout(pause);
+    pause = setTimeout(replan, PAUSE_MS);
+  }
+  async function submit(event) {
+    event.preventDefault();
+    // Enter in a field must not write to the ledger, which is for good.
+    if (!confirm(`Publish “${name.value.trim()}” in the public ledger? This cannot be undone.`)) return;
+    [create.disabled, create.textContent] = [true, "Waiting for the witnesses…"];
+    try {
+      const { summary } = await post("sql/jobs", query());
+      sessionStorage.removeItem("draft");
+      location.hash = `#/jobs?created=${summary.id}`;
+    } catch (error) {
+      redraw(trouble, complaint(error.message));
+      [create.disabled, create.textContent] = [false, "Create job"];
+    }
+  }
+
+  replan();
+  return page(
+    heading("New job", "Ask in SQL. The plan shows what the answer will be worth before anything is spent."),
+    h(
+      "div",
+      { class: "workbench" },
+      h(
+        "form",
+        { class: "card", oninput: edited, onsubmit: submit },
+        field("Name", name),
+        field("SQL", sql),
+        mistake,
+        h(
+          "div",
+          { class: "assumptions" },
+          field("Phones in the fleet", phones),
+          field("Warned each day, %", warned),
+          field("Skew (0 is even)", skew),
+        ),
+        trouble,
+        h("div", { class: "card-head" }, aside("These three guesses change only the plan."), create),
+      ),
+      card("Plan", plan),
+      card(
+        "Columns",
+        aside(
+          "The table ",
+          h("code", {}, "warnings"),
+          " has a row for each warning shown, and ",
+          h("code", {}, "check_ins"),
+          " one for each phone each day.",
+        ),
+        reference(columns),
+      ),
+    ),
+  );
+}
+
+function example(columns) {
+  const known = ["model_version", "region"].filter((wanted) => columns.some(({ name }) => name === wanted));
+  const by = (known.length > 0 ? known : ["action"]).join(", ");
+  const sql = `SELECT WITH DIFFERENTIAL_PRIVACY
+  OPTIONS (epsilon = 4, delta = 1e-9, threshold = 100,
+           days = 28, releases = '6h, 1d')
+  ${by},
+  COUNT(*,
+    contribution_bounds_per_group => (0, 3)) AS warnings,
+  COUNTIF(action = 'reported',
+    contribution_bounds_per_group => (0, 3)) AS reported
+FROM warnings
+GROUP BY ${by}
+`;
+  return { name: "warnings-reported", sql, fleet: { phones: 40_000_000, warned: 0.02, skew: 1 } };
+}
+
+function planned({ job, plan: { releases, phone }, sections }) {
+  const longest = releases.at(-1);
+  const noise = longest.noise[1] ?? longest.noise[0];
+  return [
+    phone.refusal && complaint(`Phones would refuse this job: ${phone.refusal}.`),
+    h("p", {}, `${question(job)} It starts on ${time(job.slots.start * HOUR)} UTC.`),
+    facts(
+      fact("Released", percent(longest.share_released), every(longest.hours)),
+      fact("Noise", `± ${number(Math.ceil(noise.margin))}`, `on ${noise.column}`),
+      fact("Cost", percent(phone.share_of_daily_cap), "of a phone’s cap"),
+    ),
+    sections.map(({ title, sentences }) =>
+      h(
+        "div",
+        { class: "plan" },
+        h("h3", {}, title),
+        h(
+          "ul",
+          {},
+          sentences.map((words) => h("li", {}, words)),
+        ),
+      ),
+    ),
+  ].flat();
+}
+
+function pointAt({ message, hint, line, column, length }, sql) {
+  const text = [...(sql.split("\n")[line - 1] ?? "")];
+  const part = (from, to) => text.slice(from, to).join("");
+  const [start, end] = [column - 1, column - 1 + length];
+  return h(
+    "div",
+    { class: "complaint", role: "alert" },
+    h("strong", {}, `Line ${line}: ${message}`),
+    h("pre", {}, part(0, start), h("mark", {}, part(start, end) || " "), part(end)),
+    `Hint: ${hint}`,
+  );
+}
+
+function reference(columns) {
+  const holds = ({ names, range }) => {
+    if (range) return `${number(range.from)} to ${number(range.to)}`;
+    return names.length > VALUES_NAMED + 1
+      ? `${names.slice(0, VALUES_NAMED).join(", ")} and ${number(names.length - VALUES_NAMED)} more`
+      : list(names, "disjunction");
+  };
+  return table(
+    ["Column", "Holds", "Table"],
+    columns.map(({ name, about, of, values }) => [h("code", {}, name), [about, aside(holds(values))], TABLES[of]]),
+  );
+}

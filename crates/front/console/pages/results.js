@@ -1,0 +1,204 @@
+// One job's releases. Every choice is kept in the address, so a view can be shared.
+
+import { get } from "../api.js";
+import { aside, complaint, field, h, heading, notice, page, redraw, select } from "../dom.js";
+import { due } from "../job.js";
+import { chart } from "../results/chart.js";
+import { csv } from "../results/csv.js";
+import { chip, describe } from "../results/states.js";
+import { breakdown, byRelease } from "../results/tables.js";
+import { size, total } from "../results/totals.js";
+import { load } from "../results/view.js";
+import { count, every, number, question, spaced, span, time, wait } from "../words.js";
+
+export async function results({ id, query, signal }) {
+  const jobs = await get("jobs");
+  if (jobs.length === 0) {
+    return notice(
+      "h1",
+      "No results yet",
+      "Results come from jobs, and there are none.",
+      h("a", { class: "button primary", href: "#/new" }, "New job"),
+    );
+  }
+  id ||= (jobs.find((job) => job.releases_charged > 0) ?? jobs[0]).id;
+  const [report, reports] = [await get(`jobs/${encodeURIComponent(id)}`), new Map()];
+  const [body, trouble] = [h("div", { class: "page" }), h("div")];
+  let latest;
+
+  async function draw() {
+    const mine = (latest = load(report, query, reports));
+    const view = await mine;
+    if (mine === latest) redraw(body, controls(view, choose), overTime(view, choose), inOneRelease(view, choose));
+  }
+  async function choose(key, value) {
+    query.set(key, value);
+    if (!signal.aborted) history.replaceState(null, "", `#/results/${id}?${query}`);
+    body.ariaBusy = true;
+    await draw().then(
+      () => redraw(trouble),
+      (error) => redraw(trouble, complaint(`${error.message} What follows is out of date.`)),
+    );
+    body.ariaBusy = false;
+  }
+
+  await draw();
+  const link = (job) =>
+    h("li", {}, h("a", { href: `#/results/${job.id}`, "aria-current": job.id === id && "true" }, job.name));
+  const others = h(
+    "details",
+    { class: "menu" },
+    h("summary", { class: "button" }, "Other jobs"),
+    h("ul", {}, jobs.map(link)),
+  );
+  return page(heading(report.job.name, question(report.job), jobs.length > 1 && others), trouble, body);
+}
+
+const measure = ({ columns, column }) => (column === 0 ? "phones" : spaced(columns[column]));
+
+function controls(view, choose) {
+  const { job, columns, model, series, filter } = view;
+  const control = (label, key, options, chosen) =>
+    options.length > 1 &&
+    field(
+      label,
+      select(key, options, chosen ?? "", (value) => choose(key, value)),
+    );
+  const versions = (model?.values ?? []).map((version) => [version, `Model ${version}`]);
+  const subject = series.at(-1).version;
+  return h(
+    "div",
+    { class: "controls" },
+    control(
+      "Count",
+      "count",
+      columns.map((name, column) => [name, measure({ columns, column })]),
+      columns[view.column],
+    ),
+    control(
+      "Releases",
+      "every",
+      job.releases.map(({ length }) => [length, every(length)]),
+      view.length,
+    ),
+    control("Model", "model", [["", "All together"], ...versions], subject),
+    subject !== null &&
+      control(
+        "Beside",
+        "against",
+        [["", "Nothing"], ...versions.filter(([version]) => version !== subject)],
+        series.length > 1 ? series[0].version : null,
+      ),
+    view.dimensions.map(({ name, at, values }) =>
+      control(spaced(name), `where.${name}`, [["", "All"], ...values.map((value) => [value, value])], filter[at]),
+    ),
+    h("button", { id: "download", onclick: () => download(view) }, "Download CSV"),
+  );
+}
+
+function download({ job, releases, filter }) {
+  const href = URL.createObjectURL(new Blob([csv(job, releases, filter)], { type: "text/csv" }));
+  h("a", { href, download: `${job.name}.csv` }).click();
+  URL.revokeObjectURL(href);
+}
+
+function overTime(view, choose) {
+  const { releases, series, back, pages } = view;
+  const title = `${measure(view)} in each release`;
+  const totals = series.flatMap(({ totals }) => totals);
+  const missing = new Map(
+    totals.filter(({ state }) => state !== "released").map(({ state }) => [describe(state).name, state]),
+  );
+  const missed = releases.filter((release) => release.report?.hours_missed > 0);
+  const turn = (words, to) =>
+    h(
+      "button",
+      { id: words, class: "quiet", "aria-disabled": String(to < 0 || to >= pages), onclick: () => choose("back", to) },
+      words,
+    );
+  const key = ({ name, colour }, at) =>
+    h("li", {}, h("i", { class: at < series.length - 1 ? "line dashed" : "line", style: `--colour: ${colour}` }), name);
+  return h(
+    "section",
+    { class: "card" },
+    h(
+      "div",
+      { class: "card-head" },
+      h("h2", {}, title),
+      h("ul", { class: "key" }, series.map(key), h("li", { class: "aside" }, "UTC")),
+      pages > 1 && h("div", {}, turn("Earlier", back + 1), turn("Later", back - 1)),
+    ),
+    chart(title, releases, series, (release) => choose("at", release.slots.start)),
+    h(
+      "ul",
+      { class: "legend" },
+      totals.some(({ state }) => state === "released") &&
+        h("li", {}, h("i", { class: "swatch" }), "A band holds the true count 95 times in 100."),
+      totals.some(({ withheld }) => withheld > 0) &&
+        h("li", {}, h("i", { class: "hollow" }), "A hollow point, or a +, leaves out withheld cohorts."),
+      [...missing.values()].map((state) => h("li", {}, chip(state), describe(state).meaning)),
+      missed.length > 0 &&
+        h("li", {}, `In ${count(missed.length, "release")}, phones were offered the job for only part of the time.`),
+    ),
+    h("details", {}, h("summary", {}, "As a table"), byRelease(releases, series)),
+  );
+}
+
+function inOneRelease(view, choose) {
+  const { releases, release, dimensions, by } = view;
+  const option = ({ slots, standing }) => [
+    slots.start,
+    span(slots) + (standing === "released" ? "" : ` (${describe(standing).name})`),
+  ];
+  return h(
+    "section",
+    { class: "card" },
+    h(
+      "div",
+      { class: "card-head" },
+      h("h2", {}, by ? `${measure(view)} by ${spaced(by.name)}` : `${measure(view)} in one release`),
+      dimensions.length > 1 &&
+        field(
+          "By",
+          select(
+            "by",
+            dimensions.map(({ name }) => [name, spaced(name)]),
+            by.name,
+            (name) => choose("by", name),
+          ),
+        ),
+      field(
+        "Release",
+        select("at", releases.map(option), release.slots.start, (start) => choose("at", start)),
+      ),
+    ),
+    release.report ? cohorts(view) : whyNot(view),
+  );
+}
+
+function cohorts({ job, release, column, series, filter, by }) {
+  const totals = (value) =>
+    series.map(({ wanted }) => total(job, release, column, by ? wanted.with(by.at, value) : wanted));
+  const values = !by ? ["All phones"] : filter[by.at] === null ? by.values : [filter[by.at]];
+  const unnamed = by && filter[by.at] === null ? size(job.dimensions[by.at]) - values.length : 0;
+  const { withheld, threshold } = release.report;
+  return [
+    breakdown(
+      by ? spaced(by.name) : "Cohort",
+      series,
+      values.map((name) => ({ name, totals: totals(name) })),
+    ),
+    unnamed > 0 && aside(chip("withheld"), ` ${count(unnamed, "other value")}`),
+    aside(
+      withheld > 0 &&
+        `A cohort with under about ${number(threshold)} phones is withheld: its count is unknown, not zero. `,
+      series.length > 1 && "These are counts, not rates: a model that runs on more phones has more of everything.",
+    ),
+  ];
+}
+
+function whyNot({ release: { standing, slots }, now }) {
+  const { name, meaning } = describe(standing);
+  const when = standing === "open" ? ` Expect it ${wait(due(slots) - now)}, at ${time(due(slots))} UTC.` : "";
+  return notice("h3", `This release is ${name}`, meaning + when);
+}

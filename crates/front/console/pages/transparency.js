@@ -1,0 +1,154 @@
+// The public ledger in plain words, for anyone.
+
+import { get } from "../api.js";
+import { aside, badge, card, fact, facts, h, heading, page, table } from "../dom.js";
+import { budget, stateBadge } from "../job.js";
+import { HOUR, number, question, short, span, terms, time, year } from "../words.js";
+
+export async function transparency() {
+  const record = await get("transparency", null);
+  const { checkpoint, witnesses } = record;
+  const signed = witnesses.filter((witness) => witness.cosigned_at !== null).length;
+  return page(
+    heading(
+      "Transparency",
+      "Phones send their counts only to programs, and for questions, that are listed in a public ledger. This is all of it.",
+    ),
+    record.no_noise_jobs &&
+      h("p", { class: "banner bad" }, "This is a test deployment: it allows jobs that add no noise."),
+    card(
+      "The latest checkpoint",
+      facts(
+        fact("Deployment", record.deployment),
+        fact("Entries", number(checkpoint.size), `root ${short(checkpoint.root)}`),
+        fact("Witnessed", time(checkpoint.witnessed_time), `UTC, ${year(checkpoint.witnessed_time)}`),
+        fact("Witnesses", `${signed} of ${witnesses.length} signed`, `phones demand ${record.quorum}`),
+      ),
+      h("details", {}, h("summary", {}, "The signed text"), h("pre", {}, checkpoint.note)),
+    ),
+    section(
+      "Jobs",
+      "The questions that phones answer. Nobody sees one phone’s answer: only totals come out, with noise.",
+      record.jobs,
+      (jobs) => h("ul", { class: "entries" }, jobs.map(job)),
+    ),
+    section(
+      "Builds",
+      "The only programs that can open an upload. Each can be built again from its commit, to the same hash. Their enclaves are emulated, so whoever is root on their machines could read them.",
+      record.builds,
+      (builds) =>
+        table(
+          ["Program", "Source commit", "Status"],
+          builds.map((build) => [
+            download(build.measurement, "tally-aggregator", h("code", {}, short(build.measurement))),
+            h("code", {}, build.commit),
+            inUse(build),
+          ]),
+        ),
+    ),
+    section(
+      "Models",
+      "The scam classifiers that phones may run. A phone checks each file’s hash first.",
+      record.models,
+      (models) =>
+        table(
+          ["Model", "Files", "Status"],
+          models.map((model) => [
+            `Version ${model.version}`,
+            Object.entries(model.files).map(([name, hash]) =>
+              h("div", {}, download(hash, name, name), " ", h("code", { class: "aside" }, short(hash))),
+            ),
+            inUse(model),
+          ]),
+        ),
+    ),
+    section(
+      "Witnesses",
+      "Each signs a checkpoint only if it extends all that came before, so nobody can be shown a ledger of their own.",
+      witnesses,
+      () =>
+        table(
+          ["Witness", "Public key", "Latest checkpoint"],
+          witnesses.map((witness) => [witness.name, h("code", {}, witness.key), cosigning(witness)]),
+        ),
+    ),
+    howToAudit(),
+  );
+}
+
+/** The ledger publishes as soon as a quorum has signed, so a missing signature is no sign of trouble. */
+export const cosigning = ({ cosigned_at: at }) =>
+  at === null ? badge("plain", "not waited for") : badge("good", `signed ${time(at)}`);
+
+const section = (title, purpose, entries, show) =>
+  card(
+    title,
+    aside(purpose),
+    entries.length > 0
+      ? show(entries.toReversed())
+      : h("p", { class: "none" }, `No ${title.toLowerCase()} have been published.`),
+  );
+
+const inUse = ({ offered }) => (offered ? badge("good", "in use") : badge("plain", "not in use"));
+
+const download = (hash, name, words) => h("a", { href: `/v1/blobs/${hash}`, download: name, title: hash }, words);
+
+const job = ({ summary, job }) =>
+  h(
+    "li",
+    {},
+    h(
+      "div",
+      {},
+      h("h3", {}, job.name, " ", stateBadge(summary)),
+      h("p", {}, question(job)),
+      aside(terms(job).join(" ")),
+    ),
+    h(
+      "div",
+      {},
+      h("p", {}, `${span(job.slots)} ${year(job.slots.end * HOUR - 1)}`),
+      budget(summary),
+      h("code", { class: "aside", title: summary.id }, short(summary.id)),
+    ),
+  );
+
+const howToAudit = () =>
+  card(
+    "Check it yourself",
+    h(
+      "p",
+      {},
+      "This page comes from the operator, so it proves nothing. The auditor trusts no server: it replays the ledger, and checks every signature, file, attestation and budget.",
+    ),
+    h(
+      "ol",
+      {},
+      h(
+        "li",
+        {},
+        "Take ",
+        h("code", {}, "trust.toml"),
+        ", the keys that every phone carries, from the app and not from the operator.",
+      ),
+      h(
+        "li",
+        {},
+        "Build ",
+        h("code", {}, "tally"),
+        " from its source, and run:",
+        h("pre", {}, `tally audit --url ${location.origin} --policy trust.toml`),
+      ),
+      h(
+        "li",
+        {},
+        "Check out a build’s commit, and compare its hash with what this prints:",
+        h("pre", {}, "make reproduce"),
+      ),
+    ),
+    aside(
+      "The ledger is a standard tiled log, so other people’s tools can read it too: start at ",
+      h("a", { href: "/log/checkpoint" }, "/log/checkpoint"),
+      ".",
+    ),
+  );

@@ -1,0 +1,82 @@
+//! The console's pages, which are in `crates/front/console/`. They are static, and do all through the [`api`].
+//!
+//! [`api`]: crate::api
+
+use axum::{
+    Router,
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use http::{
+    HeaderMap, StatusCode,
+    header::{
+        CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, ETAG, IF_NONE_MATCH, X_CONTENT_TYPE_OPTIONS,
+    },
+};
+use protocol::Hash;
+
+/// The browser itself holds the pages to making no outside request. The charts set styles inline.
+const POLICY: &str = "default-src 'self'; style-src 'self' 'unsafe-inline'; base-uri 'none'; \
+                      form-action 'none'; frame-ancestors 'none'";
+
+macro_rules! files {
+    ($($name:literal,)*) => { &[$(($name, include_bytes!(concat!("../console/", $name))),)*] };
+}
+
+const FILES: &[(&str, &[u8])] = files![
+    "api.js",
+    "dom.js",
+    "icon.svg",
+    "index.html",
+    "job.js",
+    "main.js",
+    "pages/health.js",
+    "pages/jobs.js",
+    "pages/new-job.js",
+    "pages/results.js",
+    "pages/sign-in.js",
+    "pages/transparency.js",
+    "results/chart.js",
+    "results/csv.js",
+    "results/states.js",
+    "results/style.css",
+    "results/tables.js",
+    "results/totals.js",
+    "results/view.js",
+    "style.css",
+    "vendor/LICENSES.txt",
+    "vendor/d3.min.js",
+    "vendor/plot.umd.min.js",
+    "words.js",
+];
+
+/// `/`, and the files under `/console/`.
+pub fn router() -> Router {
+    FILES.iter().fold(Router::new(), |router, &(name, bytes)| {
+        let path = if name == "index.html" { "/".to_owned() } else { format!("/console/{name}") };
+        let tag = format!("\"{}\"", Hash::of(bytes));
+        router.route(&path, get(async move |request: HeaderMap| answer(name, bytes, &tag, &request)))
+    })
+}
+
+fn answer(name: &str, bytes: &'static [u8], tag: &str, request: &HeaderMap) -> Response {
+    let kind = match name.rsplit('.').next() {
+        Some("html") => "text/html; charset=utf-8",
+        Some("css") => "text/css; charset=utf-8",
+        Some("js") => "text/javascript; charset=utf-8",
+        Some("svg") => "image/svg+xml",
+        _ => "text/plain; charset=utf-8",
+    };
+    let headers = [
+        (CONTENT_TYPE, kind),
+        (CONTENT_SECURITY_POLICY, POLICY),
+        (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        // Browsers ask each time, so that they never mix the files of two versions.
+        (CACHE_CONTROL, "no-cache"),
+        (ETAG, tag),
+    ];
+    if request.get(IF_NONE_MATCH).is_some_and(|held| held == tag) {
+        return (StatusCode::NOT_MODIFIED, headers).into_response();
+    }
+    (headers, bytes).into_response()
+}

@@ -1,0 +1,70 @@
+//! Asks every replica how it is, on behalf of someone who has no operator's token.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use axum::{Json, extract::State};
+use bytes::Bytes;
+use futures_util::future::join_all;
+use protocol::{Hash, service::STATUS_PATH};
+use serde::Deserialize;
+use tokio::join;
+use transport::{Client, Method, Replicas};
+
+use super::{Shared, transparency::witnesses};
+use crate::api::{ClusterHealth, GroupHealth, ReplicaHealth, ReplicaState};
+
+/// A paused replica never answers. All are asked at once.
+const ASK_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The part of a replica's status that is passed on.
+#[derive(Deserialize)]
+struct Status {
+    replica: Raft,
+    log_size: Option<u64>,
+    witnessed_time: Option<u64>,
+    measurement: Option<Hash>,
+    waiting_for: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct Raft {
+    role: String,
+    in_touch: bool,
+    waiting_for: Option<String>,
+}
+
+/// Answers even when the front has no checkpoint, which is when it is wanted most.
+pub(super) async fn cluster(State(shared): State<Shared>) -> Json<ClusterHealth> {
+    let groups = shared.groups.all().into_iter();
+    let groups = groups.map(async |(id, route)| GroupHealth { id, replicas: each(&route.replicas).await });
+    let (ledger, groups) = join!(each(shared.ledger.replicas()), join_all(groups));
+    let (has_offer, witnesses) =
+        shared.mirror.look(|log| (log.views.is_some(), witnesses(log))).unwrap_or_default();
+    Json(ClusterHealth { has_offer, ledger, groups, witnesses })
+}
+
+async fn each(replicas: &Replicas) -> Vec<ReplicaHealth> {
+    join_all(replicas.addresses().iter().map(|address| one(replicas.client(), address.clone()))).await
+}
+
+async fn one(client: &Client, address: String) -> ReplicaHealth {
+    let Status { replica, log_size, witnessed_time, measurement, waiting_for } =
+        match ask(client, &address).await {
+            Ok(status) => status,
+            Err(why) => return ReplicaHealth { address, note: Some(why.to_string()), ..Default::default() },
+        };
+    let state = match (replica.role.as_str(), replica.in_touch) {
+        ("Leader", true) => ReplicaState::Leader,
+        ("Follower", true) => ReplicaState::Follower,
+        ("Leader" | "Follower", false) => ReplicaState::CutOff,
+        _ => ReplicaState::CatchingUp,
+    };
+    let note = replica.waiting_for.map(|what| format!("waits for {what}")).or(waiting_for);
+    ReplicaHealth { address, state, log_size, witnessed_time, measurement, note }
+}
+
+async fn ask(client: &Client, address: &str) -> Result<Status> {
+    let answer = client.call(Method::GET, address, STATUS_PATH, Bytes::new(), ASK_TIMEOUT).await?;
+    Ok(serde_json::from_slice(&answer.ok()?.body)?)
+}

@@ -1,0 +1,99 @@
+//! The public record: what the ledger lists, for anyone who would rather not replay it.
+
+use std::{
+    collections::BTreeMap,
+    sync::PoisonError,
+    time::{Duration, Instant},
+};
+
+use axum::{
+    extract::State,
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use protocol::{Catalog, Hash, Job, Slot};
+use tlog::{Ed25519, Signed, VerifierKey};
+use transport::Problem;
+
+use super::{Shared, starting};
+use crate::{
+    api::{JobReport, PublicRecord, PublishedBuild, PublishedModel, SignedCheckpoint, Witness},
+    mirror::Log,
+};
+
+/// Anyone can ask, so a record serves for this long, or until the next checkpoint. A retirement makes no checkpoint.
+const KEEP: Duration = Duration::from_secs(1);
+
+/// The last record that was worked out.
+pub(super) struct Kept {
+    note: String,
+    made: Instant,
+    json: Bytes,
+}
+
+pub(super) async fn record(State(shared): State<Shared>) -> Result<Response, Problem> {
+    let json = shared.mirror.look(|log| {
+        let mut last = shared.last_record.lock().unwrap_or_else(PoisonError::into_inner);
+        last.take_if(|kept| kept.note != log.note || kept.made.elapsed() > KEEP);
+        let work_out = || {
+            let json = serde_json::to_vec(&shared.record(log)).expect("the record has only plain values");
+            Kept { note: log.note.clone(), made: Instant::now(), json: json.into() }
+        };
+        last.get_or_insert_with(work_out).json.clone()
+    });
+    let headers = [(CONTENT_TYPE, "application/json"), (CACHE_CONTROL, "no-cache")];
+    Ok((headers, json.ok_or_else(starting)?).into_response())
+}
+
+/// Each witness, and whether it signed the log's checkpoint.
+pub(super) fn witnesses(log: &Log) -> Vec<Witness> {
+    let policy = &log.catalog.trust().ledger;
+    let signed = Signed::verify(&log.note, &policy.log, &Ed25519).ok();
+    let lines = log.note.rsplit_once("\n\n").map_or("", |(_, lines)| lines);
+    let cosigned_at = |key| Some(signed.as_ref()?.cosignature(lines, key, &Ed25519).ok()?.1);
+    let witness = |key| Witness {
+        name: VerifierKey::name(key).to_owned(),
+        key: key.to_string(),
+        cosigned_at: cosigned_at(key),
+    };
+    policy.witnesses.iter().map(witness).collect()
+}
+
+impl Shared {
+    fn record(&self, log: &Log) -> PublicRecord {
+        let (catalog, trust) = (&log.catalog, log.catalog.trust());
+        let (size, witnessed_time) = (catalog.position().size(), catalog.position().time());
+        let offer = catalog.current_offer(Slot::at(witnessed_time)).map(|offer| offer.offer());
+        let offered = |id| offer.is_some_and(|offer| offer.builds.contains(id) || offer.models.contains(id));
+        let root = log.tree.root(size).unwrap_or_default();
+        PublicRecord {
+            deployment: trust.deployment.clone(),
+            no_noise_jobs: trust.no_noise_jobs,
+            checkpoint: SignedCheckpoint { size, root, witnessed_time, note: log.note.clone() },
+            witnesses: witnesses(log),
+            quorum: trust.ledger.quorum,
+            builds: in_log_order(catalog, catalog.builds())
+                .map(|(id, build)| PublishedBuild { build: build.clone(), offered: offered(id) })
+                .collect(),
+            models: in_log_order(catalog, catalog.models())
+                .map(|(id, model)| PublishedModel { model: model.clone(), offered: offered(id) })
+                .collect(),
+            jobs: in_log_order(catalog, catalog.jobs())
+                .map(|(_, logged)| JobReport {
+                    summary: self.summary(catalog, logged),
+                    job: Job::clone(&logged.job),
+                })
+                .collect(),
+        }
+    }
+}
+
+fn in_log_order<'a, T>(
+    catalog: &Catalog,
+    entries: &'a BTreeMap<Hash, T>,
+) -> impl Iterator<Item = (&'a Hash, &'a T)> {
+    let mut entries: Vec<_> = entries.iter().collect();
+    entries.sort_by_cached_key(|(id, _)| catalog.index_of(id));
+    entries.into_iter()
+}

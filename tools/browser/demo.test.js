@@ -1,0 +1,161 @@
+// The console of `tally demo`. Its first day is released; of the second, six hours are lost and six are open.
+
+import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+
+import { api, browse, inspect, link, origin, see, tabTo } from "./browser.js";
+
+const { id, slots } = (await api("jobs")).find(({ name }) => name === "warnings-by-region");
+const day = await api(`jobs/${id}/releases/${slots.start}/${slots.start + 24}`);
+const warnings = (region, version) =>
+  day.rows.find(({ labels }) => labels[0].name === region && labels[1].integer === version).estimates[1];
+const grouped = (number) => number.toLocaleString("en").replace("-", "−");
+const rowOf = (page, name) => page.getByRole("row").filter({ has: page.getByRole("rowheader", { name }) });
+const settled = (page) => page.locator('[aria-busy="false"]').waitFor();
+
+async function download(page) {
+  const saved = page.waitForEvent("download");
+  await tabTo(page, page.getByRole("button", { name: "Download CSV" }));
+  await page.keyboard.press("Enter");
+  return readFile(await (await saved).path(), "utf8");
+}
+
+browse("withheld, pending and lost each have a look of their own, and no number", async (page) => {
+  await page.goto(link);
+  await see(page, "Warnings in each release");
+  assert.equal(page.url(), `${origin}/#/results`, "the token leaves the address");
+  await page.locator(".chart .band path").first().waitFor();
+  assert.equal(await page.locator(".chart .point circle").count(), 2 * 4, "two models in four releases");
+  assert.deepEqual(await page.locator(".chart .state text").allTextContents(), ["lost", "pending"]);
+  assert.deepEqual(await rowOf(page, "antarctica").getByRole("cell").allInnerTexts(), [
+    "withheld",
+    "withheld",
+    "unknown",
+  ]);
+  const look = (state) =>
+    page
+      .locator(`.chip.${state}`)
+      .first()
+      .evaluate((chip) => `${getComputedStyle(chip).backgroundImage}`);
+  assert.equal(
+    new Set(await Promise.all(["withheld", "pending", "lost"].map(look))).size,
+    3,
+    "they differ in more than colour",
+  );
+  await inspect(page, "results");
+  assert.match(await download(page), /,lost,,,,,,,,\r\n.*,open,,,,,,,,\r\n$/);
+
+  await page.getByLabel("Release", { exact: true }).selectOption(String(slots.start + 24));
+  await see(page, "This release is lost");
+  await page.getByLabel("Release", { exact: true }).selectOption(String(slots.start + 30));
+  await see(page, "This release is pending");
+  await page.getByLabel("region", { exact: true }).selectOption("antarctica");
+  await page.locator(".chart .withheld-mark path").first().waitFor({ state: "attached" });
+  assert.equal(await page.locator(".chart .point circle").count(), 0);
+  await inspect(page, "results-withheld");
+});
+
+browse("the numbers are the release's, side by side, and so is the CSV", async (page) => {
+  await page.goto(link);
+  const releases = page.getByLabel("Releases", { exact: true });
+  await tabTo(page, releases);
+  await page.keyboard.press("ArrowDown");
+  await settled(page);
+  assert.ok(await releases.evaluate((select) => select === document.activeElement), "the keyboard stays where it was");
+  await page.reload();
+  await rowOf(page, "asia").waitFor();
+
+  const [old, young] = [warnings("asia", 1), warnings("asia", 2)];
+  const margin = old.high - old.value;
+  const [first, second, change] = await rowOf(page, "asia").getByRole("cell").allInnerTexts();
+  assert.deepEqual(
+    [first.trim(), second.trim()],
+    [old, young].map(({ value }) => `${grouped(value)} ± ${margin}`),
+  );
+  assert.ok(change.includes(`${grouped(young.value - old.value)} ± ${Math.ceil(Math.SQRT2 * margin)}`), change);
+
+  await page.getByText("As a table").click();
+  const rows = day.rows.filter(({ labels }) => labels[1].integer === 2);
+  const sum = rows.reduce((sum, { estimates }) => sum + estimates[1].value, 0);
+  await see(
+    page,
+    `${grouped(sum)}+ ± ${Math.ceil(1.959964 * day.columns[1].standard_deviation * Math.sqrt(rows.length))}`,
+  );
+
+  const csv = await download(page);
+  assert.match(csv, new RegExp(`,released,asia,2,[\\d,]+,${young.value},${young.low},${young.high}\r\n`));
+  assert.match(csv, /,withheld,antarctica,1,,,,,,\r\n/);
+});
+
+browse("jobs without regions or without models have results too", async (page) => {
+  await page.goto(link);
+  for (const [job, title] of [
+    ["what-people-did", "Trusted in one release"],
+    ["phones-by-region", "Phones by region"],
+  ]) {
+    await page.getByText("Other jobs").click();
+    await page.getByRole("link", { name: job }).click();
+    await see(page, title);
+    await page.locator(".chart .point circle").first().waitFor();
+    await inspect(page, job);
+  }
+});
+
+browse("anyone can read the public record", async (page) => {
+  await page.goto(origin);
+  for (const words of [
+    "Version 1",
+    "Version 2",
+    "weights.bin",
+    "in use",
+    "Counts warnings, by region and model version",
+    /[34] of 4 signed/,
+    "tally audit --url",
+  ]) {
+    await see(page, words);
+  }
+  await inspect(page, "transparency");
+});
+
+browse("a job is planned as it is typed, and created with the keyboard alone", async (page) => {
+  await page.goto(link);
+  await tabTo(page, page.getByRole("link", { name: "Jobs", exact: true }));
+  await page.keyboard.press("Enter");
+  await see(rowOf(page, "warnings-by-region"), /ε \d\.\d+ spent, \d\.\d+ left/);
+  await see(rowOf(page, "warnings-by-region"), /in \d hours/);
+  await tabTo(page, page.getByRole("link", { name: "New job" }));
+  await page.keyboard.press("Enter");
+  await see(page, "Cost to a phone");
+  await inspect(page, "new-job");
+
+  const [sql, create] = [page.getByLabel("SQL"), page.getByRole("button", { name: "Create job" })];
+  const good = await sql.inputValue();
+  await sql.fill(good.replaceAll("region", "regoin"));
+  await see(page, "did you mean region?");
+  assert.equal(await page.locator("mark").innerText(), "regoin");
+  assert.ok(await create.isDisabled());
+  await inspect(page, "new-job-mistake");
+  await sql.fill(good.replace("threshold = 100", "threshold = 2"));
+  await see(page, "Phones would refuse this job");
+  assert.ok(await create.isDisabled());
+
+  const name = "<img src=x> 2";
+  await page.getByLabel("Name").fill(name);
+  await sql.fill(good.replace("days = 28", "days = 14").replace("epsilon = 4", "epsilon = 1"));
+  await create.and(page.locator(":enabled")).waitFor();
+  page.once("dialog", (dialog) => dialog.accept());
+  await tabTo(page, create);
+  await page.keyboard.press("Enter");
+  await see(page, `“${name}” is in the public ledger`);
+  await see(rowOf(page, name), "ε 0 spent, 1 left");
+  await inspect(page, "jobs");
+  const logged = (await api("jobs")).filter((job) => job.name === name);
+  assert.deepEqual(
+    logged.map(({ slots }) => slots.end - slots.start),
+    [14 * 24],
+  );
+
+  await page.getByRole("link", { name }).click();
+  await see(page, "This release is pending");
+  await inspect(page, "results-none-yet");
+});
