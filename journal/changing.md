@@ -53,3 +53,8 @@ Development builds, on a 32-core machine with a load average of 40 to 60 from ot
 included a power cut of every machine. Of 30,260 check-ins 30,254 were acknowledged and 6 were told `closed`; all 108
 releases came out and no promise was broken. In another run `tally group add` of five replicas took 2.0 s, during which the
 ledger's leader was dead, and `tally upgrade` 2.8 s, with a power cut in it.
+
+One 160 s run at that rate had every command in turn: add a group of five, drain and remove the first, retire a model and
+a job, upgrade, retire the build, remove its group, and replace a ledger machine at a new address, with six faults among
+them. With all the ledger's disks wiped it failed, as told above. With one wiped, which is what the promises cover,
+80,207 of 80,221 check-ins were acknowledged, 14 were told `closed`, and no promise was broken.

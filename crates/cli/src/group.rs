@@ -121,11 +121,14 @@ fn describe(phase: Phase) -> (&'static str, String) {
         Phase::Joining => ("joining", "has given no usable key; see `tally status`".to_owned()),
         Phase::Serving => ("serving", String::new()),
         Phase::Draining { releases, until } => {
-            let when = date(until);
-            (
-                "draining",
-                format!("is needed by {releases} release(s); it can be stopped soon after {when} UTC"),
-            )
+            let (when, why) = (
+                date(until),
+                match releases {
+                    0 => "has slots to close".to_owned(),
+                    _ => format!("is needed by {releases} release(s)"),
+                },
+            );
+            ("draining", format!("{why}; it can be stopped soon after {when} UTC"))
         }
         Phase::Finished => ("finished", "can be stopped now".to_owned()),
     }
