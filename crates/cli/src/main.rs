@@ -4,6 +4,7 @@ mod audit;
 mod bench;
 mod build;
 mod check;
+mod completions;
 mod demo;
 mod door;
 mod fleet;
@@ -19,6 +20,7 @@ mod release;
 mod run;
 mod status;
 mod target;
+mod token;
 mod up;
 mod upgrade;
 mod witness;
@@ -29,7 +31,18 @@ use clap::Parser;
 
 /// Counts what happens on phones without anyone seeing one phone's counts.
 #[derive(Parser)]
-#[command(name = "tally", version)]
+#[command(
+    name = "tally",
+    version,
+    after_help = "To begin:
+  tally demo                      see it all work
+  tally init && tally up          run a deployment of your own, and then in another terminal:
+  tally build publish --commit \"$(git rev-parse HEAD)\"
+  tally job create FILE           ask a question; examples/jobs/ has some
+  tally release get JOB --wait    read the answer when it is out
+
+TALLY_DIR names the deployment's folder, and TALLY_TOKEN a token. Commands that read take --json."
+)]
 enum Command {
     /// See it all work: a cluster, a day of phones, a crash and a cheat
     Demo(demo::Args),
@@ -55,6 +68,9 @@ enum Command {
     /// Read a job's results
     #[command(subcommand)]
     Release(release::Command),
+    /// Create, list and revoke the API's tokens
+    #[command(subcommand)]
+    Token(token::Command),
     /// Check the public ledger, a release or a phone's evidence, trusting no server
     Audit(audit::Args),
     /// Add, drain and remove groups of aggregators
@@ -74,6 +90,8 @@ enum Command {
     Check(check::Args),
     /// Measure check-ins per second per server core
     Bench(bench::Args),
+    /// Print a script that completes these commands in your shell
+    Completions(completions::Args),
     /// Run one role in the foreground
     #[command(hide = true)]
     Run(run::Args),
@@ -92,6 +110,7 @@ async fn main() -> ExitCode {
         Command::Model(command) => model::run(command).await,
         Command::Job(command) => job::run(command).await,
         Command::Release(command) => release::run(command).await,
+        Command::Token(command) => token::run(command).await,
         Command::Audit(args) => return audit::run(args).await,
         Command::Group(command) => group::run(command).await,
         Command::Upgrade(args) => upgrade::run(args).await,
@@ -100,6 +119,7 @@ async fn main() -> ExitCode {
         Command::Fleet(args) => fleet::run(args).await,
         Command::Check(args) => check::run(&args),
         Command::Bench(args) => bench::run(args).await,
+        Command::Completions(args) => completions::run(&args),
         Command::Run(args) => run::run(args).await,
     };
     outcome.map_or_else(|error| output::fail(&error), |()| ExitCode::SUCCESS)

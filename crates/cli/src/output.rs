@@ -16,6 +16,12 @@ macro_rules! say {
 }
 pub(crate) use say;
 
+/// What `--json` prints.
+pub fn json(document: &impl serde::Serialize) -> anyhow::Result<()> {
+    say!("{}", serde_json::to_string_pretty(document)?);
+    Ok(())
+}
+
 /// Reports the error that ends a command.
 pub fn fail(error: &anyhow::Error) -> ExitCode {
     eprintln!("error: {error:#}");

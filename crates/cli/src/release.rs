@@ -1,9 +1,13 @@
 //! `tally release`.
 
-use std::io::{IsTerminal, Write, stdout};
+mod wait;
+
+use std::io::{ErrorKind, IsTerminal, Write, stdout};
 
 use anyhow::{Context, Result, ensure};
-use front::api::{Estimate, ReleaseReport, ReleaseStanding, ReleaseSummary, Role};
+use front::api::{self, Estimate, ReleaseReport, ReleaseStanding, ReleaseSummary, Role, Selection, Table};
+use jiff::{civil::DateTime, tz::TimeZone};
+use protocol::Slot;
 
 use crate::{
     job,
@@ -12,64 +16,153 @@ use crate::{
 };
 
 #[derive(clap::Subcommand)]
+#[command(after_help = "Examples:
+  tally release get warnings-by-region --wait
+  tally release get warnings-by-region 3 --format csv
+  tally release export warnings-by-region --hours 24 --format parquet > daily.parquet")]
 pub enum Command {
     /// List a job's releases, past and to come
-    List {
-        /// The job's name, or the start of its id
-        job: String,
-        #[command(flatten)]
-        target: Target,
-    },
+    List(List),
     /// Print a release's numbers, with 95% intervals
-    Get {
-        /// The job's name, or the start of its id
-        job: String,
-        /// The release's number in `tally release list` [default: the latest that is out]
-        number: Option<usize>,
-        /// How to print it
-        #[arg(long, default_value = "table")]
-        format: Format,
-        #[command(flatten)]
-        target: Target,
-    },
+    Get(Get),
+    /// Print a job's releases as one table, for pandas, DuckDB or a spreadsheet
+    Export(Export),
+}
+
+#[derive(clap::Args)]
+pub struct List {
+    /// The job's name, or the start of its id
+    job: String,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Args)]
+pub struct Get {
+    /// The job's name, or the start of its id
+    job: String,
+    /// The release's number in `tally release list` [default: the latest that is out]
+    number: Option<usize>,
+    /// How to print it
+    #[arg(long, default_value = "table", default_value_if("json", "true", "json"))]
+    format: Format,
+    /// The same as --format json
+    #[arg(long, conflicts_with = "format")]
+    json: bool,
+    /// If it is not out, wait until it is. With no number, wait until any is
+    #[arg(long)]
+    wait: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Args)]
+pub struct Export {
+    /// The job's name, or the start of its id
+    job: String,
+    /// csv, jsonl or parquet
+    #[arg(long, default_value = "csv")]
+    format: api::Format,
+    /// The releases' length. An export has one, so that no hour is in it twice [default: the job's shortest]
+    #[arg(long)]
+    hours: Option<u32>,
+    /// Only releases that start then or later, such as 2027-01-31 or 2027-01-31T06:00, in UTC
+    #[arg(long, value_name = "TIME", value_parser = first_slot_from)]
+    from: Option<u32>,
+    /// Only releases that start before then
+    #[arg(long, value_name = "TIME", value_parser = first_slot_from)]
+    to: Option<u32>,
+    #[command(flatten)]
+    target: Target,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-pub enum Format {
+enum Format {
     Table,
     Csv,
     Json,
+    Jsonl,
+    Parquet,
     /// The bytes that the ledger's entry names, for `tally audit release`
     Raw,
 }
 
 pub async fn run(command: Command) -> Result<()> {
-    let (Command::List { job, target } | Command::Get { job, target, .. }) = &command;
+    match command {
+        Command::List(args) => list(args).await,
+        Command::Get(args) => get(args).await,
+        Command::Export(args) => export(args).await,
+    }
+}
+
+async fn list(List { job, json, target }: List) -> Result<()> {
     let client = target.client(Role::Reader)?;
-    let job = job::find(&client, job).await?;
-    let releases = client.releases(job.id).await?;
-    let Command::Get { number, format, .. } = command else {
-        say!("{}", listing(&releases));
-        return Ok(());
-    };
+    let releases = client.releases(job::find(&client, &job).await?.id).await?;
+    if json {
+        return output::json(&releases);
+    }
+    say!("{}", listing(&releases));
+    Ok(())
+}
+
+async fn get(Get { job, number, format, wait, target, .. }: Get) -> Result<()> {
+    let client = target.client(Role::Reader)?;
+    let job = job::find(&client, &job).await?;
+    let releases =
+        if wait { wait::until_out(&client, &job, number).await? } else { client.releases(job.id).await? };
     let slots = choose(&releases, number)?.slots;
     let title = format!("{}, {}", job.name, period(slots));
     let report = client.release(job.id, slots).await.with_context(|| format!("no numbers for {title}"))?;
-    match format {
-        Format::Table => say!("{title}\n\n{}", as_table(&report)),
-        Format::Json => say!("{}", serde_json::to_string_pretty(&report)?),
-        Format::Raw => {
-            ensure!(!stdout().is_terminal(), "a raw release is not text; send it to a file with `> FILE`");
-            let mut output = stdout();
-            output.write_all(&client.raw_release(job.id, slots).await?)?;
-            output.flush()?;
-        }
-        Format::Csv => {
-            say!("{}", as_csv(&report)?.trim_end_matches('\n'));
-            notes(&report).for_each(|note| eprintln!("{note}"));
+    let format = match format {
+        Format::Table => return print(format!("{title}\n\n{}\n", as_table(&report)).as_bytes()),
+        Format::Json => return output::json(&report),
+        Format::Raw => return print_binary(&client.raw_release(job.id, slots).await?),
+        Format::Csv => api::Format::Csv,
+        Format::Jsonl => api::Format::JsonLines,
+        Format::Parquet => api::Format::Parquet,
+    };
+    notes(&report).for_each(|note| eprintln!("{note}"));
+    let table = Table::new(&client.job(job.id).await?.job, &[report]);
+    print_file(&table.context("the front's release does not fit its job")?.write(format), format)
+}
+
+async fn export(Export { job, format, hours, from, to, target }: Export) -> Result<()> {
+    let (client, selection) = (target.client(Role::Reader)?, Selection { hours, from, to });
+    let id = job::find(&client, &job).await?.id;
+    print_file(&client.export(id, selection, format).await?, format)?;
+    // A gap in a chart must not pass for a quiet hour.
+    let selected = selection.of(&client.job(id).await?.job).unwrap_or_default();
+    for ReleaseSummary { slots, standing, .. } in client.releases(id).await? {
+        if selected.contains(&slots) && !matches!(standing, ReleaseStanding::Released | ReleaseStanding::Open)
+        {
+            eprintln!("{} is left out: {}.", period(slots), standing.explanation());
         }
     }
     Ok(())
+}
+
+fn first_slot_from(time: &str) -> Result<u32> {
+    let seconds = time.parse::<DateTime>()?.to_zoned(TimeZone::UTC)?.timestamp().as_second();
+    Ok(Slot::at(u64::try_from(seconds).unwrap_or(0).next_multiple_of(3600)).0)
+}
+
+fn print_file(file: &[u8], format: api::Format) -> Result<()> {
+    if format == api::Format::Parquet { print_binary(file) } else { print(file) }
+}
+
+fn print_binary(bytes: &[u8]) -> Result<()> {
+    ensure!(!stdout().is_terminal(), "that format is not text; send it to a file with `> FILE`");
+    print(bytes)
+}
+
+fn print(bytes: &[u8]) -> Result<()> {
+    match stdout().write_all(bytes).and_then(|()| stdout().flush()) {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+        written => written.context("cannot write the release"),
+    }
 }
 
 fn listing(releases: &[ReleaseSummary]) -> String {
@@ -86,7 +179,7 @@ fn choose(releases: &[ReleaseSummary], number: Option<usize>) -> Result<&Release
         let out = releases.iter().filter(|release| release.standing == ReleaseStanding::Released);
         let latest = out.max_by_key(|release| (release.slots.end, release.slots.start));
         return latest
-            .context("none of this job's releases is out; `tally release list` shows where each stands");
+            .context("none of this job's releases is out; `tally release list` shows where each stands, and --wait waits");
     };
     let release = number.checked_sub(1).and_then(|index| releases.get(index));
     release.with_context(|| format!("this job's releases are numbered 1 to {}", releases.len()))
@@ -94,30 +187,13 @@ fn choose(releases: &[ReleaseSummary], number: Option<usize>) -> Result<&Release
 
 pub fn as_table(report: &ReleaseReport) -> String {
     let heading = report.dimensions.iter().chain(report.columns.iter().map(|column| &column.name));
-    let cell = |estimate: &Estimate| {
-        vec![format!("{} ± {}", estimate.value, estimate.high.abs_diff(estimate.value))]
-    };
-    let numbers = table(heading.collect::<Vec<_>>(), rows(report, cell));
+    let cell =
+        |estimate: &Estimate| format!("{} ± {}", estimate.value, estimate.high.abs_diff(estimate.value));
+    let rows = (report.rows.iter())
+        .map(|row| row.labels.iter().map(output::value).chain(row.estimates.iter().map(cell)).collect());
+    let numbers = table(heading.collect::<Vec<_>>(), rows);
     let notes: String = notes(report).map(|note| format!("\n{note}")).collect();
     format!("{numbers}\n\n± is a 95% interval for the noise.{notes}")
-}
-
-fn as_csv(report: &ReleaseReport) -> Result<String> {
-    let columns =
-        report.columns.iter().flat_map(|column| ["", "_low", "_high"].map(|end| column.name.clone() + end));
-    let mut csv = csv::Writer::from_writer(Vec::new());
-    csv.write_record(report.dimensions.iter().cloned().chain(columns))?;
-    for row in rows(report, |it| [it.value, it.low, it.high].map(|number| number.to_string()).into()) {
-        csv.write_record(row)?;
-    }
-    Ok(String::from_utf8(csv.into_inner()?)?)
-}
-
-/// Only released cohorts have rows.
-fn rows(report: &ReleaseReport, cells: fn(&Estimate) -> Vec<String>) -> impl Iterator<Item = Vec<String>> {
-    (report.rows.iter()).map(move |row| {
-        row.labels.iter().map(output::value).chain(row.estimates.iter().flat_map(cells)).collect()
-    })
 }
 
 fn notes(report: &ReleaseReport) -> impl Iterator<Item = String> {

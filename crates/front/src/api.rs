@@ -1,30 +1,13 @@
-//! The engineers' JSON API: its documents, and a typed [`Client`].
-//!
-//! | Request | Needs | Answer |
-//! |---|---|---|
-//! | `POST /api/files`, any bytes | publisher | [`Stored`] |
-//! | `POST /api/builds`, a [`Build`](protocol::Build) whose binary is stored | publisher | [`Published`] |
-//! | `POST /api/models`, a [`Model`](protocol::Model) whose files are stored | publisher | [`Published`] |
-//! | `POST /api/jobs`, a [`Job`] | engineer | [`JobReport`] |
-//! | `POST /api/jobs/{id}/retire` | engineer | [`JobSummary`] |
-//! | `GET /api/jobs` | reader | every [`JobSummary`], oldest first |
-//! | `GET /api/jobs/{id}` | reader | [`JobReport`] |
-//! | `GET /api/jobs/{id}/releases` | reader | every [`ReleaseSummary`] |
-//! | `GET /api/jobs/{id}/releases/{start}/{end}` | reader | [`ReleaseReport`] |
-//! | `GET /api/jobs/{id}/releases/{start}/{end}/raw` | reader | the bytes that the ledger's entry names |
-//! | `GET /api/time` | reader | [`Time`] |
-//! | `GET /api/schema` | reader | [`Schema`](query::Schema) |
-//! | `POST /api/sql/plan`, a [`Query`] | reader | [`Prospect`] |
-//! | `POST /api/sql/jobs`, a [`Query`] | engineer | [`JobReport`] |
-//! | `GET /api/health` | reader | [`ClusterHealth`] |
-//! | `GET /api/transparency` | no token | [`PublicRecord`] |
+//! The engineers' API: its documents, and a typed [`Client`]. `openapi.yaml` describes each request.
 //!
 //! Every request is safe to repeat. A refusal is an RFC 9457 problem. A release that is not out has its
 //! [`ReleaseStanding::code`] as the problem's code: 409 if it may yet come, 410 if it never will.
 
 mod client;
 mod console;
+mod export;
 mod lists;
+mod selection;
 mod tokens;
 
 use privacy::Fraction;
@@ -34,7 +17,9 @@ use serde::{Deserialize, Serialize};
 pub use crate::engineers::report::{hours_missed, label};
 pub use client::{Client, Error, tls_client};
 pub use console::*;
+pub use export::{Format, Table};
 pub use lists::move_long_lists_out;
+pub use selection::Selection;
 pub use spending::Spending;
 pub use tokens::{Role, TokenGrant};
 

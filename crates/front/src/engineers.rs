@@ -1,6 +1,7 @@
 //! The server of the engineers' [`api`](crate::api). It answers from the mirror, and writes to the ledger.
 
 mod auth;
+mod export;
 mod health;
 mod jobs;
 mod publish;
@@ -22,6 +23,7 @@ use axum::{
     middleware::from_fn_with_state,
     routing::{get, post},
 };
+use http::header::CONTENT_TYPE;
 use ledger_client::{Ledger, LedgerError};
 use protocol::{Catalog, Hash, LoggedJob};
 use query::Schema;
@@ -35,6 +37,7 @@ use crate::{
     mirror::Mirror,
 };
 
+const DESCRIPTION: &str = include_str!("../openapi.yaml");
 /// Room for a job with a million names.
 const MAX_DOCUMENT_BYTES: usize = 32 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -61,7 +64,7 @@ pub fn router(
     schema: Schema,
     tokens: Vec<TokenGrant>,
 ) -> Router {
-    let tokens: Arc<[TokenGrant]> = tokens.into();
+    let tokens = Arc::new(auth::Tokens::new(tokens, groups.clone(), ledger.clone()));
     let only = |role| from_fn_with_state((role, tokens.clone()), auth::require);
     let publishing = Router::new()
         .route("/api/files", post(publish::file))
@@ -78,6 +81,7 @@ pub fn router(
         .route("/api/health", get(health::cluster))
         .route("/api/jobs", get(jobs::list))
         .route("/api/jobs/{id}", get(jobs::show))
+        .route("/api/jobs/{id}/export/{format}", get(export::export))
         .route("/api/jobs/{id}/releases", get(releases::list))
         .route("/api/jobs/{id}/releases/{start}/{end}", get(releases::labelled))
         .route("/api/jobs/{id}/releases/{start}/{end}/raw", get(releases::raw));
@@ -86,6 +90,7 @@ pub fn router(
         .merge(creating.route_layer(only(Role::Engineer)))
         .merge(reading.route_layer(only(Role::Reader)))
         .route("/api/transparency", get(transparency::record))
+        .route("/api/openapi.yaml", get(([(CONTENT_TYPE, "application/yaml")], DESCRIPTION)))
         .with_state(Shared {
             mirror,
             ledger,

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex, MutexGuard, RwLock},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use ledger_client::{Directory, Ledger, LedgerError};
@@ -20,6 +20,8 @@ pub struct Groups {
     /// A drained group keeps its route until it is removed, since retries still come.
     routes: RwLock<BTreeMap<GroupId, Arc<Route>>>,
     directory: Mutex<Directory>,
+    /// When the last read of it that succeeded began.
+    read_at: Mutex<Option<Instant>>,
 }
 
 /// The ways to one group.
@@ -44,7 +46,11 @@ impl Groups {
             Arc::new(Route { batcher: batcher(client.clone(), addresses.to_vec()), replicas })
         };
         let routes = first.iter().map(|group| (group.id, route(&group.addresses))).collect();
-        let groups = Arc::new(Self { routes: RwLock::new(routes), directory: Mutex::default() });
+        let groups = Arc::new(Self {
+            routes: RwLock::new(routes),
+            directory: Mutex::default(),
+            read_at: Mutex::default(),
+        });
         let follower = groups.clone();
         tokio::spawn(async move {
             let log_size = || mirror.read(|catalog| catalog.position().size());
@@ -81,10 +87,16 @@ impl Groups {
         self.directory().retired.contains(id)
     }
 
+    /// The directory holds every change that was committed much before this.
+    pub fn read_at(&self) -> Option<Instant> {
+        *self.read_at.lock().expect("no holder panics")
+    }
+
     /// Reads the ledger's directory, and gives back whatever it has lost with its disks.
-    async fn exchange(&self, ledger: &Ledger) -> Result<(), LedgerError> {
-        let theirs = ledger.directory().await?;
+    pub async fn exchange(&self, ledger: &Ledger) -> Result<(), LedgerError> {
+        let (began, theirs) = (Instant::now(), ledger.directory().await?);
         self.learn(theirs.clone());
+        *self.read_at.lock().expect("no holder panics") = Some(began);
         let ours = self.directory().clone();
         if ours == theirs { Ok(()) } else { ledger.amend(&ours).await }
     }
@@ -98,7 +110,7 @@ impl Groups {
         }
     }
 
-    fn directory(&self) -> MutexGuard<'_, Directory> {
+    pub fn directory(&self) -> MutexGuard<'_, Directory> {
         self.directory.lock().expect("no holder panics")
     }
 }

@@ -14,6 +14,7 @@ mod engineers;
 mod groups;
 mod mirror;
 mod phones;
+mod problems;
 mod public;
 mod server;
 mod threads;

@@ -8,6 +8,7 @@ use std::{
 use axum::{
     Router,
     body::Body,
+    middleware::map_response,
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
@@ -21,7 +22,7 @@ use protocol::{Catalog, MAX_UPLOAD_BYTES, Upload, service::Outcome};
 use tokio::{runtime::Handle, task::JoinSet};
 use transport::{Problem, RequestBody, read_body};
 
-use crate::{groups::Groups, mirror::Mirror, vitals::Vitals};
+use crate::{groups::Groups, mirror::Mirror, problems::standardise, vitals::Vitals};
 
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 const TRIES_WHILE_UNKNOWN: usize = 4;
@@ -41,7 +42,7 @@ impl Phones {
             vitals: Arc::new(Vitals::new(mirror.clone())),
             mirror,
             groups,
-            others: TowerToHyperService::new(others),
+            others: TowerToHyperService::new(others.layer(map_response(standardise))),
             others_run_on: Handle::current(),
         }
     }

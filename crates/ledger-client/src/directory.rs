@@ -20,6 +20,19 @@ pub struct Directory {
     pub removed: BTreeSet<GroupId>,
     /// What is no longer offered: jobs and models by their entries' ids, and builds by their measurements.
     pub retired: BTreeSet<Hash>,
+    /// Tokens for the fronts' API that came after the first ones, by their hashes. Only fronts read this.
+    pub tokens: BTreeMap<Hash, Grant>,
+    /// The hashes of tokens that fronts no longer accept.
+    pub revoked: BTreeSet<Hash>,
+}
+
+/// Whose a token is, and what it allows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    /// For people.
+    pub name: String,
+    /// As fronts name roles.
+    pub role: String,
 }
 
 /// Where a group's replicas listen.
@@ -40,5 +53,7 @@ impl Directory {
         self.drained.extend(other.drained);
         self.removed.extend(other.removed);
         self.retired.extend(other.retired);
+        self.tokens.extend(other.tokens);
+        self.revoked.extend(other.revoked);
     }
 }

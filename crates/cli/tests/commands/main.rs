@@ -1,5 +1,6 @@
 //! The real binaries, driven as their users drive them.
 
+mod api;
 mod auditing;
 mod bad_input;
 mod changing;

@@ -19,7 +19,7 @@ use crate::{
 const CROWD: i64 = 120;
 
 /// Warnings and reports by model and region, for one hour.
-fn job(name: &str, slot: Slot, epsilon: f64) -> Job {
+pub fn job(name: &str, slot: Slot, epsilon: f64) -> Job {
     let reported =
         Condition { column: "action".into(), test: Test::In(vec![Value::Name("reported".into())]) };
     Job {

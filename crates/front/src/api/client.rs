@@ -12,7 +12,9 @@ use rustls::{
 use serde::{Serialize, de::DeserializeOwned};
 use transport::{CallError, Method, Problem, Replicas, Token};
 
-use super::{JobReport, JobSummary, Published, ReleaseReport, ReleaseSummary, Stored, Time};
+use super::{
+    Format, JobReport, JobSummary, Published, ReleaseReport, ReleaseSummary, Selection, Stored, Time,
+};
 
 /// Longer than a front waits for the ledger, so that its reason arrives.
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -143,6 +145,12 @@ impl Client {
     /// One encoded [`Release`](protocol::Release), exactly as the ledger's entry hashes it.
     pub async fn raw_release(&self, job: Hash, slots: Slots) -> Result<Bytes, Error> {
         self.call(Method::GET, &format!("{}/raw", release_path(job, slots)), Bytes::new()).await
+    }
+
+    /// The selected releases that are out, as one [`Table`](super::Table).
+    pub async fn export(&self, job: Hash, selection: Selection, format: Format) -> Result<Bytes, Error> {
+        let path = format!("/api/jobs/{job}/export/{}?{}", format.name(), selection.query());
+        self.call(Method::GET, &path, Bytes::new()).await
     }
 
     async fn store(&self, file: Bytes) -> Result<Hash, Error> {

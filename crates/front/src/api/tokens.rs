@@ -1,5 +1,7 @@
 //! Who may do what. A front holds only hashes, so its configuration gives nobody a token.
 
+use std::str::FromStr;
+
 use protocol::Hash;
 use serde::{Deserialize, Serialize};
 use transport::Token;
@@ -16,7 +18,7 @@ pub enum Role {
     Publisher,
 }
 
-/// One token that a front accepts.
+/// One token that a front accepts from the start, until it is revoked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TokenGrant {
@@ -37,6 +39,17 @@ impl Role {
             Self::Engineer => "engineer",
             Self::Publisher => "publisher",
         }
+    }
+}
+
+impl FromStr for Role {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        Self::ALL
+            .into_iter()
+            .find(|role| role.name() == name)
+            .ok_or("the roles are reader, engineer and publisher")
     }
 }
 

@@ -1,6 +1,10 @@
-//! Lets a request through if its token's role is enough.
+//! Lets a request through if its token's role is enough. The first tokens are in the configuration; later ones,
+//! and all revocations, are in the ledger's directory.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::{
     extract::{Request, State},
@@ -8,38 +12,88 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
+use ledger_client::Ledger;
 use protocol::Hash;
+use tokio::{sync::Mutex, time::timeout};
 use transport::{HeaderMap, Problem, StatusCode};
 
-use crate::api::{Role, TokenGrant};
+use crate::{
+    api::{Role, TokenGrant},
+    groups::Groups,
+};
+
+/// The longest that a front cut off from the ledger goes on accepting a token, which may have been revoked.
+const TRUSTED_FOR: Duration = Duration::from_secs(60);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(super) struct Tokens {
+    first: Vec<TokenGrant>,
+    groups: Arc<Groups>,
+    /// Strangers can cause a read of the directory, so there is one at a time, which serves all who waited.
+    ledger: Mutex<Ledger>,
+}
 
 pub(super) async fn require(
-    State((needed, grants)): State<(Role, Arc<[TokenGrant]>)>,
+    State((needed, tokens)): State<(Role, Arc<Tokens>)>,
     request: Request,
     next: Next,
 ) -> Response {
-    match check(request.headers(), needed, &grants) {
+    match tokens.check(request.headers(), needed).await {
         Ok(()) => next.run(request).await,
         Err(problem) => ([(WWW_AUTHENTICATE, "Bearer")], problem).into_response(),
     }
 }
 
-fn check(headers: &HeaderMap, needed: Role, grants: &[TokenGrant]) -> Result<(), Problem> {
-    let refuse = |code, detail| Problem::new(StatusCode::UNAUTHORIZED, code, detail);
-    let shown = bearer(headers)
-        .ok_or_else(|| refuse("no_token", "this needs a token; send `Authorization: Bearer <token>`"))?;
-    // Hashes are compared, so the time taken says nothing of use about a token.
-    let shown = Hash::of(shown.as_bytes());
-    let role = (grants.iter().filter(|grant| grant.sha256 == shown).map(|grant| grant.role).max())
-        .ok_or_else(|| {
+impl Tokens {
+    pub fn new(first: Vec<TokenGrant>, groups: Arc<Groups>, ledger: Ledger) -> Self {
+        Self { first, groups, ledger: ledger.into() }
+    }
+
+    async fn check(&self, headers: &HeaderMap, needed: Role) -> Result<(), Problem> {
+        let refuse = |code, detail| Problem::new(StatusCode::UNAUTHORIZED, code, detail);
+        let shown = bearer(headers)
+            .ok_or_else(|| refuse("no_token", "this needs a token; send `Authorization: Bearer <token>`"))?;
+        // Hashes are compared, so the time taken says nothing of use about a token.
+        let shown = Hash::of(shown.as_bytes());
+        if self.role(&shown).is_none() || !self.is_current() {
+            // It may have been made a moment ago.
+            timeout(CATCH_UP_TIMEOUT, self.catch_up()).await.ok();
+        }
+        if self.groups.directory().revoked.contains(&shown) {
+            return Err(refuse("revoked_token", "that token was revoked; ask the operator for another"));
+        }
+        if !self.is_current() {
+            let detail = "this front cannot reach the ledger, so it does not know which tokens are revoked; \
+                          `tally status` shows what is missing";
+            return Err(Problem::unavailable("ledger_unavailable", detail));
+        }
+        let role = self.role(&shown).ok_or_else(|| {
             refuse("wrong_token", "this front does not know that token; is it another deployment's?")
         })?;
-    if role < needed {
-        let detail =
-            format!("this needs the {}'s token, and that one is the {}'s", needed.name(), role.name());
-        return Err(Problem::new(StatusCode::FORBIDDEN, "wrong_role", detail));
+        if role < needed {
+            let detail =
+                format!("this needs the {}'s token, and that one is the {}'s", needed.name(), role.name());
+            return Err(Problem::new(StatusCode::FORBIDDEN, "wrong_role", detail));
+        }
+        Ok(())
     }
-    Ok(())
+
+    fn role(&self, token: &Hash) -> Option<Role> {
+        let later = self.groups.directory().tokens.get(token).and_then(|grant| grant.role.parse().ok());
+        self.first.iter().filter(|grant| grant.sha256 == *token).map(|grant| grant.role).chain(later).max()
+    }
+
+    fn is_current(&self) -> bool {
+        self.groups.read_at().is_some_and(|time| time.elapsed() < TRUSTED_FOR)
+    }
+
+    async fn catch_up(&self) {
+        let asked = Instant::now();
+        let ledger = self.ledger.lock().await;
+        if self.groups.read_at() < Some(asked) {
+            self.groups.exchange(&ledger).await.ok();
+        }
+    }
 }
 
 fn bearer(headers: &HeaderMap) -> Option<&str> {

@@ -72,24 +72,37 @@ pub(super) async fn labelled(
     path: ReleasePath,
 ) -> Result<Json<ReleaseReport>, Problem> {
     let (job, slots, blob) = shared.release(path).await?;
-    let unfit =
-        || Problem::new(StatusCode::BAD_GATEWAY, "bad_release", "the logged release does not fit its job");
-    let release: Release = decode(&blob).map_err(|_| unfit())?;
-    let mut domains = Vec::new();
-    for dimension in &job.dimensions {
-        domains.push(match &dimension.domain {
-            Domain::Listed { blob, .. } => {
-                Domain::Names(decode(&shared.stored_file(blob).await?).map_err(|_| unfit())?)
-            }
-            domain => domain.clone(),
-        });
-    }
-    let missed = shared.read(|catalog| Ok(hours_missed(catalog, &job.id(), slots)))?;
-    let report = label(&job, &domains, &release, Hash::of(&blob), missed);
-    report.filter(|report| report.slots == slots).map(Json).ok_or_else(unfit)
+    shared.report(&job, &shared.domains(&job).await?, slots, &blob).map(Json)
 }
 
 impl Shared {
+    /// The job's domains, with any lists fetched.
+    pub(super) async fn domains(&self, job: &CheckedJob) -> Result<Vec<Domain>, Problem> {
+        let mut domains = Vec::new();
+        for dimension in &job.dimensions {
+            domains.push(match &dimension.domain {
+                Domain::Listed { blob, .. } => {
+                    Domain::Names(decode(&self.stored_file(blob).await?).map_err(|_| unfit())?)
+                }
+                domain => domain.clone(),
+            });
+        }
+        Ok(domains)
+    }
+
+    pub(super) fn report(
+        &self,
+        job: &CheckedJob,
+        domains: &[Domain],
+        slots: Slots,
+        blob: &[u8],
+    ) -> Result<ReleaseReport, Problem> {
+        let release: Release = decode(blob).map_err(|_| unfit())?;
+        let missed = self.read(|catalog| Ok(hours_missed(catalog, &job.id(), slots)))?;
+        let report = label(job, domains, &release, Hash::of(blob), missed);
+        report.filter(|report| report.slots == slots).ok_or_else(unfit)
+    }
+
     async fn release(&self, path: ReleasePath) -> Result<(Arc<CheckedJob>, Slots, Bytes), Problem> {
         let Path((id, start, end)) = path;
         let slots = start.parse().ok().zip(end.parse().ok());
@@ -112,7 +125,10 @@ impl Shared {
     }
 
     /// The numbers that `entry` names, or else whether they can still come.
-    async fn numbers(&self, entry: &ReleaseEntry) -> Result<Result<Bytes, ReleaseStanding>, Problem> {
+    pub(super) async fn numbers(
+        &self,
+        entry: &ReleaseEntry,
+    ) -> Result<Result<Bytes, ReleaseStanding>, Problem> {
         let fetch = async || self.blobs.get(Shelf::Private, &entry.numbers).await.map_err(ledger_down);
         let mut blob = fetch().await?;
         if blob.is_none() {
@@ -151,7 +167,7 @@ impl Shared {
 }
 
 /// A charged release's entry, or else why there are no numbers.
-fn charged(standing: Standing) -> Result<ReleaseEntry, ReleaseStanding> {
+pub(super) fn charged(standing: Standing) -> Result<ReleaseEntry, ReleaseStanding> {
     match standing {
         Standing::Charged(entry) if entry.is_too_large() => Err(ReleaseStanding::TooLarge),
         Standing::Charged(entry) => Ok(entry),
@@ -161,6 +177,10 @@ fn charged(standing: Standing) -> Result<ReleaseEntry, ReleaseStanding> {
         Standing::NotCollected => Err(ReleaseStanding::NotCollected),
         Standing::Unaffordable => Err(ReleaseStanding::Unaffordable),
     }
+}
+
+pub(super) fn unfit() -> Problem {
+    Problem::new(StatusCode::BAD_GATEWAY, "bad_release", "the logged release does not fit its job")
 }
 
 fn not_out(standing: ReleaseStanding) -> Problem {

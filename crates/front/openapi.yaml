@@ -1,0 +1,725 @@
+openapi: 3.1.0
+info:
+  title: Tally
+  version: "1"
+  license: { name: Apache-2.0, identifier: Apache-2.0 }
+  description: |
+    The engineers' API of a Tally front. Every request is safe to repeat, and every refusal is an RFC 9457 problem.
+
+    Time is cut into **slots**: whole hours since 1970, UTC. Each role may do all that those before it may:
+    reader, engineer, publisher. Later versions may add members to a response.
+
+    Phones and auditors use `/v1/` and `/log/`, which are binary, and are described in `docs/protocol.md`.
+servers: [{ url: / }]
+security: [{ token: [] }]
+
+paths:
+  /api/openapi.yaml:
+    get:
+      operationId: getDescription
+      summary: This description
+      security: []
+      responses:
+        "200": { description: The description, content: { application/yaml: {} } }
+
+  /api/time:
+    get:
+      operationId: getTime
+      summary: The deployment's clock
+      responses:
+        "200":
+          description: As this front knows it
+          content: { application/json: { schema: { $ref: "#/components/schemas/Time" } } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /api/files:
+    post:
+      operationId: storeFile
+      summary: Store a public file, for good
+      description: Needs a publisher.
+      requestBody:
+        content: { application/octet-stream: { schema: { type: string, format: binary } } }
+      responses:
+        "200":
+          description: It is on a majority of disks
+          content: { application/json: { schema: { $ref: "#/components/schemas/Stored" } } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /api/builds:
+    post:
+      operationId: publishBuild
+      summary: Log an aggregator build whose binary is stored
+      description: Needs a publisher.
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Build" } } }
+      responses:
+        "200": { $ref: "#/components/responses/Published" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /api/models:
+    post:
+      operationId: publishModel
+      summary: Log a model whose files are stored
+      description: Needs a publisher.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Model" }
+            example: { version: 2, files: { weights.bin: 9a129038d9a00aed0cf6a7ea059ca50a813449061ab87848cf1a13eafdf33b2c } }
+      responses:
+        "200": { $ref: "#/components/responses/Published" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "409":
+          description: "`version_taken`: that version is logged with other files"
+          content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /api/jobs:
+    get:
+      operationId: listJobs
+      summary: Every job, oldest first
+      responses:
+        "200":
+          description: The jobs
+          content:
+            application/json: { schema: { type: array, items: { $ref: "#/components/schemas/JobSummary" } } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+    post:
+      operationId: createJob
+      summary: Log a job, for good, unless it is logged already
+      description: Needs an engineer. The job's calibrations must be enough for its budget.
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Job" } } }
+      responses:
+        "200": { $ref: "#/components/responses/JobReport" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "409":
+          description: "`starts_in_past`, or `upload_too_large` beside the jobs already logged"
+          content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /api/jobs/{id}:
+    parameters: [{ $ref: "#/components/parameters/id" }]
+    get:
+      operationId: getJob
+      summary: One job
+      responses:
+        "200": { $ref: "#/components/responses/JobReport" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /api/jobs/{id}/retire:
+    parameters: [{ $ref: "#/components/parameters/id" }]
+    post:
+      operationId: retireJob
+      summary: Stop offering a job to phones, for good
+      description: Needs an engineer. What it has collected is still released.
+      responses:
+        "200":
+          description: It is retired
+          content: { application/json: { schema: { $ref: "#/components/schemas/JobSummary" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /api/jobs/{id}/releases:
+    parameters: [{ $ref: "#/components/parameters/id" }]
+    get:
+      operationId: listReleases
+      summary: A job's whole schedule, by first slot and then by length
+      responses:
+        "200":
+          description: Past and to come
+          content:
+            application/json: { schema: { type: array, items: { $ref: "#/components/schemas/ReleaseSummary" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /api/jobs/{id}/releases/{start}/{end}:
+    parameters:
+      - $ref: "#/components/parameters/id"
+      - $ref: "#/components/parameters/start"
+      - $ref: "#/components/parameters/end"
+    get:
+      operationId: getRelease
+      summary: One release's numbers, with their names and 95% intervals
+      responses:
+        "200":
+          description: The same numbers, whenever and wherever they are asked for
+          content: { application/json: { schema: { $ref: "#/components/schemas/ReleaseReport" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "409": { $ref: "#/components/responses/NotYet" }
+        "410": { $ref: "#/components/responses/Never" }
+        "502": { $ref: "#/components/responses/Unfit" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /api/jobs/{id}/releases/{start}/{end}/raw:
+    parameters:
+      - $ref: "#/components/parameters/id"
+      - $ref: "#/components/parameters/start"
+      - $ref: "#/components/parameters/end"
+    get:
+      operationId: getRawRelease
+      summary: The bytes that the ledger's entry names, for `tally audit release`
+      responses:
+        "200": { description: The bytes, content: { application/octet-stream: {} } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "409": { $ref: "#/components/responses/NotYet" }
+        "410": { $ref: "#/components/responses/Never" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /api/jobs/{id}/export/{format}:
+    parameters:
+      - $ref: "#/components/parameters/id"
+      - { name: format, in: path, required: true, schema: { type: string, enum: [csv, jsonl, parquet] } }
+    get:
+      operationId: exportReleases
+      summary: A job's releases of one length, as one table
+      description: |
+        The columns are `release_start`, `release_end` and `hours_missed`; each dimension; then `uploads` and each
+        counter, each followed by its `_low` and `_high`. Withheld cohorts and releases that are not out have no rows.
+      parameters:
+        - name: hours
+          in: query
+          description: The releases' length. By default, the job's shortest
+          schema: { $ref: "#/components/schemas/U32" }
+        - name: from
+          in: query
+          description: Only those that start in this slot or later
+          schema: { $ref: "#/components/schemas/Slot" }
+        - name: to
+          in: query
+          description: Only those that start before this slot
+          schema: { $ref: "#/components/schemas/Slot" }
+      responses:
+        "200":
+          description: The table
+          content: { text/csv: {}, application/x-ndjson: {}, application/vnd.apache.parquet: {} }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "502": { $ref: "#/components/responses/Unfit" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /api/schema:
+    get:
+      operationId: getSchema
+      summary: The columns that SQL may use
+      responses:
+        "200":
+          description: As the deployment declared them
+          content: { application/json: { schema: { $ref: "#/components/schemas/Schema" } } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /api/sql/plan:
+    post:
+      operationId: planSqlJob
+      summary: What a job in SQL would show and cost. Nothing is logged
+      requestBody: { $ref: "#/components/requestBodies/Query" }
+      responses:
+        "200":
+          description: A plan, or the mistake in the SQL
+          content: { application/json: { schema: { $ref: "#/components/schemas/Prospect" } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "409":
+          description: "`name_taken`"
+          content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /api/sql/jobs:
+    post:
+      operationId: createSqlJob
+      summary: Log a job in SQL, for good, unless it is logged already
+      description: Needs an engineer.
+      requestBody: { $ref: "#/components/requestBodies/Query" }
+      responses:
+        "200": { $ref: "#/components/responses/JobReport" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "409":
+          description: "`name_taken`, `phones_would_refuse`, `starts_in_past` or `upload_too_large`"
+          content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /api/health:
+    get:
+      operationId: getHealth
+      summary: The cluster, as this front sees it
+      responses:
+        "200":
+          description: Whether or not it is healthy
+          content: { application/json: { schema: { $ref: "#/components/schemas/ClusterHealth" } } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /api/transparency:
+    get:
+      operationId: getPublicRecord
+      summary: The public ledger's builds, models, jobs and witnesses
+      description: This is the front's word. `tally audit` checks it.
+      security: []
+      responses:
+        "200":
+          description: Its lists are oldest first
+          content: { application/json: { schema: { $ref: "#/components/schemas/PublicRecord" } } }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer, description: From `tally token create` }
+
+  parameters:
+    id: { name: id, in: path, required: true, description: A job's id, schema: { $ref: "#/components/schemas/Hash" } }
+    start:
+      { name: start, in: path, required: true, description: The first slot, schema: { $ref: "#/components/schemas/Slot" } }
+    end:
+      { name: end, in: path, required: true, description: The slot after the last, schema: { $ref: "#/components/schemas/Slot" } }
+
+  requestBodies:
+    Query:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [name, sql]
+            additionalProperties: false
+            properties:
+              name: { type: string, minLength: 1, maxLength: 100 }
+              sql: { type: string, description: See `docs/jobs.md` }
+              fleet: { $ref: "#/components/schemas/Fleet" }
+          example:
+            name: warnings-by-model
+            sql: |
+              SELECT WITH DIFFERENTIAL_PRIVACY
+                OPTIONS (epsilon = 4, delta = 1e-9, max_groups_contributed = 1, threshold = 100, days = 28, releases = '1d')
+                model_version, COUNT(*, contribution_bounds_per_group => (0, 3)) AS warnings
+              FROM warnings GROUP BY model_version
+
+  responses:
+    Published:
+      description: It is in the witnessed ledger
+      content: { application/json: { schema: { $ref: "#/components/schemas/Published" } } }
+    JobReport:
+      description: The job, and where it stands
+      content: { application/json: { schema: { $ref: "#/components/schemas/JobReport" } } }
+    BadRequest:
+      description: The request is malformed, breaks a rule, or names a file that is not stored
+      content: &problem { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+    Unauthorized: { description: "`no_token`, `wrong_token` or `revoked_token`", content: *problem }
+    Forbidden: { description: "`wrong_role`", content: *problem }
+    NotFound: { description: "There is no such job, release or format", content: *problem }
+    TooLarge: { description: "`too_large`", content: *problem }
+    NotYet: { description: "The release may yet come: `open` or `pending`", content: *problem }
+    Never: { description: The release will never come. The code is its standing, content: *problem }
+    Unfit: { description: "`bad_release`: what is logged does not fit its job", content: *problem }
+    Unavailable:
+      description: Try again, or try another front
+      headers: { Retry-After: { required: true, schema: { type: integer } } }
+      content: *problem
+
+  schemas:
+    Problem:
+      type: object
+      required: [title, status, code, detail]
+      properties:
+        title: { type: string, description: The status's own phrase }
+        status: { type: integer }
+        code: { type: string, description: A stable name for programs }
+        detail: { type: string, description: "For people: what happened, and what to do" }
+
+    Hash: { type: string, pattern: "^[0-9a-fA-F]{64}$", description: SHA-256 }
+    U32: { type: integer, minimum: 0, maximum: 4294967295 }
+    U64: { type: integer, minimum: 0 }
+    I64: { type: integer, format: int64 }
+    Slot: { type: integer, minimum: 0, maximum: 4294967295, description: "Whole hours since 1970, UTC" }
+    Slots:
+      type: object
+      required: [start, end]
+      properties:
+        start: { $ref: "#/components/schemas/Slot" }
+        end: { $ref: "#/components/schemas/Slot", description: The slot after the last }
+    Fraction: { type: string, pattern: "^\\s*\\+?[0-9]+\\s*(/\\s*\\+?[0-9]+\\s*)?$", description: "Such as `1/2`" }
+
+    Time:
+      type: object
+      required: [witnessed_time, log_size]
+      properties:
+        witnessed_time: { $ref: "#/components/schemas/U64", description: In Unix seconds }
+        log_size: { $ref: "#/components/schemas/U64", description: Entries in the witnessed ledger }
+    Stored:
+      type: object
+      required: [hash]
+      properties: { hash: { $ref: "#/components/schemas/Hash" } }
+    Published:
+      type: object
+      required: [id, index]
+      properties:
+        id: { $ref: "#/components/schemas/Hash" }
+        index: { $ref: "#/components/schemas/U64", description: Its place in the log }
+    Build:
+      type: object
+      required: [measurement, commit]
+      properties:
+        measurement: { $ref: "#/components/schemas/Hash", description: The hash of the stored binary }
+        commit: { type: string, minLength: 1, description: From which auditors can build the same bytes }
+    Model:
+      type: object
+      required: [version, files]
+      properties:
+        version: { $ref: "#/components/schemas/U32" }
+        files:
+          type: object
+          description: The hash of each stored file, by name
+          minProperties: 1
+          additionalProperties: { $ref: "#/components/schemas/Hash" }
+
+    Job:
+      type: object
+      required: [name, rows, filter, dimensions, counters, max_cohorts, k, slots, releases]
+      properties:
+        name: { type: string }
+        rows: { type: string, enum: [warnings, check_ins] }
+        filter: { $ref: "#/components/schemas/Filter" }
+        dimensions: { type: array, items: { $ref: "#/components/schemas/Dimension" } }
+        counters: { type: array, maxItems: 16, items: { $ref: "#/components/schemas/Counter" } }
+        max_cohorts: { type: integer, minimum: 1, maximum: 64, description: The most that one upload may name }
+        k: { type: integer, minimum: 1, description: A cohort with fewer phones is withheld }
+        slots: { $ref: "#/components/schemas/Slots" }
+        budget:
+          description: Null only in a test deployment, where it means no noise
+          oneOf: [{ $ref: "#/components/schemas/Budget" }, { type: "null" }]
+        releases:
+          type: array
+          description: Shortest first
+          minItems: 1
+          maxItems: 4
+          items: { $ref: "#/components/schemas/ReleaseKind" }
+    Value:
+      oneOf:
+        - { type: object, required: [name], maxProperties: 1, properties: { name: { type: string } } }
+        - { type: object, required: [integer], maxProperties: 1, properties: { integer: { $ref: "#/components/schemas/I64" } } }
+    Values: { type: array, items: { $ref: "#/components/schemas/Value" } }
+    Filter:
+      type: array
+      description: A row must meet all of these
+      items:
+        type: object
+        required: [column, test]
+        properties:
+          column: { type: string }
+          test:
+            type: object
+            minProperties: 1
+            maxProperties: 1
+            additionalProperties: false
+            properties:
+              in: { $ref: "#/components/schemas/Values" }
+              not_in: { $ref: "#/components/schemas/Values" }
+              between: { type: array, minItems: 2, maxItems: 2, items: { $ref: "#/components/schemas/I64" } }
+    Dimension:
+      type: object
+      required: [column, domain]
+      properties:
+        column: { type: string }
+        domain:
+          type: object
+          minProperties: 1
+          maxProperties: 1
+          additionalProperties: false
+          properties:
+            names: { type: array, minItems: 1, items: { type: string } }
+            range:
+              type: object
+              required: [first, count]
+              properties: { first: { $ref: "#/components/schemas/I64" }, count: { $ref: "#/components/schemas/U64" } }
+            listed:
+              type: object
+              description: What a front turns a long list of names into
+              required: [blob, count]
+              properties: { blob: { $ref: "#/components/schemas/Hash" }, count: { $ref: "#/components/schemas/U64" } }
+    Counter:
+      type: object
+      required: [name, filter, cap]
+      properties:
+        name: { type: string }
+        filter: { $ref: "#/components/schemas/Filter" }
+        cap: { type: integer, minimum: 1, maximum: 65535, description: The most that one upload adds to one cohort }
+    Budget:
+      type: object
+      required: [epsilon, delta]
+      additionalProperties: false
+      properties:
+        epsilon: { type: number, exclusiveMinimum: 0 }
+        delta: { type: number, exclusiveMinimum: 0, exclusiveMaximum: 1 }
+    ReleaseKind:
+      type: object
+      required: [length, share, calibrations]
+      properties:
+        length: { $ref: "#/components/schemas/U32", description: In slots }
+        share: { $ref: "#/components/schemas/Fraction" }
+        calibrations:
+          type: object
+          description: By the number of days that a release touches
+          propertyNames: { pattern: "^[0-9]+$" }
+          additionalProperties:
+            type: object
+            required: [variances, gate, threshold]
+            additionalProperties: false
+            properties:
+              variances: { type: array, items: { $ref: "#/components/schemas/U64" } }
+              gate: { $ref: "#/components/schemas/U64" }
+              threshold: { $ref: "#/components/schemas/U64" }
+
+    JobSummary:
+      type: object
+      required: [id, name, slots, state, releases_scheduled, releases_charged, spending]
+      properties:
+        id: { $ref: "#/components/schemas/Hash" }
+        name: { type: string, description: Not unique }
+        slots: { $ref: "#/components/schemas/Slots" }
+        state: { type: string, enum: [scheduled, running, ended, retired] }
+        releases_scheduled: { $ref: "#/components/schemas/U64" }
+        releases_charged: { $ref: "#/components/schemas/U64" }
+        spending:
+          type: [object, "null"]
+          description: Null for a job without noise
+          required: [budget, epsilon_spent, epsilon_left]
+          properties:
+            budget: { $ref: "#/components/schemas/Budget" }
+            epsilon_spent: { type: number }
+            epsilon_left: { type: number }
+    JobReport:
+      type: object
+      required: [summary, job]
+      properties:
+        summary: { $ref: "#/components/schemas/JobSummary" }
+        job: { $ref: "#/components/schemas/Job" }
+
+    ReleaseSummary:
+      type: object
+      required: [slots, share, standing, hours_missed]
+      properties:
+        slots: { $ref: "#/components/schemas/Slots" }
+        share: { $ref: "#/components/schemas/Fraction" }
+        standing: { type: string, enum: [open, pending, released, lost, not_collected, unaffordable, too_large] }
+        hours_missed: { $ref: "#/components/schemas/U32", description: In which phones were not offered the job }
+    ReleaseReport:
+      type: object
+      required: [job, slots, hours_missed, numbers, dimensions, columns, threshold, withheld, rows]
+      properties:
+        job: { $ref: "#/components/schemas/Hash" }
+        slots: { $ref: "#/components/schemas/Slots" }
+        hours_missed: { $ref: "#/components/schemas/U32", description: In which phones were not offered the job }
+        numbers: { $ref: "#/components/schemas/Hash", description: Of the raw release }
+        dimensions: { type: array, items: { type: string } }
+        columns:
+          type: array
+          description: "`uploads`, then the job's counters"
+          items:
+            type: object
+            required: [name, standard_deviation]
+            properties: { name: { type: string }, standard_deviation: { type: number } }
+        threshold: { $ref: "#/components/schemas/U64", description: The noisy count of uploads that a cohort needs }
+        withheld: { $ref: "#/components/schemas/U64", description: "Cohorts with no row. Their counts are unknown, not zero" }
+        rows:
+          type: array
+          items:
+            type: object
+            required: [cohort, labels, estimates]
+            properties:
+              cohort: { $ref: "#/components/schemas/U64" }
+              labels: { $ref: "#/components/schemas/Values" }
+              estimates:
+                type: array
+                description: One for each column, with a 95% interval. Noise can make them negative
+                items:
+                  type: object
+                  required: [value, low, high]
+                  properties:
+                    value: { $ref: "#/components/schemas/I64" }
+                    low: { $ref: "#/components/schemas/I64" }
+                    high: { $ref: "#/components/schemas/I64" }
+
+    Schema:
+      type: object
+      required: [columns]
+      properties:
+        columns:
+          type: array
+          items:
+            type: object
+            required: [name, about, of, values, expect]
+            properties:
+              name: { type: string }
+              about: { type: string }
+              of: { type: string, enum: [phone, warning, check_in], description: What it describes }
+              values:
+                type: object
+                properties: { names: { type: array, items: { type: string } }, range: { type: object } }
+              expect: { type: array, items: { type: number }, description: A guess at its first values' shares }
+    Fleet:
+      type: object
+      description: The guesses behind a plan. They are no part of the job
+      additionalProperties: false
+      properties:
+        phones: { $ref: "#/components/schemas/U64", description: That check in each day }
+        warned: { type: number, description: The share of them that saw a warning }
+        warnings_each: { type: number, description: The mean on a phone that saw any }
+        skew: { type: number, description: A column's nth value is 1/n^skew as common as its first }
+    Prospect:
+      type: object
+      minProperties: 1
+      maxProperties: 1
+      additionalProperties: false
+      properties:
+        planned:
+          type: object
+          required: [job, plan, sections]
+          properties:
+            job: { $ref: "#/components/schemas/Job" }
+            plan: { $ref: "#/components/schemas/Plan" }
+            sections:
+              type: array
+              description: The plan in plain words
+              items:
+                type: object
+                required: [title, sentences]
+                properties: { title: { type: string }, sentences: { type: array, items: { type: string } } }
+        mistake:
+          type: object
+          required: [message, hint, line, column, length]
+          properties:
+            message: { type: string }
+            hint: { type: string }
+            line: { type: integer }
+            column: { type: integer }
+            length: { type: integer }
+    Plan:
+      type: object
+      required: [rows, slots, cohorts, fleet, share_within_bounds, releases, phone]
+      properties:
+        rows: { type: string, enum: [warnings, check_ins] }
+        slots: { $ref: "#/components/schemas/Slots" }
+        cohorts: { type: number }
+        fleet: { $ref: "#/components/schemas/Fleet" }
+        share_within_bounds: { type: number }
+        releases:
+          type: array
+          items:
+            type: object
+            required: [hours, due_within_hours, noise, threshold, smallest_likely_cohort, cohorts_released, share_released]
+            properties:
+              hours: { type: integer }
+              due_within_hours: { type: integer }
+              noise:
+                type: array
+                items:
+                  type: object
+                  required: [column, sd, margin]
+                  properties: { column: { type: string }, sd: { type: number }, margin: { type: number } }
+              threshold: { type: integer, description: A cohort with this many uploads appears half the time }
+              smallest_likely_cohort: { type: integer, description: One with this many appears 19 times in 20 }
+              room: { type: [integer, "null"], description: The most uploads that one release can cover }
+              cohorts_released: { type: number }
+              share_released: { type: number }
+        phone:
+          type: object
+          required: [share_of_daily_cap, refusal]
+          properties:
+            life: { oneOf: [{ $ref: "#/components/schemas/Budget" }, { type: "null" }] }
+            daily: { oneOf: [{ $ref: "#/components/schemas/Budget" }, { type: "null" }] }
+            share_of_daily_cap: { type: number }
+            refusal: { type: [string, "null"], description: Why phones would not answer the job }
+
+    Witnesses:
+      type: array
+      items:
+        type: object
+        required: [name, key, cosigned_at]
+        properties: { name: { type: string }, key: { type: string }, cosigned_at: { type: [integer, "null"] } }
+    Offered:
+      type: object
+      required: [offered]
+      properties: { offered: { type: boolean, description: Whether phones are offered it now } }
+    PublicRecord:
+      type: object
+      required: [deployment, no_noise_jobs, checkpoint, witnesses, quorum, builds, models, jobs]
+      properties:
+        deployment: { type: string }
+        no_noise_jobs: { type: boolean, description: Whether it is a test deployment }
+        checkpoint:
+          type: object
+          required: [size, root, witnessed_time, note]
+          properties:
+            size: { $ref: "#/components/schemas/U64" }
+            root: { $ref: "#/components/schemas/Hash" }
+            witnessed_time: { $ref: "#/components/schemas/U64" }
+            note: { type: string }
+        witnesses: { $ref: "#/components/schemas/Witnesses" }
+        quorum: { type: integer }
+        builds:
+          type: array
+          items: { allOf: [{ $ref: "#/components/schemas/Build" }, { $ref: "#/components/schemas/Offered" }] }
+        models:
+          type: array
+          items: { allOf: [{ $ref: "#/components/schemas/Model" }, { $ref: "#/components/schemas/Offered" }] }
+        jobs: { type: array, items: { $ref: "#/components/schemas/JobReport" } }
+    ClusterHealth:
+      type: object
+      required: [has_offer, ledger, groups, witnesses]
+      properties:
+        has_offer: { type: boolean }
+        ledger: { $ref: "#/components/schemas/Replicas" }
+        groups:
+          type: array
+          items:
+            type: object
+            required: [id, replicas]
+            properties: { id: { type: integer }, replicas: { $ref: "#/components/schemas/Replicas" } }
+        witnesses: { $ref: "#/components/schemas/Witnesses" }
+    Replicas:
+      type: array
+      items:
+        type: object
+        required: [address, state]
+        properties:
+          address: { type: string }
+          state: { type: string, enum: [leader, follower, catching_up, cut_off, down] }
+          log_size: { type: [integer, "null"] }
+          witnessed_time: { type: [integer, "null"] }
+          measurement: { type: [string, "null"] }
+          note: { type: [string, "null"] }
