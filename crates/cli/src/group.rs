@@ -5,7 +5,7 @@ use deployment::{Group, Phase, Role, Survey};
 use protocol::GroupId;
 
 use crate::{
-    output::{date, say, table},
+    output::{self, date, say, table},
     target::Folder,
 };
 
@@ -13,6 +13,9 @@ use crate::{
 pub enum Command {
     /// List the groups, and say when a drained one can be stopped
     List {
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
         #[command(flatten)]
         folder: Folder,
     },
@@ -45,10 +48,10 @@ pub enum Command {
 
 pub async fn run(command: Command) -> Result<()> {
     use Command::{Add, Drain, List, Remove};
-    let (List { folder } | Add { folder, .. } | Drain { folder, .. } | Remove { folder, .. }) = &command;
+    let (List { folder, .. } | Add { folder, .. } | Drain { folder, .. } | Remove { folder, .. }) = &command;
     let survey = &mut Survey::of(&folder.open()?).await?;
     match &command {
-        List { .. } => list(survey).await,
+        List { json, .. } => list(survey, *json).await,
         Add { at, .. } => {
             let group = survey.add_group(at).await?;
             see_offered(survey, &[group], folder).await
@@ -94,12 +97,16 @@ pub async fn tell_drained(survey: &mut Survey, groups: &[Group], folder: &Folder
     Ok(())
 }
 
-async fn list(survey: &mut Survey) -> Result<()> {
-    let mut rows = Vec::new();
+async fn list(survey: &mut Survey, json: bool) -> Result<()> {
+    let (mut rows, mut documents) = (Vec::new(), Vec::new());
     for Group { id, machines, build } in survey.groups()? {
-        let (state, advice) = describe(survey.phase(id).await?);
+        let ((state, note), replicas) = (describe(survey.phase(id).await?), machines.len());
+        documents.push(serde_json::json!({ "id": id, "state": state, "replicas": replicas, "build": build, "note": note }));
         let build = build.map(|build| build.short()).unwrap_or_default();
-        rows.push(vec![id.to_string(), state.to_owned(), machines.len().to_string(), build, advice]);
+        rows.push(vec![id.to_string(), state.to_owned(), replicas.to_string(), build, note]);
+    }
+    if json {
+        return output::json(&documents);
     }
     say!("{}", table(["GROUP", "STATE", "REPLICAS", "BUILD", "NOTE"], rows));
     Ok(())

@@ -3,9 +3,12 @@
 use anyhow::{Result, ensure};
 use deployment::{Node, NodeStatus, Operator, Role};
 use ledger::{Missing, Why};
+use protocol::Hash;
+use serde::Serialize;
+use serde_json::json;
 
 use crate::{
-    output::{date, period, say, table},
+    output::{self, date, period, say, table},
     target::Folder,
 };
 
@@ -14,8 +17,24 @@ const MOST_LISTED: usize = 20;
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
     #[command(flatten)]
     folder: Folder,
+}
+
+/// One node.
+#[derive(Default, Serialize)]
+struct Line {
+    name: String,
+    state: String,
+    /// In Raft entries, behind the furthest of its fellows.
+    lag: Option<u64>,
+    log_size: Option<u64>,
+    witnessed_time: Option<u64>,
+    build: Option<Hash>,
+    note: Option<String>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -28,19 +47,30 @@ pub async fn run(args: Args) -> Result<()> {
     let name = deployment.trust()?.deployment;
     ensure!(!up.is_empty(), "no node of {name} answers; start it with `tally up{}`", args.folder.option());
 
-    let rows = nodes.iter().zip(&answers).map(|(node, answer)| match answer {
-        Ok(status) => row(node, status, &up),
-        Err(error) => [&node.name, "down", "", "", "", "", &error.to_string()].map(str::to_owned).into(),
-    });
-    say!("Deployment {name}\n");
-    say!("{}", table(["NODE", "STATE", "LAG", "ENTRIES", "WITNESSED (UTC)", "BUILD", "NOTE"], rows));
+    let lines: Vec<_> = (nodes.iter().zip(&answers))
+        .map(|(node, answer)| match answer {
+            Ok(status) => line(node, status, &up),
+            Err(error) => {
+                let note = Some(error.to_string());
+                Line { name: node.name.clone(), state: "down".to_owned(), note, ..Line::default() }
+            }
+        })
+        .collect();
     let ledger = up.iter().find(|(node, status)| node.role == Role::Ledger && status.waiting_for().is_none());
-    match ledger {
-        Some((node, _)) => match operator.backlog(node).await {
+    let missing = match ledger {
+        Some((node, _)) => (operator.backlog(node).await)
+            .map_err(|error| format!("{} cannot say which releases are overdue: {error}", node.name)),
+        None => Err("No ledger replica can say which releases are overdue.".to_owned()),
+    };
+    if args.json {
+        output::json(&json!({ "deployment": name, "nodes": lines, "missing_releases": missing.ok() }))?;
+    } else {
+        let heading = ["NODE", "STATE", "LAG", "ENTRIES", "WITNESSED (UTC)", "BUILD", "NOTE"];
+        say!("Deployment {name}\n\n{}", table(heading, lines.into_iter().map(row)));
+        match missing {
             Ok(missing) => show_missing(&missing),
-            Err(error) => say!("\n{} cannot say which releases are overdue: {error}", node.name),
-        },
-        None => say!("\nNo ledger replica can say which releases are overdue."),
+            Err(why) => say!("\n{why}"),
+        }
     }
     let serving = up.iter().filter(|(_, status)| status.waiting_for().is_none()).count();
     ensure!(serving == nodes.len(), "only {serving} of {} nodes are serving", nodes.len());
@@ -68,13 +98,12 @@ fn show_missing(missing: &[Missing]) {
     }
 }
 
-fn row(node: &Node, status: &NodeStatus, up: &[(&Node, &NodeStatus)]) -> Vec<String> {
+fn line(node: &Node, status: &NodeStatus, up: &[(&Node, &NodeStatus)]) -> Line {
     let state = match &status.replica {
         Some(replica) => format!("{:?}", replica.role).to_lowercase(),
         None if status.waiting_for().is_some() => "starting".to_owned(),
         None => "serving".to_owned(),
     };
-    // In Raft entries, behind the furthest of its fellows.
     let lag = status.replica.as_ref().and_then(|own| {
         let fellows = up.iter().filter(|(other, _)| other.is_peer_of(node));
         let fellows = fellows.filter_map(|(_, status)| status.replica.as_ref());
@@ -83,14 +112,26 @@ fn row(node: &Node, status: &NodeStatus, up: &[(&Node, &NodeStatus)]) -> Vec<Str
             .map(|other| other.applied.saturating_sub(own.applied))
             .max()
     });
+    Line {
+        name: node.name.clone(),
+        state,
+        lag,
+        log_size: status.log_size,
+        witnessed_time: status.witnessed_time.filter(|time| *time > 0),
+        build: status.measurement,
+        note: status.note.clone().or(status.waiting_for().map(|what| format!("waits for {what}"))),
+    }
+}
+
+fn row(line: Line) -> Vec<String> {
     let cells = [
-        Some(node.name.clone()),
-        Some(state),
-        lag.map(|lag| lag.to_string()),
-        status.log_size.map(|size| size.to_string()),
-        status.witnessed_time.filter(|time| *time > 0).map(date),
-        status.measurement.map(|measurement| measurement.short()),
-        status.note.clone().or(status.waiting_for().map(|what| format!("waits for {what}"))),
+        Some(line.name),
+        Some(line.state),
+        line.lag.map(|lag| lag.to_string()),
+        line.log_size.map(|size| size.to_string()),
+        line.witnessed_time.map(date),
+        line.build.map(|build| build.short()),
+        line.note,
     ];
     cells.map(Option::unwrap_or_default).into()
 }

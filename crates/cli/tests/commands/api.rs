@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fs, path::Path};
 
 use deployment::{Cluster, Options, Role};
-use front::api::{self, ReleaseSummary};
+use front::api;
 use host::ClockPlan;
 use phone::{Config, Limits};
 use privacy::Fraction;
@@ -15,7 +15,7 @@ use transport::{Bytes, Method};
 use crate::{
     outsiders::{install, python_program, run},
     releases::Phones,
-    running::{grow, persist, start, to_front, wait_until_offered},
+    running::{grow, persist, start, to_front, topology, wait_until_offered},
     sdk,
     site::{PATIENCE, Site, eventually, has_row, repository},
 };
@@ -159,8 +159,25 @@ async fn exports_have_stable_columns_and_load_in_pandas_and_duckdb() {
         example.env("PYTHONUTF8", "1").arg(repository("examples/load_releases.py"));
         assert_eq!(run(example.args([&file, "site", "warnings"])), expected.concat(), "{format}");
     }
-    let listed: Vec<ReleaseSummary> = serde_json::from_str(&site.ok("release list sites --json")).unwrap();
-    assert_eq!(listed.len(), 6 + 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commands_that_read_print_json() {
+    let site = Site::empty();
+    let _cluster = with_releases(&site).await;
+    for (command, pointer, expected) in [
+        ("job list", "/0/name", "sites"),
+        ("job show sites", "/job/name", "sites"),
+        ("release list sites", "/0/standing", "released"),
+        ("release get sites", "/dimensions/1", "site"),
+        ("token list", "/2/role", "publisher"),
+        ("group list", "/0/state", "serving"),
+        ("status", "/nodes/0/name", &topology(&site).nodes()[0].name),
+    ] {
+        let said = eventually(|| site.run(&format!("{command} --json")));
+        let document: serde_json::Value = serde_json::from_str(&said).expect(command);
+        assert_eq!(document.pointer(pointer).and_then(|it| it.as_str()), Some(expected), "{command}: {said}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
