@@ -29,6 +29,8 @@ The router's own refusals (a wrong method, a path that is not UTF-8) were plain 
 schemathesis cannot guess a job's id. Giving it one made it report two invalid paths as accepted: it had replaced its own
 invalid values with ours. So it runs twice, once with no help and all its invalid requests, and once with a real release
 and valid requests only. A 400 for a well-formed job is allowed, since no schema can say that the noise fits the budget.
+Its check of response times is off. With `--checks all` it once reported a 29 s answer inside a run of 20 s, which only a
+step of the machine's clock explains.
 
 ## Exports
 

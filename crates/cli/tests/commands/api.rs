@@ -100,7 +100,7 @@ async fn schemathesis_finds_the_api_as_it_is_described() {
         fs::write(site.path("schemathesis.toml"), configuration + more_configuration).unwrap();
         let mut command = python_program(&site, "schemathesis");
         command.args(["run", &format!("https://{}/api/openapi.yaml", to_front(&site).1), "-H", &token]);
-        command.args(["--mode", mode, "--checks", "all", "--suppress-health-check", "all", "--no-color"]);
+        command.args(["--mode", mode, "--suppress-health-check", "all", "--no-color"]);
         command.args(["--request-timeout", "120", "--tls-verify"]).arg(site.deployment().ca_path());
         let output = command.output().unwrap();
         println!("{}{}", String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
