@@ -22,3 +22,6 @@ with no counter, the room is 3.2 million uploads. A partial near 1 GiB still nee
 **Keys.** Every key leaves a trace in the state for good. A cap on the keys *for* each day bounds nothing, since there
 are millions of days; a window round today would refuse a new group, which has no time yet. So the cap is on keys
 *made* in one witnessed day: 64, where one or two are needed. It lifts by itself the next day.
+
+We first stored that day beside the count. The P7 test then found two checkpoints two bytes apart: a group that makes a
+key before it has read the ledger is in day 0, which encodes shorter. It leaked nothing, but the count alone is enough.

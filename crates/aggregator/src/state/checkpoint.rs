@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use protocol::{Closing, Day, Hash, KeyTerms, Malformed, Slot, Slots, decode, encode};
+use protocol::{Closing, Hash, KeyTerms, Malformed, Slot, Slots, decode, encode};
 use replica::{Part, StateMachine};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -22,7 +22,7 @@ struct Outline {
     time: u64,
     entry_parts: usize,
     keys: Vec<KeyOutline>,
-    minted: Option<(Day, u32)>,
+    minted_today: u32,
     drafts: Vec<HeldDraft>,
     in_doubt: bool,
     history: History,
@@ -49,7 +49,7 @@ pub(super) fn write(state: &State) -> Vec<Part> {
         time: state.catalog.position().time(),
         entry_parts: parts.len(),
         keys: state.keys.values().map(|key| write_key(key, &mut parts)).collect(),
-        minted: state.minted,
+        minted_today: state.minted_today,
         drafts: state.drafts.values().cloned().collect(),
         in_doubt: state.in_doubt,
         history: state.history.clone(),
@@ -108,7 +108,7 @@ pub(super) fn read(context: &Context, parts: Vec<(String, Bytes)>) -> Result<Sta
     }
     state.drafts =
         outline.drafts.into_iter().map(|draft| ((draft.entry.job, draft.entry.slots), draft)).collect();
-    state.minted = outline.minted;
+    state.minted_today = outline.minted_today;
     state.in_doubt = outline.in_doubt;
     state.history = outline.history;
     Ok(state)

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use protocol::{
-    Closing, Day, GroupId, Hash, Header, KeyTerms, SecretKey, Slot, Slots, UploadId, Verdict,
+    Closing, GroupId, Hash, Header, KeyTerms, SecretKey, Slot, Slots, UploadId, Verdict,
     service::{KeyRequest, Outcome},
 };
 use serde::{Deserialize, Serialize};
@@ -68,16 +68,12 @@ impl State {
 
     /// How many keys have been made today, by witnessed time.
     pub fn minted_today(&self) -> u32 {
-        self.minted.filter(|(day, _)| *day == self.today()).map_or(0, |(_, count)| count)
-    }
-
-    fn today(&self) -> Day {
-        Slot::at(self.catalog.position().time()).day()
+        self.minted_today
     }
 
     pub(super) fn mint(&mut self, group: GroupId, request: KeyRequest, secret: Secret) {
-        if self.key_for(group, &request).is_none() && self.minted_today() < MAX_MINTS_PER_DAY {
-            self.minted = Some((self.today(), self.minted_today() + 1));
+        if self.key_for(group, &request).is_none() && self.minted_today < MAX_MINTS_PER_DAY {
+            self.minted_today += 1;
             let public = secret.key().public();
             let terms = KeyTerms { public, group, slots: request.slots, readers: request.readers };
             self.keys.entry(public).or_insert(HeldKey::new(terms, Some(secret), BTreeMap::new()));

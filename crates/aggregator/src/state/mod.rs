@@ -17,8 +17,7 @@ use std::{collections::BTreeMap, error::Error, sync::Arc};
 
 use bytes::Bytes;
 use protocol::{
-    Advance, Catalog, Day, Entry, GroupId, Hash, PublicKey, ReleaseEntry, Slot, Slots, Trust, Verdict,
-    decode,
+    Advance, Catalog, Entry, GroupId, Hash, PublicKey, ReleaseEntry, Slot, Slots, Trust, Verdict, decode,
     service::{Bookmark, KeyRequest},
 };
 use replica::{Part, StateMachine};
@@ -34,8 +33,8 @@ use self::{history::History, keys::HeldKey, releases::HeldDraft};
 pub(crate) struct State {
     catalog: Catalog,
     keys: BTreeMap<PublicKey, HeldKey>,
-    /// The last day on which a key was made, and how many were.
-    minted: Option<(Day, u32)>,
+    /// Keys made since witnessed time entered its day.
+    minted_today: u32,
     /// By job and range.
     drafts: BTreeMap<(Hash, Slots), HeldDraft>,
     /// Acknowledged uploads may be missing, and the slots that they were in have not been marked yet.
@@ -89,7 +88,12 @@ impl State {
 
     fn follow(&mut self, advance: Advance) {
         let entries = advance.entries().to_vec();
-        if self.catalog.advance(advance) && !entries.is_empty() {
+        let today = |catalog: &Catalog| Slot::at(catalog.position().time()).day();
+        let (before, taken) = (today(&self.catalog), self.catalog.advance(advance));
+        if today(&self.catalog) > before {
+            self.minted_today = 0;
+        }
+        if taken && !entries.is_empty() {
             self.compare_closes_with_ledger();
             for entry in entries {
                 if let Ok(Entry::Release(entry)) = decode(&entry) {
@@ -111,7 +115,7 @@ impl StateMachine for State {
         Self {
             catalog,
             keys: BTreeMap::new(),
-            minted: None,
+            minted_today: 0,
             drafts: BTreeMap::new(),
             in_doubt: false,
             history: History::default(),
