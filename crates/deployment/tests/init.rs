@@ -39,7 +39,9 @@ fn each_secret_is_only_where_it_is_needed() {
     let holders_of = |file, keys| holders(root, &secret(file, keys));
     assert_eq!(holders_of("admin/vendor.toml", &["seed"]), ["admin"]);
     assert_eq!(holders_of("machines/witness-2/witness.toml", &["seed"]), ["witness-2"]);
-    assert_eq!(holders_of("machines/front-1/front.toml", &["key_der_hex"]), ["front-1"]);
+    let front: front::Config = read_toml(&root.join("machines/front-1/front.toml")).unwrap();
+    assert!(!front.certificates.is_empty());
+    front.certificates.iter().for_each(|it| assert_eq!(holders(root, &it.key_der_hex), ["front-1"]));
     assert_eq!(
         holders_of("machines/aggregator-0-3/aggregator.toml", &["chip", "secret"]),
         ["aggregator-0-3"]
