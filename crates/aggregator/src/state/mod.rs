@@ -52,6 +52,8 @@ pub(crate) struct Context {
 pub(crate) enum Command {
     /// Counts uploads.
     Count(Vec<Records>),
+    /// Opens and counts uploads, on every replica.
+    CountSealed(Vec<Bytes>),
     /// Takes in news from the ledger.
     Follow(Advance),
     /// Makes a key from `secret`, unless one that answers `request` is held or today's are all made.
@@ -71,6 +73,7 @@ pub(crate) enum Command {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Reply {
     /// To [`Command::Count`]: a verdict for each [`Records`], or `None` for "retry".
+    pub outcomes: Vec<protocol::service::Outcome>,
     pub verdicts: Vec<Option<Verdict>>,
     /// Where the history stands with this command in it.
     pub bookmark: Bookmark,
@@ -123,8 +126,17 @@ impl StateMachine for State {
     }
 
     fn apply(&mut self, command: Command) -> Self::Reply {
-        let mut verdicts = Vec::new();
+        let (mut verdicts, mut outcomes) = (Vec::new(), Vec::new());
         match command {
+            Command::CountSealed(batch) => {
+                let trust = self.catalog.trust().digest();
+                if let Ok((records, opened)) =
+                    crate::intake::open(&batch, &trust, |header| Ok(self.recipient(header)))
+                {
+                    outcomes = opened.answer(records.iter().map(|records| self.count(records)).collect());
+                }
+                self.history.step();
+            }
             Command::Count(records) => {
                 verdicts.extend(records.iter().map(|records| self.count(records)));
                 self.history.step();
@@ -137,7 +149,7 @@ impl StateMachine for State {
             Command::Draft(piece) => self.store_draft(piece),
             Command::Published(entry) => self.forget_draft(&entry),
         }
-        Reply { verdicts, bookmark: self.bookmark() }
+        Reply { verdicts, outcomes, bookmark: self.bookmark() }
     }
 
     fn cold_started(&mut self, generation: u64, may_have_lost: bool) {
