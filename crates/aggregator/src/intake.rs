@@ -42,8 +42,20 @@ impl Intake {
     /// if anything was committed.
     pub async fn take(&self, batch: Batch) -> Result<(Vec<Outcome>, Option<Bookmark>), Unavailable> {
         let _in_flight = self.in_flight.try_acquire().map_err(|_| Unavailable::Busy)?;
-        let reply = self.replica.propose(Command::CountSealed(batch)).await?;
-        Ok((reply.outcomes, Some(reply.bookmark)))
+        let core = self.cores.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let (replica, trust) = (self.replica.clone(), self.trust);
+        // Off the runtime's threads, where it would hold up Raft's heartbeats.
+        let opening = tokio::task::spawn_blocking(move || {
+            let _core = core;
+            open(&batch, &trust, |header| replica.read(|state| state.recipient(header)))
+        });
+        let (records, opened) = opening.await.map_err(|_| Unavailable::Stopped)??;
+        if records.is_empty() {
+            return Ok((opened.outcomes, None));
+        }
+        // Commit point. The verdicts are decided as the command is applied, after a majority's fsync.
+        let reply = self.replica.propose(Command::Count(records)).await?;
+        Ok((opened.answer(reply.verdicts), Some(reply.bookmark)))
     }
 }
 

@@ -52,8 +52,6 @@ pub(crate) struct Context {
 pub(crate) enum Command {
     /// Counts uploads.
     Count(Vec<Records>),
-    /// Opens and counts uploads, on every replica.
-    CountSealed(Vec<Bytes>),
     /// Takes in news from the ledger.
     Follow(Advance),
     /// Makes a key from `secret`, unless one that answers `request` is held or today's are all made.
@@ -73,7 +71,6 @@ pub(crate) enum Command {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Reply {
     /// To [`Command::Count`]: a verdict for each [`Records`], or `None` for "retry".
-    pub outcomes: Vec<protocol::service::Outcome>,
     pub verdicts: Vec<Option<Verdict>>,
     /// Where the history stands with this command in it.
     pub bookmark: Bookmark,
@@ -126,17 +123,8 @@ impl StateMachine for State {
     }
 
     fn apply(&mut self, command: Command) -> Self::Reply {
-        let (mut verdicts, mut outcomes) = (Vec::new(), Vec::new());
+        let mut verdicts = Vec::new();
         match command {
-            Command::CountSealed(batch) => {
-                let trust = self.catalog.trust().digest();
-                if let Ok((records, opened)) =
-                    crate::intake::open(&batch, &trust, |header| Ok(self.recipient(header)))
-                {
-                    outcomes = opened.answer(records.iter().map(|records| self.count(records)).collect());
-                }
-                self.history.step();
-            }
             Command::Count(records) => {
                 verdicts.extend(records.iter().map(|records| self.count(records)));
                 self.history.step();
@@ -149,7 +137,7 @@ impl StateMachine for State {
             Command::Draft(piece) => self.store_draft(piece),
             Command::Published(entry) => self.forget_draft(&entry),
         }
-        Reply { verdicts, outcomes, bookmark: self.bookmark() }
+        Reply { verdicts, bookmark: self.bookmark() }
     }
 
     fn cold_started(&mut self, generation: u64, may_have_lost: bool) {
