@@ -10,6 +10,7 @@
 
 mod bookmarks;
 mod config;
+mod door;
 mod draft;
 mod following;
 mod health;
