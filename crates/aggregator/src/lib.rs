@@ -10,7 +10,6 @@
 
 mod bookmarks;
 mod config;
-mod door;
 mod draft;
 mod following;
 mod health;

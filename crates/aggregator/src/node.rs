@@ -95,11 +95,7 @@ pub async fn run() -> Result<(), Fatal> {
 
     let health = health_routes(node.clone(), Some(&host.token));
     tokio::spawn(serve(from_host, host.token.guard(host_api::router(node.clone())).merge(health)));
-    tokio::spawn(serve_tls(
-        from_groups,
-        node.other_builds.server_for_anyone(),
-        crate::door::router(node.clone()).merge(partial::router(node.clone())),
-    ));
+    tokio::spawn(serve_tls(from_groups, node.other_builds.server(), partial::router(node.clone())));
     let duties = || async { tokio::join!(following::follow(&node), releasing::release(&node)).0 };
     tokio::select! {
         never = node.replica.lead(duties) => match never {},

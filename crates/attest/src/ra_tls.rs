@@ -90,12 +90,7 @@ impl RaTls {
         let credential = postcard::to_stdvec(&credential).expect("arrays always encode");
         let shown = Arc::new(SingleCertAndKey::from(CertifiedKey::new(vec![credential.into()], signer)));
         let verifier = Arc::new(Verifier { vendor, ours: hardware.identity(), peers });
-        let mut provider = default_provider();
-        provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
-        provider
-            .cipher_suites
-            .sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
-        let provider = Arc::new(provider);
+        let provider = Arc::new(default_provider());
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])
@@ -124,15 +119,6 @@ impl RaTls {
     /// For accepting peers. A client that shows no quote is refused.
     pub fn server(&self) -> Arc<ServerConfig> {
         self.server.clone()
-    }
-
-    /// For accepting phones, which have no quote.
-    pub fn server_for_anyone(&self) -> Arc<ServerConfig> {
-        let builder = ServerConfig::builder_with_provider(self.server.crypto_provider().clone());
-        let builder = builder.with_protocol_versions(&[&TLS13]).expect("the provider has TLS 1.3");
-        let mut server = builder.with_no_client_auth().with_cert_resolver(self.server.cert_resolver.clone());
-        server.send_tls13_tickets = 0;
-        Arc::new(server)
     }
 
     /// Which build is at the other end of a finished handshake that showed `certificate`. Certificates

@@ -153,7 +153,7 @@ impl Ready {
         }
         let body = reply.expect("one request or the other was made").body;
         Ok(match upload.as_ref().and_then(|upload| upload.receipt_key.check(&body)) {
-            _ if body == "saved" => Fate::Saved,
+            Some(Verdict::Saved) => Fate::Saved,
             None if body.windows(12).any(|word| word == b"\"overloaded\"") => Fate::Refused,
             _ => Fate::Unknown,
         })

@@ -54,8 +54,6 @@ impl Traffic {
         let key = offer.keys().choose(&mut self.dice).expect("a checked offer has a key").public;
         let sealed = seal(&self.trust, &Header { offer: offer.id(), key, slot }, &record, &rand::random());
         let (bytes, receipt_key) = sealed.expect("an aggregator's key has full order");
-        let header = protocol::encode(&Header { offer: offer.id(), key, slot });
-        let bytes = [&[header.len() as u8][..], &header, &bytes[69..85], &record].concat();
         Sealed { bytes: bytes.into(), receipt_key, slot, cells: all_cells }
     }
 

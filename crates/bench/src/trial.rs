@@ -47,9 +47,8 @@ pub(crate) async fn trial(
     // Every thread connects, and then all are told when to start.
     let (connected, start) =
         (Arc::new(Barrier::new(scenario.cores.phones.len() + 1)), watch::Sender::new(None));
-    let door = victim(&stage, true).await?.node().address(deployment::Service::Partials);
     let threads = scenario.cores.phones.iter().enumerate().map(|(thread, core)| {
-        let load = load(&stage, scenario, &workload, thread, &door);
+        let load = load(&stage, scenario, &workload, thread);
         let (connected, mut start) = (connected.clone(), start.subscribe());
         let rate = rate / scenario.cores.phones.len() as f64;
         run_on(*core, async move || {
@@ -99,13 +98,7 @@ pub(crate) async fn trial(
 }
 
 /// The load of the thread numbered `thread`. The threads share out the fronts.
-fn load(
-    stage: &Stage,
-    scenario: &Scenario,
-    workload: &Arc<Workload>,
-    thread: usize,
-    door: &str,
-) -> Result<Load> {
+fn load(stage: &Stage, scenario: &Scenario, workload: &Arc<Workload>, thread: usize) -> Result<Load> {
     let deployment = stage.cluster.deployment();
     let mut fronts = deployment.fronts()?;
     let front = fronts.swap_remove(thread % fronts.len());
@@ -114,12 +107,8 @@ fn load(
         Mode::Direct => transport::raise_file_limit().min(50_000) * 2 / 5 / scenario.cores.phones.len(),
         Mode::Pooled => STREAMS,
     };
-    let trust = deployment.trust()?;
-    let hardware =
-        chip::Vendor::generate().make_chip().pretend(Default::default(), &protocol::encode(&trust), b"")?;
-    let ra_tls = attest::RaTls::new(&hardware, trust.vendor, attest::Peers::AnyBuild)?;
     Ok(Load {
-        route: Route::new(scenario.mode, Dialer::new(&ra_tls.client()), door.into()),
+        route: Route::new(scenario.mode, Dialer::new(&*deployment.tls()?), front),
         at_once,
         catalog: stage.catalog.clone(),
         slots: stage.slots,
