@@ -32,6 +32,10 @@ We first meant the page to post back the job that its plan returned. But JavaScr
 route does not ask whether phones would answer. `POST /api/sql/jobs` compiles again, refuses what phones would, and
 gives the same job for the same name and SQL, so a retry cannot spend privacy twice.
 
+## CSV
+The page first wrote its own, filtered and with a status column. We dropped it for the API's export: two layouts for
+one job's numbers would have broken somebody's script.
+
 ## Tests
 They run against `tally demo` itself, with one hour declared lost in its ledger, and against a new deployment whose
 aggregators are paused. Only the month-long job with a million sites is made up. The first run found an empty chart:

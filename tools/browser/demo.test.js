@@ -43,7 +43,6 @@ browse("withheld, pending and lost each have a look of their own, and no number"
     "they differ in more than colour",
   );
   await inspect(page, "results");
-  assert.match(await download(page), /,lost,,,,,,,,\r\n.*,open,,,,,,,,\r\n$/);
 
   await page.getByLabel("Release", { exact: true }).selectOption(String(slots.start + 24));
   await see(page, "This release is lost");
@@ -83,8 +82,8 @@ browse("the numbers are the release's, side by side, and so is the CSV", async (
   );
 
   const csv = await download(page);
-  assert.match(csv, new RegExp(`,released,asia,2,[\\d,]+,${young.value},${young.low},${young.high}\r\n`));
-  assert.match(csv, /,withheld,antarctica,1,,,,,,\r\n/);
+  assert.match(csv, new RegExp(`,asia,2,[\\d,]+,${young.value},${young.low},${young.high}$`, "m"));
+  assert.equal(csv.trim().split("\n").length, 1 + day.rows.length, "what is withheld or not out has no row");
 });
 
 browse("jobs without regions or without models have results too", async (page) => {

@@ -19,9 +19,11 @@ export class Problem extends Error {
   }
 }
 
-export const get = (path, token = session.token) => call(path, token, {});
+export const get = async (path, token = session.token) => (await call(path, token, {})).json();
 
-export const post = (path, json) => call(path, session.token, { method: "POST", body: json });
+export const getFile = async (path) => (await call(path, session.token, {})).blob();
+
+export const post = async (path, json) => (await call(path, session.token, { method: "POST", body: json })).json();
 
 async function call(path, token, request) {
   const headers = { "Content-Type": "application/json", ...(token && { Authorization: `Bearer ${token}` }) };
@@ -31,7 +33,7 @@ async function call(path, token, request) {
   } catch {
     throw new Problem(0, "the front does not answer. It may be restarting, or you may be offline");
   }
-  if (answer.ok) return answer.json();
+  if (answer.ok) return answer;
   const { detail } = await answer.json().catch(() => ({}));
   throw new Problem(answer.status, detail ?? `the front answered with status ${answer.status}`);
 }

@@ -37,7 +37,6 @@ const FILES: &[(&str, &[u8])] = files![
     "pages/sign-in.js",
     "pages/transparency.js",
     "results/chart.js",
-    "results/csv.js",
     "results/states.js",
     "results/style.css",
     "results/tables.js",

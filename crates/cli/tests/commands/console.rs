@@ -12,7 +12,7 @@ use transport::{Client, Method};
 
 use crate::{
     running::persist,
-    site::{PATIENCE, Site, Up, repository},
+    site::{PATIENCE, Site, Up, eventually, repository},
 };
 
 /// The link that signs in, once `program` has printed it.
@@ -81,6 +81,7 @@ async fn an_engineer_uses_the_console_of_the_demo() {
 fn the_console_of_a_new_deployment_explains_itself() {
     let site = Site::initialised();
     let (_up, mut door) = (site.up(), site.start("console"));
+    eventually(|| site.run("job list"));
     let children = |chip: &rustix::process::Pid| {
         let threads = fs::read_dir(format!("/proc/{}/task", chip.as_raw_nonzero())).unwrap();
         threads
@@ -95,6 +96,7 @@ fn the_console_of_a_new_deployment_explains_itself() {
 async fn sql_is_logged_once_and_only_if_phones_would_answer_it() {
     let site = Site::initialised();
     let (_up, mut door) = (site.up(), site.start("console"));
+    eventually(|| site.run("job list"));
     let link = link(&mut door);
     let address = link.split('/').nth(2).unwrap();
     let post = async |role: Option<Role>, path: &str, options: &str| {

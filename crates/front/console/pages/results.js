@@ -1,10 +1,9 @@
 // One job's releases. Every choice is kept in the address, so a view can be shared.
 
-import { get } from "../api.js";
+import { get, getFile } from "../api.js";
 import { aside, complaint, field, h, heading, notice, page, redraw, select } from "../dom.js";
 import { due } from "../job.js";
 import { chart } from "../results/chart.js";
-import { csv } from "../results/csv.js";
 import { chip, describe } from "../results/states.js";
 import { breakdown, byRelease } from "../results/tables.js";
 import { size, total } from "../results/totals.js";
@@ -29,7 +28,7 @@ export async function results({ id, query, signal }) {
   async function draw() {
     const mine = (latest = load(report, query, reports));
     const view = await mine;
-    if (mine === latest) redraw(body, controls(view, choose), overTime(view, choose), inOneRelease(view, choose));
+    if (mine === latest) redraw(body, controls(view, choose, save), overTime(view, choose), inOneRelease(view, choose));
   }
   async function choose(key, value) {
     query.set(key, value);
@@ -41,6 +40,7 @@ export async function results({ id, query, signal }) {
     );
     body.ariaBusy = false;
   }
+  const save = (view) => download(id, view).catch((error) => redraw(trouble, complaint(error.message)));
 
   await draw();
   const link = (job) =>
@@ -56,7 +56,7 @@ export async function results({ id, query, signal }) {
 
 const measure = ({ columns, column }) => (column === 0 ? "phones" : spaced(columns[column]));
 
-function controls(view, choose) {
+function controls(view, choose, save) {
   const { job, columns, model, series, filter } = view;
   const control = (label, key, options, chosen) =>
     options.length > 1 &&
@@ -92,12 +92,13 @@ function controls(view, choose) {
     view.dimensions.map(({ name, at, values }) =>
       control(spaced(name), `where.${name}`, [["", "All"], ...values.map((value) => [value, value])], filter[at]),
     ),
-    h("button", { id: "download", onclick: () => download(view) }, "Download CSV"),
+    h("button", { id: "download", onclick: () => save(view) }, "Download CSV"),
   );
 }
 
-function download({ job, releases, filter }) {
-  const href = URL.createObjectURL(new Blob([csv(job, releases, filter)], { type: "text/csv" }));
+/** Every release of the chosen length, whatever the filters, as `tally release export` gives it. */
+async function download(id, { job, length }) {
+  const href = URL.createObjectURL(await getFile(`jobs/${id}/export/csv?hours=${length}`));
   h("a", { href, download: `${job.name}.csv` }).click();
   URL.revokeObjectURL(href);
 }

@@ -26,7 +26,7 @@ export function breakdown(dimension, series, rows) {
   return [
     result,
     rows.length > MAX_ROWS &&
-      aside(`These are the largest ${MAX_ROWS} of ${number(rows.length)}. The CSV has them all.`),
+      aside(`These are the largest ${MAX_ROWS} of ${number(rows.length)}. The CSV has all that were released.`),
   ];
 }
 

@@ -32,7 +32,7 @@ export function releasedValues(at, releases) {
 }
 
 /** `wanted` has a value for each dimension, or null for all of them. */
-export const matches = (labels, wanted) => wanted.every((value, at) => value === null || value === labels[at]);
+const matches = (labels, wanted) => wanted.every((value, at) => value === null || value === labels[at]);
 
 /**
  * One column's total over the `wanted` cohorts. Only if `state` is "released" has it a `value`, a 95% `margin`,
