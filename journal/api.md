@@ -13,10 +13,11 @@ Fronts keep nothing, and had their tokens' hashes in their configuration, so rev
 
 The cost is two fields in a measured crate that aggregators never read. Tokens are random, so a fast hash is enough.
 
-A front's configuration still grants the first three tokens, so one that starts without the ledger would accept them even
-if revoked. It therefore refuses all tokens until it has read the directory, and again after a minute without it. Engineers
-lose reads during a long outage of the ledger; a revoked token that works indefinitely seemed worse. An unknown token makes
-the front read the directory, one read at a time, so that a new token works at once.
+A front's configuration still grants the first three tokens, so one that starts without the ledger would accept them
+even if revoked. It therefore refuses all tokens until it has read the directory, and again after a minute without it.
+Engineers lose reads during a long outage of the ledger; a revoked token that works indefinitely seemed worse. The
+health page is exempt, since it is what shows the outage. An unknown token makes the front read the directory, one read
+at a time, so that a new token works at once.
 
 ## The description is written by hand
 
@@ -26,11 +27,11 @@ answers. Neither notices a member that is added to a response and not described.
 
 The router's own refusals (a wrong method, a path that is not UTF-8) were plain text or empty. One layer now turns them into problems.
 
-schemathesis cannot guess a job's id. Giving it one made it report two invalid paths as accepted: it had replaced its own
-invalid values with ours. So it runs twice, once with no help and all its invalid requests, and once with a real release
-and valid requests only. A 400 for a well-formed job is allowed, since no schema can say that the noise fits the budget.
-Its check of response times is off. With `--checks all` it once reported a 29 s answer inside a run of 20 s, which only a
-step of the machine's clock explains.
+schemathesis cannot guess a job's id. Giving it one made it report two invalid paths as accepted: it had replaced its
+own invalid values with ours. So it runs twice, once with no help and all its invalid requests, and once with a real
+release and valid requests only. A 400 for a well-formed job is allowed, since no schema can say that the noise fits the
+budget. Its check of response times is off. With `--checks all` it once reported a 29 s answer inside a run of 20 s,
+which only a step of the machine's clock explains.
 
 ## Exports
 

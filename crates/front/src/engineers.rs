@@ -65,7 +65,8 @@ pub fn router(
     tokens: Vec<TokenGrant>,
 ) -> Router {
     let tokens = Arc::new(auth::Tokens::new(tokens, groups.clone(), ledger.clone()));
-    let only = |role| from_fn_with_state((role, tokens.clone()), auth::require);
+    let guard = |role, in_doubt| from_fn_with_state((role, in_doubt, tokens.clone()), auth::require);
+    let only = |role| guard(role, auth::InDoubt::Refuse);
     let publishing = Router::new()
         .route("/api/files", post(publish::file))
         .route("/api/builds", post(publish::build))
@@ -78,7 +79,6 @@ pub fn router(
         .route("/api/time", get(time))
         .route("/api/schema", get(sql::schema))
         .route("/api/sql/plan", post(sql::plan))
-        .route("/api/health", get(health::cluster))
         .route("/api/jobs", get(jobs::list))
         .route("/api/jobs/{id}", get(jobs::show))
         .route("/api/jobs/{id}/export/{format}", get(export::export))
@@ -89,6 +89,7 @@ pub fn router(
         .route_layer(only(Role::Publisher))
         .merge(creating.route_layer(only(Role::Engineer)))
         .merge(reading.route_layer(only(Role::Reader)))
+        .route("/api/health", get(health::cluster).route_layer(guard(Role::Reader, auth::InDoubt::Admit)))
         .route("/api/transparency", get(transparency::record))
         .route("/api/openapi.yaml", get(([(CONTENT_TYPE, "application/yaml")], DESCRIPTION)))
         .with_state(Shared {

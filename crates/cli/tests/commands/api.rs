@@ -213,6 +213,12 @@ async fn tokens_come_and_go_while_fronts_run_and_stay_gone() {
         Err(why) if why.contains("which tokens are revoked") => Ok(()),
         other => Err(format!("{other:?}")),
     });
+    let (stranger, front) = to_front(&site);
+    let engineer = stranger.clone().with_token(site.deployment().token(api::Role::Engineer).unwrap());
+    for (client, status) in [(engineer, 200), (stranger, 401)] {
+        let health = client.call(Method::GET, &front, "/api/health", Bytes::new(), PATIENCE).await.unwrap();
+        assert_eq!(health.status.as_u16(), status);
+    }
     cluster.start_all().unwrap();
     eventually(|| site.run(&format!("job list --token {robot}")));
     site.fails("job list", "was revoked");

@@ -26,6 +26,14 @@ use crate::{
 const TRUSTED_FOR: Duration = Duration::from_secs(60);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// What a route does while the front does not know which tokens are revoked.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum InDoubt {
+    Refuse,
+    /// Only for what is harmless, and needed most when the ledger is down.
+    Admit,
+}
+
 pub(super) struct Tokens {
     first: Vec<TokenGrant>,
     groups: Arc<Groups>,
@@ -34,11 +42,11 @@ pub(super) struct Tokens {
 }
 
 pub(super) async fn require(
-    State((needed, tokens)): State<(Role, Arc<Tokens>)>,
+    State((needed, in_doubt, tokens)): State<(Role, InDoubt, Arc<Tokens>)>,
     request: Request,
     next: Next,
 ) -> Response {
-    match tokens.check(request.headers(), needed).await {
+    match tokens.check(request.headers(), needed, in_doubt).await {
         Ok(()) => next.run(request).await,
         Err(problem) => ([(WWW_AUTHENTICATE, "Bearer")], problem).into_response(),
     }
@@ -49,7 +57,7 @@ impl Tokens {
         Self { first, groups, ledger: ledger.into() }
     }
 
-    async fn check(&self, headers: &HeaderMap, needed: Role) -> Result<(), Problem> {
+    async fn check(&self, headers: &HeaderMap, needed: Role, in_doubt: InDoubt) -> Result<(), Problem> {
         let refuse = |code, detail| Problem::new(StatusCode::UNAUTHORIZED, code, detail);
         let shown = bearer(headers)
             .ok_or_else(|| refuse("no_token", "this needs a token; send `Authorization: Bearer <token>`"))?;
@@ -62,7 +70,7 @@ impl Tokens {
         if self.groups.directory().revoked.contains(&shown) {
             return Err(refuse("revoked_token", "that token was revoked; ask the operator for another"));
         }
-        if !self.is_current() {
+        if !self.is_current() && (in_doubt == InDoubt::Refuse || self.role(&shown).is_none()) {
             let detail = "this front cannot reach the ledger, so it does not know which tokens are revoked; \
                           `tally status` shows what is missing";
             return Err(Problem::unavailable("ledger_unavailable", detail));
