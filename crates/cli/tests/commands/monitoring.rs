@@ -127,7 +127,9 @@ async fn a_release_is_overdue_while_its_group_is_down_and_no_longer_once_it_is_b
     let (clock, midnight) = (site.path("clock.json"), now - now % 86_400);
     ClockPlan::starting_now(midnight, 1.0).write(&clock).unwrap();
     let cluster = start(&site, Options { clock_plan: Some(clock.clone()), ..Options::default() }).await;
-    let created = site.ok("job create @examples/jobs/warnings-by-region.toml");
+    let sql = fs::read_to_string(repository("examples/jobs/warnings-by-region.sql")).unwrap();
+    fs::write(site.path("job.sql"), sql.replace("OPTIONS (", "OPTIONS (start = 'next hour', ")).unwrap();
+    let created = site.ok("job create job.sql");
     let id = created.lines().find_map(|line| line.strip_prefix("id")).unwrap().trim();
     wait_until_offered(&site, id.parse().unwrap()).await;
     let until_status = async |says: &dyn Fn(&str) -> bool| {
