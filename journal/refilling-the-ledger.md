@@ -28,3 +28,12 @@ check-ins were acknowledged and all 29 releases came, the latest after 6.3 s.
 - Builds, models and lists of names that no front kept must be published again.
 - "Lost" turns into "released" if a front that kept the numbers was cut off for longer than those 5 s.
 - A missing release stays pending while the group that drew it is not running.
+
+**The first limit failed a test.** On an overloaded machine the test that rolls back every ledger disk left the log at
+113 entries and two witnesses at 122. No refill came, so no group had reached 122; the logs do not show whether a front
+had. The test struck at a fixed time and so demanded more than can be true. It now freezes the ledger, and strikes only
+if the group holds all that any witness does (`when = "settled"`).
+
+**What the judge allows.** After a majority of the ledger's disks is lost, and only then, a release may never come, or be
+both served and lost. The verdict lists each as excused, and tests fail on any excuse, but for the one that wipes every
+server. Numbers are judged in full whether they came before "lost" or after.

@@ -46,7 +46,11 @@ pub fn judge<'a>(evidence: &'a Evidence, findings: &mut Findings) -> Vec<Release
                     .any(|place| evidence.uploads[place].saved)
                     .then_some("was reported as not collected, though uploads to it were acknowledged"),
                 Some(Reply::Unaffordable) => Some("was reported unaffordable, though its job scheduled it"),
-                _ => (!evidence.log_lost).then_some("never came"),
+                _ if evidence.ledger_lost_ms.is_some() => {
+                    findings.excuse(format!("\"{}\", {} never came", job.name, terms.slots));
+                    None
+                }
+                _ => Some("never came"),
             };
             findings.case_during(span, Check::ReleasesArrive, failure.is_none(), || {
                 format!("\"{}\", {} {}", job.name, terms.slots, failure.unwrap_or_default())
@@ -57,6 +61,9 @@ pub fn judge<'a>(evidence: &'a Evidence, findings: &mut Findings) -> Vec<Release
 }
 
 /// Holds every later final answer to the first. "Not yet" may follow numbers, from a server that is cut off.
+///
+/// The ledger stores the numbers, so once most of its disks are lost "lost" may follow them, or they it. The numbers
+/// then stand as the first answer, and are judged like any others.
 fn first_final_answers<'a>(
     evidence: &'a Evidence,
     findings: &mut Findings,
@@ -79,11 +86,22 @@ fn first_final_answers<'a>(
         if matches!(asked.reply, Reply::Pending | Reply::Failed(_)) {
             continue;
         }
-        match firsts.get(&(asked.job, asked.slots)) {
-            None => drop(firsts.insert((asked.job, asked.slots), asked)),
-            Some(first) => findings.case_during(span, Check::SameAnswer, asked.reply == first.reply, || {
+        let Some(&first) = firsts.get(&(asked.job, asked.slots)) else {
+            firsts.insert((asked.job, asked.slots), asked);
+            continue;
+        };
+        let lost_with_the_ledger = |it: &Asked| {
+            it.reply == Reply::Lost && evidence.ledger_lost_ms.is_some_and(|lost_ms| lost_ms <= it.done_ms)
+        };
+        if matches!(first.reply, Reply::Released(_)) && lost_with_the_ledger(asked) {
+            findings.excuse(format!("{} was served, and later reported lost", name()));
+        } else if has_numbers && lost_with_the_ledger(first) {
+            findings.excuse(format!("{} was reported lost, and later served", name()));
+            firsts.insert((asked.job, asked.slots), asked);
+        } else {
+            findings.case_during(span, Check::SameAnswer, asked.reply == first.reply, || {
                 format!("{} was {:?}, and at {} ms {:?}", name(), first.reply, asked.done_ms, asked.reply)
-            }),
+            });
         }
     }
     firsts

@@ -1,9 +1,10 @@
 //! The list of checks, and the score of each.
 
-use crate::Accuracy;
-use crate::{Finding, Judgement, Promise, evidence::Fault};
+use std::collections::BTreeSet;
 
-const MAX_EXAMPLES: usize = 3;
+use crate::{Accuracy, Finding, Judgement, Promise, evidence::Fault};
+
+pub const MAX_EXAMPLES: usize = 3;
 
 /// One thing that must hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,6 +101,7 @@ pub struct Findings<'a> {
     during_partitions: Vec<Finding>,
     after_restarts: Vec<Finding>,
     gaps: Vec<String>,
+    excused: BTreeSet<String>,
 }
 
 impl<'a> Findings<'a> {
@@ -108,7 +110,14 @@ impl<'a> Findings<'a> {
         all.sort_by_key(|(check, ..)| *check as usize);
         let blank = |(_, _, check)| Finding { check, checked: 0, violations: 0, examples: Vec::new() };
         let all = all.map(blank).to_vec();
-        Self { faults, during_partitions: all.clone(), after_restarts: all.clone(), all, gaps: Vec::new() }
+        Self {
+            faults,
+            during_partitions: all.clone(),
+            after_restarts: all.clone(),
+            all,
+            gaps: Vec::new(),
+            excused: BTreeSet::new(),
+        }
     }
 
     /// Scores a case that belongs to no particular time.
@@ -140,6 +149,11 @@ impl<'a> Findings<'a> {
         self.gaps.push(what);
     }
 
+    /// Notes what would have broken a promise, had most of the ledger's disks not been lost.
+    pub fn excuse(&mut self, what: String) {
+        self.excused.insert(what);
+    }
+
     pub fn conclude(mut self, accuracy: Accuracy) -> Judgement {
         let idle =
             ESSENTIAL.iter().map(|check| &self.all[*check as usize]).filter(|found| found.checked == 0);
@@ -157,7 +171,7 @@ impl<'a> Findings<'a> {
             let violations = checks.iter().map(|found| found.violations).sum();
             Promise { promise, says, checked, violations, checks }
         });
-        Judgement { promises: promises.into(), gaps: self.gaps, accuracy }
+        Judgement { promises: promises.into(), gaps: self.gaps, excused: self.excused, accuracy }
     }
 }
 

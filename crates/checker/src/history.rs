@@ -334,9 +334,9 @@ pub struct Fault {
     /// Whether, with it, a majority of some replicated group's disks had been wiped or put back without catching
     /// up in between. From then on the promises allow a window to be reported lost.
     pub majority_of_disks_lost: bool,
-    /// Whether it wiped every server at once, so that none holds the log. From then on a release may never come.
+    /// Whether those disks were the ledger's. From then on a release may never come, or come and later be lost.
     #[serde(default)]
-    pub every_disk_wiped: bool,
+    pub majority_of_ledger_lost: bool,
 }
 
 /// The end of a fault. One that has no such line lasted to the end of the run.

@@ -1,10 +1,10 @@
 //! What the judge found.
 
-use std::fmt;
+use std::{collections::BTreeSet, fmt};
 
 use serde::Serialize;
 
-use crate::Accuracy;
+use crate::{Accuracy, findings::MAX_EXAMPLES};
 
 /// The verdict on a history. Its `Display` is a table for people.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
@@ -13,6 +13,8 @@ pub struct Judgement {
     pub promises: Vec<Promise>,
     /// Why the history is not evidence enough, if it is not. Any of these fails the run.
     pub gaps: Vec<String>,
+    /// Releases that never came, or were both served and reported lost, after most of the ledger's disks were lost.
+    pub excused: BTreeSet<String>,
     /// What the releases were worth. It has no part in the verdict.
     #[serde(skip)]
     pub accuracy: Accuracy,
@@ -69,6 +71,10 @@ impl fmt::Display for Judgement {
                 writeln!(f, "    {:<28} {:>10} checked  {outcome}", finding.check, finding.checked)?;
                 finding.examples.iter().try_for_each(|example| writeln!(f, "        {example}"))?;
             }
+        }
+        if !self.excused.is_empty() {
+            writeln!(f, "EXCUSED in {}, since most of the ledger's disks were lost:", self.excused.len())?;
+            self.excused.iter().take(MAX_EXAMPLES).try_for_each(|what| writeln!(f, "    {what}"))?;
         }
         self.gaps.iter().try_for_each(|gap| writeln!(f, "Not enough evidence: {gap}"))?;
         let broken: Vec<_> = self.promises.iter().filter(|p| p.violations > 0).map(|p| p.promise).collect();

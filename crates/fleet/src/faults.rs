@@ -23,6 +23,7 @@ use crate::{
     chance::{Purpose, dice},
     disks,
     impostor::{Impostor, Lie},
+    settling,
     timeline::seconds,
     workload::{Action, Fault, Role, When},
     world::World,
@@ -80,7 +81,7 @@ struct Harm {
 impl FaultReport {
     /// Whether it left no server that holds the log.
     pub(crate) fn lost_the_log(&self) -> bool {
-        self.fired_s.is_some() && wipes_every_disk(self.action, self.role)
+        self.fired_s.is_some() && (self.action, self.role) == (Action::WipeDisk, Role::All)
     }
 }
 
@@ -124,7 +125,13 @@ impl Faults {
             if victims.is_empty() {
                 return Ok(FaultReport { skipped: Some("that group was not running"), ..report });
             }
+            if fault.when == When::Settled && !settling::freeze_ledger(cluster, &world.drained).await {
+                return Ok(FaultReport { skipped: Some("the cluster never settled"), ..report });
+            }
             let majority_lost = block_in_place(|| self.strike(cluster, &mut victims, number))?;
+            if fault.when == When::Settled {
+                settling::thaw_ledger(cluster);
+            }
             if victims.is_empty() {
                 return Ok(FaultReport { skipped: Some("no disk could be spared"), ..report });
             }
@@ -230,13 +237,14 @@ impl Faults {
         report.fired_s = Some(world.timeline.now_s());
         eprintln!("{:6.1} s  {action} {}", world.timeline.now_s(), nodes.join(", "));
         let at_ms = world.recorder.now_ms();
-        let every_disk_wiped = wipes_every_disk(fault.action, fault.role);
+        let hits_ledger =
+            matches!(fault.role, Role::Ledger | Role::LedgerLeader | Role::LedgerFollower | Role::All);
         world.recorder.record(Event::Fault(history::Fault {
             at_ms,
             action,
             nodes,
             majority_of_disks_lost,
-            every_disk_wiped,
+            majority_of_ledger_lost: majority_of_disks_lost && hits_ledger,
         }));
         if world.drained.is_cancelled() {
             sleep(seconds(fault.for_s).min(LAST_FAULT_LASTS)).await;
@@ -333,10 +341,6 @@ impl Faults {
     fn old_disk(&self, number: usize, process: &Process) -> PathBuf {
         self.old_disks.join(number.to_string()).join(&process.node().name)
     }
-}
-
-fn wipes_every_disk(action: Action, role: Role) -> bool {
-    (action, role) == (Action::WipeDisk, Role::All)
 }
 
 /// Everyone who could have the fault's role.

@@ -31,6 +31,7 @@ mod recovery;
 mod report;
 mod run;
 mod schedule;
+mod settling;
 mod test_cluster;
 mod timeline;
 mod visit;

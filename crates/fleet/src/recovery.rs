@@ -37,6 +37,11 @@ impl Receipts {
         }
     }
 
+    /// When each of `groups` gave its last, if it gave any.
+    pub fn last_s(&self, groups: impl Iterator<Item = GroupId>) -> Vec<Option<f64>> {
+        groups.map(|group| self.latest_s.get(&group).copied()).collect()
+    }
+
     /// The gaps of `groups` up to `end_s`, when the load ended.
     pub fn gaps(&self, groups: impl Iterator<Item = GroupId>, end_s: f64) -> Vec<Gap> {
         let open =

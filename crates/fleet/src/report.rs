@@ -31,6 +31,8 @@ pub struct Report {
     pub gaps: Vec<Gap>,
     /// The longest that one of them went on while no fault held any node.
     pub slowest_recovery_ms: f64,
+    /// When each group gave its last receipt, be it in the drain.
+    pub last_receipt_s: Vec<Option<f64>>,
     /// What nodes were still waiting for, long after the last fault.
     pub unhealed: Option<String>,
     /// Memory and disk, from start to end.

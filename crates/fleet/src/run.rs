@@ -224,7 +224,7 @@ fn report(
     let tally =
         |promise: &checker::Promise| Tally { checked: promise.checked, violations: promise.violations };
     let groups: BTreeSet<_> = world.mirror.borrow().catalog.keys().map(|key| key.group).collect();
-    let gaps = meter.receipts.gaps(groups.into_iter(), world.workload.duration_s());
+    let gaps = meter.receipts.gaps(groups.iter().copied(), world.workload.duration_s());
     Report {
         ok: judgement.ok() && played.unexpected_exits.is_empty(),
         check_ins: (&total).into(),
@@ -233,6 +233,7 @@ fn report(
         longest_stall_ms: meter.longest_stall.as_secs_f64() * 1000.0,
         slowest_recovery_ms: recovery::slowest_s(&gaps, &played.faults) * 1000.0,
         gaps,
+        last_receipt_s: meter.receipts.last_s(groups.into_iter()),
         unhealed: played.unhealed,
         footprint: played.footprint,
         release_delay_ms: meter.release_delay.spread(),

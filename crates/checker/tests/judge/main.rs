@@ -95,17 +95,62 @@ fn a_release_may_be_lost_only_after_a_majority_of_disks() {
     });
 }
 
+fn lose_disks(run: &mut Run, at_ms: u64, of_the_ledger: bool) {
+    run.fault(at_ms, "wipe-disk", true);
+    find!(run, Fault, |it| it.majority_of_disks_lost).majority_of_ledger_lost = of_the_ledger;
+}
+
+#[track_caller]
+fn excused(what: &str, change: impl FnOnce(&mut Run)) {
+    let mut run = Run::clean();
+    change(&mut run);
+    breaks(&run, &[]);
+    let verdict = run.judge().to_string();
+    assert!(verdict.contains("EXCUSED in 1,") && verdict.contains(what), "{verdict}");
+}
+
 #[test]
-fn a_release_may_never_come_only_if_every_disk_of_every_server_was_wiped() {
-    let wipe = |run: &mut Run, everything| {
-        run.fault(500, "wipe-disk", true);
-        find!(run, Fault, |it| it.majority_of_disks_lost).every_disk_wiped = everything;
+fn a_release_may_never_come_only_if_most_of_the_ledgers_disks_were_lost() {
+    let wipe = |run: &mut Run, of_the_ledger| {
+        lose_disks(run, 500, of_the_ledger);
         run.answer(SERIAL, 0, &Reply::Pending);
     };
-    allowed(|run| wipe(run, true));
+    excused("never came", |run| wipe(run, true));
     caught(&["releases-arrive"], |run| wipe(run, false));
     caught(&["exact-totals"], |run| {
         wipe(run, true);
+        run.rows(EXACT, 0)[50].1[0] -= 2;
+    });
+}
+
+#[test]
+fn a_served_release_may_be_lost_only_after_most_of_the_ledgers_disks_and_its_numbers_never_change() {
+    let ask_again = |run: &mut Run, lost_ms, of_the_ledger| {
+        lose_disks(run, lost_ms, of_the_ledger);
+        run.add(Event::Asked(asked(NOISY, 0, 5000, Reply::Lost)));
+    };
+    excused("later reported lost", |run| ask_again(run, 4000, true));
+    caught(&["same-answer"], |run| ask_again(run, 4000, false));
+    caught(&["same-answer"], |run| ask_again(run, 6000, true));
+    for reply in [Reply::Released(numbers(NOISY, 1)), Reply::NotCollected] {
+        caught(&["same-answer"], |run| {
+            ask_again(run, 4000, true);
+            run.add(Event::Asked(asked(NOISY, 0, 6000, reply)));
+        });
+    }
+}
+
+#[test]
+fn numbers_that_follow_lost_are_judged_like_any_others() {
+    let comes_back = |run: &mut Run, of_the_ledger| {
+        lose_disks(run, 500, of_the_ledger);
+        run.answer(EXACT, 0, &Reply::Lost);
+        run.add(Event::Asked(asked(EXACT, 0, 5000, Reply::Released(numbers(EXACT, 0)))));
+    };
+    excused("later served", |run| comes_back(run, true));
+    caught(&["same-answer"], |run| comes_back(run, false));
+    caught(&["exact-totals"], |run| {
+        comes_back(run, true);
         run.rows(EXACT, 0)[50].1[0] -= 2;
     });
 }

@@ -2,12 +2,16 @@
 
 use checker::history::Event;
 
-use crate::run::{Run, SMALL};
+use crate::run::{Run, SMALL, folder_with};
 
-fn run(faults: &str, options: &str) -> Run {
+fn workload(faults: &str) -> String {
     let phases =
         "days = 0.5\ndrain_s = 15\nphase = [{ duration_s = 18, rate = 40 }]\nanalysts = { rate = 5 }";
-    Run::of(&format!("{SMALL}\n{phases}\nfault = [{faults}]"), options)
+    format!("{SMALL}\n{phases}\nfault = [{faults}]")
+}
+
+fn run(faults: &str, options: &str) -> Run {
+    Run::of(&workload(faults), options)
 }
 
 fn sizes(run: &Run) -> Vec<usize> {
@@ -85,6 +89,15 @@ fn a_lost_majority_loses_windows_and_releases_nothing_wrong() {
 }
 
 #[test]
+fn two_voters_of_three_that_return_empty_lose_windows_though_one_disk_is_left() {
+    let fault =
+        r#"{ at_s = 8, when = "settled", action = "wipe-disk", role = "aggregator", count = 2, for_s = 1 }"#;
+    let run = run(fault, "");
+    assert!(lost_a_majority(&run));
+    assert!(run.count("/releases/lost") > 0);
+}
+
+#[test]
 fn a_rollback_of_every_disk_with_no_close_in_between_is_reported_as_a_loss() {
     // No slot is due to close before 25 s. The last one is after the loss, and gives the judge totals to check.
     let phases = "days = 0.1\nphase = [{ duration_s = 30, rate = 40 }]";
@@ -99,8 +112,9 @@ fn a_rollback_of_every_disk_with_no_close_in_between_is_reported_as_a_loss() {
 #[test]
 fn a_ledger_whose_disks_are_all_old_or_empty_refills_itself_and_carries_on() {
     for action in ["restore-old-disk", "wipe-disk"] {
+        // What was cosigned in the last moment, and read by no group, would be gone for good.
         let fault = format!(
-            r#"{{ at_s = 10, action = "{action}", role = "ledger", count = 3, for_s = 1, age_s = 7 }}"#
+            r#"{{ at_s = 10, when = "settled", action = "{action}", role = "ledger", count = 3, for_s = 1, age_s = 7 }}"#
         );
         let run = run(&fault, "--fronts 2");
         assert!(lost_a_majority(&run));
@@ -111,6 +125,9 @@ fn a_ledger_whose_disks_are_all_old_or_empty_refills_itself_and_carries_on() {
 
 #[test]
 fn with_every_disk_of_every_server_wiped_releases_are_refused_and_none_is_wrong() {
-    let run = run(r#"{ at_s = 10, action = "wipe-disk", role = "all", for_s = 1 }"#, "");
+    let folder = folder_with(&workload(r#"{ at_s = 10, action = "wipe-disk", role = "all", for_s = 1 }"#));
+    let run = Run::allowing_excuses(folder.path(), "");
     assert!(run.count("/releases/pending") > 0);
+    let excused = run.report["judgement"]["excused"].as_array().unwrap();
+    assert!(excused.len() as u64 >= run.count("/releases/pending"));
 }

@@ -55,8 +55,15 @@ impl Run {
         Self::within(folder_with(workload).path(), options)
     }
 
-    /// Runs `w.toml`, and demands that no promise was broken and no node crashed.
+    /// Runs `w.toml`, and demands that no promise was broken, nothing was excused and no node crashed.
     pub fn within(folder: &Path, options: &str) -> Self {
+        let run = Self::allowing_excuses(folder, options);
+        assert_eq!(run.report["judgement"]["excused"], Value::Array(Vec::new()));
+        run
+    }
+
+    /// The same, for a run that leaves the ledger beyond repair.
+    pub fn allowing_excuses(folder: &Path, options: &str) -> Self {
         let line = format!("fleet --workload w.toml --report report.json --history history.jsonl {options}");
         let output = tally(folder, &line).output().unwrap();
         // Shown only if the test fails.

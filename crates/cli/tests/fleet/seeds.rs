@@ -4,9 +4,17 @@ use checker::history::{Event, Reply};
 
 use crate::run::{Run, shipped};
 
-/// Recovery usually takes under a second, and the load outlasts the faults by 12.
+/// Demands that the cluster came back: every node serves again, and every group gives a receipt after the last fault.
+/// How soon is for `make faults` to judge.
 fn run(options: &str) -> Run {
-    Run::of(&shipped("random-faults.toml"), &format!("--rate-scale 0.2 --recover-within 10 {options}"))
+    let run = Run::of(&shipped("random-faults.toml"), &format!("--rate-scale 0.2 {options}"));
+    assert!(run.report["unhealed"].is_null());
+    let list = |name: &str| run.report[name].as_array().unwrap();
+    let calm_s = list("faults").iter().filter_map(|fault| fault["undone_s"].as_f64()).fold(0.0, f64::max);
+    let last_receipts = list("last_receipt_s");
+    assert!(!last_receipts.is_empty());
+    assert!(last_receipts.iter().all(|at_s| at_s.as_f64() > Some(calm_s)), "{last_receipts:?}, {calm_s}");
+    run
 }
 
 fn loses_nothing(seed: u32) {
@@ -35,9 +43,15 @@ seeds! {
 }
 
 #[test]
-fn a_group_that_loses_most_of_its_disks_says_so_and_carries_on() {
+fn a_group_that_loses_most_of_its_disks_says_so_or_counts_everything_and_carries_on() {
     let run = run("--random-faults 1001 --lose-majority");
-    assert!(run.count("/releases/lost") > 0);
+    assert!(run.any(|event| matches!(event, Event::Fault(fault) if fault.majority_of_disks_lost)));
+    // One victim was wiped shortly before. If it is not yet a member again, the survivor holds all that was saved.
+    let counted = &run.report["judgement"]["promises"][0]["checks"][0];
+    assert_eq!(counted["check"], "acknowledged-counted");
+    assert!(
+        run.count("/releases/lost") > 0 || counted["checked"].as_u64() >= Some(run.count("/acknowledged"))
+    );
     let last = run.jobs().next().unwrap().releases.last().unwrap().slots;
     assert!(run.any(|event| {
         matches!(event, Event::Asked(asked) if asked.slots == last && matches!(asked.reply, Reply::Released(_)))

@@ -198,6 +198,7 @@ pub enum When {
     #[default]
     Time,
     Release,
+    Settled,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
