@@ -57,3 +57,14 @@ beginning was real, though. A leader wiped while only two replicas vote stops th
 - In the first long run an aggregator's memory climbed by 0.5 MB a second until its next restart, which looked like a leak that
   the faults were hiding. A run with no faults showed the same climb ending after three minutes, at about the size of the log
   that is kept in memory.
+
+## Two seed tests that depended on speed
+Both failed once, in a development build on a machine with four to six times more work than cores.
+
+- **Seed 5** went 10.7 s without a receipt, against `--recover-within 10`. That is a bar on speed, so it stays in
+  `make faults`. The tests now demand that every node serves again, and that every group gives a receipt after the last fault.
+  They no longer see a stall that a later fault happens to cure.
+- **Seed 1001** wiped two disks of three, and lost no release; the judge found every acknowledged upload counted. One victim
+  had returned from an earlier wipe only 2 s before. By the code, if it was not yet a member again, the other two held every
+  commit, and could rightly start without it. That test now takes either outcome, and a new one, which waits until all three
+  vote, demands the loss.
