@@ -17,10 +17,18 @@ pub struct Cores {
 }
 
 impl Cores {
+    /// For when the servers are on other machines.
+    pub fn all_for_phones() -> Result<Self> {
+        let allowed = sched_getaffinity(None)?;
+        Ok(Self {
+            servers: Vec::new(),
+            phones: (0..CpuSet::MAX_CPU).filter(|cpu| allowed.is_set(*cpu)).collect(),
+        })
+    }
+
     /// Gives the servers `count` cores, or by default two, or one on a machine with fewer than eight.
     pub fn split(count: Option<usize>) -> Result<Self> {
-        let allowed = sched_getaffinity(None)?;
-        let mut phones: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|cpu| allowed.is_set(*cpu)).collect();
+        let mut phones = Self::all_for_phones()?.phones;
         let count = count.unwrap_or(if phones.len() < 8 { 1 } else { 2 });
         ensure!(
             (1..phones.len()).contains(&count),

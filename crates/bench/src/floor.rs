@@ -73,7 +73,7 @@ pub(crate) async fn floor_us(stage: &Stage, scenario: &Scenario, sizes: Sizes) -
     });
     let client_tls = deployment.tls()?;
     let callers = scenario.cores.phones.iter().map(|core| {
-        let route = Route::new(mode, Dialer::new(&client_tls), address.clone());
+        let route = Route::new(mode, Dialer::new(&client_tls), vec![address.clone()]);
         let count = if mode == Mode::Direct { DIRECT_CALLERS } else { POOLED_CALLERS }
             .div_ceil(scenario.cores.phones.len());
         run_on(*core, async move || {

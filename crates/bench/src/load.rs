@@ -10,9 +10,14 @@ use std::{
 };
 
 use anyhow::Result;
-use fleet::https::Call;
+use fleet::{
+    https::{Call, Dialer},
+    workload::Workload,
+};
 use hdrhistogram::Histogram;
 use protocol::{Catalog, Slot, Slots, Verdict};
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{Semaphore, watch},
     task::JoinSet,
@@ -21,6 +26,8 @@ use tokio::{
 use transport::StatusCode;
 
 use crate::{
+    Mode, Scenario,
+    collection::Collection,
     cores::{never_wait_to_be_woken, thread_cpu_us},
     route::Route,
     tally::Tally,
@@ -30,28 +37,33 @@ use crate::{
 /// A check-in that has not been answered this long after it was due has failed.
 pub(crate) const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// As many as a front allows on one connection.
+const STREAMS: usize = 256;
 /// Phones' last checkpoints are spread over this many sizes.
 const SIZES_YESTERDAY: u64 = 50;
 
 /// One thread's share of a trial.
 pub(crate) struct Load {
-    pub route: Route,
+    route: Route,
     /// The most check-ins in progress. Later ones wait, on the clock.
-    pub at_once: usize,
-    pub catalog: watch::Receiver<Catalog>,
-    pub slots: Slots,
-    pub yesterday: u64,
-    pub traffic: Traffic,
+    at_once: usize,
+    catalog: watch::Receiver<Catalog>,
+    slots: Slots,
+    yesterday: u64,
+    traffic: Traffic,
 }
 
 /// What came of some load.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Results {
     pub offered: u64,
     /// Told at once to come back later, and so certainly not counted.
     pub refused: u64,
     /// In microseconds. A check-in that was not saved counts as [`GIVE_UP_AFTER`].
+    #[serde(with = "as_counts")]
     pub latency: Histogram<u64>,
     /// Of refusals, likewise.
+    #[serde(with = "as_counts")]
     pub refusal_latency: Histogram<u64>,
     /// How many uploads were saved in each millisecond.
     pub saved_by_ms: Vec<u32>,
@@ -78,6 +90,34 @@ enum Fate {
 }
 
 impl Load {
+    /// The load of the thread numbered `thread`. The threads share out the fronts.
+    pub fn new(
+        collection: &Collection,
+        scenario: &Scenario,
+        workload: &Arc<Workload>,
+        thread: usize,
+        yesterday: u64,
+    ) -> Result<Self> {
+        let deployment = &collection.deployment;
+        let mut fronts = deployment.fronts()?;
+        let first = thread % fronts.len();
+        fronts.swap(0, first);
+        fronts[1..].shuffle(&mut rand::rng());
+        let at_once = match scenario.mode {
+            // A front gives at most half of its descriptors to connections, and ours are limited alike.
+            Mode::Direct => transport::raise_file_limit().min(50_000) * 2 / 5 / scenario.cores.phones.len(),
+            Mode::Pooled => STREAMS,
+        };
+        Ok(Self {
+            route: Route::new(scenario.mode, Dialer::new(&*deployment.tls()?), fronts),
+            at_once,
+            catalog: collection.catalog.clone(),
+            slots: collection.slots,
+            yesterday,
+            traffic: Traffic::new(workload.clone(), deployment.trust()?.digest(), scenario.hot)?,
+        })
+    }
+
     pub async fn connect(self) -> Result<Rc<Ready>> {
         let Self { route, at_once, catalog, slots, yesterday, traffic } = self;
         route.call(&mut None, Call::Get(format!("/v1/view/{yesterday}"))).await?;
@@ -171,7 +211,6 @@ impl Ready {
 
 impl Results {
     pub fn new() -> Self {
-        let histogram = || Histogram::new(3).expect("three digits are allowed");
         let (latency, refusal_latency) = (histogram(), histogram());
         Self {
             offered: 0,
@@ -197,5 +236,29 @@ impl Results {
     fn note_saved(&mut self, ms: usize, count: u32) {
         self.saved_by_ms.resize(self.saved_by_ms.len().max(ms + 1), 0);
         self.saved_by_ms[ms] += count;
+    }
+}
+
+fn histogram() -> Histogram<u64> {
+    Histogram::new(3).expect("three digits are allowed")
+}
+
+/// A histogram as its values, each with how often it came.
+mod as_counts {
+    use serde::{Deserializer, Serializer, de::Error};
+
+    use super::*;
+
+    pub fn serialize<S: Serializer>(histogram: &Histogram<u64>, to: S) -> Result<S::Ok, S::Error> {
+        let counts = histogram.iter_recorded().map(|step| (step.value_iterated_to(), step.count_at_value()));
+        counts.collect::<Vec<_>>().serialize(to)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Histogram<u64>, D::Error> {
+        let mut histogram = histogram();
+        for (value, count) in Vec::deserialize(from)? {
+            histogram.record_n(value, count).map_err(D::Error::custom)?;
+        }
+        Ok(histogram)
     }
 }

@@ -16,8 +16,9 @@ use transport::{Client, Method, Replicas};
 
 use crate::{
     Scenario,
+    collection::{PATIENCE, patiently},
     cores::run_on,
-    stage::{PATIENCE, Stage, patiently},
+    stage::Stage,
     tally::Tally,
     traffic::Traffic,
 };

@@ -68,6 +68,8 @@ pub struct Trial {
     pub exact_numbers: u64,
     /// From the last close in the ledger to having read every release.
     pub close_to_release_ms: u64,
+    /// Entries that the ledger gained, from the first arrival to the last release.
+    pub ledger_entries: u64,
     /// How long a wiped replica took to vote again.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rejoin_s: Option<f64>,

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use fleet::workload::Workload;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::Cores;
 
@@ -39,7 +39,7 @@ pub struct Scenario {
 }
 
 /// How check-ins reach a front.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum Mode {
     /// Each on a new TCP and TLS connection.

@@ -1,37 +1,21 @@
-//! A fresh cluster with its jobs published, and a watcher of its ledger.
+//! A fresh cluster on this machine, with its jobs published.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use deployment::{Binaries, Shape};
-use fleet::{TestCluster, jobs::Jobs, workload::Workload};
+use fleet::{TestCluster, workload::Workload};
 use host::ClockPlan;
-use protocol::{Build, Catalog, CheckedJob, CheckedOffer, Entry, Hash, Slot, Slots};
+use protocol::Slot;
 use tempfile::TempDir;
-use tokio::{
-    sync::watch,
-    task::JoinSet,
-    time::{sleep, timeout},
-};
 
-use crate::Scenario;
-
-/// About as many entries as a day of closes, releases, keys and offers adds to the ledger.
-const ENTRIES_IN_A_DAY: u64 = 150;
-/// For anything that the cluster should do without being hurried.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
-
-const POLL: Duration = Duration::from_millis(20);
+use crate::{Scenario, collection::Collection};
 
 pub(crate) struct Stage {
     pub cluster: TestCluster,
-    pub jobs: Vec<Arc<CheckedJob>>,
-    /// The slots that the load falls in.
-    pub slots: Slots,
     /// The size of the log a day ago, when it already held the jobs.
     pub yesterday: u64,
-    pub catalog: watch::Receiver<Catalog>,
-    _watcher: JoinSet<()>,
+    collection: Collection,
     _folder: TempDir,
 }
 
@@ -44,63 +28,15 @@ impl Stage {
         let cluster =
             TestCluster::start_on(cores, folder.path(), shape, Binaries::current()?, &plan, false, None)
                 .await?;
-        let (trust, ledger) = (Arc::new(cluster.deployment().trust()?), cluster.deployment().ledger()?);
-
-        // The first is the fleet's own job by serial number, which no real deployment has.
-        let jobs = Jobs::compile(workload, first)?.planned.into_iter().skip(1).map(|planned| planned.job);
-        let jobs: Vec<_> = jobs.map(|job| job.check(&trust).map(Arc::new)).collect::<Result<_, _>>()?;
-        ledger.append(&jobs.iter().map(|job| Entry::Job((***job).clone())).collect::<Vec<_>>()).await?;
-
-        let (sender, catalog) = watch::channel(Catalog::new(trust.clone()));
-        let mut watcher = JoinSet::new();
-        watcher.spawn(async move {
-            loop {
-                let position = sender.borrow().position().clone();
-                match ledger.follow(position, &trust.ledger).await {
-                    Ok((advance, _)) => sender.send_modify(|catalog| _ = catalog.advance(advance)),
-                    Err(_) => sleep(POLL).await,
-                }
-            }
-        });
-        let slots = Slots::starting(first, (24.0 * workload.days).ceil() as u32);
-        let mut stage =
-            Self { cluster, jobs, slots, yesterday: 0, catalog, _watcher: watcher, _folder: folder };
-        let whole = |offer: &Arc<CheckedOffer>| {
-            (offer.layout().jobs().len(), offer.keys().len()) == (stage.jobs.len(), scenario.groups.into())
-        };
-        stage
-            .until("an offer of every job", |catalog| catalog.current_offer(first).is_some_and(whole))
-            .await?;
-        let size = stage.catalog.borrow().position().size();
-        stage.yesterday = size;
-        stage.log_a_day().await?;
-        Ok(stage)
-    }
-
-    /// Logs as many entries as a day would, none of which any offer names, and waits until a front serves them.
-    pub async fn log_a_day(&self) -> Result<()> {
-        let unused = |_| Entry::Build(Build { measurement: Hash(rand::random()), commit: "unused".into() });
-        let (day, deployment): (Vec<_>, _) =
-            ((0..ENTRIES_IN_A_DAY).map(unused).collect(), self.cluster.deployment());
-        let size = self.catalog.borrow().position().size() + ENTRIES_IN_A_DAY;
-        deployment.ledger()?.append(&day).await?;
-        let api = deployment.api(front::api::Role::Reader)?;
-        patiently("the front", async || api.time().await.ok().filter(|time| time.log_size >= size))
-            .await
-            .map(drop)
+        let collection = Collection::watch(cluster.deployment().clone(), workload, first)?;
+        let published = collection.publish().await;
+        cluster.check_alive().and(published)?;
+        Ok(Self { cluster, yesterday: collection.yesterday(), collection, _folder: folder })
     }
 
     /// Sets the protocol clock to the start of `slot`, with `hour_s` real seconds to an hour.
     pub fn set_clock(&self, slot: Slot, hour_s: f64) -> Result<()> {
         self.cluster.set_clock(&ClockPlan::starting_now(slot.time(), 3600.0 / hour_s))
-    }
-
-    /// Waits for the ledger to show `what`.
-    pub async fn until(&self, what: &str, holds: impl FnMut(&Catalog) -> bool) -> Result<()> {
-        let mut catalog = self.catalog.clone();
-        let shown = timeout(PATIENCE, catalog.wait_for(holds)).await.map(drop);
-        self.cluster.check_alive()?;
-        shown.with_context(|| format!("the ledger did not show {what} within {PATIENCE:?}"))
     }
 
     /// The CPU time that every server process has used, by role.
@@ -110,15 +46,10 @@ impl Stage {
     }
 }
 
-/// Asks `look` again and again until it finds `what`.
-pub(crate) async fn patiently<T>(what: &str, mut look: impl AsyncFnMut() -> Option<T>) -> Result<T> {
-    let polling = async {
-        loop {
-            match look().await {
-                Some(found) => return found,
-                None => sleep(POLL).await,
-            }
-        }
-    };
-    timeout(PATIENCE, polling).await.with_context(|| format!("gave up waiting for {what} after {PATIENCE:?}"))
+impl std::ops::Deref for Stage {
+    type Target = Collection;
+
+    fn deref(&self) -> &Collection {
+        &self.collection
+    }
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Result, ensure};
 use protocol::{CheckedJob, Hash, Release, Scheduled, Slot};
+use serde::{Deserialize, Serialize};
 
 use crate::traffic::Sealed;
 
@@ -11,11 +12,11 @@ use crate::traffic::Sealed;
 const MOST_DEVIATIONS: f64 = 7.0;
 
 /// The sums of what was sent, by job, slot and cohort.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Tally(HashMap<(Hash, Slot), HashMap<u64, Sums>>);
 
 /// For each column of a cohort. The two differ only if some upload never learned its fate.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Sums {
     least: Vec<u64>,
     most: Vec<u64>,

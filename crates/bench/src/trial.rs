@@ -7,27 +7,22 @@ use std::{
 
 use anyhow::{Context, Result};
 use deployment::{Process, Role};
-use fleet::{https::Dialer, workload::Workload};
 use futures_util::future::try_join_all;
 use indicatif::ProgressBar;
-use protocol::{GroupId, Release, Slot, Standing, decode};
+use protocol::{GroupId, Slot};
 use tokio::{
     sync::{Barrier, watch},
     time::sleep,
 };
 
 use crate::{
-    Fault, Mode, Scenario, Trial,
+    Fault, Scenario, Trial,
+    collection::patiently,
     cores::run_on,
     load::{Load, Results},
     preload::preload,
-    route::Route,
-    stage::{Stage, patiently},
-    traffic::Traffic,
+    stage::Stage,
 };
-
-/// As many as a front allows on one connection.
-const STREAMS: usize = 256;
 
 /// Offers `rate` check-ins a second for `seconds`. Fails if any release is wrong.
 pub(crate) async fn trial(
@@ -44,11 +39,13 @@ pub(crate) async fn trial(
         victim(&stage, false).await?.kill();
     }
 
+    let log_size = stage.log_size();
+
     // Every thread connects, and then all are told when to start.
     let (connected, start) =
         (Arc::new(Barrier::new(scenario.cores.phones.len() + 1)), watch::Sender::new(None));
     let threads = scenario.cores.phones.iter().enumerate().map(|(thread, core)| {
-        let load = load(&stage, scenario, &workload, thread);
+        let load = Load::new(&stage, scenario, &workload, thread, stage.yesterday);
         let (connected, mut start) = (connected.clone(), start.subscribe());
         let rate = rate / scenario.cores.phones.len() as f64;
         run_on(*core, async move || {
@@ -72,18 +69,18 @@ pub(crate) async fn trial(
     shares.into_iter().for_each(|share| results.absorb(share));
 
     progress.set_message(format!("{rate:.0}/s: checking the releases"));
-    let (releases, release_delay) = finish(&stage).await?;
+    let now = Slot::at(stage.catalog.borrow().position().time());
+    stage.set_clock(stage.afterwards().max(now), 3600.0)?;
+    let releases = stage.releases().await;
+    let (releases, release_delay) = stage.cluster.check_alive().and(releases)?;
     let cpu = stage.cpu().into_iter().map(|(role, used)| (role, used - cpu_before[role])).collect();
     tally.absorb(std::mem::take(&mut results.tally));
-    let scheduled =
-        stage.jobs.iter().flat_map(|job| job.schedule().into_iter().map(move |release| (job, release)));
-    let checks =
-        scheduled.zip(&releases).map(|((job, scheduled), release)| tally.check(job, &scheduled, release));
-    let exact_numbers = checks.sum::<Result<u64>>().context("a release is wrong")?;
+    let exact_numbers = stage.check(&releases, &tally)?;
     let memory =
         stage.cluster.with_role(Role::Aggregator).map(|process| process.usage().peak_rss_bytes).max();
     Ok(Trial {
         exact_numbers,
+        ledger_entries: stage.log_size() - log_size,
         close_to_release_ms: release_delay.as_millis() as u64,
         rejoin_s: rejoin.map(|took| took.as_secs_f64()),
         replica_peak_mb: memory.unwrap_or(0) / 1_000_000,
@@ -94,26 +91,6 @@ pub(crate) async fn trial(
             .max()
             .unwrap_or(0),
         ..Trial::of(&results, rate, seconds, cpu)
-    })
-}
-
-/// The load of the thread numbered `thread`. The threads share out the fronts.
-fn load(stage: &Stage, scenario: &Scenario, workload: &Arc<Workload>, thread: usize) -> Result<Load> {
-    let deployment = stage.cluster.deployment();
-    let mut fronts = deployment.fronts()?;
-    let front = fronts.swap_remove(thread % fronts.len());
-    let at_once = match scenario.mode {
-        // A front gives at most half of its descriptors to connections, and ours are limited alike.
-        Mode::Direct => transport::raise_file_limit().min(50_000) * 2 / 5 / scenario.cores.phones.len(),
-        Mode::Pooled => STREAMS,
-    };
-    Ok(Load {
-        route: Route::new(scenario.mode, Dialer::new(&*deployment.tls()?), front),
-        at_once,
-        catalog: stage.catalog.clone(),
-        slots: stage.slots,
-        yesterday: stage.yesterday,
-        traffic: Traffic::new(workload.clone(), deployment.trust()?.digest(), scenario.hot)?,
     })
 }
 
@@ -149,32 +126,4 @@ async fn victim(stage: &Stage, leads: bool) -> Result<&Process> {
     group
         .find(|process| (process.node().name == leader.node().name) == leads)
         .context("the group has no follower")
-}
-
-/// Moves the clock past every job's end. Returns every release in the order of the jobs' schedules, and the time
-/// from the last close to the last of them.
-async fn finish(stage: &Stage) -> Result<(Vec<Release>, Duration)> {
-    let now = Slot::at(stage.catalog.borrow().position().time());
-    let end = stage.jobs.iter().map(|job| job.slots.end).fold(now, Slot::max);
-    stage.set_clock(end.plus(2), 3600.0)?;
-    let closed = |catalog: &protocol::Catalog| {
-        let mut jobs = stage.jobs.iter().map(|job| &catalog.jobs()[&job.id()]);
-        jobs.all(|logged| {
-            logged
-                .job
-                .schedule()
-                .iter()
-                .all(|release| !matches!(catalog.standing(logged, release), Standing::Open))
-        })
-    };
-    stage.until("the last slots closed", closed).await?;
-    let (began, api) = (Instant::now(), stage.cluster.deployment().api(front::api::Role::Reader)?);
-    let mut releases = Vec::new();
-    for (job, slots) in
-        stage.jobs.iter().flat_map(|job| job.schedule().into_iter().map(|release| (job.id(), release.slots)))
-    {
-        releases
-            .push(decode(&patiently("a release", async || api.raw_release(job, slots).await.ok()).await?)?);
-    }
-    Ok((releases, began.elapsed()))
 }

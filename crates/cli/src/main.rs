@@ -12,6 +12,7 @@ mod group;
 mod init;
 mod job;
 mod job_file;
+mod load;
 mod machine;
 mod model;
 mod monitoring;
@@ -92,6 +93,8 @@ enum Command {
     Bench(bench::Args),
     /// Print a script that completes these commands in your shell
     Completions(completions::Args),
+    /// Offer that load from several machines to a test deployment on others, and check the counts
+    Load(load::Args),
     /// Run one role in the foreground
     #[command(hide = true)]
     Run(run::Args),
@@ -120,6 +123,7 @@ async fn main() -> ExitCode {
         Command::Check(args) => check::run(&args),
         Command::Bench(args) => bench::run(args).await,
         Command::Completions(args) => completions::run(&args),
+        Command::Load(args) => load::run(args).await,
         Command::Run(args) => run::run(args).await,
     };
     outcome.map_or_else(|error| output::fail(&error), |()| ExitCode::SUCCESS)
