@@ -1,4 +1,4 @@
-//! The command itself: bad input, Ctrl-C, and a cluster that it did not start.
+//! The command itself: bad input, Ctrl-C, and a cluster that it did not start, which `tally load` drives too.
 
 use std::{
     fs,
@@ -86,6 +86,49 @@ fn a_cluster_that_is_already_up_can_be_driven() {
     assert!((150..350).contains(&run.count("/offered")));
     assert!(run.report["faults"][0]["skipped"].is_string());
     assert!(run.report["server_cpu_us_per_checkin"].is_null());
+}
+
+#[test]
+fn shares_of_load_add_up_to_the_releases() {
+    let (folder, _loopback, _up) = offer(&[0, 1]);
+    let check = |records| {
+        tally(folder.path(), &format!("load run.toml check --dir there {records}")).output().unwrap()
+    };
+    let whole = check("record-0 record-1");
+    assert!(whole.status.success(), "{}", String::from_utf8_lossy(&whole.stderr));
+    let merged: serde_json::Value = serde_json::from_slice(&whole.stdout).unwrap();
+    let sent = ["saved", "refused", "unanswered"].map(|fate| merged[fate].as_u64().unwrap());
+    assert!(sent[0] > 0 && (1000..1400).contains(&sent.iter().sum::<u64>()), "{merged}");
+
+    for (records, reason) in [("record-0", "all 2 shares"), ("record-1 record-1", "given twice")] {
+        assert!(String::from_utf8_lossy(&check(records).stderr).contains(reason));
+    }
+}
+
+#[test]
+fn load_that_no_record_shows_fails_the_check() {
+    let (folder, _loopback, _up) = offer(&[0, 1, 1]);
+    let check = tally(folder.path(), "load run.toml check --dir there record-0 record-1").output().unwrap();
+    assert!(!check.status.success() && String::from_utf8_lossy(&check.stderr).contains("a release is wrong"));
+}
+
+/// Starts a deployment for a run of two shares, and has a process offer it each of `shares`.
+fn offer(shares: &[usize]) -> (tempfile::TempDir, Loopback, KillOnDrop) {
+    let (folder, loopback) = (tempfile::tempdir().unwrap(), Loopback::reserve().unwrap());
+    let start_at = host::real_ms() / 1000 + SET_UP_S;
+    let run =
+        format!("start_at = {start_at}\nseconds = 12\nrate = 100\nmode = 'pooled'\njobs = 20\nshares = 2");
+    fs::write(folder.path().join("run.toml"), run).unwrap();
+    let start = |line: &str| KillOnDrop(tally(folder.path(), line).stdout(Stdio::null()).spawn().unwrap());
+    let succeed = |mut step: KillOnDrop| assert!(step.0.wait().unwrap().success());
+    succeed(start(&format!("init --dir there --address {} --test-clock clock.json", loopback.address())));
+    succeed(start("load run.toml clock clock.json"));
+    let up = start("up --dir there");
+    let offers = shares.iter().enumerate().map(|(number, share)| {
+        start(&format!("load run.toml offer --dir there --share {share} --record record-{number}"))
+    });
+    offers.collect::<Vec<_>>().into_iter().for_each(succeed);
+    (folder, loopback, up)
 }
 
 /// How many processes work in `folder`, or in one below it.
