@@ -37,6 +37,12 @@ fn a4_a_phone_sends_nothing_on_a_forked_older_stale_or_forged_view() {
     assert_eq!(refusal(&fork, &unlogged), "fork");
     let [evidence] = &phone.evidence().unwrap()[..] else { panic!("the phone keeps the fork, once") };
     assert_eq!(evidence.verify(&operator.trust.ledger).unwrap(), Finding::Fork);
+    // Whether a longer one can be proven depends on the sizes. It is refused either way.
+    let longer = operator.sign(fork.clone().with(&filler("longer")));
+    assert!(
+        ["fork", "unwitnessed"]
+            .contains(&operator.show(&mut phone, &longer, unlogged.id()).unwrap_err().code())
+    );
     let newcomer = operator.show(&mut operator.phone(&[1]), &fork, unlogged.id());
     assert_eq!(newcomer.unwrap_err().code(), "unwitnessed");
     let two_days_on = operator.now() + 48 * HOUR;
