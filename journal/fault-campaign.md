@@ -67,4 +67,7 @@ Both failed once, in a development build on a machine with four to six times mor
 - **Seed 1001** wiped two disks of three, and lost no release; the judge found every acknowledged upload counted. One victim
   had returned from an earlier wipe only 2 s before. By the code, if it was not yet a member again, the other two held every
   commit, and could rightly start without it. That test now takes either outcome, and a new one, which waits until all three
-  vote, demands the loss.
+  vote, demands the loss. That run's server logs were not kept, so the cause is inferred. Two accident tests now stage each
+  order step by step. With one victim dropped and still away, the survivor was in every quorum, and nothing is lost (F8). With
+  both voting, the open slots are (F12). Counting an absent machine as a lost disk would have met the old demand, but would
+  give up acknowledged uploads whenever one machine is down and another loses its disk, which P1 forbids.

@@ -161,7 +161,7 @@ async fn f11_an_aggregator_whose_last_write_is_torn_keeps_the_rest_of_its_log() 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn f12_disks_restored_to_before_a_close_lose_the_open_slots_and_count_the_later_ones() {
-    lose_every_disk_in_hour_3(async |stage| {
+    lose_disks_in_hour_3(async |stage| {
         // The front forgets its bookmarks, so only the ledger's closes can show the rollback.
         cut_power(stage.all(Role::Front));
         restore(stage, Role::Aggregator, "hour 1");
@@ -171,7 +171,7 @@ async fn f12_disks_restored_to_before_a_close_lose_the_open_slots_and_count_the_
 
 #[tokio::test(flavor = "multi_thread")]
 async fn f12_disks_that_are_all_wiped_lose_the_open_slots_and_count_the_later_ones() {
-    lose_every_disk_in_hour_3(async |stage| {
+    lose_disks_in_hour_3(async |stage| {
         let old_key = stage.seal().await.header.key;
         cut_power(stage.all(Role::Aggregator));
         stage
@@ -189,7 +189,42 @@ async fn f12_disks_that_are_all_wiped_lose_the_open_slots_and_count_the_later_on
     .await;
 }
 
-async fn lose_every_disk_in_hour_3(accident: impl AsyncFnOnce(&Stage)) {
+#[tokio::test(flavor = "multi_thread")]
+async fn f12_two_voters_that_are_wiped_lose_the_open_slots_though_one_disk_is_left() {
+    lose_disks_in_hour_3(async |stage| {
+        stage.recover().await;
+        let [a, b, c] = stage.aggregators().await;
+        cut_power([a, b, c]);
+        for wiped in [b, c] {
+            fs::remove_dir_all(wiped.data_folder()).unwrap();
+            wiped.start().unwrap();
+        }
+        for wiped in [b, c] {
+            stage.until_waiting_for(vec![wiped], &format!("for {} to answer", a.node().machine)).await;
+        }
+        stage.recover().await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f8_two_wiped_disks_lose_nothing_if_one_machine_had_been_dropped_and_is_still_away() {
+    let stage = Stage::start().await;
+    let [a, b, c] = stage.aggregators().await;
+    c.kill();
+    stage.until_two_vote([a, b]).await;
+    // From here every receipt needs A's word, so its disk is known to hold them all.
+    stage.save_some().await;
+    b.kill();
+    [b, c].iter().for_each(|wiped| fs::remove_dir_all(wiped.data_folder()).unwrap());
+    b.start().unwrap();
+    stage.save_some().await;
+    stage.recover().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
+
+async fn lose_disks_in_hour_3(accident: impl AsyncFnOnce(&Stage)) {
     let stage = Stage::start().await;
     let long = stage.publish(&job(2, 4, 2)).await;
     stage.save_some().await;

@@ -2,7 +2,6 @@
 
 use std::{cell::Cell, fs, time::Duration};
 
-use anyhow::ensure;
 use deployment::{Process, Role};
 use futures_util::future::join_all;
 use phone::Verdict;
@@ -52,14 +51,7 @@ async fn f8_with_one_machine_dead_another_restarts_without_an_operator() {
     let [a, b, c] = stage.aggregators().await;
     stage.save_some().await;
     c.kill();
-    eventually("the dead machine's removal", async || {
-        for survivor in [a, b] {
-            let replica = stage.cluster.status(survivor).await?.replica.unwrap();
-            ensure!(replica.voters.len() == 2, "the voters are {:?}", replica.voters);
-        }
-        Ok(())
-    })
-    .await;
+    stage.until_two_vote([a, b]).await;
     for survivor in [b, a] {
         stage.save_some().await;
         survivor.restart().unwrap();

@@ -223,6 +223,18 @@ impl Stage {
         [all[0], all[1], all[2]]
     }
 
+    /// Waits until both `survivors` know that the third machine has been dropped.
+    pub async fn until_two_vote(&self, survivors: [&Process; 2]) {
+        eventually("the dead machine's removal", async || {
+            for survivor in survivors {
+                let replica = self.cluster.status(survivor).await?.replica.unwrap();
+                ensure!(replica.voters.len() == 2, "the voters are {:?}", replica.voters);
+            }
+            Ok(())
+        })
+        .await;
+    }
+
     /// Waits until one of `processes` says that it waits for something with these words in it.
     pub async fn until_waiting_for(&self, processes: Vec<&Process>, words: &str) {
         eventually(words, async || {
