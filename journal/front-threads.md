@@ -32,9 +32,15 @@ turn, on an otherwise idle 32-core AMD EPYC virtual machine without AVX-512. Eac
 **Choice.** Packing, naps, the leader, 15 ms of lingering, and HTTP/2 for relays.
 
 **What went wrong on the way.**
-- *Packing by the number of tasks ruined the p99*, as the table shows: one thread took everything until it was 80%
-  busy. A thread now takes new connections only while it has had a break in the last 4 ms, and naps only for what is
-  left of each millisecond. On our own busy machine the p99 at 3,000/s then came to 32 ms.
+- *Packing ruined the p99*, as the table shows, and our first two explanations were wrong or partial. We blamed one
+  thread taking everything until it was 80% busy, and gave connections only to a thread that had had a break in the
+  last 4 ms. But the acceptor runs just after each break, so its own thread always passed. At `8001556` the highest
+  `direct` rate that held the p99 was *below* the baseline's (2,181, 1,922 and 2,237 a second against 2,744, 3,083 and
+  3,349), though each check-in cost less. Spreading connections by the threads' measured load did not cure it either.
+  The clue was a gap of 100 to 280 ms with no receipt at all. Linux doubles a process's table of descriptors on demand
+  and blocks the caller meanwhile; the backlog from one pause needs more descriptors, and brings on the next. With the
+  acceptor on the busiest thread, everything stopped. The table is now grown at the start. At 4,500/s on two cores of
+  our busy machine, in turn: p99 345, 98 and 184 ms before; 38, 40 and 47 ms after.
 - *HTTP/2 connections spread evenly over the threads* cost the front 112 µs a check-in at 3,000/s. They now move
   every 100 ms, onto as few threads as the load needs: 52 µs (one run each, on the busy machine).
 - *The cheaper TLS settings at first gained nothing.* `strace` showed why: the front refused the client's

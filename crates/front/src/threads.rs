@@ -1,7 +1,7 @@
 //! The threads that serve connections: as few as will do, woken as seldom as will do.
 //!
 //! A check-in is a handful of small events. Waking a core for each costs more than the work, which then also runs
-//! on cold caches. So connections are packed onto the first thread that is keeping up, and a thread that has run
+//! on cold caches. So connections are packed onto only as many threads as the load needs, and a thread that has run
 //! out of work naps before it looks for more. See `journal/front-threads.md`.
 
 use std::{
@@ -18,14 +18,13 @@ use tokio::runtime::{Builder, Handle};
 
 /// A thread that runs out of work sooner than this naps for the rest.
 const ROUND: Duration = Duration::from_millis(1);
-/// A thread that has worked for this long without a break is given no new connections, if another can take them.
+/// A thread with this many tasks takes no more if another can. Connections that are quiet now may all be busy later.
+const CROWDED_TASKS: usize = 192;
+/// A crowded thread that has worked for this long without a break is behind.
 const BEHIND: Duration = Duration::from_millis(4);
-/// Nor is one that has this many tasks. Connections that are quiet now may all be busy later.
-const CROWDED_TASKS: usize = 256;
-/// A thread that is both turns away a caller who has waited this long for it, and might not wait for the rest.
+/// It then turns away a caller who has waited this long for it, and might not wait for the rest.
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
-
-/// Lasting connections are spread over enough threads to keep each no busier than this.
+/// Connections are spread over enough threads to keep each no busier than this.
 const TARGET_LOAD: f64 = 0.5;
 const MEASURE_EVERY: Duration = Duration::from_millis(50);
 
@@ -36,7 +35,7 @@ pub struct Threads {
     demand: Mutex<Demand>,
 }
 
-/// How many threads the lasting connections are spread over, and the reading that said so.
+/// How many threads connections are spread over, and the reading that said so.
 struct Demand {
     threads: usize,
     worked: Duration,
@@ -66,21 +65,9 @@ impl Threads {
     pub fn first(&self) -> &Handle {
         &self.workers[0].handle
     }
-}
 
-impl transport::Threads for Threads {
-    fn for_new(&self) -> &Handle {
-        let keeps_up =
-            |worker: &&Worker| worker.tasks() < CROWDED_TASKS && worker.timesheet().busy_for() < BEHIND;
-        let least_crowded = || self.workers.iter().min_by_key(|worker| worker.tasks());
-        &self.workers.iter().find(keeps_up).or_else(least_crowded).expect("there is at least one").handle
-    }
-
-    fn seat(&self) -> usize {
-        self.seats.fetch_add(1, Relaxed)
-    }
-
-    fn for_seat(&self, seat: usize) -> &Handle {
+    /// How many threads the work of the last moments calls for.
+    fn in_use(&self) -> usize {
         let mut demand = self.demand.lock().expect("no holder panics");
         if demand.measured.elapsed() >= MEASURE_EVERY {
             let worked: Duration = self.workers.iter().map(|worker| worker.timesheet().worked()).sum();
@@ -90,7 +77,23 @@ impl transport::Threads for Threads {
                 ((cores / TARGET_LOAD).ceil() as usize).max(demand.threads - 1).clamp(1, self.workers.len());
             *demand = Demand { threads, worked, measured: Instant::now() };
         }
-        &self.workers[seat % demand.threads].handle
+        demand.threads
+    }
+}
+
+impl transport::Threads for Threads {
+    fn for_new(&self) -> &Handle {
+        let emptiest = |count| self.workers[..count].iter().min_by_key(|worker| worker.tasks());
+        let in_use = emptiest(self.in_use()).filter(|worker| worker.tasks() < CROWDED_TASKS);
+        &in_use.or_else(|| emptiest(self.workers.len())).expect("there is at least one").handle
+    }
+
+    fn seat(&self) -> usize {
+        self.seats.fetch_add(1, Relaxed)
+    }
+
+    fn for_seat(&self, seat: usize) -> &Handle {
+        &self.workers[seat % self.in_use()].handle
     }
 
     fn is_swamped(&self, waited: Duration) -> bool {

@@ -1,12 +1,18 @@
 //! Opening a port.
 
-use std::{io, net::SocketAddr};
+use std::{io, net::SocketAddr, os::fd::RawFd};
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::{
+    io::fcntl_dupfd_cloexec,
+    process::{Resource, Rlimit, getrlimit, setrlimit},
+};
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 
 /// Connections that the kernel may hold for us during a burst. It trims this to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
+
+/// Room for twice as many connections as a server takes by default.
+const EXPECTED_FILES: usize = 65_536;
 
 /// A port could not be opened.
 #[derive(Debug, thiserror::Error)]
@@ -40,7 +46,12 @@ pub fn raise_file_limit() -> usize {
     let maximum = getrlimit(Resource::Nofile).maximum;
     // If this is refused we live within the old limit.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    getrlimit(Resource::Nofile).current.and_then(|files| files.try_into().ok()).unwrap_or(usize::MAX)
+    let limit =
+        getrlimit(Resource::Nofile).current.and_then(|files| files.try_into().ok()).unwrap_or(usize::MAX);
+    // The kernel doubles its table of descriptors on demand, and holds up the thread that asked for tens of
+    // milliseconds each time. Asking for a high number now gets that over with before anyone is waiting.
+    let _ = fcntl_dupfd_cloexec(io::stderr(), limit.min(EXPECTED_FILES).saturating_sub(1) as RawFd);
+    limit
 }
 
 fn bind(address: SocketAddr) -> io::Result<TcpListener> {
