@@ -71,3 +71,9 @@ Both failed once, in a development build on a machine with four to six times mor
   order step by step. With one victim dropped and still away, the survivor was in every quorum, and nothing is lost (F8). With
   both voting, the open slots are (F12). Counting an absent machine as a lost disk would have met the old demand, but would
   give up acknowledged uploads whenever one machine is down and another loses its disk, which P1 forbids.
+
+## A release that was "not collected", and then came
+One run with no faults failed `same-answer`. Its load ends at a midnight, when the ledger logs another offer, and its clock
+then jumps by days. By the code, an offer logged while a checkpoint was being cosigned could be left out of that checkpoint,
+though the checkpoint's time made the offer's slots due. The ledger now does not publish such a checkpoint, and signs again.
+We did not reproduce the race, and no test stages it.

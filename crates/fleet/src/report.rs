@@ -99,11 +99,12 @@ pub struct Tally {
 }
 
 impl Report {
-    /// Fails unless receipts always came back within `limit_s` of the faults' end, every node is serving again, and
-    /// none crashed.
+    /// Fails unless receipts always came back within `limit_s` of the faults' end, every node is serving again, none
+    /// crashed, and the judge had nothing to excuse.
     pub fn demand_recovery(&self, limit_s: f64) -> Result<()> {
         let slowest_s = self.slowest_recovery_ms / 1000.0;
         ensure!(slowest_s <= limit_s, "a group gave no receipt for {slowest_s:.1} s with no fault in force");
+        ensure!(self.judgement.excused.is_empty(), "some releases never came, or were served and then lost");
         ensure!(self.unhealed.is_none(), "some nodes never served again");
         ensure!(self.unexpected_exits.is_empty(), "a node ended by itself");
         Ok(())

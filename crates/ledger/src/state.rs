@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, error::Error, sync::Arc};
 
 use bytes::Bytes;
 use ledger_client::Directory;
-use protocol::{Catalog, Slot, Trust, decode, encode};
+use protocol::{Catalog, Slot, Slots, Trust, decode, encode};
 use replica::{Part, StateMachine};
 use serde::{Deserialize, Serialize};
 use tlog::{Checkpoint, Hash, Tree, Witnessed};
@@ -68,7 +68,7 @@ pub(crate) enum Command {
         from: u64,
         entries: Vec<Bytes>,
     },
-    /// Makes this the checkpoint that is served, unless that would be a step back.
+    /// Makes this the checkpoint that is served, unless that would be a step back or outrun an offer.
     Publish(Published),
     SetGate(Gate),
     Store(blobs::Command),
@@ -122,9 +122,20 @@ impl State {
         }
     }
 
+    /// Whether `new` makes a slot due, and leaves out an offer for it that was logged while it was being cosigned.
+    /// Readers would take that slot's keys for final. The next round covers the offer.
+    fn would_outrun_an_offer(&self, new: &Published) -> bool {
+        self.published.as_ref().is_some_and(|old| {
+            let (start, end) = (Slot::first_not_due(old.time), Slot::first_not_due(new.time));
+            let is_left_out = |id: Hash| self.catalog.index_of(&id) >= Some(new.size);
+            start < end
+                && self.catalog.offers_during(Slots { start, end }).any(|offer| is_left_out(offer.id()))
+        })
+    }
+
     fn publish(&mut self, new: Published) {
         let onward = self.published.as_ref().is_none_or(|old| old.size <= new.size && old.time <= new.time);
-        if onward && self.tree.root(new.size) == Some(new.root) {
+        if onward && self.tree.root(new.size) == Some(new.root) && !self.would_outrun_an_offer(&new) {
             self.catalog.witness(new.time);
             self.published = Some(new);
         }

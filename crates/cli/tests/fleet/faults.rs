@@ -124,6 +124,14 @@ fn a_ledger_whose_disks_are_all_old_or_empty_refills_itself_and_carries_on() {
 }
 
 #[test]
+fn a_ledger_that_is_rolled_back_in_the_midst_of_its_work_lets_nothing_wrong_out() {
+    let fault =
+        r#"{ at_s = 10, action = "restore-old-disk", role = "ledger", count = 3, for_s = 1, age_s = 7 }"#;
+    let run = Run::allowing_excuses(folder_with(&workload(fault)).path(), "--fronts 2");
+    assert!(lost_a_majority(&run));
+}
+
+#[test]
 fn with_every_disk_of_every_server_wiped_releases_are_refused_and_none_is_wrong() {
     let folder = folder_with(&workload(r#"{ at_s = 10, action = "wipe-disk", role = "all", for_s = 1 }"#));
     let run = Run::allowing_excuses(folder.path(), "");
