@@ -7,6 +7,9 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 demo: release
 	target/release/tally demo
 
+# One test's cluster has some 20 threads for each core, and Linux may allow only 32,768 in all.
+export RUST_TEST_THREADS ?= $(shell cores=$$(nproc); echo $$((cores < 16 ? cores : 16)))
+
 # Tests launch both binaries, so they are built first.
 test:
 	@tools/install tests
