@@ -61,9 +61,9 @@ beginning was real, though. A leader wiped while only two replicas vote stops th
 ## Two seed tests that depended on speed
 Both failed once, in a development build on a machine with four to six times more work than cores.
 
-- **Seed 5** went 10.7 s without a receipt, against `--recover-within 10`. That is a bar on speed, so it stays in
-  `make faults`. The tests now demand that every node serves again, and that every group gives a receipt after the last fault.
-  They no longer see a stall that a later fault happens to cure.
+- **Seed 5** went 10.7 s without a receipt, against `--recover-within 10`, on a machine at a load of 130. We never found the
+  cause. The limit was taken out of the tests as a bar on speed, and put back when a second reader pointed out that they would
+  then miss a stall that a later fault happens to cure.
 - **Seed 1001** wiped two disks of three, and lost no release; the judge found every acknowledged upload counted. One victim
   had returned from an earlier wipe only 2 s before. By the code, if it was not yet a member again, the other two held every
   commit, and could rightly start without it. That test now takes either outcome, and a new one, which waits until all three

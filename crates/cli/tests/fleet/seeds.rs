@@ -5,9 +5,10 @@ use checker::history::{Event, Reply};
 use crate::run::{Run, shipped};
 
 /// Demands that the cluster came back: every node serves again, and every group gives a receipt after the last fault.
-/// How soon is for `make faults` to judge.
+/// Recovery usually takes under a second, so a stall of ten is a fault even if a later one happens to cure it.
 fn run(options: &str) -> Run {
-    let run = Run::of(&shipped("random-faults.toml"), &format!("--rate-scale 0.2 {options}"));
+    let run =
+        Run::of(&shipped("random-faults.toml"), &format!("--rate-scale 0.2 --recover-within 10 {options}"));
     assert!(run.report["unhealed"].is_null());
     let list = |name: &str| run.report[name].as_array().unwrap();
     let calm_s = list("faults").iter().filter_map(|fault| fault["undone_s"].as_f64()).fold(0.0, f64::max);
