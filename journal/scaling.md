@@ -1,0 +1,60 @@
+# Measuring scale
+
+The figures are in [the benchmarks](../docs/benchmarks.md#scale). Every run here was made once, on shared virtual
+machines whose network tunnel uses their own cores.
+
+## Which generator
+
+The largest bar is 225,000 check-ins a second for five minutes, with the counts checked exactly.
+
+- **`tally fleet` on several machines.** Whole phones cost 0.5 to 1 ms a check-in, so 110 to 225 cores. Its judge
+  also gives each upload a cohort of its own, and a release has room for about 3.2 million of those, against 67
+  million. Not built.
+- **The generator of `tally bench`**, which keeps sums and not a history. Chosen. It took 19.6 cores at 225,000/s,
+  or 87 µs each.
+
+So `tally load` shows that the totals are right, and not the other promises. An upload lost and a like one counted
+twice would cancel out. The fleet rules that out, at lower rates.
+
+The generators do not talk to each other. Each works out the jobs and the clock from one small file and writes a
+record, and a last step adds the records up. A test sends a share that no record shows, and the check must fail.
+
+Killing a machine kills a front, so a generator's thread now moves to another, as a relay would. It repeats a failed
+GET at once. A failed upload goes back to the caller first, because "overloaded" from the second front would
+otherwise be taken for "certainly not counted".
+
+## 3,000/s with one machine down
+
+The first run had a p99 of 312 ms on half-idle machines. Our guess was the shared hosts or their network. So the
+second run sent bare UDP probes beside the load: of 19,358, none took over 60 ms, while the p99 was 367 ms. The
+guess was wrong, and the delay was ours. Held to two cores of a 4-core machine, the same build had a p99 of 59 ms.
+`a4acba2` grows the table of descriptors at the start and spreads new connections by measured load. With it, the
+2-core machines had a p99 of 75 ms. We did not try its two halves apart.
+
+## From 1 to 8 groups
+
+Every upload goes to a group at random, so the slowest leader sets everybody's p99.
+
+1. **2-core machines, a front beside each aggregator.** Eight groups missed the p99 at every rate. The hosts were
+   taking up to 0.36 of a core from the machines that held leaders. One group did worse for its size than two or four,
+   which shows how noisy these machines are.
+2. **4-core machines, likewise.** One group held 90,000/s. Eight held 360,000/s and missed at 480,000/s (114 ms).
+3. **Were the generators the limit?** A connection carries at most 256 check-ins at once, and some were near that.
+   With twice the generators, one group rose to 105,000/s, so there they had been. Eight groups did not rise: 140 ms
+   at 480,000/s, with generators at most 47% busy and the leaders' machines 74 to 83%. Two and four groups were not
+   run again.
+4. **Fronts on their own machines**, 8 in place of 24. One group held 90,000/s and eight 560,000/s: 78%, with rates
+   tried at 70,000, 90,000 and 110,000 for each group. This layout also has more cores. The single group missed at
+   110,000/s (902 ms) by more than at 130,000/s (247 ms), so stalls set these limits more than CPU does.
+
+One cost does grow with size. Each front sends each group a batch every 15 ms, so batches go as fronts times groups,
+and get smaller. At 30,000/s for each group, the aggregators spent 21 µs on a check-in with one group, 29 with two,
+30 with four and 43 with eight. With 8 fronts and 70,000/s for each group, eight groups spent 16 µs, against 12 for one.
+
+Not tried: a wait that grows with the number of fronts; having each front serve a few groups, chosen by the key in the
+upload's header; and keeping leaders away from busy fronts. The design is unchanged, and the bar is missed.
+
+## Unexplained
+
+Many runs with no fault had a few check-ins that took about a second, even on machines that were a fifth busy. The
+five-minute run lost a third of one second's receipts at 98 s, and made them up in the next two. We found neither cause.
