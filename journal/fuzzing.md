@@ -17,7 +17,7 @@ On a busy machine, so the times say little. "Deep" inputs got past the target's 
 |---|---|---|---|---|
 | `messages` | a second spelling | 10 M | 2% | 2,941 |
 | `jobs` | a checked job with a bad schedule or layout | 10 M | 3% | 2,062 |
-| `catalog` | an overspent window | **7.0 M** | 49% | 5,842 |
+| `catalog` | an overspent window | **7.0 M** + 5.7 M | 49% | 5,842 |
 | `log-files` | text that is not written back as read | 10 M | 1% | 646 |
 | `notes` | a note taken without a quorum | 10 M | 3% | 401 |
 | `proofs` | a second proof that passes | 10 M | 6% | 201 |
@@ -25,7 +25,7 @@ On a busy machine, so the times say little. "Deep" inputs got past the target's 
 | `quotes`, `ra-tls` | a changed bit that passes | 10 M each | 4%, 12% | 635, 111 |
 | `chip` | | 10 M | 0.4% | 1,200 |
 | `phone-views` | an unlogged checkpoint or model | 10 M | 11% | 2,287 |
-| `phone-offers` | an upload of the wrong size or key | **4.2 M** | 38% | 8,954 |
+| `phone-offers` | an upload of the wrong size or key | **4.2 M** + 7.0 M | 38% | 8,954 |
 | `phone-files` | | 10 M | 3% | 3,976 |
 | `uploads` | a receipt for what no phone sealed | 10 M | 7% | 606 |
 | `records` | counts beyond their bounds | 10 M | 73% | 201 |
@@ -33,10 +33,14 @@ On a busy machine, so the times say little. "Deep" inputs got past the target's 
 | `restore` | | 10 M | 2% | 4,041 |
 | `wal`, `checkpoint-files` | damage that goes unnoticed | 10 M each | 39%, 87% | 246, 449 |
 | `replica-records` | | 10 M | 7% | 1,274 |
-| `state-machine` | a wrong total, two releases of one range, a restart that changes something | **3.9 M** | 4% | 9,675 |
+| `state-machine` | a wrong total, two releases of one range, a restart that changes something | **3.9 M** + 7.5 M | 4% | 9,675 |
 
 The three in bold calibrate noise and check real signatures. They managed 1,400 to 3,200 inputs a second, and ran out of
-time. Not fuzzed: the engineers' JSON, the ledger's own commands and checkpoint, a witness's report, and TOML files.
+time. Their second figure is a later run, of `19c17c7`: ten minutes in 2, 4 and 10 processes, each with its own seed, from
+a corpus grown for 100 s. It found nothing. So each has had over 10 million inputs, though not all on one version of the
+code; "Deep" and "Edges" are the first run's.
+
+Not fuzzed: the engineers' JSON, the ledger's own commands and checkpoint, a witness's report, and TOML files.
 
 ## Findings
 
