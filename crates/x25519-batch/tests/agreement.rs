@@ -2,7 +2,7 @@
 
 use num_bigint::BigUint;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use x25519_batch::{Point, Secret};
+use x25519_batch::{Point, Secret, exchange_all};
 
 fn bytes(hex: &str) -> [u8; 32] {
     hex::decode(hex).unwrap().try_into().unwrap()
@@ -135,5 +135,22 @@ fn random_batches_of_every_size() {
         let mut peer = || if rng.random_ratio(1, 50) { bad[rng.random_range(0..14)] } else { rng.random() };
         let peers: Vec<Point> = (0..size).map(|_| peer()).collect();
         agreed(rng.random(), &peers);
+    }
+}
+
+#[test]
+fn each_exchange_uses_its_own_secret() {
+    let (mut rng, bad) = (StdRng::seed_from_u64(5), low_order());
+    for size in 0..=40 {
+        let secrets: Vec<[u8; 32]> = (0..size).map(|_| rng.random()).collect();
+        let mut peer = || if rng.random_ratio(1, 8) { bad[rng.random_range(0..14)] } else { rng.random() };
+        let peers: Vec<Point> = (0..size).map(|_| peer()).collect();
+        let exchanges = exchange_all(&secrets, &peers);
+        assert_eq!(exchanges.len(), size);
+        for (at, exchange) in exchanges.iter().enumerate() {
+            let dalek = [point(&9u8.into()), peers[at]].map(|u| x25519_dalek::x25519(secrets[at], u));
+            let ours = exchange.as_ref().map(|exchange| [exchange.public, *exchange.shared]);
+            assert_eq!(ours, Some(dalek).filter(|[_, shared]| *shared != [0; 32]));
+        }
     }
 }

@@ -14,8 +14,9 @@ use std::{
     arch::x86_64::{
         __m512i, __mmask8, _mm512_add_epi64 as add, _mm512_and_si512 as and,
         _mm512_madd52hi_epu64 as add_high, _mm512_madd52lo_epu64 as add_low, _mm512_maskz_set1_epi64,
-        _mm512_or_si512 as or, _mm512_set1_epi64 as splat, _mm512_srli_epi64 as shift_right,
-        _mm512_sub_epi64 as subtract, _mm512_testn_epi64_mask, _mm512_xor_si512 as xor,
+        _mm512_or_si512 as or, _mm512_set1_epi64 as splat, _mm512_setr_epi64,
+        _mm512_srli_epi64 as shift_right, _mm512_sub_epi64 as subtract, _mm512_testn_epi64_mask,
+        _mm512_xor_si512 as xor,
     },
     mem::transmute,
 };
@@ -213,11 +214,11 @@ impl Product {
 }
 
 impl Choice {
-    /// The same in every lane. `mask` must be 0 or -1.
+    /// Each of `masks` must be 0 or -1.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn from_mask(mask: i64) -> Self {
-        Self(splat(mask))
+    pub(super) fn from_masks([a, b, c, d, e, f, g, h]: [i64; LANES]) -> Self {
+        Self(_mm512_setr_epi64(a, b, c, d, e, f, g, h))
     }
 
     /// Ones in the lanes whose bit is set.
