@@ -46,6 +46,13 @@ commands of 16 MB took 82 ms at the median, and caused no election.
 - Two choices were made by reasoning and not measured alone: Raft and its sockets have one thread of their own, and news of a commit waits
   up to 20 ms for entries to ride with. The second is why a follower's `read` can be that much behind.
 
+## A frozen part's name must fix its bytes (A26)
+A chunk of ids was first named by key, slot and position, on the ground that every replica has the same chunks. Clones do not. A machine with one clone's
+disk that joined the other would keep its own chunk beside the other's counts, and count again every upload that the two chunks did not share. By
+repeating this the operator could have counted one phone many times, and so broken P2. We had noted it as an effect of an unseen rollback, and took too
+long to see that it can be done on purpose. A test now stages it, and failed. Chunks are now named by their hash, which costs one SHA-256 of 1 MiB for
+every 65,536 uploads. Ids do not depend on counts, so a skipped transfer tells the host only which uploads it had sent.
+
 ## Limits
 - Cutting off the end of the newest segment, or restoring the whole folder, is a rollback. No disk can show that; the cold start's rule that
   a majority of disks is good covers it.

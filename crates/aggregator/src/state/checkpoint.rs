@@ -64,8 +64,9 @@ pub(super) fn write(state: &State) -> Vec<Part> {
 fn write_key(key: &HeldKey, parts: &mut Vec<Part>) -> KeyOutline {
     let name = Hash::from(key.terms.public);
     for (Slot(slot), ids) in &key.ids {
-        for (number, chunk) in ids.full_chunks().iter().cloned().enumerate() {
-            parts.push(part(format!("{name} ids {slot} {number}"), true, move || chunk));
+        // Named by content. A clone's chunk in the same place holds other ids, and must not pass for ours (A26).
+        for (hash, chunk) in ids.full_chunks().iter().cloned() {
+            parts.push(part(format!("{name} ids {slot} {hash}"), true, move || chunk));
         }
         let last = Bytes::copy_from_slice(ids.last_chunk());
         parts.push(part(format!("{name} last ids {slot}"), false, move || last));

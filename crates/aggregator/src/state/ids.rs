@@ -8,7 +8,7 @@ use std::hash::BuildHasher;
 
 use bytes::Bytes;
 use hashbrown::{DefaultHashBuilder, HashTable, hash_table::Entry};
-use protocol::UploadId;
+use protocol::{Hash, UploadId};
 
 const ID_BYTES: usize = size_of::<UploadId>();
 const CHUNK_BYTES: usize = 1 << 20;
@@ -23,7 +23,7 @@ pub(super) struct IdSet {
 
 #[derive(Default)]
 struct Chunks {
-    full: Vec<Bytes>,
+    full: Vec<(Hash, Bytes)>,
     last: Vec<u8>,
 }
 
@@ -68,8 +68,8 @@ impl IdSet {
         self.chunks.len()
     }
 
-    /// The chunks that will never change.
-    pub fn full_chunks(&self) -> &[Bytes] {
+    /// The chunks that will never change, each with its hash.
+    pub fn full_chunks(&self) -> &[(Hash, Bytes)] {
         &self.chunks.full
     }
 
@@ -86,14 +86,15 @@ impl Chunks {
 
     fn get(&self, position: u32) -> &UploadId {
         let at = position as usize * ID_BYTES;
-        let chunk = self.full.get(at / CHUNK_BYTES).map_or(&self.last[..], |chunk| chunk);
+        let chunk = self.full.get(at / CHUNK_BYTES).map_or(&self.last[..], |(_, chunk)| chunk);
         chunk[at % CHUNK_BYTES..].first_chunk().expect("the index holds only positions that were pushed")
     }
 
     fn push(&mut self, id: &UploadId) {
         self.last.extend_from_slice(id);
         if self.last.len() == CHUNK_BYTES {
-            self.full.push(std::mem::replace(&mut self.last, Vec::with_capacity(CHUNK_BYTES)).into());
+            let chunk = std::mem::replace(&mut self.last, Vec::with_capacity(CHUNK_BYTES));
+            self.full.push((Hash::of(&chunk), chunk.into()));
         }
     }
 }

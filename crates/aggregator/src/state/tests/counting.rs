@@ -11,6 +11,9 @@ use super::{
 };
 use crate::state::{Command, Records};
 
+/// The ids in a frozen part.
+const CHUNK: u128 = 65_536;
+
 #[test]
 fn an_upload_counts_once_however_often_it_is_sent_and_whatever_restarts() {
     for cohorts in [DENSE, SPARSE] {
@@ -33,7 +36,6 @@ fn an_upload_counts_once_however_often_it_is_sent_and_whatever_restarts() {
 
 #[test]
 fn ids_are_remembered_across_the_chunks_of_a_checkpoint() {
-    const CHUNK: u128 = 65_536;
     let (mut world, [mut group], job) = World::collecting(job(DENSE));
     let header = world.header(&group, 0);
     let record = world.record(&header, &[(3, 1)]);
@@ -52,6 +54,29 @@ fn ids_are_remembered_across_the_chunks_of_a_checkpoint() {
     world.pass(0);
     world.settle(&mut [group]);
     assert_eq!(world.released(&job, hour(0)).unwrap(), [(3, [2 * CHUNK as i64 + 7; 2])].into());
+}
+
+/// A26. A replica keeps any frozen part whose role it already has, even from a clone or an undone past.
+#[test]
+fn a_disk_from_another_history_lends_no_ids() {
+    let (world, [mut group], _) = World::collecting(job(DENSE));
+    let mut clone = group.copy();
+    let header = world.header(&group, 0);
+    let record = world.record(&header, &[(3, 1)]);
+    let count = |ids: std::ops::Range<u128>| {
+        let bytes = ids.map(u128::to_le_bytes).flat_map(|id: UploadId| [&id[..], &record].concat());
+        Command::Count(vec![Records { header, bytes: bytes.collect() }])
+    };
+    group.apply(count(0..CHUNK));
+    clone.apply(count(1..CHUNK + 1));
+
+    let on_disk = clone.checkpoint();
+    let fetched = group.checkpoint().into_iter().map(|part| {
+        on_disk.iter().find(|(role, frozen, _)| *frozen && *role == part.0).cloned().unwrap_or(part)
+    });
+    let mut learner = group.restored(fetched.collect());
+    learner.apply(count(0..1));
+    assert_eq!(learner.state.open_ids() as u128, CHUNK, "upload 0 was counted again");
 }
 
 #[test]

@@ -53,7 +53,11 @@ impl Group {
 
     /// The group as it would come back from a checkpoint taken now: a restart, a backup or a clone.
     pub fn copy(&self) -> Self {
-        let parts = self.checkpoint().into_iter().map(|(role, _, bytes)| (role, bytes)).collect();
+        self.restored(self.checkpoint())
+    }
+
+    pub fn restored(&self, files: Vec<File>) -> Self {
+        let parts = files.into_iter().map(|(role, _, bytes)| (role, bytes)).collect();
         Self {
             id: self.id,
             state: State::restore(&self.context, parts).unwrap(),
