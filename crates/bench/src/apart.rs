@@ -20,10 +20,11 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep_until;
 
 use crate::{
-    Cores, Mode, Scenario, Trial,
+    Cores, Keys, Mode, Scenario, Trial,
     collection::{Collection, patiently},
     cores::run_on,
-    load::{GIVE_UP_AFTER, Load, Results},
+    load::{GIVE_UP_AFTER, Load, Phase},
+    results::Results,
 };
 
 /// A run spans this many simulated hours, so three windows of four hours close in it.
@@ -108,23 +109,24 @@ impl Agreement {
         sleep_until((start - CONNECT_AHEAD).into()).await;
 
         let (cores, seconds, yesterday) = (&scenario.cores.phones, scenario.seconds, collection.yesterday());
-        let rate = f64::from(self.rate) / (self.shares * cores.len()) as f64;
+        let (phase, part) =
+            (Phase { rate: self.rate.into(), seconds }, 1.0 / (self.shares * cores.len()) as f64);
         let threads = cores.iter().zip(share * cores.len()..).map(|(core, thread)| {
             let load = Load::new(&collection, &scenario, &workload, thread, yesterday);
             run_on(*core, async move || {
                 let ready = load?.connect().await?;
                 sleep_until(start.into()).await;
-                Ok(ready.offer(start, rate, seconds).await)
+                Ok(ready.offer(start, &[phase], part).await)
             })
         });
-        let mut results = Results::new();
+        let mut results = Results::default();
         try_join_all(threads).await?.into_iter().for_each(|thread| results.absorb(thread));
         Ok(postcard::to_stdvec(&Record { agreement: self.clone(), share, results })?)
     }
 
     /// Merges the `records` of every share. Fails if any release differs from their sum.
     pub async fn check(&self, deployment: Deployment, records: &[Vec<u8>]) -> Result<Merged> {
-        let (mut results, mut shares) = (Results::new(), BTreeSet::new());
+        let (mut results, mut shares) = (Results::default(), BTreeSet::new());
         for record in records {
             let record: Record =
                 postcard::from_bytes(record).context("a file is not a record of `tally load offer`")?;
@@ -157,9 +159,10 @@ impl Agreement {
             seconds: self.seconds.into(),
             hour_s: f64::from(self.seconds) / HOURS,
             job_copies: self.jobs / 20,
-            hot: false,
+            keys: Keys::Uneven,
             million_cohorts: false,
             ids: 0,
+            across_checkpoint: false,
             fault: None,
             groups: 0,
             fronts: 0,

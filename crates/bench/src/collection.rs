@@ -20,7 +20,7 @@ use tokio::{
 use crate::tally::Tally;
 
 /// About as many entries as a day of closes, releases, keys and offers adds to the ledger.
-const ENTRIES_IN_A_DAY: u64 = 150;
+pub(crate) const ENTRIES_IN_A_DAY: u64 = 150;
 /// For anything that the cluster should do without being hurried.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -89,6 +89,11 @@ impl Collection {
         let api = deployment.api(front::api::Role::Reader)?;
         patiently("the front", async || api.time().await.ok().filter(|time| time.log_size >= size)).await?;
         self.until("a day's entries", |catalog| catalog.position().size() >= size).await
+    }
+
+    /// The jobs.
+    pub fn jobs(&self) -> &[Arc<CheckedJob>] {
+        &self.jobs
     }
 
     /// The size of the log, as far as it has been read.

@@ -39,10 +39,16 @@ impl Cores {
         let servers = phones.split_off(phones.len() - count);
         Ok(Self { servers, phones })
     }
+
+    /// Readies the calling thread, and those that it starts, to play the phones.
+    pub fn take_phones_side(&self) -> Result<()> {
+        transport::raise_file_limit();
+        pin(&self.phones)
+    }
 }
 
 /// Keeps the calling thread on `cores`.
-pub(crate) fn pin(cores: &[usize]) -> Result<()> {
+fn pin(cores: &[usize]) -> Result<()> {
     let mut set = CpuSet::new();
     cores.iter().for_each(|core| set.set(*core));
     Ok(sched_setaffinity(None, &set)?)

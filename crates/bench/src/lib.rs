@@ -3,15 +3,20 @@
 //! A `trial` starts a fresh cluster on the servers' cores, offers it open-loop `load` from the other cores, and
 //! checks its releases against the `tally` of what was acknowledged. [`measure`] searches for the highest rate
 //! that holds the p99, and compares its cost with the `floor` that bare libraries set.
+//! [`overload()`] offers twice that rate, and [`pairs()`] compares the cost of two kinds of load.
 //! An [`Agreement`] offers the same load from several machines, to a deployment on others.
 
 mod apart;
 mod collection;
 mod cores;
+mod events;
 mod floor;
 mod load;
+mod overload;
+mod pairs;
 mod preload;
 mod report;
+mod results;
 mod returning;
 mod route;
 mod scenario;
@@ -23,6 +28,9 @@ mod trial;
 
 pub use apart::{Agreement, Merged};
 pub use cores::Cores;
+pub use events::Event;
+pub use overload::{Overload, overload};
+pub use pairs::{Pairs, pairs};
 pub use report::{Measured, Trial};
-pub use scenario::{Fault, Mode, Scenario};
+pub use scenario::{Fault, Keys, Mode, Scenario};
 pub use search::measure;

@@ -1,77 +1,156 @@
 //! Filling the open slots with real uploads before a trial, by the short way: straight to the aggregators.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use deployment::{Role, Service};
 use fleet::workload::Workload;
 use futures_util::future::try_join_all;
 use indicatif::ProgressBar;
 use protocol::{
-    Verdict, decode, encode,
+    Catalog, Cell, CheckedJob, Verdict, decode, encode,
     service::{Batch, Outcome, UPLOADS_PATH},
 };
+use tokio::time::sleep;
 use transport::{Client, Method, Replicas};
 
 use crate::{
     Scenario,
     collection::{PATIENCE, patiently},
     cores::run_on,
-    stage::Stage,
+    scenario::SITE,
+    stage::{Stage, checkpointed_at},
     tally::Tally,
-    traffic::Traffic,
+    traffic::{Sealed, Traffic},
 };
 
 const BATCH: u64 = 500;
+/// While waiting for a checkpoint, uploads go in steps of so many batches, with a pause for it to show.
+const STEP: u64 = 20;
+const STEP_PAUSE: Duration = Duration::from_millis(50);
+const MOST_STEPS: u64 = 1000;
+/// A prime. Multiplying by it shuffles the cohorts.
+const SCATTER: u64 = 611_953;
 
-/// Sends `scenario.ids` uploads, spread evenly over the trial's slots, and returns their tally.
+struct Filling<'a> {
+    stage: &'a Stage,
+    scenario: &'a Scenario,
+    workload: &'a Arc<Workload>,
+    tally: Tally,
+}
+
+/// Sends what `scenario` wants in the aggregators before its load begins, and returns the tally of that.
 pub(crate) async fn preload(
     stage: &Stage,
     scenario: &Scenario,
     workload: &Arc<Workload>,
     progress: &ProgressBar,
 ) -> Result<Tally> {
-    ensure!(scenario.ids == 0 || scenario.groups == 1, "--ids works with one group");
-    let deployment = stage.cluster.deployment();
-    let (trust, token) = (deployment.trust()?.digest(), deployment.operator_token()?);
-    let mut addresses: Vec<_> =
-        stage.cluster.with_role(Role::Aggregator).map(|p| p.node().address(Service::Main)).collect();
-    let (batches, threads) = (scenario.ids.div_ceil(BATCH), scenario.cores.phones.len());
-    let senders = scenario.cores.phones.iter().zip(0..).map(|(core, first)| {
-        addresses.rotate_left(1);
-        let group = Replicas::new(Client::plain().with_token(token.clone()), addresses.clone());
-        let (workload, catalog, slots, progress) =
-            (workload.clone(), stage.catalog.clone(), stage.slots, progress.clone());
-        run_on(*core, async move || {
-            let (mut traffic, mut tally) = (Traffic::new(workload, trust, false)?, Tally::default());
-            for number in (first..batches).step_by(threads) {
-                let slot = slots.start.plus((number % u64::from(slots.len())) as u32);
-                let offer =
-                    catalog.borrow().current_offer(slot).cloned().context("--ids needs a shorter trial")?;
-                let uploads: Vec<_> = (0..BATCH).map(|_| traffic.next(&offer, slot)).collect();
-                let batch: Batch = uploads.iter().map(|upload| upload.bytes.clone()).collect();
-                for (upload, outcome) in uploads.iter().zip(send(&group, encode(&batch).into()).await?) {
-                    let Outcome::Receipt(receipt) = outcome else {
-                        anyhow::bail!("an upload was answered {outcome:?}")
-                    };
-                    ensure!(
-                        upload.receipt_key.check(&receipt) == Some(Verdict::Saved),
-                        "an upload was not saved"
-                    );
-                    tally.add(upload, true);
-                }
-                progress.set_message(format!("filling the slots: {}%", 100 * number / batches));
-            }
-            Ok(tally)
-        })
-    });
-    let mut whole = Tally::default();
-    try_join_all(senders).await?.into_iter().for_each(|tally| whole.absorb(tally));
-    Ok(whole)
+    let mut filling = Filling { stage, scenario, workload, tally: Tally::default() };
+    if scenario.million_cohorts {
+        filling.fill_every_cohort(progress).await?;
+    }
+    filling.send_ordinary(scenario.ids.div_ceil(BATCH), progress).await?;
+    if let Some(rate) = scenario.rate.filter(|_| scenario.across_checkpoint) {
+        progress.set_message("bringing a checkpoint near");
+        filling.until_checkpoint().await?;
+        let (between, ahead) = (filling.until_checkpoint().await?, rate * scenario.seconds / 3.0);
+        filling.send_ordinary(between.saturating_sub(ahead as u64 / BATCH), progress).await?;
+    }
+    Ok(filling.tally)
 }
 
-async fn send(group: &Replicas, batch: Bytes) -> Result<Vec<Outcome>> {
+impl Filling<'_> {
+    /// Names each of the million cohorts so often that its noise is unlikely to have it withheld.
+    async fn fill_every_cohort(&mut self, progress: &ProgressBar) -> Result<()> {
+        let is_wide = |job: &CheckedJob| job.dimensions[0].column == SITE;
+        let job =
+            self.stage.jobs().iter().find(|job| is_wide(job)).context("no job has a million cohorts")?;
+        let calibration = job.schedule()[0].calibration;
+        let times = calibration.threshold + 4 * calibration.variances[0].isqrt();
+        let (width, slot) = (u64::from(job.max_cohorts), self.stage.slots.start);
+        let batches = (job.cohorts().div_ceil(width) * times).div_ceil(BATCH);
+        self.send(batches, progress, move |traffic, catalog, number| {
+            let first = number / times * width;
+            let cells = |job: &CheckedJob| {
+                let cell = |place| Cell { cohort: place * SCATTER % job.cohorts(), counts: vec![1] };
+                is_wide(job).then(|| (first..first + width).map(cell).collect())
+            };
+            Some(traffic.next_with(catalog.current_offer(slot)?, slot, cells))
+        })
+        .await
+    }
+
+    /// Returns how many batches it took for the leader to finish one.
+    async fn until_checkpoint(&mut self) -> Result<u64> {
+        let leader = self.stage.leader().await?;
+        let before = checkpointed_at(leader);
+        for steps in 1..=MOST_STEPS {
+            self.send_ordinary(STEP, &ProgressBar::hidden()).await?;
+            sleep(STEP_PAUSE).await;
+            if checkpointed_at(leader) != before {
+                return Ok(steps * STEP);
+            }
+        }
+        bail!("the leader wrote no checkpoint in {} uploads", MOST_STEPS * STEP * BATCH)
+    }
+
+    /// Spread evenly over the trial's slots.
+    async fn send_ordinary(&mut self, batches: u64, progress: &ProgressBar) -> Result<()> {
+        let slots = self.stage.slots;
+        self.send(batches, progress, move |traffic, catalog, number| {
+            let slot = slots.start.plus((number / BATCH % u64::from(slots.len())) as u32);
+            Some(traffic.next(catalog.current_offer(slot)?, slot))
+        })
+        .await
+    }
+
+    /// Sends `batches` of the uploads that `make` gives for the numbers from 0.
+    async fn send(
+        &mut self,
+        batches: u64,
+        progress: &ProgressBar,
+        make: impl Fn(&mut Traffic, &Catalog, u64) -> Option<Sealed> + Copy + Send + 'static,
+    ) -> Result<()> {
+        let Self { stage, scenario, workload, .. } = *self;
+        ensure!(batches == 0 || scenario.groups == 1, "slots can be filled beforehand only with one group");
+        let (trust, token) = (stage.deployment.trust()?.digest(), stage.deployment.operator_token()?);
+        let mut addresses: Vec<_> =
+            stage.cluster.with_role(Role::Aggregator).map(|p| p.node().address(Service::Main)).collect();
+        let (cores, keys) = (&scenario.cores.phones, scenario.keys);
+        let senders = cores.iter().zip(0..batches).map(|(core, first)| {
+            addresses.rotate_left(1);
+            let group = Replicas::new(Client::plain().with_token(token.clone()), addresses.clone());
+            let (workload, catalog, progress) = (workload.clone(), stage.catalog.clone(), progress.clone());
+            let ours = (first..batches).step_by(cores.len());
+            run_on(*core, async move || {
+                let (mut traffic, mut tally) = (Traffic::new(workload, trust, keys)?, Tally::default());
+                for batch in ours {
+                    let uploads = (batch * BATCH..(batch + 1) * BATCH)
+                        .map(|number| make(&mut traffic, &catalog.borrow(), number));
+                    let uploads: Vec<_> = uploads
+                        .collect::<Option<_>>()
+                        .context("some slots have no offer yet; shorten the trial")?;
+                    save(&group, &uploads).await?;
+                    uploads.iter().for_each(|upload| tally.add(upload, true));
+                    progress.set_message(format!("filling the slots: {}%", 100 * batch / batches));
+                }
+                Ok(tally)
+            })
+        });
+        try_join_all(senders).await?.into_iter().for_each(|tally| self.tally.absorb(tally));
+        Ok(())
+    }
+}
+
+async fn save(group: &Replicas, uploads: &[Sealed]) -> Result<()> {
+    let batch = Bytes::from(encode(&uploads.iter().map(|upload| upload.bytes.clone()).collect::<Batch>()));
     let call = async || group.call(Method::POST, UPLOADS_PATH, batch.clone(), PATIENCE).await.ok()?.ok().ok();
-    Ok(decode(&patiently("the aggregators to take a batch", call).await?.body)?)
+    let outcomes: Vec<Outcome> = decode(&patiently("the aggregators to take a batch", call).await?.body)?;
+    for (upload, outcome) in uploads.iter().zip(outcomes) {
+        let Outcome::Receipt(receipt) = outcome else { bail!("an upload was answered {outcome:?}") };
+        ensure!(upload.receipt_key.check(&receipt) == Some(Verdict::Saved), "an upload was not saved");
+    }
+    Ok(())
 }

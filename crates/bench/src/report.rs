@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::Serialize;
 
-use crate::load::Results;
+use crate::{Event, results::Results};
 
 /// The result of one scenario.
 #[derive(Clone, Debug, Serialize)]
@@ -50,14 +50,16 @@ pub struct Trial {
     pub p99_ms: f64,
     /// Likewise.
     pub max_ms: f64,
+    /// The highest p99 of the check-ins that were due in any one second.
+    pub worst_second_p99_ms: f64,
+    /// The checkpoints and closes that fell while load was offered.
+    pub events: Vec<Event>,
     /// The longest time without a receipt.
     pub longest_gap_ms: usize,
     /// Check-ins that were saved.
     pub saved: u64,
     /// Check-ins that were told to come back later.
     pub refused: u64,
-    /// How soon they were told.
-    pub refusal_p99_ms: f64,
     /// Check-ins that got neither answer.
     pub unanswered: u64,
     /// Of every server process, from the first arrival to the last release.
@@ -68,6 +70,8 @@ pub struct Trial {
     pub exact_numbers: u64,
     /// From the last close in the ledger to having read every release.
     pub close_to_release_ms: u64,
+    /// The most cohorts in any release.
+    pub most_cohorts_released: usize,
     /// Entries that the ledger gained, from the first arrival to the last release.
     pub ledger_entries: u64,
     /// How long a wiped replica took to vote again.
@@ -88,15 +92,16 @@ impl Trial {
         seconds: f64,
         cpu: BTreeMap<&'static str, Duration>,
     ) -> Self {
-        let saved: u64 = results.saved_by_ms.iter().map(|saved| u64::from(*saved)).sum();
+        let all = results.during(0..usize::MAX);
+        let saved = all.saved.count();
         let each = |used: Duration| used.as_secs_f64() * 1e6 / saved.max(1) as f64;
-        let ms = |quantile| results.latency.value_at_quantile(quantile) as f64 / 1e3;
         Self {
             offered_per_s: rate,
             checkins_per_s: (saved as f64 / seconds.max(results.saved_by_ms.len() as f64 / 1e3)).round(),
-            p50_ms: ms(0.5),
-            p99_ms: ms(0.99),
-            max_ms: ms(1.0),
+            p50_ms: all.ms(0.5),
+            p99_ms: all.ms(0.99),
+            max_ms: all.ms(1.0),
+            worst_second_p99_ms: results.by_second.iter().map(|fates| fates.ms(0.99)).fold(0.0, f64::max),
             longest_gap_ms: results
                 .saved_by_ms
                 .split(|saved| *saved > 0)
@@ -104,9 +109,8 @@ impl Trial {
                 .max()
                 .unwrap_or(0),
             saved,
-            refused: results.refused,
-            refusal_p99_ms: results.refusal_latency.value_at_quantile(0.99) as f64 / 1e3,
-            unanswered: results.offered - saved - results.refused,
+            refused: all.refused.count(),
+            unanswered: all.unanswered,
             cpu_us_per_checkin: each(cpu.values().sum()),
             cpu_us_by_role: cpu.into_iter().map(|(role, used)| (role, each(used))).collect(),
             phones_busy: results.busiest,

@@ -1,6 +1,10 @@
 //! How a check-in's two requests travel, in each [`Mode`].
 
-use std::{cell::Cell, io, time::Duration};
+use std::{
+    cell::Cell,
+    io::{self, ErrorKind},
+    time::Duration,
+};
 
 use fleet::https::{Call, Connection, Dialer, Pool, Reply};
 use tokio::time::timeout;
@@ -9,6 +13,13 @@ use crate::Mode;
 
 /// A front that is alive answers sooner, even during an election.
 const SILENCE: Duration = Duration::from_secs(2);
+/// As many as a front allows on one connection.
+const STREAMS: usize = 256;
+/// The most that one thread opens to one front. With all their streams in use, requests wait, on the clock.
+const MAX_CONNECTIONS: usize = 128;
+
+/// The error of a call whose own connection the front closed before the handshake.
+pub(crate) const TURNED_AWAY: ErrorKind = ErrorKind::ResourceBusy;
 
 /// One thread's way to the fronts. Like a relay, it keeps to one until that fails, and then moves to the next.
 pub(crate) struct Route {
@@ -19,16 +30,28 @@ pub(crate) struct Route {
 
 struct Front {
     address: String,
-    pool: Option<Pool>,
+    /// Empty in [`Mode::Direct`].
+    shared: Vec<Shared>,
 }
+
+/// A long-lived connection, opened when it is first needed.
+struct Shared {
+    connection: Pool,
+    streams: Cell<usize>,
+}
+
+/// One of a [`Shared`] connection's streams, in use until dropped.
+struct Stream<'a>(&'a Shared);
 
 impl Route {
     pub fn new(mode: Mode, dialer: Dialer, addresses: Vec<String>) -> Self {
-        let front = |address| Front { address, pool: (mode == Mode::Pooled).then(|| Pool::new(1)) };
+        let connections = if mode == Mode::Pooled { MAX_CONNECTIONS } else { 0 };
+        let shared = |_| Shared { connection: Pool::new(1), streams: Cell::new(0) };
+        let front = |address| Front { address, shared: (0..connections).map(shared).collect() };
         Self { dialer, fronts: addresses.into_iter().map(front).collect(), current: Cell::new(0) }
     }
 
-    /// Makes `call` on the shared connection, or else on the check-in's `own`, which it opens if need be.
+    /// Makes `call` on a shared connection, or else on the check-in's `own`, which it opens if need be.
     ///
     /// A `GET` that fails is tried on the next front. An upload is not: it may have been counted, and the caller
     /// must know that.
@@ -58,10 +81,34 @@ impl Route {
 
 impl Front {
     async fn call(&self, dialer: &Dialer, own: &mut Option<Connection>, call: Call) -> io::Result<Reply> {
-        match (&self.pool, own) {
-            (Some(pool), _) => pool.call(dialer, &self.address, call).await,
+        match (self.stream(), own) {
+            (Some(stream), _) => stream.0.connection.call(dialer, &self.address, call).await,
             (None, Some(connection)) => connection.call(call).await,
-            (None, own) => own.insert(dialer.open(&self.address).await?).call(call).await,
+            (None, own) => {
+                own.insert(dialer.open(&self.address).await.map_err(name_refusal)?).call(call).await
+            }
         }
+    }
+
+    /// On the first connection that has room, so that later ones are opened in a rush and fall idle after it.
+    fn stream(&self) -> Option<Stream<'_>> {
+        let with_room = self.shared.iter().find(|shared| shared.streams.get() < STREAMS);
+        let shared = with_room.or_else(|| self.shared.iter().min_by_key(|shared| shared.streams.get()))?;
+        shared.streams.update(|streams| streams + 1);
+        Some(Stream(shared))
+    }
+}
+
+impl Drop for Stream<'_> {
+    fn drop(&mut self) {
+        self.0.streams.update(|streams| streams - 1);
+    }
+}
+
+/// Failing to connect at all is no refusal: the front may be dead, or we may be out of ports.
+fn name_refusal(error: io::Error) -> io::Error {
+    match error.kind() {
+        ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset | ErrorKind::BrokenPipe => TURNED_AWAY.into(),
+        _ => error,
     }
 }

@@ -8,6 +8,8 @@ use crate::Cores;
 
 /// The source of the jobs, and of how phones and warnings are distributed.
 const PEAK: &str = include_str!("../../../workloads/peak.toml");
+/// The dimension that has a million values.
+pub(crate) const SITE: &str = "site";
 
 /// The conditions of a measurement.
 #[derive(Clone, Debug)]
@@ -24,12 +26,14 @@ pub struct Scenario {
     pub hour_s: f64,
     /// Copies of each of the 20 jobs.
     pub job_copies: u32,
-    /// Whether every check-in falls in one cohort.
-    pub hot: bool,
-    /// Whether one of the jobs has a million cohorts.
+    /// How check-ins are spread over cohorts.
+    pub keys: Keys,
+    /// Whether one of the jobs has a million cohorts, all filled before the trial begins.
     pub million_cohorts: bool,
     /// Uploads that the trial's slots hold before it begins.
     pub ids: u64,
+    /// Whether the log is filled beforehand so that a checkpoint falls due a third of the way through.
+    pub across_checkpoint: bool,
     /// What goes wrong.
     pub fault: Option<Fault>,
     /// Groups of three aggregators.
@@ -48,6 +52,17 @@ pub enum Mode {
     Pooled,
 }
 
+/// How check-ins are spread over cohorts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Keys {
+    /// As at the daily peak.
+    Uneven,
+    /// Every value of a dimension is as likely as any other.
+    Even,
+    /// All in one cohort.
+    Hot,
+}
+
 /// What happens to the first group. All but the first strike a third of the way through.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Fault {
@@ -62,6 +77,12 @@ pub enum Fault {
 }
 
 impl Scenario {
+    /// What a paired measurement compares this with: 20 jobs, no ids, and even keys in place of a hot cohort.
+    pub(crate) fn control(&self) -> Self {
+        let keys = if self.keys == Keys::Hot { Keys::Even } else { self.keys };
+        Self { job_copies: 1, ids: 0, keys, ..self.clone() }
+    }
+
     /// The peak workload, with a fresh seed, bent to this scenario for a trial of `seconds`.
     pub(crate) fn workload(&self, seconds: f64) -> Result<Workload> {
         let mut file: toml::Table = PEAK.parse()?;
@@ -73,9 +94,16 @@ impl Scenario {
         );
         if self.million_cohorts {
             array(&mut file, "dimension")?
-                .push(toml::toml! { name = "site" cardinality = 1_000_000 zipf = 0.8 }.into());
+                .push(toml::toml! { name = SITE cardinality = 1_000_000 zipf = 0.8 }.into());
+            // Wide uploads and a generous epsilon, so that three million uploads fill it. It costs the same to release.
             array(&mut file, "job")?[0] =
-                toml::toml! { group_by = ["site"] k = 1 window_h = 4 audit = true }.into();
+                toml::toml! { group_by = [SITE] epsilon = 4.0 max_cohorts = 64 max_count = 1 window_h = 4 }
+                    .into();
+        }
+        if self.keys == Keys::Even {
+            for dimension in array(&mut file, "dimension")?.iter_mut().filter_map(toml::Value::as_table_mut) {
+                dimension.retain(|key, _| !["zipf", "weights"].contains(&key));
+            }
         }
         for job in array(&mut file, "job")?.iter_mut().filter_map(toml::Value::as_table_mut) {
             job.insert("count".into(), self.job_copies.into());

@@ -6,11 +6,10 @@ use anyhow::{Result, bail};
 use indicatif::ProgressBar;
 
 use crate::{
-    Measured, Scenario, Trial, cores::pin, floor::floor_us, returning::returning_phone, stage::Stage,
-    trial::trial,
+    Measured, Scenario, Trial, floor::floor_us, returning::returning_phone, stage::Stage, trial::trial,
 };
 
-const P99_MS: f64 = 100.0;
+pub(crate) const P99_MS: f64 = 100.0;
 /// The length of each trial of the search.
 const SEARCH_SECONDS: f64 = 4.0;
 /// The search ends when a rate that holds and one that does not are within this factor.
@@ -23,8 +22,6 @@ const LOWEST_RATE: f64 = 100.0;
 
 /// Measures `scenario`, and fails if any release of any trial is wrong.
 pub async fn measure(scenario: &Scenario, progress: &ProgressBar) -> Result<Measured> {
-    transport::raise_file_limit();
-    pin(&scenario.cores.phones)?;
     progress.set_message("measuring the floor");
     let (phone, floor_us) = {
         let stage = Stage::set_up(scenario, &Arc::new(scenario.workload(scenario.seconds)?)).await?;

@@ -1,28 +1,37 @@
 //! A fresh cluster on this machine, with its jobs published.
 
-use std::time::Duration;
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    time::{Duration, SystemTime},
+};
 
-use anyhow::Result;
-use deployment::{Binaries, Shape};
+use anyhow::{Context, Result};
+use deployment::{Binaries, Process, Role, Service, Shape};
 use fleet::{TestCluster, workload::Workload};
-use host::ClockPlan;
-use protocol::Slot;
+use host::{ClockPlan, Leg, real_ms};
+use protocol::{GroupId, Slot};
 use tempfile::TempDir;
+use transport::{Bytes, Client, Method};
 
-use crate::{Scenario, collection::Collection};
+use crate::{
+    Scenario,
+    collection::{Collection, PATIENCE, patiently},
+};
 
 pub(crate) struct Stage {
     pub cluster: TestCluster,
     /// The size of the log a day ago, when it already held the jobs.
     pub yesterday: u64,
     collection: Collection,
+    clock: RefCell<ClockPlan>,
     _folder: TempDir,
 }
 
 impl Stage {
     /// Returns with the clock at a midnight, and running at its natural speed.
     pub async fn set_up(scenario: &Scenario, workload: &Workload) -> Result<Self> {
-        let (folder, first) = (tempfile::tempdir()?, Slot::at(host::real_ms() / 1000).day().slots().start);
+        let (folder, first) = (tempfile::tempdir()?, Slot::at(real_ms() / 1000).day().slots().start);
         let shape = Shape { groups: scenario.groups, fronts: scenario.fronts, ..Shape::default() };
         let (cores, plan) = (Some(&scenario.cores.servers[..]), ClockPlan::starting_now(first.time(), 1.0));
         let cluster =
@@ -31,19 +40,66 @@ impl Stage {
         let collection = Collection::watch(cluster.deployment().clone(), workload, first)?;
         let published = collection.publish().await;
         cluster.check_alive().and(published)?;
-        Ok(Self { cluster, yesterday: collection.yesterday(), collection, _folder: folder })
+        Ok(Self {
+            cluster,
+            yesterday: collection.yesterday(),
+            collection,
+            clock: plan.into(),
+            _folder: folder,
+        })
     }
 
-    /// Sets the protocol clock to the start of `slot`, with `hour_s` real seconds to an hour.
-    pub fn set_clock(&self, slot: Slot, hour_s: f64) -> Result<()> {
-        self.cluster.set_clock(&ClockPlan::starting_now(slot.time(), 3600.0 / hour_s))
+    /// Runs the protocol clock on for `seconds`, with `hour_s` real seconds to an hour, and then stops it.
+    pub fn run_clock(&self, seconds: f64, hour_s: f64) -> Result<()> {
+        let mut plan = ClockPlan::starting_now(self.clock.borrow().at(real_ms()), 3600.0 / hour_s);
+        let from_real_ms = real_ms() + (seconds * 1e3) as u64;
+        plan.legs.push(Leg { from_real_ms, protocol_s: plan.at(from_real_ms), speed: 0.0 });
+        self.set_clock(plan)
+    }
+
+    /// Moves the clock to when every job has ended.
+    pub fn end_the_jobs(&self) -> Result<()> {
+        let time = self.afterwards().time().max(self.clock.borrow().at(real_ms()));
+        self.set_clock(ClockPlan::starting_now(time, 1.0))
     }
 
     /// The CPU time that every server process has used, by role.
-    pub fn cpu(&self) -> std::collections::BTreeMap<&'static str, Duration> {
+    pub fn cpu(&self) -> BTreeMap<&'static str, Duration> {
         let used = |role| self.cluster.with_role(role).map(|process| process.usage().cpu).sum();
-        deployment::Role::ALL.into_iter().map(|role| (role.name(), used(role))).collect()
+        Role::ALL.into_iter().map(|role| (role.name(), used(role))).collect()
     }
+
+    /// The most memory that any process of `role` has held.
+    pub fn peak_mb(&self, role: Role) -> u64 {
+        let peaks = self.cluster.with_role(role).map(|process| process.usage().peak_rss_bytes);
+        peaks.max().unwrap_or(0) / 1_000_000
+    }
+
+    /// The first group's leader.
+    pub async fn leader(&self) -> Result<&Process> {
+        patiently("a leader", async || self.cluster.leader(Some(GroupId(0))).await).await
+    }
+
+    /// The value of `process`'s metric `name`.
+    pub async fn metric(&self, process: &Process, name: &str) -> Result<u64> {
+        let client = Client::plain().with_token(self.deployment.operator_token()?.for_metrics());
+        let address = process.node().address(Service::Status);
+        let page = client.call(Method::GET, &address, "/metrics", Bytes::new(), PATIENCE).await?.ok()?.body;
+        let value =
+            str::from_utf8(&page)?.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok());
+        value.with_context(|| format!("{} has no metric {name}", process.node().name))
+    }
+
+    fn set_clock(&self, plan: ClockPlan) -> Result<()> {
+        self.cluster.set_clock(&plan)?;
+        self.clock.replace(plan);
+        Ok(())
+    }
+}
+
+/// When `replica` last finished a checkpoint.
+pub(crate) fn checkpointed_at(replica: &Process) -> Option<SystemTime> {
+    replica.data_folder().join("sealed/checkpoint/manifest").metadata().ok()?.modified().ok()
 }
 
 impl std::ops::Deref for Stage {

@@ -15,21 +15,18 @@ const MOST_DEVIATIONS: f64 = 7.0;
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Tally(HashMap<(Hash, Slot), HashMap<u64, Sums>>);
 
-/// For each column of a cohort. The two differ only if some upload never learned its fate.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Sums {
-    least: Vec<u64>,
-    most: Vec<u64>,
-}
+/// For each column of a cohort, the least and the most that it can be. They differ only if some upload never learned
+/// its fate.
+#[derive(Default, Serialize, Deserialize)]
+struct Sums(Vec<(u64, u64)>);
 
 impl Tally {
     /// Adds an upload that was `saved`, or else one that may or may not have been counted.
     pub fn add(&mut self, upload: &Sealed, saved: bool) {
         for (job, cell) in &upload.cells {
-            let columns: Vec<u64> = [1].iter().chain(&cell.counts).map(|count| u64::from(*count)).collect();
             let sums = self.0.entry((*job, upload.slot)).or_default().entry(cell.cohort).or_default();
-            add(&mut sums.most, &columns);
-            add(&mut sums.least, if saved { &columns } else { &[] });
+            let columns = [1].iter().chain(&cell.counts).map(|count| u64::from(*count));
+            sums.add(columns.map(|count| (if saved { count } else { 0 }, count)));
         }
     }
 
@@ -78,18 +75,16 @@ impl Tally {
 }
 
 impl Sums {
+    fn add(&mut self, columns: impl Iterator<Item = (u64, u64)>) {
+        self.0.resize(self.0.len().max(columns.size_hint().0), (0, 0));
+        self.0.iter_mut().zip(columns).for_each(|(sum, more)| *sum = (sum.0 + more.0, sum.1 + more.1));
+    }
+
     fn absorb(&mut self, other: &Self) {
-        add(&mut self.least, &other.least);
-        add(&mut self.most, &other.most);
+        self.add(other.0.iter().copied());
     }
 
     fn bounds(&self, column: usize) -> (i64, i64) {
-        let at = |sums: &[u64]| sums.get(column).map_or(0, |sum| *sum as i64);
-        (at(&self.least), at(&self.most))
+        self.0.get(column).map_or((0, 0), |(least, most)| (*least as i64, *most as i64))
     }
-}
-
-fn add(sums: &mut Vec<u64>, more: &[u64]) {
-    sums.resize(sums.len().max(more.len()), 0);
-    sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
 }

@@ -15,13 +15,15 @@ use fleet::{
 use protocol::{Cell, CheckedJob, CheckedOffer, Hash, Header, ReceiptKey, Rows, Slot, seal};
 use rand::{RngExt, seq::IndexedRandom};
 
+use crate::Keys;
+
 /// One thread's source of uploads.
 pub(crate) struct Traffic {
     workload: Arc<Workload>,
     population: Population,
     dice: Dice,
     trust: Hash,
-    hot: bool,
+    keys: Keys,
 }
 
 /// An upload, and what it should add to the releases.
@@ -34,20 +36,31 @@ pub(crate) struct Sealed {
 }
 
 impl Traffic {
-    pub fn new(workload: Arc<Workload>, trust: Hash, hot: bool) -> Result<Self> {
+    pub fn new(workload: Arc<Workload>, trust: Hash, keys: Keys) -> Result<Self> {
         let dice = dice(&workload, Purpose::Warnings, rand::random::<u32>().into());
-        Ok(Self { population: Population::new(&workload)?, workload, dice, trust, hot })
+        Ok(Self { population: Population::new(&workload)?, workload, dice, trust, keys })
     }
 
     pub fn next(&mut self, offer: &CheckedOffer, slot: Slot) -> Sealed {
+        self.next_with(offer, slot, |_| None)
+    }
+
+    /// The same, except in the jobs for which `chosen` has cells.
+    pub fn next_with(
+        &mut self,
+        offer: &CheckedOffer,
+        slot: Slot,
+        chosen: impl Fn(&CheckedJob) -> Option<Vec<Cell>>,
+    ) -> Sealed {
         let mut phone = [self.population.phone(&self.workload, self.dice.random()).row];
         let mut warnings = self.population.warnings(&phone[0], &self.workload.warnings, &mut self.dice);
-        if self.hot {
+        if self.keys == Keys::Hot {
             phone.iter_mut().chain(&mut warnings).for_each(|row| row.fill(0));
         }
         let mut all_cells = Vec::new();
         let record = offer.layout().pack(|job| {
-            let cells = self.cells(job, if job.rows == Rows::CheckIns { &phone } else { &warnings });
+            let rows = if job.rows == Rows::CheckIns { &phone[..] } else { &warnings };
+            let cells = chosen(job).unwrap_or_else(|| self.cells(job, rows));
             all_cells.extend(cells.iter().map(|cell| (job.id(), cell.clone())));
             cells
         });

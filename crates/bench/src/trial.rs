@@ -1,15 +1,17 @@
-//! One rate, on one fresh cluster.
+//! Load on one fresh cluster, and the check of its releases.
 
 use std::{
+    cell::RefCell,
+    collections::BTreeMap,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
 use deployment::{Process, Role};
+use fleet::workload::Workload;
 use futures_util::future::try_join_all;
 use indicatif::ProgressBar;
-use protocol::{GroupId, Slot};
 use tokio::{
     sync::{Barrier, watch},
     time::sleep,
@@ -19,10 +21,23 @@ use crate::{
     Fault, Scenario, Trial,
     collection::patiently,
     cores::run_on,
-    load::{Load, Results},
+    events::observe,
+    load::{Load, Phase},
     preload::preload,
+    results::Results,
     stage::Stage,
+    tally::Tally,
 };
+
+/// A cluster that is offered load, once or many times, and then checked.
+pub(crate) struct Run<'a> {
+    pub stage: Stage,
+    scenario: &'a Scenario,
+    progress: &'a ProgressBar,
+    workload: Arc<Workload>,
+    /// Of what was sent beforehand.
+    tally: RefCell<Tally>,
+}
 
 /// Offers `rate` check-ins a second for `seconds`. Fails if any release is wrong.
 pub(crate) async fn trial(
@@ -31,67 +46,108 @@ pub(crate) async fn trial(
     seconds: f64,
     progress: &ProgressBar,
 ) -> Result<Trial> {
-    progress.set_message(format!("{rate:.0}/s: starting a cluster"));
-    let workload = Arc::new(scenario.workload(seconds)?);
-    let stage = Stage::set_up(scenario, &workload).await?;
-    let mut tally = preload(&stage, scenario, &workload, progress).await?;
-    if scenario.fault == Some(Fault::ReplicaDown) {
-        victim(&stage, false).await?.kill();
+    let run = Run::prepare(scenario, seconds, progress).await?;
+    let (stage, phases) = (&run.stage, [Phase { rate, seconds }]);
+    let (log_size, cpu_before) = (stage.log_size(), stage.cpu());
+    let disturb = async |start| {
+        let fault = async {
+            sleep(Duration::from_secs_f64(seconds / 3.0)).await;
+            strike(stage, scenario.fault).await
+        };
+        tokio::try_join!(fault, observe(stage, start, seconds))
+    };
+    let (mut results, (rejoin, events)) = run.offer(&phases, disturb).await?;
+    let checked = run.check([&mut results]).await?;
+    Ok(Trial {
+        events: events.into_iter().map(|event| event.with_p99(&results)).collect(),
+        exact_numbers: checked.exact_numbers,
+        most_cohorts_released: checked.most_cohorts,
+        close_to_release_ms: checked.delay.as_millis() as u64,
+        ledger_entries: stage.log_size() - log_size,
+        rejoin_s: rejoin.map(|took| took.as_secs_f64()),
+        replica_peak_mb: stage.peak_mb(Role::Aggregator),
+        front_peak_mb: stage.peak_mb(Role::Front),
+        ..Trial::of(&results, rate, seconds, run.cpu_since(&cpu_before))
+    })
+}
+
+/// The releases of a [`Run`], which were all right.
+pub(crate) struct Checked {
+    pub exact_numbers: u64,
+    pub most_cohorts: usize,
+    /// From the last close to having read them all.
+    pub delay: Duration,
+}
+
+impl<'a> Run<'a> {
+    /// A cluster whose jobs last for `seconds` of load, with whatever `scenario` wants in it beforehand.
+    pub async fn prepare(scenario: &'a Scenario, seconds: f64, progress: &'a ProgressBar) -> Result<Self> {
+        progress.set_message("starting a cluster");
+        let workload = Arc::new(scenario.workload(seconds)?);
+        let stage = Stage::set_up(scenario, &workload).await?;
+        let tally = preload(&stage, scenario, &workload, progress).await?;
+        if scenario.fault == Some(Fault::ReplicaDown) {
+            victim(&stage, false).await?.kill();
+        }
+        Ok(Self { stage, scenario, progress, workload, tally: tally.into() })
     }
 
-    let log_size = stage.log_size();
-
-    // Every thread connects, and then all are told when to start.
-    let (connected, start) =
-        (Arc::new(Barrier::new(scenario.cores.phones.len() + 1)), watch::Sender::new(None));
-    let threads = scenario.cores.phones.iter().enumerate().map(|(thread, core)| {
-        let load = Load::new(&stage, scenario, &workload, thread, stage.yesterday);
-        let (connected, mut start) = (connected.clone(), start.subscribe());
-        let rate = rate / scenario.cores.phones.len() as f64;
-        run_on(*core, async move || {
-            let ready = load?.connect().await?;
+    /// Offers `phases`, and runs the clock for as long. `meanwhile` is told when they began.
+    pub async fn offer<T>(
+        &self,
+        phases: &[Phase],
+        meanwhile: impl AsyncFnOnce(Instant) -> Result<T>,
+    ) -> Result<(Results, T)> {
+        let Self { stage, scenario, workload, .. } = self;
+        let cores = &scenario.cores.phones;
+        // Every thread connects, and then all are told when to start.
+        let (connected, start) = (Arc::new(Barrier::new(cores.len() + 1)), watch::Sender::new(None));
+        let threads = cores.iter().enumerate().map(|(thread, core)| {
+            let load = Load::new(stage, scenario, workload, thread, stage.yesterday);
+            let (connected, mut start) = (connected.clone(), start.subscribe());
+            let (phases, share) = (phases.to_vec(), 1.0 / cores.len() as f64);
+            run_on(*core, async move || {
+                let ready = load?.connect().await?;
+                connected.wait().await;
+                let start = start.wait_for(Option::is_some).await?.expect("it was waited for");
+                Ok(ready.offer(start, &phases, share).await)
+            })
+        });
+        let conduct = async {
             connected.wait().await;
-            let start = start.wait_for(Option::is_some).await?.expect("it was waited for");
-            Ok(ready.offer(start, rate, seconds).await)
-        })
-    });
-    let conduct = async {
-        connected.wait().await;
-        progress.set_message(format!("{rate:.0}/s for {seconds} s"));
-        let cpu_before = stage.cpu();
-        stage.set_clock(stage.slots.start, scenario.hour_s)?;
-        start.send_replace(Some(Instant::now()));
-        sleep(Duration::from_secs_f64(seconds / 3.0)).await;
-        anyhow::Ok((cpu_before, strike(&stage, scenario.fault).await?))
-    };
-    let (shares, (cpu_before, rejoin)) = tokio::try_join!(try_join_all(threads), conduct)?;
-    let mut results = Results::new();
-    shares.into_iter().for_each(|share| results.absorb(share));
+            let said: Vec<_> =
+                phases.iter().map(|phase| format!("{:.0}/s for {} s", phase.rate, phase.seconds)).collect();
+            self.progress.set_message(said.join(", then "));
+            stage.run_clock(phases.iter().map(|phase| phase.seconds).sum(), scenario.hour_s)?;
+            let now = Instant::now();
+            start.send_replace(Some(now));
+            meanwhile(now).await
+        };
+        let (shares, outcome) = tokio::try_join!(try_join_all(threads), conduct)?;
+        let mut results = Results::default();
+        shares.into_iter().for_each(|share| results.absorb(share));
+        Ok((results, outcome))
+    }
 
-    progress.set_message(format!("{rate:.0}/s: checking the releases"));
-    let now = Slot::at(stage.catalog.borrow().position().time());
-    stage.set_clock(stage.afterwards().max(now), 3600.0)?;
-    let releases = stage.releases().await;
-    let (releases, release_delay) = stage.cluster.check_alive().and(releases)?;
-    let cpu = stage.cpu().into_iter().map(|(role, used)| (role, used - cpu_before[role])).collect();
-    tally.absorb(std::mem::take(&mut results.tally));
-    let exact_numbers = stage.check(&releases, &tally)?;
-    let memory =
-        stage.cluster.with_role(Role::Aggregator).map(|process| process.usage().peak_rss_bytes).max();
-    Ok(Trial {
-        exact_numbers,
-        ledger_entries: stage.log_size() - log_size,
-        close_to_release_ms: release_delay.as_millis() as u64,
-        rejoin_s: rejoin.map(|took| took.as_secs_f64()),
-        replica_peak_mb: memory.unwrap_or(0) / 1_000_000,
-        front_peak_mb: stage
-            .cluster
-            .with_role(Role::Front)
-            .map(|p| p.usage().peak_rss_bytes / 1_000_000)
-            .max()
-            .unwrap_or(0),
-        ..Trial::of(&results, rate, seconds, cpu)
-    })
+    /// Ends the jobs, and fails unless their releases match the tallies, which it takes out of `all` the results.
+    pub async fn check(&self, all: impl IntoIterator<Item = &mut Results>) -> Result<Checked> {
+        self.progress.set_message("checking the releases");
+        self.stage.end_the_jobs()?;
+        let releases = self.stage.releases().await;
+        let (releases, delay) = self.stage.cluster.check_alive().and(releases)?;
+        let mut tally = self.tally.take();
+        all.into_iter().for_each(|results| tally.absorb(std::mem::take(&mut results.tally)));
+        Ok(Checked {
+            exact_numbers: self.stage.check(&releases, &tally)?,
+            most_cohorts: releases.iter().map(|release| release.rows.len()).max().unwrap_or(0),
+            delay,
+        })
+    }
+
+    /// By role.
+    pub fn cpu_since(&self, before: &BTreeMap<&'static str, Duration>) -> BTreeMap<&'static str, Duration> {
+        self.stage.cpu().into_iter().map(|(role, used)| (role, used.saturating_sub(before[role]))).collect()
+    }
 }
 
 /// Causes `fault`. For a wiped follower, returns how long it took to vote again.
@@ -118,7 +174,7 @@ async fn strike(stage: &Stage, fault: Option<Fault>) -> Result<Option<Duration>>
 
 /// The first group's leader, or one of its followers.
 async fn victim(stage: &Stage, leads: bool) -> Result<&Process> {
-    let leader = patiently("a leader", async || stage.cluster.leader(Some(GroupId(0))).await).await?;
+    let leader = stage.leader().await?;
     let mut group = stage
         .cluster
         .with_role(Role::Aggregator)

@@ -1,9 +1,9 @@
 //! `tally bench`.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, num::NonZeroU8, time::Duration};
 
 use anyhow::{Result, ensure};
-use bench::{Cores, Fault, Measured, Mode, Scenario, measure};
+use bench::{Cores, Fault, Keys, Measured, Mode, Scenario, measure, overload, pairs};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::output::{say, table};
@@ -31,15 +31,18 @@ pub struct Args {
     /// How many jobs run: a multiple of 20
     #[arg(long, default_value_t = 20)]
     jobs: u32,
-    /// Put every check-in in one cohort
-    #[arg(long)]
-    hot: bool,
-    /// Give one job a million cohorts
+    /// How check-ins are spread over cohorts
+    #[arg(long, default_value = "uneven")]
+    keys: Keys,
+    /// Give one job a million cohorts, and fill them all first
     #[arg(long)]
     million_cohorts: bool,
     /// Fill the trial's slots with this many uploads first
     #[arg(long, default_value_t = 0)]
     ids: u64,
+    /// Fill the log first, so that a checkpoint falls due during the trial
+    #[arg(long, requires = "rate")]
+    across_checkpoint: bool,
     /// Break something during each trial
     #[arg(long)]
     fault: Option<Fault>,
@@ -49,61 +52,107 @@ pub struct Args {
     /// Fronts
     #[arg(long, default_value_t = 1)]
     fronts: u8,
+    /// Offer twice the capacity and then 70% of it. The capacity is --rate, or else is searched for
+    #[arg(long, group = "kind", conflicts_with = "fault")]
+    overload: bool,
+    /// Alternate so many times with a control: 20 jobs, no ids, and even keys in place of hot ones
+    #[arg(long, group = "kind", requires = "rate", conflicts_with = "fault")]
+    pairs: Option<NonZeroU8>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let Args { rate, seconds, hour_s, hot, million_cohorts, ids, fault, groups, fronts, .. } = args;
     ensure!(args.jobs > 0 && args.jobs.is_multiple_of(20), "--jobs must be a multiple of 20");
-    let sound =
-        [seconds, hour_s, rate.unwrap_or(1.0)].iter().all(|number| number.is_finite() && *number > 0.0);
-    ensure!(sound, "--rate, --seconds and --hour-s must be above 0");
-    let (cores, job_copies) = (Cores::split(args.server_cores)?, args.jobs / 20);
+    let numbers = [args.seconds, args.hour_s, args.rate.unwrap_or(1.0)];
+    ensure!(
+        numbers.iter().all(|n| n.is_finite() && *n > 0.0),
+        "--rate, --seconds and --hour-s must be above 0"
+    );
+    let cores = Cores::split(args.server_cores)?;
+    cores.take_phones_side()?;
+    if args.overload {
+        return print(&args, &each_mode(&args, &cores, overload).await?);
+    }
+    if let Some((rounds, rate)) = args.pairs.zip(args.rate) {
+        let compare = async |scenario: &_, progress: &_| pairs(scenario, rate, rounds, progress).await;
+        return print(&args, &each_mode(&args, &cores, compare).await?);
+    }
+    let measured = each_mode(&args, &cores, measure).await?;
+    if args.json {
+        return print(&args, &measured);
+    }
+    let heads =
+        ["mode", "check-ins/s", "per core", "p99 ms", "CPU µs each", "floor µs", "ratio", "exact numbers"];
+    say!("{}", table(heads, measured.iter().map(|(mode, measured)| row(*mode, measured))));
+    say!(
+        "The servers shared {} of this machine's cores. Every release matched what was sent.",
+        cores.servers.len()
+    );
+    Ok(())
+}
+
+async fn each_mode<T>(
+    args: &Args,
+    cores: &Cores,
+    measure: impl AsyncFn(&Scenario, &ProgressBar) -> Result<T>,
+) -> Result<BTreeMap<Mode, T>> {
     let mut measured = BTreeMap::new();
     for mode in args.mode.map_or(vec![Mode::Direct, Mode::Pooled], |mode| vec![mode]) {
-        let style = ProgressStyle::with_template("{spinner} {elapsed} {prefix}: {msg}")?;
-        let progress = ProgressBar::new_spinner().with_style(style).with_prefix(name(mode));
-        progress.enable_steady_tick(Duration::from_millis(200));
-        let cores = cores.clone();
-        let scenario = Scenario {
+        let scenario = args.scenario(mode, cores.clone());
+        measured
+            .insert(mode, watched(name(mode), async |progress| measure(&scenario, progress).await).await?);
+    }
+    Ok(measured)
+}
+
+/// Shows the progress of `work`, and drops it, with its servers, when we are told to stop.
+async fn watched<T>(name: String, work: impl AsyncFnOnce(&ProgressBar) -> Result<T>) -> Result<T> {
+    let style = ProgressStyle::with_template("{spinner} {elapsed} {prefix}: {msg}")?;
+    let progress = ProgressBar::new_spinner().with_style(style).with_prefix(name);
+    progress.enable_steady_tick(Duration::from_millis(200));
+    let outcome = tokio::select! {
+        outcome = work(&progress) => outcome,
+        _ = host::shutdown_signal() => Err(anyhow::anyhow!("interrupted")),
+    };
+    progress.finish_and_clear();
+    outcome
+}
+
+impl Args {
+    fn scenario(&self, mode: Mode, cores: Cores) -> Scenario {
+        let Self {
+            rate,
+            seconds,
+            hour_s,
+            keys,
+            million_cohorts,
+            ids,
+            across_checkpoint,
+            fault,
+            groups,
+            fronts,
+            ..
+        } = *self;
+        let job_copies = self.jobs / 20;
+        Scenario {
             mode,
             cores,
             rate,
             seconds,
             hour_s,
             job_copies,
-            hot,
+            keys,
             million_cohorts,
             ids,
+            across_checkpoint,
             fault,
             groups,
             fronts,
-        };
-        let outcome = tokio::select! {
-            outcome = measure(&scenario, &progress) => outcome,
-            _ = host::shutdown_signal() => Err(anyhow::anyhow!("interrupted")),
-        };
-        progress.finish_and_clear();
-        measured.insert(mode, outcome?);
+        }
     }
-    if args.json {
-        say!("{}", serde_json::to_string(&measured)?);
-    } else {
-        let heads = [
-            "mode",
-            "check-ins/s",
-            "per core",
-            "p99 ms",
-            "CPU µs each",
-            "floor µs",
-            "ratio",
-            "exact numbers",
-        ];
-        say!("{}", table(heads, measured.iter().map(|(mode, measured)| row(*mode, measured))));
-        say!(
-            "The servers shared {} of this machine's cores. Every release matched what was sent.",
-            cores.servers.len()
-        );
-    }
+}
+
+fn print(args: &Args, report: &impl serde::Serialize) -> Result<()> {
+    say!("{}", if args.json { serde_json::to_string(report)? } else { toml::to_string(report)? });
     Ok(())
 }
 

@@ -1,0 +1,116 @@
+//! What came of some load, second by second.
+
+use std::time::Duration;
+
+use hdrhistogram::Histogram;
+use serde::{Deserialize, Serialize};
+
+use crate::{load::GIVE_UP_AFTER, tally::Tally};
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Results {
+    /// By the second in which the check-ins were due.
+    pub by_second: Vec<Fates>,
+    /// By the millisecond in which the receipts came.
+    pub saved_by_ms: Vec<u32>,
+    pub tally: Tally,
+    /// The largest share of a core that any thread of the load used.
+    pub busiest: f64,
+}
+
+/// How some check-ins ended.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Fates {
+    pub saved: Latencies,
+    /// Told to come back later, and certainly not counted.
+    pub refused: Latencies,
+    pub unanswered: u64,
+}
+
+/// Each from when a check-in was due, rounded up by under 1%.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(into = "Vec<(u64, u64)>", from = "Vec<(u64, u64)>")]
+pub(crate) struct Latencies(Histogram<u64>);
+
+impl Results {
+    pub fn absorb(&mut self, other: Self) {
+        other.by_second.iter().enumerate().for_each(|(second, fates)| self.due_in(second).absorb(fates));
+        other.saved_by_ms.iter().enumerate().for_each(|(ms, saved)| *at(&mut self.saved_by_ms, ms) += saved);
+        self.tally.absorb(other.tally);
+        self.busiest = self.busiest.max(other.busiest);
+    }
+
+    pub fn due_in(&mut self, second: usize) -> &mut Fates {
+        at(&mut self.by_second, second)
+    }
+
+    pub fn note_receipt(&mut self, since_start: Duration) {
+        *at(&mut self.saved_by_ms, since_start.as_millis() as usize) += 1;
+    }
+
+    /// Of the check-ins that were due in `seconds`.
+    pub fn during(&self, seconds: std::ops::Range<usize>) -> Fates {
+        let mut sum = Fates::default();
+        self.by_second.iter().take(seconds.end).skip(seconds.start).for_each(|fates| sum.absorb(fates));
+        sum
+    }
+}
+
+impl Fates {
+    /// Of them all. A check-in that was not saved counts as [`GIVE_UP_AFTER`].
+    pub fn ms(&self, quantile: f64) -> f64 {
+        let mut all = self.saved.clone();
+        all.add(GIVE_UP_AFTER, self.refused.count() + self.unanswered);
+        all.ms(quantile)
+    }
+
+    fn absorb(&mut self, other: &Self) {
+        self.saved.0 += &other.saved.0;
+        self.refused.0 += &other.refused.0;
+        self.unanswered += other.unanswered;
+    }
+}
+
+impl Latencies {
+    pub fn add(&mut self, took: Duration, times: u64) {
+        if times > 0 {
+            self.0.record_n(took.as_micros() as u64, times).expect("the histogram grows as needed");
+        }
+    }
+
+    pub fn count(&self) -> u64 {
+        self.0.len()
+    }
+
+    pub fn ms(&self, quantile: f64) -> f64 {
+        self.0.value_at_quantile(quantile) as f64 / 1e3
+    }
+}
+
+impl Default for Latencies {
+    fn default() -> Self {
+        Self(Histogram::new(2).expect("two digits are allowed"))
+    }
+}
+
+/// Microseconds, each with how often it came.
+impl From<Latencies> for Vec<(u64, u64)> {
+    fn from(latencies: Latencies) -> Self {
+        latencies.0.iter_recorded().map(|step| (step.value_iterated_to(), step.count_at_value())).collect()
+    }
+}
+
+impl From<Vec<(u64, u64)>> for Latencies {
+    fn from(counts: Vec<(u64, u64)>) -> Self {
+        let mut latencies = Self::default();
+        counts
+            .into_iter()
+            .for_each(|(us, times)| latencies.add(Duration::from_micros(us.min(u32::MAX.into())), times));
+        latencies
+    }
+}
+
+fn at<T: Default>(list: &mut Vec<T>, index: usize) -> &mut T {
+    list.resize_with(list.len().max(index + 1), T::default);
+    &mut list[index]
+}
