@@ -1,5 +1,7 @@
 //! What a replica tells its monitors.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use transport::{Health, Metrics};
 
 use crate::{Status, Why, backlog::backlog, node::Node};
@@ -17,6 +19,12 @@ impl Health for Node {
         if let Some((size, time)) = status.log_size.zip(status.witnessed_time) {
             metrics.log(size, time);
         }
+        metrics.describe(
+            "ledger_requests_total",
+            "counter",
+            "Requests from fronts, aggregators and operators.",
+        );
+        metrics.sample("ledger_requests_total", self.requests.load(Relaxed));
         let whole = status.waiting_for.is_none();
         metrics.gauge("offer_whole", "Whether a witnessed offer names every group.", whole.into());
         if let Ok(bytes) = self.replica.read(|state| state.blobs.bytes()) {

@@ -1,6 +1,10 @@
 //! Starting a replica, and what its tasks share.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::AtomicU64},
+    time::Duration,
+};
 
 use anyhow::Result;
 use host::Clock;
@@ -27,6 +31,8 @@ pub(crate) struct Node {
     first_groups: Vec<Group>,
     /// While this replica leads: what keeps its checkpoints from being witnessed.
     pub stalled: watch::Sender<Option<String>>,
+    /// That it has been sent with the token, since it started.
+    pub requests: AtomicU64,
     changes: watch::Sender<()>,
 }
 
@@ -49,6 +55,7 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
         replica: Replica::start(replica_config(&config), peers, context).await?,
         first_groups: config.groups.clone(),
         stalled: watch::Sender::new(None),
+        requests: AtomicU64::new(0),
     });
     tracing::info!("serving the ledger as {} on {}", config.machine, clients.local_addr()?);
 

@@ -1,12 +1,16 @@
 //! The HTTP interface, as `ledger-client` documents it.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use axum::{
     Router,
     body::Body,
-    extract::{self, Path},
+    extract::{self, Path, Request},
     http::header::CONTENT_TYPE,
+    middleware::map_request_with_state,
     response::IntoResponse,
     routing::{get, post, put},
 };
@@ -46,7 +50,13 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/v1/machines/{name}/lost", post(declare_lost))
         .route("/v1/backlog", get(missing_releases))
         .route(STATUS_PATH, get(status))
+        .route_layer(map_request_with_state(node.clone(), count))
         .with_state(node)
+}
+
+async fn count(node: Shared, request: Request) -> Request {
+    node.requests.fetch_add(1, Relaxed);
+    request
 }
 
 async fn follow(node: Shared, Path((size, time)): Path<(u64, u64)>) -> Result<Vec<u8>, Problem> {
