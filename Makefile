@@ -1,7 +1,7 @@
 # rustup installs here, and a shell that was already open does not know it.
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
-.PHONY: demo test faults fuzz planted-bugs release reproduce tools
+.PHONY: bars demo test faults fuzz planted-bugs release reproduce tools
 
 # A cluster, a few jobs and a day of phones, on this machine.
 demo: release
@@ -34,6 +34,10 @@ planted-bugs: tools
 faults: release
 	tools/fault-campaign 1 240
 	tools/fault-campaign 1001 1032 --lose-majority
+
+# Every bar of docs/benchmarks.md, on 32 quiet cores. Try `make bars BARS="overload reads"`.
+bars: release
+	tools/bars $(BARS)
 
 # target/release/tally and target/release/tally-aggregator.
 release: tools

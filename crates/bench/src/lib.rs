@@ -4,6 +4,7 @@
 //! checks its releases against the `tally` of what was acknowledged. [`measure`] searches for the highest rate
 //! that holds the p99, and compares its cost with the `floor` that bare libraries set.
 //! [`overload()`] offers twice that rate, and [`pairs()`] compares the cost of two kinds of load.
+//! [`reads()`] has phones read the ledger through nginx.
 //! An [`Agreement`] offers the same load from several machines, to a deployment on others.
 
 mod apart;
@@ -12,9 +13,11 @@ mod cores;
 mod events;
 mod floor;
 mod load;
+mod nginx;
 mod overload;
 mod pairs;
 mod preload;
+mod reads;
 mod report;
 mod results;
 mod returning;
@@ -31,6 +34,7 @@ pub use cores::Cores;
 pub use events::Event;
 pub use overload::{Overload, overload};
 pub use pairs::{Pairs, pairs};
+pub use reads::{Reads, reads};
 pub use report::{Measured, Trial};
 pub use scenario::{Fault, Keys, Mode, Scenario};
 pub use search::measure;

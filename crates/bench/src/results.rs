@@ -64,7 +64,7 @@ impl Fates {
         all.ms(quantile)
     }
 
-    fn absorb(&mut self, other: &Self) {
+    pub fn absorb(&mut self, other: &Self) {
         self.saved.0 += &other.saved.0;
         self.refused.0 += &other.refused.0;
         self.unanswered += other.unanswered;

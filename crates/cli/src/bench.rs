@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, num::NonZeroU8, time::Duration};
 
 use anyhow::{Result, ensure};
-use bench::{Cores, Fault, Keys, Measured, Mode, Scenario, measure, overload, pairs};
+use bench::{Cores, Fault, Keys, Measured, Mode, Scenario, measure, overload, pairs, reads};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::output::{say, table};
@@ -58,6 +58,12 @@ pub struct Args {
     /// Alternate so many times with a control: 20 jobs, no ids, and even keys in place of hot ones
     #[arg(long, group = "kind", requires = "rate", conflicts_with = "fault")]
     pairs: Option<NonZeroU8>,
+    /// Have phones only read the ledger, through nginx, at each of these rates. A view is cached for 60 s
+    #[arg(long, group = "kind", value_delimiter = ',', value_name = "RATES", conflicts_with_all = ["rate", "mode", "fault"])]
+    reads: Vec<u32>,
+    /// The age of the ledger that they read
+    #[arg(long, default_value_t = 56, requires = "reads")]
+    history_days: u32,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -69,6 +75,11 @@ pub async fn run(args: Args) -> Result<()> {
     );
     let cores = Cores::split(args.server_cores)?;
     cores.take_phones_side()?;
+    if !args.reads.is_empty() {
+        let scenario = args.scenario(Mode::Pooled, cores);
+        let read = async |progress: &_| reads(&scenario, &args.reads, args.history_days, progress).await;
+        return print(&args, &BTreeMap::from([("reads", watched("reads".into(), read).await?)]));
+    }
     if args.overload {
         return print(&args, &each_mode(&args, &cores, overload).await?);
     }
