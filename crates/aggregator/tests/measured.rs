@@ -10,7 +10,7 @@ const LIBRARIES: &str = "aws-lc-rs axum base64 bytes chacha20 futures-util hashb
     tokio-rustls tracing zeroize";
 
 /// Where `unsafe` is allowed: starting a process, and the processor's vector instructions.
-const UNSAFE: [&str; 3] = ["chip/src/launch.rs", "deployment/src/process.rs", "x25519-batch/src/ifma"];
+const UNSAFE: [&str; 3] = ["chip/src/launch.rs", "deployment/src/process.rs", "x25519-batch/src/vector"];
 
 #[test]
 fn the_binary_holds_only_measured_crates_and_the_libraries_listed() {

@@ -21,7 +21,7 @@ fn main() {
         .collect();
     let uploads: Vec<_> = sealed.iter().map(|bytes| Upload::parse(bytes).expect("it is whole")).collect();
 
-    // An upload that is opened alone takes the path that all do on a processor without AVX-512 IFMA.
+    // An upload that is opened alone takes the path that all do on a processor without vector code.
     let micros_per_open = |batch: usize, at_once: usize| {
         let start = Instant::now();
         for uploads in uploads.chunks_exact(batch) {

@@ -142,7 +142,7 @@ impl<'a> Opener<'a> {
 
     /// Opens each of `uploads`, in order. One with another header does not open.
     ///
-    /// With AVX-512 IFMA, a batch costs about a quarter of opening its uploads singly.
+    /// A batch costs about a quarter of opening its uploads singly with AVX-512 IFMA, and half with AVX2.
     pub fn open_all(&self, uploads: &[Upload<'_>]) -> Vec<Result<Opened, Unreadable>> {
         let agreed = self.key.agree_all(uploads.iter().map(|upload| upload.ephemeral));
         let open = |upload, dh: &Option<Shared>| self.open(upload, dh.as_deref()?);

@@ -5,20 +5,28 @@
 use std::{hint::black_box, time::Instant};
 
 use rand::random;
-use x25519_batch::{Point, Secret, exchange_all};
+use x25519_batch::{Backend, Point, Secret};
 
+const BATCHES: [usize; 9] = [1, 2, 3, 4, 5, 6, 8, 16, 128];
 const ROUNDS: usize = 101;
 
 fn main() {
-    let (secrets, peers): ([[u8; 32]; 256], [Point; 256]) = random();
+    let (secrets, peers): ([[u8; 32]; 128], [Point; 128]) = random();
     let secret = Secret::new(&random());
     println!("µs each, median of {ROUNDS} rounds");
     println!("a public key alone: {:.2}", micros(1, || Secret::new(&secrets[0]).public()));
-    println!("{:>5} {:>10} {:>13}", "batch", "agree_all", "exchange_all");
-    for n in [1, 2, 3, 4, 5, 6, 7, 8, 16, 32, 256] {
-        let agree = micros(n, || secret.agree_all(&peers[..n]));
-        let exchange = micros(n, || exchange_all(&secrets[..n], &peers[..n]));
-        println!("{n:>5} {agree:>10.2} {exchange:>13.2}");
+    let row = |title: String, cell: &dyn Fn(usize) -> f64, decimals: usize| {
+        println!("{title:<26}{}", BATCHES.map(|n| format!("{:>6.decimals$}", cell(n))).concat());
+    };
+    row("batch".into(), &|n| n as f64, 0);
+    for backend in Backend::supported() {
+        let name = backend.name();
+        row(format!("{name} agree"), &|n| micros(n, || backend.agree_all(&secret, &peers[..n])), 2);
+        row(
+            format!("{name} exchange"),
+            &|n| micros(n, || backend.exchange_all(&secrets[..n], &peers[..n])),
+            2,
+        );
     }
 }
 

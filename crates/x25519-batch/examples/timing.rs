@@ -10,7 +10,7 @@ use std::{
 };
 
 use rand::random;
-use x25519_batch::{Point, Secret};
+use x25519_batch::{Backend, Point, Secret};
 
 const SAMPLES: usize = 400_000;
 
@@ -21,20 +21,37 @@ fn main() {
     let mut two = [0; 32];
     two[0] = 2;
     let none = Duration::ZERO;
-    compare("scalar that never swaps, or random", none, || ([0; 32], peers), || (random(), peers));
-    compare("scalar that always swaps, or random", none, || ([0x55; 32], peers), || (random(), peers));
-    compare("one scalar, or random", none, || (scalar, random()), random);
-    compare("small peers, or random", none, || (scalar, [two; 8]), || (scalar, random()));
-    compare("control: a planted 50 ns must show", Duration::from_nanos(50), random, random);
+    // The last backend is aws-lc, which is not ours to test.
+    let backends: Vec<_> = Backend::supported().collect();
+    for &on in &backends[..backends.len() - 1] {
+        println!("{}", on.name());
+        compare(on, "scalar that never swaps, or random", none, || ([0; 32], peers), || (random(), peers));
+        compare(
+            on,
+            "scalar that always swaps, or random",
+            none,
+            || ([0x55; 32], peers),
+            || (random(), peers),
+        );
+        compare(on, "one scalar, or random", none, || (scalar, random()), random);
+        compare(on, "small peers, or random", none, || (scalar, [two; 8]), || (scalar, random()));
+        compare(on, "control: a planted 50 ns must show", Duration::from_nanos(50), random, random);
+    }
 }
 
-fn compare(what: &str, planted: Duration, first: impl Fn() -> Input, second: impl Fn() -> Input) {
+fn compare(
+    backend: Backend,
+    what: &str,
+    planted: Duration,
+    first: impl Fn() -> Input,
+    second: impl Fn() -> Input,
+) {
     // The inputs are made beforehand, so that making them cannot disturb one class more than the other.
     let inputs: Vec<_> = (0..SAMPLES).map(|_| if random() { (0, first()) } else { (1, second()) }).collect();
     let time = |(class, (scalar, peers)): &(u32, Input)| {
         let (secret, peers) = (Secret::new(scalar), black_box(*peers));
         let start = Instant::now();
-        black_box(secret.agree_all(&peers));
+        black_box(backend.agree_all(&secret, &peers));
         (start.elapsed() + planted * *class, *class)
     };
     let mut samples: Vec<_> = inputs.iter().map(time).collect();

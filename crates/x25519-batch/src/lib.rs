@@ -1,7 +1,9 @@
-//! X25519 (RFC 7748) of one secret with many peers.
+//! X25519 (RFC 7748) with many peers at once: under one secret ([`Secret::agree_all`]), or under a fresh one for
+//! each ([`exchange_all`]).
 //!
-//! On processors with AVX-512 IFMA, [`Secret::agree_all`] takes eight peers at a time. Everything else is left to
-//! aws-lc. The results are the same, and neither way branches on the secret or looks anything up by it.
+//! Peers are taken eight at a time on processors with AVX-512 IFMA, and four at a time on those with AVX2 and FMA.
+//! Everything else is left to aws-lc. The results are the same, and no way branches on a secret or looks anything up
+//! by it.
 //!
 //! ```
 //! use x25519_batch::Secret;
@@ -12,13 +14,17 @@
 //! assert_eq!(shared, [alice.agree(&server.public()), None, bob.agree(&server.public())]);
 //! ```
 
-#[cfg(target_arch = "x86_64")]
-mod ifma;
+mod vector;
 
-use std::iter::zip;
+use std::{
+    cell::LazyCell,
+    iter::{repeat, zip},
+};
 
 use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};
 use zeroize::Zeroizing;
+
+use vector::Vectors;
 
 /// A public key: the u-coordinate of a point. Any 32 bytes will do.
 pub type Point = [u8; 32];
@@ -47,25 +53,11 @@ pub struct Exchange {
 /// Answers each of `peers` with the one of `secrets` in the same place, which must be 32 fresh random bytes.
 /// `None` for a peer of low order. Panics unless there are as many secrets as peers.
 ///
-/// Any number will do, since what would not pay in vectors is done singly. With IFMA, two peers already pay, and
-/// multiples of four are cheapest. Read the results in place, as for [`Secret::agree_all`].
+/// Any number will do, since what would not pay in vectors is done singly. Two peers already pay, though narrowly
+/// with AVX2, and multiples of four are cheapest: against 34 to 36 µs for one alone, each then costs 11 with IFMA
+/// and 21 with AVX2. Read the results in place, as for [`Secret::agree_all`].
 pub fn exchange_all(secrets: &[[u8; 32]], peers: &[Point]) -> Vec<Option<Exchange>> {
-    assert_eq!(secrets.len(), peers.len(), "each peer needs a secret of its own");
-    let mut results = Vec::with_capacity(2 * peers.len());
-    #[cfg(target_arch = "x86_64")]
-    {
-        let together = zip(secrets, peers).take(ifma::worthwhile(peers.len(), 2));
-        let pairs = together.flat_map(|(secret, peer)| [(secret, &BASE), (secret, peer)]);
-        ifma::multiply(&pairs.collect::<Vec<_>>(), &mut results);
-    }
-    for (secret, peer) in zip(secrets, peers).skip(results.len() / 2) {
-        let secret = Secret::new(secret);
-        results.extend([Some(secret.public().into()), secret.agree(peer)]);
-    }
-    let exchange = |[public, shared]: &[Option<Shared>; 2]| {
-        Some(Exchange { public: **public.as_ref()?, shared: shared.clone()? })
-    };
-    results.as_chunks().0.iter().map(exchange).collect()
+    Backend::quickest().exchange_all(secrets, peers)
 }
 
 /// A secret key.
@@ -102,17 +94,59 @@ impl Secret {
     ///
     /// Read the results in place: one that is moved out leaves a copy behind that is not zeroed.
     pub fn agree_all(&self, peers: &[Point]) -> Vec<Option<Shared>> {
+        Backend::quickest().agree_all(self, peers)
+    }
+}
+
+/// A way to work through a batch. All give the same results, so only tests and benchmarks need to choose one.
+#[derive(Clone, Copy)]
+pub struct Backend(Option<&'static Vectors>);
+
+impl Backend {
+    /// Those that this processor can run, the quickest first. The last is aws-lc alone.
+    pub fn supported() -> impl Iterator<Item = Self> {
+        Vectors::supported().map(Some).chain([None]).map(Self)
+    }
+
+    fn quickest() -> Self {
+        Self(Vectors::supported().next())
+    }
+
+    /// What it runs on.
+    pub fn name(self) -> &'static str {
+        self.0.map_or("aws-lc", |vectors| vectors.name)
+    }
+
+    /// See [`Secret::agree_all`].
+    pub fn agree_all(self, secret: &Secret, peers: &[Point]) -> Vec<Option<Shared>> {
         let mut shared = Vec::with_capacity(peers.len());
-        #[cfg(target_arch = "x86_64")]
-        {
-            let together = &peers[..ifma::worthwhile(peers.len(), 1)];
-            ifma::multiply(
-                &together.iter().map(|peer| (&**self.scalar, peer)).collect::<Vec<_>>(),
-                &mut shared,
-            );
+        if let Some(vectors) = self.0 {
+            let together = &peers[..vectors.worthwhile(peers.len(), 1)];
+            vectors.multiply(together.iter().map(|peer| (&**secret.scalar, peer)), &mut shared);
         }
         let rest = &peers[shared.len()..];
-        shared.extend(rest.iter().map(|peer| self.agree(peer)));
+        shared.extend(rest.iter().map(|peer| secret.agree(peer)));
         shared
+    }
+
+    /// See [`exchange_all`].
+    pub fn exchange_all(self, secrets: &[[u8; 32]], peers: &[Point]) -> Vec<Option<Exchange>> {
+        assert_eq!(secrets.len(), peers.len(), "each peer needs a secret of its own");
+        // The shared secrets of the first `together` peers, and then perhaps their public keys.
+        let (mut results, mut together) = (Vec::with_capacity(2 * peers.len()), 0);
+        if let Some(vectors) = self.0 {
+            together = vectors.worthwhile(peers.len(), 1 + usize::from(vectors.makes_public_keys));
+            let secrets = &secrets[..together];
+            let publics = zip(secrets, repeat(&BASE)).filter(|_| vectors.makes_public_keys);
+            vectors.multiply(zip(secrets, peers).chain(publics), &mut results);
+        }
+        let (shared, publics) = results.split_at(together);
+        let exchange = |at: usize| {
+            let alone = LazyCell::new(|| Secret::new(&secrets[at]));
+            let shared = if at < together { shared[at].clone() } else { alone.agree(&peers[at]) }?;
+            let public = if at < publics.len() { **publics[at].as_ref()? } else { alone.public() };
+            Some(Exchange { public, shared })
+        };
+        (0..peers.len()).map(exchange).collect()
     }
 }

@@ -1,8 +1,8 @@
-//! Both paths against RFC 7748 and against x25519-dalek. `agree` is aws-lc on every processor.
+//! Every backend that this processor can run, against RFC 7748 and against x25519-dalek. `agree` is aws-lc on every processor.
 
 use num_bigint::BigUint;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use x25519_batch::{Point, Secret, exchange_all};
+use x25519_batch::{Backend, Point, Secret};
 
 fn bytes(hex: &str) -> [u8; 32] {
     hex::decode(hex).unwrap().try_into().unwrap()
@@ -36,17 +36,22 @@ fn with_either_top_bit(points: impl Iterator<Item = Point>) -> Vec<Point> {
     points.flat_map(|point| [point, flipped(point)]).collect()
 }
 
-/// The results for `peers`, once all three implementations have been seen to give them.
+/// The results for `peers`, once x25519-dalek and every backend have been seen to give them.
 fn agreed(scalar: [u8; 32], peers: &[Point]) -> Vec<Option<[u8; 32]>> {
-    let secret = Secret::new(&scalar);
-    let together: Vec<_> = secret.agree_all(peers).iter().map(|shared| shared.as_deref().copied()).collect();
-    assert_eq!(together.len(), peers.len());
-    for (peer, together) in peers.iter().zip(&together) {
-        let dalek = Some(x25519_dalek::x25519(scalar, *peer)).filter(|shared| *shared != [0; 32]);
-        assert_eq!(*together, dalek, "together: scalar {scalar:02x?}, peer {peer:02x?}");
-        assert_eq!(secret.agree(peer).map(|shared| *shared), dalek, "alone: {scalar:02x?}, {peer:02x?}");
+    let dalek = |peer: &Point| Some(x25519_dalek::x25519(scalar, *peer)).filter(|shared| *shared != [0; 32]);
+    let (secret, expected) = (Secret::new(&scalar), peers.iter().map(dalek).collect::<Vec<_>>());
+    for backend in Backend::supported() {
+        let (name, results) = (backend.name(), backend.agree_all(&secret, peers));
+        assert_eq!(results.len(), peers.len());
+        for ((peer, result), expected) in peers.iter().zip(&results).zip(&expected) {
+            assert_eq!(
+                result.as_deref(),
+                expected.as_ref(),
+                "{name}: scalar {scalar:02x?}, peer {peer:02x?}"
+            );
+        }
     }
-    together
+    expected
 }
 
 #[test]
@@ -141,16 +146,17 @@ fn random_batches_of_every_size() {
 #[test]
 fn each_exchange_uses_its_own_secret() {
     let (mut rng, bad) = (StdRng::seed_from_u64(5), low_order());
-    for size in 0..=40 {
+    for (backend, size) in Backend::supported().flat_map(|backend| (0..=40).map(move |size| (backend, size)))
+    {
         let secrets: Vec<[u8; 32]> = (0..size).map(|_| rng.random()).collect();
         let mut peer = || if rng.random_ratio(1, 8) { bad[rng.random_range(0..14)] } else { rng.random() };
         let peers: Vec<Point> = (0..size).map(|_| peer()).collect();
-        let exchanges = exchange_all(&secrets, &peers);
+        let exchanges = backend.exchange_all(&secrets, &peers);
         assert_eq!(exchanges.len(), size);
         for (at, exchange) in exchanges.iter().enumerate() {
             let dalek = [point(&9u8.into()), peers[at]].map(|u| x25519_dalek::x25519(secrets[at], u));
             let ours = exchange.as_ref().map(|exchange| [exchange.public, *exchange.shared]);
-            assert_eq!(ours, Some(dalek).filter(|[_, shared]| *shared != [0; 32]));
+            assert_eq!(ours, Some(dalek).filter(|[_, shared]| *shared != [0; 32]), "{}", backend.name());
         }
     }
 }

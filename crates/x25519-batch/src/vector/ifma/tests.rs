@@ -62,7 +62,7 @@ impl Product {
 
 #[allow(unsafe_code)]
 fn repeat(rounds: usize, round: unsafe fn(&mut StdRng)) {
-    if !crate::ifma::available() {
+    if !(VECTORS.available)() {
         return eprintln!("not tested: this processor has no AVX-512 IFMA");
     }
     let mut rng = StdRng::seed_from_u64(25519);
@@ -113,14 +113,13 @@ fn the_widest_limbs_carry() {
 }
 
 #[test]
-fn encodings_are_canonical_and_zeros_are_found() {
+fn encodings_are_canonical() {
     #[target_feature(enable = "avx512ifma")]
     fn round(rng: &mut StdRng) {
         let a = factor(rng);
         for (lane, bytes) in a.encode().iter().enumerate() {
             assert_eq!(BigUint::from_bytes_le(bytes), a.value(lane));
             assert_eq!(Factor::decode(&a.encode()).value(lane), a.value(lane));
-            assert_eq!(a.zero_lanes() >> lane & 1 == 1, a.value(lane) == BigUint::ZERO);
         }
     }
     repeat(ROUNDS, round);
@@ -131,7 +130,7 @@ fn factors_invert() {
     #[target_feature(enable = "avx512ifma")]
     fn round(rng: &mut StdRng) {
         let a = factor(rng);
-        let inverse = a.invert();
+        let inverse = invert(&a);
         for lane in 0..LANES {
             assert_eq!(inverse.value(lane), a.value(lane).modinv(&p()).unwrap_or_default());
         }

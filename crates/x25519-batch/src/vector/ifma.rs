@@ -12,18 +12,29 @@ mod tests;
 
 use std::{
     arch::x86_64::{
-        __m512i, __mmask8, _mm512_add_epi64 as add, _mm512_and_si512 as and,
-        _mm512_madd52hi_epu64 as add_high, _mm512_madd52lo_epu64 as add_low, _mm512_maskz_set1_epi64,
-        _mm512_or_si512 as or, _mm512_set1_epi64 as splat, _mm512_setr_epi64,
-        _mm512_srli_epi64 as shift_right, _mm512_sub_epi64 as subtract, _mm512_testn_epi64_mask,
-        _mm512_xor_si512 as xor,
+        __m512i, _mm512_add_epi64 as add, _mm512_and_si512 as and, _mm512_madd52hi_epu64 as add_high,
+        _mm512_madd52lo_epu64 as add_low, _mm512_set1_epi64 as splat, _mm512_sllv_epi64, _mm512_srai_epi64,
+        _mm512_srli_epi64 as shift_right, _mm512_sub_epi64 as subtract, _mm512_xor_si512 as xor,
     },
+    hint::black_box,
     mem::transmute,
 };
 
 use zeroize::Zeroize;
 
-pub(super) const LANES: usize = 8;
+use super::{Vectors, curve};
+
+pub(super) const VECTORS: Vectors = Vectors {
+    name: "AVX-512 IFMA",
+    available: || is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma"),
+    multiply,
+    lanes: LANES,
+    makes_public_keys: true,
+};
+
+curve::define_multiply!("avx512ifma");
+
+const LANES: usize = 8;
 
 const LOW_52: i64 = (1 << 52) - 1;
 /// Bit 255 of a number is bit 47 of its top limb.
@@ -37,41 +48,41 @@ type Limbs = [__m512i; 5];
 /// Only the low 52 bits of the other limbs count. The bits above have been carried already, and are not cleared
 /// because IFMA ignores them.
 #[derive(Clone, Copy)]
-pub(super) struct Factor(Limbs);
+struct Factor(Limbs);
 
 /// Numbers whose limbs are below 2^56. All their bits count.
 #[derive(Clone, Copy)]
-pub(super) struct Product(Limbs);
+struct Product(Limbs);
 
 /// All ones or all zeros in each lane.
 #[derive(Clone, Copy)]
-pub(super) struct Choice(__m512i);
+struct Choice(__m512i);
 
 impl Factor {
     /// `n` in every lane.
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn small(n: u32) -> Self {
+    fn small(n: u32) -> Self {
         Self(Product::small(n).0)
     }
 
-    /// Up to eight little-endian numbers, without their top bits. Spare lanes are zero.
+    /// Little-endian numbers, without their top bits.
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn decode(numbers: &[[u8; 32]]) -> Self {
+    fn decode(numbers: &[[u8; 32]; LANES]) -> Self {
         let mut limbs = [[0; LANES]; 5];
         for (lane, bytes) in numbers.iter().enumerate() {
-            let word = |i: usize| u64::from_le_bytes(bytes.as_chunks().0[i]);
-            limbs[0][lane] = word(0);
-            limbs[1][lane] = word(0) >> 52 | word(1) << 12;
-            limbs[2][lane] = word(1) >> 40 | word(2) << 24;
-            limbs[3][lane] = word(2) >> 28 | word(3) << 36;
-            limbs[4][lane] = word(3) >> 16 & LOW_47 as u64;
+            let [a, b, c, d] = curve::words(bytes);
+            limbs[0][lane] = a;
+            limbs[1][lane] = a >> 52 | b << 12;
+            limbs[2][lane] = b >> 40 | c << 24;
+            limbs[3][lane] = c >> 28 | d << 36;
+            limbs[4][lane] = d >> 16 & LOW_47 as u64;
         }
         Self(from_words(limbs))
     }
 
     /// Each number in little-endian bytes, below p.
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn encode(&self) -> [[u8; 32]; LANES] {
+    fn encode(&self) -> [[u8; 32]; LANES] {
         let limbs = to_words(self.canonical());
         let mut numbers = [[0; 32]; LANES];
         for (lane, bytes) in numbers.iter_mut().enumerate() {
@@ -82,17 +93,9 @@ impl Factor {
         numbers
     }
 
-    /// A bit for each lane, set where the number is zero modulo p.
-    #[target_feature(enable = "avx512ifma")]
-    pub(super) fn zero_lanes(&self) -> __mmask8 {
-        let [a, b, c, d, e] = self.canonical();
-        let any = or(or(or(a, b), or(c, d)), e);
-        _mm512_testn_epi64_mask(any, any)
-    }
-
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn times(&self, other: &Self) -> Product {
+    fn times(&self, other: &Self) -> Product {
         let mut columns = [splat(0); 10];
         for i in 0..5 {
             for j in 0..5 {
@@ -105,7 +108,7 @@ impl Factor {
     /// The same columns as [`times`](Self::times), from 15 products in place of 25.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn square(&self) -> Product {
+    fn square(&self) -> Product {
         let mut columns = [splat(0); 10];
         for i in 0..5 {
             for j in i + 1..5 {
@@ -119,32 +122,6 @@ impl Factor {
             accumulate(&mut columns, 2 * i, self.0[i], self.0[i]);
         }
         fold(columns)
-    }
-
-    /// The power p - 2, which is the inverse of anything but zero. `ones_n` is the power 2^n - 1.
-    #[target_feature(enable = "avx512ifma")]
-    pub(super) fn invert(&self) -> Self {
-        let two = self.square().carry();
-        let nine = two.square_then_times(2, self);
-        let eleven = nine.times(&two).carry();
-        let ones_5 = eleven.square_then_times(1, &nine);
-        let ones_10 = ones_5.square_then_times(5, &ones_5);
-        let ones_20 = ones_10.square_then_times(10, &ones_10);
-        let ones_40 = ones_20.square_then_times(20, &ones_20);
-        let ones_50 = ones_40.square_then_times(10, &ones_10);
-        let ones_100 = ones_50.square_then_times(50, &ones_50);
-        let ones_200 = ones_100.square_then_times(100, &ones_100);
-        let ones_250 = ones_200.square_then_times(50, &ones_50);
-        // (2^250 - 1) * 2^5 + 11 = 2^255 - 21
-        ones_250.square_then_times(5, &eleven)
-    }
-
-    #[target_feature(enable = "avx512ifma")]
-    fn square_then_times(mut self, squarings: u32, other: &Self) -> Self {
-        for _ in 0..squarings {
-            self = self.square().carry();
-        }
-        self.times(other).carry()
     }
 
     /// The limbs of the number below p, with no stray bits.
@@ -166,20 +143,20 @@ impl Factor {
 impl Product {
     /// `n` in every lane.
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn small(n: u32) -> Self {
+    fn small(n: u32) -> Self {
         Self([splat(n.into()), splat(0), splat(0), splat(0), splat(0)])
     }
 
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn carry(&self) -> Factor {
+    fn carry(&self) -> Factor {
         carry(self.0)
     }
 
     /// The limbs stay below 2^57.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn plus(&self, other: &Self) -> Factor {
+    fn plus(&self, other: &Self) -> Factor {
         let mut limbs = self.0;
         for (limb, other) in limbs.iter_mut().zip(other.0) {
             *limb = add(*limb, other);
@@ -190,7 +167,7 @@ impl Product {
     /// Adds 2^10 p first. Its limbs are between 2^56 and 2^62, so no limb goes below zero or reaches 2^63.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn minus(&self, other: &Self) -> Factor {
+    fn minus(&self, other: &Self) -> Factor {
         let mut limbs = self.0;
         for i in 0..5 {
             limbs[i] = subtract(add(limbs[i], splat(P[i] << 10)), other.0[i]);
@@ -201,7 +178,7 @@ impl Product {
     /// `self + n * other`. Each limb gains two terms below 2^52, and so stays below 2^57.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn plus_multiple(&self, n: u32, other: &Factor) -> Factor {
+    fn plus_multiple(&self, n: u32, other: &Factor) -> Factor {
         let [a, b, c, d, e] = self.0;
         let mut columns = [a, b, c, d, e, splat(0)];
         for i in 0..5 {
@@ -214,23 +191,19 @@ impl Product {
 }
 
 impl Choice {
-    /// Each of `masks` must be 0 or -1.
+    /// Bit `bit` of each of `words`.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn from_masks([a, b, c, d, e, f, g, h]: [i64; LANES]) -> Self {
-        Self(_mm512_setr_epi64(a, b, c, d, e, f, g, h))
-    }
-
-    /// Ones in the lanes whose bit is set.
-    #[target_feature(enable = "avx512ifma")]
-    pub(super) fn from_lanes(lanes: __mmask8) -> Self {
-        Self(_mm512_maskz_set1_epi64(lanes, -1))
+    fn from_bit(words: &[u64; LANES], bit: usize) -> Self {
+        let signs = _mm512_sllv_epi64(from_words([*words; 5])[0], splat(63 - bit as i64));
+        // The compiler must not learn that a lane has only two values, or it may branch on it.
+        Self(black_box(_mm512_srai_epi64::<63>(signs)))
     }
 
     /// Reads both, whichever it picks.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn pick(self, if_zeros: &Factor, if_ones: &Factor) -> Factor {
+    fn pick(self, if_zeros: &Factor, if_ones: &Factor) -> Factor {
         let mut limbs = if_zeros.0;
         for (limb, other) in limbs.iter_mut().zip(if_ones.0) {
             *limb = xor(*limb, and(self.0, xor(*limb, other)));

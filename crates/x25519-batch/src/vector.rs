@@ -1,0 +1,69 @@
+//! The way into the vector code: the check on the processor, and the cleaning up afterwards.
+
+#[cfg(target_arch = "x86_64")]
+mod curve;
+#[cfg(target_arch = "x86_64")]
+mod fma;
+#[cfg(target_arch = "x86_64")]
+mod ifma;
+#[cfg(target_arch = "x86_64")]
+mod int;
+
+use zeroize::zeroize_stack;
+
+use crate::{Pair, Shared};
+
+/// Several times what the vector code uses when it is optimised.
+const STACK_BYTES: usize = 32 * 1024;
+
+/// Vector code for one kind of processor.
+pub(crate) struct Vectors {
+    pub(crate) name: &'static str,
+    /// Whether this processor has the features that `multiply` is compiled for.
+    available: fn() -> bool,
+    multiply: unsafe fn(&[Pair], &mut Vec<Option<Shared>>),
+    lanes: usize,
+    /// Whether a public key is quicker in a lane than from aws-lc's table of the base point's multiples.
+    pub(crate) makes_public_keys: bool,
+}
+
+/// The quickest first.
+static ALL: &[Vectors] = &[
+    #[cfg(target_arch = "x86_64")]
+    ifma::VECTORS,
+    #[cfg(target_arch = "x86_64")]
+    fma::VECTORS,
+    #[cfg(target_arch = "x86_64")]
+    int::VECTORS,
+];
+
+impl Vectors {
+    /// Those that this processor can run, the quickest first.
+    pub(crate) fn supported() -> impl Iterator<Item = &'static Self> {
+        ALL.iter().filter(|vectors| (vectors.available)())
+    }
+
+    /// How many of `peers` are quicker in vectors, if each takes `lanes` lanes. A vector costs the same however few
+    /// of its lanes are used, so a last peer that would have one to itself is left to aws-lc.
+    pub(crate) fn worthwhile(&self, peers: usize, lanes: usize) -> usize {
+        peers - usize::from(peers * lanes % self.lanes == lanes)
+    }
+
+    /// Appends a result for each of `pairs` to `results`, which should have room for them.
+    #[allow(unsafe_code)]
+    pub(crate) fn multiply<'a>(
+        &self,
+        pairs: impl Iterator<Item = Pair<'a>>,
+        results: &mut Vec<Option<Shared>>,
+    ) {
+        let pairs: Vec<_> = pairs.collect();
+        if pairs.is_empty() {
+            return;
+        }
+        assert!((self.available)());
+        // SAFETY: the processor has the features that this function is compiled for.
+        unsafe { (self.multiply)(&pairs, results) };
+        // The ladder's state does not fit in registers, and the compiler chooses where the rest goes.
+        zeroize_stack::<STACK_BYTES>();
+    }
+}
