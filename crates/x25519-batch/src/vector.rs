@@ -6,8 +6,6 @@ mod curve;
 mod fma;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
-#[cfg(target_arch = "x86_64")]
-mod int;
 
 use zeroize::zeroize_stack;
 
@@ -33,8 +31,6 @@ static ALL: &[Vectors] = &[
     ifma::VECTORS,
     #[cfg(target_arch = "x86_64")]
     fma::VECTORS,
-    #[cfg(target_arch = "x86_64")]
-    int::VECTORS,
 ];
 
 impl Vectors {
