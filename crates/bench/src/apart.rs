@@ -4,17 +4,18 @@
 //! and the clock. Each leaves a record of what it sent, and the releases must match the sum of the records.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use checker::{history, shares::require_whole};
 use deployment::Deployment;
-use fleet::jobs::Jobs;
+use fleet::Share;
 use futures_util::future::try_join_all;
-use host::{ClockPlan, Leg, real_ms};
+use host::{ClockPlan, real_ms};
 use protocol::Slot;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep_until;
@@ -31,8 +32,6 @@ use crate::{
 const HOURS: f64 = 12.0;
 /// Connections are opened this long before the load begins.
 const CONNECT_AHEAD: Duration = Duration::from_secs(2);
-/// Once the load is over: fast enough that the ledger is still cosigned twice a second.
-const LAST_SPEED: f64 = 600.0;
 
 /// What every machine of a run is told.
 #[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
@@ -49,14 +48,13 @@ pub struct Agreement {
     /// How many jobs run: a multiple of 20.
     pub jobs: u32,
     /// How many machines offer them, in equal shares.
-    pub shares: usize,
+    pub shares: u32,
 }
 
 /// What one machine sent, and what came of it.
 #[derive(Deserialize, Serialize)]
 struct Record {
-    agreement: Agreement,
-    share: usize,
+    share: history::Share,
     results: Results,
 }
 
@@ -74,26 +72,21 @@ impl Agreement {
     /// The clock for every server. It stands at midnight until the load begins, and jumps past every job's end when
     /// the last check-in has had its time.
     pub fn clock(&self) -> Result<ClockPlan> {
-        let (scenario, first, start_ms) = (self.scenario()?, self.first(), self.start_ms());
-        let end = Jobs::compile(&scenario.workload(scenario.seconds)?, first)?.end().plus(2);
-        let over_ms = start_ms + u64::from(self.seconds) * 1000 + GIVE_UP_AFTER.as_millis() as u64;
-        let leg = |from_real_ms, protocol_s, speed| Leg { from_real_ms, protocol_s, speed };
-        let mut plan = ClockPlan {
-            legs: vec![leg(0, first.time(), 0.0), leg(start_ms, first.time(), 3600.0 / scenario.hour_s)],
-        };
-        plan.legs.push(leg(over_ms, plan.at(over_ms).max(end.time()), LAST_SPEED));
-        Ok(plan)
+        let scenario = self.scenario()?;
+        let over_s = scenario.seconds + GIVE_UP_AFTER.as_secs_f64();
+        fleet::plan_until(&scenario.workload(scenario.seconds)?, self.start_at, over_s)
     }
 
     /// Offers the share numbered `share`, from 0, and returns its record. The first machine also logs the jobs, and
     /// the `build` that the aggregators run.
-    pub async fn offer(&self, deployment: Deployment, share: usize, build: Bytes) -> Result<Vec<u8>> {
-        ensure!(share < self.shares, "there are {} shares, numbered from 0", self.shares);
+    pub async fn offer(&self, deployment: Deployment, share: u32, build: Bytes) -> Result<Vec<u8>> {
+        let (number, share) = (share as usize, Share::new(share, self.shares)?);
+        let label = share.label(self, &deployment.trust()?);
         let start = Instant::now() + Duration::from_millis(self.start_ms().saturating_sub(real_ms()));
         let scenario = self.scenario()?;
         let workload = Arc::new(scenario.workload(scenario.seconds)?);
         let collection = Collection::watch(deployment, &workload, self.first())?;
-        if share == 0 {
+        if share.leads() {
             let api = collection.deployment.api(front::api::Role::Publisher)?;
             patiently("a front to log the build", async || {
                 api.publish_build(build.clone(), "test").await.ok()
@@ -110,8 +103,8 @@ impl Agreement {
 
         let (cores, seconds, yesterday) = (&scenario.cores.phones, scenario.seconds, collection.yesterday());
         let (phase, part) =
-            (Phase { rate: self.rate.into(), seconds }, 1.0 / (self.shares * cores.len()) as f64);
-        let threads = cores.iter().zip(share * cores.len()..).map(|(core, thread)| {
+            (Phase { rate: self.rate.into(), seconds }, 1.0 / (self.shares as usize * cores.len()) as f64);
+        let threads = cores.iter().zip(number * cores.len()..).map(|(core, thread)| {
             let load = Load::new(&collection, &scenario, &workload, thread, yesterday);
             run_on(*core, async move || {
                 let ready = load?.connect().await?;
@@ -121,20 +114,21 @@ impl Agreement {
         });
         let mut results = Results::default();
         try_join_all(threads).await?.into_iter().for_each(|thread| results.absorb(thread));
-        Ok(postcard::to_stdvec(&Record { agreement: self.clone(), share, results })?)
+        Ok(postcard::to_stdvec(&Record { share: label, results })?)
     }
 
     /// Merges the `records` of every share. Fails if any release differs from their sum.
     pub async fn check(&self, deployment: Deployment, records: &[Vec<u8>]) -> Result<Merged> {
-        let (mut results, mut shares) = (Results::default(), BTreeSet::new());
+        let (mut results, mut shares) = (Results::default(), Vec::new());
+        let ours = Share::WHOLE.label(self, &deployment.trust()?);
         for record in records {
             let record: Record =
                 postcard::from_bytes(record).context("a file is not a record of `tally load offer`")?;
-            ensure!(record.agreement == *self, "share {} is from another run", record.share);
-            ensure!(shares.insert(record.share), "share {} was given twice", record.share);
+            ensure!(record.share.run == ours.run, "share {} is from another run", record.share.number);
+            shares.push(record.share);
             results.absorb(record.results);
         }
-        ensure!(shares.len() == self.shares, "give the records of all {} shares", self.shares);
+        require_whole(&shares)?;
 
         let scenario = self.scenario()?;
         let collection = Collection::watch(deployment, &scenario.workload(scenario.seconds)?, self.first())?;
@@ -170,7 +164,7 @@ impl Agreement {
     }
 
     fn first(&self) -> Slot {
-        Slot::at(self.start_at).day().slots().start
+        fleet::midnight(self.start_at)
     }
 
     fn start_ms(&self) -> u64 {

@@ -139,7 +139,8 @@ impl Evidence {
 
     fn take(&mut self, event: Event) -> Result<(), &'static str> {
         match event {
-            Event::Start(Start { phone_columns, warning_columns }) => {
+            Event::Start(Start { phone_columns, warning_columns, share }) => {
+                require(share.is_none(), "one share cannot be judged without the others")?;
                 self.phone_columns = phone_columns.len();
                 self.columns = [phone_columns, warning_columns].concat();
             }

@@ -2,7 +2,7 @@
 //!
 //! A long run has millions of uploads, so what they share (a job, an offer, a key, a checkpoint) is defined once
 //! under a small number, on a line before its first use. Hashes and keys are hexadecimal. Times ending in `_ms` are
-//! real milliseconds since the recording began. Lines of different clients interleave, so times are only roughly
+//! real milliseconds since the recording began, or since the agreed start if there is one. Lines of different clients interleave, so times are only roughly
 //! in order; each phone's and each upload's own lines are in order.
 
 use std::{
@@ -62,6 +62,20 @@ pub struct Start {
     pub phone_columns: Vec<String>,
     /// The columns that each warning adds to those.
     pub warning_columns: Vec<String>,
+    /// Which part of a run this is, if it is not all of one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub share: Option<Share>,
+}
+
+/// One machine's part in a run that several play.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Share {
+    /// A hash of all that the machines had to agree on.
+    pub run: String,
+    /// Which, from 0.
+    pub number: u32,
+    /// How many there are.
+    pub of: u32,
 }
 
 /// Hours since the Unix epoch, from `start` up to but not including `end`.

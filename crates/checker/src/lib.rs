@@ -1,7 +1,7 @@
 //! Judges a run of Tally from the clients' side alone. It shares no code with the system that it judges.
 //!
 //! [`history`] is the record of a run, and [`judge`] holds it against the promises. `docs/promises.md` lists the
-//! checks.
+//! checks. [`shares`] makes one history of those that several machines wrote.
 
 mod accuracy;
 mod answers;
@@ -15,6 +15,7 @@ mod judgement;
 mod ledger;
 mod noise;
 mod phones;
+pub mod shares;
 mod spending;
 mod statistics;
 mod totals;

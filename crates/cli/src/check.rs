@@ -11,19 +11,26 @@ const BUFFER_BYTES: usize = 1 << 20;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A history, as `tally fleet --history` writes it
-    file: PathBuf,
+    /// A history, as `tally fleet --history` writes it; or one for each share of a run
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
     /// Print the judgement as JSON
     #[arg(long)]
     json: bool,
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let unreadable = || format!("cannot judge {}", args.file.display());
-    let file = File::open(&args.file).with_context(unreadable)?;
-    let progress = ProgressBar::new(file.metadata()?.len()).with_finish(ProgressFinish::AndClear);
-    let history = BufReader::with_capacity(BUFFER_BYTES, progress.wrap_read(file));
-    let judgement = checker::judge(checker::history::read(history)).with_context(unreadable)?;
+    let progress = ProgressBar::new(0).with_finish(ProgressFinish::AndClear);
+    let open = |path: &PathBuf| {
+        let file = File::open(path).with_context(|| format!("cannot judge {}", path.display()))?;
+        progress.inc_length(file.metadata()?.len());
+        Ok(checker::history::read(BufReader::with_capacity(BUFFER_BYTES, progress.wrap_read(file))))
+    };
+    let histories = args.files.iter().map(open).collect::<Result<_>>()?;
+    let judgement = checker::shares::merge(histories).and_then(checker::judge).with_context(|| {
+        let names: Vec<_> = args.files.iter().map(|path| path.display().to_string()).collect();
+        format!("cannot judge {}", names.join(", "))
+    })?;
     progress.finish_and_clear();
     if args.json {
         say!("{}", serde_json::to_string_pretty(&judgement)?);

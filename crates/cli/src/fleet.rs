@@ -4,7 +4,7 @@ use std::{fs, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use deployment::{Binaries, Deployment, Shape};
-use fleet::{Options, Schedule, Target, Workload};
+use fleet::{Options, Schedule, Share, Target, Workload};
 
 use crate::output::say;
 
@@ -71,6 +71,12 @@ struct Elsewhere {
     /// When the phases begin, in Unix seconds
     #[arg(long, value_name = "TIME", requires = "agreed")]
     start_at: Option<u64>,
+    /// Play only this share of the phones, from 0. Share 0 is also the engineers and the analysts
+    #[arg(long, value_name = "N", requires_all = ["deployment", "shares", "history"], conflicts_with = "write_clock")]
+    share: Option<u32>,
+    /// How many shares there are. `tally check` judges their histories together
+    #[arg(long, value_name = "N", requires = "share")]
+    shares: Option<u32>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -83,8 +89,9 @@ pub async fn run(args: Args) -> Result<()> {
         Elsewhere { write_clock: Some(path), start_at: Some(start_s), .. } => {
             return fleet::agreed_plan(&workload, start_s)?.write(path);
         }
-        Elsewhere { deployment: Some(folder), start_at: Some(start_s), .. } => {
-            Target::Running { deployment: Deployment::open(folder)?, start_s }
+        Elsewhere { deployment: Some(folder), start_at: Some(start_s), share, shares, .. } => {
+            let share = Share::new(share.unwrap_or(0), shares.unwrap_or(1))?;
+            Target::Running { deployment: Deployment::open(folder)?, start_s, share }
         }
         _ => {
             let (usual, drawn_bytes) = schedule.as_ref().map(Schedule::cluster).unzip();
@@ -113,6 +120,6 @@ pub async fn run(args: Args) -> Result<()> {
         fleet::run(workload, Options { target, binaries: Binaries::current()?, history, keep }).await?;
     say!("{report}");
     write_report(&serde_json::to_vec_pretty(&report)?)?;
-    ensure!(report.ok, "the run did not pass; docs/promises.md explains each check");
+    ensure!(report.ok != Some(false), "the run did not pass; docs/promises.md explains each check");
     recover_within.map_or(Ok(()), |limit_s| report.demand_recovery(limit_s))
 }

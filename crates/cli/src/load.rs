@@ -32,7 +32,7 @@ enum Step {
         folder: Folder,
         /// Which, from 0
         #[arg(long)]
-        share: usize,
+        share: u32,
         /// Write what was sent here
         #[arg(long, value_name = "FILE")]
         record: PathBuf,

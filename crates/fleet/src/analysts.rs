@@ -42,7 +42,7 @@ pub struct Analysts {
     world: Arc<World>,
     /// One for each front.
     clients: Vec<api::Client>,
-    /// Every release, in the order in which they fall due.
+    /// Every release, in the order in which they fall due. Only the share that leads asks for any.
     schedule: Vec<Release>,
     /// Those whose answer is final.
     settled: Mutex<Vec<(Release, Reply)>>,
@@ -59,7 +59,8 @@ impl Analysts {
         let releases = |(number, job): (usize, &Arc<protocol::CheckedJob>)| -> Vec<Release> {
             job.schedule().iter().map(|release| (number, release.slots)).collect()
         };
-        let mut schedule: Vec<_> = world.jobs.iter().enumerate().flat_map(releases).collect();
+        let jobs = if world.share.leads() { &world.jobs[..] } else { &[] };
+        let mut schedule: Vec<_> = jobs.iter().enumerate().flat_map(releases).collect();
         schedule.sort_by_key(|(_, slots)| slots.end);
         let clients = world.fronts.iter().map(client).collect();
         Ok(Self { world, clients, schedule, settled: Mutex::default(), turns: Semaphore::new(AT_ONCE) })

@@ -37,9 +37,8 @@ struct Bits(Vec<bool>);
 /// Starts each attack when it is due.
 pub async fn attacks(world: Arc<World>) {
     let workload = &world.workload;
-    for (at_s, mut dice) in
-        poisson(workload.hostile.rate, workload.duration_s(), dice(workload, Purpose::Attacks, 0))
-    {
+    let all = poisson(workload.hostile.rate, workload.duration_s(), dice(workload, Purpose::Attacks, 0));
+    for (at_s, mut dice) in world.share.part_of(all) {
         world.timeline.until(at_s).await;
         let (kind, shared) =
             (workload.hostile.kinds[dice.random_range(0..workload.hostile.kinds.len())], world.clone());

@@ -26,11 +26,16 @@ const MEMORY_NEVER_FAILS: &str = "storage in memory never fails";
 pub async fn check_ins(world: Arc<World>) {
     let under_way = TaskTracker::new();
     for (at_s, arrival) in arrivals(&world.workload).zip(0..) {
+        let number = (arrival % u64::from(world.workload.phones)) as u32;
+        let traits = world.population.phone(&world.workload, number);
+        if !world.share.has_phone(number, &traits) {
+            continue;
+        }
         if at_s > world.timeline.now_s() {
             world.timeline.until(at_s).await;
         }
         world.meter().offered(world.workload.phase_at(at_s));
-        world.spawn(under_way.track_future(check_in(world.clone(), arrival, at_s)));
+        world.spawn(under_way.track_future(check_in(world.clone(), number, traits, arrival, at_s)));
     }
     under_way.close();
     under_way.wait().await;
@@ -42,9 +47,12 @@ pub async fn polls(world: Arc<World>) {
     for (at_s, mut dice) in
         poisson(workload.ledger.poll_rate, workload.duration_s(), dice(workload, Purpose::Polls, 0))
     {
-        world.timeline.until(at_s).await;
         let number = dice.random_range(0..workload.phones);
         let traits = world.population.phone(workload, number);
+        if !world.share.has_phone(number, &traits) {
+            continue;
+        }
+        world.timeline.until(at_s).await;
         let Ok(mut handset) = world.handsets.get(number, traits.history_seen).try_lock_owned() else {
             continue;
         };
@@ -57,11 +65,9 @@ pub async fn polls(world: Arc<World>) {
     }
 }
 
-async fn check_in(world: Arc<World>, arrival: u64, at_s: f64) {
+async fn check_in(world: Arc<World>, number: u32, traits: Traits, arrival: u64, at_s: f64) {
     let (workload, due) = (&world.workload, world.timeline.at(at_s));
     world.meter().began(due.elapsed());
-    let number = (arrival % u64::from(workload.phones)) as u32;
-    let traits = world.population.phone(workload, number);
     let mut handset = world.handsets.get(number, traits.history_seen).lock_owned().await;
     let trouble = dice(workload, Purpose::Trouble, arrival);
     let mut visit = Visit::begin(&world, &world.check_ins, number, &mut handset, traits.skew_s, trouble);

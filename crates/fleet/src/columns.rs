@@ -3,7 +3,7 @@
 //! Inside the fleet a row is an index for each of the workload's dimensions, in the file's order.
 
 use anyhow::{Result, ensure};
-use checker::history::{Contents, SERIAL_COLUMN, Start};
+use checker::history::{Contents, SERIAL_COLUMN, Share, Start};
 use phone::{Action, Columns, Warning};
 use protocol::{Domain, Value};
 
@@ -36,12 +36,12 @@ pub fn warning(workload: &Workload, row: &[u64]) -> Warning {
 }
 
 /// The history's first line.
-pub fn start(workload: &Workload) -> Start {
+pub fn start(workload: &Workload, share: Option<Share>) -> Start {
     let names = |scope| {
         let within = workload.dimension.iter().filter(|dimension| dimension.scope == scope);
         within.map(|dimension| column(dimension).to_owned()).collect()
     };
-    Start { phone_columns: names(Scope::Phone), warning_columns: names(Scope::Warning) }
+    Start { phone_columns: names(Scope::Phone), warning_columns: names(Scope::Warning), share }
 }
 
 /// What the history says that an upload was made from.

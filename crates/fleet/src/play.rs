@@ -107,16 +107,19 @@ pub async fn play(
 }
 
 fn start_publishing(world: &Arc<World>, jobs: &Jobs, busy: &TaskTracker, tasks: &mut JoinSet<Result<()>>) {
+    let builds = world.workload.publish.iter().filter(|publish| publish.kind == PublishKind::Aggregator);
+    let (logged, unlogged): (Vec<_>, Vec<_>) = builds.partition(|build| build.logged);
+    for build in unlogged {
+        tasks.spawn(publish::unlogged_build(world.clone(), build.at_s));
+    }
+    if !world.share.leads() {
+        return;
+    }
     for planned in jobs.planned.iter().filter(|planned| planned.publish_h > 0.0) {
         tasks.spawn(publish::job(world.clone(), planned.clone()));
     }
     for (version, model) in world.workload.models().filter(|(_, model)| model.logged) {
         tasks.spawn(busy.track_future(publish::model(world.clone(), version, model.at_s)));
-    }
-    let builds = world.workload.publish.iter().filter(|publish| publish.kind == PublishKind::Aggregator);
-    let (logged, unlogged): (Vec<_>, Vec<_>) = builds.partition(|build| build.logged);
-    for build in unlogged {
-        tasks.spawn(publish::unlogged_build(world.clone(), build.at_s));
     }
     let times = logged.iter().map(|build| build.at_s).collect();
     tasks.spawn(busy.track_future(publish::builds(world.clone(), times)));

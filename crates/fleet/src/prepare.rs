@@ -15,7 +15,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::{https::Dialer, jobs::Jobs, mirror::Mirror, workload::Workload};
+use crate::{https::Dialer, jobs::Jobs, mirror::Mirror, share::Share, workload::Workload};
 
 /// What a test build's entry says of its source.
 pub const TEST_COMMIT: &str = "test";
@@ -53,15 +53,21 @@ impl Starts {
     }
 }
 
-/// Logs the history and the jobs that exist before the run, and waits until every front offers them.
+/// Logs the history and the jobs that exist before the run, and waits until every front offers them. A share that
+/// does not lead only waits.
 pub async fn prepare(
     workload: &Workload,
     jobs: &Jobs,
     first: Slot,
     deployment: &Deployment,
     mirror: &watch::Sender<Mirror>,
+    share: Share,
 ) -> Result<Starts> {
-    let config = phone::Config::shared(deployment.trust()?, Limits::for_tests());
+    let trust = deployment.trust()?;
+    let early = || jobs.planned.iter().filter(|planned| planned.publish_h == 0.0);
+    let ids = early().map(|planned| Ok(planned.job.clone().check(&trust)?.id()));
+    let ids = ids.collect::<Result<Vec<_>>>()?;
+    let config = phone::Config::shared(trust, Limits::for_tests());
     let site = Site {
         dialer: Dialer::new(&*deployment.tls()?),
         fronts: deployment.fronts()?,
@@ -69,6 +75,12 @@ pub async fn prepare(
         mirror,
         first,
     };
+    if !share.leads() {
+        eprintln!("waiting for share 0 to log the first jobs");
+        let newest = site.phone_that_has_seen(None, &ids).await.context("is share 0 running?")?;
+        return Ok(Starts { config: site.config, points: vec![newest] });
+    }
+    eprintln!("logging {} past entries, and the first jobs", workload.ledger.history);
     let (ledger, api) = (deployment.ledger()?, deployment.api(api::Role::Engineer)?);
 
     let store = async || Ok(ledger.put_blob(Shelf::Public, Bytes::from_static(b"a retired model")).await?);
@@ -84,17 +96,17 @@ pub async fn prepare(
         points.push(site.phone_that_has_seen(step.last().map(Entry::id), &[]).await?);
     }
 
-    let mut ids = Vec::new();
-    for planned in jobs.planned.iter().filter(|planned| planned.publish_h == 0.0) {
+    for planned in early() {
         let create = async || Ok(api.create_job(&planned.job).await?);
-        ids.push(persist(&format!("publish {}", planned.job.name), create).await?.summary.id);
+        persist(&format!("publish {}", planned.job.name), create).await?;
     }
     points.push(site.phone_that_has_seen(None, &ids).await?);
     Ok(Starts { config: site.config, points })
 }
 
-/// Waits for a deployment that we did not start, checks that it suits the run, and logs a build if it has none.
-pub async fn join(deployment: &Deployment, first: Slot, binaries: &Binaries) -> Result<()> {
+/// Waits for a deployment that we did not start, checks that it suits the run, and logs a build if it has none
+/// and `share` leads.
+pub async fn join(deployment: &Deployment, first: Slot, binaries: &Binaries, share: Share) -> Result<()> {
     let trust = deployment.trust()?;
     ensure!(trust.no_noise_jobs, "the fleet needs a test deployment, one that allows jobs without noise");
     let ledger = deployment.ledger()?;
@@ -106,7 +118,7 @@ pub async fn join(deployment: &Deployment, first: Slot, binaries: &Binaries) -> 
         log.time(),
         first.time()
     );
-    if !log.entries().iter().any(|entry| matches!(decode(entry), Ok(Entry::Build(_)))) {
+    if share.leads() && !log.entries().iter().any(|entry| matches!(decode(entry), Ok(Entry::Build(_)))) {
         let (api, path) = (deployment.api(api::Role::Publisher)?, &binaries.aggregator);
         let binary = Bytes::from(fs::read(path).with_context(|| format!("cannot read {}", path.display()))?);
         persist("log the aggregators' build", async || {

@@ -31,12 +31,12 @@ pub struct Recorder {
 type Numbering<K> = Mutex<HashMap<K, u32>>;
 
 impl Recorder {
-    /// Starts a history at `path`.
-    pub fn create(path: &Path, start: history::Start) -> Result<Self> {
+    /// Starts a history at `path`, whose times count from `began`. Any before that are 0.
+    pub fn create(path: &Path, start: history::Start, began: Instant) -> Result<Self> {
         let file =
             File::create(path).with_context(|| format!("cannot write the history to {}", path.display()))?;
         let recorder = Self {
-            began: Instant::now(),
+            began,
             file: Mutex::new(Ok(BufWriter::with_capacity(BUFFER_BYTES, file))),
             offers: Mutex::default(),
             keys: Mutex::default(),

@@ -16,8 +16,9 @@ use crate::{
 /// The outcome of a run. `docs/workloads.md` explains each figure.
 #[derive(Serialize)]
 pub struct Report {
-    /// The judge found no promise broken, and no node ended without being told to.
-    pub ok: bool,
+    /// The judge found no promise broken, and no node ended without being told to. `None` for one share of a
+    /// run, which cannot be judged alone.
+    pub ok: Option<bool>,
     /// Of all the phases.
     #[serde(flatten)]
     pub check_ins: CheckInReport,
@@ -53,7 +54,7 @@ pub struct Report {
     pub releases: Counts,
     /// The cohorts that they released and withheld, and the error in their numbers.
     #[serde(flatten)]
-    pub accuracy: Accuracy,
+    pub accuracy: Option<Accuracy>,
     /// Polls of the ledger, by outcome.
     pub polls: Counts,
     /// Loads of a published model, by outcome.
@@ -69,7 +70,7 @@ pub struct Report {
     /// The judgement in short.
     pub promises: BTreeMap<&'static str, Tally>,
     /// In full.
-    pub judgement: Judgement,
+    pub judgement: Option<Judgement>,
 }
 
 /// What became of some check-ins.
@@ -104,7 +105,8 @@ impl Report {
     pub fn demand_recovery(&self, limit_s: f64) -> Result<()> {
         let slowest_s = self.slowest_recovery_ms / 1000.0;
         ensure!(slowest_s <= limit_s, "a group gave no receipt for {slowest_s:.1} s with no fault in force");
-        ensure!(self.judgement.excused.is_empty(), "some releases never came, or were served and then lost");
+        let excused = self.judgement.as_ref().is_some_and(|judgement| !judgement.excused.is_empty());
+        ensure!(!excused, "some releases never came, or were served and then lost");
         ensure!(self.unhealed.is_none(), "some nodes never served again");
         ensure!(self.unexpected_exits.is_empty(), "a node ended by itself");
         Ok(())
@@ -154,12 +156,17 @@ impl fmt::Display for Report {
         }
         line("not healed", self.unhealed.clone().unwrap_or_default())?;
         line("simulator lag", self.simulator_lag_ms.to_string())?;
-        line("releases", list(&self.releases))?;
-        line("release delay", self.release_delay_ms.to_string())?;
-        let Cohorts { released, withheld } = self.accuracy.cohorts;
-        line("cohorts", format!("{released} released, {withheld} withheld"))?;
-        let ErrorSizes { numbers, mean_absolute, root_mean_square, max } = self.accuracy.error;
-        if numbers > 0 {
+        if !self.releases.is_empty() {
+            line("releases", list(&self.releases))?;
+            line("release delay", self.release_delay_ms.to_string())?;
+        }
+        if let Some(Accuracy { cohorts: Cohorts { released, withheld }, .. }) = &self.accuracy {
+            line("cohorts", format!("{released} released, {withheld} withheld"))?;
+        }
+        if let Some(Accuracy { error: ErrorSizes { numbers, mean_absolute, root_mean_square, max }, .. }) =
+            &self.accuracy
+            && *numbers > 0
+        {
             line(
                 "error",
                 format!(
@@ -187,7 +194,10 @@ impl fmt::Display for Report {
         self.faults.iter().try_for_each(|fault| line("fault", fault.to_string()))?;
         self.unexpected_exits.iter().try_for_each(|exit| line("unexpected exit", exit.clone()))?;
         self.skipped_jobs.iter().try_for_each(|job| line("skipped", job.clone()))?;
-        write!(f, "\n{}", self.judgement)?;
+        match &self.judgement {
+            Some(judgement) => write!(f, "\n{judgement}")?,
+            None => write!(f, "\nNothing has been judged yet. Give every share's history to `tally check`.")?,
+        }
         if !self.unexpected_exits.is_empty() {
             write!(f, "\nThe run fails, since a node ended without being told to.")?;
         }

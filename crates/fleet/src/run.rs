@@ -16,11 +16,12 @@ use protocol::Slot;
 use tokio::{
     sync::watch,
     task::{JoinSet, block_in_place},
+    time::Instant,
 };
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
-    Report, TestCluster, Workload, columns,
+    Report, Share, TestCluster, Workload, columns,
     handset::Handsets,
     https::{Dialer, Pool},
     jobs::Jobs,
@@ -32,7 +33,7 @@ use crate::{
     recorder::Recorder,
     recovery,
     report::Tally,
-    timeline::{self, Timeline, agreed_plan, midnight, seconds},
+    timeline::{self, Timeline, agreed_plan, midnight, moment, seconds},
     workload::{Action, Fault, PublishKind},
     world::World,
 };
@@ -67,7 +68,18 @@ pub enum Target {
         deployment: Deployment,
         /// When the phases begin, in real Unix seconds.
         start_s: u64,
+        /// How much of the workload to play. Only the whole is judged.
+        share: Share,
     },
+}
+
+impl Target {
+    fn share(&self) -> Share {
+        match self {
+            Self::Local { .. } => Share::WHOLE,
+            Self::Running { share, .. } => *share,
+        }
+    }
 }
 
 /// Kills the cluster however the run ends, even while tasks still hold it.
@@ -90,7 +102,7 @@ pub async fn run(workload: Workload, options: Options) -> Result<Report> {
         outcome = run_in(&folder, workload, jobs, first, &options) => outcome,
         _ = host::shutdown_signal() => Err(anyhow!("the run was interrupted")),
     };
-    let passed = outcome.as_ref().is_ok_and(|report| report.ok && report.unhealed.is_none());
+    let passed = outcome.as_ref().is_ok_and(|report| report.ok != Some(false) && report.unhealed.is_none());
     if passed && options.keep.is_none() {
         fs::remove_dir_all(&folder).with_context(|| format!("cannot remove {}", folder.display()))?;
     } else {
@@ -107,7 +119,15 @@ async fn run_in(
     options: &Options,
 ) -> Result<Report> {
     let history = options.history.clone().unwrap_or_else(|| folder.join("history.jsonl"));
-    let recorder = Recorder::create(&history, columns::start(&workload))?;
+    let share = options.target.share();
+    let (label, began) = match &options.target {
+        Target::Local { .. } => (None, Instant::now()),
+        Target::Running { deployment, start_s, .. } => {
+            let label = share.label(&(&workload, start_s), &deployment.trust()?);
+            ((share != Share::WHOLE).then_some(label), moment(start_s.saturating_mul(1000)))
+        }
+    };
+    let recorder = Recorder::create(&history, columns::start(&workload, label), began.into())?;
     let (deployment, teardown) = match &options.target {
         Target::Local { shape, checkpoint_bytes } => {
             let upgrades =
@@ -133,7 +153,7 @@ async fn run_in(
         }
         Target::Running { deployment, .. } => {
             eprintln!("waiting for the cluster");
-            join(deployment, first, &options.binaries).await?;
+            join(deployment, first, &options.binaries, share).await?;
             (deployment.clone(), Teardown(None))
         }
     };
@@ -144,8 +164,7 @@ async fn run_in(
     let memory = seconds(stale_views.map(|fault| fault.age_s).fold(0.0, f64::max));
     let mut following = JoinSet::new();
     following.spawn(Mirror::follow(mirror.clone(), deployment.ledger()?, memory));
-    eprintln!("logging {} past entries, and the first jobs", workload.ledger.history);
-    let starts = prepare(&workload, &jobs, first, &deployment, &mirror).await?;
+    let starts = prepare(&workload, &jobs, first, &deployment, &mirror, share).await?;
 
     let usage_before = cluster.map(|cluster| cpu_by_role(cluster)).unwrap_or_default();
     let (trust, tls) = (deployment.trust()?, deployment.tls()?);
@@ -167,6 +186,7 @@ async fn run_in(
         drained: CancellationToken::new(),
         timeline: start_clock(&workload, first, &options.target, cluster)?,
         workload,
+        share,
         deployment,
         trust,
         mirror,
@@ -181,10 +201,14 @@ async fn run_in(
     world.recorder.finish(world.mirror.borrow().catalog.entries())?;
     drop((following, teardown));
 
+    let judgement = if share == Share::WHOLE { Some(judge(history).await?) } else { None };
+    Ok(report(&world, played, jobs.skipped, &cpu, peak_rss_mb, judgement))
+}
+
+async fn judge(history: PathBuf) -> Result<checker::Judgement> {
     eprintln!("judging the history");
     let events = move || checker::judge(checker::history::read(BufReader::new(File::open(history)?)));
-    let judgement = tokio::task::spawn_blocking(events).await?.context("cannot judge the history")?;
-    Ok(report(&world, played, jobs.skipped, &cpu, peak_rss_mb, judgement))
+    tokio::task::spawn_blocking(events).await?.context("cannot judge the history")
 }
 
 fn start_clock(
@@ -216,7 +240,7 @@ fn report(
     skipped_jobs: Vec<String>,
     cpu: &BTreeMap<&'static str, Duration>,
     peak_rss_mb: BTreeMap<&'static str, f64>,
-    judgement: checker::Judgement,
+    judgement: Option<checker::Judgement>,
 ) -> Report {
     let meter = world.meter();
     let total = meter.total();
@@ -226,7 +250,7 @@ fn report(
     let groups: BTreeSet<_> = world.mirror.borrow().catalog.keys().map(|key| key.group).collect();
     let gaps = meter.receipts.gaps(groups.iter().copied(), world.workload.duration_s());
     Report {
-        ok: judgement.ok() && played.unexpected_exits.is_empty(),
+        ok: judgement.as_ref().map(|judgement| judgement.ok() && played.unexpected_exits.is_empty()),
         check_ins: (&total).into(),
         phases: meter.phases.iter().map(Into::into).collect(),
         failed_attempts: meter.failed_attempts.clone(),
@@ -247,14 +271,16 @@ fn report(
         peak_rss_mb,
         simulator_lag_ms: meter.lag.spread(),
         releases: played.releases,
-        accuracy: judgement.accuracy.clone(),
+        accuracy: judgement.as_ref().map(|judgement| judgement.accuracy.clone()),
         polls: meter.polls.clone(),
         models: meter.models.clone(),
         hostile: meter.attacks.clone(),
         faults: played.faults,
         unexpected_exits: played.unexpected_exits,
         skipped_jobs,
-        promises: judgement.promises.iter().map(|promise| (promise.promise, tally(promise))).collect(),
+        promises: (judgement.iter().flat_map(|judgement| &judgement.promises))
+            .map(|promise| (promise.promise, tally(promise)))
+            .collect(),
         judgement,
     }
 }

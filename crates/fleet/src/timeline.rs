@@ -22,10 +22,15 @@ pub struct Timeline {
 /// The whole plan of a run whose phases begin at `start_s`, in real Unix seconds. Machines that are each given it
 /// keep the same protocol time without talking.
 pub fn agreed_plan(workload: &Workload, start_s: u64) -> Result<ClockPlan> {
+    plan_until(workload, start_s, workload.duration_s() + workload.drain_s)
+}
+
+/// The same, for clients that have all stopped sending `over_s` seconds after the start, whatever `drain_s` is.
+pub fn plan_until(workload: &Workload, start_s: u64, over_s: f64) -> Result<ClockPlan> {
     let (first, start_ms) = (midnight(start_s), start_s.saturating_mul(1000));
     let mut plan = running(workload, first, start_ms);
-    let drained_ms = start_ms + ((workload.duration_s() + workload.drain_s) * 1000.0) as u64;
-    jump(&mut plan, drained_ms, Jobs::compile(workload, first)?.end());
+    let over_ms = start_ms.saturating_add((over_s * 1000.0) as u64);
+    jump(&mut plan, over_ms, Jobs::compile(workload, first)?.end());
     Ok(plan)
 }
 
@@ -55,6 +60,11 @@ pub fn seconds(seconds: f64) -> Duration {
     Duration::from_secs_f64(seconds.clamp(0.0, 1e9))
 }
 
+/// When the machine's clock will say `unix_ms`; or now, if that has passed.
+pub fn moment(unix_ms: u64) -> Instant {
+    Instant::now() + Duration::from_millis(unix_ms.saturating_sub(real_ms()))
+}
+
 fn jump(plan: &mut ClockPlan, at_ms: u64, end: Slot) {
     let protocol_s = plan.at(at_ms).max(end.time() + GRACE_SECONDS) + 60;
     plan.legs.push(Leg { from_real_ms: at_ms, protocol_s, speed: LAST_SPEED });
@@ -63,8 +73,7 @@ fn jump(plan: &mut ClockPlan, at_ms: u64, end: Slot) {
 impl Timeline {
     /// Follows `plan`, on which the phases begin at `start_ms`.
     pub fn new(plan: ClockPlan, start_ms: u64) -> Self {
-        let start = Instant::now() + Duration::from_millis(start_ms.saturating_sub(real_ms()));
-        Self { start, plan: Mutex::new(plan) }
+        Self { start: moment(start_ms), plan: Mutex::new(plan) }
     }
 
     /// The moment `at_s` seconds into the phases.

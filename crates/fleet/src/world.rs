@@ -23,6 +23,7 @@ use crate::{
     mirror::Mirror,
     population::Population,
     recorder::Recorder,
+    share::Share,
     timeline::{Timeline, seconds},
     workload::{Network, Workload},
 };
@@ -34,6 +35,8 @@ const OVERHEARD: usize = 1024;
 pub struct World {
     /// What is being run.
     pub workload: Workload,
+    /// How much of it this process plays.
+    pub share: Share,
     /// Its jobs, by their number in the history. The serial job is first.
     pub jobs: Vec<Arc<CheckedJob>>,
     /// Draws its phones and warnings.
@@ -62,7 +65,7 @@ pub struct World {
     pub detours: Mutex<Vec<(String, f64)>>,
     /// An even sample of all uploads so far.
     pub overheard: Mutex<Vec<Arc<Sent>>>,
-    /// The next upload's serial number.
+    /// How many serial numbers this share has used.
     pub serials: AtomicU64,
 
     /// The history.
@@ -97,7 +100,7 @@ impl World {
 
     /// A serial number that no upload has.
     pub fn serial(&self) -> u64 {
-        self.serials.fetch_add(1, Relaxed)
+        self.share.nth(self.serials.fetch_add(1, Relaxed))
     }
 
     /// The fronts take turns.
@@ -136,7 +139,9 @@ impl World {
         let mut sample = self.overheard.lock().unwrap();
         if sample.len() < OVERHEARD {
             sample.push(sent.clone());
-        } else if let Some(place) = sample.get_mut(rand::random_range(0..=sent.serial) as usize) {
+        } else if let Some(place) =
+            sample.get_mut(rand::random_range(0..=self.serials.load(Relaxed)) as usize)
+        {
             *place = sent.clone();
         }
     }

@@ -1,6 +1,7 @@
 //! A clean history passes, and each way of spoiling it is caught by the check that is meant to, and no other.
 
 mod run;
+mod shares;
 
 use std::collections::BTreeSet;
 

@@ -84,7 +84,7 @@ impl Run {
     }
 
     pub fn with_noise(noise: impl Fn(Place) -> i64) -> Self {
-        let start = Start { phone_columns: vec!["region".into()], warning_columns: vec![] };
+        let start = Start { phone_columns: vec!["region".into()], warning_columns: vec![], share: None };
         let mut run = Self(vec![Event::Start(start)]);
         run.0.extend([SERIAL, EXACT, NOISY, TWIN].map(|number| Event::Job(job(number))));
         run.0.extend([

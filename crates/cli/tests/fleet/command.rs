@@ -15,7 +15,7 @@ use crate::run::{Run, SMALL, folder_with, shipped, tally};
 /// Far more than set-up takes on two loaded cores. The test cannot begin sooner.
 pub const SET_UP_S: u64 = 45;
 
-struct KillOnDrop(Child);
+pub struct KillOnDrop(pub Child);
 
 impl Drop for KillOnDrop {
     fn drop(&mut self) {
@@ -55,12 +55,12 @@ fn ctrl_c_leaves_the_logs_and_no_process() {
     let mut fleet = KillOnDrop(command.stderr(Stdio::piped()).spawn().unwrap());
     let mut progress = BufReader::new(fleet.0.stderr.take().unwrap()).lines().map(Result::unwrap);
     assert!(progress.any(|line| line.contains("pause aggregator")));
-    assert!(processes_in(folder.path()) > 11);
+    assert!(processes_in(folder.path()).len() > 11);
 
     kill_process(Pid::from_child(&fleet.0), Signal::INT).unwrap();
     assert!(!fleet.0.wait().unwrap().success());
     assert!(progress.any(|line| line.contains("interrupted")));
-    assert_eq!(processes_in(folder.path()), 0);
+    assert_eq!(processes_in(folder.path()), []);
     assert!(folder.path().join("kept/deployment/machines/front-1/logs/front.log").exists());
 }
 
@@ -131,9 +131,10 @@ fn offer(shares: &[usize]) -> (tempfile::TempDir, Loopback, KillOnDrop) {
     (folder, loopback, up)
 }
 
-/// How many processes work in `folder`, or in one below it.
-fn processes_in(folder: &Path) -> usize {
-    let folders =
-        fs::read_dir("/proc").unwrap().filter_map(|entry| fs::read_link(entry.ok()?.path().join("cwd")).ok());
-    folders.filter(|cwd| cwd.starts_with(folder)).count()
+/// The processes that work in `folder`, or in one below it.
+pub fn processes_in(folder: &Path) -> Vec<Pid> {
+    let all = fs::read_dir("/proc").unwrap().flatten();
+    all.filter(|entry| fs::read_link(entry.path().join("cwd")).is_ok_and(|cwd| cwd.starts_with(folder)))
+        .filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?))
+        .collect()
 }

@@ -9,3 +9,4 @@ mod phones;
 mod rolling;
 mod run;
 mod seeds;
+mod shares;
