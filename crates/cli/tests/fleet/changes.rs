@@ -8,8 +8,8 @@ use std::{
     time::Duration,
 };
 
-use checker::history::Event;
-use deployment::Loopback;
+use checker::history::{Event, Logged};
+use deployment::{Binaries, Loopback};
 use host::{ClockPlan, real_ms};
 
 use crate::run::{Run, SMALL, folder_with, tally};
@@ -117,6 +117,45 @@ fn a_retired_job_leaves_the_offer_and_its_release_says_that_it_is_partial() {
         .filter_map(|event| if let Event::Offer(offer) = event { Some(offer) } else { None });
     let named: Vec<_> = offers.map(|offer| offer.jobs.iter().any(|job| job.starts_with(&retired))).collect();
     assert_eq!((named[0], named[named.len() - 1]), (true, false));
+    assert_eq!(run.count("/releases/released"), run.sum("/releases"));
+}
+
+#[test]
+fn a_model_and_the_build_before_an_upgrade_are_retired_while_leaders_die() {
+    let rest = r#"publish = [{ at_s = 0, kind = "model" }]
+    fault = [
+        { at_s = 2, action = "kill", role = "ledger-leader", for_s = 2 },
+        { at_s = 4, action = "kill", role = "aggregator-leader", for_s = 2 },
+        { at_s = 6, action = "kill", role = "ledger-leader", for_s = 2 },
+    ]"#;
+    let run = run_while(&workload(rest), "", |tally, folder| {
+        let groups: serde_json::Value = serde_json::from_str(&insist(tally, "group list --json")).unwrap();
+        let binary = fs::read(Binaries::beside(env!("CARGO_BIN_EXE_tally")).aggregator).unwrap();
+        fs::write(folder.join("new"), [&binary[..], b"!"].concat()).unwrap();
+        insist(tally, "upgrade new --commit two");
+        insist(tally, &format!("build retire {}", groups[0]["build"].as_str().unwrap()));
+        insist(tally, "model retire 2");
+    });
+    assert_eq!(run.victims().len(), 3);
+    let entries =
+        || run.events.iter().filter_map(|event| if let Event::Entry(it) = event { Some(it) } else { None });
+    let model = entries().find(|entry| matches!(entry.logged, Logged::Model { version: 2, .. })).unwrap();
+    let offers_model = |entry: &checker::history::Entry| matches!(&entry.logged, Logged::Offer { models, .. } if models.contains(&model.id));
+    assert!(entries().any(offers_model));
+
+    let (first, last) = (run.sealed().next().unwrap(), run.sealed().last().unwrap());
+    let offer = run.events.iter().find_map(|event| match event {
+        Event::Offer(offer) if offer.offer == last.offer => entries().find(|entry| entry.id == offer.id),
+        _ => None,
+    });
+    assert!(!offers_model(offer.unwrap()), "the last phone was not offered the model");
+    let build = |key| {
+        run.events.iter().find_map(|event| match event {
+            Event::Key(it) if it.key == key => Some(&it.build),
+            _ => None,
+        })
+    };
+    assert_ne!(build(first.key), build(last.key));
     assert_eq!(run.count("/releases/released"), run.sum("/releases"));
 }
 
