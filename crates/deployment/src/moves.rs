@@ -46,10 +46,11 @@ pub fn move_machine(deployment: &Deployment, name: &str, address: &str) -> Resul
     }
     let folders = editing.topology.machines.iter().map(|machine| deployment.machine(&machine.name));
     let copies = folders.filter(|folder| folder.path().exists()).map(|folder| folder.path().join(MOVES_FILE));
-    for path in copies.chain([deployment.path().join(MOVES)]) {
+    for path in copies {
         replace_file(path, moves.text().as_bytes())?;
     }
-    for (name, text) in public_addresses(&editing.topology)? {
+    // The moves are no secret, and a copy that root makes must be readable by the user that the roles run as.
+    for (name, text) in public_addresses(&editing.topology)?.into_iter().chain([(MOVES, moves.text())]) {
         let path = deployment.path().join(name);
         replace_file(&path, text.as_bytes())?;
         fs::set_permissions(path, Permissions::from_mode(PUBLIC))?;

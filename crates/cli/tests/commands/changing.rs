@@ -1,6 +1,6 @@
 //! `docs/changing.md` on a deployment whose clock is ours. The fleet's tests make the same changes under load.
 
-use std::fs;
+use std::{fs, os::unix::fs::PermissionsExt};
 
 use deployment::{Binaries, Loopback, Operator, Role, Shape, Topology};
 use host::ClockPlan;
@@ -149,5 +149,7 @@ fn a_front_and_a_witness_move_to_new_addresses() {
         eventually(|| site.run("status"));
     }
     assert!(site.deployment().fronts().unwrap()[0].starts_with(&elsewhere.address()));
+    let moves = fs::metadata(site.path("tally-local/admin/moves.txt")).unwrap();
+    assert_ne!(moves.permissions().mode() & 0o004, 0, "any user can read a copy of it");
     site.ok("model publish --version 1 @models/1");
 }
