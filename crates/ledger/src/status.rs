@@ -32,7 +32,9 @@ impl Status {
         let (published, waiting_for) =
             node.replica.read(look).unwrap_or_else(|error| (None, Some(error.to_string())));
         let (log_size, witnessed_time) = published.unzip();
-        Self { waiting_for: replica.waiting_for.clone().or(waiting_for), replica, log_size, witnessed_time }
+        let waiting_for =
+            replica.waiting_for.as_ref().map(|what| format!("waits for {what}")).or(waiting_for);
+        Self { waiting_for, replica, log_size, witnessed_time }
     }
 }
 
