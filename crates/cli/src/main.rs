@@ -128,3 +128,33 @@ async fn main() -> ExitCode {
     };
     outcome.map_or_else(|error| output::fail(&error), |()| ExitCode::SUCCESS)
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::error::ErrorKind::MissingRequiredArgument;
+
+    use super::*;
+
+    const MANUALS: [&str; 2] =
+        [include_str!("../../../docs/operations.md"), include_str!("../../../docs/changing.md")];
+
+    /// Whether `line` parses, or fails only for one of the `excuses`.
+    #[track_caller]
+    fn assert_parses(line: &str, excuses: &[clap::error::ErrorKind]) {
+        let line = line.split(" #").next().unwrap().replace("$(git rev-parse HEAD)", "commit");
+        if let Err(error) = Command::try_parse_from(line.split_whitespace()) {
+            assert!(excuses.contains(&error.kind()), "{line}\n{error}");
+        }
+    }
+
+    #[test]
+    fn the_manuals_give_only_commands_and_options_that_exist() {
+        for manual in MANUALS {
+            let given: Vec<_> = manual.lines().filter(|line| line.starts_with("tally ")).collect();
+            let mentioned: Vec<_> = manual.split('`').filter(|text| text.starts_with("tally ")).collect();
+            assert!(!given.is_empty() && !mentioned.is_empty());
+            given.iter().for_each(|line| assert_parses(line, &[]));
+            mentioned.iter().for_each(|line| assert_parses(line, &[MissingRequiredArgument]));
+        }
+    }
+}
