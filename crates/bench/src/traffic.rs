@@ -3,7 +3,7 @@
 //! These are not whole phones: they check their receipts, but take the offer on trust, so that a few cores can
 //! stand for millions of phones. The servers see the same requests.
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -12,10 +12,14 @@ use fleet::{
     population::Population,
     workload::Workload,
 };
-use protocol::{Cell, CheckedJob, CheckedOffer, Hash, Header, ReceiptKey, Rows, Slot, seal};
+use protocol::{Cell, CheckedJob, CheckedOffer, Hash, Header, PublicKey, ReceiptKey, Rows, Slot, seal_with};
 use rand::{RngExt, seq::IndexedRandom};
+use x25519_batch::{Exchange, exchange_all};
 
 use crate::Keys;
+
+/// Key exchanges are most of an upload's cost, and are cheaper when so many are made at a time.
+const EXCHANGES: usize = 16;
 
 /// One thread's source of uploads.
 pub(crate) struct Traffic {
@@ -24,6 +28,8 @@ pub(crate) struct Traffic {
     dice: Dice,
     trust: Hash,
     keys: Keys,
+    /// Not yet used, by the aggregators' key.
+    exchanges: HashMap<PublicKey, Vec<Exchange>>,
 }
 
 /// An upload, and what it should add to the releases.
@@ -38,7 +44,14 @@ pub(crate) struct Sealed {
 impl Traffic {
     pub fn new(workload: Arc<Workload>, trust: Hash, keys: Keys) -> Result<Self> {
         let dice = dice(&workload, Purpose::Warnings, rand::random::<u32>().into());
-        Ok(Self { population: Population::new(&workload)?, workload, dice, trust, keys })
+        Ok(Self {
+            population: Population::new(&workload)?,
+            workload,
+            dice,
+            trust,
+            keys,
+            exchanges: HashMap::new(),
+        })
     }
 
     pub fn next(&mut self, offer: &CheckedOffer, slot: Slot) -> Sealed {
@@ -65,9 +78,18 @@ impl Traffic {
             cells
         });
         let key = offer.keys().choose(&mut self.dice).expect("a checked offer has a key").public;
-        let sealed = seal(&self.trust, &Header { offer: offer.id(), key, slot }, &record, &rand::random());
-        let (bytes, receipt_key) = sealed.expect("an aggregator's key has full order");
+        let (header, exchange) = (Header { offer: offer.id(), key, slot }, self.exchange(key));
+        let (bytes, receipt_key) = seal_with(&self.trust, &header, &record, exchange);
         Sealed { bytes: bytes.into(), receipt_key, slot, cells: all_cells }
+    }
+
+    fn exchange(&mut self, key: PublicKey) -> Exchange {
+        let unused = self.exchanges.entry(key).or_default();
+        if unused.is_empty() {
+            let secrets: [_; EXCHANGES] = rand::random();
+            unused.extend(exchange_all(&secrets, &[key.0; EXCHANGES]).into_iter().flatten());
+        }
+        unused.pop().expect("an aggregator's key has full order")
     }
 
     /// The first cohorts that `rows` touch, within the job's bounds.

@@ -41,6 +41,6 @@ pub use tlog::{Hash, MAX_ENTRY_BYTES};
 pub use trust::Trust;
 pub use upload::{
     Header, MAX_UPLOAD_BYTES, Opened, Opener, Receipt, ReceiptKey, Unreadable, Upload, UploadId, Verdict,
-    seal,
+    seal, seal_with,
 };
 pub use view::{ProvenEntry, View};

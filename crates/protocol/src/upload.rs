@@ -10,7 +10,7 @@ use std::iter::zip;
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
-use x25519_batch::Shared;
+use x25519_batch::{Exchange, Shared};
 use zeroize::{Zeroizing, zeroize_stack};
 
 use crate::{
@@ -96,10 +96,15 @@ pub fn seal(
     random: &[u8; 32],
 ) -> Option<(Vec<u8>, ReceiptKey)> {
     let ephemeral = SecretKey::new(random);
-    let dh = ephemeral.agree(&header.key)?;
-    let context = header.schedule(trust).context(&dh, &ephemeral.public(), &header.key);
-    let upload = [&header.bytes()[..], &ephemeral.public().0, &context.seal(record)].concat();
-    Some((upload, ReceiptKey(context.exporter)))
+    let exchange = Exchange { public: ephemeral.public().0, shared: ephemeral.agree(&header.key)? };
+    Some(seal_with(trust, header, record, exchange))
+}
+
+/// As [`seal`], given a fresh `exchange` with the header's key. Those cost less when they are made many at a time.
+pub fn seal_with(trust: &Hash, header: &Header, record: &[u8], exchange: Exchange) -> (Vec<u8>, ReceiptKey) {
+    let context = header.schedule(trust).context(&exchange.shared, &PublicKey(exchange.public), &header.key);
+    let upload = [&header.bytes()[..], &exchange.public, &context.seal(record)].concat();
+    (upload, ReceiptKey(context.exporter))
 }
 
 impl Header {
