@@ -50,7 +50,7 @@ async fn uploads(State(node): State<Arc<Node>>, body: Body) -> Result<impl IntoR
             format!("a batch holds at most {MAX_BATCH_UPLOADS} uploads"),
         ));
     }
-    let (outcomes, bookmark) = node.intake.take(batch).await.map_err(unavailable)?;
+    let (outcomes, bookmark) = node.rounds.take(batch).await.map_err(unavailable)?;
     let bookmark = bookmark.map(|bookmark| [(BOOKMARK_HEADER, hex::encode(encode(&bookmark)))]);
     let follows = (!node.replica.leads()).then_some([(FOLLOWER_HEADER, "1")]);
     Ok((bookmark, follows, encode(&outcomes)))

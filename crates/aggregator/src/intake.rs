@@ -6,21 +6,21 @@ use std::{collections::BTreeMap, sync::Arc, thread::available_parallelism};
 use bytes::Bytes;
 use protocol::{
     Hash, Header, Opener, ReceiptKey, Upload, Verdict,
-    service::{Batch, Bookmark, Outcome},
+    service::{Batch, Outcome},
 };
 use replica::{Replica, Unavailable};
 use tokio::sync::Semaphore;
 use zeroize::Zeroizing;
 
-use crate::state::{Command, Records, Secret, State};
+use crate::{
+    rounds::Answer,
+    state::{Command, Records, Secret, State},
+};
 
-/// Batches being opened or committed. Beyond this the front is told to try elsewhere.
-const MAX_BATCHES_IN_FLIGHT: usize = 64;
-
+#[derive(Clone)]
 pub(crate) struct Intake {
     replica: Replica<State>,
     trust: Hash,
-    in_flight: Semaphore,
     cores: Arc<Semaphore>,
 }
 
@@ -35,16 +35,14 @@ pub(crate) struct OpenedBatch {
 impl Intake {
     pub fn new(replica: Replica<State>, trust: Hash) -> Self {
         let cores = Arc::new(Semaphore::new(available_parallelism().map_or(1, usize::from)));
-        Self { replica, trust, in_flight: Semaphore::new(MAX_BATCHES_IN_FLIGHT), cores }
+        Self { replica, trust, cores }
     }
 
-    /// After an error, the batch may still have been counted; sending it again does no harm. There is a bookmark
-    /// if anything was committed.
-    pub async fn take(&self, batch: Batch) -> Result<(Vec<Outcome>, Option<Bookmark>), Unavailable> {
-        let _in_flight = self.in_flight.try_acquire().map_err(|_| Unavailable::Busy)?;
-        let core = self.cores.clone().acquire_owned().await.expect("the semaphore is never closed");
+    /// After an error, the batch may still have been counted; sending it again does no harm.
+    pub async fn take(self, batch: Batch) -> Answer {
+        let core = self.cores.acquire_owned().await.expect("the semaphore is never closed");
         let (replica, trust) = (self.replica.clone(), self.trust);
-        // Off the runtime's threads, where it would hold up Raft's heartbeats.
+        // Off the runtime's thread, which must go on answering.
         let opening = tokio::task::spawn_blocking(move || {
             let _core = core;
             open(&batch, &trust, |header| replica.read(|state| state.recipient(header)))

@@ -19,6 +19,7 @@ mod ledger_copy;
 mod node;
 mod partial;
 mod releasing;
+mod rounds;
 mod state;
 
 pub use config::HostConfig;

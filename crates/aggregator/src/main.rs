@@ -4,7 +4,8 @@ mod logging;
 
 use std::process::ExitCode;
 
-#[tokio::main]
+// One thread only moves messages. Opening, counting and drawing noise have their own, as Raft does.
+#[tokio::main(flavor = "current_thread")]
 async fn main() -> ExitCode {
     tracing::subscriber::set_global_default(logging::Logger).expect("no logger was set before");
     match aggregator::run().await {

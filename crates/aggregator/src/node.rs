@@ -21,6 +21,7 @@ use crate::{
     HostConfig, following, host_api,
     intake::Intake,
     partial, releasing,
+    rounds::Rounds,
     state::{Context, State},
 };
 
@@ -39,7 +40,7 @@ pub(crate) struct Node {
     pub trust: Arc<Trust>,
     pub group: GroupId,
     pub replica: Replica<State>,
-    pub intake: Intake,
+    pub rounds: Rounds,
     pub ledger: Ledger,
     /// Attests other groups, whatever their build.
     pub other_builds: RaTls,
@@ -79,9 +80,10 @@ pub async fn run() -> Result<(), Fatal> {
     let client = Client::tls(other_builds.client()).with_response_limit(MAX_PARTIAL_BYTES);
     let groups =
         host.groups.into_iter().map(|(id, addresses)| (id, Replicas::new(client.clone(), addresses)));
+    let intake = Intake::new(replica.clone(), trust.digest());
     let node = Arc::new(Node {
         group: host.group,
-        intake: Intake::new(replica.clone(), trust.digest()),
+        rounds: Rounds::start(move |round| intake.clone().take(round)),
         ledger: Ledger::new(host.ledger, host.token.clone()),
         groups: Mutex::new(groups.collect()),
         to_groups: client,

@@ -1,0 +1,153 @@
+//! Joining the batches of all fronts into rounds.
+//!
+//! A Raft entry costs the group about a millisecond of CPU however little it holds. Rounds keep a steady pace, so
+//! that cost does not grow with the number of fronts. A batch that comes after a quiet spell does not wait.
+
+use std::{sync::Arc, time::Duration};
+
+use protocol::service::{Batch, Bookmark, MAX_BATCH_BYTES, Outcome};
+use replica::Unavailable;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
+    time::{Instant, timeout_at},
+};
+
+/// The least time from one round to the next, unless that one is full.
+const PACE: Duration = Duration::from_millis(10);
+/// One core opens a round, and a larger one would keep its phones waiting while other cores stood idle.
+const FULL_UPLOADS: usize = 1024;
+/// The weight of the batches that await an answer. Beyond this the front is told to try elsewhere.
+const MAX_WEIGHT: usize = 128 << 20;
+/// A batch weighs its bytes, and this much for itself and for each upload.
+const BASE_WEIGHT: usize = 4 << 10;
+
+/// One outcome for each upload, and a bookmark if anything was committed.
+pub(crate) type Answer = Result<(Vec<Outcome>, Option<Bookmark>), Unavailable>;
+
+pub(crate) struct Rounds {
+    /// Bounded by `room`.
+    queue: mpsc::UnboundedSender<(Batch, Sender)>,
+    room: Arc<Semaphore>,
+}
+
+/// Whoever waits for one batch's part of a round's answer.
+struct Sender {
+    uploads: usize,
+    bytes: usize,
+    answer: oneshot::Sender<Answer>,
+    _room: OwnedSemaphorePermit,
+}
+
+#[derive(Default)]
+struct Round {
+    uploads: Batch,
+    bytes: usize,
+    senders: Vec<Sender>,
+}
+
+impl Rounds {
+    /// Starts the task that gives each round to `take`, without waiting for the rounds before it.
+    pub fn start<F>(take: impl Fn(Batch) -> F + Send + 'static) -> Self
+    where
+        F: Future<Output = Answer> + Send + 'static,
+    {
+        let (queue, mut batches) = mpsc::unbounded_channel();
+        tokio::spawn(async move {
+            let mut due = Instant::now();
+            while let Some(first) = batches.recv().await {
+                let mut round = Round::default();
+                round.add(first);
+                while !round.is_full() && (Instant::now() < due || !batches.is_empty()) {
+                    let Ok(Some(batch)) = timeout_at(due, batches.recv()).await else { break };
+                    round.add(batch);
+                }
+                due = Instant::now() + PACE;
+                tokio::spawn(share_out(take(round.uploads), round.senders));
+            }
+        });
+        Self { queue, room: Arc::new(Semaphore::new(MAX_WEIGHT)) }
+    }
+
+    /// After an error, the batch may still have been counted; sending it again does no harm.
+    pub async fn take(&self, batch: Batch) -> Answer {
+        let (uploads, bytes) = (batch.len(), batch.iter().map(|upload| upload.len()).sum());
+        let weight = u32::try_from(bytes + (1 + uploads) * BASE_WEIGHT).unwrap_or(u32::MAX);
+        let _room = self.room.clone().try_acquire_many_owned(weight).map_err(|_| Unavailable::Busy)?;
+        let (answer, answered) = oneshot::channel();
+        _ = self.queue.send((batch, Sender { uploads, bytes, answer, _room }));
+        answered.await.map_err(|_| Unavailable::Stopped)?
+    }
+}
+
+impl Round {
+    fn add(&mut self, (batch, sender): (Batch, Sender)) {
+        self.uploads.extend(batch);
+        self.bytes += sender.bytes;
+        self.senders.push(sender);
+    }
+
+    fn is_full(&self) -> bool {
+        self.uploads.len() >= FULL_UPLOADS || self.bytes >= MAX_BATCH_BYTES
+    }
+}
+
+async fn share_out(answer: impl Future<Output = Answer>, senders: Vec<Sender>) {
+    let mut answer = answer.await.map(|(outcomes, bookmark)| (outcomes.into_iter(), bookmark));
+    for sender in senders {
+        let share = match &mut answer {
+            Ok((outcomes, bookmark)) => Ok((outcomes.take(sender.uploads).collect(), *bookmark)),
+            Err(why) => Err(why.clone()),
+        };
+        // Its front may have hung up.
+        _ = sender.answer.send(share);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Mutex;
+
+    use bytes::Bytes;
+    use futures_util::{FutureExt, future::join_all};
+
+    use super::*;
+
+    const OUTCOMES: [Outcome; 3] = [Outcome::Unknown, Outcome::Invalid, Outcome::Retry];
+
+    /// Each upload is one byte, which names its outcome.
+    fn batch(outcome: u8, uploads: usize) -> Batch {
+        vec![Bytes::from(vec![outcome]); uploads]
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn batches_share_paced_rounds_and_each_gets_its_own_outcomes() {
+        let (start, taken) = (Instant::now(), Arc::new(Mutex::new(Vec::new())));
+        let noted = taken.clone();
+        let rounds = Rounds::start(move |round: Batch| {
+            noted.lock().unwrap().push((start.elapsed(), round.len()));
+            async move { Ok((round.iter().map(|upload| OUTCOMES[usize::from(upload[0])]).collect(), None)) }
+        });
+        let send = async |(outcome, uploads): (u8, usize)| {
+            let (outcomes, _) = rounds.take(batch(outcome, uploads)).await.unwrap();
+            assert_eq!(outcomes, vec![OUTCOMES[usize::from(outcome)]; uploads]);
+        };
+        send((0, 1)).await;
+        join_all([(0, 2), (1, 0), (2, 3), (1, 1)].map(send)).await;
+        join_all([(2, FULL_UPLOADS - 1), (0, 2), (1, 5)].map(send)).await;
+        let expected = [(Duration::ZERO, 1), (PACE, 6), (PACE, FULL_UPLOADS + 1), (2 * PACE, 5)];
+        assert_eq!(*taken.lock().unwrap(), expected);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_batch_holds_its_room_until_its_round_fails_even_if_its_front_hangs_up() {
+        let rounds = Rounds::start(|_| async {
+            tokio::time::sleep(PACE).await;
+            Err(Unavailable::NoQuorum)
+        });
+        let half = || rounds.take(batch(0, MAX_WEIGHT / BASE_WEIGHT / 2));
+        assert_eq!(half().now_or_never(), None);
+        assert_eq!(half().await, Err(Unavailable::Busy));
+        tokio::time::sleep(2 * PACE).await;
+        assert_eq!(half().await, Err(Unavailable::NoQuorum));
+    }
+}
