@@ -63,7 +63,9 @@ pub(super) async fn tend<S: StateMachine>(node: &Node<S>) -> Infallible {
 
 /// A failed trigger means that Raft has stopped, which the next tick sees.
 async fn bound_log<S: StateMachine>(member: &Member<S>) {
+    // Each machine has its own interval, so that a majority's disks are seldom busy with checkpoints at once.
     let every_bytes = member.store.site.checkpoint_every_bytes;
+    let every_bytes = every_bytes - every_bytes / 23 * u64::from(member.target.id.machine);
     let (applied, checkpoint, purged) =
         member.metrics(|metrics| (metrics.last_applied, metrics.snapshot, metrics.purged));
     let (bytes, purgeable) = {
