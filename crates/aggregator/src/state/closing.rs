@@ -121,7 +121,9 @@ impl HeldKey {
     /// The only place where ids are dropped: a slot that has forgotten its ids never counts again.
     fn close(&mut self, slot: Slot, closing: Closing) {
         self.closings.insert(slot, closing);
-        self.ids.remove(&slot);
+        if let Some(ids) = self.ids.remove(&slot) {
+            ids.discard();
+        }
     }
 }
 

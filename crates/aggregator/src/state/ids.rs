@@ -2,7 +2,7 @@
 //!
 //! Ids are stored once, in order of arrival, in chunks that never change when full. Every replica has the same
 //! chunks, so a checkpoint writes each once. The index holds only positions, and is sharded so that it grows a
-//! thousandth at a time.
+//! thousandth at a time. Shards of equal size would all fill at once, so the largest takes twice the smallest's share.
 
 use std::hash::BuildHasher;
 
@@ -13,6 +13,8 @@ use protocol::{Hash, UploadId};
 const ID_BYTES: usize = size_of::<UploadId>();
 const CHUNK_BYTES: usize = 1 << 20;
 const SHARDS: usize = 1024;
+/// A set with more chunks than this takes milliseconds to free.
+const MAX_CHUNKS_FREED_IN_LINE: usize = 16;
 
 pub(super) struct IdSet {
     chunks: Chunks,
@@ -41,7 +43,7 @@ impl IdSet {
     /// The set whose chunks these were. Room is made for the ids that are there, never for a number claimed.
     pub fn from_chunks(chunks: &[Bytes]) -> Self {
         let count = chunks.iter().map(Bytes::len).sum::<usize>() / ID_BYTES;
-        let index = (0..SHARDS).map(|_| HashTable::with_capacity(count / SHARDS)).collect();
+        let index = (0..SHARDS).map(|shard| HashTable::with_capacity(share_of(shard, count))).collect();
         let mut set = Self { index, ..Self::default() };
         chunks.iter().flat_map(|chunk| chunk.as_chunks().0).for_each(|id| _ = set.insert(id));
         set
@@ -52,8 +54,7 @@ impl IdSet {
         let Self { chunks, index, hasher } = self;
         let hash_of = |id: &UploadId| hasher.hash_one(u128::from_ne_bytes(*id));
         let hash = hash_of(id);
-        // The table itself uses the lowest bits and the highest seven.
-        let shard = &mut index[(hash >> 40) as usize % SHARDS];
+        let shard = &mut index[shard_of(hash)];
         let Entry::Vacant(place) =
             shard.entry(hash, |at| chunks.get(*at) == id, |at| hash_of(chunks.get(*at)))
         else {
@@ -62,6 +63,13 @@ impl IdSet {
         place.insert(chunks.len().try_into().expect("memory runs out long before 2^32 ids"));
         chunks.push(id);
         true
+    }
+
+    /// Drops the set. A large one goes on a thread of its own, if one can be had, so that counting does not wait.
+    pub fn discard(self) {
+        if self.chunks.full.len() > MAX_CHUNKS_FREED_IN_LINE {
+            _ = std::thread::Builder::new().spawn(move || drop(self));
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -96,5 +104,39 @@ impl Chunks {
             let chunk = std::mem::replace(&mut self.last, Vec::with_capacity(CHUNK_BYTES));
             self.full.push((Hash::of(&chunk), chunk.into()));
         }
+    }
+}
+
+/// The root of a number drawn evenly from `SHARDS²` to `(2 SHARDS)²`, less `SHARDS`.
+fn shard_of(hash: u64) -> usize {
+    // The table itself uses the lowest bits and the highest seven.
+    let draw = (hash >> 32) as usize % (1 << 24);
+    let square = SHARDS * SHARDS + ((3 * SHARDS * SHARDS * draw) >> 24);
+    (square as f64).sqrt() as usize - SHARDS
+}
+
+/// How many of so many `ids` [`shard_of`] can be expected to give to `shard`.
+fn share_of(shard: usize, ids: usize) -> usize {
+    ids * (2 * (SHARDS + shard) + 1) / (3 * SHARDS * SHARDS)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_and_the_last_hash_have_a_shard() {
+        assert_eq!([shard_of(0), shard_of(u64::MAX)], [0, SHARDS - 1]);
+    }
+
+    /// Shards of equal size would double it within a fifth more ids.
+    #[test]
+    fn the_index_grows_in_step_with_the_ids() {
+        let (mut set, mut rooms) = (IdSet::default(), Vec::new());
+        for step in 0..20u128 {
+            (step << 16..(step + 1) << 16).for_each(|id| assert!(set.insert(&id.to_le_bytes())));
+            rooms.push(set.index.iter().map(HashTable::capacity).sum::<usize>() * 100 / set.len());
+        }
+        assert!(rooms[8..].iter().all(|percent| (130..160).contains(percent)), "{rooms:?}");
     }
 }
