@@ -11,10 +11,10 @@ use axum::{
     routing::{get, post},
 };
 use protocol::{
-    Key, decode, encode,
+    Key, Malformed, decode, encode,
     service::{
-        BOOKMARK_HEADER, BOOKMARKS_PATH, Batch, FOLLOWER_HEADER, KEYS_PATH, KeyRequest, LOG_PATH,
-        MAX_BATCH_BYTES, MAX_BATCH_UPLOADS, STATUS_PATH, UNPUBLISHED_PATH, UPLOADS_PATH,
+        BOOKMARK_HEADER, BOOKMARKS_PATH, FOLLOWER_HEADER, KEYS_PATH, KeyRequest, LOG_PATH, MAX_BATCH_BYTES,
+        MAX_BATCH_UPLOADS, STATUS_PATH, UNPUBLISHED_PATH, UPLOADS_PATH, decode_batch,
     },
 };
 use replica::Unavailable;
@@ -43,7 +43,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
 }
 
 async fn uploads(State(node): State<Arc<Node>>, body: Body) -> Result<impl IntoResponse, Problem> {
-    let batch: Batch = read(body, MAX_BATCH_BYTES).await?;
+    let batch = decode_batch(&read_body(body, MAX_BATCH_BYTES, BODY_TIMEOUT).await?).map_err(malformed)?;
     if batch.len() > MAX_BATCH_UPLOADS {
         return Err(Problem::bad_request(
             "too_many",
@@ -99,8 +99,11 @@ async fn declare_lost(State(node): State<Arc<Node>>, Path(name): Path<String>) -
 
 /// Reads and decodes a request's body.
 pub(crate) async fn read<T: Serialize + DeserializeOwned>(body: Body, limit: usize) -> Result<T, Problem> {
-    decode(&read_body(body, limit, BODY_TIMEOUT).await?)
-        .map_err(|error| Problem::bad_request("malformed", error))
+    decode(&read_body(body, limit, BODY_TIMEOUT).await?).map_err(malformed)
+}
+
+fn malformed(error: Malformed) -> Problem {
+    Problem::bad_request("malformed", error)
 }
 
 pub(crate) fn unavailable(why: Unavailable) -> Problem {

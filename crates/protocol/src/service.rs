@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
-use crate::{Receipt, Slots};
+use crate::{Malformed, Receipt, Slots};
 
 /// `POST` a [`Batch`]; the answer is one [`Outcome`] for each upload, in order.
 pub const UPLOADS_PATH: &str = "/v1/uploads";
@@ -35,6 +35,14 @@ pub const MAX_BOOKMARKS: usize = 16;
 
 /// Uploads, as phones sent them. Sending a batch twice, or to two replicas at once, is harmless.
 pub type Batch = Vec<Bytes>;
+
+/// Decodes a batch without copying its uploads. Nothing is named by a batch's hash, so any spelling will do.
+pub fn decode_batch(body: &Bytes) -> Result<Batch, Malformed> {
+    match postcard::take_from_bytes::<Vec<&[u8]>>(body) {
+        Ok((uploads, [])) => Ok(uploads.into_iter().map(|upload| body.slice_ref(upload)).collect()),
+        _ => Err(Malformed("batch")),
+    }
+}
 
 /// What became of one upload. It never depends on what the phone counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
