@@ -66,6 +66,8 @@ pub struct Merged {
     pub trial: Trial,
     /// Check-ins that were saved in each second.
     pub saved_by_s: Vec<u32>,
+    /// The p99 of those that were due in each second.
+    pub p99_ms_by_s: Vec<f64>,
 }
 
 impl Agreement {
@@ -140,7 +142,8 @@ impl Agreement {
             ..Trial::of(&results, self.rate.into(), scenario.seconds, BTreeMap::new())
         };
         let saved_by_s = results.saved_by_ms.chunks(1000).map(|second| second.iter().sum()).collect();
-        Ok(Merged { trial, saved_by_s })
+        let p99_ms_by_s = results.by_second.iter().map(|fates| fates.ms(0.99)).collect();
+        Ok(Merged { trial, saved_by_s, p99_ms_by_s })
     }
 
     fn scenario(&self) -> Result<Scenario> {
