@@ -30,6 +30,9 @@ const PATIENCE: Duration = Duration::from_millis(1500);
 /// A replica that answers nothing at all for this long, while it has a batch, is passed over. One that is only
 /// busy keeps answering earlier batches, so overload does not double the work.
 const SILENCE: Duration = Duration::from_millis(100);
+/// A replica answers in about the order in which it was asked. A batch that was overtaken by one sent this much
+/// later is stuck on its connection, where one lost packet can cost a second.
+const OVERTAKEN_BY: Duration = Duration::from_millis(75);
 /// Between rounds in which every replica refused.
 const REFUSAL_PAUSE: Duration = Duration::from_millis(25);
 /// How often a replica that was passed over is sent a spare copy of a batch, to see if it is back.
@@ -50,13 +53,21 @@ struct Replica {
 
 #[derive(Clone, Copy)]
 enum Health {
-    Answering { last: Instant, follows: bool },
-    PassedOver { probed: Instant },
+    /// It `last` answered a batch that was sent at `asked`.
+    Answering {
+        asked: Instant,
+        last: Instant,
+        follows: bool,
+    },
+    PassedOver {
+        probed: Instant,
+    },
 }
 
 impl Dispatcher {
     pub fn new(client: Client, addresses: Vec<String>) -> Self {
-        let health = || Mutex::new(Health::Answering { last: Instant::now(), follows: false });
+        let now = Instant::now();
+        let health = || Mutex::new(Health::Answering { asked: now, last: now, follows: false });
         let bookmarks = Bookmarks::default();
         let replica = |address| {
             Arc::new(Replica {
@@ -108,7 +119,7 @@ impl Dispatcher {
             calls.push(replica.call(body.clone()));
             tokio::select! {
                 answer = calls.next() => if let Some(Some(outcomes)) = answer { return Some(outcomes) },
-                () = replica.falls_silent() => {}
+                () = replica.fails_to_answer() => {}
             }
         }
         while let Some(answer) = calls.next().await {
@@ -133,24 +144,29 @@ impl Dispatcher {
 
 impl Replica {
     async fn call(&self, body: Bytes) -> Option<Vec<Outcome>> {
+        let asked = Instant::now();
         let answer = self.client.call(Method::POST, &self.address, UPLOADS_PATH, body, PATIENCE).await;
         let answer = answer.inspect(|answer| self.bookmarks.hear(&answer.headers));
         let follows = answer.as_ref().is_ok_and(|answer| answer.headers.contains_key(FOLLOWER_HEADER));
         let outcomes = answer.ok().and_then(|answer| decode(&answer.ok().ok()?.body).ok());
         let now = Instant::now();
         self.set(if outcomes.is_some() {
-            Health::Answering { last: now, follows }
+            Health::Answering { asked, last: now, follows }
         } else {
             Health::PassedOver { probed: now }
         });
         outcomes
     }
 
-    async fn falls_silent(&self) {
+    /// Resolves when a batch that is sent now should go to another replica as well.
+    async fn fails_to_answer(&self) {
+        let sent = Instant::now();
         loop {
             sleep(SILENCE).await;
-            if !matches!(self.health(), Health::Answering { last, .. } if last.elapsed() < SILENCE) {
-                return self.set(Health::PassedOver { probed: Instant::now() });
+            match self.health() {
+                Health::Answering { asked, .. } if asked > sent + OVERTAKEN_BY => return,
+                Health::Answering { last, .. } if last.elapsed() < SILENCE => {}
+                _ => return self.set(Health::PassedOver { probed: Instant::now() }),
             }
         }
     }

@@ -20,6 +20,8 @@ pub enum Mood {
     Garbling,
     /// Answers, but only after it has been passed over.
     Slow,
+    /// Never answers a batch that begins with upload 0, as if its packets were lost.
+    Losing,
 }
 
 /// A replica whose receipt for an upload is the upload's first bytes.
@@ -82,6 +84,22 @@ async fn a_replica_that_was_passed_over_goes_last_until_a_probe_finds_it_back() 
     }
 }
 
+#[tokio::test]
+async fn a_batch_that_later_ones_overtake_goes_to_another_replica() {
+    let fakes = Fake::group([Mood::Losing, Mood::Well]).await;
+    let outcomes = eventually(async || {
+        let dispatcher = dispatcher(&fakes);
+        let others = async {
+            loop {
+                dispatcher.send(vec![upload(1)]).await;
+                sleep(Duration::from_millis(5)).await;
+            }
+        };
+        tokio::select! { biased; outcomes = dispatcher.send(vec![upload(0)]) => outcomes, never = others => never }
+    });
+    assert_eq!(outcomes.await, [receipt(&upload(0))]);
+}
+
 impl Fake {
     pub async fn group<const N: usize>(moods: [Mood; N]) -> Vec<Self> {
         futures_util::future::join_all(moods.map(Self::start)).await
@@ -125,6 +143,7 @@ async fn answer(State((mut mood, batches)): FakeState, body: Body) -> Result<Vec
         Mood::Refusing => return Err(Problem::unavailable("unavailable", "there is no leader")),
         Mood::Garbling => return Ok(b"\xff\xff".to_vec()),
         Mood::Slow => sleep(3 * SILENCE).await,
+        Mood::Losing if batch[0] == upload(0) => std::future::pending().await,
         _ => {}
     }
     Ok(encode(&batch.iter().map(|upload| receipt(upload)).collect::<Vec<_>>()))
