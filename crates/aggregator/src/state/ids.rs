@@ -41,26 +41,32 @@ impl Default for IdSet {
 
 impl IdSet {
     /// The set whose chunks these were. Room is made for the ids that are there, never for a number claimed.
-    pub fn from_chunks(chunks: &[Bytes]) -> Self {
-        let count = chunks.iter().map(Bytes::len).sum::<usize>() / ID_BYTES;
-        let index = (0..SHARDS).map(|shard| HashTable::with_capacity(share_of(shard, count))).collect();
-        let mut set = Self { index, ..Self::default() };
-        chunks.iter().flat_map(|chunk| chunk.as_chunks().0).for_each(|id| _ = set.insert(id));
+    pub fn from_chunks(parts: &[Bytes]) -> Self {
+        let mut set = Self::default();
+        let Self { chunks, index, hasher } = &mut set;
+        parts.iter().for_each(|part| chunks.adopt(part));
+        let hash_at = |at: &u32| hash_of(hasher, chunks.get(*at));
+        for (shard, table) in index.iter_mut().enumerate() {
+            table.reserve(share_of(shard, chunks.len()), hash_at);
+        }
+        for at in 0..chunks.end() {
+            let hash = hash_at(&at);
+            index[shard_of(hash)].insert_unique(hash, at, hash_at);
+        }
         set
     }
 
     /// Adds `id`, and says whether it was new.
     pub fn insert(&mut self, id: &UploadId) -> bool {
         let Self { chunks, index, hasher } = self;
-        let hash_of = |id: &UploadId| hasher.hash_one(u128::from_ne_bytes(*id));
-        let hash = hash_of(id);
+        let hash = hash_of(hasher, id);
         let shard = &mut index[shard_of(hash)];
         let Entry::Vacant(place) =
-            shard.entry(hash, |at| chunks.get(*at) == id, |at| hash_of(chunks.get(*at)))
+            shard.entry(hash, |at| chunks.get(*at) == id, |at| hash_of(hasher, chunks.get(*at)))
         else {
             return false;
         };
-        place.insert(chunks.len().try_into().expect("memory runs out long before 2^32 ids"));
+        place.insert(chunks.end());
         chunks.push(id);
         true
     }
@@ -92,6 +98,20 @@ impl Chunks {
         (self.full.len() * CHUNK_BYTES + self.last.len()) / ID_BYTES
     }
 
+    /// The position of the next id.
+    fn end(&self) -> u32 {
+        self.len().try_into().expect("memory runs out long before 2^32 ids")
+    }
+
+    /// Appends the ids in `part`. A whole chunk is shared, so that a restore does not need its memory twice.
+    fn adopt(&mut self, part: &Bytes) {
+        if part.len() == CHUNK_BYTES && self.last.is_empty() {
+            self.full.push((Hash::of(part), part.clone()));
+        } else {
+            part.as_chunks().0.iter().for_each(|id| self.push(id));
+        }
+    }
+
     fn get(&self, position: u32) -> &UploadId {
         let at = position as usize * ID_BYTES;
         let chunk = self.full.get(at / CHUNK_BYTES).map_or(&self.last[..], |(_, chunk)| chunk);
@@ -105,6 +125,10 @@ impl Chunks {
             self.full.push((Hash::of(&chunk), chunk.into()));
         }
     }
+}
+
+fn hash_of(hasher: &DefaultHashBuilder, id: &UploadId) -> u64 {
+    hasher.hash_one(u128::from_ne_bytes(*id))
 }
 
 /// The root of a number drawn evenly from `SHARDS²` to `(2 SHARDS)²`, less `SHARDS`.
