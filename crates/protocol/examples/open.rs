@@ -1,10 +1,10 @@
-//! Prints what opening an upload costs, in batches of several sizes.
+//! Prints what it costs to open an upload and write its receipt, in batches of several sizes.
 //!
 //! Run it on one core: `taskset -c 3 cargo run --release -p protocol --example open`.
 
 use std::{hint::black_box, time::Instant};
 
-use protocol::{Hash, Header, Opener, SecretKey, Slot, Upload, seal};
+use protocol::{Hash, Header, Opener, SecretKey, Slot, Upload, Verdict, seal};
 
 const BATCHES: [usize; 5] = [1, 8, 30, 100, 512];
 /// Makes uploads of 250 bytes.
@@ -27,7 +27,9 @@ fn main() {
         for uploads in uploads.chunks_exact(batch) {
             let opener = Opener::new(&key, &trust, &header);
             for uploads in uploads.chunks(at_once) {
-                assert!(black_box(opener.open_all(uploads)).iter().all(Result::is_ok));
+                for opened in opener.open_all(uploads) {
+                    black_box(opened.expect("it is honest").receipt_key.write(Verdict::Saved));
+                }
             }
         }
         start.elapsed().as_secs_f64() * 1e6 / (UPLOADS - UPLOADS % batch) as f64
