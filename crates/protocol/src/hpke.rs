@@ -7,8 +7,9 @@
 use std::{fmt, sync::LazyLock};
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
-use sha2::block_api::compress256;
+use sha2::Sha256;
 use tlog::Hash;
 use x25519_batch::{Secret, Shared};
 use zeroize::Zeroizing;
@@ -47,7 +48,7 @@ pub(crate) struct Context {
 pub(crate) struct Exporter(Zeroizing<[u8; 32]>);
 
 /// HMAC-SHA256 that has taken in its key. That is half the cost of a short message, so it is worth reusing.
-struct Keyed(Zeroizing<[[u32; 8]; 2]>);
+struct Keyed(Hmac<Sha256>);
 
 impl SecretKey {
     /// The key whose scalar is `secret`, which must be 32 random bytes.
@@ -120,51 +121,25 @@ impl Exporter {
 }
 
 impl Keyed {
-    #[inline(always)]
     fn new(key: &[u8]) -> Self {
-        const START: [u32; 8] =
-            [0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19];
-        let mut states = Zeroizing::new([START; 2]);
-        for (state, pad) in states.iter_mut().zip([0x36, 0x5c]) {
-            let mut block = [pad; 64];
-            block.iter_mut().zip(key).for_each(|(byte, key)| *byte ^= key);
-            compress256(state, &[block]);
-        }
-        Self(states)
+        Self(Hmac::new_from_slice(key).expect("HMAC takes a key of any length"))
     }
 
     /// `LabeledExtract` of section 4. The key is the salt.
-    #[inline(always)]
     fn extract(&self, suite: &[u8], label: &[u8], input: &[u8]) -> Zeroizing<[u8; 32]> {
         self.mac(&[b"HPKE-v1", suite, label, input])
     }
 
     /// `LabeledExpand` of section 4, for at most one block. The key is `prk`.
-    #[inline(always)]
     fn expand<const N: usize>(&self, suite: &[u8], label: &[u8], info: &[u8]) -> Zeroizing<[u8; N]> {
         self.mac(&[&(N as u16).to_be_bytes(), b"HPKE-v1", suite, label, info, &[1]])
     }
 
-    #[inline(always)]
     fn mac<const N: usize>(&self, parts: &[&[u8]]) -> Zeroizing<[u8; N]> {
-        let mac = finish::<1>(self.0[1], &[&finish::<3>(self.0[0], parts)]);
-        Zeroizing::new(*mac.first_chunk().expect("at most one block is asked for"))
+        let mut mac = self.0.clone();
+        parts.iter().for_each(|part| mac.update(part));
+        Zeroizing::new(*mac.finalize().as_bytes().first_chunk().expect("at most one block is asked for"))
     }
-}
-
-/// The hash of one block, which left `state`, and then `parts`, which must fit `BLOCKS` with their padding.
-#[inline(always)]
-fn finish<const BLOCKS: usize>(mut state: [u32; 8], parts: &[&[u8]]) -> [u8; 32] {
-    let (mut blocks, mut length) = ([[0; 64]; BLOCKS], 0);
-    for part in parts {
-        blocks.as_flattened_mut()[length..][..part.len()].copy_from_slice(part);
-        length += part.len();
-    }
-    blocks.as_flattened_mut()[length] = 0x80;
-    let last = (length + 8) / 64;
-    blocks[last][56..].copy_from_slice(&(8 * (64 + length as u64)).to_be_bytes());
-    compress256(&mut state, &blocks[..=last]);
-    state.map(u32::to_be_bytes).as_flattened().try_into().expect("eight words are 32 bytes")
 }
 
 impl From<[u8; 32]> for Exporter {
