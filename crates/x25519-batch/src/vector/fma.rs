@@ -108,7 +108,8 @@ impl Factor {
         })
     }
 
-    #[inline]
+    /// Inlined, this is quicker on an idle core and slower on one that is shared with a second thread.
+    #[inline(never)]
     #[target_feature(enable = "avx2,fma")]
     fn times(&self, other: &Self) -> Product {
         let (a, b) = (&self.0, &other.0);
