@@ -102,7 +102,8 @@ pub struct Status {
     pub applied: u64,
     /// The leader's machine, if one is known.
     pub leader: Option<String>,
-    /// The machines that vote.
+    /// The machines that vote. One that has restarted is left out from when it asks to rejoin until its new process
+    /// has the vote.
     pub voters: Vec<String>,
     /// Whether it has heard from a leader, or as leader from a quorum, within about a second.
     pub in_touch: bool,

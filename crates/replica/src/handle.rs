@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::alarm::Alarm;
 use crate::disk::folder::Folder;
-use crate::ids::MachineId;
+use crate::ids::{MachineId, NodeId};
 use crate::net::calls::{Answer, Request};
 use crate::net::serve;
 use crate::net::wire::Peers;
@@ -182,10 +182,8 @@ impl<S: StateMachine> Replica<S> {
         }
         let Some(member) = node.member() else { return status };
 
-        let mut sets = member.roster().0.voters;
-        // Halfway through its promotion, a replica cannot yet make up for the loss of another.
-        let votes = !sets.is_empty() && sets.iter().all(|set| set.contains(&member.target.id));
-        let voters = sets.pop().unwrap_or_default();
+        let voters = member.roster().0.sure_voters();
+        let votes = voters.contains(&member.target.id);
         status.role = match (votes && member.store.is_caught_up(), member.raft.is_leader()) {
             (true, true) => Role::Leader,
             (true, false) => Role::Follower,
@@ -193,7 +191,9 @@ impl<S: StateMachine> Replica<S> {
         };
         status.generation = member.target.generation.number;
         status.term = member.metrics(|metrics| metrics.current_term.number);
-        status.voters = node.peers.names(voters.iter().map(|id| id.machine));
+        // A process that has only just started still holds a membership that names its predecessor.
+        let is_running = |id: &&NodeId| id.machine != node.peers.me || votes;
+        status.voters = node.peers.names(voters.iter().filter(is_running).map(|id| id.machine));
         status.in_touch = member.in_touch_within(IN_TOUCH);
         if status.in_touch {
             status.waiting_for = (status.role == Role::Learner).then(|| "the rest of the log".into());

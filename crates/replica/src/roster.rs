@@ -50,6 +50,16 @@ impl Roster {
         Some(Self { voters: vec![voters - &failing], members: &self.members - &failing })
     }
 
+    /// The ids that can be counted on to vote. One that is halfway through its promotion cannot yet make up for the
+    /// loss of another, and one whose machine has a new learner has stopped for good.
+    pub fn sure_voters(&self) -> BTreeSet<NodeId> {
+        let is_sure = |id: &&NodeId| {
+            let succeeds = |other: &NodeId| other.machine == id.machine && other != *id;
+            self.voters.iter().all(|set| set.contains(id)) && !self.members.iter().any(succeeds)
+        };
+        self.voters.iter().flatten().filter(is_sure).copied().collect()
+    }
+
     fn votes(&self, id: &NodeId) -> bool {
         self.voters.iter().any(|set| set.contains(id))
     }
@@ -90,6 +100,15 @@ mod tests {
         assert_eq!(settled(3, &[11, 21, 31], &[32], &[], &[32]).voters, [ids(&[11, 21, 31])]);
         let replaced = settled(3, &[11, 21, 31], &[32, 33], &[], &[]);
         assert_eq!(replaced, Roster { voters: vec![ids(&[11, 21, 33])], members: ids(&[11, 21, 33]) });
+    }
+
+    #[test]
+    fn a_restarted_machine_is_no_sure_voter_until_its_new_id_has_replaced_the_old() {
+        let before = Roster { voters: vec![ids(&[11, 21, 31])], members: ids(&[11, 21, 31]) };
+        let steps =
+            std::iter::successors(Some(before.admitting(id(32))), |it| it.next(3, |_| Health::CaughtUp));
+        let sure: Vec<_> = [before.clone()].into_iter().chain(steps).map(|it| it.sure_voters()).collect();
+        assert_eq!(sure, [ids(&[11, 21, 31]), ids(&[11, 21]), ids(&[11, 21]), ids(&[11, 21, 32])]);
     }
 
     #[test]
