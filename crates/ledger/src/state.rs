@@ -38,7 +38,7 @@ pub(crate) struct Published {
     pub note: String,
     pub size: u64,
     pub time: u64,
-    root: Hash,
+    pub root: Hash,
 }
 
 /// Whether new entries are taken. Disks may have come from a backup, and entries added to a log that

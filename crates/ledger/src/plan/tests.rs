@@ -4,9 +4,12 @@ use attest::Identity;
 use chip::Vendor;
 use privacy::Fraction;
 use protocol::{Build, Close, Counter, Job, KeyTerms, Model, PublicKey, ReleaseKind, Rows, Trust, encode};
+use replica::StateMachine;
 use tlog::{Policy, Signer};
+use tokio::sync::watch;
 
 use super::*;
+use crate::state::{Command, Context, Gate, Published, State};
 
 const TODAY: Day = Day(20_000);
 const TOMORROW: Day = Day(20_001);
@@ -153,6 +156,36 @@ fn offers_the_rest_of_today_and_tomorrow_and_then_rests() {
     world.now = hour(24);
     assert_eq!(world.settle(), 2 + 1);
     assert_eq!(world.offer(hour(48)).slots, Day(20_002).slots());
+}
+
+#[test]
+fn a_checkpoint_that_makes_a_slot_due_is_not_published_without_an_offer_logged_while_it_was_cosigned() {
+    let mut world = World::new(&[OLD]);
+    let context = Context { trust: world.catalog.trust().clone(), changes: watch::Sender::new(()) };
+    let mut state = State::new(&context);
+    state.apply(Command::SetGate(Gate::Open));
+    // Returns whether the first `size` entries, cosigned at the start of `slot`, are published.
+    let publish = |state: &mut State, size, slot: Slot| {
+        let root = state.tree.root(size).unwrap();
+        state.apply(Command::Publish(Published { note: String::new(), size, time: slot.time(), root }));
+        state.published.as_ref().map(|it| (it.size, it.time)) == Some((size, slot.time()))
+    };
+    world.settle();
+    state.apply(Command::Append(world.catalog.entries().to_vec()));
+    let signed = state.tree.size();
+    assert!(publish(&mut state, signed, hour(24)));
+
+    // A round is under way for those entries when the third day's offer is logged.
+    world.now = hour(24);
+    world.settle();
+    state.apply(Command::Append(world.catalog.entries().to_vec()));
+    assert!(publish(&mut state, signed, hour(49)), "none of that offer's slots is due yet");
+    assert!(
+        !publish(&mut state, signed, hour(50)),
+        "its first slot would be due, and seem to have had no offer"
+    );
+    let all = state.tree.size();
+    assert!(publish(&mut state, all, hour(50)));
 }
 
 #[test]
