@@ -96,7 +96,8 @@ impl SealedCheckpoint {
     pub fn read_with(&self, number: usize, contents: &[u8]) {
         let (path, original) = &self.files[number];
         overwrite(path, contents);
-        match Shelf::open(self.folder.clone()).and_then(|shelf| shelf.newest().unwrap().read(&self.folder)) {
+        let read = |shelf: Shelf| shelf.newest().unwrap().read(&self.folder, |_| false);
+        match Shelf::open(self.folder.clone()).and_then(read) {
             Ok(parts) => assert!(parts.iter().map(|(_, bytes)| &bytes[..]).eq(PARTS)),
             Err(error) => assert!(is_damage(&error)),
         }

@@ -73,7 +73,7 @@ fn of_job(state: &State, job: &Hash) -> Vec<Missing> {
             Standing::Ready(_) => Why::NotDrafted,
             Standing::Lost | Standing::Unaffordable => Why::Lost,
             Standing::Charged(entry) if entry.is_too_large() => Why::TooLarge,
-            Standing::Charged(entry) if state.blobs.get(Shelf::Private, entry.numbers).is_some() => {
+            Standing::Charged(entry) if state.blobs.has(Shelf::Private, entry.numbers) => {
                 return None;
             }
             Standing::Charged(entry) if state.catalog.draft_is_lost(&entry) => Why::Lost,

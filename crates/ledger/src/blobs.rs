@@ -1,21 +1,28 @@
 //! The blob store. A blob is kept as pieces named by their hashes, so that a large one travels as many
 //! small commands, a retry adds nothing twice, and no piece is written to a checkpoint more than once.
+//!
+//! A piece is in memory only until the next checkpoint. From then on it is read from the checkpoint's file.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use ledger_client::Shelf;
-use replica::Part;
+use replica::{Part, Replica, Unavailable};
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
+use crate::state::State;
+
 /// Small enough that heartbeats and checkpoints pass between two pieces.
 const PIECE_BYTES: usize = 1 << 20;
+/// Starts the role of a piece in a checkpoint. Its hash follows.
+const PIECE_ROLE: &str = "piece-";
 
 /// Both shelves.
 #[derive(Default)]
 pub(crate) struct Blobs {
-    pieces: BTreeMap<Hash, Bytes>,
+    /// With its bytes, while no checkpoint has them.
+    pieces: BTreeMap<Hash, Option<Bytes>>,
     index: Index,
 }
 
@@ -38,10 +45,37 @@ pub(crate) fn split(shelf: Shelf, blob: &[u8]) -> (Hash, Vec<Command>) {
     (name, pieces.into_iter().map(|piece| Command { piece, completes: None }).chain([last]).collect())
 }
 
+/// A blob's pieces, in order, or `None` if this replica has no such blob.
+pub(crate) async fn read(
+    replica: &Replica<State>,
+    shelf: Shelf,
+    name: Hash,
+) -> Result<Option<Vec<Bytes>>, Unavailable> {
+    let Some(found) = replica.read(|state| state.blobs.find(shelf, name))? else { return Ok(None) };
+    let mut pieces = Vec::new();
+    for (hash, in_memory) in found {
+        pieces.push(match in_memory {
+            Some(piece) => piece,
+            // It is gone only if the replica has set its folder aside since we looked.
+            None => replica.read_part(role_of(&hash)).await?.ok_or(Unavailable::CatchingUp)?,
+        });
+    }
+    Ok(Some(pieces))
+}
+
+/// The piece that plays `role` in a checkpoint, if one does.
+pub(crate) fn piece_in(role: &str) -> Option<Hash> {
+    role.strip_prefix(PIECE_ROLE)?.parse().ok()
+}
+
+fn role_of(piece: &Hash) -> String {
+    format!("{PIECE_ROLE}{piece}")
+}
+
 impl Blobs {
     /// False if an earlier piece is missing, which takes a rollback or a [`free`](Self::free) in mid-upload.
     pub fn apply(&mut self, Command { piece, completes }: Command) -> bool {
-        self.pieces.entry(Hash::of(&piece)).or_insert(piece);
+        self.pieces.entry(Hash::of(&piece)).or_insert(Some(piece));
         let Some((blob, hashes)) = completes else { return true };
         let whole = self.has_all(&hashes);
         if whole {
@@ -55,9 +89,13 @@ impl Blobs {
         command.completes.is_some() || !self.pieces.contains_key(&Hash::of(&command.piece))
     }
 
-    /// The pieces of a blob, in order.
-    pub fn get(&self, shelf: Shelf, name: Hash) -> Option<Vec<Bytes>> {
-        self.index.get(&(shelf, name))?.iter().map(|hash| self.pieces.get(hash).cloned()).collect()
+    pub fn has(&self, shelf: Shelf, name: Hash) -> bool {
+        self.index.contains_key(&(shelf, name))
+    }
+
+    /// Lets go of the bytes of a piece that is on disk.
+    pub fn shelved(&mut self, piece: Hash) {
+        self.pieces.entry(piece).and_modify(|bytes| *bytes = None);
     }
 
     /// The pieces that belong to no blob: their upload is under way, or was abandoned.
@@ -71,8 +109,8 @@ impl Blobs {
         self.loose().intersection(pieces).for_each(|hash| drop(self.pieces.remove(hash)));
     }
 
-    pub fn bytes(&self) -> u64 {
-        self.pieces.values().map(|piece| piece.len() as u64).sum()
+    pub fn bytes_in_memory(&self) -> u64 {
+        self.pieces.values().flatten().map(|piece| piece.len() as u64).sum()
     }
 
     pub fn index(&self) -> &Index {
@@ -82,15 +120,24 @@ impl Blobs {
     /// A frozen part for each piece.
     pub fn parts(&self) -> impl Iterator<Item = Part> {
         self.pieces.iter().map(|(hash, piece)| {
-            let piece = piece.clone();
-            Part { role: format!("piece-{hash}"), frozen: true, bytes: Box::new(|| piece) }
+            // The bytes of a frozen part that is on disk are not asked for.
+            let piece = piece.clone().unwrap_or_default();
+            Part { role: role_of(hash), frozen: true, bytes: Box::new(|| piece) }
         })
     }
 
-    /// `None` if a piece is missing.
-    pub fn restore(index: Index, pieces: impl Iterator<Item = Bytes>) -> Option<Self> {
-        let blobs = Self { pieces: pieces.map(|piece| (Hash::of(&piece), piece)).collect(), index };
+    /// `pieces` are those on disk. `None` if one is missing.
+    pub fn restore(index: Index, pieces: impl Iterator<Item = Hash>) -> Option<Self> {
+        let blobs = Self { pieces: pieces.map(|piece| (piece, None)).collect(), index };
         blobs.index.values().all(|hashes| blobs.has_all(hashes)).then_some(blobs)
+    }
+
+    fn find(&self, shelf: Shelf, name: Hash) -> Option<Vec<(Hash, Option<Bytes>)>> {
+        self.index
+            .get(&(shelf, name))?
+            .iter()
+            .map(|hash| Some((*hash, self.pieces.get(hash)?.clone())))
+            .collect()
     }
 
     fn has_all(&self, hashes: &[Hash]) -> bool {
@@ -112,7 +159,8 @@ mod tests {
         assert!(blobs.apply(slow[1].clone()));
         blobs.free(&loose);
         assert_eq!(blobs.parts().count(), 2);
-        assert_eq!(blobs.get(Shelf::Public, name).unwrap().concat(), vec![2; PIECE_BYTES + 1]);
+        let pieces = blobs.find(Shelf::Public, name).unwrap().into_iter().map(|(_, piece)| piece.unwrap());
+        assert_eq!(pieces.collect::<Vec<_>>().concat(), vec![2; PIECE_BYTES + 1]);
         assert!(!blobs.apply(abandoned[1].clone()), "a blob that lacks a piece is refused");
     }
 }

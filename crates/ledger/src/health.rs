@@ -27,12 +27,8 @@ impl Health for Node {
         metrics.sample("ledger_requests_total", self.requests.load(Relaxed));
         let whole = status.waiting_for.is_none();
         metrics.gauge("offer_whole", "Whether a witnessed offer names every group.", whole.into());
-        if let Ok(bytes) = self.replica.read(|state| state.blobs.bytes()) {
-            metrics.gauge(
-                "blob_bytes",
-                "Builds, models and releases, all of which are held in memory.",
-                bytes,
-            );
+        if let Ok(bytes) = self.replica.read(|state| state.blobs.bytes_in_memory()) {
+            metrics.gauge("blob_memory_bytes", "Blobs that are in memory until the next checkpoint.", bytes);
         }
         let Ok(missing) = backlog(self) else { return };
         let count = |is: fn(Why) -> bool| missing.iter().filter(|missing| is(missing.why)).count() as u64;

@@ -39,13 +39,15 @@ const BLOB_BODY_TIMEOUT: Duration = Duration::from_secs(120);
 const PAGE_BYTES: usize = 1 << 20;
 
 type Shared = extract::State<Arc<Node>>;
+/// A shelf and a hash.
+type BlobPath = Path<(String, String)>;
 
 pub(crate) fn router(node: Arc<Node>) -> Router {
     Router::new()
         .route("/v1/follow/{size}/{time}", get(follow))
         .route("/v1/entries", post(append))
         .route("/v1/blobs/{shelf}", put(put_blob))
-        .route("/v1/blobs/{shelf}/{hash}", get(get_blob))
+        .route("/v1/blobs/{shelf}/{hash}", get(get_blob).head(head_blob))
         .route("/v1/directory", get(directory).post(amend))
         .route("/v1/machines/{name}/lost", post(declare_lost))
         .route("/v1/backlog", get(missing_releases))
@@ -129,7 +131,7 @@ async fn put_blob(node: Shared, Path(shelf): Path<String>, body: Body) -> Result
     require_in_touch(&node)?;
     let blob = read_body(body, MAX_BLOB_BYTES, BLOB_BODY_TIMEOUT).await?;
     let (name, commands) = in_background(move || blobs::split(shelf, &blob)).await?;
-    if node.replica.read(|state| state.blobs.get(shelf, name).is_some()).map_err(unavailable)? {
+    if node.replica.read(|state| state.blobs.has(shelf, name)).map_err(unavailable)? {
         return Ok(());
     }
     // One at a time, so that another command never waits behind more than one piece.
@@ -142,21 +144,30 @@ async fn put_blob(node: Shared, Path(shelf): Path<String>, body: Body) -> Result
     Ok(())
 }
 
-async fn get_blob(node: Shared, Path((shelf, name)): Path<(String, String)>) -> Result<Vec<u8>, Problem> {
+async fn get_blob(node: Shared, path: BlobPath) -> Result<Vec<u8>, Problem> {
+    let (shelf, name) = stored_blob(&node, path).await?;
+    let pieces = blobs::read(&node.replica, shelf, name).await.map_err(unavailable)?;
+    let pieces = pieces.ok_or_else(|| unavailable(Unavailable::CatchingUp))?;
+    in_background(move || pieces.concat()).await
+}
+
+/// Reads nothing from the disk.
+async fn head_blob(node: Shared, path: BlobPath) -> Result<(), Problem> {
+    stored_blob(&node, path).await.map(drop)
+}
+
+async fn stored_blob(node: &Node, Path((shelf, name)): BlobPath) -> Result<(Shelf, Hash), Problem> {
     let shelf = shelf_named(&shelf)?;
     let name: Hash =
         name.parse().map_err(|_| Problem::bad_request("bad_hash", "a blob's name is 64 hex digits"))?;
-    require_in_touch(&node)?;
-    let find = || node.replica.read(|state| state.blobs.get(shelf, name)).map_err(unavailable);
-    let mut pieces = find()?;
-    if pieces.is_none() {
+    require_in_touch(node)?;
+    let is_here = || node.replica.read(|state| state.blobs.has(shelf, name)).map_err(unavailable);
+    if !is_here()? {
         // Another replica may have acknowledged it a moment ago.
         node.replica.barrier().await.map_err(unavailable)?;
-        pieces = find()?;
     }
     let missing = || Problem::not_found("no_blob", format!("there is no {} blob {name}", shelf.name()));
-    let pieces = pieces.ok_or_else(missing)?;
-    in_background(move || pieces.concat()).await
+    is_here()?.then_some((shelf, name)).ok_or_else(missing)
 }
 
 async fn directory(node: Shared) -> Result<Vec<u8>, Problem> {

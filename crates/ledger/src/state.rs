@@ -200,15 +200,25 @@ impl StateMachine for State {
     }
 
     fn restore(context: &Context, parts: Vec<(String, Bytes)>) -> Result<Self, Box<dyn Error + Send + Sync>> {
-        let mut parts = parts.into_iter().map(|(_, bytes)| bytes);
-        let saved: Saved = decode(&parts.next().ok_or("the checkpoint has no parts")?)?;
-        let blobs = Blobs::restore(saved.blobs, parts).ok_or("the checkpoint lacks a piece of a blob")?;
+        let saved: Saved = decode(&parts.first().ok_or("the checkpoint has no parts")?.1)?;
+        let pieces = parts.iter().filter_map(|(role, _)| blobs::piece_in(role));
+        let blobs = Blobs::restore(saved.blobs, pieces).ok_or("the checkpoint lacks a piece of a blob")?;
         let mut state = Self { gate: saved.gate, blobs, directory: saved.directory, ..Self::new(context) };
         state.append(saved.entries);
         if let Some(published) = saved.published {
             state.publish(published);
         }
         Ok(state)
+    }
+
+    fn stays_on_disk(role: &str) -> bool {
+        blobs::piece_in(role).is_some()
+    }
+
+    fn shelved(&mut self, role: &str) {
+        if let Some(piece) = blobs::piece_in(role) {
+            self.blobs.shelved(piece);
+        }
     }
 }
 

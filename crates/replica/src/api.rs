@@ -44,6 +44,15 @@ pub trait StateMachine: Send + Sync + Sized + 'static {
         context: &Self::Context,
         parts: Vec<(String, Bytes)>,
     ) -> Result<Self, Box<dyn Error + Send + Sync>>;
+
+    /// Whether the frozen part `role` is read only by [`read_part`](crate::Replica::read_part). If so,
+    /// [`restore`](Self::restore) is given none of its bytes.
+    fn stays_on_disk(_role: &str) -> bool {
+        false
+    }
+
+    /// Says that such a part is on this machine's disk, where it stays while every checkpoint names it.
+    fn shelved(&mut self, _role: &str) {}
 }
 
 /// One file of a checkpoint.

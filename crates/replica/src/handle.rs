@@ -19,7 +19,7 @@ use crate::net::serve;
 use crate::net::wire::Peers;
 use crate::node::{IN_TOUCH, Node};
 use crate::raft::position;
-use crate::store::{Site, Store};
+use crate::store::{Site, Store, blocking};
 use crate::{Config, Failure, MAX_COMMAND_BYTES, Role, StartError, StateMachine, Status, Unavailable};
 
 const MAX_MACHINES: usize = 9;
@@ -123,6 +123,21 @@ impl<S: StateMachine> Replica<S> {
         }
         let store = self.0.node.store().filter(|store| store.is_caught_up());
         Ok(store.ok_or(Unavailable::CatchingUp)?.read(look))
+    }
+
+    /// A part that [stays on disk](StateMachine::stays_on_disk), if the newest checkpoint has it. One that cannot be
+    /// read stops the replica, whose next start mends the damage from its peers.
+    pub async fn read_part(&self, role: String) -> Result<Option<Bytes>, Unavailable> {
+        let store = self.0.node.store().ok_or(Unavailable::CatchingUp)?;
+        let read = blocking(move || {
+            let Some(manifest) = store.newest_checkpoint() else { return Ok(None) };
+            let part = manifest.parts.iter().find(|part| part.outline.role == role);
+            let bytes = part.map(|part| part.load(&store.site.folder)).transpose();
+            bytes.map_err(|error| {
+                store.site.alarm.raise(format_args!("reading its checkpoint failed ({error})"))
+            })
+        });
+        read.await.map_err(|_| Unavailable::Stopped)
     }
 
     /// Afterwards [`read`](Self::read) sees all that was committed before the call.

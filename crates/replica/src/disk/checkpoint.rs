@@ -200,6 +200,16 @@ impl StoredPart {
         if hash == self.hash { Ok(()) } else { Err(altered()) }
     }
 
+    /// All its bytes, verified.
+    pub fn load(&self, folder: &Folder) -> io::Result<Bytes> {
+        let mut bytes = Vec::with_capacity(self.outline.length as usize);
+        self.read(folder, |chunk| {
+            bytes.extend_from_slice(chunk);
+            true
+        })?;
+        Ok(bytes.into())
+    }
+
     fn path(&self, folder: &Folder) -> PathBuf {
         folder.checkpoint().join(hex::encode(self.salt))
     }
@@ -213,15 +223,16 @@ impl Outline {
 }
 
 impl Manifest {
-    /// Every part's role and bytes, verified.
-    pub fn read(&self, folder: &Folder) -> io::Result<Vec<(String, Bytes)>> {
+    /// Every part's role and bytes, verified. Those that `stay` on disk are verified too, but come empty.
+    pub fn read(&self, folder: &Folder, stay: impl Fn(&str) -> bool) -> io::Result<Vec<(String, Bytes)>> {
         let read = |part: &StoredPart| {
-            let mut bytes = Vec::with_capacity(part.outline.length as usize);
-            part.read(folder, |chunk| {
-                bytes.extend_from_slice(chunk);
-                true
-            })?;
-            Ok((part.outline.role.clone(), bytes.into()))
+            let role = part.outline.role.clone();
+            let bytes = if stay(&role) {
+                part.read(folder, |_| true).map(|()| Bytes::new())
+            } else {
+                part.load(folder)
+            };
+            Ok((role, bytes?))
         };
         self.parts.iter().map(read).collect()
     }

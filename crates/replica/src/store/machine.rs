@@ -86,8 +86,13 @@ impl<S: StateMachine> RaftSnapshotBuilder<Types> for Builder<S> {
         let taken = self.taken.get_mut().take();
         let (progress, parts) = taken.ok_or_else(|| io::Error::other("taking a checkpoint panicked"))?;
         let store = self.store.clone();
-        let written =
-            self.store.shelve(move |shelf| shelf.write(progress, parts).inspect(|it| store.adopt(it)));
+        let written = self.store.shelve(move |shelf| {
+            let manifest = shelf.write(progress, parts)?;
+            store.adopt(&manifest);
+            // A later checkpoint may have come from the leader meanwhile, and it is the newest that stays.
+            shelf.newest().inspect(|newest| store.note_shelved(newest));
+            Ok(manifest)
+        });
         written.await.map(snapshot)
     }
 }

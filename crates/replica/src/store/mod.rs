@@ -233,6 +233,12 @@ impl<S: StateMachine> Store<S> {
         (progress, owned.state.checkpoint())
     }
 
+    /// Tells the state which parts of `manifest` need no longer be in memory.
+    fn note_shelved(&self, manifest: &Manifest) {
+        let roles = manifest.parts.iter().map(|part| &part.outline.role);
+        roles.filter(|role| S::stays_on_disk(role)).for_each(|role| self.state.write().state.shelved(role));
+    }
+
     fn restore(&self, by: Option<NodeId>, manifest: &Manifest) -> io::Result<()> {
         let mut state = Self::rebuild(&self.site, manifest)?;
         let mut owned = self.state.write();
@@ -243,7 +249,7 @@ impl<S: StateMachine> Store<S> {
 
     /// Parts that verify but do not restore are the program's fault, so they do not count as damage.
     fn rebuild(site: &Site<S>, manifest: &Manifest) -> io::Result<S> {
-        S::restore(&site.context, manifest.read(&site.folder)?)
+        S::restore(&site.context, manifest.read(&site.folder, S::stays_on_disk)?)
             .map_err(|error| io::Error::other(format!("its checkpoint does not restore ({error})")))
     }
 
