@@ -239,6 +239,7 @@ impl<'a> Writer<'a, '_> {
         Ok(front::Config {
             listen: listen(Service::Main),
             listen_status: listen(Service::Status),
+            folder: MachineFolder::relative_data(node.role),
             certificates,
             schema: self.options.schema.clone(),
             trust: self.secrets.trust.clone(),

@@ -1,57 +1,75 @@
-//! The blobs that this front has served. Keeping them spares the ledger when a fleet fetches a new model, and lets
-//! us give them back to a ledger that has lost its disks.
+//! The ledger's blobs, as this front holds them: in memory, which spares the ledger when a fleet fetches a new model,
+//! and on disk, so that we can give them back to a ledger that has lost its own.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap, HashSet},
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
 use bytes::Bytes;
 use ledger_client::{Ledger, LedgerError, Shelf};
-use protocol::Hash;
+use protocol::{Domain, Entry, Hash, decode};
+use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::mirror::Mirror;
+use crate::{
+    mirror::Mirror,
+    spares::{Name, Spares},
+};
 
-/// Beyond either of these, all are dropped.
+/// Beyond either of these, all are dropped from memory.
 const MAX_KEPT_BYTES: usize = 256 << 20;
 const MAX_KEPT_BLOBS: usize = 4096;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// A release's numbers are stored just after it is logged, and some never are. So the pause between two looks for a
+/// blob starts short, and grows by half.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
 /// Both shelves of the ledger. Clones share what is kept.
 #[derive(Clone)]
 pub struct Blobs {
     ledger: Ledger,
-    kept: Arc<Mutex<HashMap<(Shelf, Hash), Bytes>>>,
+    spares: Spares,
+    kept: Arc<Mutex<HashMap<Name, Bytes>>>,
 }
 
 impl Blobs {
-    /// Starts a task that, each time `mirror` regains the ledger, stores again whatever is missing there.
-    pub fn start(ledger: Ledger, mirror: &Mirror) -> Self {
-        let (blobs, mut contact) = (Self { ledger, kept: Arc::default() }, mirror.contact());
+    /// Starts two tasks. One fetches blobs as the log comes to name them. The other, each time `mirror` regains the
+    /// ledger, stores again whatever is missing there.
+    pub fn start(ledger: Ledger, spares: Spares, mirror: &Mirror) -> Self {
+        let (blobs, mut contact) = (Self { ledger, spares, kept: Arc::default() }, mirror.contact());
+        tokio::spawn(blobs.clone().collect(mirror.clone()));
         let keeper = blobs.clone();
         tokio::spawn(async move {
             while contact.changed().await.is_ok() {
                 let regained = contact.borrow_and_update().is_some();
                 while regained && keeper.give_back().await.is_err() {
-                    tokio::time::sleep(RETRY_PAUSE).await;
+                    sleep(RETRY_PAUSE).await;
                 }
             }
         });
         blobs
     }
 
-    /// Without asking the ledger.
+    /// Without asking the ledger or the disk.
     pub fn kept_copy(&self, shelf: Shelf, hash: &Hash) -> Option<Bytes> {
         self.kept().get(&(shelf, *hash)).cloned()
     }
 
-    /// `None` if it is neither kept nor stored.
+    /// `None` if neither we nor the ledger have it. What is returned is on our disk, unless that is failing.
     pub async fn get(&self, shelf: Shelf, hash: &Hash) -> Result<Option<Bytes>, LedgerError> {
         if let Some(blob) = self.kept_copy(shelf, hash) {
             return Ok(Some(blob));
         }
-        let Some(blob) = self.ledger.blob(shelf, hash).await? else { return Ok(None) };
+        let name = (shelf, *hash);
+        let blob = match self.spares.load(name).await {
+            Some(blob) => blob,
+            None => match self.fetch(name).await? {
+                Some((blob, _)) => blob,
+                None => return Ok(None),
+            },
+        };
         let mut kept = self.kept();
         if kept.len() == MAX_KEPT_BLOBS
             || kept.values().chain([&blob]).map(Bytes::len).sum::<usize>() > MAX_KEPT_BYTES
@@ -59,14 +77,62 @@ impl Blobs {
             kept.clear();
         }
         // A copy, since a small body may be a slice of a connection's much larger buffer.
-        kept.insert((shelf, *hash), Bytes::copy_from_slice(&blob));
+        kept.insert(name, Bytes::copy_from_slice(&blob));
         Ok(Some(blob))
     }
 
+    /// The ledger's copy, and whether our disk took it.
+    async fn fetch(&self, name @ (shelf, hash): Name) -> Result<Option<(Bytes, bool)>, LedgerError> {
+        let Some(blob) = self.ledger.blob(shelf, &hash).await? else { return Ok(None) };
+        let stored = self.spares.store(name, blob.clone()).await;
+        let stored = stored.inspect_err(|why| tracing::warn!("a blob has no spare copy here: {why:#}"));
+        Ok(Some((blob, stored.is_ok())))
+    }
+
+    /// Fetches the blobs that the log names, whether or not anyone has asked for them.
+    async fn collect(self, mirror: Mirror) {
+        let mut known: HashSet<Name> = self.spares.names().await.unwrap_or_default().into_iter().collect();
+        // When to look for each missing blob, and the pause after that.
+        let (mut wanted, mut read) = (BTreeSet::new(), 0);
+        loop {
+            let changed = mirror.changed();
+            let entries = mirror.read(|catalog| catalog.entries()[read..].to_vec()).unwrap_or_default();
+            read += entries.len();
+            let named = entries.iter().filter_map(|entry| decode(entry).ok()).flat_map(blobs_named_by);
+            wanted.extend(
+                named.filter(|name| known.insert(*name)).map(|name| (Instant::now(), SHORTEST_PAUSE, name)),
+            );
+
+            let Some(&(due, pause, name)) = wanted.first() else {
+                changed.await;
+                continue;
+            };
+            if due > Instant::now() {
+                _ = timeout_at(due, changed).await;
+                continue;
+            }
+            wanted.pop_first();
+            let pause = match self.fetch(name).await {
+                Ok(Some((_, true))) => continue,
+                Ok(_) => LONGEST_PAUSE.min(pause + pause / 2),
+                // An outage says nothing of whether the blob will come.
+                Err(_) => {
+                    sleep(RETRY_PAUSE).await;
+                    pause
+                }
+            };
+            wanted.insert((Instant::now() + pause, pause, name));
+        }
+    }
+
     async fn give_back(&self) -> Result<(), LedgerError> {
-        let kept = self.kept().clone();
-        for ((shelf, hash), blob) in kept {
-            if !self.ledger.has_blob(shelf, &hash).await? {
+        let mut names: BTreeSet<_> = self.spares.names().await.unwrap_or_default().into_iter().collect();
+        names.extend(self.kept().keys());
+        // Releases first: they are small, and cannot be published again.
+        for name @ (shelf, hash) in names.into_iter().rev() {
+            if !self.ledger.has_blob(shelf, &hash).await?
+                && let Some(blob) = self.spares.load(name).await.or_else(|| self.kept_copy(shelf, &hash))
+            {
                 self.ledger.put_blob(shelf, blob).await?;
                 tracing::warn!("the ledger had lost blob {}, and has it back", hash.short());
             }
@@ -74,7 +140,22 @@ impl Blobs {
         Ok(())
     }
 
-    fn kept(&self) -> MutexGuard<'_, HashMap<(Shelf, Hash), Bytes>> {
+    fn kept(&self) -> MutexGuard<'_, HashMap<Name, Bytes>> {
         self.kept.lock().expect("no holder panics")
+    }
+}
+
+/// A build is left out: it is large, and can be built and published again.
+fn blobs_named_by(entry: Entry) -> Vec<Name> {
+    let public = |hash| (Shelf::Public, hash);
+    match entry {
+        Entry::Model(model) => model.files.into_values().map(public).collect(),
+        Entry::Job(job) => (job.dimensions.iter())
+            .filter_map(
+                |it| if let Domain::Listed { blob, .. } = it.domain { Some(public(blob)) } else { None },
+            )
+            .collect(),
+        Entry::Release(release) if !release.is_too_large() => vec![(Shelf::Private, release.numbers)],
+        Entry::Build(_) | Entry::Release(_) | Entry::Key(_) | Entry::Offer(_) | Entry::Close(_) => Vec::new(),
     }
 }

@@ -16,6 +16,8 @@ pub struct Config {
     pub listen: String,
     /// Where it tells the operator its status, over plain HTTP.
     pub listen_status: String,
+    /// Where it keeps a spare copy of the ledger's blobs and directory. A front that starts without them fetches them.
+    pub folder: PathBuf,
     /// The ledger's replicas.
     pub ledger: Vec<String>,
     /// Shown to the ledger and the aggregators, and demanded on `listen_status`.

@@ -11,7 +11,7 @@ use protocol::{GroupId, Hash};
 use tokio::time::timeout;
 use transport::{Client, Replicas};
 
-use crate::{Group, batcher::Batcher, mirror::Mirror};
+use crate::{Group, batcher::Batcher, mirror::Mirror, spares::Spares};
 
 /// The directory is read this often, and whenever the log grows: a group's key is logged before it is offered.
 const READ_EVERY: Duration = Duration::from_secs(1);
@@ -40,6 +40,7 @@ impl Groups {
         batcher: impl Fn(Client, Vec<String>) -> Batcher + Send + Sync + 'static,
         ledger: Ledger,
         mirror: Mirror,
+        spares: Spares,
     ) -> Arc<Self> {
         let route = move |addresses: &[String]| {
             let replicas = Replicas::new(client.clone(), addresses.to_vec());
@@ -54,11 +55,17 @@ impl Groups {
         let follower = groups.clone();
         tokio::spawn(async move {
             let log_size = || mirror.read(|catalog| catalog.position().size());
+            let mut on_disk = spares.directory().await;
+            follower.learn(on_disk.clone());
             loop {
                 let size = log_size();
                 // The mirror complains when the ledger cannot be reached.
                 follower.exchange(&ledger).await.ok();
                 follower.reroute(&route);
+                let directory = follower.directory().clone();
+                if directory != on_disk && spares.store_directory(&directory).await.is_ok() {
+                    on_disk = directory;
+                }
                 let growth = async {
                     while log_size() == size {
                         mirror.changed().await;

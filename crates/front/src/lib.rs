@@ -1,4 +1,4 @@
-//! The front: what phones, auditors and engineers connect to. It keeps nothing on disk, and nobody trusts it.
+//! The front: what phones, auditors and engineers connect to. Nobody trusts it, and its disk holds only spare copies.
 //!
 //! It holds a `mirror` of the ledger, from which it answers every read. Uploads, which it cannot open, go in
 //! batches to the group that holds their key.
@@ -17,6 +17,7 @@ mod phones;
 mod problems;
 mod public;
 mod server;
+mod spares;
 mod threads;
 mod tls;
 mod views;

@@ -85,9 +85,9 @@ impl Mirror {
         (!log.note.is_empty()).then(|| look(&log))
     }
 
-    /// Resolves at the next checkpoint.
-    pub async fn changed(&self) {
-        self.0.changed.notified().await;
+    /// Resolves at the first checkpoint after this call.
+    pub fn changed(&self) -> impl Future<Output = ()> {
+        self.0.changed.notified()
     }
 
     /// Since when the ledger has been followed without a break, or `None` during one.

@@ -12,7 +12,7 @@ use transport::{Client, Limits, health_routes, listen, serve, serve_public};
 
 use crate::{
     Config, batcher::Batcher, blobs::Blobs, console, dispatch::Dispatcher, engineers, groups::Groups,
-    mirror::Mirror, phones::Phones, public, threads::Threads,
+    mirror::Mirror, phones::Phones, public, spares::Spares, threads::Threads,
 };
 
 /// Serves until SIGTERM or SIGINT, and then drains.
@@ -23,6 +23,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let (threads, address) = (Arc::new(Threads::start()?), config.listen.clone());
     let listener = threads.first().spawn(async move { listen(&address).await }).await??;
     let status_listener = listen(&config.listen_status).await?;
+    let spares = Spares::open(&config.folder, &config.trust.deployment)?;
     let clock = Clock::new(config.clock_plan.as_deref())?;
     let ledger = Ledger::new(config.ledger, config.token.clone());
     let mirror = Mirror::follow(ledger.clone(), Arc::new(config.trust), clock);
@@ -33,8 +34,9 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
         let _on_first_thread = first.enter();
         Batcher::start(Dispatcher::new(client, addresses).with_reminders())
     };
-    let groups = Groups::follow(config.groups, client, batcher, ledger.clone(), mirror.clone());
-    let blobs = Blobs::start(ledger.clone(), &mirror);
+    let groups =
+        Groups::follow(config.groups, client, batcher, ledger.clone(), mirror.clone(), spares.clone());
+    let blobs = Blobs::start(ledger.clone(), spares, &mirror);
     let others = public::router(mirror.clone(), blobs.clone())
         .merge(console::router())
         .merge(engineers::router(mirror.clone(), ledger, blobs, groups.clone(), schema, config.grants));

@@ -15,7 +15,7 @@ use tokio::{
 };
 use witness::client::{Cosignature, Witness};
 
-use crate::{node::Node, reconcile::reconcile, refill::Copies, state::Command};
+use crate::{deposit::Deposit, node::Node, reconcile::reconcile, refill::Copies, state::Command};
 
 /// How often an idle log is cosigned, in protocol time. This is what moves witnessed time.
 const RENEW_EVERY: Duration = Duration::from_secs(5 * 60);
@@ -146,12 +146,17 @@ async fn call(node: &Node, witness: &Witness, mut rounds: watch::Receiver<Option
     let name = witness.key().name();
     // How long until the next try, if the last one failed.
     let mut pause = None;
+    let mut deposit = Deposit::default();
     loop {
         let _ = timeout(pause.unwrap_or(Duration::MAX), rounds.changed()).await;
         let Some(round) = rounds.borrow_and_update().clone() else { continue };
         let size = round.signed.checkpoint().size;
         let prove = |old| node.replica.read(|state| state.tree.consistency(old, size)).ok()?;
-        match witness.cosign(&round.signed, prove).await {
+        let cosigned = async {
+            deposit.fill(node, witness, &round.signed).await?;
+            witness.cosign(&round.signed, prove).await
+        };
+        match cosigned.await {
             Ok(cosignature) => {
                 round.cosignatures.send_modify(|all| all.push(cosignature));
                 if pause.take().is_some() {

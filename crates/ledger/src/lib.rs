@@ -9,12 +9,13 @@
 //!
 //! An entry is committed by Raft, then signed, then cosigned, and only then shown to anyone. Every replica
 //! serves from the same state (`state`, `blobs`, `server`). The leader also has checkpoints cosigned
-//! (`reconcile`, `cosign`) and keeps offers logged ahead of time (`plan`, `offers`).
+//! (`reconcile`, `deposit`, `cosign`) and keeps offers logged ahead of time (`plan`, `offers`).
 
 mod backlog;
 mod blobs;
 mod config;
 mod cosign;
+mod deposit;
 mod health;
 mod node;
 mod offers;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use replica::Unavailable;
 use tlog::Checkpoint;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use witness::client::Witness;
 
 use crate::{
@@ -18,6 +18,7 @@ use crate::{
 };
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
+const LAST_WITNESS_WAIT: Duration = Duration::from_millis(300);
 /// While the gate is shut. A group that has the missing entries may come up at any moment.
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
@@ -31,11 +32,22 @@ pub(crate) async fn reconcile(
     let mut complained = false;
     loop {
         let (gate, lacking) = judge(node, witnesses, quorum).await?;
-        if node.replica.read(|state| state.gate != gate)? {
-            node.replica.propose(Command::SetGate(gate.clone())).await?;
-        }
-        let Some(reason) = gate.refusal() else { return Ok(()) };
-        if copies.refill(node, &lacking).await? {
+        let was = node.replica.read(|state| state.gate.clone())?;
+        let set_gate = async || {
+            if was != gate {
+                node.replica.propose(Command::SetGate(gate.clone())).await?;
+            }
+            Ok(())
+        };
+        let Some(reason) = gate.refusal() else {
+            // One witness cannot shut the gate. But if we went on without what it cosigned, it would refuse us for good.
+            if was != Gate::Open && copies.refill(node, witnesses, &lacking).await? {
+                continue;
+            }
+            return set_gate().await;
+        };
+        set_gate().await?;
+        if copies.refill(node, witnesses, &lacking).await? {
             continue;
         }
         if !std::mem::replace(&mut complained, true) {
@@ -45,8 +57,8 @@ pub(crate) async fn reconcile(
     }
 }
 
-/// Waits for as many witnesses as it takes to decide, and no more. With the gate come the checkpoints that
-/// shut it.
+/// Waits for as many witnesses as it takes to decide, and a moment for the rest if no entries are being taken anyway.
+/// With the gate come the checkpoints that the log lacks.
 async fn judge(
     node: &Node,
     witnesses: &[Witness],
@@ -54,24 +66,29 @@ async fn judge(
 ) -> Result<(Gate, Vec<Checkpoint>), Unavailable> {
     let mut reports: FuturesUnordered<_> = witnesses.iter().map(|witness| report(node, witness)).collect();
     let (mut agreeing, mut objections) = (0, Vec::new());
-    while let Some(report) = reports.next().await {
+    while agreeing < quorum
+        && objections.len() <= witnesses.len() - quorum
+        && let Some(report) = reports.next().await
+    {
         match report? {
             None => agreeing += 1,
             Some(objection) => objections.push(objection),
         }
-        if agreeing >= quorum {
-            objections.iter().for_each(|(words, _)| tracing::warn!("{words}"));
-            return Ok((Gate::Open, Vec::new()));
-        }
-        if objections.len() > witnesses.len() - quorum {
-            break;
+    }
+    if node.replica.read(|state| state.gate != Gate::Open)? {
+        while let Ok(Some(report)) = timeout(LAST_WITNESS_WAIT, reports.next()).await {
+            objections.extend(report?);
         }
     }
     let (mut objections, lacking): (Vec<_>, _) = objections.into_iter().unzip();
+    if agreeing >= quorum {
+        objections.iter().for_each(|words| tracing::warn!("{words}"));
+        return Ok((Gate::Open, lacking));
+    }
     objections.sort();
     let reason = format!(
         "the ledger was rolled back or forked, so it signs nothing and takes no entries ({}); start a \
-         group of aggregators that holds the missing entries, or start its replicas on their newest disks",
+         witness or a group of aggregators that holds the missing entries, or start its replicas on their newest disks",
         objections.join("; ")
     );
     Ok((Gate::Shut(reason), lacking))

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use tlog::{AddCheckpoint, Ed25519, Hash, MAX_NOTE_BYTES, Signed, VerifierKey};
 use transport::{Bytes, CallError, Client, Method, Problem, Response, StatusCode};
 
-use crate::{Status, report::Report};
+use crate::{AddEntries, Held, Status, copy::MAX_PAGE_BYTES, report::Report};
 
 /// For each request. It covers one synced write on a slow disk.
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -120,6 +120,24 @@ impl Witness {
         let nonce = Hash(*Seed::generate().bytes());
         let report: Report = self.get(&format!("report/{nonce}")).await?;
         report.verify(&self.key, &self.log, &nonce).map_err(Error::BadAnswer)
+    }
+
+    /// Asks the witness to keep entries. `None` if it keeps no more: it is full, or lacks this addition of ours.
+    pub async fn add_entries(&self, request: &AddEntries) -> Result<Option<Held>, Error> {
+        let body = postcard::to_stdvec(request).expect("bytes and numbers always encode");
+        let response = self.call(Method::POST, "add-entries", body.into()).await?;
+        if response.status == StatusCode::NOT_FOUND {
+            return Ok(None);
+        }
+        postcard::from_bytes(&response.ok()?.body).map_err(bad_answer)
+    }
+
+    /// The first of the entries that the witness keeps, from number `from` on. The caller must check them.
+    pub async fn entries(&self, from: u64) -> Result<Vec<Bytes>, Error> {
+        let client = self.client.clone().with_response_limit(MAX_PAGE_BYTES);
+        let path = format!("{}/entries/{from}", self.prefix);
+        let response = client.call(Method::GET, &self.address, &path, Bytes::new(), TIMEOUT).await?;
+        postcard::from_bytes(&response.ok()?.body).map_err(bad_answer)
     }
 
     /// How the witness says it is doing. Unlike the other answers, this one is not signed.

@@ -1,5 +1,7 @@
 //! The judge's verdicts put into effect: the disk, the clock and the key.
 
+use std::path::Path;
+
 use anyhow::{Context, Result};
 use aws_lc_rs::signature::Ed25519KeyPair;
 use host::{Clock, DataFolder};
@@ -59,6 +61,11 @@ impl Cosigner {
             signer,
             folder,
         })
+    }
+
+    /// The folder, which is ours for as long as this lives.
+    pub fn folder(&self) -> &Path {
+        self.folder.path()
     }
 
     /// Returns the cosignature line. Blocks on the disk, unless the checkpoint is unchanged.

@@ -1,8 +1,8 @@
 //! The witness on the network.
 
-use std::{sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use axum::{
     Router,
     body::Body,
@@ -20,7 +20,12 @@ use tokio::{
 };
 use transport::{Health, Metrics, Problem, StatusCode, health_routes};
 
-use crate::{Config, Refusal, client::Witness, cosigner::Cosigner};
+use crate::{
+    AddEntries, Config, Refusal,
+    client::Witness,
+    copy::{LogCopy, MAX_PAGE_BYTES},
+    cosigner::Cosigner,
+};
 
 /// A note, and a proof of 63 hashes with room to spare.
 const MAX_REQUEST_BYTES: usize = MAX_NOTE_BYTES + (4 << 10);
@@ -36,6 +41,7 @@ const COMPLAIN_EVERY: u64 = 100;
 struct Shared {
     log: VerifierKey,
     cosigner: Arc<Mutex<Cosigner>>,
+    copy: Arc<Mutex<LogCopy>>,
 }
 
 /// Runs a witness until the future is dropped. It returns only if it cannot start.
@@ -48,20 +54,50 @@ pub async fn run(config: Config) -> Result<()> {
 pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
     let peers = config.checked_peers()?;
     let log = config.policy.log.clone();
-    let cosigner = Arc::new(Mutex::new(spawn_blocking(move || Cosigner::open(&config)).await??));
+    let open = move || {
+        let cosigner = Cosigner::open(&config)?;
+        let copy = LogCopy::open(cosigner.folder()).context("cannot read this witness's copy of the log")?;
+        anyhow::Ok((Arc::new(Mutex::new(cosigner)), Arc::new(Mutex::new(copy))))
+    };
+    let (cosigner, copy) = spawn_blocking(open).await??;
     let size = cosigner.lock().await.status().size;
     tracing::info!("witnessing {} on {}, with size {size} on disk", log.name(), listener.local_addr()?);
 
     let _asking: JoinSet<()> = peers.into_iter().map(|peer| ask(peer, cosigner.clone())).collect();
-    let shared = Shared { log: log.clone(), cosigner };
+    let shared = Shared { log: log.clone(), cosigner, copy };
     let router = Router::new()
         .route("/add-checkpoint", post(add_checkpoint))
         .route(&format!("/{}/checkpoint", Hash::of(log.name().as_bytes())), get(checkpoint))
         .route("/report/{nonce}", get(report))
+        .route("/add-entries", post(add_entries))
+        .route("/entries/{from}", get(entries))
         .route("/status", get(status))
         .with_state(shared.clone())
         .merge(health_routes(Arc::new(shared), None));
     match transport::serve(listener, router).await {}
+}
+
+impl Shared {
+    fn verify(&self, note: &str) -> Result<Signed, Problem> {
+        Signed::verify(note, &self.log, &Ed25519).map_err(|error| match error {
+            NoteError::Malformed(_) => Problem::bad_request("malformed", error),
+            NoteError::WrongOrigin(_) => Problem::not_found("unknown_log", error),
+            _ => Problem::new(StatusCode::FORBIDDEN, "unsigned", error),
+        })
+    }
+
+    /// Does `work` where it may block, and encodes what it returns.
+    async fn with_copy<T: Serialize + Send + 'static>(
+        self,
+        work: impl FnOnce(&mut LogCopy) -> io::Result<T> + Send + 'static,
+    ) -> Result<Vec<u8>, Problem> {
+        let mut copy = self.copy.lock_owned().await;
+        let answer = spawn_blocking(move || work(&mut copy)).await.unwrap_or_else(|error| Err(error.into()));
+        answer.and_then(|answer| postcard::to_stdvec(&answer).map_err(io::Error::other)).map_err(|error| {
+            tracing::error!("cannot use the copy of the log: {error}");
+            Problem::unavailable("disk", "this witness cannot use its disk")
+        })
+    }
 }
 
 impl Health for Shared {
@@ -97,11 +133,7 @@ async fn add_checkpoint(State(shared): State<Shared>, body: Body) -> Result<Resp
     let body = transport::read_body(body, MAX_REQUEST_BYTES, BODY_TIMEOUT).await?;
     let text = str::from_utf8(&body).map_err(|error| Problem::bad_request("malformed", error))?;
     let request = AddCheckpoint::parse(text).map_err(|error| Problem::bad_request("malformed", error))?;
-    let signed = Signed::verify(&request.note, &shared.log, &Ed25519).map_err(|error| match error {
-        NoteError::Malformed(_) => Problem::bad_request("malformed", error),
-        NoteError::WrongOrigin(_) => Problem::not_found("unknown_log", error),
-        _ => Problem::new(StatusCode::FORBIDDEN, "unsigned", error),
-    })?;
+    let signed = shared.verify(&request.note)?;
 
     let mut cosigner = shared.cosigner.lock_owned().await;
     let approved = match cosigner.judge.judge(request.old, &request.proof, signed) {
@@ -114,6 +146,20 @@ async fn add_checkpoint(State(shared): State<Shared>, body: Body) -> Result<Resp
         tracing::error!("cannot cosign: {error:#}");
         Problem::unavailable("disk", "this witness cannot write to its disk")
     })
+}
+
+async fn add_entries(State(shared): State<Shared>, body: Body) -> Result<Vec<u8>, Problem> {
+    let body = transport::read_body(body, MAX_PAGE_BYTES, BODY_TIMEOUT).await?;
+    let request: AddEntries =
+        postcard::from_bytes(&body).map_err(|error| Problem::bad_request("malformed", error))?;
+    let signed = shared.verify(&request.note)?;
+    let proven =
+        request.prove(signed.checkpoint()).map_err(|error| Problem::bad_request("unproven", error))?;
+    shared.with_copy(|copy| copy.add(proven)).await
+}
+
+async fn entries(State(shared): State<Shared>, Path(from): Path<usize>) -> Result<Vec<u8>, Problem> {
+    shared.with_copy(move |copy| copy.page(from)).await
 }
 
 fn refuse(refusal: Refusal) -> Response {

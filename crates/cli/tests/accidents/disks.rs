@@ -9,9 +9,9 @@ use std::{
 
 use anyhow::{Context, ensure};
 use deployment::{Process, Role};
-use ledger_client::Shelf;
+use ledger_client::{Directory, Shelf};
 use phone::Verdict;
-use protocol::{Entry, decode};
+use protocol::{Entry, ReleaseEntry, decode};
 
 use crate::stage::{Stage, cut_power, eventually, hours, job, slot};
 
@@ -30,6 +30,11 @@ async fn f10_a_ledger_restored_from_a_backup_signs_nothing_until_its_newest_disk
     let witnessed = eventually("the log", async || stage.log().await).await;
 
     stop_and_copy(&stage, Role::Ledger, "newest");
+    // Nor can the witnesses.
+    cut_power(stage.all(Role::Witness));
+    for witness in stage.all(Role::Witness) {
+        fs::remove_file(witness.data_folder().join("entries")).unwrap();
+    }
     restore(&stage, Role::Ledger, "old");
     stage.until_waiting_for(stage.all(Role::Ledger), "rolled back").await;
     let rival = job(2, 3, 3);
@@ -53,33 +58,54 @@ async fn f10_a_ledger_restored_from_a_backup_signs_nothing_until_its_newest_disk
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn f10_a_restored_ledger_gets_back_an_entry_that_no_group_read_and_a_release_that_nobody_asked_for() {
+    let stage = Stage::start().await;
+    back_up(&stage, Role::Ledger, "old").await;
+    stage.save_some().await;
+    stage.go_to(4).await;
+    let unread = stored(&stage, 1).await;
+    // Once the group has published a later release, it has forgotten that one.
+    stage.go_to(5).await;
+    stored(&stage, 3).await;
+    eventually("a spare copy", async || fs::metadata(spare(&stage, &unread))).await;
+    cut_power(stage.all(Role::Aggregator));
+    let retired = [stage.publish(&job(8, 2, 2)).await].into();
+    let (ledger, changes) =
+        (stage.cluster.deployment().ledger().unwrap(), Directory { retired, ..Directory::default() });
+    eventually("a retirement", async || ledger.amend(&changes).await).await;
+    let directory = stage.all(Role::Front)[0].data_folder().join("directory");
+    eventually("a spare copy of the directory", async || fs::metadata(&directory)).await;
+    let witnessed = eventually("the log", async || stage.log().await).await;
+
+    cut_power(stage.all(Role::Front));
+    restore(&stage, Role::Ledger, "old");
+    stage.go_to(6).await;
+    assert_eq!(stored(&stage, 1).await, unread);
+    assert_eq!(eventually("the directory", async || ledger.directory().await).await, changes);
+    stage.assert_whole(1).await;
+    let log = eventually("the log", async || stage.log().await).await;
+    assert!(log.entries().starts_with(witnessed.entries()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn f10_a_restored_ledger_is_refilled_and_a_release_that_nobody_kept_is_lost_and_not_redrawn() {
     let stage = Stage::start().await;
     back_up(&stage, Role::Ledger, "old").await;
     stage.save_some().await;
     stage.go_to(4).await;
-    let stored = async |hour| {
-        eventually("a stored release", async || {
-            let log = stage.log().await?;
-            let entry = *log.jobs()[&stage.hourly].releases.get(&hours(hour, 1)).context("not logged")?;
-            let ledger = stage.cluster.deployment().ledger()?;
-            ensure!(ledger.has_blob(Shelf::Private, &entry.numbers).await?, "not stored");
-            Ok(entry)
-        })
-        .await
-    };
-    let (_, unread) = (stored(1).await, stored(2).await);
+    let (_, unread) = (stored(&stage, 1).await, stored(&stage, 2).await);
     stage.assert_whole(1).await;
     // Once the group has published a later release, it has forgotten these two, and has read the whole log.
     stage.go_to(5).await;
-    stored(3).await;
+    stored(&stage, 3).await;
     stage.save_some().await;
+    eventually("a spare copy to destroy", async || fs::remove_file(spare(&stage, &unread))).await;
 
     restore(&stage, Role::Ledger, "old");
     stage.go_to(7).await;
     stage.assert_whole(5).await;
     assert_eq!(stage.release(stage.hourly, hours(2, 1)).await, Err("lost".into()));
-    stored(1).await;
+    stored(&stage, 1).await;
     stage.assert_whole(1).await;
     let log = eventually("the log", async || stage.log().await).await;
     let redrawn = |entry| matches!(entry, Entry::Release(it) if it.slots == unread.slots && it != unread);
@@ -311,4 +337,22 @@ fn newest_segment(process: &Process) -> u64 {
 
 fn has_set_its_data_aside(process: &Process) -> bool {
     names(&process.data_folder()).iter().any(|name| name.starts_with("set-aside-"))
+}
+
+/// Waits until the ledger holds the numbers of the hourly job for `hour`. It does not ask a front for them.
+async fn stored(stage: &Stage, hour: u32) -> ReleaseEntry {
+    eventually("a stored release", async || {
+        let log = stage.log().await?;
+        let job = log.jobs().get(&stage.hourly).context("no job")?;
+        let entry = *job.releases.get(&hours(hour, 1)).context("not logged")?;
+        let ledger = stage.cluster.deployment().ledger()?;
+        ensure!(ledger.has_blob(Shelf::Private, &entry.numbers).await?, "not stored");
+        Ok(entry)
+    })
+    .await
+}
+
+/// Where the front keeps its copy of a release.
+fn spare(stage: &Stage, release: &ReleaseEntry) -> PathBuf {
+    stage.all(Role::Front)[0].data_folder().join(format!("private-{}", release.numbers))
 }

@@ -208,7 +208,10 @@ async fn tokens_come_and_go_while_fronts_run_and_stay_gone() {
 
     // The front's configuration still grants the first reader's token, and it must not believe that alone.
     cluster.with_role(Role::Ledger).chain(cluster.with_role(Role::Front)).for_each(|process| process.kill());
-    cluster.with_role(Role::Front).for_each(|front| front.start().unwrap());
+    for front in cluster.with_role(Role::Front) {
+        fs::remove_dir_all(front.data_folder()).unwrap();
+        front.start().unwrap();
+    }
     eventually(|| match site.run("job list") {
         Err(why) if why.contains("which tokens are revoked") => Ok(()),
         other => Err(format!("{other:?}")),

@@ -2,7 +2,7 @@
 
 use std::{fs, os::unix::fs::PermissionsExt};
 
-use deployment::{Binaries, Loopback, Operator, Role, Shape, Topology};
+use deployment::{Binaries, Loopback, Shape, Topology};
 use host::ClockPlan;
 use protocol::Day;
 use rustix::process::{Signal, kill_process};
@@ -11,7 +11,7 @@ use crate::site::{Site, TALLY, eventually, has_row};
 
 const DAY: Day = Day(21_915);
 
-/// No front ever fetches its release, and so none keeps a copy.
+/// Nobody ever asks for its release.
 const UNREAD: &str = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, days = 1, start = 'next hour')
                       COUNT(*) AS uploads FROM check_ins";
 const WEEKLY: &str =
@@ -25,19 +25,6 @@ fn set_day(site: &Site, days: u32) {
 
 fn wait_for_row(site: &Site, line: &str, words: &str) -> String {
     eventually(|| site.run(line).and_then(|said| if has_row(&said, words) { Ok(said) } else { Err(said) }))
-}
-
-/// Only then can a ledger that loses every disk be refilled.
-fn a_group_holds_all_that_was_cosigned(site: &Site) -> Result<(), String> {
-    let (deployment, runtime) = (site.deployment(), tokio::runtime::Runtime::new().unwrap());
-    let (nodes, operator) = (deployment.topology().unwrap().nodes(), Operator::new(&deployment).unwrap());
-    let largest = |role| {
-        let statuses = runtime.block_on(operator.statuses(nodes.iter().filter(|node| node.role == role)));
-        statuses.into_iter().filter_map(|status| status.ok()?.log_size).max()
-    };
-    // Witnesses last, so that they have had time for what had already reached them.
-    let (held, cosigned) = (largest(Role::Aggregator), largest(Role::Witness));
-    (cosigned.is_some() && held >= cosigned).then_some(()).ok_or(format!("{held:?} of {cosigned:?} are held"))
 }
 
 #[test]
@@ -81,18 +68,17 @@ fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
     let release = site.ok(&format!("release get what-people-did {}", weekly.split(' ').next().unwrap()));
     assert!(release.contains("of these 168 hours, phones were not offered the job"), "{release}");
 
-    // The front gives the directory back to a ledger that has lost every disk, so the log can be refilled too.
-    // The old group's releases that nobody fetched are gone, which must not keep that group from finishing.
+    // The front gives the directory back to a ledger that has lost every disk. With its spare copies gone too, so are
+    // the old group's releases that nobody asked for, which must not keep that group from finishing.
     let ledgers = (1..=3).map(|number| format!("machines/ledger-{number}/"));
     let pids: Vec<_> = ledgers.clone().flat_map(|folder| site.processes(&folder)).collect();
-    let signal_ledgers = |signal| pids.iter().for_each(|pid| kill_process(*pid, signal).unwrap());
-    eventually(|| {
-        signal_ledgers(Signal::STOP);
-        a_group_holds_all_that_was_cosigned(&site).inspect_err(|_| signal_ledgers(Signal::CONT))
-    });
+    pids.iter().for_each(|pid| kill_process(*pid, Signal::STOP).unwrap());
+    for spare in fs::read_dir(site.path("tally-local/machines/front-1/data/front")).unwrap() {
+        fs::remove_file(spare.unwrap().path()).unwrap();
+    }
     ledgers
         .for_each(|folder| fs::remove_dir_all(site.path("tally-local").join(folder).join("data")).unwrap());
-    signal_ledgers(Signal::KILL);
+    pids.iter().for_each(|pid| kill_process(*pid, Signal::KILL).unwrap());
     wait_for_row(&site, "group list", "0 finished");
     site.fails("upgrade old --commit one", "retired for good");
 

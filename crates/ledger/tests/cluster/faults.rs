@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use ledger::Group;
 use ledger_client::{LedgerError, Shelf};
-use protocol::{Catalog, Entry, FollowError, GroupId, Hash, encode};
+use protocol::{Catalog, Entry, FollowError, GroupId, Hash, MAX_ENTRY_BYTES, encode};
 use transport::{Method, StatusCode};
 
 use crate::rig::{Cluster, Port, Process, copy_folder, entries, eventually};
@@ -151,8 +151,8 @@ async fn f10_disks_restored_from_a_backup_sign_nothing_and_take_nothing() {
     cluster.power_cut(|disks| copy_folder(disks, &backup));
     cluster.append(&entries([1, 2])).await;
 
-    // One witness forgets too, which is as much as the quorum allows for.
-    cluster.witnesses = Default::default();
+    // One witness forgets too, which is as much as the quorum allows for. None can refill the log.
+    cluster.stop_witnesses_and_lose_their_copies();
     cluster.power_cut(|disks| {
         copy_folder(disks, &newest);
         copy_folder(&backup, disks);
@@ -195,7 +195,9 @@ async fn f10_missing_entries_are_taken_from_a_group_only_if_they_are_what_was_wi
         Process::serve(&port, Router::new().route("/v1/log/{from}", get(page)))
     };
     let liar = group(entries([0, 7, 2]));
+    cluster.stop_witnesses_and_lose_their_copies();
     cluster.power_cut(|disks| fs::remove_dir_all(disks).unwrap());
+    (0..4).for_each(|n| cluster.start_witness(n));
     eventually("a second look", async || (asked.load(Relaxed) >= 2).then_some(())).await;
     cluster.is_waiting_for("has cosigned 3 entries, and the log has only 0").await;
 
@@ -203,6 +205,69 @@ async fn f10_missing_entries_are_taken_from_a_group_only_if_they_are_what_was_wi
     let _honest = group(entries([0, 1, 2]));
     cluster.append(&entries([3])).await;
     cluster.assert_serves(0, &entries([0, 1, 2, 3])).await;
+}
+
+#[tokio::test]
+async fn f10_one_witness_that_was_itself_refilled_gives_an_empty_ledger_its_entries_back() {
+    let mut cluster = Cluster::new().started();
+    // Several pages, with an entry as long as can be.
+    cluster.append(&entries(0..40)).await;
+    let longest = encode(&vec![Bytes::from(vec![7; MAX_ENTRY_BYTES])]);
+    let append = async || cluster.call(0, Method::POST, "/v1/entries", longest.clone()).await?.ok().ok();
+    eventually("an append", append).await;
+    cluster.stop_witnesses_and_lose_their_copies();
+    (0..4).for_each(|n| cluster.start_witness(n));
+    cluster.append(&entries([40])).await;
+    eventually("a cosignature", async || cluster.witnessed_by(3).await.filter(|size| *size == 42)).await;
+    let (before, _) = cluster.log(&cluster.ledger(), |log| log.entries().len() == 42).await;
+
+    cluster.replicas = Default::default();
+    let copy = cluster.path("witness-3/entries");
+    let kept = fs::read(&copy).unwrap();
+    cluster.stop_witnesses_and_lose_their_copies();
+    fs::write(copy, kept).unwrap();
+    (0..4).for_each(|n| cluster.start_witness(n));
+    cluster.power_cut(|disks| fs::remove_dir_all(disks).unwrap());
+    cluster.append(&entries([41])).await;
+    let (after, _) = cluster.log(&cluster.ledger(), |log| log.entries().len() == 43).await;
+    assert!(after.entries().starts_with(before.entries()));
+}
+
+#[tokio::test]
+async fn p6_blobs_leave_memory_and_a_replica_whose_copy_rots_takes_another() {
+    let mut cluster = Cluster::new().started();
+    let (ledger, mut stored) = (cluster.ledger(), Vec::new());
+    for byte in 0..40 {
+        let blob = Bytes::from(vec![byte; 1 << 20]);
+        let put = async || ledger.put_blob(Shelf::Private, blob.clone()).await.ok();
+        stored.push((eventually("a stored blob", put).await, blob));
+    }
+    let serves_all_from_disk = async |cluster: &Cluster, n| {
+        for (name, blob) in &stored {
+            let get = async || cluster.replica(n).blob(Shelf::Private, name).await.ok();
+            assert!(eventually("an answer", get).await.as_ref() == Some(blob));
+        }
+        eventually("less than a checkpoint's worth in memory", async || {
+            let metrics = cluster.metrics(n).await?;
+            let mut lines = str::from_utf8(&metrics).unwrap().lines();
+            let line = lines.find(|line| line.starts_with("tally_blob_memory_bytes"))?;
+            (line.rsplit(' ').next()?.parse::<u64>().unwrap() <= 8 << 20).then_some(())
+        })
+        .await;
+    };
+    for n in 0..3 {
+        serves_all_from_disk(&cluster, n).await;
+    }
+
+    cluster.leader().await;
+    cluster.power_cut(|disks| {
+        let files = fs::read_dir(disks.join("0/sealed/checkpoint")).unwrap().map(|file| file.unwrap().path());
+        let piece = files.max_by_key(|file| file.metadata().unwrap().len()).unwrap();
+        fs::write(&piece, vec![0; piece.metadata().unwrap().len() as usize]).unwrap();
+    });
+    for n in 0..3 {
+        serves_all_from_disk(&cluster, n).await;
+    }
 }
 
 #[tokio::test]

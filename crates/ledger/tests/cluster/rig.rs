@@ -181,6 +181,12 @@ impl Cluster {
         })));
     }
 
+    /// They still know what they cosigned, but no longer hold its entries.
+    pub fn stop_witnesses_and_lose_their_copies(&mut self) {
+        self.witnesses = Default::default();
+        (0..4).for_each(|n| fs::write(self.path(&format!("witness-{n}/entries")), []).unwrap());
+    }
+
     /// Stops every replica, does something to their disks, and starts them all again.
     pub fn power_cut(&mut self, meanwhile: impl FnOnce(&Path)) {
         self.replicas = Default::default();
@@ -203,12 +209,23 @@ impl Cluster {
         client.call(method, &self.ports[n].address, path, Bytes::from(body), PATIENCE).await.ok()
     }
 
+    pub async fn metrics(&self, n: usize) -> Option<Bytes> {
+        let client = self.client.clone().with_token(self.token.for_metrics());
+        Some(
+            client
+                .call(Method::GET, &self.ports[n].address, "/metrics", Bytes::new(), PATIENCE)
+                .await
+                .ok()?
+                .body,
+        )
+    }
+
     pub async fn status(&self, n: usize) -> Option<Status> {
         Some(serde_json::from_slice(&self.call(n, Method::GET, "/status", Vec::new()).await?.body).unwrap())
     }
 
     /// The leader, once the other two could do without it. Its own list of voters does not tell, since that
-    /// names a restarted machine while the vote is still the dead process's.
+    /// names a machine whose process has died until the next one asks to rejoin.
     pub async fn leader(&self) -> usize {
         eventually("three replicas that vote", async || {
             let mut roles = Vec::new();

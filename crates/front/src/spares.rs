@@ -1,0 +1,77 @@
+//! A spare copy, on this front's disk, of the directory and of blobs. They are for a ledger
+//! that has lost its disks. A front that loses its own fetches them again.
+
+use std::{fs, path::Path, sync::Arc};
+
+use anyhow::Result;
+use bytes::Bytes;
+use host::DataFolder;
+use ledger_client::{Directory, Shelf};
+use protocol::{Hash, decode, encode};
+use tokio::task::spawn_blocking;
+
+const DIRECTORY_FILE: &str = "directory";
+
+/// A blob's shelf and hash.
+pub type Name = (Shelf, Hash);
+
+/// One file for each. Clones share the folder.
+#[derive(Clone)]
+pub struct Spares(Arc<DataFolder>);
+
+impl Spares {
+    pub fn open(folder: &Path, deployment: &str) -> Result<Self> {
+        Ok(Self(Arc::new(DataFolder::claim(folder, deployment)?)))
+    }
+
+    /// Once this returns, the blob outlives a power cut.
+    pub async fn store(&self, name: Name, blob: Bytes) -> Result<()> {
+        self.on_disk(move |folder| folder.store(&file_name(name), &blob)).await
+    }
+
+    /// `None` if it is missing, damaged or unreadable.
+    pub async fn load(&self, name: Name) -> Option<Bytes> {
+        let blob = self.on_disk(move |folder| {
+            Ok(folder.load(&file_name(name))?.filter(|blob| Hash::of(blob) == name.1))
+        });
+        blob.await.inspect_err(|why| tracing::warn!("{why:#}")).ok()?.map(Bytes::from)
+    }
+
+    /// The blobs that have a file.
+    pub async fn names(&self) -> Result<Vec<Name>> {
+        self.on_disk(|folder| {
+            Ok(fs::read_dir(folder.path())?
+                .filter_map(|file| parse(file.ok()?.file_name().to_str()?))
+                .collect())
+        })
+        .await
+    }
+
+    pub async fn store_directory(&self, directory: &Directory) -> Result<()> {
+        let bytes = encode(directory);
+        self.on_disk(move |folder| folder.store(DIRECTORY_FILE, &bytes)).await
+    }
+
+    /// Empty if it is missing, damaged or unreadable.
+    pub async fn directory(&self) -> Directory {
+        let bytes = self.on_disk(|folder| folder.load(DIRECTORY_FILE)).await;
+        bytes.ok().flatten().and_then(|bytes| decode(&bytes).ok()).unwrap_or_default()
+    }
+
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&DataFolder) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let folder = self.0.clone();
+        spawn_blocking(move || work(&folder)).await?
+    }
+}
+
+fn file_name((shelf, hash): Name) -> String {
+    format!("{}-{hash}", shelf.name())
+}
+
+fn parse(file_name: &str) -> Option<Name> {
+    let (shelf, hash) = file_name.split_once('-')?;
+    Some(([Shelf::Public, Shelf::Private].into_iter().find(|it| it.name() == shelf)?, hash.parse().ok()?))
+}
