@@ -46,7 +46,7 @@ with and without the proxies' own threads. Without, the longest stall was 71 s, 
 beginning was real, though. A leader wiped while only two replicas vote stops the group until it is running again.
 
 **A ledger rolled back whole**, in 3 of 16 seeds. It had passed a fixed schedule; other faults around it found both of its
-[known limits](refilling-the-ledger.md). Taking entries from fronts too would narrow the worse one. That is not built.
+[known limits](refilling-the-ledger.md). Witnesses now keep the entries, and fronts the blobs.
 
 ## False alarms
 - Some phones reported `fork` where we expected `unwitnessed`. They were ahead of the forged history, so they could prove it.
@@ -76,4 +76,4 @@ Both failed once, in a development build on a machine with four to six times mor
 One run with no faults failed `same-answer`. Its load ends at a midnight, when the ledger logs another offer, and its clock
 then jumps by days. By the code, an offer logged while a checkpoint was being cosigned could be left out of that checkpoint,
 though the checkpoint's time made the offer's slots due. The ledger now does not publish such a checkpoint, and signs again.
-We did not reproduce the race, and no test stages it.
+We did not reproduce the race in a cluster. A test now stages it on the ledger's state, and fails without the rule.

@@ -1,39 +1,67 @@
-# A ledger that lost its disks takes the log back from the aggregators
+# A ledger that lost its disks takes the log back from its witnesses, and releases from the fronts
 
 **Problem.** With all three ledger disks put back 6 s, the ledger rightly refused to sign (F10), for ever. Time stood
 still and no release came, although every aggregator held the missing entries.
 
-**Choice.**
-- *Entries.* While its gate is shut, the leader reads on from its last entry in each group's copy. It takes entries
-  only as far as they hash to a root that a witness holds, so the groups are not trusted for it. It then asks the
-  witnesses again, by the same rule as before.
-- *Blobs.* A front keeps those that it has served, up to 256 MiB. Each time it regains the ledger it stores again any
-  that are missing. Without this, a release that had been read would turn into a lost one.
-- *Releases that nobody kept.* The front asks the group that drew the numbers whether it still has them to hand
-  over. If not, and a second look finds no blob, the release is lost. The ledger's entry stands, so it is never
-  drawn again. The front waits 5 s after an outage before it says so, since another front may be giving the blob back.
+## The first design, and how it failed
+The leader read the missing entries from the groups, and fronts gave back the blobs that they had in memory. It passed a
+fixed schedule. Among other faults it failed 3 seeds of 16, and 4 when they were run again:
 
-**Not chosen.**
-- *Entries from fronts.* It adds nothing to the measured code, but a front's copy is gone when it restarts.
+- **Entries were cosigned that no group had read.** A group reads only what is already witnessed, so there is always such
+  a moment. Nobody held them, and the ledger stayed shut for good.
+- **Served releases turned to `lost`**, because the only front that had them had restarted.
+
+Our first answer was wrong. We made two tests wait until a group held the whole log, and taught the judge to excuse the
+rest. Both are undone.
+
+## Entries
+The ledger leaves entries with a witness before it asks that witness to cosign them (`ledger/src/deposit.rs`,
+`witness/src/copy.rs`). Two witnesses must object to shut the ledger, so there are two copies of whatever shuts it.
+It takes entries only as far as they hash to a root that a witness holds, so no copy is trusted. The groups remain a second source.
+
+| Who holds an entry before it is cosigned | Why not, or why |
+|---|---|
+| A group | Measured code would store unwitnessed entries, and time would stop whenever the groups were down |
+| A front | Time would stop whenever the fronts were down. If the ledger did not wait for one, the gap would only be narrower |
+| A fourth disk of the ledger's | Whoever restores three from a backup restores the fourth |
+| **The witness that is asked** | The ledger already waits for it, and the copy shares a disk with the cosignature that makes it needed |
+
+Only the last was built. Entries are public, so a witness learns nothing. Anyone may call one, so it keeps only entries
+that come with a proof under the log's signature, and no more than 1 GiB. Cosigning does not depend on the copy, and a
+witness that lacks the route is still asked. The price is one more request in each round, and one more fsync if the log has grown.
+
+After a cold start the leader also waits 0.3 s for the fourth witness, and takes back what that one alone cosigned. Otherwise
+it would go on without those entries, and that witness would refuse it from then on.
+
+## Blobs
+Every front fetches each release, model and list of names as it is logged, and syncs it to its own disk before it serves
+it. It keeps the directory there too. Each time it regains the ledger it stores again whatever is missing.
+
+If a release is nowhere, the front asks the group that drew it whether it still has it to hand over. If not, the release is
+lost. The ledger's entry stands, so it is never drawn again. The front waits 5 s after an outage before it says so.
+
+- *Groups keep published numbers for a while.* That adds to the measured code, and does nothing for older releases after a
+  wipe, or for those of a group that has been removed.
 - *The ledger declares blobs lost when it refills.* It cannot know that a group is not about to store one.
-- *Groups keep published numbers.* Their padded drafts would be written again in every checkpoint.
+- *Fronts fetch builds too.* We began so. One 17 MB binary left the front 27 MB larger for the whole run, and the
+  ledger 22 MB, and a build can be published again. A front now keeps one only if somebody fetches it.
 
-**Seen.** In one run of that workload, at 300 check-ins a second on a machine overloaded by other work, all 6,074
-check-ins were acknowledged and all 29 releases came, the latest after 6.3 s.
+## Seen
+Seeds 4001 to 4016 with `--fault-every 4`, and all three ledger disks put back 8 s at 20 s, at 200 check-ins a second, in a
+development build on an overloaded machine: all 16 passed, with all 123 releases in each.
 
-**Limits.**
-- If two witnesses cosigned entries in the moment before the loss, and no group had read them yet, nobody holds them.
-  The ledger stays shut.
-- If every server is wiped at once, nobody holds the log. Releases are refused, and the judge allows that.
-- Builds, models and lists of names that no front kept must be published again.
-- "Lost" turns into "released" if a front that kept the numbers was cut off for longer than those 5 s.
+In 30 simulated days (3,333 releases), old and new side by side, one run each on that machine, the median release took
+2,374 ms and 2,388 ms, and a witness's copy came to 0.4 MB. The four witnesses used half as much processor again: 16 s against 10 s.
+
+## What is still lost
+- **A release that is on no front's disk** when the ledger loses it: one that was stored while every front was down or cut
+  off, or in the moment before, or whose fronts lost their disks too. So a release that was served is lost only if the
+  front that served it loses its disk as well, or could not write to it.
+- A front that lacks a release says "lost" while the only one that has it is down, and serves it once that one is back.
+- Builds that nobody fetched must be published again.
+- If the witnesses lose their copies but not their checkpoints, only a group can refill the log, as before.
+- If every server is wiped at once, nobody holds the log. Releases are refused.
 - A missing release stays pending while the group that drew it is not running.
 
-**The first limit failed a test.** On an overloaded machine the test that rolls back every ledger disk left the log at
-113 entries and two witnesses at 122. No refill came, so no group had reached 122; the logs do not show whether a front
-had. The test struck at a fixed time and so demanded more than can be true. It now freezes the ledger, and strikes only
-if the group holds all that any witness does (`when = "settled"`).
-
-**What the judge allows.** After a majority of the ledger's disks is lost, and only then, a release may never come, or be
-both served and lost. The verdict lists each as excused, and tests fail on any excuse, but for the one that wipes every
-server. Numbers are judged in full whether they came before "lost" or after.
+**What the judge allows.** Only after every server has lost its disk at once may a release never come, or be both served
+and lost. The verdict lists each as excused, and `tally fleet` then fails. It does not excuse the cases above.

@@ -46,7 +46,7 @@ pub fn judge<'a>(evidence: &'a Evidence, findings: &mut Findings) -> Vec<Release
                     .any(|place| evidence.uploads[place].saved)
                     .then_some("was reported as not collected, though uploads to it were acknowledged"),
                 Some(Reply::Unaffordable) => Some("was reported unaffordable, though its job scheduled it"),
-                _ if evidence.ledger_lost_ms.is_some() => {
+                _ if evidence.all_lost_ms.is_some() => {
                     findings.excuse(format!("\"{}\", {} never came", job.name, terms.slots));
                     None
                 }
@@ -62,8 +62,8 @@ pub fn judge<'a>(evidence: &'a Evidence, findings: &mut Findings) -> Vec<Release
 
 /// Holds every later final answer to the first. "Not yet" may follow numbers, from a server that is cut off.
 ///
-/// The ledger stores the numbers, so once most of its disks are lost "lost" may follow them, or they it. The numbers
-/// then stand as the first answer, and are judged like any others.
+/// Only once every server has lost its disk may "lost" follow numbers, or they it. The numbers then stand as the first
+/// answer, and are judged like any others.
 fn first_final_answers<'a>(
     evidence: &'a Evidence,
     findings: &mut Findings,
@@ -90,12 +90,12 @@ fn first_final_answers<'a>(
             firsts.insert((asked.job, asked.slots), asked);
             continue;
         };
-        let lost_with_the_ledger = |it: &Asked| {
-            it.reply == Reply::Lost && evidence.ledger_lost_ms.is_some_and(|lost_ms| lost_ms <= it.done_ms)
+        let lost_with_every_disk = |it: &Asked| {
+            it.reply == Reply::Lost && evidence.all_lost_ms.is_some_and(|lost_ms| lost_ms <= it.done_ms)
         };
-        if matches!(first.reply, Reply::Released(_)) && lost_with_the_ledger(asked) {
+        if matches!(first.reply, Reply::Released(_)) && lost_with_every_disk(asked) {
             findings.excuse(format!("{} was served, and later reported lost", name()));
-        } else if has_numbers && lost_with_the_ledger(first) {
+        } else if has_numbers && lost_with_every_disk(first) {
             findings.excuse(format!("{} was reported lost, and later served", name()));
             firsts.insert((asked.job, asked.slots), asked);
         } else {

@@ -43,8 +43,8 @@ pub struct Evidence {
     pub faults: Vec<Fault>,
     /// When a majority of some group's disks was first lost.
     pub majority_lost_ms: Option<u64>,
-    /// When a majority of the ledger's disks was first lost.
-    pub ledger_lost_ms: Option<u64>,
+    /// When every server's disk was first lost at once.
+    pub all_lost_ms: Option<u64>,
     pub ended: bool,
     /// The size of the largest checkpoint that each phone has accepted, and the largest that it has been shown.
     reach: HashMap<u32, (u64, u64)>,
@@ -172,8 +172,8 @@ impl Evidence {
             Event::Fault(fault) => {
                 let partitions = PARTITIONS.contains(&fault.action.as_str());
                 self.faults.push(Fault { at_ms: fault.at_ms, undone_ms: u64::MAX, partitions });
-                if fault.majority_of_ledger_lost {
-                    self.ledger_lost_ms = Some(fault.at_ms.min(self.ledger_lost_ms.unwrap_or(u64::MAX)));
+                if fault.every_disk_lost {
+                    self.all_lost_ms = Some(fault.at_ms.min(self.all_lost_ms.unwrap_or(u64::MAX)));
                 }
                 if fault.majority_of_disks_lost {
                     self.majority_lost_ms = Some(fault.at_ms.min(self.majority_lost_ms.unwrap_or(u64::MAX)));

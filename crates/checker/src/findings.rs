@@ -149,7 +149,7 @@ impl<'a> Findings<'a> {
         self.gaps.push(what);
     }
 
-    /// Notes what would have broken a promise, had most of the ledger's disks not been lost.
+    /// Notes what would have broken a promise, had not every server lost its disk.
     pub fn excuse(&mut self, what: String) {
         self.excused.insert(what);
     }

@@ -348,9 +348,10 @@ pub struct Fault {
     /// Whether, with it, a majority of some replicated group's disks had been wiped or put back without catching
     /// up in between. From then on the promises allow a window to be reported lost.
     pub majority_of_disks_lost: bool,
-    /// Whether those disks were the ledger's. From then on a release may never come, or come and later be lost.
+    /// Whether it took the disk of every server at once, and with them every copy of the log and its blobs. From then
+    /// on a release may never come, or come and later be lost.
     #[serde(default)]
-    pub majority_of_ledger_lost: bool,
+    pub every_disk_lost: bool,
 }
 
 /// The end of a fault. One that has no such line lasted to the end of the run.

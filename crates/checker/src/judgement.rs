@@ -13,7 +13,7 @@ pub struct Judgement {
     pub promises: Vec<Promise>,
     /// Why the history is not evidence enough, if it is not. Any of these fails the run.
     pub gaps: Vec<String>,
-    /// Releases that never came, or were both served and reported lost, after most of the ledger's disks were lost.
+    /// Releases that never came, or were both served and reported lost, after every server lost its disk.
     pub excused: BTreeSet<String>,
     /// What the releases were worth. It has no part in the verdict.
     #[serde(skip)]
@@ -73,7 +73,7 @@ impl fmt::Display for Judgement {
             }
         }
         if !self.excused.is_empty() {
-            writeln!(f, "EXCUSED in {}, since most of the ledger's disks were lost:", self.excused.len())?;
+            writeln!(f, "EXCUSED in {}, since every server lost its disk:", self.excused.len())?;
             self.excused.iter().take(MAX_EXAMPLES).try_for_each(|what| writeln!(f, "    {what}"))?;
         }
         self.gaps.iter().try_for_each(|gap| writeln!(f, "Not enough evidence: {gap}"))?;

@@ -54,7 +54,7 @@ struct Faults {
     /// Have one of them wipe most of a group's disks
     #[arg(long, requires = "random_faults")]
     lose_majority: bool,
-    /// Fail if a group gives no receipt for this long with no fault in force, or a node crashes or never serves again
+    /// Fail too if a group gives no receipt for this long with no fault in force
     #[arg(long, value_name = "SECONDS")]
     recover_within: Option<f64>,
 }
@@ -121,5 +121,6 @@ pub async fn run(args: Args) -> Result<()> {
     say!("{report}");
     write_report(&serde_json::to_vec_pretty(&report)?)?;
     ensure!(report.ok != Some(false), "the run did not pass; docs/promises.md explains each check");
+    report.demand_healing()?;
     recover_within.map_or(Ok(()), |limit_s| report.demand_recovery(limit_s))
 }

@@ -237,14 +237,12 @@ impl Faults {
         report.fired_s = Some(world.timeline.now_s());
         eprintln!("{:6.1} s  {action} {}", world.timeline.now_s(), nodes.join(", "));
         let at_ms = world.recorder.now_ms();
-        let hits_ledger =
-            matches!(fault.role, Role::Ledger | Role::LedgerLeader | Role::LedgerFollower | Role::All);
         world.recorder.record(Event::Fault(history::Fault {
             at_ms,
             action,
             nodes,
             majority_of_disks_lost,
-            majority_of_ledger_lost: majority_of_disks_lost && hits_ledger,
+            every_disk_lost: majority_of_disks_lost && fault.role == Role::All,
         }));
         if world.drained.is_cancelled() {
             sleep(seconds(fault.for_s).min(LAST_FAULT_LASTS)).await;

@@ -9,6 +9,8 @@ use crate::faults::FaultReport;
 
 /// Shorter gaps are not kept.
 const SHORTEST_GAP_S: f64 = 0.1;
+/// A shorter silence at the end of a run may only be a recovery that was cut short.
+const DEAD_AFTER_S: f64 = 10.0;
 
 /// A time in which one group gave no receipt. Each is timed alone, or a healthy group would hide a dead one.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -40,6 +42,12 @@ impl Receipts {
     /// When each of `groups` gave its last, if it gave any.
     pub fn last_s(&self, groups: impl Iterator<Item = GroupId>) -> Vec<Option<f64>> {
         groups.map(|group| self.latest_s.get(&group).copied()).collect()
+    }
+
+    /// Whether the last receipt of `group` was followed by [`DEAD_AFTER_S`] of load with no fault in force.
+    pub fn fell_silent(&self, group: GroupId, end_s: f64, faults: &[FaultReport]) -> bool {
+        let rest = self.latest_s.get(&group).map(|&from_s| Gap { group, from_s, to_s: end_s });
+        slowest_s(rest.as_slice(), faults) > DEAD_AFTER_S
     }
 
     /// The gaps of `groups` up to `end_s`, when the load ended.
@@ -82,6 +90,16 @@ mod tests {
         }
         let gaps = receipts.gaps([GroupId(0), GroupId(1)].into_iter(), 6.0);
         assert_eq!(gaps, [Gap { group: GroupId(1), from_s: 1.0 / 32.0, to_s: 6.0 }]);
+    }
+
+    #[test]
+    fn only_a_long_gap_that_no_receipt_follows_is_silence() {
+        let mut receipts = Receipts::default();
+        let mut silent = |last_s| {
+            receipts.came(GroupId(0), last_s);
+            receipts.fell_silent(GroupId(0), 30.0, &[])
+        };
+        assert_eq!([silent(5.0), silent(25.0), silent(31.0)], [true, false, false]);
     }
 
     #[test]

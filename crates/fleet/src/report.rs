@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use checker::{Accuracy, Cohorts, ErrorSizes, Judgement};
 use serde::Serialize;
 
@@ -34,7 +34,7 @@ pub struct Report {
     pub slowest_recovery_ms: f64,
     /// When each group gave its last receipt, be it in the drain.
     pub last_receipt_s: Vec<Option<f64>>,
-    /// What nodes were still waiting for, long after the last fault.
+    /// What nodes were still waiting for, long after the last fault, or which group left phones waiting for good.
     pub unhealed: Option<String>,
     /// Memory and disk, from start to end.
     pub footprint: Vec<Footprint>,
@@ -100,15 +100,18 @@ pub struct Tally {
 }
 
 impl Report {
-    /// Fails unless receipts always came back within `limit_s` of the faults' end, every node is serving again, none
-    /// crashed, and the judge had nothing to excuse.
+    /// Fails unless the cluster came back, however late: every node serves again, every group went on giving receipts,
+    /// and the judge had nothing to excuse.
+    pub fn demand_healing(&self) -> Result<()> {
+        let excused = self.judgement.as_ref().is_some_and(|judgement| !judgement.excused.is_empty());
+        ensure!(!excused, "some releases never came, or were served and then lost");
+        self.unhealed.as_ref().map_or(Ok(()), |why| Err(anyhow!("the cluster never recovered: {why}")))
+    }
+
+    /// Fails unless receipts always came back within `limit_s` of the faults' end.
     pub fn demand_recovery(&self, limit_s: f64) -> Result<()> {
         let slowest_s = self.slowest_recovery_ms / 1000.0;
         ensure!(slowest_s <= limit_s, "a group gave no receipt for {slowest_s:.1} s with no fault in force");
-        let excused = self.judgement.as_ref().is_some_and(|judgement| !judgement.excused.is_empty());
-        ensure!(!excused, "some releases never came, or were served and then lost");
-        ensure!(self.unhealed.is_none(), "some nodes never served again");
-        ensure!(self.unexpected_exits.is_empty(), "a node ended by itself");
         Ok(())
     }
 }

@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use deployment::{Binaries, Deployment, Role, Shape};
 use host::real_ms;
-use protocol::Slot;
+use protocol::{Catalog, GroupId, Slot};
 use tokio::{
     sync::watch,
     task::{JoinSet, block_in_place},
@@ -234,6 +234,12 @@ fn start_clock(
     Ok(Timeline::new(plan, start_ms))
 }
 
+/// The groups that have not been drained.
+fn offered_groups(catalog: &Catalog) -> Vec<GroupId> {
+    let offer = catalog.current_offer(Slot::at(catalog.position().time()));
+    offer.iter().flat_map(|offer| offer.keys()).map(|key| key.group).collect()
+}
+
 fn report(
     world: &World,
     played: Played,
@@ -249,6 +255,11 @@ fn report(
         |promise: &checker::Promise| Tally { checked: promise.checked, violations: promise.violations };
     let groups: BTreeSet<_> = world.mirror.borrow().catalog.keys().map(|key| key.group).collect();
     let gaps = meter.receipts.gaps(groups.iter().copied(), world.workload.duration_s());
+    let is_dead = |group: &GroupId| {
+        total.unfinished() > 0
+            && meter.receipts.fell_silent(*group, world.workload.duration_s(), &played.faults)
+    };
+    let dead = offered_groups(&world.mirror.borrow().catalog).into_iter().find(is_dead);
     Report {
         ok: judgement.as_ref().map(|judgement| judgement.ok() && played.unexpected_exits.is_empty()),
         check_ins: (&total).into(),
@@ -258,7 +269,7 @@ fn report(
         slowest_recovery_ms: recovery::slowest_s(&gaps, &played.faults) * 1000.0,
         gaps,
         last_receipt_s: meter.receipts.last_s(groups.into_iter()),
-        unhealed: played.unhealed,
+        unhealed: played.unhealed.or(dead.map(|group| format!("group {group} stopped giving receipts"))),
         footprint: played.footprint,
         release_delay_ms: meter.release_delay.spread(),
         bytes_per_checkin: world.check_ins.bytes() as f64 / total.offered.max(1) as f64,

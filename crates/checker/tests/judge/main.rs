@@ -96,9 +96,9 @@ fn a_release_may_be_lost_only_after_a_majority_of_disks() {
     });
 }
 
-fn lose_disks(run: &mut Run, at_ms: u64, of_the_ledger: bool) {
+fn lose_disks(run: &mut Run, at_ms: u64, every_disk: bool) {
     run.fault(at_ms, "wipe-disk", true);
-    find!(run, Fault, |it| it.majority_of_disks_lost).majority_of_ledger_lost = of_the_ledger;
+    find!(run, Fault, |it| it.majority_of_disks_lost).every_disk_lost = every_disk;
 }
 
 #[track_caller]
@@ -111,9 +111,9 @@ fn excused(what: &str, change: impl FnOnce(&mut Run)) {
 }
 
 #[test]
-fn a_release_may_never_come_only_if_most_of_the_ledgers_disks_were_lost() {
-    let wipe = |run: &mut Run, of_the_ledger| {
-        lose_disks(run, 500, of_the_ledger);
+fn a_release_may_never_come_only_if_every_disk_was_lost() {
+    let wipe = |run: &mut Run, every_disk| {
+        lose_disks(run, 500, every_disk);
         run.answer(SERIAL, 0, &Reply::Pending);
     };
     excused("never came", |run| wipe(run, true));
@@ -125,9 +125,9 @@ fn a_release_may_never_come_only_if_most_of_the_ledgers_disks_were_lost() {
 }
 
 #[test]
-fn a_served_release_may_be_lost_only_after_most_of_the_ledgers_disks_and_its_numbers_never_change() {
-    let ask_again = |run: &mut Run, lost_ms, of_the_ledger| {
-        lose_disks(run, lost_ms, of_the_ledger);
+fn a_served_release_may_be_lost_only_after_every_disk_and_its_numbers_never_change() {
+    let ask_again = |run: &mut Run, lost_ms, every_disk| {
+        lose_disks(run, lost_ms, every_disk);
         run.add(Event::Asked(asked(NOISY, 0, 5000, Reply::Lost)));
     };
     excused("later reported lost", |run| ask_again(run, 4000, true));
@@ -143,8 +143,8 @@ fn a_served_release_may_be_lost_only_after_most_of_the_ledgers_disks_and_its_num
 
 #[test]
 fn numbers_that_follow_lost_are_judged_like_any_others() {
-    let comes_back = |run: &mut Run, of_the_ledger| {
-        lose_disks(run, 500, of_the_ledger);
+    let comes_back = |run: &mut Run, every_disk| {
+        lose_disks(run, 500, every_disk);
         run.answer(EXACT, 0, &Reply::Lost);
         run.add(Event::Asked(asked(EXACT, 0, 5000, Reply::Released(numbers(EXACT, 0)))));
     };

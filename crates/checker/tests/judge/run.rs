@@ -151,7 +151,7 @@ impl Run {
             action: action.into(),
             nodes: vec![],
             majority_of_disks_lost,
-            majority_of_ledger_lost: false,
+            every_disk_lost: false,
         }));
     }
 

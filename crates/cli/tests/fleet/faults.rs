@@ -112,9 +112,8 @@ fn a_rollback_of_every_disk_with_no_close_in_between_is_reported_as_a_loss() {
 #[test]
 fn a_ledger_whose_disks_are_all_old_or_empty_refills_itself_and_carries_on() {
     for action in ["restore-old-disk", "wipe-disk"] {
-        // What was cosigned in the last moment, and read by no group, would be gone for good.
         let fault = format!(
-            r#"{{ at_s = 10, when = "settled", action = "{action}", role = "ledger", count = 3, for_s = 1, age_s = 7 }}"#
+            r#"{{ at_s = 10, action = "{action}", role = "ledger", count = 3, for_s = 1, age_s = 7 }}"#
         );
         let run = run(&fault, "--fronts 2");
         assert!(lost_a_majority(&run));
@@ -127,14 +126,25 @@ fn a_ledger_whose_disks_are_all_old_or_empty_refills_itself_and_carries_on() {
 fn a_ledger_that_is_rolled_back_in_the_midst_of_its_work_lets_nothing_wrong_out() {
     let fault =
         r#"{ at_s = 10, action = "restore-old-disk", role = "ledger", count = 3, for_s = 1, age_s = 7 }"#;
-    let run = Run::allowing_excuses(folder_with(&workload(fault)).path(), "--fronts 2");
+    let run = run(fault, "--fronts 2");
     assert!(lost_a_majority(&run));
+}
+
+#[test]
+fn a_ledger_is_refilled_and_loses_no_served_release_though_the_only_front_has_restarted() {
+    let run = run(
+        r#"{ at_s = 10, action = "kill", role = "front", for_s = 1 },
+        { at_s = 10, action = "wipe-disk", role = "ledger", count = 3, for_s = 1 },"#,
+        "",
+    );
+    assert!(lost_a_majority(&run));
+    assert!(run.count("/releases/released") > run.count("/releases/lost"));
 }
 
 #[test]
 fn with_every_disk_of_every_server_wiped_releases_are_refused_and_none_is_wrong() {
     let folder = folder_with(&workload(r#"{ at_s = 10, action = "wipe-disk", role = "all", for_s = 1 }"#));
-    let run = Run::allowing_excuses(folder.path(), "");
+    let run = Run::beyond_repair(folder.path());
     assert!(run.count("/releases/pending") > 0);
     let excused = run.report["judgement"]["excused"].as_array().unwrap();
     assert!(excused.len() as u64 >= run.count("/releases/pending"));

@@ -57,18 +57,22 @@ impl Run {
 
     /// Runs `w.toml`, and demands that no promise was broken, nothing was excused and no node crashed.
     pub fn within(folder: &Path, options: &str) -> Self {
-        let run = Self::allowing_excuses(folder, options);
+        let run = Self::ending(folder, options, true);
         assert_eq!(run.report["judgement"]["excused"], Value::Array(Vec::new()));
         run
     }
 
-    /// The same, for a run that leaves the ledger beyond repair.
-    pub fn allowing_excuses(folder: &Path, options: &str) -> Self {
+    /// The same, for a run that leaves the ledger beyond repair. It breaks no promise, but the command must fail.
+    pub fn beyond_repair(folder: &Path) -> Self {
+        Self::ending(folder, "", false)
+    }
+
+    fn ending(folder: &Path, options: &str, in_success: bool) -> Self {
         let line = format!("fleet --workload w.toml --report report.json --history history.jsonl {options}");
         let output = tally(folder, &line).output().unwrap();
         // Shown only if the test fails.
         println!("{}{}", String::from_utf8_lossy(&output.stderr), String::from_utf8_lossy(&output.stdout));
-        assert!(output.status.success());
+        assert_eq!(output.status.success(), in_success);
         let report: Value = serde_json::from_slice(&fs::read(folder.join("report.json")).unwrap()).unwrap();
         let history = BufReader::new(File::open(folder.join("history.jsonl")).unwrap());
         let run = Self { report, events: history::read(history).map(Result::unwrap).collect() };
