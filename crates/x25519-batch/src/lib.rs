@@ -53,9 +53,9 @@ pub struct Exchange {
 /// Answers each of `peers` with the one of `secrets` in the same place, which must be 32 fresh random bytes.
 /// `None` for a peer of low order. Panics unless there are as many secrets as peers.
 ///
-/// Any number will do, since what would not pay in vectors is done singly. Two peers pay with IFMA and about break
-/// even with AVX2. Multiples of four are cheapest: against 34 to 36 µs for one alone, each then costs 11 with IFMA
-/// and about 23 with AVX2. Read the results in place, as for [`Secret::agree_all`].
+/// Any number will do, since what would not pay in vectors is done singly. Two peers pay with IFMA, and three with
+/// AVX2. Multiples of four are cheapest: against 34 to 36 µs for one alone, each then costs 11 with IFMA and 22 with
+/// AVX2. Read the results in place, as for [`Secret::agree_all`].
 pub fn exchange_all(secrets: &[[u8; 32]], peers: &[Point]) -> Vec<Option<Exchange>> {
     Backend::quickest().exchange_all(secrets, peers)
 }

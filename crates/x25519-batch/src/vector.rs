@@ -21,6 +21,8 @@ pub(crate) struct Vectors {
     available: fn() -> bool,
     multiply: unsafe fn(&[Pair], &mut Vec<Option<Shared>>),
     lanes: usize,
+    /// A vector costs the same however few of its lanes are used. With fewer peers than this, aws-lc is quicker.
+    fewest_peers: usize,
     /// Whether a public key is quicker in a lane than from aws-lc's table of the base point's multiples.
     pub(crate) makes_public_keys: bool,
 }
@@ -39,10 +41,10 @@ impl Vectors {
         ALL.iter().filter(|vectors| (vectors.available)())
     }
 
-    /// How many of `peers` are quicker in vectors, if each takes `lanes` lanes. A vector costs the same however few
-    /// of its lanes are used, so a last peer that would have one to itself is left to aws-lc.
-    pub(crate) fn worthwhile(&self, peers: usize, lanes: usize) -> usize {
-        peers - usize::from(peers * lanes % self.lanes == lanes)
+    /// `peers` without a tail that is too short to pay for a vector, if each takes `lanes_each`.
+    pub(crate) fn worthwhile(&self, peers: usize, lanes_each: usize) -> usize {
+        let tail = peers % (self.lanes / lanes_each);
+        if tail < self.fewest_peers { peers - tail } else { peers }
     }
 
     /// Appends a result for each of `pairs` to `results`, which should have room for them.

@@ -83,7 +83,7 @@ fn the_vectors_of_rfc_7748() {
 #[test]
 fn the_thousand_iterations_of_rfc_7748() {
     let nine = point(&9u8.into());
-    let (k, _) = (0..1000).fold((nine, nine), |(k, u), _| (agreed(k, &[u; 2])[1].unwrap(), k));
+    let (k, _) = (0..1000).fold((nine, nine), |(k, u), _| (agreed(k, &[u; 3])[1].unwrap(), k));
     assert_eq!(k, bytes("684cf59ba83309552800ef566f2f4d3c1c3887c49360e3875f2eb94d99532c51"));
 }
 

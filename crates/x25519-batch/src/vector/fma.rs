@@ -34,6 +34,7 @@ pub(super) const VECTORS: Vectors = Vectors {
     available: || is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma"),
     multiply,
     lanes: LANES,
+    fewest_peers: 3,
     makes_public_keys: false,
 };
 

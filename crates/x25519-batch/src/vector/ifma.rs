@@ -29,6 +29,7 @@ pub(super) const VECTORS: Vectors = Vectors {
     available: || is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma"),
     multiply,
     lanes: LANES,
+    fewest_peers: 2,
     makes_public_keys: true,
 };
 
