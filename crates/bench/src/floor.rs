@@ -31,6 +31,10 @@ use hyper::{
     service::service_fn,
 };
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use rustls::crypto::{
+    CryptoProvider,
+    aws_lc_rs::{cipher_suite::TLS13_AES_128_GCM_SHA256, default_provider, kx_group},
+};
 use tokio::{net::TcpListener, task::spawn_local, time::sleep};
 use tokio_rustls::TlsAcceptor;
 
@@ -61,7 +65,10 @@ pub(crate) async fn floor_us(stage: &Stage, scenario: &Scenario, sizes: Sizes) -
     let (deployment, mode) = (stage.cluster.deployment(), scenario.mode);
     let front = stage.cluster.with_role(Role::Front).next().context("the cluster has no front")?.node();
     let config: front::Config = read_toml(&deployment.machine(&front.machine).config(Role::Front))?;
-    let mut tls = config.tls()?;
+    // The algorithms that the front and the phones agree on, as the library provides them.
+    let (cipher_suites, kx_groups) = (vec![TLS13_AES_128_GCM_SHA256], vec![kx_group::X25519]);
+    let provider = CryptoProvider { cipher_suites, kx_groups, ..default_provider() };
+    let mut tls = serving::server_config(&config.certificates, provider)?;
     tls.alpn_protocols = vec![b"h2".to_vec()];
     let tls = TlsAcceptor::from(Arc::new(tls));
     let listener = transport::listen(&format!("{}:0", front.host)).await?.into_std()?;

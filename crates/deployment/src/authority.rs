@@ -37,20 +37,20 @@ impl Authority {
 
     /// For a server at `host`, which may also be reached through a tunnel or proxy on the caller's machine.
     /// Ed25519 signs fastest. P-256 is for clients that lack it, such as browsers.
-    pub fn issue(&self, host: &str) -> Result<Vec<front::Certificate>> {
+    pub fn issue(&self, host: &str) -> Result<Vec<serving::Certificate>> {
         [KeyPair::generate_for(&rcgen::PKCS_ED25519)?, new_key()?]
             .iter()
             .map(|key| self.certify(host, key))
             .collect()
     }
 
-    fn certify(&self, host: &str, key: &KeyPair) -> Result<front::Certificate> {
+    fn certify(&self, host: &str, key: &KeyPair) -> Result<serving::Certificate> {
         let mut params = CertificateParams::new([host, "localhost", "127.0.0.1"].map(str::to_owned))?;
         params.distinguished_name.push(DnType::CommonName, "Tally front");
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         params.use_authority_key_identifier_extension = true;
         let chain_der_hex = vec![hex::encode(params.signed_by(key, &self.0)?.der())];
-        Ok(front::Certificate { chain_der_hex, key_der_hex: hex::encode(key.serialized_der()) })
+        Ok(serving::Certificate { chain_der_hex, key_der_hex: hex::encode(key.serialized_der()) })
     }
 }
 

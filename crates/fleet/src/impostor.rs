@@ -15,6 +15,7 @@ use protocol::{
     Build, CheckedOffer, Entry, Hash, Key, KeyTerms, MAX_UPLOAD_BYTES, Offer, ProvenEntry, SecretKey, View,
     encode,
 };
+use rustls::crypto::aws_lc_rs::default_provider;
 use serde::de::DeserializeOwned;
 use tlog::{Checkpoint, Signer};
 use tokio::task::JoinHandle;
@@ -51,7 +52,7 @@ impl Impostor {
     /// Starts one.
     pub async fn start(world: &Arc<World>, lie: Lie, share: f64) -> Result<Self> {
         let front: front::Config = config_of(&world.deployment, Role::Front)?;
-        let tls = front.tls()?;
+        let tls = serving::server_config(&front.certificates, default_provider())?;
         let ledger: ledger::Config = config_of(&world.deployment, Role::Ledger)?;
         let log = Signer::log(world.trust.ledger.log.name(), ledger.log_seed.bytes());
         let chip = config_of::<chip::Config>(&world.deployment, Role::Aggregator)?.chip;

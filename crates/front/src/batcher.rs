@@ -4,9 +4,9 @@
 use std::{
     sync::{
         Arc, Mutex,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -18,18 +18,23 @@ use tokio::{
     runtime::Handle,
     sync::{Notify, oneshot},
     task::AbortHandle,
+    time::timeout,
 };
 
 use crate::dispatch::Dispatcher;
 
 /// How long a batch's first upload waits for company.
-const LINGER: Duration = Duration::from_millis(15);
+const LINGER: Duration = Duration::from_millis(20);
 /// A larger batch would keep one of an aggregator's cores busy for too long.
-const FULL_UPLOADS: usize = 512;
+const FULL_UPLOADS: usize = 1024;
 /// Leaves room for one more upload, and for the length before each.
 const FULL_BYTES: usize = MAX_BATCH_BYTES - MAX_UPLOAD_BYTES - 4 * FULL_UPLOADS;
 /// Uploads that may wait for one group. Beyond this, phones are told at once to come back later.
 const MAX_WAITING: usize = 16_384;
+/// A group is backed up when this many wait for it and its last answer was [`LATE`]. One that is only far away has
+/// fewer waiting, and one that is only busy answers sooner.
+const LONG_QUEUE: usize = 4096;
+const LATE: Duration = Duration::from_millis(150);
 
 /// Dropping it ends its task, and its dispatcher's.
 pub struct Batcher(Arc<Shared>, AbortHandle);
@@ -42,6 +47,7 @@ struct Shared {
     /// Rung when a batch gets its first upload.
     begun: Notify,
     waiting: AtomicUsize,
+    answered_late: AtomicBool,
 }
 
 #[derive(Default)]
@@ -55,14 +61,21 @@ impl Batcher {
     /// Starts a task that sends each batch when it has lingered long enough. All its work stays on this runtime.
     pub fn start(dispatcher: Dispatcher) -> Self {
         let home = Handle::current();
-        let shared =
-            Shared { dispatcher, home, filling: Mutex::default(), begun: Notify::new(), waiting: 0.into() };
+        let shared = Shared {
+            dispatcher,
+            home,
+            filling: Mutex::default(),
+            begun: Notify::new(),
+            waiting: 0.into(),
+            answered_late: false.into(),
+        };
         let shared = Arc::new(shared);
         let timer = shared.clone();
         let task = tokio::spawn(async move {
             loop {
                 timer.begun.notified().await;
-                tokio::time::sleep(LINGER).await;
+                // A batch that fills up leaves by itself, and the next one has its own time.
+                while timeout(LINGER, timer.begun.notified()).await.is_ok() {}
                 let batch = std::mem::take(&mut *timer.filling.lock().expect("no holder panics"));
                 timer.send(batch);
             }
@@ -90,6 +103,12 @@ impl Batcher {
         }
         Some(outcome)
     }
+
+    /// Whether more is sent to the group than it can count. `None` if nothing waits for it.
+    pub fn is_backed_up(&self) -> Option<bool> {
+        let waiting = self.0.waiting.load(Relaxed);
+        (waiting > 0).then(|| waiting > LONG_QUEUE && self.0.answered_late.load(Relaxed))
+    }
 }
 
 impl Drop for Batcher {
@@ -105,7 +124,9 @@ impl Shared {
         }
         let shared = self.clone();
         self.home.spawn(async move {
+            let sent = Instant::now();
             let outcomes = shared.dispatcher.send(uploads).await.unwrap_or_default();
+            shared.answered_late.store(sent.elapsed() > LATE, Relaxed);
             shared.waiting.fetch_sub(phones.len(), Relaxed);
             for (phone, outcome) in phones.into_iter().zip(outcomes) {
                 // The phone may have hung up. It will send the same bytes again.

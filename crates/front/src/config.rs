@@ -4,9 +4,10 @@ use std::path::PathBuf;
 
 use protocol::{GroupId, Trust};
 use serde::{Deserialize, Serialize};
+use serving::Certificate;
 use transport::Token;
 
-use crate::{Certificate, api::TokenGrant};
+use crate::api::TokenGrant;
 
 /// Everything that a front needs to know.
 #[derive(Clone, Serialize, Deserialize)]

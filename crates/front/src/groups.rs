@@ -85,6 +85,13 @@ impl Groups {
         self.routes.read().expect("no writer panics").clone()
     }
 
+    /// Whether every group in use is backed up, so that a check-in begun now would only be refused later.
+    pub fn are_backed_up(&self) -> bool {
+        let routes = self.routes.read().expect("no writer panics");
+        let mut in_use = routes.values().filter_map(|route| route.batcher.is_backed_up()).peekable();
+        in_use.peek().is_some() && in_use.all(|is_backed_up| is_backed_up)
+    }
+
     /// Takes in changes that the ledger has committed.
     pub fn learn(&self, changes: Directory) {
         self.directory().merge(changes);

@@ -18,11 +18,8 @@ mod problems;
 mod public;
 mod server;
 mod spares;
-mod threads;
-mod tls;
 mod views;
 mod vitals;
 
 pub use config::{Config, Group};
 pub use server::run;
-pub use tls::Certificate;

@@ -55,7 +55,7 @@ impl Phones {
         } else if let (&Method::GET, Some(since)) = (method, path.strip_prefix("/v1/view/")) {
             self.view(since)
         } else {
-            return self.elsewhere(request).await;
+            return Box::pin(self.elsewhere(request)).await;
         };
         answer.unwrap_or_else(refuse)
     }
@@ -71,6 +71,13 @@ impl Phones {
     }
 
     fn view(&self, since: &str) -> Result<Response, Problem> {
+        // The cheapest place to say no: the phone has sealed nothing, and those that have are served first.
+        if serving::is_behind() || self.groups.are_backed_up() {
+            return Err(Problem::unavailable(
+                "overloaded",
+                "too many phones are checking in; try again later",
+            ));
+        }
         let not_a_size =
             |_| Problem::bad_request("bad_size", "ask for /v1/view/ and the size of your last checkpoint");
         let since = since.parse().map_err(not_a_size)?;

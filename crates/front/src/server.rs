@@ -8,17 +8,18 @@ use host::Clock;
 use hyper::service::service_fn;
 use ledger_client::Ledger;
 use protocol::service::STATUS_PATH;
-use transport::{Client, Limits, health_routes, listen, serve, serve_public};
+use serving::{Threads, Tls};
+use transport::{Client, Limits, health_routes, listen, serve};
 
 use crate::{
     Config, batcher::Batcher, blobs::Blobs, console, dispatch::Dispatcher, engineers, groups::Groups,
-    mirror::Mirror, phones::Phones, public, spares::Spares, threads::Threads,
+    mirror::Mirror, phones::Phones, public, spares::Spares,
 };
 
 /// Serves until SIGTERM or SIGINT, and then drains.
 pub async fn run(config: Config) -> anyhow::Result<()> {
-    let tls =
-        config.tls().context("the front's certificate or key is unusable; run `tally init` for new ones")?;
+    let tls = Tls::new(&config.certificates)
+        .context("the front's certificate or key is unusable; run `tally init` for new ones")?;
     let schema = config.schema.parse().context("the schema in the front's configuration is unusable")?;
     let (threads, address) = (Arc::new(Threads::start()?), config.listen.clone());
     let listener = threads.first().spawn(async move { listen(&address).await }).await??;
@@ -49,7 +50,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
 
     let health = health_routes(vitals.clone(), Some(&config.token));
     tokio::spawn(serve(status_listener, config.token.guard(status(mirror)).merge(health)));
-    threads.first().spawn(serve_public(listener, tls, service, Limits::default(), threads.clone()));
+    threads.first().spawn(serving::serve(listener, tls, service, Limits::default(), threads.clone()));
     tracing::info!(listen = config.listen, "started");
     host::shutdown_signal().await;
     vitals.drain().await;

@@ -34,7 +34,7 @@ pub(crate) enum Turn {
 
 /// Written by one connection and read by the sweep. A stale reading costs at worst one connection,
 /// which any client must survive anyway, so no ordering is needed.
-pub(crate) struct Activity {
+pub struct Activity {
     opened: Instant,
     turn: AtomicU8,
     /// When the present wait began, after `opened`. Progress moves it forward.
@@ -43,7 +43,8 @@ pub(crate) struct Activity {
 }
 
 /// A socket that reports its progress to an [`Activity`].
-pub(crate) struct Watched {
+pub struct Watched {
+    /// What is read from it directly goes unreported.
     pub socket: TcpStream,
     activity: Arc<Activity>,
     /// The client has closed its end, which ends the conversation. A farewell would only be answered with a reset.
@@ -51,13 +52,13 @@ pub(crate) struct Watched {
 }
 
 impl Watched {
-    pub fn new(socket: TcpStream, activity: Arc<Activity>) -> Self {
+    pub(crate) fn new(socket: TcpStream, activity: Arc<Activity>) -> Self {
         Self { socket, activity, hung_up: false }
     }
 }
 
 impl Activity {
-    pub fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self {
             opened: Instant::now(),
             turn: AtomicU8::new(Turn::Head as u8),
@@ -66,31 +67,32 @@ impl Activity {
         }
     }
 
-    pub fn is(&self, turn: Turn) -> bool {
+    pub(crate) fn is(&self, turn: Turn) -> bool {
         self.turn.load(Relaxed) == turn as u8
     }
 
+    /// How long the present wait has lasted.
     pub fn waited(&self, now: Instant) -> Duration {
         now.saturating_duration_since(self.opened + Duration::from_millis(self.since_ms.load(Relaxed)))
     }
 
     /// Starts a fresh wait.
-    pub fn begin(&self, turn: Turn) {
+    pub(crate) fn begin(&self, turn: Turn) {
         self.since_ms.store(self.now_ms(), Relaxed);
         self.turn.store(turn as u8, Relaxed);
     }
 
     /// Changes the turn but not the clock, so that a body sent drop by drop gains nothing.
-    pub fn switch(&self, from: Turn, to: Turn) {
+    pub(crate) fn switch(&self, from: Turn, to: Turn) {
         let _ = self.turn.compare_exchange(from as u8, to as u8, Relaxed, Relaxed);
     }
 
     /// Notes that a handler dropped a request before its end.
-    pub fn leave_unread(&self) {
+    pub(crate) fn leave_unread(&self) {
         self.left_unread.store(true, Relaxed);
     }
 
-    pub fn was_left_unread(&self) -> bool {
+    pub(crate) fn was_left_unread(&self) -> bool {
         self.left_unread.load(Relaxed)
     }
 

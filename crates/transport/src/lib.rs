@@ -15,12 +15,11 @@ mod link;
 mod listen;
 mod moves;
 mod problem;
-#[cfg(feature = "public")]
-mod public;
 mod replicas;
 mod server;
 mod token;
 
+pub use activity::{Activity, Watched};
 pub use body::{RequestBody, read_body};
 pub use bytes::Bytes;
 pub use client::{CallError, Client, Response};
@@ -30,10 +29,8 @@ pub use http::{HeaderMap, Method, StatusCode};
 pub use listen::{ListenError, listen, raise_file_limit};
 pub use moves::{MOVES_FILE, connect, heed_moves};
 pub use problem::Problem;
-#[cfg(feature = "public")]
-pub use public::{Threads, serve_public};
 pub use replicas::Replicas;
-pub use server::{Handler, serve, serve_service, serve_tls, serve_tls_service};
+pub use server::{Handler, accept, converse, serve, serve_service, serve_tls, serve_tls_service, watch};
 pub use token::{NotAToken, Token};
 
 /// What the other end of a TLS connection showed in the handshake, and proved that it holds the key of.

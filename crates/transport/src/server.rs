@@ -106,7 +106,7 @@ fn handler(router: Router) -> impl Handler {
 }
 
 /// Has `start` spawn a task for each connection, and ends those that outstay `limits`.
-pub(crate) async fn accept(
+pub async fn accept(
     listener: TcpListener,
     limits: Limits,
     mut start: impl FnMut(Watched, Arc<Activity>) -> JoinHandle<()>,
@@ -139,7 +139,7 @@ pub(crate) async fn accept(
 }
 
 /// Answers one connection's requests until it ends. How it ends is the client's business, not an error.
-pub(crate) async fn converse(
+pub async fn converse(
     mut stream: impl AsyncRead + AsyncWrite + Unpin + Send,
     activity: Arc<Activity>,
     peer: Option<PeerCertificate>,
@@ -158,7 +158,7 @@ pub(crate) async fn converse(
 }
 
 /// Wraps `service` so that it notes when each request begins and ends.
-pub(crate) fn watch<S: Handler>(
+pub fn watch<S: Handler>(
     service: S,
     activity: Arc<Activity>,
     peer: Option<PeerCertificate>,

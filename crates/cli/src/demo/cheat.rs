@@ -66,7 +66,9 @@ impl Cheat {
             read_toml(&stage.deployment().machine(&honest.machine).config(Role::Front))?;
         let listener = transport::listen(&format!("{}:0", honest.host)).await?;
         let (front, mut server) = (listener.local_addr()?.to_string(), JoinSet::new());
-        server.spawn(transport::serve_tls(listener, Arc::new(config.tls()?), router));
+        let tls =
+            serving::server_config(&config.certificates, rustls::crypto::aws_lc_rs::default_provider())?;
+        server.spawn(transport::serve_tls(listener, Arc::new(tls), router));
         Ok(Self { build, front, uploads, _server: server, _aggregator: aggregator })
     }
 

@@ -1,7 +1,6 @@
 //! These run on one thread, so no batch's timer can fire between two submissions.
 
 use futures_util::future::join_all;
-use tokio::time::timeout;
 
 use super::*;
 use crate::dispatch::tests::{DEADLINE, Fake, Mood, dispatcher, eventually, receipt, upload};
@@ -41,6 +40,21 @@ async fn a_silent_group_holds_a_bounded_number_of_uploads_and_gives_their_places
 
     fakes[0].mood.send_replace(Mood::Well);
     deliver(&batcher, upload(7)).await;
+}
+
+#[tokio::test]
+async fn a_group_is_backed_up_only_while_it_is_both_late_and_crowded() {
+    let fakes = Fake::group([Mood::Frozen]).await;
+    let batcher = Batcher::start(dispatcher(&fakes));
+    let crowd = || (0..=LONG_QUEUE).map(|number| batcher.submit(upload(number)).unwrap()).collect::<Vec<_>>();
+    assert_eq!(batcher.is_backed_up(), None);
+    let first = crowd();
+    assert_eq!(batcher.is_backed_up(), Some(false));
+    timeout(DEADLINE, join_all(first)).await.unwrap();
+    let _alone = batcher.submit(upload(0));
+    assert_eq!(batcher.is_backed_up(), Some(false));
+    let _second = crowd();
+    assert_eq!(batcher.is_backed_up(), Some(true));
 }
 
 /// Sends `upload` until it has an outcome, which must be its own.

@@ -16,12 +16,14 @@ use std::{
 
 use tokio::runtime::{Builder, Handle};
 
+use crate::lag;
+
 /// A thread that runs out of work sooner than this naps for the rest.
-const ROUND: Duration = Duration::from_millis(1);
+const ROUND: Duration = Duration::from_millis(2);
 /// A thread with this many tasks takes no more if another can. Connections that are quiet now may all be busy later.
 const CROWDED_TASKS: usize = 192;
-/// A crowded thread that has worked for this long without a break is behind.
-const BEHIND: Duration = Duration::from_millis(4);
+/// A crowded thread that has worked for this long without a break has no time to spare.
+const BUSY_ROUND: Duration = Duration::from_millis(4);
 /// It then turns away a caller who has waited this long for it, and might not wait for the rest.
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
 /// Connections are spread over enough threads to keep each no busier than this.
@@ -55,6 +57,7 @@ struct Timesheet {
 }
 
 impl Threads {
+    /// They sleep until they are given work.
     pub fn start() -> io::Result<Self> {
         let workers = (0..thread::available_parallelism()?.get()).map(|_| Worker::start());
         let demand = Mutex::new(Demand { threads: 1, worked: Duration::ZERO, measured: Instant::now() });
@@ -79,28 +82,30 @@ impl Threads {
         }
         demand.threads
     }
-}
 
-impl transport::Threads for Threads {
-    fn for_new(&self) -> &Handle {
+    /// The thread for a connection that has just been accepted.
+    pub(crate) fn for_new(&self) -> &Handle {
         let emptiest = |count| self.workers[..count].iter().min_by_key(|worker| worker.tasks());
         let in_use = emptiest(self.in_use()).filter(|worker| worker.tasks() < CROWDED_TASKS);
         &in_use.or_else(|| emptiest(self.workers.len())).expect("there is at least one").handle
     }
 
-    fn seat(&self) -> usize {
+    /// A number for a connection that speaks HTTP/2, and so is likely to stay, and to be busy at times.
+    pub(crate) fn seat(&self) -> usize {
         self.seats.fetch_add(1, Relaxed)
     }
 
-    fn for_seat(&self, seat: usize) -> &Handle {
+    /// Where the connection with that number should run for now.
+    pub(crate) fn for_seat(&self, seat: usize) -> &Handle {
         &self.workers[seat % self.in_use()].handle
     }
 
-    fn is_swamped(&self, waited: Duration) -> bool {
-        let is_swamped =
-            |worker: &Worker| worker.tasks() >= CROWDED_TASKS && worker.timesheet().busy_for() >= BEHIND;
-        let is_current = |worker: &&Worker| worker.handle.id() == Handle::current().id();
-        waited > LONGEST_WAIT && self.workers.iter().find(is_current).is_some_and(is_swamped)
+    /// Whether the calling thread, having kept a new connection waiting for `waited`, should close it unanswered.
+    /// Handshakes for callers who give up before the end would leave no time for anyone.
+    pub(crate) fn is_swamped(&self, waited: Duration) -> bool {
+        waited > LONGEST_WAIT
+            && lag::since_last_break() >= BUSY_ROUND
+            && Handle::current().metrics().num_alive_tasks() >= CROWDED_TASKS
     }
 }
 
@@ -115,12 +120,13 @@ impl Worker {
                 thread::sleep(ROUND.saturating_sub(busy_for));
             })
             .on_thread_unpark(move || {
-                at_work.lock().expect("no holder panics").busy_since = Some(Instant::now())
+                at_work.lock().expect("no holder panics").busy_since = Some(Instant::now());
+                lag::break_ended();
             })
             .build()?;
         let handle = runtime.handle().clone();
         thread::Builder::new()
-            .name("front".into())
+            .name("serving".into())
             .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
         Ok(Self { handle, timesheet })
     }

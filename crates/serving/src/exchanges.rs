@@ -1,0 +1,102 @@
+//! The X25519 of all the handshakes that a thread has in hand, computed together in vector lanes.
+//!
+//! rustls asks for one exchange at a time and cannot wait. So each connection first *announces* the key share that it
+//! expects to be asked about, and lets the others run. The first question then answers them all. Every connection
+//! gets a secret of its own, used once.
+
+use std::{cell::RefCell, future::poll_fn, task::Poll};
+
+use rustls::{
+    Error, NamedGroup, PeerMisbehaved,
+    crypto::{ActiveKeyExchange, CompletedKeyExchange, SupportedKxGroup, aws_lc_rs::kx_group::X25519},
+};
+use x25519_batch::{Exchange, Point, exchange_all};
+use zeroize::Zeroizing;
+
+/// Enough to fill the lanes many times, and few enough to search.
+const MAX_TOGETHER: usize = 64;
+/// How an X25519 key share begins: its group and its length.
+const SHARE_PREFIX: [u8; 4] = [0x00, 0x1d, 0x00, 0x20];
+
+thread_local! {
+    /// Each announced share, with its exchange once that is computed.
+    static ANNOUNCED: RefCell<Vec<(Point, Option<Exchange>)>> = const { RefCell::new(Vec::new()) };
+}
+
+/// X25519 for rustls, quicker for shares that were announced.
+#[derive(Debug)]
+pub(crate) struct Together;
+
+/// Withdraws an announcement when it is dropped, on the same thread, so that no secret outlives its handshake.
+pub(crate) struct Announced(Point);
+
+/// What looks like the X25519 share in the start of a ClientHello. A wrong guess only wastes an exchange.
+pub(crate) fn guess_share(hello: &[u8]) -> Option<Point> {
+    hello.windows(36).find_map(|window| window.strip_prefix(&SHARE_PREFIX)?.try_into().ok())
+}
+
+/// Says that rustls will soon ask this thread about `share`.
+pub(crate) fn announce(share: Point) -> Option<Announced> {
+    ANNOUNCED.with_borrow_mut(|all| {
+        (all.len() < MAX_TOGETHER).then(|| {
+            all.push((share, None));
+            Announced(share)
+        })
+    })
+}
+
+/// Goes to the back of the thread's queue. Tokio's `yield_now` would also look for new events, and so start the next
+/// round without a break.
+pub(crate) async fn let_others_announce() {
+    let mut has_waited = false;
+    poll_fn(|cx| {
+        if std::mem::replace(&mut has_waited, true) {
+            return Poll::Ready(());
+        }
+        cx.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}
+
+impl Drop for Announced {
+    fn drop(&mut self) {
+        ANNOUNCED.with_borrow_mut(|all| all.retain(|(share, _)| *share != self.0));
+    }
+}
+
+/// A fresh exchange with `share`, unless that has low order. Answers every other announcement on the way.
+fn exchange(share: &Point, all: &mut Vec<(Point, Option<Exchange>)>) -> Option<Exchange> {
+    let place = all.iter().position(|(announced, _)| announced == share).unwrap_or_else(|| {
+        all.push((*share, None));
+        all.len() - 1
+    });
+    if all[place].1.is_none() {
+        let (shares, answers): (Vec<Point>, Vec<_>) = all
+            .iter_mut()
+            .filter(|(_, answer)| answer.is_none())
+            .map(|(share, answer)| (*share, answer))
+            .unzip();
+        let mut secrets = Zeroizing::new(vec![[0; 32]; shares.len()]);
+        aws_lc_rs::rand::fill(secrets.as_flattened_mut()).ok()?;
+        answers.into_iter().zip(exchange_all(&secrets, &shares)).for_each(|(answer, made)| *answer = made);
+    }
+    all.swap_remove(place).1
+}
+
+impl SupportedKxGroup for Together {
+    fn name(&self) -> NamedGroup {
+        NamedGroup::X25519
+    }
+
+    fn start(&self) -> Result<Box<dyn ActiveKeyExchange>, Error> {
+        X25519.start()
+    }
+
+    fn start_and_complete(&self, share: &[u8]) -> Result<CompletedKeyExchange, Error> {
+        let exchange = |share| ANNOUNCED.with_borrow_mut(|all| exchange(share, all));
+        let Exchange { public, shared } =
+            share.try_into().ok().and_then(exchange).ok_or(PeerMisbehaved::InvalidKeyShare)?;
+        Ok(CompletedKeyExchange { group: self.name(), pub_key: public.to_vec(), secret: shared[..].into() })
+    }
+}

@@ -1,0 +1,130 @@
+//! TLS for the public. It hides tokens and traffic from the network; no promise rests on it, since uploads are sealed
+//! and views are proven. A handshake is most of what a check-in costs, so the cheapest sound choices come first.
+//! The key exchange is the client's choice: to refuse its first would cost both sides a round trip.
+
+use std::{
+    io,
+    sync::{Arc, LazyLock},
+};
+
+use rustls::{
+    CipherSuiteCommon, NamedGroup, ServerConfig, SupportedCipherSuite, Tls13CipherSuite,
+    crypto::{
+        CryptoProvider, SupportedKxGroup,
+        aws_lc_rs::{cipher_suite, default_provider, kx_group},
+        tls13::HkdfUsingHmac,
+    },
+    pki_types::{CertificateDer, PrivatePkcs8KeyDer},
+    server::{Acceptor, ClientHello, NoServerSessionStorage, ResolvesServerCert},
+    sign::CertifiedKey,
+};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_rustls::{LazyConfigAcceptor, StartHandshake, server::TlsStream};
+use tokio_util::io::InspectReader;
+
+use crate::{
+    exchanges::{Together, announce, guess_share, let_others_announce},
+    hmac_sha256::HmacSha256,
+};
+
+static AES_128_GCM_SHA256: LazyLock<Tls13CipherSuite> = LazyLock::new(|| {
+    let stock = cipher_suite::TLS13_AES_128_GCM_SHA256.tls13().expect("its name says so");
+    Tls13CipherSuite {
+        common: CipherSuiteCommon { ..stock.common },
+        hkdf_provider: &HkdfUsingHmac(&HmacSha256),
+        ..*stock
+    }
+});
+
+/// A certificate chain and its key.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Certificate {
+    /// The server's own first.
+    pub chain_der_hex: Vec<String>,
+    /// In PKCS #8.
+    pub key_der_hex: String,
+}
+
+/// A configuration for each key exchange. Given them all at once, rustls would insist on the strongest that the
+/// client knows, and send it back for another share.
+#[derive(Clone)]
+pub struct Tls(Arc<[(NamedGroup, Arc<ServerConfig>)]>);
+
+/// Shows a client the first certificate whose signatures it can check.
+#[derive(Debug)]
+struct FirstUsable(Vec<Arc<CertifiedKey>>);
+
+impl Tls {
+    /// `certificates` are in order of preference.
+    pub fn new(certificates: &[Certificate]) -> anyhow::Result<Self> {
+        // Processors have instructions for SHA-256, and none for SHA-384.
+        let cipher_suites = vec![
+            SupportedCipherSuite::Tls13(&AES_128_GCM_SHA256),
+            cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+            cipher_suite::TLS13_AES_256_GCM_SHA384,
+        ];
+        let config = |group: &'static dyn SupportedKxGroup| {
+            let (cipher_suites, kx_groups) = (cipher_suites.clone(), vec![group]);
+            let provider = CryptoProvider { cipher_suites, kx_groups, ..default_provider() };
+            let mut config = server_config(certificates, provider)?;
+            config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+            Ok((group.name(), Arc::new(config)))
+        };
+        let groups = [&Together, kx_group::X25519MLKEM768, kx_group::SECP256R1, kx_group::SECP384R1];
+        groups.into_iter().map(config).collect::<anyhow::Result<_>>().map(Self)
+    }
+
+    pub(crate) async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        mut socket: S,
+    ) -> io::Result<TlsStream<S>> {
+        let mut share = None;
+        let inspected = InspectReader::new(&mut socket, |bytes| share = share.or_else(|| guess_share(bytes)));
+        let hello = LazyConfigAcceptor::new(Acceptor::default(), inspected).await?.accepted;
+        let ours = |wanted: &NamedGroup| self.0.iter().find(|(group, _)| group == wanted);
+        let choice = hello.client_hello().named_groups().and_then(|groups| groups.iter().find_map(ours));
+        let (group, config) = choice.unwrap_or(&self.0[0]);
+        let announced = share.filter(|_| *group == NamedGroup::X25519).and_then(announce);
+        if announced.is_some() {
+            let_others_announce().await;
+        }
+        let handshake = StartHandshake::from_parts(hello, socket).into_stream(config.clone());
+        drop(announced);
+        handshake.await
+    }
+}
+
+/// TLS 1.3 with `provider`'s algorithms, in its order.
+pub fn server_config(certificates: &[Certificate], provider: CryptoProvider) -> anyhow::Result<ServerConfig> {
+    anyhow::ensure!(!certificates.is_empty(), "there is no certificate");
+    let keys =
+        certificates.iter().map(|certificate| certificate.load(&provider)).collect::<Result<_, _>>()?;
+    let mut tls = ServerConfig::builder_with_provider(provider.into())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_no_client_auth()
+        .with_cert_resolver(Arc::new(FirstUsable(keys)));
+    tls.ignore_client_order = true;
+    // A resumed session would link one day's check-in to the next.
+    tls.session_storage = Arc::new(NoServerSessionStorage {});
+    tls.send_tls13_tickets = 0;
+    Ok(tls)
+}
+
+impl Certificate {
+    fn load(&self, provider: &CryptoProvider) -> anyhow::Result<Arc<CertifiedKey>> {
+        let chain = self.chain_der_hex.iter().map(|der| hex::decode(der).map(CertificateDer::from));
+        let key = PrivatePkcs8KeyDer::from(hex::decode(&self.key_der_hex)?);
+        Ok(Arc::new(CertifiedKey::from_der(chain.collect::<Result<_, _>>()?, key.into(), provider)?))
+    }
+}
+
+impl ResolvesServerCert for FirstUsable {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        self.0
+            .iter()
+            .find(|certified| certified.key.choose_scheme(hello.signature_schemes()).is_some())
+            .cloned()
+    }
+}

@@ -1,0 +1,154 @@
+//! A server on real sockets, against rustls's and hyper's own clients.
+
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use http::{Request, Response, header::CONNECTION};
+use http_body_util::{BodyExt, Full};
+use hyper::{client::conn::http2, service::service_fn};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use rustls::{
+    ClientConfig, ClientConnection, HandshakeKind, RootCertStore,
+    crypto::{
+        CryptoProvider, SupportedKxGroup,
+        aws_lc_rs::{default_provider, kx_group::*},
+    },
+};
+use serving::{Certificate, Threads, Tls};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    task::JoinHandle,
+    time::timeout,
+};
+use tokio_rustls::{TlsConnector, client::TlsStream};
+use transport::{Limits, RequestBody, listen, read_body};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+type Sender = http2::SendRequest<Full<Bytes>>;
+
+/// Echoes each body. `/close` asks for the connection to end, and `/work` keeps the thread busy unless it is behind.
+struct Server {
+    address: String,
+    roots: RootCertStore,
+}
+
+impl Server {
+    async fn start() -> Self {
+        let made = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+        let certificate = Certificate {
+            chain_der_hex: vec![hex::encode(made.cert.der())],
+            key_der_hex: hex::encode(made.signing_key.serialize_der()),
+        };
+        let (tls, threads) = (Tls::new(&[certificate]).unwrap(), Arc::new(Threads::start().unwrap()));
+        let listener = threads.first().spawn(listen("127.0.0.1:0")).await.unwrap().unwrap();
+        let (address, mut roots) = (listener.local_addr().unwrap().to_string(), RootCertStore::empty());
+        roots.add(made.cert.der().clone()).unwrap();
+        let service = service_fn(answer);
+        threads.first().spawn(serving::serve(listener, tls, service, Limits::default(), threads.clone()));
+        Self { address, roots }
+    }
+
+    fn client(&self, groups: &[&'static dyn SupportedKxGroup]) -> Arc<ClientConfig> {
+        let provider = CryptoProvider { kx_groups: groups.to_vec(), ..default_provider() };
+        let builder =
+            ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions();
+        let mut config = builder.unwrap().with_root_certificates(self.roots.clone()).with_no_client_auth();
+        config.alpn_protocols = vec![b"h2".to_vec()];
+        Arc::new(config)
+    }
+
+    async fn connect(&self, groups: &[&'static dyn SupportedKxGroup]) -> TlsStream<TcpStream> {
+        let socket = TcpStream::connect(&self.address).await.unwrap();
+        TlsConnector::from(self.client(groups))
+            .connect("localhost".try_into().unwrap(), socket)
+            .await
+            .unwrap()
+    }
+
+    async fn multiplexed(&self) -> (Sender, JoinHandle<hyper::Result<()>>) {
+        let stream = TokioIo::new(self.connect(&[X25519]).await);
+        let (sender, connection) = http2::handshake(TokioExecutor::new(), stream).await.unwrap();
+        (sender, tokio::spawn(connection))
+    }
+}
+
+async fn answer(request: Request<RequestBody>) -> Result<Response<Full<Bytes>>, Infallible> {
+    let mut response = Response::builder();
+    match request.uri().path() {
+        "/close" => response = response.header(CONNECTION, "close"),
+        "/work" if serving::is_behind() => return Ok(Response::new("behind".into())),
+        "/work" => std::thread::sleep(Duration::from_millis(5)),
+        _ => {}
+    }
+    Ok(response.body(read_body(request.into_body(), usize::MAX, PATIENCE).await.unwrap().into()).unwrap())
+}
+
+async fn post(mut sender: Sender, path: &str, body: impl Into<Bytes>) -> Bytes {
+    let request = Request::post(format!("https://localhost{path}")).body(Full::new(body.into())).unwrap();
+    let answer = async { sender.send_request(request).await?.into_body().collect().await };
+    timeout(PATIENCE, answer).await.expect("an answer was held back").unwrap().to_bytes()
+}
+
+#[tokio::test]
+async fn a_clients_first_choice_of_key_exchange_is_taken_without_another_round_trip() {
+    let server = Server::start().await;
+    let mut groups = [X25519, X25519MLKEM768, SECP256R1, SECP384R1];
+    for _ in 0..groups.len() {
+        let stream = server.connect(&groups).await;
+        let session = stream.get_ref().1;
+        assert_eq!(session.handshake_kind(), Some(HandshakeKind::Full));
+        assert_eq!(session.negotiated_key_exchange_group().unwrap().name(), groups[0].name());
+        groups.rotate_left(1);
+    }
+}
+
+#[tokio::test]
+async fn handshakes_that_come_together_each_get_their_own_keys() {
+    let server = Server::start().await;
+    let echo = async |number: usize| post(server.multiplexed().await.0, "/", number.to_string()).await;
+    for (number, answer) in join_all((0..200).map(echo)).await.into_iter().enumerate() {
+        assert_eq!(answer, number.to_string());
+    }
+}
+
+#[tokio::test]
+async fn a_replayed_hello_never_sees_a_key_share_twice() {
+    let (server, mut hello) = (Server::start().await, Vec::new());
+    let client = ClientConnection::new(server.client(&[X25519]), "localhost".try_into().unwrap());
+    client.unwrap().write_tls(&mut hello).unwrap();
+    let servers_share = async |_| {
+        let (mut socket, mut answer) = (TcpStream::connect(&server.address).await.unwrap(), [0; 127]);
+        socket.write_all(&hello).await.unwrap();
+        socket.read_exact(&mut answer).await.unwrap();
+        answer.windows(36).rfind(|window| window.starts_with(&[0, 0x1d, 0, 32])).unwrap().to_vec()
+    };
+    assert_eq!(BTreeSet::from_iter(join_all((0..100).map(servers_share)).await).len(), 100);
+}
+
+#[tokio::test]
+async fn bodies_of_every_size_pass_at_once_on_one_connection() {
+    let (sender, _connection) = Server::start().await.multiplexed().await;
+    let body = |number: usize| Bytes::from(vec![number as u8; 1 << (number % 22)]);
+    let answers = join_all((0..600).map(|number| post(sender.clone(), "/", body(number)))).await;
+    assert!(answers.into_iter().eq((0..600).map(body)));
+}
+
+#[tokio::test]
+async fn an_answer_can_send_a_relay_away_gently() {
+    let (sender, connection) = Server::start().await.multiplexed().await;
+    assert_eq!(post(sender.clone(), "/close", "last").await, "last");
+    timeout(PATIENCE, connection).await.expect("the connection stayed open").unwrap().unwrap();
+    assert!(sender.is_closed());
+}
+
+#[tokio::test]
+async fn a_thread_that_is_behind_says_so_until_it_has_caught_up() {
+    let (sender, _connection) = Server::start().await.multiplexed().await;
+    let answers = join_all((0..200).map(|_| post(sender.clone(), "/work", "done"))).await;
+    assert!(answers.iter().any(|answer| answer == "behind"));
+    let caught_up = async { while post(sender.clone(), "/work", "done").await != "done" {} };
+    timeout(PATIENCE, caught_up).await.unwrap();
+}
