@@ -44,8 +44,8 @@ turn, on an otherwise idle 32-core AMD EPYC virtual machine without AVX-512. Eac
 - *HTTP/2 connections spread evenly over the threads* cost the front 112 µs a check-in at 3,000/s. They now move
   every 100 ms, onto as few threads as the load needs: 52 µs (one run each, on the busy machine).
 - *The cheaper TLS settings at first gained nothing.* `strace` showed why: the front refused the client's
-  post-quantum key share, and every handshake took an extra round trip. The front now accepts the client's first
-  choice, and our own clients offer X25519. The price is that someone who records traffic today and has a quantum
+  post-quantum key share, and every handshake took an extra round trip. We believed that the front now accepted the client's first
+  choice ([it did not](working-in-rounds.md)), and our own clients offer X25519. The price is that someone who records traffic today and has a quantum
   computer later could open uploads; the operator could anyway, since they are sealed with X25519.
 - *The benchmark charged the servers for waking its own phones*, which over loopback is the sender's cost. Its
   phones now poll (`70d0d07`). That lowers the floor too, and the tables above are from before it.
@@ -54,8 +54,7 @@ turn, on an otherwise idle 32-core AMD EPYC virtual machine without AVX-512. Eac
 and did not recover. It now takes every connection from the kernel at once, and closes, before the handshake, any
 that has waited 100 ms for a crowded thread.
 
-**Not tried.** Batching the handshakes' X25519 as we do the uploads'. It needs one key share for many connections,
-which TLS 1.3 advises against, and a look inside the ClientHello that rustls does not offer.
+**Later,** we [batched the handshakes](working-in-rounds.md) too, and rounds and lingering became 2 and 20 ms.
 
 **A second try at the allocator.** With mimalloc taking over C's allocations too, allocation fell from 8-9.5% of the
 front's profile to 4%, in three runs each. But the front's CPU did not measurably move (244, 203, 212 µs against 217,
