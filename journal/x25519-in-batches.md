@@ -149,8 +149,8 @@ but its safe methods cannot ask for processor features, so every step would be `
   them in the AVX2 code: whether a result is zero, which only a peer of low order causes. It cannot run IFMA.
 - **Timing.** `cargo run --release -p x25519-batch --example timing` takes 400,000 samples for each of four pairs of
   inputs. The largest |t| was 2.2, where 4.5 would mean a leak. A planted 50 ns gave 80. With a scalar in each lane it
-  was 2.5 for IFMA. For AVX2, before `times` was made a call, it was 1.9 on the Xeon, and 2.9 in three runs of 100,000 on
-  the EPYC; the planted 50 ns gave 20 or more.
+  was 2.5 for IFMA and 2.1 for AVX2, on a Xeon so busy that the planted 50 ns gave as little as 7. On the EPYC, before
+  `times` was made a call, it was 2.9 in three runs of 100,000, and the planted 50 ns gave 21 or more.
 
 ## Limits
 
