@@ -118,7 +118,8 @@ impl Filling<'_> {
         let (trust, token) = (stage.deployment.trust()?.digest(), stage.deployment.operator_token()?);
         let mut addresses: Vec<_> =
             stage.cluster.with_role(Role::Aggregator).map(|p| p.node().address(Service::Main)).collect();
-        let (cores, keys) = (&scenario.cores.phones, scenario.keys);
+        // Two senders share each core, so that one seals while the other waits for its receipts.
+        let (cores, keys) = (scenario.cores.phones.repeat(2), scenario.keys);
         let senders = cores.iter().zip(0..batches).map(|(core, first)| {
             addresses.rotate_left(1);
             let group = Replicas::new(Client::plain().with_token(token.clone()), addresses.clone());
