@@ -1,0 +1,59 @@
+# Making the benchmark able to fail
+
+Five bars could not be read from `tally bench`: it either did not measure them, or could not have shown a miss. All
+figures here are single runs on a 32-core Xeon that was busy with other work (a load average of 20 to 110). They
+explain choices, and are not results; those are in `docs/benchmarks.md`.
+
+## Overload: the generator was the queue
+
+**Problem.** At twice the capacity we reported a goodput of 121% and a front of 121 MB. But each thread kept at most 256
+check-ins in progress and held back the rest, so the generator did the admission control that we credited to the front.
+
+**Choice.** A thread now opens another connection when its streams are all in use, up to 128, as a relay does. The first
+run, 40,000/s on two cores, showed what had been hidden: 1,212 refused, 183,115 unanswered after 5 s, a front of 428 MB,
+and a p99 still at 1.8 s ten seconds after the rush. The queue had formed in the sockets, ahead of the batcher's bound.
+
+A refusal used to be any failed view, which took a broken connection for a polite answer. It is now a 503 with
+`Retry-After`. For an upload it must also say `overloaded`: `no_quorum` is a 503 too, but may have been counted. Refused
+uploads are left out of the tally, so a front that refused one and passed it on would fail the run.
+
+**The generator's cost.** We expected the tally and its allocations to matter. A profile of sealing gave them about a
+tenth, and X25519 three quarters. Sealing ahead of time would have needed each upload's slot in advance, and gigabytes.
+Making the key exchanges sixteen at a time, with the aggregator's own vector code, took a preloaded upload from about
+48 to 25 µs. Fourteen threads then offered 120,000/s with the busiest at 67%.
+
+## Pairs: two living clusters
+
+Separate runs of even and hot keys had differed by 1.31× and 0.95×, against a bar of 1.1×. Alternating fresh clusters
+would cure that, but 40 million ids take minutes to send each time. So both clusters stay up, with their clocks stopped
+between turns. In one run the control's own cost drifted from 57 to 77 µs, while the five ratios lay between 0.88 and
+1.11, with a median of 1.01.
+
+## A checkpoint inside the measured time
+
+A replica checkpoints after 64 MiB of log, which takes minutes at 3,000/s. A smaller interval would have made the
+checkpoint smaller too. Instead we send uploads until the leader has written two, which gives their distance, and then
+stop that far short of the third. Aimed at 12 s, the two live replicas' came at 7.8 and 14.1 s. The worst second around
+them had a p99 of 54 ms, against 34 ms for the whole run: the whole run's p99 cannot answer this bar.
+
+## A million cohorts
+
+The old job had no noise and k = 1, and only some of its cohorts had data, so it skipped most of the work. It now has
+noise and k = 50, and 64 cohorts to an upload so that 3.6 million uploads fill it. 999,934 cohorts were released, and all
+20 jobs were read 2.3 s after the close, where the old figure was 0.5 s. Nothing had to change.
+
+## Ledger reads
+
+A view's URL names the size of the phone's last checkpoint, and a cache may keep it for 60 s. So the misses are at most
+one a minute for each size that some phone holds, however many phones there are. With 8,426 entries:
+
+| Phones a second | Hits | Reaching the front, each second | Reaching the ledger, each second |
+|---|---|---|---|
+| 3,000 | 95.9% | 124 | 6.9 |
+| 30,000 | 99.5% | 143 | 6.9 |
+
+So we left the URLs alone. **The hit rate depends on the log's age.** We spread a tenth of the phones evenly over every
+size in its history, which is harsher than life: real tails thin out, and a log grows several entries at a time. On that
+model, by arithmetic, 30,000/s falls below 99% at about 18,000 entries, or four months. The cheap remedy would be to let
+caches keep the views of old sizes for five minutes, the interval at which an idle checkpoint is renewed. We did not,
+since a miss costs the front one proof and the ledger nothing.
