@@ -27,8 +27,8 @@ It takes entries only as far as they hash to a root that a witness holds, so no 
 | **The witness that is asked** | The ledger already waits for it, and the copy shares a disk with the cosignature that makes it needed |
 
 Only the last was built. Entries are public, so a witness learns nothing. Anyone may call one, so it keeps only entries
-that come with a proof under the log's signature, and no more than 1 GiB. Cosigning does not depend on the copy, and a
-witness that lacks the route is still asked. The price is one more request in each round, and one more fsync if the log has grown.
+that come with a proof under the log's signature, and no more than 1 GiB. Its verdict does not depend on the copy, and a
+witness that is full or lacks the route is still asked. The price is one more request in each round, and one more fsync if the log has grown.
 
 After a cold start the leader also waits 0.3 s for the fourth witness, and takes back what that one alone cosigned. Otherwise
 it would go on without those entries, and that witness would refuse it from then on.

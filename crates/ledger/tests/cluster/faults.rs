@@ -17,7 +17,7 @@ use ledger_client::{LedgerError, Shelf};
 use protocol::{Catalog, Entry, FollowError, GroupId, Hash, MAX_ENTRY_BYTES, encode};
 use transport::{Method, StatusCode};
 
-use crate::rig::{Cluster, Port, Process, copy_folder, entries, eventually};
+use crate::rig::{Cluster, Port, Process, START, copy_folder, entries, eventually};
 
 #[tokio::test]
 async fn p4_leaders_die_under_load_and_every_acknowledged_entry_is_in_one_history_once() {
@@ -231,6 +231,28 @@ async fn f10_one_witness_that_was_itself_refilled_gives_an_empty_ledger_its_entr
     cluster.append(&entries([41])).await;
     let (after, _) = cluster.log(&cluster.ledger(), |log| log.entries().len() == 43).await;
     assert!(after.entries().starts_with(before.entries()));
+}
+
+#[tokio::test]
+async fn f10_what_only_one_witness_cosigned_is_taken_back_too_so_that_it_can_go_on_cosigning() {
+    let mut cluster = Cluster::new().started();
+    let backup = cluster.path("backup");
+    cluster.append(&entries([0])).await;
+    cluster.power_cut(|disks| copy_folder(disks, &backup));
+    // This leader must be past asking the witnesses what they hold before three of them go.
+    let (_, before) = cluster.log(&cluster.ledger(), |_| true).await;
+    cluster.set_clock(START + 3_600, 1.0);
+    cluster.log(&cluster.ledger(), |log| log.position().time() > before.time() + 1_800).await;
+    cluster.witnesses[..3].fill_with(|| None);
+    assert!(cluster.ledger().append(&entries([1])).await.is_err());
+    eventually("a lone cosignature", async || cluster.witnessed_by(3).await.filter(|size| *size == 2)).await;
+
+    cluster.power_cut(|disks| copy_folder(&backup, disks));
+    cluster.is_waiting_for("waits to hear what its witnesses hold").await;
+    (0..3).for_each(|n| cluster.start_witness(n));
+    cluster.append(&entries([2])).await;
+    cluster.assert_serves(0, &entries(0..3)).await;
+    eventually("its next", async || cluster.witnessed_by(3).await.filter(|size| *size == 3)).await;
 }
 
 #[tokio::test]
