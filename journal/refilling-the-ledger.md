@@ -47,8 +47,17 @@ lost. The ledger's entry stands, so it is never drawn again. The front waits 5 s
   ledger 22 MB, and a build can be published again. A front now keeps one only if somebody fetches it.
 
 ## Seen
-Seeds 4001 to 4016 with `--fault-every 4`, and all three ledger disks put back 8 s at 20 s, at 200 check-ins a second, in a
-development build on an overloaded machine: all 16 passed, with all 123 releases in each.
+Seeds 4001 to 4016 with `--fault-every 4 --recover-within 10`, and all three ledger disks struck at 20 s. These are of a
+development build, on a machine with three to five times more work than cores. The judge excused nothing.
+
+| The ledger's disks | Check-ins a second | Passed | Of 1,968 releases | Worst recovery |
+|---|---|---|---|---|
+| Put back 8 s (before fronts kept the directory) | 200 | 16 | All released | 5.3 s |
+| Put back 8 s | 500 | 16 | 1 lost, 3 not collected | 5.7 s |
+| Wiped | 500 | 16 | 7 not collected | 9.1 s |
+
+The lost one (seed 4009) had never been served, which is the first limit below. In 4011, both times, half the check-ins
+were still retrying at the end, and a fifth in 4012 after the wipe; the simulator was 5 to 8 s behind in those runs.
 
 In 30 simulated days (3,333 releases), old and new side by side, one run each on that machine, the median release took
 2,374 ms and 2,388 ms, and a witness's copy came to 0.4 MB. The four witnesses used half as much processor again: 16 s against 10 s.
