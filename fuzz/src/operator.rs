@@ -108,6 +108,8 @@ impl Operator {
             Move::Key { secret, slots } => Entry::Key(key(secret, slots)),
             Move::Offer { slots, keys, jobs, models } => Entry::Offer(Offer {
                 serial: self.catalog.offer_count(),
+                gateway: None,
+                issuers: Vec::new(),
                 slots,
                 builds: self.logged.builds.clone(),
                 keys: named(&self.logged.keys, &keys).map(|(id, _)| id).collect(),

@@ -271,6 +271,8 @@ pub enum Answer {
     Saved,
     /// An authentic receipt: its slot takes no more. An earlier copy may count.
     Closed,
+    /// An authentic receipt: its token was not accepted, so it is not counted.
+    Refused,
     /// Status 200, with a receipt that is not authentic.
     Forged,
     /// Any other HTTP status.

@@ -189,6 +189,7 @@ fn describe(answer: Answer) -> String {
     match answer {
         Answer::Saved => "saved".into(),
         Answer::Closed => "closed".into(),
+        Answer::Refused => "refused".into(),
         Answer::Forged => "forged".into(),
         Answer::Status(status) => status.to_string(),
         Answer::Unknown => "no answer".into(),

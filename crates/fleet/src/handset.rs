@@ -100,6 +100,7 @@ impl Sent {
             Some(reply) => match self.sealer.verdict(&reply.body) {
                 Some(Verdict::Saved) => Answer::Saved,
                 Some(Verdict::Closed) => Answer::Closed,
+                Some(Verdict::Refused) => Answer::Refused,
                 None => Answer::Forged,
             },
         }

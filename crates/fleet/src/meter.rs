@@ -126,6 +126,7 @@ impl Meter {
                 phase.own.add(latency.saturating_sub(injected));
             }
             Ok(Verdict::Closed) => count(&mut phase.refused, CLOSED),
+            Ok(Verdict::Refused) => count(&mut phase.refused, "refused"),
             Err(reason) => count(&mut phase.refused, reason),
         }
     }

@@ -168,7 +168,7 @@ impl<'a> Visit<'a> {
         let reply = line.call(Call::Upload { body, spread }).await;
         self.injected += spread;
         let answer = sent.answer(reply.as_ref());
-        if matches!(answer, Answer::Saved | Answer::Closed) {
+        if matches!(answer, Answer::Saved | Answer::Closed | Answer::Refused) {
             self.world.receipt_came(sent);
         }
         if lost_ack {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use protocol::GroupId;
+use protocol::{Day, GroupId, IssuerKey};
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
@@ -24,6 +24,8 @@ pub struct Directory {
     pub tokens: BTreeMap<Hash, Grant>,
     /// The hashes of tokens that fronts no longer accept.
     pub revoked: BTreeSet<Hash>,
+    /// The issuer's key for each day, which it sends well ahead.
+    pub issuers: BTreeMap<Day, IssuerKey>,
 }
 
 /// Whose a token is, and what it allows.
@@ -45,7 +47,7 @@ pub struct Addresses {
 }
 
 impl Directory {
-    /// Takes in `other`. A group keeps the addresses that it was first given.
+    /// Takes in `other`. A group keeps the addresses that it was first given, and a day its first key.
     pub fn merge(&mut self, other: Self) {
         for (group, addresses) in other.added {
             self.added.entry(group).or_insert(addresses);
@@ -55,5 +57,8 @@ impl Directory {
         self.retired.extend(other.retired);
         self.tokens.extend(other.tokens);
         self.revoked.extend(other.revoked);
+        for (day, key) in other.issuers {
+            self.issuers.entry(day).or_insert(key);
+        }
     }
 }

@@ -110,6 +110,8 @@ impl<'a> DayPlanner<'a> {
         let models: Vec<_> = models.filter(|id| !self.retired.contains(id)).collect();
         (!keys.is_empty()).then(|| Offer {
             serial: self.catalog.offer_count(),
+            gateway: None,
+            issuers: Vec::new(),
             slots: self.slots,
             builds: readers.into_iter().filter_map(|reader| self.build_entry(reader)).collect(),
             keys: keys.iter().map(|(_, id)| *id).collect(),

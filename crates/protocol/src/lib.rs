@@ -20,6 +20,7 @@ mod schedule;
 pub mod service;
 mod standing;
 mod time;
+mod token;
 mod trust;
 mod upload;
 mod view;
@@ -31,13 +32,17 @@ pub use follow::{Advance, FollowError, LogPosition, LogUpdate};
 pub use hpke::{PublicKey, SecretKey};
 pub use job::{CheckedJob, Condition, Counter, Dimension, Domain, Job, JobError, Rows, Test, Value};
 pub use key::{CheckedKey, GroupId, Key, KeyError, KeyTerms};
-pub use offer::{CheckedOffer, Offer, OfferError};
+pub use offer::{CheckedOffer, MAX_ISSUER_KEYS, Offer, OfferError};
 pub use record::{Cell, Layout, MAX_RECORD_BYTES};
 pub use release::{MAX_COUNTS_BYTES, MAX_RELEASE_BYTES, Release, Row};
 pub use schedule::{ReleaseKind, Scheduled};
 pub use standing::{Standing, coordinator};
 pub use time::{Day, GRACE_SECONDS, Slot, Slots};
 pub use tlog::{Hash, MAX_ENTRY_BYTES};
+pub use token::{
+    CheckedToken, IssuerKey, RSA_BYTES, TOKEN_BYTES, TOKENS_PATH, TokenId, TokenRequest, TokenTerms,
+    token_challenge,
+};
 pub use trust::Trust;
 pub use upload::{
     Header, MAX_UPLOAD_BYTES, Opened, Opener, Receipt, ReceiptKey, Unreadable, Upload, UploadId, Verdict,

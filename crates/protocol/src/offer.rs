@@ -5,7 +5,13 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
-use crate::{Build, CheckedJob, CheckedKey, Entry, Layout, Slots, job::distinct};
+use crate::{
+    Build, CheckedJob, CheckedKey, Day, Entry, IssuerKey, Layout, PublicKey, Slots, TOKEN_BYTES, TokenTerms,
+    job::distinct, token_challenge,
+};
+
+/// An offer names the issuer's keys for at most this many days.
+pub const MAX_ISSUER_KEYS: usize = 3;
 
 /// An `offer` entry. It names other entries by id. For each slot, the last offer logged is the current one;
 /// uploads sealed under an earlier one still count.
@@ -17,12 +23,16 @@ pub struct Offer {
     pub slots: Slots,
     /// Every build that may read an upload.
     pub builds: Vec<Hash>,
-    /// A phone picks one at random.
+    /// A phone's token picks one. Without tokens, the phone picks at random.
     pub keys: Vec<Hash>,
     /// In the order of an upload's sections.
     pub jobs: Vec<Hash>,
     /// The models that a phone may run.
     pub models: Vec<Hash>,
+    /// The fronts' key for Oblivious HTTP, if there is a relay.
+    pub gateway: Option<PublicKey>,
+    /// The issuer's key for the offer's own day, then for the days after. If there are none, uploads carry no token.
+    pub issuers: Vec<IssuerKey>,
 }
 
 /// An offer with its jobs and those of its keys that were checked: one on a phone, all in a [`Catalog`].
@@ -57,9 +67,17 @@ pub enum OfferError {
     /// See the message.
     #[error("the offer's jobs make an upload, or what a phone must keep, too large")]
     TooLarge,
+    /// See the message.
+    #[error("the offer names more than {MAX_ISSUER_KEYS} issuer keys")]
+    Issuers,
 }
 
 impl Offer {
+    /// The issuer's keys, each with its day.
+    pub fn issuer_keys(&self) -> impl Iterator<Item = (Day, &IssuerKey)> {
+        (self.slots.start.day().0..).map(Day).zip(&self.issuers)
+    }
+
     /// Checks the offer and `keys`, which the caller took from the entries that [`Offer::keys`] names.
     /// `build` and `job` look up entries that the caller has verified to be in the ledger.
     pub fn check(
@@ -74,6 +92,9 @@ impl Offer {
         let named = self.builds.iter().chain(&self.keys).chain(&self.jobs).chain(&self.models);
         if !distinct(named) || !distinct(keys.iter().map(|key| key.public)) {
             return Err(OfferError::Repeats);
+        }
+        if self.issuers.len() > MAX_ISSUER_KEYS {
+            return Err(OfferError::Issuers);
         }
         if keys.is_empty() || !keys.iter().all(|key| key.slots.covers(self.slots)) {
             return Err(OfferError::Keys);
@@ -113,6 +134,17 @@ impl CheckedOffer {
     /// Its jobs, and where each lies in an upload.
     pub fn layout(&self) -> &Layout {
         &self.layout
+    }
+
+    /// What an upload's token must meet, in the deployment whose trust digest is `trust`. `None` if it carries none.
+    pub fn token_terms(&self, trust: &Hash) -> Option<TokenTerms> {
+        let (day, key) = self.offer.issuer_keys().next()?;
+        Some(TokenTerms::new(&token_challenge(trust, day), key))
+    }
+
+    /// The size of what an upload seals: the record, and then any token.
+    pub fn plaintext_bytes(&self) -> usize {
+        self.layout.bytes() + if self.offer.issuers.is_empty() { 0 } else { TOKEN_BYTES }
     }
 }
 

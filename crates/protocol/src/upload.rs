@@ -1,8 +1,9 @@
 //! An upload and its receipt.
 //!
 //! ```text
-//! upload  = version (1) | offer (32) | key (32) | slot (4, little-endian) | ephemeral key (32) | sealed record
-//! receipt = verdict (1) | tag (16)
+//! upload    = version (1) | offer (32) | key (32) | slot (4, little-endian) | ephemeral key (32) | sealed plaintext
+//! plaintext = record | token (354, if the offer has issuer keys)
+//! receipt   = verdict (1) | tag (16)
 //! ```
 
 use std::iter::zip;
@@ -14,7 +15,7 @@ use x25519_batch::{Exchange, Shared};
 use zeroize::{Zeroizing, zeroize_stack};
 
 use crate::{
-    MAX_RECORD_BYTES, Malformed, PublicKey, SecretKey, Slot,
+    MAX_RECORD_BYTES, Malformed, PublicKey, SecretKey, Slot, TOKEN_BYTES,
     hpke::{Exporter, Schedule, TAG_BYTES},
 };
 
@@ -22,7 +23,7 @@ const VERSION: u8 = 1;
 const OVERHEAD_BYTES: usize = 1 + 32 + 32 + 4 + 32 + TAG_BYTES;
 
 /// The largest upload that an offer may call for.
-pub const MAX_UPLOAD_BYTES: usize = OVERHEAD_BYTES + MAX_RECORD_BYTES;
+pub const MAX_UPLOAD_BYTES: usize = OVERHEAD_BYTES + MAX_RECORD_BYTES + TOKEN_BYTES;
 
 /// The part of an upload that is in the clear. It is bound into the encryption, so it cannot be changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -78,6 +79,8 @@ pub enum Verdict {
     Saved,
     /// Its slot takes no more uploads. An earlier copy may have been counted.
     Closed,
+    /// Its token is missing, forged, not for this day or key, or was spent by another upload. It is not counted.
+    Refused,
 }
 
 /// A [`Verdict`] that only the aggregator could have written.
@@ -175,6 +178,7 @@ impl ReceiptKey {
         let (code, context) = match verdict {
             Verdict::Saved => (0, &b"saved"[..]),
             Verdict::Closed => (1, &b"closed"[..]),
+            Verdict::Refused => (2, &b"refused"[..]),
         };
         let mut receipt = [code; 17];
         receipt[1..].copy_from_slice(&self.0.export(context));
@@ -184,6 +188,6 @@ impl ReceiptKey {
     /// What `receipt` says, unless it is forged or is for another upload.
     pub fn check(&self, receipt: &[u8]) -> Option<Verdict> {
         let says = |verdict: &Verdict| verify_slices_are_equal(&self.write(*verdict), receipt).is_ok();
-        [Verdict::Saved, Verdict::Closed].into_iter().find(says)
+        [Verdict::Saved, Verdict::Closed, Verdict::Refused].into_iter().find(says)
     }
 }

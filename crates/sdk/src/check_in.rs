@@ -93,6 +93,9 @@ impl From<Result<phone::Outcome, Refusal>> for CheckIn {
             Ok(phone::Outcome::Answered { verdict: Verdict::Closed, .. }) => {
                 (Outcome::Done, "closed", "the upload's hour takes no more uploads".to_owned())
             }
+            Ok(phone::Outcome::Answered { verdict: Verdict::Refused, .. }) => {
+                (Outcome::Done, "refused", "the upload's token was not accepted".to_owned())
+            }
             Ok(_) => (Outcome::Done, "saved", "the upload is saved".to_owned()),
             Err(refusal) => {
                 let outcome = match refusal.advice() {

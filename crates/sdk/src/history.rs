@@ -36,6 +36,8 @@ pub enum Delivery {
     Saved,
     /// Its hour had closed. An earlier copy may have been counted.
     Closed,
+    /// Its token was not accepted, so it was not counted.
+    Refused,
 }
 
 /// An aggregator's build, as the public ledger lists it.
@@ -105,6 +107,9 @@ impl Upload {
             Some(Verdict::Saved) => (Delivery::Saved, "It arrived and was counted once."),
             Some(Verdict::Closed) => {
                 (Delivery::Closed, "Its last try came too late, so it may not have been counted.")
+            }
+            Some(Verdict::Refused) => {
+                (Delivery::Refused, "Its token was not accepted, so it was not counted.")
             }
         };
         let mut lines = vec![

@@ -41,7 +41,16 @@ impl Log {
 
     fn offer(&mut self, keys: &[Hash], change: impl FnOnce(&mut Offer)) -> Result<Hash, Ignored> {
         let (serial, builds, jobs) = (self.catalog.offer_count(), vec![self.build], vec![self.job]);
-        let mut offer = Offer { serial, slots: DAY.slots(), builds, keys: keys.into(), jobs, models: vec![] };
+        let mut offer = Offer {
+            serial,
+            slots: DAY.slots(),
+            builds,
+            keys: keys.into(),
+            jobs,
+            models: vec![],
+            gateway: None,
+            issuers: vec![],
+        };
         change(&mut offer);
         self.push(Entry::Offer(offer))
     }

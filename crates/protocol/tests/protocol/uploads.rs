@@ -113,7 +113,7 @@ fn a8_no_changed_bit_and_no_other_framing_opens() {
     }
     assert!((0..upload.len()).all(|length| open(&upload[..length]).is_none()));
     assert!(open(&[&upload[..], &[0]].concat()).is_none());
-    assert!(Upload::parse(&sealed(&[0; MAX_RECORD_BYTES + 1])).is_err());
+    assert!(Upload::parse(&sealed(&[0; MAX_RECORD_BYTES + protocol::TOKEN_BYTES + 1])).is_err());
     assert_eq!(sealed(&[0; MAX_RECORD_BYTES]).len(), MAX_UPLOAD_BYTES);
 }
 
@@ -143,7 +143,7 @@ fn a9_a_receipt_says_one_thing_about_one_upload() {
     let (upload, ours) = seal(&TRUST, &header(), b"counts", &[4; 32]).unwrap();
     let (other, others) = seal(&TRUST, &header(), b"counts", &[5; 32]).unwrap();
     assert_ne!(open(&upload).unwrap().id, open(&other).unwrap().id);
-    for verdict in [Verdict::Saved, Verdict::Closed] {
+    for verdict in [Verdict::Saved, Verdict::Closed, Verdict::Refused] {
         let receipt = open(&upload).unwrap().receipt_key.write(verdict);
         assert_eq!((ours.check(&receipt), others.check(&receipt)), (Some(verdict), None));
         for bit in 0..receipt.len() * 8 {

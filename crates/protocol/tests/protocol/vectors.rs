@@ -54,6 +54,8 @@ pub fn entries() -> Vec<Entry> {
         keys: vec![key.id()],
         jobs: vec![warnings.id(), phones.id()],
         models: vec![model.id()],
+        gateway: None,
+        issuers: vec![],
     });
     let closing = Closing::Frozen { mark: Hash([0x70; 32]) };
     let close = Entry::Close(Close { key: terms(RECIPIENT).public, slots: hours(0, 6), closing });
@@ -132,6 +134,7 @@ fn vectors() -> serde_json::Value {
             "id": hex::encode(opened[0].as_ref().unwrap().id),
             "saved": hex::encode(receipts.write(Verdict::Saved)),
             "closed": hex::encode(receipts.write(Verdict::Closed)),
+            "refused": hex::encode(receipts.write(Verdict::Refused)),
         },
         "release": hex::encode(encode(&release(entries[2].id()))),
     })

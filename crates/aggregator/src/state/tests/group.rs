@@ -26,6 +26,7 @@ pub struct Group {
 pub enum Answer {
     Saved,
     Closed,
+    Refused,
     Retry,
     Invalid,
 }
@@ -169,6 +170,7 @@ impl Answer {
             {
                 Verdict::Saved => Self::Saved,
                 Verdict::Closed => Self::Closed,
+                Verdict::Refused => Self::Refused,
             },
             Outcome::Unknown | Outcome::Retry => Self::Retry,
             Outcome::Invalid => Self::Invalid,

@@ -151,6 +151,8 @@ impl World {
     pub fn log_offer(&mut self, keys: &[Hash], jobs: &[&CheckedJob]) -> Hash {
         self.log(Entry::Offer(Offer {
             serial: self.catalog.offer_count(),
+            gateway: None,
+            issuers: Vec::new(),
             slots: TODAY.slots(),
             builds: self.catalog.builds().keys().copied().collect(),
             keys: keys.to_vec(),
