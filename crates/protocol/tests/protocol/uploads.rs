@@ -114,7 +114,7 @@ fn a8_no_changed_bit_and_no_other_framing_opens() {
     assert!((0..upload.len()).all(|length| open(&upload[..length]).is_none()));
     assert!(open(&[&upload[..], &[0]].concat()).is_none());
     assert!(Upload::parse(&sealed(&[0; MAX_RECORD_BYTES + protocol::TOKEN_BYTES + 1])).is_err());
-    assert_eq!(sealed(&[0; MAX_RECORD_BYTES]).len(), MAX_UPLOAD_BYTES);
+    assert_eq!(sealed(&[0; MAX_RECORD_BYTES + protocol::TOKEN_BYTES]).len(), MAX_UPLOAD_BYTES);
 }
 
 #[test]
