@@ -82,7 +82,7 @@ impl Group {
         self.state.cold_started(generation, may_have_lost);
     }
 
-    pub fn apply(&mut self, order: &Order) -> Vec<Option<Verdict>> {
+    pub fn apply(&mut self, order: &Order) -> Vec<Vec<Verdict>> {
         self.state.apply(order.0.clone()).verdicts
     }
 
@@ -99,7 +99,7 @@ impl Group {
 
     /// The size of a record under `header`, if the group would open it.
     pub fn record_bytes(&self, header: &Header) -> Option<usize> {
-        self.state.recipient(header).ok().map(|(_, bytes)| bytes)
+        self.state.recipient(header).ok().map(|recipient| recipient.offer.layout().bytes())
     }
 
     /// All that is new in `ledger`, as if it had been witnessed.

@@ -110,7 +110,7 @@ pub fn offers(input: &[u8]) -> bool {
     assert!(operator.logged.keys.iter().any(|(_, key)| *key == upload.header.key));
     // A phone checks one key, and so may take an offer that the catalog refuses for another.
     let offer = operator.catalog.offer(&upload.header.offer);
-    assert!(offer.is_none_or(|offer| offer.layout().bytes() == upload.record_bytes()));
+    assert!(offer.is_none_or(|offer| offer.plaintext_bytes() == upload.plaintext_bytes()));
     true
 }
 

@@ -163,7 +163,7 @@ impl Run {
         let Some(size) = self.group.record_bytes(&header) else { return };
         record.resize(size, 0);
         let order = Order::count(header, [&[id; 16][..], &record].concat());
-        if self.group.apply(&order) == [Some(Verdict::Saved)] {
+        if self.group.apply(&order) == [[Verdict::Saved]] {
             self.saved.entry((header.key.into(), header.slot, id)).or_insert((header.offer, record));
             self.applied.push(order);
         }

@@ -24,6 +24,11 @@ impl Health for Node {
                 state.open_ids() as u64,
             );
             metrics.gauge(
+                "spent_tokens",
+                "Tokens spent on days that are still open.",
+                state.spent_tokens() as u64,
+            );
+            metrics.gauge(
                 "keys_made_today",
                 "Keys that the group has made today.",
                 state.minted_today().into(),

@@ -1,11 +1,11 @@
-//! A batch of uploads, from ciphertext to receipts. Any replica can do this, so the cost of opening is paid once
+//! A batch of uploads, from ciphertext to receipts. Any replica can do this, so the cost of opening, and of checking tokens, is paid once
 //! and spread over the group.
 
-use std::{collections::BTreeMap, sync::Arc, thread::available_parallelism};
+use std::{collections::BTreeMap, iter::zip, sync::Arc, thread::available_parallelism};
 
 use bytes::Bytes;
 use protocol::{
-    Hash, Header, Opener, ReceiptKey, Upload, Verdict,
+    CheckedToken, Hash, Header, Opener, ReceiptKey, Upload, Verdict,
     service::{Batch, Outcome},
 };
 use replica::{Replica, Unavailable};
@@ -14,7 +14,7 @@ use zeroize::Zeroizing;
 
 use crate::{
     rounds::Answer,
-    state::{Command, Records, Secret, State},
+    state::{Command, Recipient, Records, State},
 };
 
 #[derive(Clone)]
@@ -28,7 +28,7 @@ pub(crate) struct Intake {
 pub(crate) struct OpenedBatch {
     /// One for each upload. Those that opened say [`Outcome::Retry`] until they have a verdict.
     outcomes: Vec<Outcome>,
-    /// For each header under which something opened: its uploads' places in the batch, and the keys to their receipts.
+    /// For each header under which something is to be counted: its uploads' places in the batch, and the keys to their receipts.
     senders: Vec<Vec<(usize, ReceiptKey)>>,
 }
 
@@ -59,14 +59,51 @@ impl Intake {
 
 impl OpenedBatch {
     /// One outcome for each upload, given the reply to [`Command::Count`].
-    pub fn answer(mut self, verdicts: Vec<Option<Verdict>>) -> Vec<Outcome> {
-        for (verdict, senders) in verdicts.into_iter().zip(self.senders) {
-            let Some(verdict) = verdict else { continue };
-            for (place, receipt_key) in senders {
-                self.outcomes[place] = Outcome::Receipt(receipt_key.write(verdict));
-            }
+    pub fn answer(mut self, verdicts: Vec<Vec<Verdict>>) -> Vec<Outcome> {
+        let decided = zip(verdicts, self.senders).flat_map(|(verdicts, senders)| zip(verdicts, senders));
+        for (verdict, (place, receipt_key)) in decided {
+            self.outcomes[place] = Outcome::Receipt(receipt_key.write(verdict));
         }
         self.outcomes
+    }
+
+    /// Opens uploads that share `header`, and checks their tokens. Returns those that are left to count, if any are.
+    fn open(
+        &mut self,
+        header: Header,
+        uploads: Vec<(usize, Upload<'_>)>,
+        Recipient { secret, offer }: &Recipient,
+        trust: &Hash,
+    ) -> Option<Records> {
+        let (record_bytes, terms) = (offer.layout().bytes(), offer.token_terms(trust));
+        // One that lacks only its token is opened too, so that it can be told so.
+        let fits =
+            |upload: &Upload<'_>| [offer.plaintext_bytes(), record_bytes].contains(&upload.plaintext_bytes());
+        let (places, uploads): (Vec<_>, Vec<_>) =
+            uploads.into_iter().filter(|(_, upload)| fits(upload)).unzip();
+        let is_ours =
+            |token: &CheckedToken| offer.keys()[token.place(offer.keys().len())].public == header.key;
+        let mut bytes = Zeroizing::new(Vec::with_capacity(uploads.len() * Records::stride(offer)));
+        let mut senders = Vec::with_capacity(uploads.len());
+        for (place, upload) in zip(places, Opener::new(secret.key(), trust, &header).open_all(&uploads)) {
+            let Ok(upload) = upload else { continue };
+            let (record, token) = upload.plaintext.split_at(record_bytes);
+            let token = terms.as_ref().and_then(|terms| terms.check(token)).filter(is_ours);
+            if terms.is_some() && token.is_none() {
+                self.outcomes[place] = Outcome::Receipt(upload.receipt_key.write(Verdict::Refused));
+                continue;
+            }
+            bytes.extend_from_slice(&upload.id);
+            bytes.extend(token.iter().flat_map(CheckedToken::id));
+            bytes.extend_from_slice(record);
+            senders.push((place, upload.receipt_key));
+            self.outcomes[place] = Outcome::Retry;
+        }
+        if senders.is_empty() {
+            return None;
+        }
+        self.senders.push(senders);
+        Some(Records { header, bytes: Bytes::from_owner(bytes) })
     }
 }
 
@@ -74,7 +111,7 @@ impl OpenedBatch {
 pub(crate) fn open(
     batch: &[Bytes],
     trust: &Hash,
-    recipient: impl Fn(&Header) -> Result<Result<(Secret, usize), Outcome>, Unavailable>,
+    recipient: impl Fn(&Header) -> Result<Result<Recipient, Outcome>, Unavailable>,
 ) -> Result<(Vec<Records>, OpenedBatch), Unavailable> {
     let mut by_header = BTreeMap::<Header, Vec<_>>::new();
     for (place, bytes) in batch.iter().enumerate() {
@@ -85,29 +122,9 @@ pub(crate) fn open(
     let mut records = Vec::new();
     let mut opened = OpenedBatch { outcomes: vec![Outcome::Invalid; batch.len()], senders: vec![] };
     for (header, uploads) in by_header {
-        let (secret, record_bytes) = match recipient(&header)? {
-            Ok(recipient) => recipient,
-            Err(outcome) => {
-                uploads.iter().for_each(|(place, _)| opened.outcomes[*place] = outcome);
-                continue;
-            }
-        };
-        let fitting = uploads.into_iter().filter(|(_, upload)| upload.record_bytes() == record_bytes);
-        let (places, uploads): (Vec<_>, Vec<_>) = fitting.unzip();
-        let mut bytes = Zeroizing::new(Vec::with_capacity(uploads.len() * Records::stride(record_bytes)));
-        let mut senders = Vec::with_capacity(uploads.len());
-        for (place, upload) in
-            places.into_iter().zip(Opener::new(secret.key(), trust, &header).open_all(&uploads))
-        {
-            let Ok(upload) = upload else { continue };
-            bytes.extend_from_slice(&upload.id);
-            bytes.extend_from_slice(&upload.record);
-            senders.push((place, upload.receipt_key));
-            opened.outcomes[place] = Outcome::Retry;
-        }
-        if !senders.is_empty() {
-            records.push(Records { header, bytes: Bytes::from_owner(bytes) });
-            opened.senders.push(senders);
+        match recipient(&header)? {
+            Ok(recipient) => records.extend(opened.open(header, uploads, &recipient, trust)),
+            Err(outcome) => uploads.iter().for_each(|(place, _)| opened.outcomes[*place] = outcome),
         }
     }
     Ok((records, opened))

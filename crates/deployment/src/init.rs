@@ -195,6 +195,8 @@ impl<'a> Writer<'a, '_> {
     fn ledger(&mut self, node: &Node, listen: impl Fn(Service) -> String) -> Result<ledger::Config> {
         let groups = self.groups(node, Service::Main).into_iter();
         Ok(ledger::Config {
+            tokens: false,
+            gateway: None,
             machine: node.machine.clone(),
             folder: MachineFolder::relative_data(node.role),
             listen: listen(Service::Main),

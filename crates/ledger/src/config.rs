@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use host::Seed;
-use protocol::{GroupId, Trust};
+use protocol::{GroupId, PublicKey, Trust};
 use replica::Machine;
 use serde::{Deserialize, Serialize};
 use tlog::Signer;
@@ -31,6 +31,12 @@ pub struct Config {
     pub clock_plan: Option<PathBuf>,
     /// How much log it writes between checkpoints of its state.
     pub checkpoint_every_bytes: u64,
+    /// Whether an upload counts only with an anonymous token. Then no day is offered without the issuer's key.
+    #[serde(default)]
+    pub tokens: bool,
+    /// The fronts' key for Oblivious HTTP, which offers are to name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gateway: Option<PublicKey>,
     /// The operator's token: demanded of callers, and shown to aggregators.
     pub token: Token,
     /// The secret of the log's key, `trust.ledger.log`.

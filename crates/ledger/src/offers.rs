@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures_util::{FutureExt, future::join_all};
 use protocol::{
-    GroupId, Hash, Key, Trust, decode, encode,
+    GroupId, Hash, Key, PublicKey, Trust, decode, encode,
     service::{KEYS_PATH, KeyRequest},
 };
 use replica::Unavailable;
@@ -20,7 +20,7 @@ use transport::{Client, Method, Replicas};
 use crate::{
     Config, Group,
     node::Node,
-    plan::{Answers, plan},
+    plan::{Admission, Answers, plan},
     state::{Command, Gate, State},
 };
 
@@ -35,6 +35,8 @@ const MAX_ANSWER_BYTES: usize = protocol::MAX_ENTRY_BYTES - 1;
 pub(crate) struct Offering {
     trust: Trust,
     client: Client,
+    gateway: Option<PublicKey>,
+    tokens: bool,
 }
 
 /// Where the planner and those who call the groups leave things for each other.
@@ -47,7 +49,7 @@ struct Desk {
 impl Offering {
     pub fn new(config: &Config) -> Self {
         let client = Client::plain().with_token(config.token.clone()).with_response_limit(MAX_ANSWER_BYTES);
-        Self { trust: config.trust.clone(), client }
+        Self { trust: config.trust.clone(), client, gateway: config.gateway, tokens: config.tokens }
     }
 
     /// Runs for as long as this replica leads.
@@ -65,8 +67,10 @@ impl Offering {
     async fn follow_directory(&self, node: &Node, desk: &Desk) -> Result<(), Unavailable> {
         let (groups, directory) = node.replica.read(|state| (node.groups(state), state.directory.clone()))?;
         let ids: Vec<_> = groups.iter().map(|group| group.id).collect();
+        let admission =
+            Admission { gateway: self.gateway, issuers: self.tokens.then_some(&directory.issuers) };
         let asking = join_all(groups.into_iter().map(|group| self.keep_asking(group, desk)));
-        let working = async { tokio::try_join!(keep_planning(node, &ids, desk), asking.map(Ok)) };
+        let working = async { tokio::try_join!(keep_planning(node, &ids, admission, desk), asking.map(Ok)) };
         tokio::select! {
             biased;
             changed = node.wait_for(|state| (state.directory != directory).then_some(())) => changed,
@@ -106,23 +110,32 @@ impl Offering {
 }
 
 /// Plans again whenever the log grows, a slot begins or a group gives a new key.
-async fn keep_planning(node: &Node, groups: &[GroupId], desk: &Desk) -> Result<Infallible, Unavailable> {
+async fn keep_planning(
+    node: &Node,
+    groups: &[GroupId],
+    admission: Admission<'_>,
+    desk: &Desk,
+) -> Result<Infallible, Unavailable> {
     let inputs =
         |state: &State| Some((state.slot()?, state.tree.size())).filter(|_| state.gate == Gate::Open);
     let (mut answers, mut left_out) = (desk.answers.subscribe(), BTreeSet::<Hash>::new());
+    let mut lacks_issuer = None;
     loop {
         let ((now, size), next) = node
             .wait_for(|state| {
                 let (now, size) = inputs(state)?;
                 let (retired, answers) = (&state.directory.retired, answers.borrow_and_update());
-                Some(((now, size), plan(&state.catalog, now, groups, retired, &answers)))
+                Some(((now, size), plan(&state.catalog, now, groups, retired, &answers, admission)))
             })
             .await?;
 
         for job in next.left_out.difference(&left_out) {
             tracing::warn!("job {} is not offered: uploads have no room until another job ends", job.short());
         }
-        left_out = next.left_out;
+        if let Some(day) = next.lacks_issuer.filter(|day| Some(*day) != lacks_issuer) {
+            tracing::warn!("day {} is not offered until the issuer sends its key; is it running?", day.0);
+        }
+        (left_out, lacks_issuer) = (next.left_out, next.lacks_issuer);
         if *desk.requests.borrow() != next.requests {
             desk.requests.send_replace(next.requests);
             desk.answers.send_modify(|answers| answers.retain(|(day, _), _| *day >= now.day()));

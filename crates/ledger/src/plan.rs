@@ -9,8 +9,8 @@ use std::{
 };
 
 use protocol::{
-    Catalog, CheckedKey, Closing, Day, Entry, GroupId, Hash, Key, Layout, Offer, Slot, Slots,
-    service::KeyRequest,
+    Catalog, CheckedKey, Closing, Day, Entry, GroupId, Hash, IssuerKey, Key, Layout, MAX_ISSUER_KEYS, Offer,
+    PublicKey, Slot, Slots, service::KeyRequest,
 };
 
 /// How many models an offer names: the newest.
@@ -21,6 +21,15 @@ const MAX_JOBS: usize = 1024;
 /// The key that each group last gave for each day. Their quotes have been checked.
 pub(crate) type Answers = BTreeMap<(Day, GroupId), Key>;
 
+/// How phones get their uploads in.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Admission<'a> {
+    /// See [`Offer::gateway`].
+    pub gateway: Option<PublicKey>,
+    /// The issuer's keys, if uploads need tokens.
+    pub issuers: Option<&'a BTreeMap<Day, IssuerKey>>,
+}
+
 /// What to do next.
 #[derive(Debug, Default)]
 pub(crate) struct Plan {
@@ -30,6 +39,8 @@ pub(crate) struct Plan {
     pub requests: Vec<KeyRequest>,
     /// Jobs for which an upload has no room.
     pub left_out: BTreeSet<Hash>,
+    /// The first day that cannot be offered for want of the issuer's key.
+    pub lacks_issuer: Option<Day>,
 }
 
 /// The next step towards offering all that is not `retired`, under a key of each of `groups`, from the slot
@@ -40,6 +51,7 @@ pub(crate) fn plan(
     groups: &[GroupId],
     retired: &BTreeSet<Hash>,
     answers: &Answers,
+    admission: Admission<'_>,
 ) -> Plan {
     let today = Slots { start: now, ..now.day().slots() };
     let days = [today, today.end.day().slots()].map(|slots| DayPlanner::new(catalog, retired, slots));
@@ -49,10 +61,14 @@ pub(crate) fn plan(
         entries: new_keys.collect(),
         requests: days.iter().map(DayPlanner::request).collect(),
         left_out: days.iter().flat_map(|day| day.left_out.iter().copied()).collect(),
+        lacks_issuer: days
+            .iter()
+            .map(|day| day.slots.start.day())
+            .find(|day| admission.issuers_from(*day).is_none()),
     };
     // One offer at a time, since today's may add to the readers that tomorrow's keys need.
     if plan.entries.is_empty() {
-        let mut wanted = days.iter().filter_map(|day| day.offer(groups, answers));
+        let mut wanted = days.iter().filter_map(|day| day.offer(groups, answers, admission));
         plan.entries.extend(wanted.find(|offer| !is_current(catalog, offer)).map(Entry::Offer));
     }
     plan
@@ -62,6 +78,15 @@ fn is_current(catalog: &Catalog, wanted: &Offer) -> bool {
     let same =
         |logged: &Offer| *wanted == Offer { serial: wanted.serial, slots: wanted.slots, ..logged.clone() };
     wanted.slots.iter().all(|slot| catalog.current_offer(slot).is_some_and(|logged| same(logged.offer())))
+}
+
+impl Admission<'_> {
+    /// What an offer for `first` names. `None` if it needs a key that we lack: no offer is better than an open door.
+    fn issuers_from(self, first: Day) -> Option<Vec<IssuerKey>> {
+        let Some(issuers) = self.issuers else { return Some(Vec::new()) };
+        let keys = (first.0..).take(MAX_ISSUER_KEYS).map_while(|day| issuers.get(&Day(day)).cloned());
+        Some(keys.collect::<Vec<_>>()).filter(|keys| !keys.is_empty())
+    }
 }
 
 /// Plans what is left of one day.
@@ -102,21 +127,22 @@ impl<'a> DayPlanner<'a> {
         KeyRequest { slots: self.slots.start.day().slots(), readers: self.readers.clone() }
     }
 
-    /// `None` while no group has a key that can be offered.
-    fn offer(&self, groups: &[GroupId], answers: &Answers) -> Option<Offer> {
+    /// `None` while no group has a key that can be offered, or the issuer has given none.
+    fn offer(&self, groups: &[GroupId], answers: &Answers, admission: Admission<'_>) -> Option<Offer> {
+        let issuers = admission.issuers_from(self.slots.start.day())?;
         let keys = self.keys(groups, answers);
         let readers: BTreeSet<_> = keys.iter().flat_map(|(key, _)| &key.readers).collect();
         let models = in_log_order(self.catalog, self.catalog.models()).map(|(id, _)| *id);
         let models: Vec<_> = models.filter(|id| !self.retired.contains(id)).collect();
         (!keys.is_empty()).then(|| Offer {
             serial: self.catalog.offer_count(),
-            gateway: None,
-            issuers: Vec::new(),
             slots: self.slots,
             builds: readers.into_iter().filter_map(|reader| self.build_entry(reader)).collect(),
             keys: keys.iter().map(|(_, id)| *id).collect(),
             jobs: self.jobs.clone(),
             models: models[models.len().saturating_sub(MODELS_OFFERED)..].to_vec(),
+            gateway: admission.gateway,
+            issuers,
         })
     }
 

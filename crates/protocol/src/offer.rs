@@ -136,6 +136,11 @@ impl CheckedOffer {
         &self.layout
     }
 
+    /// Whether an upload counts only with a token.
+    pub fn needs_token(&self) -> bool {
+        !self.offer.issuers.is_empty()
+    }
+
     /// What an upload's token must meet, in the deployment whose trust digest is `trust`. `None` if it carries none.
     pub fn token_terms(&self, trust: &Hash) -> Option<TokenTerms> {
         let (day, key) = self.offer.issuer_keys().next()?;
@@ -144,7 +149,7 @@ impl CheckedOffer {
 
     /// The size of what an upload seals: the record, and then any token.
     pub fn plaintext_bytes(&self) -> usize {
-        self.layout.bytes() + if self.offer.issuers.is_empty() { 0 } else { TOKEN_BYTES }
+        self.layout.bytes() + usize::from(self.needs_token()) * TOKEN_BYTES
     }
 }
 

@@ -60,8 +60,8 @@ pub struct Opener<'a> {
 pub struct Opened {
     /// The same for every retry.
     pub id: UploadId,
-    /// See [`Layout`](crate::Layout).
-    pub record: Zeroizing<Vec<u8>>,
+    /// The record (see [`Layout`](crate::Layout)), and then any token.
+    pub plaintext: Zeroizing<Vec<u8>>,
     /// For the answer.
     pub receipt_key: ReceiptKey,
 }
@@ -90,23 +90,28 @@ pub type Receipt = [u8; 17];
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ReceiptKey(Exporter);
 
-/// Seals `record` for the deployment whose trust digest is `trust`. `random` must be fresh and secret.
+/// Seals `plaintext` for the deployment whose trust digest is `trust`. `random` must be fresh and secret.
 /// `None` if the header's key has low order.
 pub fn seal(
     trust: &Hash,
     header: &Header,
-    record: &[u8],
+    plaintext: &[u8],
     random: &[u8; 32],
 ) -> Option<(Vec<u8>, ReceiptKey)> {
     let ephemeral = SecretKey::new(random);
     let exchange = Exchange { public: ephemeral.public().0, shared: ephemeral.agree(&header.key)? };
-    Some(seal_with(trust, header, record, exchange))
+    Some(seal_with(trust, header, plaintext, exchange))
 }
 
 /// As [`seal`], given a fresh `exchange` with the header's key. Those cost less when they are made many at a time.
-pub fn seal_with(trust: &Hash, header: &Header, record: &[u8], exchange: Exchange) -> (Vec<u8>, ReceiptKey) {
+pub fn seal_with(
+    trust: &Hash,
+    header: &Header,
+    plaintext: &[u8],
+    exchange: Exchange,
+) -> (Vec<u8>, ReceiptKey) {
     let context = header.schedule(trust).context(&exchange.shared, &PublicKey(exchange.public), &header.key);
-    let upload = [&header.bytes()[..], &exchange.public, &context.seal(record)].concat();
+    let upload = [&header.bytes()[..], &exchange.public, &context.seal(plaintext)].concat();
     (upload, ReceiptKey(context.exporter))
 }
 
@@ -136,8 +141,8 @@ impl<'a> Upload<'a> {
         split().filter(|_| fits).ok_or(Malformed("upload"))
     }
 
-    /// The size of the record inside.
-    pub fn record_bytes(&self) -> usize {
+    /// The size of what is sealed inside.
+    pub fn plaintext_bytes(&self) -> usize {
         self.sealed.len() - TAG_BYTES
     }
 }
@@ -167,8 +172,12 @@ impl<'a> Opener<'a> {
             return None;
         }
         let context = self.schedule.context(dh, &upload.ephemeral, &self.key.public());
-        let record = context.open(upload.sealed)?;
-        Some(Opened { id: context.exporter.export(b"id"), record, receipt_key: ReceiptKey(context.exporter) })
+        let plaintext = context.open(upload.sealed)?;
+        Some(Opened {
+            id: context.exporter.export(b"id"),
+            plaintext,
+            receipt_key: ReceiptKey(context.exporter),
+        })
     }
 }
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use protocol::{Closing, Hash, KeyTerms, Malformed, Slot, Slots, decode, encode};
+use protocol::{Closing, Day, Hash, KeyTerms, Malformed, Slot, Slots, decode, encode};
 use replica::{Part, StateMachine};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -22,6 +22,9 @@ struct Outline {
     time: u64,
     entry_parts: usize,
     keys: Vec<KeyOutline>,
+    first_token_day: Day,
+    /// Each day with spent tokens, and the number of parts that hold them.
+    spent: Vec<(Day, usize)>,
     minted_today: u32,
     drafts: Vec<HeldDraft>,
     in_doubt: bool,
@@ -49,6 +52,13 @@ pub(super) fn write(state: &State) -> Vec<Part> {
         time: state.catalog.position().time(),
         entry_parts: parts.len(),
         keys: state.keys.values().map(|key| write_key(key, &mut parts)).collect(),
+        first_token_day: state.spent.first_day,
+        spent: state
+            .spent
+            .days
+            .iter()
+            .map(|(day, ids)| (*day, write_ids(&format!("tokens {}", day.0), ids, &mut parts)))
+            .collect(),
         minted_today: state.minted_today,
         drafts: state.drafts.values().cloned().collect(),
         in_doubt: state.in_doubt,
@@ -63,14 +73,11 @@ pub(super) fn write(state: &State) -> Vec<Part> {
 
 fn write_key(key: &HeldKey, parts: &mut Vec<Part>) -> KeyOutline {
     let name = Hash::from(key.terms.public);
-    for (Slot(slot), ids) in &key.ids {
-        // Named by content. A clone's chunk in the same place holds other ids, and must not pass for ours (A26).
-        for (hash, chunk) in ids.full_chunks().iter().cloned() {
-            parts.push(part(format!("{name} ids {slot} {hash}"), true, move || chunk));
-        }
-        let last = Bytes::copy_from_slice(ids.last_chunk());
-        parts.push(part(format!("{name} last ids {slot}"), false, move || last));
-    }
+    let ids = key
+        .ids
+        .iter()
+        .map(|(slot, ids)| (*slot, write_ids(&format!("{name} ids {}", slot.0), ids, parts)))
+        .collect();
     // Never frozen, even when closed: a transfer that was skipped would tell the host that two clones' counts are equal.
     for ((job, window), counts) in &key.counts {
         let totals = counts.totals();
@@ -80,9 +87,20 @@ fn write_key(key: &HeldKey, parts: &mut Vec<Part>) -> KeyOutline {
         terms: key.terms.clone(),
         secret: key.secret.clone(),
         closings: key.closings.clone(),
-        ids: key.ids.iter().map(|(slot, ids)| (*slot, ids.full_chunks().len() + 1)).collect(),
+        ids,
         counts: key.counts.keys().copied().collect(),
     }
+}
+
+/// Returns how many parts it added.
+fn write_ids(name: &str, ids: &IdSet, parts: &mut Vec<Part>) -> usize {
+    // Named by content. A clone's chunk in the same place holds other ids, and must not pass for ours (A26).
+    for (hash, chunk) in ids.full_chunks().iter().cloned() {
+        parts.push(part(format!("{name} {hash}"), true, move || chunk));
+    }
+    let last = Bytes::copy_from_slice(ids.last_chunk());
+    parts.push(part(format!("{name} last"), false, move || last));
+    ids.full_chunks().len() + 1
 }
 
 pub(super) fn read(context: &Context, parts: Vec<(String, Bytes)>) -> Result<State, Malformed> {
@@ -97,8 +115,7 @@ pub(super) fn read(context: &Context, parts: Vec<(String, Bytes)>) -> Result<Sta
     for KeyOutline { terms, secret, closings, ids, counts } in outline.keys {
         let mut key = HeldKey::new(terms, secret, closings);
         for (slot, chunks) in ids {
-            let chunks = (0..chunks).map(|_| next()).collect::<Result<Vec<_>, _>>()?;
-            key.ids.insert(slot, IdSet::from_chunks(&chunks));
+            key.ids.insert(slot, read_ids(chunks, &mut next)?);
         }
         for (job, window) in counts {
             let logged = state.catalog.jobs().get(&job).ok_or(Malformed("checkpoint"))?;
@@ -107,12 +124,21 @@ pub(super) fn read(context: &Context, parts: Vec<(String, Bytes)>) -> Result<Sta
         }
         state.keys.insert(key.terms.public, key);
     }
+    state.spent.first_day = outline.first_token_day;
+    for (day, chunks) in outline.spent {
+        let tokens = read_ids(chunks, &mut next)?;
+        state.spent.days.insert(day, tokens);
+    }
     state.drafts =
         outline.drafts.into_iter().map(|draft| ((draft.entry.job, draft.entry.slots), draft)).collect();
     state.minted_today = outline.minted_today;
     state.in_doubt = outline.in_doubt;
     state.history = outline.history;
     Ok(state)
+}
+
+fn read_ids(parts: usize, mut next: impl FnMut() -> Result<Bytes, Malformed>) -> Result<IdSet, Malformed> {
+    Ok(IdSet::from_chunks(&(0..parts).map(|_| next()).collect::<Result<Vec<_>, _>>()?))
 }
 
 fn part(role: String, frozen: bool, bytes: impl FnOnce() -> Bytes + Send + 'static) -> Part {

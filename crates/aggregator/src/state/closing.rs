@@ -55,6 +55,7 @@ impl State {
                 key.close(slot, Closing::Frozen { mark });
             }
         }
+        self.spent.forget_before(before);
     }
 
     /// The ledger cannot be rolled back, so where it disagrees with us, we were.

@@ -1,4 +1,4 @@
-//! The ids of one slot's uploads: tens of millions, with no long pause to grow or to checkpoint.
+//! The ids of one slot's uploads, or of one day's tokens: tens of millions, with no long pause to grow or to checkpoint.
 //!
 //! Ids are stored once, in order of arrival, in chunks that never change when full. Every replica has the same
 //! chunks, so a checkpoint writes each once. The index holds only positions, and is sharded so that it grows a
@@ -19,7 +19,7 @@ const MAX_CHUNKS_FREED_IN_LINE: usize = 16;
 pub(super) struct IdSet {
     chunks: Chunks,
     index: Vec<HashTable<u32>>,
-    /// Randomly keyed, because phones can grind their ids.
+    /// Randomly keyed, because phones can grind the ids of uploads, and choose those of tokens.
     hasher: DefaultHashBuilder,
 }
 
@@ -54,6 +54,11 @@ impl IdSet {
             index[shard_of(hash)].insert_unique(hash, at, hash_at);
         }
         set
+    }
+
+    pub fn contains(&self, id: &UploadId) -> bool {
+        let hash = hash_of(&self.hasher, id);
+        self.index[shard_of(hash)].find(hash, |at| self.chunks.get(*at) == id).is_some()
     }
 
     /// Adds `id`, and says whether it was new.

@@ -10,6 +10,7 @@ mod history;
 mod ids;
 mod keys;
 mod releases;
+mod spent;
 #[cfg(test)]
 mod tests;
 
@@ -25,14 +26,15 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
     counts::{Counts, Totals},
-    keys::{MAX_MINTS_PER_DAY, Records, Secret},
+    keys::{MAX_MINTS_PER_DAY, Recipient, Records, Secret},
     releases::{Charged, Due, PartialName, Piece, Withheld},
 };
-use self::{history::History, keys::HeldKey, releases::HeldDraft};
+use self::{history::History, keys::HeldKey, releases::HeldDraft, spent::Spent};
 
 pub(crate) struct State {
     catalog: Catalog,
     keys: BTreeMap<PublicKey, HeldKey>,
+    spent: Spent,
     /// Keys made since witnessed time entered its day.
     minted_today: u32,
     /// By job and range.
@@ -56,7 +58,7 @@ pub(crate) enum Command {
     Follow(Advance),
     /// Makes a key from `secret`, unless one that answers `request` is held or today's are all made.
     Mint { group: GroupId, request: KeyRequest, secret: Secret },
-    /// Freezes every open slot before `before`, and drops its ids.
+    /// Freezes every open slot before `before`, and drops its ids, and the spent tokens of days that are over.
     Close { before: Slot, mark: Hash },
     /// Begins a doubt if any of these bookmarks is from a history that was lost.
     Compare(Vec<Bookmark>),
@@ -70,8 +72,8 @@ pub(crate) enum Command {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Reply {
-    /// To [`Command::Count`]: a verdict for each [`Records`], or `None` for "retry".
-    pub verdicts: Vec<Option<Verdict>>,
+    /// To [`Command::Count`]: for each [`Records`], a verdict for each of its uploads, or none for "retry".
+    pub verdicts: Vec<Vec<Verdict>>,
     /// Where the history stands with this command in it.
     pub bookmark: Bookmark,
 }
@@ -115,6 +117,7 @@ impl StateMachine for State {
         Self {
             catalog,
             keys: BTreeMap::new(),
+            spent: Spent::default(),
             minted_today: 0,
             drafts: BTreeMap::new(),
             in_doubt: false,
@@ -126,7 +129,7 @@ impl StateMachine for State {
         let mut verdicts = Vec::new();
         match command {
             Command::Count(records) => {
-                verdicts.extend(records.iter().map(|records| self.count(records)));
+                verdicts.extend(records.iter().map(|records| self.count(records).unwrap_or_default()));
                 self.history.step();
             }
             Command::Follow(advance) => self.follow(advance),

@@ -142,7 +142,7 @@ fn p7_secrets_and_counts_are_zeroed_when_dropped() {
         .unwrap();
 
     assert!(lingers(record, |record| record[32..].as_ptr()), "the test can fail");
-    assert!(!lingers(opened, |opened| opened.record[32..].as_ptr()));
+    assert!(!lingers(opened, |opened| opened.plaintext[32..].as_ptr()));
     assert!(!lingers(Cell { cohort: 1, counts: vec![3; 16] }, |cell| cell.counts[8..].as_ptr().cast()));
     assert!(!lingers(Token::generate(), |token| token.reveal()[32..].as_ptr()));
     assert!(!lingers(Box::new(Seed::from(SECRET)), |seed| seed.bytes()[16..].as_ptr()));

@@ -31,6 +31,8 @@ struct World {
     groups: Vec<Group>,
     retired: BTreeSet<Hash>,
     answers: Answers,
+    gateway: Option<PublicKey>,
+    issuers: Option<BTreeMap<Day, IssuerKey>>,
 }
 
 impl World {
@@ -48,6 +50,8 @@ impl World {
             groups: Vec::new(),
             retired: BTreeSet::new(),
             answers: Answers::new(),
+            gateway: None,
+            issuers: None,
         };
         builds.iter().for_each(|build| world.add_group(*build));
         for measurement in [OLD, NEW] {
@@ -69,7 +73,8 @@ impl World {
 
     fn plan(&self) -> Plan {
         let groups: Vec<_> = self.groups.iter().map(|group| group.id).collect();
-        plan(&self.catalog, self.now, &groups, &self.retired, &self.answers)
+        let admission = Admission { gateway: self.gateway, issuers: self.issuers.as_ref() };
+        plan(&self.catalog, self.now, &groups, &self.retired, &self.answers, admission)
     }
 
     fn answer(&self, group: &Group, request: &KeyRequest) -> Key {
@@ -349,4 +354,28 @@ fn two_builds_that_start_together_leave_every_release_a_coordinator() {
     assert_eq!((world.keys(hour(5)).len(), world.keys(hour(24)).len()), (2, 2));
     assert!(world.has_coordinator(both_days));
     assert_eq!(world.settle(), 0);
+}
+
+#[test]
+fn with_tokens_on_a_day_is_offered_only_with_its_issuer_key_and_names_those_that_follow() {
+    let key = |ahead: u8| IssuerKey::new(&[0x81 + 2 * ahead; 256]).unwrap();
+    let keys = |days: &[u8]| {
+        Some(days.iter().map(|ahead| (Day(TODAY.0 + u32::from(*ahead)), key(*ahead))).collect())
+    };
+    let mut world = World::new(&[OLD]);
+    (world.gateway, world.issuers) = (Some(PublicKey([9; 32])), keys(&[]));
+    world.settle();
+    assert_eq!((world.catalog.offer_count(), world.plan().lacks_issuer), (0, Some(TODAY)));
+
+    // A key after a gap would be taken for an earlier day's.
+    world.issuers = keys(&[0, 2]);
+    world.settle();
+    assert_eq!((world.catalog.offer_count(), world.plan().lacks_issuer), (1, Some(TOMORROW)));
+    assert_eq!(world.offer(hour(5)).issuers, [key(0)]);
+
+    world.issuers = keys(&[0, 1, 2, 3, 4]);
+    assert_eq!((world.settle(), world.plan().lacks_issuer), (2, None));
+    assert_eq!(world.offer(hour(5)).issuers, [0, 1, 2].map(key));
+    assert_eq!(world.offer(TOMORROW.slots().start).issuers, [1, 2, 3].map(key));
+    assert_eq!(world.offer(hour(5)).gateway, world.gateway);
 }

@@ -141,6 +141,8 @@ impl Cluster {
         let machine =
             |(n, port): (_, &Port)| Machine { name: format!("ledger-{n}"), address: port.address.clone() };
         Config {
+            tokens: false,
+            gateway: None,
             machine: format!("ledger-{n}"),
             folder: self.path(&format!("disks/{n}")),
             listen: self.ports[n].address.clone(),

@@ -37,5 +37,5 @@ fn the_vectors_warnings_and_responses_give_the_vectors_record() {
     assert_eq!(ours.header, Upload::parse(&theirs).unwrap().header);
     let key = SecretKey::new(&bytes(&vectors["upload"]["recipient_secret"]).try_into().unwrap());
     let opened = Opener::new(&key, &trust.digest(), &ours.header).open_all(&[ours]).remove(0).unwrap();
-    assert_eq!(*opened.record, bytes(&vectors["upload"]["record"]));
+    assert_eq!(*opened.plaintext, bytes(&vectors["upload"]["record"]));
 }

@@ -251,7 +251,7 @@ impl World {
 
     pub fn read(&self, upload: &[u8]) -> Sections {
         let layout = self.catalog.offer(&Upload::parse(upload).unwrap().header.offer).unwrap().layout();
-        let record = self.open(upload).record;
+        let record = self.open(upload).plaintext;
         assert_eq!(record.len(), layout.bytes());
         let section = |section| {
             let mut cells = Vec::new();

@@ -29,7 +29,7 @@ fn a_bad_upload_spoils_no_other_wherever_it_is_in_the_batch() {
             for (n, result) in results.iter().enumerate() {
                 assert_eq!(result.is_err(), n == bad);
                 let Ok(opened) = result else { continue };
-                assert_eq!(*opened.record, [n as u8; 40]);
+                assert_eq!(*opened.plaintext, [n as u8; 40]);
                 assert_eq!(opened.id, id_alone(&honest[n]));
                 let receipt = opened.receipt_key.write(Verdict::Saved);
                 assert_eq!(receipt_keys[n].check(&receipt), Some(Verdict::Saved));

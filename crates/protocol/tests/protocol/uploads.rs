@@ -76,7 +76,7 @@ fn we_open_what_another_hpke_seals() {
     let upload =
         [&header_bytes()[..], &ephemeral.to_bytes(), &context.seal(b"counts", b"").unwrap()].concat();
     let opened = open(&upload).unwrap();
-    assert_eq!(*opened.record, b"counts");
+    assert_eq!(*opened.plaintext, b"counts");
     assert_exports(&opened, |label, out| context.export(label, out).unwrap());
 }
 

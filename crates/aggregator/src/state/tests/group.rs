@@ -40,7 +40,7 @@ impl Group {
     }
 
     /// Applies `command` as it would come out of the Raft log.
-    pub fn apply(&mut self, command: Command) -> Vec<Option<Verdict>> {
+    pub fn apply(&mut self, command: Command) -> Vec<Vec<Verdict>> {
         self.state.apply(decode(&encode(&command)).unwrap()).verdicts
     }
 

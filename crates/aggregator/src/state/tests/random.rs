@@ -127,7 +127,7 @@ impl Run {
         let reply = self.restored[group].apply(command.clone());
         assert_eq!(reply, self.steady[group].apply(command));
         if let Some(phone) = phone {
-            self.phones[phone].saved |= reply == [Some(Verdict::Saved)];
+            self.phones[phone].saved |= reply == [[Verdict::Saved]];
         }
     }
 
