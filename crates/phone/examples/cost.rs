@@ -19,8 +19,7 @@ fn main() {
     world.refresh(&mut primed).unwrap();
     world.pad("a day's closes and releases", 600);
     world.pass(24);
-    let view =
-        world.serve(&phone::Request { path: "/v1/view/20000".into(), body: None, max_response_bytes: 0 });
+    let view = world.serve(&phone::Request::get("/v1/view/20000".into(), 0));
 
     // The upload gets no answer, so that only the phone's work is timed.
     let check_in = |mut phone: Phone<MemoryStorage>, n: usize| {

@@ -7,10 +7,13 @@
 //!   │ pending       no receipt│ └──▶ stop, unless witnessed time lets the pending upload go
 //!   └────────────▶ resend ────┘
 //! ```
+//!
+//! A refresh stops once all is proven. A fetch of tokens goes on from there to the issuer.
 
 use std::sync::Arc;
 
-use protocol::{Header, OfferError, Slot, Verdict, View, decode};
+use protocol::{Day, Header, Offer, OfferError, Slot, Verdict, View, decode};
+use zeroize::Zeroizing;
 
 use crate::{
     Disclosure, File, Phone, Refusal, Request, Response, Storage, StorageError, count, random,
@@ -29,7 +32,7 @@ pub enum Step {
     Done(Outcome),
 }
 
-/// How a check-in or a refresh succeeded.
+/// How a check-in, a refresh or a fetch of tokens succeeded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
     /// An upload got its receipt. If it was left over from an earlier day, today's takes another check-in.
@@ -41,6 +44,11 @@ pub enum Outcome {
     },
     /// The phone has verified the current offer.
     Refreshed,
+    /// The phone holds every token that the current offer lets it fetch.
+    Stocked {
+        /// How many that is, unspent. None if the deployment uses no tokens.
+        days: usize,
+    },
 }
 
 /// The requests that are out, and what their responses are for.
@@ -54,11 +62,13 @@ enum Stage {
     Fetch { goal: Goal, reading: Box<Reading>, wants: Vec<Want> },
     Send,
     Resend { now: u64 },
+    Issue { days: Vec<Day> },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Goal {
     Refresh,
+    Tokens,
     Upload,
 }
 
@@ -83,6 +93,16 @@ impl<S: Storage> Phone<S> {
         Ok(self.ask_for_view(Goal::Refresh, now))
     }
 
+    /// Begins to read the ledger, and to fetch a token for today and for each of the next days that it has a key for.
+    /// Call it daily, at a random time that has nothing to do with the check-in's.
+    pub fn fetch_tokens(&mut self, now: u64) -> Result<Step, Refusal> {
+        self.waiting = None;
+        if self.state.opted_out {
+            return Err(Refusal::OptedOut);
+        }
+        Ok(self.ask_for_view(Goal::Tokens, now))
+    }
+
     /// Takes one response for each request of the last [`Step::Send`].
     pub fn resume(&mut self, responses: Vec<Response>) -> Result<Step, Refusal> {
         let waiting = self.waiting.take().filter(|waiting| waiting.requests.len() == responses.len());
@@ -98,6 +118,7 @@ impl<S: Storage> Phone<S> {
                 }
                 self.read_on(reading, goal)
             }
+            Stage::Issue { days } => self.take_tokens(days.into_iter().zip(responses)).map(Step::Done),
             Stage::Send => self.take_receipt(next()),
             // Its key may be gone for good, and only a view can show that the time has come to give up.
             Stage::Resend { now } => match self.take_receipt(next()) {
@@ -124,6 +145,16 @@ impl<S: Storage> Phone<S> {
         https: impl FnMut(&Request) -> Response,
     ) -> Result<Outcome, Refusal> {
         let step = self.refresh(now)?;
+        self.run(step, https)
+    }
+
+    /// A whole [`fetch_tokens`](Self::fetch_tokens), for an app that can block on `https`.
+    pub fn fetch_tokens_with(
+        &mut self,
+        now: u64,
+        https: impl FnMut(&Request) -> Response,
+    ) -> Result<Outcome, Refusal> {
+        let step = self.fetch_tokens(now)?;
         self.run(step, https)
     }
 
@@ -167,7 +198,13 @@ impl<S: Storage> Phone<S> {
         if ahead > self.config.limits().max_lead_seconds {
             return Err(Refusal::Early { hours: ahead / 3600 });
         }
-        self.read_on(Box::new(Reading::begin(view, head, self.known.clone())?), goal)
+        // Only for an upload: which key a phone reads while it fetches tokens must say nothing of the ones it holds.
+        let place = |offer: &Offer| match goal {
+            Goal::Upload => self.token_for(offer).ok()?.map(|(_, place)| place),
+            Goal::Refresh | Goal::Tokens => None,
+        };
+        let reading = Reading::begin(view, head, self.known.clone(), place)?;
+        self.read_on(Box::new(reading), goal)
     }
 
     fn read_on(&mut self, reading: Box<Reading>, goal: Goal) -> Result<Step, Refusal> {
@@ -183,6 +220,15 @@ impl<S: Storage> Phone<S> {
         }
         match goal {
             Goal::Refresh => Ok(Step::Done(Outcome::Refreshed)),
+            Goal::Tokens => {
+                let (days, requests): (_, Vec<_>) =
+                    self.token_requests(verified.offer.offer())?.into_iter().unzip();
+                Ok(if requests.is_empty() {
+                    Step::Done(self.stocked())
+                } else {
+                    self.ask(requests, Stage::Issue { days })
+                })
+            }
             Goal::Upload => self.seal(&verified),
         }
     }
@@ -192,18 +238,21 @@ impl<S: Storage> Phone<S> {
         if self.state.last_day >= Some(slot.day()) {
             return Err(Refusal::DayUsed);
         }
+        let token = self.token_for(verified.offer.offer())?.map_or(&[][..], |(token, _)| token.bytes());
         let header = Header { offer: verified.offer.id(), key: verified.offer.keys()[0].public, slot };
         let record = count::record(verified, &self.state, self.config.limits());
-        let sealed = protocol::seal(self.config.digest(), &header, &record, &random());
+        let plaintext = Zeroizing::new([&record, token].concat());
+        let sealed = protocol::seal(self.config.digest(), &header, &plaintext, &random());
         let (upload, receipt_key) = sealed.ok_or(OfferError::Keys)?;
         let disclose = || Box::new(Disclosure::of(&record, verified, self.config.limits()));
         let disclosure = self.config.discloses().then(disclose);
         let pending = Pending { slot, upload: upload.into(), receipt_key, disclosure };
         let request = Request::upload(pending.upload.clone());
-        // Commit point. Crash earlier: these bytes never left, and the warnings are still there. Crash later: the
-        // warnings are gone, the day is used, and only these bytes can be sent.
+        // Commit point. Crash earlier: these bytes never left, and the warnings and the token are still there.
+        // Crash later: they are gone, the day is used, and only these bytes can be sent.
         self.commit(|state| {
             (state.last_day, state.pending, state.warnings) = (Some(slot.day()), Some(pending), Vec::new());
+            state.tokens.retain(|day, _| *day > slot.day());
         })?;
         Ok(self.ask(vec![request], Stage::Send))
     }

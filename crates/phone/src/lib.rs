@@ -24,8 +24,9 @@
 //! ```
 //!
 //! The app must check in on a schedule that does not depend on what it recorded, and also when it recorded
-//! nothing: the operator sees who uploads when.
+//! nothing: the operator sees who uploads when. At another time of day it calls [`Phone::fetch_tokens`].
 
+mod blinding;
 mod cache;
 mod check_in;
 mod config;
@@ -42,8 +43,10 @@ mod refusal;
 mod request;
 mod state;
 mod storage;
+mod tokens;
 mod warning;
 
+pub use blinding::{Blinding, Token};
 pub use check_in::{Outcome, Step};
 pub use config::Config;
 pub use disclosure::{Answer, Cohort, Disclosure};
@@ -53,7 +56,7 @@ pub use model::{CheckedModel, ModelError};
 pub use phone::Phone;
 pub use protocol::{Value, Verdict};
 pub use refusal::{Advice, Refusal};
-pub use request::{Request, Response};
+pub use request::{Destination, Request, Response};
 pub use storage::{File, MemoryStorage, Storage, StorageError};
 pub use warning::{Action, Columns, MAX_COLUMNS_BYTES, MAX_WARNINGS, WARNINGS_SEEN, Warning, WarningId};
 

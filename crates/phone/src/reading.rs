@@ -48,7 +48,13 @@ pub(crate) struct Verified {
 }
 
 impl Reading {
-    pub fn begin(view: View, head: Arc<Head>, known: Arc<Known>) -> Result<Self, Refusal> {
+    /// `place` says which of the offer's keys to use. If it does not, one is picked at random.
+    pub fn begin(
+        view: View,
+        head: Arc<Head>,
+        known: Arc<Known>,
+        place: impl FnOnce(&Offer) -> Option<usize>,
+    ) -> Result<Self, Refusal> {
         let id = head.includes(&view.offer)?;
         let Ok(Entry::Offer(offer)) = decode(&view.offer.entry) else {
             return Err(OfferError::Missing(id).into());
@@ -57,7 +63,8 @@ impl Reading {
             return Err(Refusal::OutOfDate);
         }
         // Before looking at what the view holds, so that a front cannot steer the phone by what it leaves out.
-        let key = pick(&offer.keys).ok_or(OfferError::Keys)?;
+        let place = place(&offer).or_else(|| pick(offer.keys.len()));
+        let key = *place.and_then(|place| offer.keys.get(place)).ok_or(OfferError::Keys)?;
         let mut reading = Self { head, offer, key, known, new: Sources::default(), fetched_bytes: 0 };
         let mut lacking: BTreeSet<_> = reading.lacking_entries().collect();
         for inlined in view.entries {
@@ -168,7 +175,6 @@ fn gather<'a>(hashes: BTreeSet<Hash>, find: impl Fn(&Hash) -> Option<&'a Bytes>)
 }
 
 /// Uniform to within 2^-117, since an offer has room for fewer than 2^11 keys.
-fn pick(keys: &[Hash]) -> Option<Hash> {
-    let index = u128::from_le_bytes(*random()).checked_rem(keys.len() as u128)?;
-    Some(keys[index as usize])
+fn pick(keys: usize) -> Option<usize> {
+    u128::from_le_bytes(*random()).checked_rem(keys as u128).map(|place| place as usize)
 }

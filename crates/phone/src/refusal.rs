@@ -5,7 +5,7 @@ use tlog::{Hash, NoteError};
 
 use crate::StorageError;
 
-/// Why a check-in or a refresh stopped. None of it depends on what the phone counted, and nothing counted is
+/// Why a check-in, a refresh or a fetch of tokens stopped. None of it depends on what the phone counted, and nothing counted is
 /// lost by it.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
@@ -44,6 +44,14 @@ pub enum Refusal {
     BadKey(#[from] KeyError),
     #[error("a job in the offer is refused: {0}")]
     BadJob(#[from] JobError),
+    #[error("the phone has no token for today; fetch tokens, and check in at another time")]
+    NoToken,
+    #[error("the issuer did not give every token that was asked for")]
+    Unissued,
+    #[error("the issuer's answer is no signature under the key that the ledger names")]
+    ForgedToken,
+    #[error("the ledger has named two issuer keys for one day")]
+    IssuerKeyChanged,
     #[error(transparent)]
     Storage(#[from] StorageError),
     #[error("the responses do not answer the phone's last requests; begin a new check-in")]
@@ -88,6 +96,10 @@ impl Refusal {
             Self::OutOfDate => ("out-of-date", Retry),
             Self::Storage(_) => ("storage", Retry),
             Self::OutOfStep => ("out-of-step", Retry),
+            Self::NoToken => ("no-token", Retry),
+            Self::Unissued => ("unissued", Retry),
+            Self::ForgedToken => ("forged-token", Report),
+            Self::IssuerKeyChanged => ("issuer-key-changed", Report),
             Self::Unwitnessed(_) => ("unwitnessed", Report),
             Self::Inconsistent => ("inconsistent", Report),
             Self::Fork => ("fork", Report),

@@ -1,7 +1,7 @@
 //! The HTTPS requests that a phone asks the app to make.
 
 use bytes::Bytes;
-use protocol::{MAX_ENTRY_BYTES, Receipt};
+use protocol::{Day, MAX_ENTRY_BYTES, RSA_BYTES, Receipt, TOKENS_PATH};
 use tlog::Hash;
 
 const MAX_VIEW_BYTES: usize = 4 << 20;
@@ -9,9 +9,21 @@ const MAX_VIEW_BYTES: usize = 4 << 20;
 const MAX_PROVEN_ENTRY_BYTES: usize = MAX_ENTRY_BYTES + 4096;
 const MAX_LIST_BYTES: usize = 16 << 20;
 
-/// One request to any front. The app adds no cookie and nothing else that names the phone.
+/// Who a [`Request`] is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Destination {
+    /// Any front. The app adds no cookie and nothing else that names the phone.
+    Front,
+    /// The issuer of tokens, directly. The app adds the account's credential, as `Authorization: Bearer …`, and
+    /// `Content-Type: application/private-token-request`.
+    Issuer,
+}
+
+/// One HTTPS request.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Request {
+    /// Who it is for.
+    pub to: Destination,
     /// From the first slash on.
     pub path: String,
     /// `POST` these bytes; with none, `GET`.
@@ -38,11 +50,17 @@ impl Request {
     }
 
     pub(crate) fn upload(upload: Bytes) -> Self {
-        Self { path: "/v1/upload".into(), body: Some(upload), max_response_bytes: size_of::<Receipt>() }
+        Self { body: Some(upload), ..Self::get("/v1/upload".into(), size_of::<Receipt>()) }
     }
 
-    fn get(path: String, max_response_bytes: usize) -> Self {
-        Self { path, body: None, max_response_bytes }
+    pub(crate) fn token(day: Day, request: Bytes) -> Self {
+        let path = format!("{TOKENS_PATH}/{}", day.0);
+        Self { to: Destination::Issuer, path, body: Some(request), max_response_bytes: RSA_BYTES }
+    }
+
+    /// A read from a front.
+    pub fn get(path: String, max_response_bytes: usize) -> Self {
+        Self { to: Destination::Front, path, body: None, max_response_bytes }
     }
 }
 

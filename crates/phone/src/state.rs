@@ -1,11 +1,11 @@
 //! The private part of a phone's storage. It is one file, so that warnings turn into an upload and use up the
-//! day in one atomic step.
+//! day and its token in one atomic step.
 
 use bytes::Bytes;
 use protocol::{Day, ReceiptKey, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::{Columns, Disclosure, Warning, WarningId};
+use crate::{Columns, Disclosure, Warning, WarningId, tokens::Tokens};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct State {
@@ -16,6 +16,7 @@ pub(crate) struct State {
     pub columns: Columns,
     /// Oldest first.
     pub warnings: Vec<(WarningId, Warning)>,
+    pub tokens: Tokens,
 }
 
 /// An upload that has no receipt yet.

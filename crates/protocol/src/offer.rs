@@ -68,7 +68,7 @@ pub enum OfferError {
     #[error("the offer's jobs make an upload, or what a phone must keep, too large")]
     TooLarge,
     /// See the message.
-    #[error("the offer names more than {MAX_ISSUER_KEYS} issuer keys")]
+    #[error("the offer names more than {MAX_ISSUER_KEYS} issuer keys, or one that is no RSA key")]
     Issuers,
 }
 

@@ -1,16 +1,18 @@
-//! Driving a phone's exchanges with the front.
+//! Driving a phone's exchanges with the front and the issuer.
 
-use phone::{Advice, Phone, Refusal, Step, StorageError, Verdict};
+use std::sync::Arc;
+
+use phone::{Advice, Destination, Phone, Refusal, Step, StorageError, Verdict};
 use protocol::Slot;
 
 use crate::{Https, Tally, folder::Folder, history, https::fetch, schedule::now};
 
-/// How a check-in ended. None of it depends on what the phone counted, so it may go into the app's own metrics.
+/// How a check-in or a fetch of tokens ended. None of it depends on what the phone counted, so it may go into the app's own metrics.
 #[derive(uniffi::Record)]
 pub struct CheckIn {
     /// What to do next.
     pub outcome: Outcome,
-    /// A short name that will not change, such as `saved`, `day-used` or `unreachable`.
+    /// A short name that will not change, such as `saved`, `stocked`, `no-token` or `unreachable`.
     pub code: String,
     /// For logs.
     pub detail: String,
@@ -21,7 +23,7 @@ pub struct CheckIn {
 pub enum Outcome {
     /// Schedule tomorrow's.
     Done,
-    /// Check in again after a pause. Nothing is lost, and nothing will be counted twice.
+    /// Call again after a pause. Nothing is lost, and nothing will be counted twice.
     Retry,
     /// The front showed something that an honest operator never would. Tell the app's maker, with the code and
     /// any evidence, and schedule tomorrow's.
@@ -37,26 +39,43 @@ impl Tally {
     pub fn check_in(&self) -> CheckIn {
         let https = self.https();
         let was_pending = self.phone().pending().is_some();
-        let result = self.exchange(&**https, Phone::check_in);
+        let result = self.exchange(&**https, None, Phone::check_in);
         let Ok(phone::Outcome::Answered { slot, .. }) = result else { return result.into() };
         if was_pending && slot.day() < Slot::at(now()).day() {
             // That upload was an earlier day's. The ledger's clock decides whether there is room for today's.
-            match self.exchange(&**https, Phone::check_in) {
+            match self.exchange(&**https, None, Phone::check_in) {
                 Err(Refusal::DayUsed) => {}
                 todays => return todays.into(),
             }
         }
         result.into()
     }
+
+    /// Fetches the anonymous tokens that pay for today's upload and the next two. It blocks on the network. Call it
+    /// every day, at a time that has nothing to do with the check-in's.
+    ///
+    /// `issuer` sends requests to the deployment's issuer, and adds the account's credential. It gets no other request.
+    pub fn fetch_tokens(&self, issuer: Arc<dyn Https>) -> CheckIn {
+        self.exchange(&**self.https(), Some(&*issuer), Phone::fetch_tokens).into()
+    }
 }
 
 impl Tally {
-    pub(crate) fn exchange(&self, https: &dyn Https, begin: Begin) -> Result<phone::Outcome, Refusal> {
+    pub(crate) fn exchange(
+        &self,
+        front: &dyn Https,
+        issuer: Option<&dyn Https>,
+        begin: Begin,
+    ) -> Result<phone::Outcome, Refusal> {
+        let send = |request: &phone::Request| match request.to {
+            Destination::Front => fetch(front, request),
+            Destination::Issuer => fetch(issuer?, request),
+        };
         let mut step = self.step(|phone| begin(phone, now()))?;
         loop {
             match step {
                 Step::Send(requests) => {
-                    let responses = requests.iter().map(|request| fetch(https, request)).collect();
+                    let responses = requests.iter().map(send).collect();
                     step = self.step(|phone| phone.resume(responses))?;
                 }
                 Step::Done(outcome) => return Ok(outcome),
@@ -71,9 +90,11 @@ impl Tally {
             Err(Refusal::OutOfStep) if phone.is_opted_out() => return Err(Refusal::OptedOut),
             step => step?,
         };
+        let is_upload =
+            |request: &phone::Request| request.body.is_some() && request.to != Destination::Issuer;
         match (&step, phone.disclosure()) {
             // Commit point. No upload leaves that the history does not hold.
-            (Step::Send(requests), Some(disclosure)) if requests.iter().any(|it| it.body.is_some()) => {
+            (Step::Send(requests), Some(disclosure)) if requests.iter().any(is_upload) => {
                 history::add(&self.folder, disclosure)
                     .map_err(|why| StorageError::Failed(phone::File::State, why))?;
             }
@@ -95,6 +116,9 @@ impl From<Result<phone::Outcome, Refusal>> for CheckIn {
             }
             Ok(phone::Outcome::Answered { verdict: Verdict::Refused, .. }) => {
                 (Outcome::Done, "refused", "the upload's token was not accepted".to_owned())
+            }
+            Ok(phone::Outcome::Stocked { days }) => {
+                (Outcome::Done, "stocked", format!("the phone holds {days} tokens"))
             }
             Ok(_) => (Outcome::Done, "saved", "the upload is saved".to_owned()),
             Err(refusal) => {

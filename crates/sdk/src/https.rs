@@ -2,14 +2,14 @@
 
 use uniffi::UnexpectedUniFFICallbackError;
 
-/// Sends requests to the deployment's front. It must add no cookie, account or device identifier.
+/// Sends requests to one host. The one for the deployment's front must add no cookie, account or device identifier.
 #[uniffi::export(with_foreign)]
 pub trait Https: Send + Sync {
     /// Blocks until there is a response, or gives up after about 30 seconds. It may throw anything.
     fn send(&self, request: Request) -> Result<Response, HttpsError>;
 }
 
-/// One request to the front.
+/// One request.
 #[derive(uniffi::Record)]
 pub struct Request {
     /// From the first slash on.
@@ -20,7 +20,7 @@ pub struct Request {
     pub max_response_bytes: u64,
 }
 
-/// The front's response.
+/// Its response.
 #[derive(uniffi::Record)]
 pub struct Response {
     /// The HTTP status.
@@ -33,7 +33,7 @@ pub struct Response {
 #[derive(Debug, thiserror::Error, uniffi::Error)]
 pub enum HttpsError {
     /// For whatever reason: Tally treats them all alike.
-    #[error("the front did not answer")]
+    #[error("there was no response")]
     NoResponse,
 }
 

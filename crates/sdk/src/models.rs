@@ -27,7 +27,7 @@ impl Tally {
     #[uniffi::method(default(version = None))]
     pub fn update_model(&self, version: Option<u32>) -> Result<Model, TallyError> {
         let https = self.https();
-        self.exchange(&**https, Phone::refresh).map_err(|why| TallyError::Model(why.to_string()))?;
+        self.exchange(&**https, None, Phone::refresh).map_err(|why| TallyError::Model(why.to_string()))?;
         let offered: Vec<_> = self.phone().models().into_iter().cloned().collect();
         let wanted = offered.iter().rfind(|model| version.is_none_or(|version| version == model.version));
         let wanted = wanted.ok_or_else(|| TallyError::Model("the ledger offers no such model".into()))?;
@@ -63,8 +63,7 @@ impl Tally {
         if self.folder.read(&file_name(hash))?.is_some_and(|held| Hash::of(&held) == *hash) {
             return Ok(());
         }
-        let request =
-            Request { path: format!("/v1/blobs/{hash}"), body: None, max_response_bytes: MAX_FILE_BYTES };
+        let request = Request::get(format!("/v1/blobs/{hash}"), MAX_FILE_BYTES);
         let file = fetch(https, &request).filter(|file| Hash::of(file) == *hash).ok_or_else(|| {
             TallyError::Model(format!(
                 "the front did not send the model's file {name} as it is logged; try again"

@@ -7,7 +7,8 @@ const FIRST_RETRY: u64 = 30;
 /// An upload is good for an hour at least, which leaves room for several retries.
 const LONGEST_RETRY: u64 = 15 * 60;
 
-/// How long to wait for the next check-in: until a random moment of the next UTC day.
+/// How long to wait for the next check-in: until a random moment of the next UTC day. Ask again for the next fetch
+/// of tokens, so that the two have nothing in common.
 #[uniffi::export]
 pub fn seconds_until_next_check_in() -> u64 {
     DAY - now() % DAY + random_below(DAY)

@@ -143,7 +143,7 @@ fn a6_an_unlogged_or_altered_model_never_runs() {
             && !phone.models().is_empty()
     });
     let download = |_: &str, hash: &Hash| {
-        let request = Request { path: format!("/v1/blobs/{hash}"), body: None, max_response_bytes: 100 };
+        let request = Request::get(format!("/v1/blobs/{hash}"), 100);
         Some(find("the file", || operator.front(&request)).to_vec())
     };
     assert_eq!(phone.load_model(1, download).unwrap().files()["weights"], weights);

@@ -1,0 +1,73 @@
+//! Getting one token signed without showing it: the client's half of RFC 9578, section 6.
+
+use blind_rsa_signatures::{
+    BlindMessage, BlindSignature, BlindingResult, DefaultRng, Deterministic, PSS, PublicKey, Secret, Sha384,
+};
+use bytes::Bytes;
+use protocol::{Day, IssuerKey, TokenRequest, TokenTerms, token_challenge};
+use serde::{Deserialize, Serialize};
+use tlog::Hash;
+use zeroize::Zeroize;
+
+use crate::random;
+
+type Rsa = PublicKey<Sha384, PSS, Deterministic>;
+
+/// A token that has yet to be signed. The issuer answers one request a day, so this must outlive a crash.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Blinding {
+    key: IssuerKey,
+    message: Vec<u8>,
+    request: Bytes,
+    /// The inverse of the blinding factor. It is all that ties the request to the token.
+    inverse: Vec<u8>,
+}
+
+/// A signed token. Whoever holds it can spend it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Token(Vec<u8>);
+
+impl Blinding {
+    /// For `day`, in the deployment whose trust digest is `trust`. `None` if `key` turns out to be no RSA key.
+    pub fn new(key: &IssuerKey, trust: &Hash, day: Day) -> Option<Self> {
+        let message = TokenTerms::new(&token_challenge(trust, day), key).message(&random());
+        let blinded = Rsa::from_der(&key.pkcs1()).ok()?.blind(&mut DefaultRng, &message).ok()?;
+        let request = TokenRequest { key: key.short_id(), blinded: blinded.blind_message.0.try_into().ok()? };
+        Some(Self { key: key.clone(), message, request: request.bytes().into(), inverse: blinded.secret.0 })
+    }
+
+    /// What to send to the issuer, as often as it takes.
+    pub fn request(&self) -> Bytes {
+        self.request.clone()
+    }
+
+    /// `None` unless `response` makes a signature under the very key that the request was made for.
+    pub fn finish(&self, response: &[u8]) -> Option<Token> {
+        let key = Rsa::from_der(&self.key.pkcs1()).ok()?;
+        let (blind_message, secret) = (BlindMessage(Vec::new()), Secret(self.inverse.clone()));
+        let mut blinded = BlindingResult { blind_message, secret, msg_randomizer: None };
+        let signature = key.finalize(&BlindSignature(response.to_vec()), &blinded, &self.message);
+        blinded.secret.0.zeroize();
+        Some(Token([&self.message[..], &signature.ok()?.0].concat()))
+    }
+}
+
+impl Token {
+    /// What follows the record in an upload.
+    pub fn bytes(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Drop for Blinding {
+    fn drop(&mut self) {
+        self.message.zeroize();
+        self.inverse.zeroize();
+    }
+}
+
+impl Drop for Token {
+    fn drop(&mut self) {
+        self.0.zeroize();
+    }
+}
