@@ -208,14 +208,22 @@ async fn tokens_come_and_go_while_fronts_run_and_stay_gone() {
 
     // The front's configuration still grants the first reader's token, and it must not believe that alone.
     cluster.with_role(Role::Ledger).chain(cluster.with_role(Role::Front)).for_each(|process| process.kill());
+    let is_in_doubt = |line: &str| {
+        eventually(|| match site.run(line) {
+            Err(why) if why.contains("which tokens are revoked") => Ok(()),
+            Err(why) => Err(why),
+            Ok(said) => panic!("the token was accepted: {said}"),
+        })
+    };
+    // Nor its own disk, which may be an old one.
+    cluster.with_role(Role::Front).for_each(|front| front.start().unwrap());
+    is_in_doubt(&format!("job list --token {robot}"));
     for front in cluster.with_role(Role::Front) {
+        front.kill();
         fs::remove_dir_all(front.data_folder()).unwrap();
         front.start().unwrap();
     }
-    eventually(|| match site.run("job list") {
-        Err(why) if why.contains("which tokens are revoked") => Ok(()),
-        other => Err(format!("{other:?}")),
-    });
+    is_in_doubt("job list");
     let (stranger, front) = to_front(&site);
     let engineer = stranger.clone().with_token(site.deployment().token(api::Role::Engineer).unwrap());
     for (client, status) in [(engineer, 200), (stranger, 401)] {
