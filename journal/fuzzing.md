@@ -22,6 +22,7 @@ On a busy machine, so the times say little. "Deep" inputs got past the target's 
 | `notes` | a note taken without a quorum | 10 M | 3% | 401 |
 | `proofs` | a second proof that passes | 10 M | 6% | 201 |
 | `witness` | a fork or a step back | 10 M | 36% | 660 |
+| `witness-entries` | a cosigned entry replaced, or a claim that its file belies | 0.04 M, in a minute: each input syncs | 2% | 746 |
 | `quotes`, `ra-tls` | a changed bit that passes | 10 M each | 4%, 12% | 635, 111 |
 | `chip` | | 10 M | 0.4% | 1,200 |
 | `phone-views` | an unlogged checkpoint or model | 10 M | 11% | 2,287 |

@@ -30,6 +30,10 @@ Only the last was built. Entries are public, so a witness learns nothing. Anyone
 that come with a proof under the log's signature, and no more than 1 GiB. Its verdict does not depend on the copy, and a
 witness that is full or lacks the route is still asked. The price is one more request in each round, and one more fsync if the log has grown.
 
+At first any signed history replaced the copy, even one that the witness then refused to cosign. A clone of the ledger could
+so have emptied all four copies of entries that the witnesses still held it to. Now entries that hash to a cosigned root stay.
+A bound on their number came with that, since a gigabyte of one-byte entries would have taken 15 GB of memory.
+
 After a cold start the leader also waits 0.3 s for the fourth witness, and takes back what that one alone cosigned. Otherwise
 it would go on without those entries, and that witness would refuse it from then on.
 

@@ -1,23 +1,27 @@
 //! The log's text formats, its proofs, and what a witness is asked.
 
-use std::sync::LazyLock;
+use std::{fs, path::Path, sync::LazyLock};
 
+use bytes::Bytes;
 use protocol::encode;
 use tlog::*;
-use witness::Judge;
+use witness::{AddEntries, Judge, LogCopy};
 
 use crate::{
     numbered,
     operator::{LOG, ORIGIN, TRUST, head, note},
-    script,
+    script, write_script,
 };
 
 const SIZE: u64 = 300;
 
 /// Two histories, which share their first five entries.
-static TREES: LazyLock<[Tree; 2]> = LazyLock::new(|| {
-    [0, 1].map(|fork| (0..SIZE).map(|n| Hash::leaf(&encode(&(n, if n < 5 { 0 } else { fork })))).collect())
-});
+static TREES: LazyLock<[Tree; 2]> =
+    LazyLock::new(|| [0, 1].map(|fork| (0..SIZE).map(|n| Hash::leaf(&entry(fork, n))).collect()));
+
+fn entry(history: usize, n: u64) -> Bytes {
+    encode(&(n, if n < 5 { 0 } else { history })).into()
+}
 
 /// Takes any signature of the right length, as if the fuzzer held every key.
 pub struct AnySignature;
@@ -121,4 +125,35 @@ pub fn witness_seeds() -> Vec<Vec<u8>> {
         [(3, 8), (6, 8), (8, 9)].map(request).join("\0").into_bytes()
     };
     TREES.iter().map(requests).collect()
+}
+
+/// Requests to keep entries, each with the number of one to read back, to a witness that has cosigned six of the first
+/// history and holds them. It keeps those six whatever the log signs, and what it says that it holds is in its file.
+pub fn entries(input: &[u8]) -> bool {
+    let record = |entry: &Bytes| [&(entry.len() as u32).to_le_bytes()[..], entry].concat();
+    let cosigned: Vec<_> = (0..6).map(|n| entry(0, n)).collect();
+    fs::write("entries", cosigned.iter().flat_map(record).collect::<Vec<_>>()).unwrap();
+    let open = || LogCopy::open(Path::new(".")).unwrap();
+    let (mut copy, mut taken) = (open(), false);
+    for (request, from) in script::<(AddEntries, usize)>(input) {
+        let Ok(signed) = Signed::verify(&request.note, &TRUST.ledger.log, &AnySignature) else { break };
+        let Ok(proven) = request.prove(signed.checkpoint()) else { break };
+        taken = true;
+        let (held, kept) = (copy.add(proven, &head(&TREES[0], 6)).unwrap(), open());
+        assert!(kept.page(0).unwrap().starts_with(&cosigned));
+        assert_eq!(kept.page(from).unwrap(), copy.page(from).unwrap());
+        let all = (0..).map_while(|n| kept.page(n).unwrap().first().map(|entry| Hash::leaf(entry)));
+        assert!(held.is_none_or(|held| all.collect::<Tree>().root(held.size) == Some(held.root)));
+    }
+    taken
+}
+
+pub fn entry_seeds() -> Vec<Vec<u8>> {
+    let request = |(history, from, size): (usize, u64, u64)| {
+        let tree = &TREES[history];
+        let entries = (from..size).map(|n| (entry(history, n), tree.inclusion(n, size).unwrap())).collect();
+        (AddEntries { note: LOG.sign(&head(tree, size)), from, entries }, from as usize)
+    };
+    let scripts = [[(0, 5, 8), (1, 4, 7)], [(1, 6, 8), (0, 6, 9)], [(0, 8, 9), (0, 6, 6)]];
+    scripts.map(|requests| write_script(&requests.map(request))).into()
 }

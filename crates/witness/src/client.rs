@@ -122,7 +122,7 @@ impl Witness {
         report.verify(&self.key, &self.log, &nonce).map_err(Error::BadAnswer)
     }
 
-    /// Asks the witness to keep entries. `None` if it keeps no more: it is full, or lacks this addition of ours.
+    /// Asks the witness to keep entries. `None` if it keeps no more: it is full, has cosigned others, or lacks the route.
     pub async fn add_entries(&self, request: &AddEntries) -> Result<Option<Held>, Error> {
         let body = postcard::to_stdvec(request).expect("bytes and numbers always encode");
         let response = self.call(Method::POST, "add-entries", body.into()).await?;

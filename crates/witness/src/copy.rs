@@ -2,6 +2,9 @@
 //!
 //! A cosignature binds the log to those entries for good. If the log then lost them, it could never sign again. So it
 //! leaves them here before it asks for one. Nothing relies on the copy being right: the log checks it against roots.
+//!
+//! The log's key also signs forks, as a replica that was restored or cloned may do by accident. So entries that are known
+//! to be cosigned are never replaced.
 
 use std::{
     fs::File,
@@ -20,12 +23,14 @@ const LENGTH_BYTES: u64 = 4;
 
 /// The most disk that a log can take from a witness. Past it, the witness cosigns without keeping a copy.
 const MAX_COPY_BYTES: u64 = 1 << 30;
+/// The same for memory, of which each entry takes 72 bytes however short it is.
+const MAX_COPY_ENTRIES: u64 = 1 << 22;
 /// The most entries in a request or an answer.
 pub const PAGE_ENTRIES: usize = 16;
 /// Room for a page of the longest entries, with their proofs and a note.
 pub(crate) const MAX_PAGE_BYTES: usize = 2 << 20;
 
-/// Asks a witness to keep some entries, in place of any others that it holds from there on.
+/// Asks a witness to keep some entries, in place of any others that it holds from there on and has not cosigned.
 #[derive(Serialize, Deserialize)]
 pub struct AddEntries {
     /// A checkpoint that the log signed. Anyone may call a witness, so it keeps only what this proves.
@@ -46,21 +51,26 @@ pub struct Held {
 }
 
 /// A request whose entries are all in a checkpoint of the log.
-pub(crate) struct Proven {
+pub struct Proven {
     from: u64,
     entries: Vec<Bytes>,
 }
 
-pub(crate) struct LogCopy {
+/// The entries, in a file.
+pub struct LogCopy {
     file: File,
     tree: Tree,
     /// Where in the file each entry ends.
     ends: Vec<u64>,
+    /// How many entries have been seen to hash to a root that this witness cosigned.
+    firm: u64,
 }
 
 impl AddEntries {
-    pub(crate) fn prove(self, at: &Checkpoint) -> Result<Proven, ProofError> {
-        if self.from > at.size || self.entries.iter().any(|(entry, _)| !is_entry_length(entry.len())) {
+    /// Checks the entries against `at`, which the caller has read from the note.
+    pub fn prove(self, at: &Checkpoint) -> Result<Proven, ProofError> {
+        let fits = |(entry, _): &(Bytes, _)| is_entry_length(entry.len());
+        if self.from > at.size || self.entries.len() > PAGE_ENTRIES || !self.entries.iter().all(fits) {
             return Err(ProofError::OutOfRange);
         }
         for ((entry, proof), index) in self.entries.iter().zip(self.from..=at.size) {
@@ -79,21 +89,28 @@ impl LogCopy {
         file.sync_all()?;
         File::open(folder)?.sync_all()?;
         let mut reader = BufReader::new(file.try_clone()?);
-        let mut copy = Self { file, tree: Tree::default(), ends: Vec::new() };
+        let mut copy = Self { file, tree: Tree::default(), ends: Vec::new(), firm: 0 };
         while let Some(entry) = next_entry(&mut reader) {
             copy.note(&entry);
         }
         Ok(copy)
     }
 
-    /// Blocks on the disk, unless nothing is new. `None` if the copy is full.
-    pub fn add(&mut self, Proven { from, entries }: Proven) -> io::Result<Option<Held>> {
+    /// Blocks on the disk, unless nothing is new. `None` if the copy is full, or the entries are at odds with `cosigned`.
+    pub fn add(
+        &mut self,
+        Proven { from, entries }: Proven,
+        cosigned: &Checkpoint,
+    ) -> io::Result<Option<Held>> {
+        if self.tree.root(cosigned.size) == Some(cosigned.root) {
+            self.firm = self.firm.max(cosigned.size);
+        }
         let is_held = |(index, entry): &(u64, &Bytes)| self.tree.leaf(*index) == Some(Hash::leaf(entry));
         let held = (from..).zip(&entries).take_while(is_held).count();
         let (first, new) = (from + held as u64, &entries[held..]);
         if first <= self.tree.size() && !new.is_empty() {
             let start = self.start_of(first as usize);
-            if start >= MAX_COPY_BYTES {
+            if first < self.firm || start >= MAX_COPY_BYTES || first >= MAX_COPY_ENTRIES {
                 return Ok(None);
             }
             if first < self.tree.size() {
@@ -158,7 +175,7 @@ mod tests {
     /// Whether the copy says that it now holds `log`, and the letters that it does hold.
     fn add(copy: &mut LogCopy, log: &str, from: u64) -> (bool, String) {
         let (request, at) = request(log, from);
-        let held = copy.add(request.prove(&at).unwrap()).unwrap();
+        let held = copy.add(request.prove(&at).unwrap(), &Checkpoint::empty("log")).unwrap();
         let letters = String::from_utf8(copy.page(0).unwrap().concat()).unwrap();
         (held == Some(Held { size: at.size, root: at.root }), letters)
     }

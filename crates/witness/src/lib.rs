@@ -9,7 +9,7 @@
 //! | `POST /add-checkpoint` | As the specification says, or 503 while too few peers have answered |
 //! | `GET /{SHA-256 of the origin}/checkpoint` | The checkpoint last cosigned, for monitors |
 //! | `GET /report/{nonce}` | Our addition: what is stored, even nothing, signed with the nonce |
-//! | `POST /add-entries` | Our addition: keeps the entries of an [`AddEntries`], and answers [`Held`], or nothing if full |
+//! | `POST /add-entries` | Our addition: keeps the entries of an [`AddEntries`], and answers [`Held`], or nothing if it will not |
 //! | `GET /entries/{from}` | Our addition: a page of those entries, for a log that has lost them |
 //! | `GET /status` | A [`Status`] as JSON |
 
@@ -22,7 +22,7 @@ mod report;
 mod server;
 
 pub use config::Config;
-pub use copy::{AddEntries, Held, PAGE_ENTRIES};
+pub use copy::{AddEntries, Held, LogCopy, PAGE_ENTRIES, Proven};
 pub use cosigner::Status;
 pub use judge::{Approved, Judge, Refusal};
 pub use server::{run, serve};

@@ -155,7 +155,8 @@ async fn add_entries(State(shared): State<Shared>, body: Body) -> Result<Vec<u8>
     let signed = shared.verify(&request.note)?;
     let proven =
         request.prove(signed.checkpoint()).map_err(|error| Problem::bad_request("unproven", error))?;
-    shared.with_copy(|copy| copy.add(proven)).await
+    let cosigned = shared.cosigner.lock().await.judge.checkpoint().clone();
+    shared.with_copy(move |copy| copy.add(proven, &cosigned)).await
 }
 
 async fn entries(State(shared): State<Shared>, Path(from): Path<usize>) -> Result<Vec<u8>, Problem> {
