@@ -44,7 +44,7 @@ pub fn run(
         }
         None => {
             let next = format!("Start it with: tally up{}", folder.option());
-            (Topology::local(Shape { groups, replicas, fronts }, &address), next)
+            (Topology::local(Shape { groups, replicas, fronts, ..Shape::default() }, &address), next)
         }
     };
     let mut options =

@@ -30,11 +30,6 @@ impl Authority {
         self.0.key().serialize_pem()
     }
 
-    /// Gives a front new keys, and certificates for `host`.
-    pub fn reissue(&self, host: &str, config: front::Config) -> Result<front::Config> {
-        Ok(front::Config { certificates: self.issue(host)?, ..config })
-    }
-
     /// For a server at `host`, which may also be reached through a tunnel or proxy on the caller's machine.
     /// Ed25519 signs fastest. P-256 is for clients that lack it, such as browsers.
     pub fn issue(&self, host: &str) -> Result<Vec<serving::Certificate>> {

@@ -22,6 +22,8 @@ use crate::{Machine, Node, Role, Service, Topology};
 pub(crate) const TRUST: &str = "public/trust.toml";
 pub(crate) const CA: &str = "public/ca.pem";
 pub(crate) const FRONTS: &str = "public/fronts.txt";
+pub(crate) const ISSUER: &str = "public/issuer.txt";
+pub(crate) const ACCOUNTS: &str = "admin/accounts.toml";
 const SCHEMA: &str = "public/schema.toml";
 pub(crate) const TOPOLOGY: &str = "admin/topology.toml";
 pub(crate) const CA_KEY: &str = "admin/ca-key.pem";
@@ -70,7 +72,22 @@ impl Deployment {
         Ok(read(&self.path.join(FRONTS))?.split_whitespace().map(str::to_owned).collect())
     }
 
-    /// The certificate of the authority that vouches for its fronts.
+    /// Its issuer, as `host:port`, if uploads need tokens.
+    pub fn issuer(&self) -> Result<Option<String>> {
+        Ok(read(&self.path.join(ISSUER))?.split_whitespace().next().map(str::to_owned))
+    }
+
+    /// What makes [credentials](issuer::credential), until the issuer is given an account service.
+    pub fn accounts_seed(&self) -> Result<Seed> {
+        self.read_seed(ACCOUNTS)
+    }
+
+    /// What `account` shows the issuer.
+    pub fn credential(&self, account: &str) -> Result<Token> {
+        Ok(issuer::credential(&self.accounts_seed()?, account.as_bytes()))
+    }
+
+    /// The certificate of the authority that vouches for its fronts and its issuer.
     pub fn ca_path(&self) -> PathBuf {
         self.path.join(CA)
     }
@@ -118,8 +135,12 @@ impl Deployment {
     }
 
     pub(crate) fn vendor(&self) -> Result<Vendor> {
-        let vendor: BTreeMap<String, Seed> = read_toml(&self.path.join(VENDOR))?;
-        Ok(Vendor::from_seed(vendor.get("seed").context("the vendor's file has no seed")?.bytes()))
+        Ok(Vendor::from_seed(self.read_seed(VENDOR)?.bytes()))
+    }
+
+    fn read_seed(&self, name: &str) -> Result<Seed> {
+        let mut file: BTreeMap<String, Seed> = read_toml(&self.path.join(name))?;
+        file.remove("seed").with_context(|| format!("{name} has no seed"))
     }
 
     pub(crate) fn token_path(&self, holder: &str) -> PathBuf {

@@ -20,7 +20,7 @@ use transport::Token;
 use crate::{
     Binaries, Deployment, Machine, MachineFolder, Node, Role, Service, Topology,
     authority::Authority,
-    folder::{CA, CA_KEY, FRONTS, OPERATOR, TOPOLOGY, TRUST, VENDOR, WITNESSES},
+    folder::{ACCOUNTS, CA, CA_KEY, FRONTS, ISSUER, OPERATOR, TOPOLOGY, TRUST, VENDOR, WITNESSES},
     outside_witness::Witnesses,
     topology::WITNESS_QUORUM,
 };
@@ -96,6 +96,8 @@ struct Secrets {
     vendor: Seed,
     log: Seed,
     ledger_peers: Seed,
+    /// Behind the credentials that the issuer takes, if there is one.
+    accounts: Option<Seed>,
     /// By machine, which is also the witness's name in the policy. Other parties' are not here.
     witnesses: BTreeMap<String, Seed>,
     authority: Authority,
@@ -135,6 +137,7 @@ impl Secrets {
             vendor,
             log,
             ledger_peers: Seed::generate(),
+            accounts: topology.machines.iter().any(|machine| machine.issuer.is_some()).then(Seed::generate),
             witnesses,
             operator: Token::generate(),
             tokens: api::Role::ALL.map(|role| (role, Token::generate())),
@@ -148,6 +151,9 @@ impl Secrets {
         }
         let path = |name| deployment.path().join(name);
         write_toml(&path(VENDOR), &BTreeMap::from([("seed", &self.vendor)]))?;
+        if let Some(seed) = &self.accounts {
+            write_toml(&path(ACCOUNTS), &BTreeMap::from([("seed", seed)]))?;
+        }
         write(&path(CA_KEY), SECRET, self.authority.key_pem())?;
         write_toml(&path(TOPOLOGY), topology)
     }
@@ -175,6 +181,7 @@ impl<'a> Writer<'a, '_> {
                 Role::Ledger => write_toml(&path, &self.ledger(node, listen)?),
                 Role::Aggregator => write_toml(&path, &self.chip(node, listen, folder)?),
                 Role::Front => write_toml(&path, &self.front(node, listen)?),
+                Role::Issuer => write_toml(&path, &self.issuer(node, listen)?),
             }?;
         }
         Ok(())
@@ -195,7 +202,7 @@ impl<'a> Writer<'a, '_> {
     fn ledger(&mut self, node: &Node, listen: impl Fn(Service) -> String) -> Result<ledger::Config> {
         let groups = self.groups(node, Service::Main).into_iter();
         Ok(ledger::Config {
-            tokens: false,
+            tokens: self.secrets.accounts.is_some(),
             gateway: None,
             machine: node.machine.clone(),
             folder: MachineFolder::relative_data(node.role),
@@ -253,6 +260,21 @@ impl<'a> Writer<'a, '_> {
         })
     }
 
+    fn issuer(&mut self, node: &Node, listen: impl Fn(Service) -> String) -> Result<issuer::Config> {
+        let seed = self.secrets.accounts.clone().expect("it was made for this issuer");
+        Ok(issuer::Config {
+            listen: listen(Service::Main),
+            listen_status: listen(Service::Status),
+            folder: MachineFolder::relative_data(node.role),
+            ledger: self.ledger_replicas(node),
+            token: self.secrets.operator.clone(),
+            seeds: vec![Seed::generate()],
+            accounts: issuer::Accounts::Signed { seed },
+            trust: self.secrets.trust.clone(),
+            certificates: self.secrets.authority.issue(&node.host)?,
+        })
+    }
+
     fn clock_plan(&self) -> Result<Option<PathBuf>> {
         Ok(self.options.clock_plan.as_ref().map(absolute).transpose()?)
     }
@@ -299,13 +321,22 @@ impl<'a> Writer<'a, '_> {
 }
 
 /// The public files that say where machines are, by name.
-pub(crate) fn public_addresses(topology: &Topology) -> Result<[(&'static str, String); 2]> {
-    let fronts = topology.nodes().into_iter().filter(|node| node.role == Role::Front);
+pub(crate) fn public_addresses(topology: &Topology) -> Result<[(&'static str, String); 3]> {
+    let addresses = |role| {
+        let nodes = topology.nodes().into_iter().filter(move |node| node.role == role);
+        nodes.map(|node| node.address(Service::Main) + "\n").collect()
+    };
     let witnesses = topology.machines.iter().filter(|machine| machine.witness.is_some());
-    let witnesses =
-        witnesses.map(|all| Machine { ledger: None, aggregator: None, front: None, ..all.clone() });
+    let witnesses = witnesses.map(|all| Machine {
+        ledger: None,
+        aggregator: None,
+        front: None,
+        issuer: None,
+        ..all.clone()
+    });
     Ok([
-        (FRONTS, fronts.map(|node| node.address(Service::Main) + "\n").collect()),
+        (FRONTS, addresses(Role::Front)),
+        (ISSUER, addresses(Role::Issuer)),
         (WITNESSES, toml::to_string_pretty(&Witnesses { machine: witnesses.collect() })?),
     ])
 }

@@ -3,8 +3,8 @@
 //! [`init`] writes a [`Deployment`]:
 //!
 //! ```text
-//! public/          for phones, auditors and witnesses: trust.toml, policy.txt, ca.pem, fronts.txt, witnesses.toml,
-//!                  schema.toml
+//! public/          for phones, auditors and witnesses: trust.toml, policy.txt, ca.pem, fronts.txt, issuer.txt,
+//!                  witnesses.toml, schema.toml
 //! admin/           for the operator: topology.toml, the tokens, the vendor's and the TLS authority's keys
 //! machines/NAME/   for that machine alone: its roles' configurations and keys, data/ and logs/
 //! ```

@@ -94,16 +94,22 @@ impl Moves {
 fn listen_anew(deployment: &Deployment, machine: &Machine, node: &Node) -> Result<()> {
     let (folder, at) = (deployment.machine(&machine.name), |service| machine.listens_at(node, service));
     let path = folder.config(node.role);
+    let certificates = || {
+        let key = fs::read_to_string(deployment.path().join(CA_KEY)).context(CA_KEY)?;
+        Authority::with_key(&deployment.trust()?.deployment, &key)?.issue(&node.host)
+    };
     match node.role {
         Role::Witness => edit(&path, |old| Ok(witness::Config { listen: at(Service::Main), ..old })),
         Role::Ledger => edit(&path, |old| {
             Ok(ledger::Config { listen: at(Service::Main), listen_peers: at(Service::Peers), ..old })
         }),
         Role::Front => edit(&path, |old| {
-            let key = fs::read_to_string(deployment.path().join(CA_KEY)).context(CA_KEY)?;
-            let config =
-                Authority::with_key(&deployment.trust()?.deployment, &key)?.reissue(&node.host, old)?;
-            Ok(front::Config { listen: at(Service::Main), listen_status: at(Service::Status), ..config })
+            let (listen, listen_status) = (at(Service::Main), at(Service::Status));
+            Ok(front::Config { listen, listen_status, certificates: certificates()?, ..old })
+        }),
+        Role::Issuer => edit(&path, |old| {
+            let (listen, listen_status) = (at(Service::Main), at(Service::Status));
+            Ok(issuer::Config { listen, listen_status, certificates: certificates()?, ..old })
         }),
         Role::Aggregator => {
             let path = folder.path().join(read_toml::<chip::Config>(&path)?.host);

@@ -15,6 +15,8 @@ pub enum Role {
     Aggregator,
     /// Serves phones, auditors and engineers.
     Front,
+    /// Gives each account its daily token.
+    Issuer,
 }
 
 /// What a node listens for. Each of its role's [services](Role::services) has a port, counted from the node's first.
@@ -26,7 +28,7 @@ pub enum Service {
     Peers,
     /// Other groups' requests for partials.
     Partials,
-    /// The operator's questions. Only a front, whose main port is public, has a port apart for them.
+    /// The operator's questions. Only roles whose main port is public have a port apart for them.
     Status,
 }
 
@@ -49,7 +51,7 @@ pub struct Node {
 
 impl Role {
     /// Every role, with those that others depend on first.
-    pub const ALL: [Self; 4] = [Self::Witness, Self::Ledger, Self::Aggregator, Self::Front];
+    pub const ALL: [Self; 5] = [Self::Witness, Self::Ledger, Self::Aggregator, Self::Front, Self::Issuer];
 
     /// Its name in files and commands.
     pub fn name(self) -> &'static str {
@@ -58,6 +60,7 @@ impl Role {
             Self::Ledger => "ledger",
             Self::Aggregator => "aggregator",
             Self::Front => "front",
+            Self::Issuer => "issuer",
         }
     }
 
@@ -65,7 +68,7 @@ impl Role {
     pub fn services(self) -> &'static [Service] {
         match self {
             Self::Witness => &[Service::Main],
-            Self::Front => &[Service::Main, Service::Status],
+            Self::Front | Self::Issuer => &[Service::Main, Service::Status],
             Self::Ledger => &[Service::Main, Service::Peers],
             Self::Aggregator => &[Service::Main, Service::Peers, Service::Partials],
         }
@@ -111,6 +114,6 @@ impl FromStr for Role {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let role = Self::ALL.into_iter().find(|role| role.name() == text);
-        role.ok_or("a role is witness, ledger, aggregator or front")
+        role.ok_or("a role is witness, ledger, aggregator, front or issuer")
     }
 }

@@ -30,6 +30,8 @@ pub struct NodeStatus {
     /// What the deployment lacks, as this node sees it, though the node itself may be serving.
     #[serde(rename = "waiting_for")]
     pub note: Option<String>,
+    /// What keeps an issuer from signing.
+    lacks: Option<String>,
 }
 
 /// Reaches nodes with the operator's token. Clones share their connections.
@@ -52,7 +54,8 @@ impl NodeStatus {
             Some(replica::Status { waiting_for: Some(what), .. }) => Some(what),
             Some(replica::Status { role: Starting | Learner, .. }) => Some("its vote"),
             Some(replica::Status { in_touch: false, .. }) => Some("a leader with a quorum"),
-            _ => self.witnessed_time.is_none_or(|time| time == 0).then_some("a witnessed checkpoint"),
+            _ if self.witnessed_time.is_none_or(|time| time == 0) => Some("a witnessed checkpoint"),
+            _ => self.lacks.as_deref(),
         }
     }
 }

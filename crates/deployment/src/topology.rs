@@ -49,6 +49,8 @@ pub struct Machine {
     pub aggregator: Option<AggregatorPort>,
     /// A front. It also takes the next port.
     pub front: Option<Port>,
+    /// The issuer. It also takes the next port. If no machine has it, uploads need no tokens.
+    pub issuer: Option<Port>,
 }
 
 /// Where a role listens.
@@ -78,11 +80,13 @@ pub struct Shape {
     pub replicas: u8,
     /// Fronts.
     pub fronts: u8,
+    /// Whether there is an issuer, and uploads need its tokens.
+    pub tokens: bool,
 }
 
 impl Default for Shape {
     fn default() -> Self {
-        Self { groups: 1, replicas: 3, fronts: 1 }
+        Self { groups: 1, replicas: 3, fronts: 1, tokens: false }
     }
 }
 
@@ -100,6 +104,7 @@ impl Topology {
                 next_port = next_port.saturating_add(role.services().len() as u16);
                 match role {
                     Role::Front => machine.front = Some(Port { port }),
+                    Role::Issuer => machine.issuer = Some(Port { port }),
                     Role::Witness => machine.witness = Some(Port { port }),
                     Role::Ledger => machine.ledger = Some(Port { port }),
                     Role::Aggregator => {
@@ -114,6 +119,7 @@ impl Topology {
         add(Role::Witness, 0, WITNESSES);
         add(Role::Ledger, 0, 3);
         (0..shape.groups).for_each(|group| add(Role::Aggregator, group, shape.replicas.into()));
+        add(Role::Issuer, 0, shape.tokens.into());
         Self { name: "local".to_owned(), machines }
     }
 
@@ -143,7 +149,10 @@ impl Topology {
             );
         }
         if let Some(idle) = self.machines.iter().find(|machine| machine.nodes().is_empty()) {
-            bail!("{} has no role; give it a witness, a ledger, an aggregator or a front", idle.name);
+            bail!(
+                "{} has no role; give it a witness, a ledger, an aggregator, a front or the issuer",
+                idle.name
+            );
         }
         self.machines.iter().try_for_each(check_witness_key)?;
         let nodes = self.nodes();
@@ -160,6 +169,7 @@ impl Machine {
             self.ledger.map(|at| (Role::Ledger, None, at.port)),
             self.aggregator.map(|at| (Role::Aggregator, Some(at.group), at.port)),
             self.front.map(|at| (Role::Front, None, at.port)),
+            self.issuer.map(|at| (Role::Issuer, None, at.port)),
         ];
         let alone = roles.iter().flatten().count() == 1;
         let node = |(role, group, port)| Node {
@@ -209,7 +219,7 @@ fn check_ports(nodes: &[Node]) -> Result<()> {
         for address in role.services().iter().map(|service| node.address(*service)) {
             if let Some(other) = taken.insert(address.clone(), name) {
                 bail!(
-                    "{other} and {name} would both listen on {address}; a ledger or a front takes 2 ports, an aggregator 3"
+                    "{other} and {name} would both listen on {address}; a witness takes 1 port, an aggregator 3, and the others 2"
                 );
             }
         }
@@ -223,6 +233,7 @@ fn check_counts(nodes: &[Node]) -> Result<()> {
     ensure!(witnesses == WITNESSES, "there must be {WITNESSES} witnesses, not {witnesses}");
     ensure!(REPLICA_COUNTS.contains(&ledgers), "the ledger needs 3 or 5 replicas, not {ledgers}");
     ensure!(count(Role::Front) > 0, "there must be at least one front");
+    ensure!(count(Role::Issuer) <= 1, "two issuers would give each account two tokens; keep one");
     ensure!(count(Role::Aggregator) > 0, "there must be at least one group of aggregators");
     for group in nodes.iter().filter_map(|node| node.group) {
         let replicas = nodes.iter().filter(|node| node.group == Some(group)).count();

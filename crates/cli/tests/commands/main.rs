@@ -6,6 +6,7 @@ mod bad_input;
 mod changing;
 mod console;
 mod demo;
+mod issuing;
 mod monitoring;
 mod operating;
 mod outsiders;

@@ -1,0 +1,216 @@
+//! The issuer of a real deployment: one token for each account and day, whatever happens to it.
+
+use std::{collections::BTreeMap, fs, sync::Mutex, time::Duration};
+
+use deployment::{Binaries, Cluster, Options, Process, Role, Service, Shape, Topology, init, read_toml};
+use futures_util::future::join_all;
+use host::{ClockPlan, Seed};
+use protocol::{Day, IssuerKey, RSA_BYTES, TokenRequest};
+use tokio::time::{sleep, timeout};
+use transport::{Bytes, Client, Method, Token};
+
+use crate::site::{PATIENCE, Site, TALLY};
+
+const DAY: Day = Day(21_000);
+
+struct Office {
+    cluster: Cluster,
+    https: Client,
+    site: Site,
+}
+
+impl Office {
+    async fn open() -> Self {
+        let site = Site::empty();
+        ClockPlan::starting_now(DAY.slots().start.time(), 10.0).write(site.path("clock.json")).unwrap();
+        let topology = Topology::local(Shape { tokens: true, ..Shape::default() }, &site.loopback.address());
+        let options = Options { clock_plan: Some(site.path("clock.json")), ..Options::default() };
+        let deployment = init(&topology, site.path("tally-local"), options).unwrap();
+        let https = Client::tls(deployment.tls().unwrap());
+        let cluster = Cluster::start(deployment, Binaries::beside(TALLY)).unwrap();
+        cluster.wait_until_ready(PATIENCE).await.unwrap();
+        Self { cluster, https, site }
+    }
+
+    fn issuer(&self) -> &Process {
+        self.cluster.process("issuer-1").unwrap()
+    }
+
+    async fn keys(&self) -> BTreeMap<Day, IssuerKey> {
+        self.cluster.deployment().ledger().unwrap().directory().await.unwrap().issuers
+    }
+
+    /// The signature, or the status of a refusal, or 0 for no answer.
+    async fn post(&self, credential: Token, day: Day, request: Vec<u8>) -> Result<Bytes, u16> {
+        let (address, path) = (self.issuer().node().address(Service::Main), format!("/v1/tokens/{}", day.0));
+        let client = self.https.clone().with_token(credential);
+        let answer =
+            client.call(Method::POST, &address, &path, request.into(), PATIENCE).await.or(Err(0u16))?;
+        answer.ok().map(|answer| answer.body).map_err(|problem| problem.status.as_u16())
+    }
+
+    /// Asks until the answer is final.
+    async fn ask(&self, account: &str, day: Day, request: &[u8]) -> Result<Bytes, u16> {
+        let credential = self.cluster.deployment().credential(account).unwrap();
+        until(async || {
+            let answer = self.post(credential.clone(), day, request.to_vec()).await;
+            (!matches!(answer, Err(0 | 503))).then_some(answer)
+        })
+        .await
+    }
+
+    async fn metrics(&self) -> String {
+        let client =
+            Client::plain().with_token(self.cluster.deployment().operator_token().unwrap().for_metrics());
+        let address = self.issuer().node().address(Service::Status);
+        let answer = client.call(Method::GET, &address, "/metrics", Bytes::new(), PATIENCE).await.unwrap();
+        String::from_utf8(answer.body.into()).unwrap()
+    }
+
+    fn restart_with(&self, seeds: impl FnOnce(Vec<Seed>) -> Vec<Seed>) {
+        let path = self.cluster.deployment().machine("issuer-1").config(Role::Issuer);
+        let mut config: issuer::Config = read_toml(&path).unwrap();
+        config.seeds = seeds(config.seeds);
+        fs::write(path, toml::to_string(&config).unwrap()).unwrap();
+        self.issuer().restart().unwrap();
+    }
+}
+
+/// To an issuer, any number below the modulus is a blinded message.
+fn request(key: &IssuerKey, which: u8) -> Vec<u8> {
+    TokenRequest { key: key.short_id(), blinded: [which + 1; RSA_BYTES] }.bytes()
+}
+
+fn ahead(days: i32) -> Day {
+    Day(DAY.0.strict_add_signed(days))
+}
+
+async fn until<T>(attempt: impl AsyncFn() -> Option<T>) -> T {
+    let persist = async {
+        loop {
+            match attempt().await {
+                Some(found) => return found,
+                None => sleep(Duration::from_millis(20)).await,
+            }
+        }
+    };
+    timeout(PATIENCE, persist).await.expect("it happens in time")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn racing_requests_get_one_token_for_each_account_while_the_issuer_crashes() {
+    const ACCOUNTS: usize = 60;
+    const RIVALS: u8 = 4;
+    let office = Office::open().await;
+    let (key, answered) = (&office.keys().await[&DAY], Mutex::new(0));
+    let race = async |account: usize| {
+        let account = format!("account-{account}");
+        let rivals = (0..RIVALS).map(async |which| office.ask(&account, DAY, &request(key, which)).await);
+        join_all(rivals).await
+    };
+    let lane = async |lane: usize| {
+        let mut answers = Vec::new();
+        for account in (lane..ACCOUNTS).step_by(6) {
+            answers.push((account, race(account).await));
+            *answered.lock().unwrap() += 1;
+        }
+        answers
+    };
+    let crashes = async {
+        for mark in [10, 25, 40] {
+            while *answered.lock().unwrap() < mark {
+                tokio::task::yield_now().await;
+            }
+            office.issuer().kill();
+            office.issuer().start().unwrap();
+        }
+    };
+    let (lanes, ()) = tokio::join!(join_all((0..6).map(lane)), crashes);
+
+    office.issuer().kill();
+    office.issuer().start().unwrap();
+    for (account, answers) in lanes.concat() {
+        assert_eq!(answers.iter().filter(|answer| answer.is_ok()).count(), 1, "{answers:?}");
+        assert!(answers.iter().all(|answer| matches!(answer, Ok(_) | Err(409))), "{answers:?}");
+        assert_eq!(race(account).await, answers);
+    }
+    let register = fs::read(office.issuer().data_folder().join(format!("day-{}", DAY.0))).unwrap();
+    let log = fs::read_to_string(office.issuer().log_path()).unwrap();
+    for text in [String::from_utf8_lossy(&register).into(), log, office.metrics().await] {
+        assert!(!text.contains("account-") && !text.contains(&hex::encode("account-")));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bad_request_costs_no_token_and_days_follow_the_witnesses() {
+    let office = Office::open().await;
+    let keys = office.keys().await;
+    assert!(keys.keys().copied().eq((-1..=7).map(ahead)));
+    let (good, zoe) = (request(&keys[&DAY], 0), office.cluster.deployment().credential("zoe").unwrap());
+
+    assert_eq!(office.post(Token::generate(), DAY, good.clone()).await, Err(401));
+    let [zero, too_large] = [0, 0xff].map(|byte| [&good[..3], &[byte; RSA_BYTES]].concat());
+    let (other_type, other_key) = ([&[0, 1], &good[2..]].concat(), [&[0, 2, !good[2]], &good[3..]].concat());
+    for bad in [zero, too_large, other_type, other_key, good[..100].to_vec()] {
+        assert_eq!(office.ask("zoe", DAY, &bad).await, Err(422));
+    }
+    assert_eq!(office.ask("zoe", ahead(-2), &good).await, Err(404));
+    assert_eq!(office.post(zoe, ahead(4), request(&keys[&ahead(4)], 0)).await, Err(503));
+    for day in (-1..=3).map(ahead) {
+        assert_eq!(office.ask("zoe", day, &request(&keys[&day], 1)).await.unwrap().len(), RSA_BYTES);
+    }
+
+    let (address, path) =
+        (office.issuer().node().address(Service::Main), "/.well-known/private-token-issuer-directory");
+    let directory = office.https.call(Method::GET, &address, path, Bytes::new(), PATIENCE).await.unwrap();
+    let directory: serde_json::Value = serde_json::from_slice(&directory.body).unwrap();
+    assert_eq!(directory["issuer-request-uri"], format!("/v1/tokens/{}", DAY.0));
+    assert_eq!(directory["token-keys"][0]["token-type"], 2);
+
+    ClockPlan::starting_now(ahead(2).slots().start.time(), 10.0)
+        .write(office.site.path("clock.json"))
+        .unwrap();
+    until(async || office.keys().await.contains_key(&ahead(9)).then_some(())).await;
+    assert!(office.ask("zoe", ahead(5), &request(&keys[&ahead(5)], 0)).await.is_ok());
+    assert_eq!(office.ask("zoe", ahead(1), &request(&keys[&ahead(1)], 0)).await, Err(409));
+    assert_eq!(office.ask("zoe", DAY, &good).await, Err(404));
+    assert!(!office.issuer().data_folder().join(format!("day-{}", DAY.0)).exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keys_outlast_the_disk_and_a_new_seed_never_replaces_them() {
+    let office = Office::open().await;
+    let keys = office.keys().await;
+    let [first, second] = [0, 1].map(|which| request(&keys[&DAY], which));
+    let signature = office.ask("zoe", DAY, &first).await.unwrap();
+    assert_eq!(office.ask("ann", DAY, &first).await, Ok(signature.clone()));
+
+    // What an empty disk allows: one more token for each account, under the same key.
+    office.issuer().kill();
+    fs::remove_dir_all(office.issuer().data_folder()).unwrap();
+    office.issuer().start().unwrap();
+    assert_eq!(office.ask("ann", DAY, &first).await, Ok(signature));
+    assert!(office.ask("zoe", DAY, &second).await.is_ok());
+    assert_eq!(office.ask("zoe", DAY, &first).await, Err(409));
+
+    let (new, mut old) = (Seed::generate(), Vec::new());
+    office.restart_with(|seeds| {
+        old = seeds;
+        vec![new.clone()]
+    });
+    until(async || office.site.run("status").err().filter(|said| said.contains("the seed behind the keys")))
+        .await;
+    assert!(office.metrics().await.contains("tally_issuer_foreign_keys 9"));
+    let credential = office.cluster.deployment().credential("max").unwrap();
+    assert_eq!(office.post(credential, DAY, first.clone()).await, Err(503));
+
+    // With both seeds, published days keep their keys and their registers, and new days take the new seed.
+    office.restart_with(|seeds| [seeds, old].concat());
+    assert_eq!(office.ask("zoe", DAY, &first).await, Err(409));
+    ClockPlan::starting_now(ahead(1).slots().start.time(), 10.0)
+        .write(office.site.path("clock.json"))
+        .unwrap();
+    let mut later = until(async || Some(office.keys().await).filter(|later| *later != keys)).await;
+    assert_eq!(later.remove(&ahead(8)).as_ref(), Some(issuer::DayKey::derive(&new, ahead(8)).public()));
+    assert_eq!(later, keys);
+}

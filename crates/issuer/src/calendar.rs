@@ -1,0 +1,169 @@
+//! Which day it is, by the witnesses, and which key each day has, by the ledger's directory.
+
+use std::{collections::BTreeMap, convert::Infallible, ops::RangeInclusive, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use futures_util::future::try_join_all;
+use host::Seed;
+use ledger_client::{Directory, Ledger};
+use protocol::{Day, LogPosition, Slot, Trust};
+use tokio::{
+    sync::watch,
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
+
+use crate::{DayKey, clerk::Clerk};
+
+/// Tokens are given for yesterday, today and this many more days.
+const ISSUE_AHEAD: u32 = 3;
+/// The ledger is given keys for this many days after today, so offers outlast an outage of the issuer.
+pub const PUBLISH_AHEAD: u32 = 7;
+/// A ledger that has lost its directory says so in no way.
+const CHECK_EVERY: Duration = Duration::from_secs(5);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// What the issuer has learnt from the ledger. While that is out of reach, the last of it holds.
+#[derive(Default)]
+pub struct Calendar {
+    position: watch::Sender<LogPosition>,
+    keys: watch::Sender<BTreeMap<Day, Published>>,
+}
+
+/// A day whose key the ledger has.
+#[derive(Clone)]
+enum Published {
+    Ours(Arc<DayKey>),
+    /// It follows from none of the seeds. A second key would let the issuer tell phones apart, so there is none.
+    Foreign,
+}
+
+impl Calendar {
+    /// The size and time of the newest witnessed checkpoint, once there is one.
+    pub fn witnessed(&self) -> Option<(u64, u64)> {
+        let position = self.position.borrow();
+        (position.time() > 0).then(|| (position.size(), position.time()))
+    }
+
+    pub fn today(&self) -> Option<Day> {
+        self.witnessed().map(|(_, time)| day_at(time))
+    }
+
+    /// The numbers of the days for which tokens are given now.
+    pub fn open_days(&self) -> Option<RangeInclusive<u32>> {
+        self.today().map(|today| days_around(today, ISSUE_AHEAD))
+    }
+
+    pub fn key(&self, day: Day) -> Option<Arc<DayKey>> {
+        match self.keys.borrow().get(&day)? {
+            Published::Ours(key) => Some(key.clone()),
+            Published::Foreign => None,
+        }
+    }
+
+    /// How many days have a key on the ledger that this issuer cannot sign with.
+    pub fn foreign_days(&self) -> usize {
+        self.keys.borrow().values().filter(|key| matches!(key, Published::Foreign)).count()
+    }
+
+    /// Whether it can sign for every open day.
+    pub fn is_complete(&self) -> bool {
+        self.open_days().is_some_and(|mut days| days.all(|day| self.key(Day(day)).is_some()))
+    }
+
+    pub async fn follow(&self, ledger: &Ledger, trust: &Trust) -> Infallible {
+        let mut position = LogPosition::default();
+        loop {
+            match ledger.follow(position.clone(), &trust.ledger).await {
+                Ok((advance, _)) => {
+                    position.pass(&advance);
+                    self.position.send_replace(position.clone());
+                }
+                Err(_) => sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    /// Publishes keys and forgets old days, whenever a day begins.
+    pub async fn turn_pages(&self, ledger: &Ledger, seeds: &[Seed], clerk: &Clerk) -> Infallible {
+        let (mut positions, mut complained) = (self.position.subscribe(), false);
+        let mut ring = KeyRing { seeds, derived: BTreeMap::new() };
+        loop {
+            let Some(today) = self.today() else {
+                _ = positions.changed().await;
+                continue;
+            };
+            let days = days_around(today, PUBLISH_AHEAD);
+            clerk.forget_before(Day(*days.start())).await;
+            let outcome = self.publish(ledger, &mut ring, days).await;
+            if let (Err(why), false) = (&outcome, complained) {
+                tracing::warn!("keys cannot be published just now: {why}");
+            }
+            complained = outcome.is_err();
+            let pause = if complained { RETRY_PAUSE } else { CHECK_EVERY };
+            _ = timeout(pause, positions.wait_for(|position| day_at(position.time()) != today)).await;
+        }
+    }
+
+    async fn publish(
+        &self,
+        ledger: &Ledger,
+        ring: &mut KeyRing<'_>,
+        days: RangeInclusive<u32>,
+    ) -> Result<()> {
+        let own = ring.keys(days).await?;
+        let mut known = ledger.directory().await?.issuers;
+        let missing = own.iter().filter(|(day, _)| !known.contains_key(day));
+        let issuers: BTreeMap<_, _> = missing.map(|(day, keys)| (*day, keys[0].public().clone())).collect();
+        if !issuers.is_empty() {
+            ledger.amend(&Directory { issuers, ..Directory::default() }).await?;
+            // The first key for a day holds, and it may not be ours.
+            known = ledger.directory().await?.issuers;
+        }
+        let mut keys = BTreeMap::new();
+        for (day, own) in own {
+            let Some(public) = known.remove(day) else { continue };
+            let ours = own.iter().find(|key| *key.public() == public).cloned();
+            keys.insert(*day, ours.map_or(Published::Foreign, Published::Ours));
+        }
+        let (complete, foreign_before) = (keys.len() == own.len(), self.foreign_days());
+        self.keys.send_replace(keys);
+        if self.foreign_days() > foreign_before {
+            tracing::error!(
+                "the ledger has keys that follow from none of `seeds`; put back the seed that made them"
+            );
+        }
+        anyhow::ensure!(complete, "the ledger does not show them yet");
+        Ok(())
+    }
+}
+
+/// Every seed's key for some days. Deriving is slow, so they are kept.
+struct KeyRing<'a> {
+    seeds: &'a [Seed],
+    derived: BTreeMap<Day, Vec<Arc<DayKey>>>,
+}
+
+impl KeyRing<'_> {
+    /// For just these `days`, and in the order of the seeds.
+    async fn keys(&mut self, days: RangeInclusive<u32>) -> Result<&BTreeMap<Day, Vec<Arc<DayKey>>>> {
+        self.derived.retain(|day, _| days.contains(&day.0));
+        let derive = |day| {
+            let seeds = self.seeds.to_vec();
+            spawn_blocking(move || (day, seeds.iter().map(|seed| DayKey::derive(seed, day).into()).collect()))
+        };
+        let missing = days.map(Day).filter(|day| !self.derived.contains_key(day));
+        let new = try_join_all(missing.map(derive)).await?;
+        self.derived.extend(new);
+        Ok(&self.derived)
+    }
+}
+
+fn day_at(time: u64) -> Day {
+    Slot::at(time).day()
+}
+
+/// Yesterday is among them, since its last slot takes uploads for an hour of today.
+fn days_around(today: Day, ahead: u32) -> RangeInclusive<u32> {
+    today.0.saturating_sub(1)..=today.0.saturating_add(ahead)
+}

@@ -1,0 +1,35 @@
+//! An issuer's configuration.
+
+use std::path::PathBuf;
+
+use host::Seed;
+use protocol::Trust;
+use serde::{Deserialize, Serialize};
+use serving::Certificate;
+use transport::Token;
+
+use crate::Accounts;
+
+/// Everything that an issuer needs to know.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Where it serves HTTPS.
+    pub listen: String,
+    /// Where it tells the operator its status, over plain HTTP.
+    pub listen_status: String,
+    /// Where it records which accounts have had their tokens.
+    pub folder: PathBuf,
+    /// The ledger's replicas.
+    pub ledger: Vec<String>,
+    /// Shown to the ledger, and demanded on `listen_status`.
+    pub token: Token,
+    /// Each day's key follows from one of these. New days take the first; the others are for keys already published.
+    pub seeds: Vec<Seed>,
+    /// Who says whose a credential is.
+    pub accounts: Accounts,
+    /// What the ledger is checked against.
+    pub trust: Trust,
+    /// In order of preference.
+    pub certificates: Vec<Certificate>,
+}

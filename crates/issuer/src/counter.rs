@@ -1,0 +1,190 @@
+//! Where phones are served: issuance and the issuer's directory (RFC 9578, sections 6 and 4).
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use axum::{body::Body, response::IntoResponse};
+use base64::{Engine, engine::general_purpose::URL_SAFE};
+use http::{
+    HeaderValue, Method, Request, Response, StatusCode,
+    header::{CACHE_CONTROL, CONTENT_TYPE},
+};
+use protocol::{Day, RSA_BYTES, TOKENS_PATH, TokenRequest};
+use serde_json::json;
+use tokio::{sync::Semaphore, time::timeout};
+use transport::{Bytes, Health, Metrics, Problem, RequestBody, read_body};
+
+use crate::{DayKey, accounts::Doorman, calendar::Calendar, clerk::Clerk, register::Before};
+
+const DIRECTORY_PATH: &str = "/.well-known/private-token-issuer-directory";
+/// Requests that may be waiting for the account service or the disk.
+const MAX_IN_HAND: u32 = 4096;
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+const DISK_TIMEOUT: Duration = Duration::from_secs(5);
+/// A first token, the same again, the refusals that an operator should tell apart, and all others.
+const OUTCOMES: [&str; 8] = [
+    "issued",
+    "repeated",
+    "already_issued",
+    "bad_credential",
+    "accounts_unavailable",
+    "no_key",
+    "overloaded",
+    "invalid",
+];
+
+pub struct Counter {
+    pub calendar: Calendar,
+    doorman: Doorman,
+    clerk: Clerk,
+    in_hand: Semaphore,
+    draining: AtomicBool,
+    outcomes: [AtomicU64; OUTCOMES.len()],
+}
+
+impl Counter {
+    pub fn new(doorman: Doorman, clerk: Clerk) -> Self {
+        Self {
+            calendar: Calendar::default(),
+            doorman,
+            clerk,
+            in_hand: Semaphore::new(MAX_IN_HAND as usize),
+            draining: false.into(),
+            outcomes: Default::default(),
+        }
+    }
+
+    /// Takes no more requests, and returns once those in hand have their answers.
+    pub async fn drain(&self) {
+        self.draining.store(true, Relaxed);
+        _ = timeout(DISK_TIMEOUT, self.in_hand.acquire_many(MAX_IN_HAND)).await;
+        self.in_hand.close();
+    }
+
+    /// `day` is what follows [`TOKENS_PATH`]. Returns the outcome's name and the signature.
+    async fn issue(
+        &self,
+        day: &str,
+        request: Request<RequestBody>,
+    ) -> Result<(&'static str, Bytes), Problem> {
+        let (head, body) = request.into_parts();
+        let body = read_body(body, TokenRequest::BYTES, BODY_TIMEOUT).await?;
+        let request = TokenRequest::parse(&body).map_err(unprocessable)?;
+        let (day, key) = self.key_for(day, &request)?;
+
+        let overloaded =
+            || Problem::unavailable("overloaded", "the issuer is busy; send the same request later");
+        let _in_hand = self.in_hand.try_acquire().map_err(|_| overloaded())?;
+        let account = self.doorman.account(&head.headers).await?;
+        let entered = self.clerk.enter(day, key.line(&account, &request.blinded));
+        let outcome = match timeout(DISK_TIMEOUT, entered).await.ok().flatten().ok_or_else(overloaded)? {
+            Before::Nothing => "issued",
+            Before::TheSame => "repeated",
+            Before::Another => {
+                let detail = "this account has had its token for that day";
+                return Err(Problem::new(StatusCode::CONFLICT, "already_issued", detail));
+            }
+        };
+        let signature = key.blind_sign(&request.blinded).ok_or_else(no_key)?;
+        Ok((outcome, Bytes::copy_from_slice(&signature)))
+    }
+
+    /// Whatever is wrong with a request is found here, before it costs the account its token.
+    fn key_for(&self, day: &str, request: &TokenRequest) -> Result<(Day, Arc<DayKey>), Problem> {
+        let open = self.calendar.open_days().ok_or_else(no_key)?;
+        let no_such_day = || {
+            let detail = format!("tokens are given for days {} to {}", open.start(), open.end());
+            Problem::not_found("no_such_day", detail)
+        };
+        let day = match day.strip_prefix('/').and_then(|number| number.parse().ok()) {
+            // The phone may have seen midnight before the issuer has.
+            Some(day) if day > *open.end() => return Err(no_key()),
+            Some(day) if open.contains(&day) => Day(day),
+            _ => return Err(no_such_day()),
+        };
+        let key = self.calendar.key(day).ok_or_else(no_key)?;
+        let in_range = [0; RSA_BYTES] < request.blinded && request.blinded < *key.public().modulus();
+        if request.key != key.public().short_id() || !in_range {
+            return Err(unprocessable("the request is not for that day's key"));
+        }
+        Ok((day, key))
+    }
+
+    /// For standard clients, which are shown today's key. Phones take theirs from the ledger.
+    fn directory(&self) -> Result<Response<Bytes>, Problem> {
+        let today = self.calendar.today().ok_or_else(no_key)?;
+        let key = URL_SAFE.encode(self.calendar.key(today).ok_or_else(no_key)?.public().spki());
+        let directory = json!({
+            "issuer-request-uri": format!("{TOKENS_PATH}/{}", today.0),
+            "token-keys": [{ "token-type": 2, "token-key": key, "not-before": today.slots().start.time() }],
+        });
+        Ok(respond("application/private-token-issuer-directory", "max-age=60", directory.to_string().into()))
+    }
+
+    fn count(&self, outcome: &str) {
+        let index = OUTCOMES.iter().position(|known| *known == outcome).unwrap_or(OUTCOMES.len() - 1);
+        self.outcomes[index].fetch_add(1, Relaxed);
+    }
+}
+
+impl Counter {
+    pub async fn answer(&self, request: Request<RequestBody>) -> axum::response::Response {
+        let uri = request.uri().clone();
+        let answer = match (request.method(), uri.path().strip_prefix(TOKENS_PATH)) {
+            (&Method::POST, Some(day)) => {
+                let issued = self.issue(day, request).await;
+                self.count(issued.as_ref().map_or_else(|problem| &problem.code[..], |(outcome, _)| outcome));
+                issued.map(|(_, signature)| {
+                    respond("application/private-token-response", "no-store", signature)
+                })
+            }
+            (&Method::GET, None) if uri.path() == DIRECTORY_PATH => self.directory(),
+            _ => {
+                Err(Problem::not_found("no_such_path", "nothing is served at this path; see docs/tokens.md"))
+            }
+        };
+        answer.map(|response| response.map(Body::from)).into_response()
+    }
+}
+
+impl Health for Counter {
+    fn is_ready(&self) -> bool {
+        !self.draining.load(Relaxed) && self.calendar.is_complete()
+    }
+
+    fn measure(&self, metrics: &mut Metrics) {
+        if let Some((entries, time)) = self.calendar.witnessed() {
+            metrics.log(entries, time);
+        }
+        let foreign = self.calendar.foreign_days() as u64;
+        metrics.gauge(
+            "issuer_foreign_keys",
+            "Days whose key on the ledger is from none of its seeds.",
+            foreign,
+        );
+        metrics.describe("token_requests_total", "counter", "Requests for tokens, by answer.");
+        for (outcome, count) in OUTCOMES.iter().zip(&self.outcomes) {
+            metrics.sample(&format!("token_requests_total{{outcome=\"{outcome}\"}}"), count.load(Relaxed));
+        }
+    }
+}
+
+fn respond(content_type: &'static str, cache_control: &'static str, body: Bytes) -> Response<Bytes> {
+    let mut response = Response::new(body);
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+    response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static(cache_control));
+    response
+}
+
+fn unprocessable(detail: impl ToString) -> Problem {
+    Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid", detail)
+}
+
+fn no_key() -> Problem {
+    Problem::unavailable("no_key", "the issuer cannot sign for that day yet; send the same request later")
+}

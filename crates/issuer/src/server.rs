@@ -1,0 +1,65 @@
+//! Starting an issuer.
+
+use std::{sync::Arc, thread, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use axum::{Json, Router, routing::get};
+use host::DataFolder;
+use ledger_client::Ledger;
+use protocol::service::STATUS_PATH;
+use serving::{Threads, Tls};
+use tokio::{sync::oneshot, time::sleep};
+use transport::{Limits, health_routes, listen, serve};
+
+use crate::{Config, accounts::Doorman, clerk::Clerk, counter::Counter};
+
+/// Time for an answer to get from its handler to the socket.
+const FLUSH: Duration = Duration::from_millis(100);
+
+/// Serves until SIGTERM or SIGINT, and then drains. Fails if the disk does.
+pub async fn run(config: Config) -> Result<()> {
+    ensure!(!config.seeds.is_empty(), "the issuer's configuration has no `seeds`; restore it from your copy");
+    let tls = Tls::new(&config.certificates).context("the issuer's certificate or key is unusable")?;
+    let (clerk, desk) = Clerk::new(DataFolder::claim(&config.folder, &config.trust.deployment)?);
+    let counter = Arc::new(Counter::new(Doorman::new(config.accounts)?, clerk.clone()));
+    let (threads, address) = (Arc::new(Threads::start()?), config.listen.clone());
+    let listener = threads.first().spawn(async move { listen(&address).await }).await??;
+    let status_listener = listen(&config.listen_status).await?;
+
+    let (report, clerk_stopped) = oneshot::channel();
+    thread::spawn(move || report.send(desk.work()));
+    let health = health_routes(counter.clone(), Some(&config.token));
+    tokio::spawn(serve(status_listener, config.token.guard(status(counter.clone())).merge(health)));
+    let site = counter.clone();
+    let service = hyper::service::service_fn(move |request| {
+        let site = site.clone();
+        async move { Ok::<_, std::convert::Infallible>(site.answer(request).await) }
+    });
+    threads.first().spawn(serving::serve(listener, tls, service, Limits::default(), threads.clone()));
+    tracing::info!(listen = config.listen, "started");
+
+    let ledger = Ledger::new(config.ledger, config.token);
+    tokio::select! {
+        never = counter.calendar.follow(&ledger, &config.trust) => match never {},
+        never = counter.calendar.turn_pages(&ledger, &config.seeds, &clerk) => match never {},
+        failure = clerk_stopped => return failure?,
+        () = host::shutdown_signal() => {}
+    }
+    counter.drain().await;
+    sleep(FLUSH).await;
+    tracing::info!("drained");
+    Ok(())
+}
+
+fn status(counter: Arc<Counter>) -> Router {
+    let report = move || async move {
+        let calendar = &counter.calendar;
+        let lacks = match calendar.foreign_days() {
+            0 => (!calendar.is_complete()).then_some("its keys to be on the ledger"),
+            _ => Some("the seed behind the keys on the ledger"),
+        };
+        let (log_size, witnessed_time) = calendar.witnessed().unzip();
+        Json(serde_json::json!({ "log_size": log_size, "witnessed_time": witnessed_time, "lacks": lacks }))
+    };
+    Router::new().route(STATUS_PATH, get(report))
+}
