@@ -38,6 +38,9 @@ pub struct Evidence {
     pub sightings: Vec<Sighting>,
     pub loads: Vec<Load>,
     pub junk: Vec<history::Junk>,
+    pub issued: Vec<history::Issued>,
+    /// When the issuer's disk was wiped or put back.
+    pub issuer_lost_ms: Vec<u64>,
     pub asked: Vec<Asked>,
     /// By starting time.
     pub faults: Vec<Fault>,
@@ -67,6 +70,9 @@ pub struct Upload {
     /// When the last attempt ended.
     pub done_ms: u64,
     pub saved: bool,
+    /// It had an authentic receipt that its token is no good.
+    pub refused: bool,
+    pub bad_token: Option<history::BadToken>,
     /// Some attempt was not turned away for good.
     pub may_have_arrived: bool,
     pub forged_receipt: bool,
@@ -161,6 +167,11 @@ impl Evidence {
             }
             Event::Sealed(sealed) => self.take_upload(sealed)?,
             Event::Attempt(attempt) => self.take_attempt(&attempt)?,
+            Event::Cheated(cheated) => {
+                let place = *self.by_serial.get(&cheated.serial).ok_or("nobody sealed its upload")?;
+                self.uploads[place].bad_token = Some(cheated.token);
+            }
+            Event::Issued(issued) => self.issued.push(issued),
             Event::Junk(junk) => self.junk.push(junk),
             Event::Asked(asked) => {
                 require(self.jobs.contains_key(&asked.job), "its job is not defined")?;
@@ -172,6 +183,10 @@ impl Evidence {
             Event::Fault(fault) => {
                 let partitions = PARTITIONS.contains(&fault.action.as_str());
                 self.faults.push(Fault { at_ms: fault.at_ms, undone_ms: u64::MAX, partitions });
+                let takes_disk = ["wipe-disk", "restore-old-disk"].contains(&fault.action.as_str());
+                if takes_disk && fault.nodes.iter().any(|node| node.starts_with("issuer")) {
+                    self.issuer_lost_ms.push(fault.at_ms);
+                }
                 if fault.every_disk_lost {
                     self.all_lost_ms = Some(fault.at_ms.min(self.all_lost_ms.unwrap_or(u64::MAX)));
                 }
@@ -254,6 +269,8 @@ impl Evidence {
             attempts: 0,
             done_ms: at_ms,
             saved: false,
+            refused: false,
+            bad_token: None,
             may_have_arrived: false,
             forged_receipt: false,
             bytes_changed: false,
@@ -267,6 +284,7 @@ impl Evidence {
         upload.attempts = upload.attempts.saturating_add(1);
         upload.done_ms = upload.done_ms.max(attempt.done_ms);
         upload.saved |= attempt.answer == Answer::Saved;
+        upload.refused |= attempt.answer == Answer::Refused;
         upload.may_have_arrived |= !matches!(attempt.answer, Answer::Status(400 | 413));
         upload.forged_receipt |= attempt.answer == Answer::Forged;
         upload.bytes_changed |= attempt.hash != upload.hash;

@@ -8,6 +8,7 @@ use crate::{
     evidence::{Evidence, Upload},
     findings::{Check, Findings, Span},
     history::{Job, SERIAL_COLUMN},
+    tokens::barred_by,
     totals::Bounds,
 };
 
@@ -30,7 +31,8 @@ pub fn is_serial(job: &Job) -> bool {
 
 /// Returns the fate of each of [`Evidence::uploads`].
 pub fn judge(evidence: &Evidence, released: &[Released], findings: &mut Findings) -> Vec<Fate> {
-    let mut fates: Vec<Fate> = evidence.uploads.iter().map(known_to_sender).collect();
+    let mut fates: Vec<Fate> =
+        evidence.uploads.iter().map(|upload| known_to_sender(evidence, upload)).collect();
     for release in released.iter().filter(|release| is_serial(release.job)) {
         read_serials(evidence, release, &mut fates, findings);
     }
@@ -59,8 +61,9 @@ pub fn judge(evidence: &Evidence, released: &[Released], findings: &mut Findings
     fates
 }
 
-fn known_to_sender(upload: &Upload) -> Fate {
+fn known_to_sender(evidence: &Evidence, upload: &Upload) -> Fate {
     match (upload.saved, upload.may_have_arrived) {
+        _ if barred_by(evidence, upload).is_some() => Fate::Dropped,
         (true, _) => Fate::Counts,
         (false, true) => Fate::Open,
         (false, false) => Fate::Dropped,
@@ -96,6 +99,11 @@ fn read_serials(evidence: &Evidence, release: &Released, fates: &mut [Fate], fin
         findings.case_during(span, Check::NeverCountedTwice, times <= 1, || {
             format!("upload {serial}, sent {} times, is counted {times} times in {release}", upload.attempts)
         });
+        if let Some(token) = barred_by(evidence, upload) {
+            findings.case_during(span, Check::BadTokensRefused, times == 0, || {
+                format!("upload {serial} is in {release}, though its token was {token:?}")
+            });
+        }
         if times > 0 {
             findings.case_during(span, Check::OnlySentCounted, upload.may_have_arrived, || {
                 format!("upload {serial} is in {release}, but was never sent, or was refused for good")

@@ -14,6 +14,9 @@ pub enum Check {
     OnlySentCounted,
     ReceiptsAuthentic,
     JunkRefused,
+    BadTokensRefused,
+    GoodTokensAccepted,
+    OneTokenADay,
     ReleasesArrive,
     RowsWellFormed,
     ExactTotals,
@@ -42,12 +45,15 @@ pub enum Check {
 }
 
 /// Each check with its promise and its name.
-const CHECKS: [(Check, &str, &str); 30] = [
+const CHECKS: [(Check, &str, &str); 33] = [
     (Check::AcknowledgedCounted, "P1", "acknowledged-counted"),
     (Check::NeverCountedTwice, "P1", "never-counted-twice"),
     (Check::OnlySentCounted, "P1", "only-sent-counted"),
     (Check::ReceiptsAuthentic, "P1", "receipts-authentic"),
     (Check::JunkRefused, "P1", "junk-refused"),
+    (Check::BadTokensRefused, "P1", "bad-tokens-refused"),
+    (Check::GoodTokensAccepted, "P1", "good-tokens-accepted"),
+    (Check::OneTokenADay, "P1", "one-token-a-day"),
     (Check::ReleasesArrive, "P1", "releases-arrive"),
     (Check::RowsWellFormed, "P1", "rows-well-formed"),
     (Check::ExactTotals, "P1", "exact-totals"),

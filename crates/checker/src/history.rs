@@ -37,6 +37,10 @@ pub enum Event {
     Loaded(Loaded),
     /// An upload came to exist.
     Sealed(Sealed),
+    /// An upload that was just sealed has no right to count.
+    Cheated(Cheated),
+    /// The issuer signed something for an account.
+    Issued(Issued),
     /// An upload was sent, or may have been.
     Attempt(Attempt),
     /// Bytes that no phone sealed were sent, and must not count.
@@ -246,6 +250,44 @@ pub enum Contents {
     /// What an attacker wrote into the record, as (job, cohort, count), in the order written. Counts may exceed
     /// the job's cap, and must be clipped to it. The count is 0 in a job with no counter.
     Cells(Vec<(u32, u64, u64)>),
+}
+
+/// An attacker's upload that is sound but for its token.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cheated {
+    /// Which upload.
+    pub serial: u64,
+    /// What is wrong.
+    pub token: BadToken,
+}
+
+/// Why a token is no good.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BadToken {
+    /// There is none.
+    Missing,
+    /// The issuer did not sign it.
+    Forged,
+    /// Another upload was saved with it, while the same groups were on offer.
+    Spent,
+}
+
+/// A signature that came from the issuer. One account's are in order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Issued {
+    /// Whose credential asked.
+    pub account: u64,
+    /// For which day.
+    pub day: u32,
+    /// As [`Sealed::hash`], of the request.
+    pub request: u32,
+    /// The same, of the answer.
+    pub signature: u32,
+    /// When the request left.
+    pub sent_ms: u64,
+    /// When the answer came.
+    pub done_ms: u64,
 }
 
 /// One sending of an upload.

@@ -18,6 +18,7 @@ mod phones;
 pub mod shares;
 mod spending;
 mod statistics;
+mod tokens;
 mod totals;
 
 use std::io;
@@ -42,6 +43,7 @@ pub fn judge(events: impl Iterator<Item = io::Result<Event>>) -> io::Result<Judg
     budget::judge(&evidence, &mut findings);
     spending::judge(&evidence, &released, &fates, &mut findings);
     phones::judge(&evidence, &ledger, &mut findings);
+    tokens::judge(&evidence, &mut findings);
 
     if !evidence.ended {
         findings.gap("the history was cut short".into());

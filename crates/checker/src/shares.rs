@@ -167,6 +167,8 @@ impl<H: Iterator<Item = io::Result<Event>>> Merged<H> {
             Event::Start(_)
             | Event::Loaded(_)
             | Event::Attempt(_)
+            | Event::Cheated(_)
+            | Event::Issued(_)
             | Event::Junk(_)
             | Event::Fault(_)
             | Event::Undone(_)

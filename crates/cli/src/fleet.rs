@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use deployment::{Binaries, Deployment, Shape};
 use fleet::{Options, Schedule, Share, Target, Workload};
 
-use crate::output::say;
+use crate::{output::say, switch::Switch};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,6 +31,9 @@ pub struct Args {
     /// Fronts [default: 1]
     #[arg(long)]
     fronts: Option<u8>,
+    /// Whether there is an issuer, and uploads need its tokens
+    #[arg(long, default_value = "off")]
+    tokens: Switch,
     /// The log that an aggregator writes between checkpoints [default: 64 MiB]
     #[arg(long, value_name = "BYTES")]
     checkpoint_bytes: Option<u64>,
@@ -63,7 +66,7 @@ struct Faults {
 #[command(group = clap::ArgGroup::new("agreed").requires("start_at"))]
 struct Elsewhere {
     /// Start no cluster: drive this one, which was made with `tally init --test-clock` and is up
-    #[arg(long, value_name = "DIR", group = "agreed", conflicts_with_all = ["groups", "replicas", "fronts", "checkpoint_bytes"])]
+    #[arg(long, value_name = "DIR", group = "agreed", conflicts_with_all = ["groups", "replicas", "fronts", "tokens", "checkpoint_bytes"])]
     deployment: Option<PathBuf>,
     /// Run nothing: write the clock plan that every machine of that deployment is to follow
     #[arg(long, value_name = "FILE", group = "agreed")]
@@ -100,6 +103,7 @@ pub async fn run(args: Args) -> Result<()> {
                 groups: groups.unwrap_or(usual.groups),
                 replicas: replicas.unwrap_or(usual.replicas),
                 fronts: fronts.unwrap_or(usual.fronts),
+                tokens: args.tokens.is_on(),
             };
             if let Some(schedule) = &schedule {
                 ensure!(shape.groups > 0 && shape.replicas > 0, "there must be some aggregators");

@@ -20,6 +20,7 @@ mod output;
 mod release;
 mod run;
 mod status;
+mod switch;
 mod target;
 mod token;
 mod up;

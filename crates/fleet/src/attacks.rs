@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use checker::history::{Answer, Contents, Event, Junk, Sealed};
-use protocol::{CheckedJob, CheckedKey, CheckedOffer, Hash, Header, Slot};
+use protocol::{CheckedJob, CheckedKey, CheckedOffer, GroupId, Hash, Header, Slot};
 use rand::{Rng, RngExt, seq::IndexedRandom};
 use tlog::Checkpoint;
 use tokio::time::{sleep, timeout};
@@ -14,6 +14,7 @@ use crate::{
     handset::{Sealer, Sent},
     https::Call,
     recorder::fingerprint,
+    stuffing::buy_token,
     workload::Attack,
     world::World,
 };
@@ -23,9 +24,9 @@ const STALL: Duration = Duration::from_secs(10);
 const TIMES_THE_BOUNDS: usize = 100;
 
 /// What anybody can read in the ledger, and needs to seal an upload.
-struct Aim {
+pub struct Aim {
     checkpoint: Checkpoint,
-    offer: Arc<CheckedOffer>,
+    pub offer: Arc<CheckedOffer>,
     key: Arc<CheckedKey>,
     slot: Slot,
 }
@@ -60,7 +61,7 @@ async fn attack(world: &World, kind: Attack, dice: &mut Dice) -> Option<Answer> 
     let junk: Bytes = match kind {
         Attack::Replay => return Some(overheard()?.send(world.line(turn), &world.recorder).await),
         Attack::OverBounds => {
-            return Some(over_bounds(world, dice)?.send(world.line(turn), &world.recorder).await);
+            return Some(over_bounds(world, dice).await?.send(world.line(turn), &world.recorder).await);
         }
         Attack::Stall => {
             let connection = timeout(world.timeout(), world.dialer.connect(world.front(turn))).await;
@@ -94,7 +95,7 @@ async fn attack(world: &World, kind: Attack, dice: &mut Dice) -> Option<Answer> 
         Attack::UnknownJob => {
             let aim = Aim::now(world, dice)?;
             let header = Header { offer: Hash(dice.random()), ..aim.header() };
-            let record = vec![0; aim.offer.layout().bytes()];
+            let record = vec![0; aim.offer.plaintext_bytes()];
             protocol::seal(&world.trust.digest(), &header, &record, &rand::random())?.0.into()
         }
     };
@@ -105,45 +106,16 @@ async fn attack(world: &World, kind: Attack, dice: &mut Dice) -> Option<Answer> 
 }
 
 /// A record has no room for a hundred times its bounds. So half of these are a hundred times too long, and the
-/// others have every cell of every job in use, and every bit of every count set.
-fn over_bounds(world: &World, dice: &mut Dice) -> Option<Sent> {
-    let (aim, serial, recorder) = (Aim::now(world, dice)?, world.serial(), &world.recorder);
-    let (mut record, mut cells) = (Bits::default(), Vec::new());
-    for job in aim.offer.layout().jobs() {
-        let number = world.jobs.iter().position(|ours| ours.id() == job.id());
-        let cohorts = match number {
-            None => 0..0,
-            Some(0) => serial..serial + 1,
-            Some(_) => 0..job.cohorts().min(job.max_cohorts.into()),
-        };
-        let count = job.counters.first().map_or(0, |counter| (1 << width(counter.cap.into())) - 1);
-        cells.extend(
-            number
-                .into_iter()
-                .flat_map(|number| cohorts.clone().map(move |cohort| (number as u32, cohort, count))),
-        );
-        record.section(job, cohorts);
-    }
-    let record = record.bytes().repeat(if dice.random() { TIMES_THE_BOUNDS } else { 1 });
-    let (bytes, receipt_key) =
-        protocol::seal(&world.trust.digest(), &aim.header(), &record, &rand::random())?;
-    recorder.record(Event::Sealed(Sealed {
-        serial,
-        at_ms: recorder.now_ms(),
-        phone: None,
-        slot: aim.slot.0,
-        key: recorder.key(aim.key.public, || Some(CheckedKey::clone(&aim.key))),
-        offer: recorder.offer(aim.offer.id(), || aim.offer.offer().jobs.clone()),
-        checkpoint: recorder.checkpoint(&aim.checkpoint),
-        contents: Contents::Cells(cells),
-        hash: fingerprint(&bytes),
-        size: bytes.len() as u32,
-    }));
-    Some(Sent { serial, bytes: bytes.into(), sealer: Sealer::Attacker(receipt_key) })
+/// others are as full as can be.
+async fn over_bounds(world: &World, dice: &mut Dice) -> Option<Sent> {
+    let mut aim = Aim::now(world, dice)?;
+    let token = buy_token(world, &mut aim).await?;
+    aim.seal_full(world, if dice.random() { TIMES_THE_BOUNDS } else { 1 }, &token)
 }
 
 impl Aim {
-    fn now(world: &World, dice: &mut Dice) -> Option<Self> {
+    /// At any key of the current offer.
+    pub fn now(world: &World, dice: &mut Dice) -> Option<Self> {
         let mirror = world.mirror.borrow();
         let (note, offer) = mirror.as_it_was(Duration::ZERO)?;
         let key = offer.keys().choose(dice)?.clone();
@@ -153,6 +125,56 @@ impl Aim {
             key,
             slot: Slot::at(note.time()),
         })
+    }
+
+    /// Turns to the key that takes `token`, if it is good.
+    pub fn follow(&mut self, world: &World, token: &[u8]) -> Option<()> {
+        let (keys, token) = (self.offer.keys(), self.offer.token_terms(&world.trust.digest())?.check(token)?);
+        self.key = keys[token.place(keys.len())].clone();
+        Some(())
+    }
+
+    /// Those on offer, in order.
+    pub fn groups(&self) -> Vec<GroupId> {
+        self.offer.keys().iter().map(|key| key.group).collect()
+    }
+
+    /// Seals so many `copies` of a record, and then `token`. Every cell of every job is in use, and every bit of every
+    /// count is set.
+    pub fn seal_full(&self, world: &World, copies: usize, token: &[u8]) -> Option<Sent> {
+        let (serial, recorder) = (world.serial(), &world.recorder);
+        let (mut record, mut cells) = (Bits::default(), Vec::new());
+        for job in self.offer.layout().jobs() {
+            let number = world.jobs.iter().position(|ours| ours.id() == job.id());
+            let cohorts = match number {
+                None => 0..0,
+                Some(0) => serial..serial + 1,
+                Some(_) => 0..job.cohorts().min(job.max_cohorts.into()),
+            };
+            let count = job.counters.first().map_or(0, |counter| (1 << width(counter.cap.into())) - 1);
+            cells.extend(
+                number
+                    .into_iter()
+                    .flat_map(|number| cohorts.clone().map(move |cohort| (number as u32, cohort, count))),
+            );
+            record.section(job, cohorts);
+        }
+        let plaintext = [&record.bytes().repeat(copies), token].concat();
+        let (bytes, receipt_key) =
+            protocol::seal(&world.trust.digest(), &self.header(), &plaintext, &rand::random())?;
+        recorder.record(Event::Sealed(Sealed {
+            serial,
+            at_ms: recorder.now_ms(),
+            phone: None,
+            slot: self.slot.0,
+            key: recorder.key(self.key.public, || Some(CheckedKey::clone(&self.key))),
+            offer: recorder.offer(self.offer.id(), || self.offer.offer().jobs.clone()),
+            checkpoint: recorder.checkpoint(&self.checkpoint),
+            contents: Contents::Cells(cells),
+            hash: fingerprint(&bytes),
+            size: bytes.len() as u32,
+        }));
+        Some(Sent { serial, bytes: bytes.into(), sealer: Sealer::Attacker(receipt_key) })
     }
 
     fn header(&self) -> Header {
@@ -185,7 +207,8 @@ fn width(most: u64) -> u32 {
     u64::BITS - most.leading_zeros()
 }
 
-fn describe(answer: Answer) -> String {
+/// As the report names it.
+pub fn describe(answer: Answer) -> String {
     match answer {
         Answer::Saved => "saved".into(),
         Answer::Closed => "closed".into(),

@@ -27,6 +27,8 @@ pub enum Purpose {
     Analysts,
     /// Whom one fault hits.
     Fault,
+    /// What attackers try with tokens, and when.
+    Stuffing,
 }
 
 /// The stream numbered `number` among those for `purpose`.

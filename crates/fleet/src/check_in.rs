@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use checker::history::{Event, Loaded};
-use phone::{Advice, Outcome};
-use protocol::{Hash, Verdict};
+use phone::{Advice, Outcome, Refusal};
+use protocol::{Hash, Slot, Verdict};
 use rand::RngExt;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::TaskTracker;
@@ -125,10 +125,20 @@ fn live_a_day(world: &World, visit: &mut Visit<'_>, mut row: Vec<u64>, arrival: 
     row
 }
 
+/// A real phone does this hours ahead. Ours wake only for their turns, so its time is set aside as the network's is.
+async fn fetch_tokens(visit: &mut Visit<'_>) -> Result<(), Refusal> {
+    let (began, injected) = (Instant::now(), visit.injected);
+    let outcome = visit.attempt(Goal::Tokens).await;
+    visit.injected = injected + began.elapsed();
+    outcome.map(drop)
+}
+
 /// Tries until today's upload has a receipt, or returns why the phone gave up.
 async fn upload(world: &World, visit: &mut Visit<'_>, row: &[u64]) -> Result<Verdict, &'static str> {
     let retry = &world.workload.retry;
     let (mut attempts, mut backoff_ms, mut sealed) = (0, retry.backoff_ms, false);
+    let today = Slot::at(world.timeline.protocol_now()).day();
+    let mut lacks_token = world.accounts.is_some() && !visit.phone.token_days().contains(&today);
     loop {
         // Any attempt may seal: even a retry, if a whole day has passed and the first upload has expired.
         if visit.next.is_none() {
@@ -139,7 +149,18 @@ async fn upload(world: &World, visit: &mut Visit<'_>, row: &[u64]) -> Result<Ver
                 .expect(MEMORY_NEVER_FAILS);
             visit.next = Some((row.to_vec(), serial));
         }
-        let outcome = visit.attempt(Goal::Upload).await;
+        let fetched = if lacks_token { fetch_tokens(visit).await } else { Ok(()) };
+        let outcome = match fetched {
+            // Today's may have come, though a later day's did not.
+            Ok(()) | Err(Refusal::Unissued) => {
+                let fetch_was_lost = lacks_token && visit.lost;
+                let outcome = visit.attempt(Goal::Upload).await;
+                lacks_token = matches!(outcome, Err(Refusal::NoToken));
+                visit.lost |= fetch_was_lost && lacks_token;
+                outcome
+            }
+            Err(refusal) => Err(refusal),
+        };
         sealed |= visit.next.is_none();
         let refusal = match outcome {
             Ok(Outcome::Answered { verdict, .. }) if sealed => return Ok(verdict),

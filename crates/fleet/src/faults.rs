@@ -309,7 +309,8 @@ impl Faults {
         let is_lost = |peer: &&Process| {
             self.harm_to(peer).behind || victims.iter().any(|hit| hit.node() == peer.node())
         };
-        member.node().role != Kind::Front && 2 * peers().filter(is_lost).count() >= peers().count()
+        !matches!(member.node().role, Kind::Front | Kind::Issuer)
+            && 2 * peers().filter(is_lost).count() >= peers().count()
     }
 
     /// Adds `holds` of `action` on a node, and makes the node be as all its holds say.
@@ -348,6 +349,7 @@ fn members<'a>(cluster: &'a TestCluster, fault: &Fault) -> Vec<&'a Process> {
         Role::LedgerLeader | Role::LedgerFollower | Role::Ledger => Kind::Ledger,
         Role::Witness => Kind::Witness,
         Role::Front => Kind::Front,
+        Role::Issuer => Kind::Issuer,
         Role::All => return cluster.present().collect(),
     };
     cluster

@@ -97,6 +97,15 @@ pub enum Call {
         /// How long they take to leave.
         spread: Duration,
     },
+    /// `POST` a request for a token, to the issuer.
+    Token {
+        /// It names the day.
+        path: String,
+        /// The account's.
+        credential: transport::Token,
+        /// The bytes.
+        body: Bytes,
+    },
 }
 
 /// What a front said.
@@ -289,6 +298,10 @@ impl Connection {
                 let request = to("/v1/upload").method(Method::POST);
                 request.header(header::CONTENT_LENGTH, body.len()).body(paced(body, spread))
             }
+            Call::Token { path, credential, body } => to(&path)
+                .method(Method::POST)
+                .header(header::AUTHORIZATION, format!("Bearer {}", credential.reveal()))
+                .body(Full::new(body).boxed_unsync()),
         };
         let request = request.map_err(io::Error::other)?;
         let answer = match &mut self.sender {

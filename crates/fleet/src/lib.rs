@@ -6,6 +6,7 @@
 //!
 //! Other programs can borrow a [`TestCluster`] and the phones' [`https`].
 
+mod accounts;
 mod analysts;
 mod attacks;
 pub mod chance;
@@ -33,6 +34,7 @@ mod run;
 mod schedule;
 mod settling;
 mod share;
+mod stuffing;
 mod test_cluster;
 mod timeline;
 mod visit;

@@ -25,6 +25,7 @@ use crate::{
     jobs::Jobs,
     meter::Counts,
     publish,
+    stuffing::stuffing,
     workload::PublishKind,
     world::World,
 };
@@ -79,6 +80,7 @@ pub async fn play(
     world.spawn(busy.track_future(check_ins(world.clone())));
     world.spawn(polls(world.clone()));
     world.spawn(attacks(world.clone()));
+    world.spawn(stuffing(world.clone()));
     world.spawn(analysts.clone().browse());
     let start_fault = |number| AbortOnDropHandle::new(busy.spawn(faults.clone().play(number)));
     let playing: Vec<_> = (0..world.workload.fault.len()).map(start_fault).collect();

@@ -19,6 +19,8 @@ pub struct Report {
     /// The judge found no promise broken, and no node ended without being told to. `None` for one share of a
     /// run, which cannot be judged alone.
     pub ok: Option<bool>,
+    /// Whether uploads needed tokens.
+    pub tokens: bool,
     /// Of all the phases.
     #[serde(flatten)]
     pub check_ins: CheckInReport,
@@ -143,6 +145,7 @@ impl fmt::Display for Report {
             "check-ins",
             format!("{offered} offered, {acknowledged} acknowledged ({answered:.3}% acknowledged or closed)"),
         )?;
+        line("tokens", if self.tokens { "on" } else { "off" }.into())?;
         line("refused", list(refused))?;
         line("failed attempts", list(&self.failed_attempts))?;
         line("latency", latency_ms.to_string())?;

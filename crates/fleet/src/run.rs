@@ -21,7 +21,9 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
-    Report, Share, TestCluster, Workload, columns,
+    Report, Share, TestCluster, Workload,
+    accounts::Accounts,
+    columns,
     handset::Handsets,
     https::{Dialer, Pool},
     jobs::Jobs,
@@ -34,7 +36,7 @@ use crate::{
     recovery,
     report::Tally,
     timeline::{self, Timeline, agreed_plan, midnight, moment, seconds},
-    workload::{Action, Fault, PublishKind},
+    workload::{self, Action, Fault, PublishKind},
     world::World,
 };
 
@@ -137,6 +139,8 @@ async fn run_in(
             ensure!(!beyond, "a fault names a group that the cluster lacks; they are numbered from 0");
             let uncut = |fault: &Fault| fault.group >= shape.groups && fault.action == Action::Isolate;
             ensure!(!workload.fault.iter().any(uncut), "a group that an upgrade adds cannot be isolated");
+            let hits_issuer = workload.fault.iter().any(|fault| fault.role == workload::Role::Issuer);
+            ensure!(shape.tokens || !hits_issuer, "a fault names the issuer; add --tokens on");
             eprintln!("starting a cluster");
             let proxied = workload.fault.iter().any(|fault| fault.action == Action::Isolate);
             let cluster = TestCluster::start_on(
@@ -175,6 +179,7 @@ async fn run_in(
         population: Population::new(&workload)?,
         handsets: Handsets::new(starts),
         fronts: deployment.fronts()?,
+        accounts: Accounts::of(&deployment)?,
         check_ins: Dialer::new(&tls),
         dialer: Dialer::new(&tls),
         pools: sizes.filter(|size| *size > 0).map(|size| (size, Pool::new(size as usize))).collect(),
@@ -262,6 +267,7 @@ fn report(
     let dead = offered_groups(&world.mirror.borrow().catalog).into_iter().find(is_dead);
     Report {
         ok: judgement.as_ref().map(|judgement| judgement.ok() && played.unexpected_exits.is_empty()),
+        tokens: world.accounts.is_some(),
         check_ins: (&total).into(),
         phases: meter.phases.iter().map(Into::into).collect(),
         failed_attempts: meter.failed_attempts.clone(),

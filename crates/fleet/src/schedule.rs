@@ -7,7 +7,7 @@ use deployment::Shape;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 
 use crate::{
-    chance::Dice,
+    chance::{Dice, poisson},
     workload::{Action, Fault, Role, When},
 };
 
@@ -39,6 +39,11 @@ const ROLES: [(Role, u32); 8] = [
     (Role::Front, 1),
 ];
 
+/// The issuer's faults are this many times further apart than the others.
+const ISSUER_RARITY: f64 = 4.0;
+/// Those of [`ACTIONS`] that strike one node.
+const ISSUER_ACTIONS: usize = 5;
+
 /// A random schedule.
 #[derive(Clone, Copy, Debug)]
 pub struct Schedule {
@@ -55,7 +60,12 @@ impl Schedule {
     pub fn cluster(&self) -> (Shape, u64) {
         let dice = &mut self.dice(0);
         let replicas = if dice.random_bool(0.3) { 5 } else { 3 };
-        let shape = Shape { groups: dice.random_range(1..=2), replicas, fronts: dice.random_range(1..=2) };
+        let shape = Shape {
+            groups: dice.random_range(1..=2),
+            replicas,
+            fronts: dice.random_range(1..=2),
+            ..Shape::default()
+        };
         (shape, CHECKPOINT_BYTES[dice.random_range(0..CHECKPOINT_BYTES.len())])
     }
 
@@ -82,7 +92,21 @@ impl Schedule {
                 ..fault(dice, shape, at_s)
             });
         }
+        if shape.tokens {
+            faults.extend(self.issuer_faults(shape, end_s));
+        }
         faults
+    }
+
+    /// They are drawn apart and listed last, so a seed strikes the other roles as it does without tokens.
+    fn issuer_faults(&self, shape: Shape, end_s: f64) -> impl Iterator<Item = Fault> {
+        poisson(1.0 / (ISSUER_RARITY * self.every_s), end_s, self.dice(1 << 63)).map(
+            move |(at_s, mut dice)| {
+                let (action, drawn) =
+                    (weighted(&mut dice, &ACTIONS[..ISSUER_ACTIONS]), fault(&mut dice, shape, at_s));
+                Fault { action, role: Role::Issuer, for_s: drawn.for_s.min(end_s - at_s), ..drawn }
+            },
+        )
     }
 
     fn dice(&self, stream: u64) -> Dice {
@@ -134,6 +158,16 @@ mod tests {
         let kinds = |name: fn(&Fault) -> String| all.iter().map(name).collect::<BTreeSet<_>>().len();
         assert_eq!((kinds(|fault| fault.action.to_string()), kinds(|fault| fault.role.to_string())), (8, 9));
         assert!(all.iter().all(|fault| fault.spare_majority && fault.at_s + fault.for_s < 33.001));
+    }
+
+    #[test]
+    fn tokens_add_faults_of_the_issuer_and_change_no_other() {
+        let name = |fault: &Fault| (fault.at_s, fault.action, fault.role, fault.for_s);
+        let (schedule, without) = (Schedule { seed: 1, every_s: 2.0, loses_majority: false }, faults(1));
+        let with = schedule.faults(Shape { tokens: true, ..Shape::default() }, 45.0);
+        let (same, added) = with.split_at(without.len());
+        assert!(same.iter().map(name).eq(without.iter().map(name)));
+        assert!(!added.is_empty() && added.iter().all(|fault| fault.role == Role::Issuer));
     }
 
     /// Tests and documents name seeds, and must go on meaning the same faults.

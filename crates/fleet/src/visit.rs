@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use checker::history::{Answer, Event, Saw, Sealed};
-use phone::{MemoryStorage, Outcome, Phone, Refusal, Request, Step};
+use phone::{Destination, MemoryStorage, Outcome, Phone, Refusal, Request, Step};
 use protocol::{Entry, Hash, Header, ProvenEntry, Upload, View, decode};
 use rand::RngExt;
 use tlog::Checkpoint;
@@ -52,6 +52,8 @@ pub struct Visit<'a> {
 pub enum Goal {
     /// Only to read the ledger.
     Refresh,
+    /// To get tokens for today and the coming days.
+    Tokens,
     /// To get an upload's receipt.
     Upload,
 }
@@ -89,10 +91,10 @@ impl<'a> Visit<'a> {
         let (world, network) = (self.world, self.world.network());
         let detour = world.detour(&mut self.dice);
         self.turn += 1;
+        let dialer = if goal == Goal::Tokens { &world.dialer } else { self.dialer };
         let mut line = match &detour {
-            Some(impostor) => self.dialer.line(impostor, world.timeout()),
-            None => self
-                .dialer
+            Some(impostor) => dialer.line(impostor, world.timeout()),
+            None => dialer
                 .line(world.front(self.turn), world.timeout())
                 .through(world.pools.get(&network.connections)),
         };
@@ -106,13 +108,35 @@ impl<'a> Visit<'a> {
         self.shown.clear();
 
         let now = world.timeline.protocol_now().saturating_add_signed(self.skew_s);
-        let mut step = if goal == Goal::Upload { self.phone.check_in(now) } else { self.phone.refresh(now) };
+        let mut step = match goal {
+            Goal::Refresh => self.phone.refresh(now),
+            Goal::Tokens => self.phone.fetch_tokens(now),
+            Goal::Upload => self.phone.check_in(now),
+        };
         loop {
             match step? {
+                Step::Send(requests) if requests.iter().any(|request| request.to == Destination::Issuer) => {
+                    step = self.ask_issuer(requests).await;
+                }
                 Step::Send(requests) => step = self.serve(requests, &mut line, network).await,
                 Step::Done(outcome) => return Ok(outcome),
             }
         }
+    }
+
+    /// Asks for tokens, on a connection of its own. An answer may be lost as a receipt may.
+    async fn ask_issuer(&mut self, requests: Vec<Request>) -> Result<Step, Refusal> {
+        let (world, mut responses) = (self.world, Vec::new());
+        let accounts = world.accounts.as_ref().expect("only a deployment with an issuer offers its keys");
+        let mut line = world.dialer.line(&accounts.issuer, world.timeout());
+        for Request { path, body, .. } in requests {
+            let (account, body) = (self.number.into(), body.unwrap_or_default());
+            let reply = accounts.ask(&mut line, account, path, body, &world.recorder).await;
+            let lost = self.dice.random_bool(world.network().lost_ack);
+            self.lost |= lost;
+            responses.push(reply.filter(|_| !lost).and_then(Reply::for_phone));
+        }
+        self.phone.resume(responses)
     }
 
     /// Makes one step's requests, and gives the phone their responses.

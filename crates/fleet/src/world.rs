@@ -16,6 +16,7 @@ use tokio::sync::watch;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
+    accounts::Accounts,
     chance::Dice,
     handset::{Handsets, Sent},
     https::{Dialer, Line, Pool},
@@ -52,6 +53,8 @@ pub struct World {
     pub trust: Trust,
     /// The deployment's fronts.
     pub fronts: Vec<String>,
+    /// The deployment's issuer, if it has one.
+    pub accounts: Option<Accounts>,
     /// The deployment's ledger.
     pub mirror: watch::Sender<Mirror>,
 

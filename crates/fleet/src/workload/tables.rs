@@ -189,6 +189,7 @@ pub enum Role {
     Ledger,
     Witness,
     Front,
+    Issuer,
     All,
 }
 

@@ -1,0 +1,42 @@
+//! Anonymous tokens: one for each account and day, and no upload counted without one of its own.
+
+use std::collections::HashMap;
+
+use crate::{
+    evidence::{Evidence, Upload},
+    findings::{Check, Findings, Span},
+    history::BadToken,
+};
+
+pub fn judge(evidence: &Evidence, findings: &mut Findings) {
+    for upload in evidence.uploads.iter().filter(|upload| upload.attempts > 0) {
+        let (serial, span) = (upload.serial, Span(upload.at_ms, upload.done_ms));
+        if let Some(token) = barred_by(evidence, upload) {
+            findings.case_during(span, Check::BadTokensRefused, !upload.saved, || {
+                format!("upload {serial} was saved, though its token was {token:?}")
+            });
+        } else if upload.bad_token.is_none() && (upload.refused || !evidence.issued.is_empty()) {
+            findings.case_during(span, Check::GoodTokensAccepted, !upload.refused, || {
+                format!("upload {serial} was refused, though its token was good and its own")
+            });
+        }
+    }
+    let mut latest = HashMap::new();
+    for issued in &evidence.issued {
+        let earlier = latest.insert((issued.account, issued.day), issued).unwrap_or(issued);
+        let span = Span(earlier.sent_ms, issued.done_ms);
+        // An old disk may be from any earlier time, but it is put in place only while the issuer is down.
+        let forgot = evidence.issuer_lost_ms.iter().any(|at_ms| (span.0..=span.1).contains(at_ms));
+        let holds =
+            if earlier.request == issued.request { earlier.signature == issued.signature } else { forgot };
+        findings.case_during(span, Check::OneTokenADay, holds, || {
+            format!("account {} got two different signatures for day {}", issued.account, issued.day)
+        });
+    }
+}
+
+/// Why `upload` must not count, if it must not. A group that loses most of its disks forgets what was spent.
+pub fn barred_by(evidence: &Evidence, upload: &Upload) -> Option<BadToken> {
+    let forgot = evidence.majority_lost_ms.is_some_and(|at_ms| at_ms <= upload.done_ms);
+    upload.bad_token.filter(|token| !(*token == BadToken::Spent && forgot))
+}

@@ -1,0 +1,47 @@
+//! The way to the issuer, for phones and attackers alike.
+
+use anyhow::Result;
+use bytes::Bytes;
+use checker::history::{Event, Issued};
+use deployment::Deployment;
+use host::Seed;
+use http::StatusCode;
+
+use crate::{
+    https::{Call, Line, Reply},
+    recorder::{Recorder, fingerprint},
+};
+
+/// A deployment's issuer, and every account's credential. A phone's account has the phone's number.
+pub struct Accounts {
+    /// As `host:port`.
+    pub issuer: String,
+    seed: Seed,
+}
+
+impl Accounts {
+    /// `None` if uploads need no tokens.
+    pub fn of(deployment: &Deployment) -> Result<Option<Self>> {
+        deployment.issuer()?.map(|issuer| Ok(Self { issuer, seed: deployment.accounts_seed()? })).transpose()
+    }
+
+    /// Asks once, over a `line` to the issuer, and records any signature that comes.
+    pub async fn ask(
+        &self,
+        line: &mut Line<'_>,
+        account: u64,
+        path: String,
+        body: Bytes,
+        recorder: &Recorder,
+    ) -> Option<Reply> {
+        let day = path.rsplit('/').next()?.parse().ok()?;
+        let credential = issuer::credential(&self.seed, format!("account {account}").as_bytes());
+        let (request, sent_ms) = (fingerprint(&body), recorder.now_ms());
+        let reply = line.call(Call::Token { path, credential, body }).await?;
+        if reply.status == StatusCode::OK {
+            let (signature, done_ms) = (fingerprint(&reply.body), recorder.now_ms());
+            recorder.record(Event::Issued(Issued { account, day, request, signature, sent_ms, done_ms }));
+        }
+        Some(reply)
+    }
+}
