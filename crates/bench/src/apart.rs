@@ -163,6 +163,7 @@ impl Agreement {
             fault: None,
             groups: 0,
             fronts: 0,
+            tokens: false,
         })
     }
 

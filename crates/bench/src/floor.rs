@@ -2,7 +2,8 @@
 //!
 //! One thread on a server core serves a GET and a POST with hyper and rustls, using the front's certificate and
 //! the sizes of a real check-in, while the phones' cores keep it saturated. For each POST it does the least that
-//! an HPKE open can: one X25519, one HKDF and one AES-GCM.
+//! an HPKE open can: one X25519, one HKDF and one AES-GCM. With tokens on it also checks one RSA-PSS signature,
+//! under a key that it has parsed beforehand.
 
 use std::{
     convert::Infallible,
@@ -18,6 +19,7 @@ use aws_lc_rs::{
     aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey},
     agreement::{PrivateKey, UnparsedPublicKey, X25519, agree},
     hkdf::{HKDF_SHA256, Salt},
+    signature::{ParsedPublicKey, RSA_PSS_2048_8192_SHA384},
 };
 use bytes::Bytes;
 use deployment::{Role, read_toml};
@@ -31,6 +33,7 @@ use hyper::{
     service::service_fn,
 };
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use protocol::{RSA_BYTES, TOKEN_BYTES, TokenTerms};
 use rustls::crypto::{
     CryptoProvider,
     aws_lc_rs::{cipher_suite::TLS13_AES_128_GCM_SHA256, default_provider, kx_group},
@@ -41,6 +44,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::{
     Mode, Scenario,
     cores::{never_wait_to_be_woken, run_on, thread_cpu_us},
+    mint::MINT,
     returning::Sizes,
     route::Route,
     stage::Stage,
@@ -57,12 +61,14 @@ const POOLED_CALLERS: usize = 1024;
 struct Bare {
     key: PrivateKey,
     view: Bytes,
+    /// The issuer's key and a good token, with tokens on.
+    token: Option<(ParsedPublicKey, Vec<u8>)>,
     served: AtomicU64,
 }
 
 /// CPU microseconds for each check-in.
 pub(crate) async fn floor_us(stage: &Stage, scenario: &Scenario, sizes: Sizes) -> Result<f64> {
-    let (deployment, mode) = (stage.cluster.deployment(), scenario.mode);
+    let (deployment, Scenario { mode, tokens, .. }) = (stage.cluster.deployment(), scenario.clone());
     let front = stage.cluster.with_role(Role::Front).next().context("the cluster has no front")?.node();
     let config: front::Config = read_toml(&deployment.machine(&front.machine).config(Role::Front))?;
     // The algorithms that the front and the phones agree on, as the library provides them.
@@ -76,7 +82,7 @@ pub(crate) async fn floor_us(stage: &Stage, scenario: &Scenario, sizes: Sizes) -
     let end = Instant::now() + WARM_UP + ROUND * (ROUNDS + 1);
 
     let server = run_on(scenario.cores.servers[0], async move || {
-        serve(TcpListener::from_std(listener)?, tls, sizes, end).await
+        serve(TcpListener::from_std(listener)?, tls, sizes, tokens, end).await
     });
     let client_tls = deployment.tls()?;
     let callers = scenario.cores.phones.iter().map(|core| {
@@ -101,10 +107,19 @@ async fn call(route: &Route, sizes: Sizes, end: Instant) -> Result<()> {
     Ok(())
 }
 
-async fn serve(listener: TcpListener, tls: TlsAcceptor, sizes: Sizes, end: Instant) -> Result<f64> {
+async fn serve(
+    listener: TcpListener,
+    tls: TlsAcceptor,
+    sizes: Sizes,
+    tokens: bool,
+    end: Instant,
+) -> Result<f64> {
+    let issuer = ParsedPublicKey::new(&RSA_PSS_2048_8192_SHA384, MINT.key.pkcs1())?;
+    let token = MINT.token(&TokenTerms::new(b"floor", &MINT.key), &rand::random());
     let bare = Arc::new(Bare {
         key: PrivateKey::generate(&X25519)?,
         view: vec![0; sizes.view].into(),
+        token: tokens.then_some((issuer, token)),
         served: 0.into(),
     });
     let server = bare.clone();
@@ -155,6 +170,10 @@ impl Bare {
                 .map(drop)
                 .map_err(drop)
         });
+        if let Some((issuer, token)) = &self.token {
+            let (message, signature) = token.split_at(TOKEN_BYTES - RSA_BYTES);
+            issuer.verify_sig(message, signature).expect("the mint's tokens are good");
+        }
         self.served.fetch_add(1, Relaxed);
         Ok(Response::new(Bytes::from_static(&[0; 17]).into()))
     }

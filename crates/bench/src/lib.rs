@@ -4,6 +4,7 @@
 //! checks its releases against the `tally` of what was acknowledged. [`measure`] searches for the highest rate
 //! that holds the p99, and compares its cost with the `floor` that bare libraries set.
 //! [`overload()`] offers twice that rate, and [`pairs()`] compares the cost of two kinds of load.
+//! With tokens on, each upload carries one from the `mint`, and `issuing` measures the real issuer apart.
 //! [`reads()`] has phones read the ledger through nginx.
 //! An [`Agreement`] offers the same load from several machines, to a deployment on others.
 
@@ -12,7 +13,9 @@ mod collection;
 mod cores;
 mod events;
 mod floor;
+mod issuing;
 mod load;
+mod mint;
 mod nginx;
 mod overload;
 mod pairs;

@@ -16,10 +16,13 @@ pub struct Measured {
     pub server_cores: usize,
     /// `checkins_per_s` over `server_cores`.
     pub checkins_per_s_per_core: f64,
-    /// What bare libraries spend on one GET, one POST and one HPKE open.
+    /// What bare libraries spend on one GET, one POST, one HPKE open and, with tokens on, one RSA check.
     pub floor_us: f64,
     /// `cpu_us_per_checkin` over `floor_us`.
     pub ratio: f64,
+    /// With tokens on: the issuer's CPU for each, which is in no other figure.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub issuer_us_per_token: Option<f64>,
     /// What a real phone that was last seen a day ago spends.
     pub phone: PhoneCost,
     /// Every trial of the search, in order: the rate offered and its p99 in milliseconds.
@@ -40,6 +43,8 @@ pub struct PhoneCost {
 /// What one trial showed.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Trial {
+    /// Whether uploads carried tokens.
+    pub tokens: bool,
     /// The rate of arrivals.
     pub offered_per_s: f64,
     /// Check-ins saved each second, until the last receipt.

@@ -2,9 +2,11 @@
 
 use anyhow::{Context, Result};
 use fleet::https::{Connection, Dialer};
-use phone::{Config, Limits, MemoryStorage, Phone, Step};
+use phone::{Config, Destination, Limits, MemoryStorage, Phone, Step};
 
-use crate::{cores::thread_cpu_us, report::PhoneCost, stage::Stage};
+use protocol::TokenRequest;
+
+use crate::{cores::thread_cpu_us, mint::MINT, report::PhoneCost, stage::Stage};
 
 /// The bodies of a check-in, in bytes.
 #[derive(Clone, Copy, Default)]
@@ -13,13 +15,13 @@ pub(crate) struct Sizes {
     pub upload: usize,
 }
 
-/// The phone reads the ledger, a day's worth of entries is logged, and the phone checks in.
+/// The phone reads the ledger and fetches any tokens, a day's worth of entries is logged, and the phone checks in.
 pub(crate) async fn returning_phone(stage: &Stage) -> Result<(PhoneCost, Sizes)> {
     let deployment = stage.cluster.deployment();
     let mut connection = Dialer::new(&*deployment.tls()?).open(&deployment.fronts()?[0]).await?;
     let mut phone =
         Phone::open(Config::new(deployment.trust()?, Limits::for_tests()), MemoryStorage::default())?;
-    let step = phone.refresh(stage.slots.start.time())?;
+    let step = phone.fetch_tokens(stage.slots.start.time())?;
     run(&mut phone, step, &mut connection).await?;
 
     stage.log_a_day().await?;
@@ -37,6 +39,11 @@ async fn run(
     while let Step::Send(requests) = step {
         let mut responses = Vec::new();
         for request in requests {
+            if request.to == Destination::Issuer {
+                let blinded = TokenRequest::parse(&request.body.unwrap_or_default())?.blinded;
+                responses.push(Some(MINT.sign_raw(&blinded).to_vec().into()));
+                continue;
+            }
             let sent = request.body.as_ref().map_or(0, |body| body.len());
             cost.bytes += request.path.len() + sent;
             let reply = connection.call(request.into()).await?;

@@ -40,6 +40,8 @@ pub struct Scenario {
     pub groups: u8,
     /// Fronts.
     pub fronts: u8,
+    /// Whether uploads need tokens.
+    pub tokens: bool,
 }
 
 /// How check-ins reach a front.

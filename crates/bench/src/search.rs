@@ -6,7 +6,8 @@ use anyhow::{Result, bail};
 use indicatif::ProgressBar;
 
 use crate::{
-    Measured, Scenario, Trial, floor::floor_us, returning::returning_phone, stage::Stage, trial::trial,
+    Measured, Scenario, Trial, floor::floor_us, issuing::issuer_us, returning::returning_phone, stage::Stage,
+    trial::trial,
 };
 
 pub(crate) const P99_MS: f64 = 100.0;
@@ -28,6 +29,7 @@ pub async fn measure(scenario: &Scenario, progress: &ProgressBar) -> Result<Meas
         let (phone, sizes) = returning_phone(&stage).await?;
         (phone, floor_us(&stage, scenario, sizes).await?)
     };
+    let issuer_us_per_token = if scenario.tokens { Some(issuer_us(scenario).await?) } else { None };
     let (server_cores, mut tried) = (scenario.cores.servers.len(), Vec::new());
     let trial = match scenario.rate {
         Some(rate) => trial(scenario, rate, scenario.seconds, progress).await?,
@@ -35,7 +37,16 @@ pub async fn measure(scenario: &Scenario, progress: &ProgressBar) -> Result<Meas
     };
     let (checkins_per_s_per_core, ratio) =
         (trial.checkins_per_s / server_cores as f64, trial.cpu_us_per_checkin / floor_us);
-    Ok(Measured { trial, server_cores, checkins_per_s_per_core, floor_us, ratio, phone, tried })
+    Ok(Measured {
+        trial,
+        server_cores,
+        checkins_per_s_per_core,
+        floor_us,
+        ratio,
+        issuer_us_per_token,
+        phone,
+        tried,
+    })
 }
 
 async fn search(

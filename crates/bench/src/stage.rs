@@ -10,13 +10,15 @@ use anyhow::{Context, Result};
 use deployment::{Binaries, Process, Role, Service, Shape};
 use fleet::{TestCluster, workload::Workload};
 use host::{ClockPlan, Leg, real_ms};
-use protocol::{GroupId, Slot};
+use ledger_client::Directory;
+use protocol::{Day, GroupId, Slot};
 use tempfile::TempDir;
 use transport::{Bytes, Client, Method};
 
 use crate::{
     Scenario,
     collection::{Collection, PATIENCE, patiently},
+    mint::MINT,
 };
 
 pub(crate) struct Stage {
@@ -28,15 +30,44 @@ pub(crate) struct Stage {
     _folder: TempDir,
 }
 
-impl Stage {
-    /// Returns with the clock at a midnight, and running at its natural speed.
-    pub async fn set_up(scenario: &Scenario, workload: &Workload) -> Result<Self> {
-        let (folder, first) = (tempfile::tempdir()?, Slot::at(real_ms() / 1000).day().slots().start);
-        let shape = Shape { groups: scenario.groups, fronts: scenario.fronts, ..Shape::default() };
-        let (cores, plan) = (Some(&scenario.cores.servers[..]), ClockPlan::starting_now(first.time(), 1.0));
+/// A cluster on the servers' cores, with nothing published but its build.
+pub(crate) struct Testbed {
+    pub cluster: TestCluster,
+    /// Last midnight.
+    pub first: Slot,
+    plan: ClockPlan,
+    folder: TempDir,
+}
+
+impl Testbed {
+    /// Its clock starts so many `days_early` for `first`, and runs at its natural speed.
+    pub async fn start(scenario: &Scenario, days_early: u32) -> Result<Self> {
+        let (folder, first) = (tempfile::tempdir()?, fleet::midnight(real_ms() / 1000));
+        let Scenario { groups, fronts, tokens, .. } = *scenario;
+        let shape = Shape { groups, fronts, tokens, ..Shape::default() };
+        let start = Day(first.day().0 - days_early).slots().start;
+        let (cores, plan) = (Some(&scenario.cores.servers[..]), ClockPlan::starting_now(start.time(), 1.0));
         let cluster =
             TestCluster::start_on(cores, folder.path(), shape, Binaries::current()?, &plan, false, None)
                 .await?;
+        Ok(Self { cluster, first, plan, folder })
+    }
+}
+
+impl Stage {
+    /// Returns with the clock at a midnight, and running at its natural speed.
+    pub async fn set_up(scenario: &Scenario, workload: &Workload) -> Result<Self> {
+        // The run's days lie beyond the keys that the real issuer has published, so that they can have the mint's.
+        let days_early = if scenario.tokens { issuer::PUBLISH_AHEAD + 1 } else { 0 };
+        let Testbed { cluster, first, mut plan, folder } = Testbed::start(scenario, days_early).await?;
+        if scenario.tokens {
+            cluster.with_role(Role::Issuer).for_each(Process::kill);
+            let days = (first.day().0..).take(workload.days as usize + issuer::PUBLISH_AHEAD as usize);
+            let issuers = days.map(|day| (Day(day), MINT.key.clone())).collect();
+            cluster.deployment().ledger()?.amend(&Directory { issuers, ..Directory::default() }).await?;
+            plan = ClockPlan::starting_now(first.time(), 1.0);
+            cluster.set_clock(&plan)?;
+        }
         let collection = Collection::watch(cluster.deployment().clone(), workload, first)?;
         let published = collection.publish().await;
         cluster.check_alive().and(published)?;

@@ -12,11 +12,13 @@ use fleet::{
     population::Population,
     workload::Workload,
 };
-use protocol::{Cell, CheckedJob, CheckedOffer, Hash, Header, PublicKey, ReceiptKey, Rows, Slot, seal_with};
+use protocol::{
+    Cell, CheckedJob, CheckedOffer, Hash, Header, PublicKey, ReceiptKey, Rows, Slot, TokenTerms, seal_with,
+};
 use rand::{RngExt, seq::IndexedRandom};
 use x25519_batch::{Exchange, exchange_all};
 
-use crate::Keys;
+use crate::{Keys, mint::MINT};
 
 /// Key exchanges are most of an upload's cost, and are cheaper when so many are made at a time.
 const EXCHANGES: usize = 16;
@@ -30,6 +32,8 @@ pub(crate) struct Traffic {
     keys: Keys,
     /// Not yet used, by the aggregators' key.
     exchanges: HashMap<PublicKey, Vec<Exchange>>,
+    /// By the offer's id.
+    terms: HashMap<Hash, Option<TokenTerms>>,
 }
 
 /// An upload, and what it should add to the releases.
@@ -51,6 +55,7 @@ impl Traffic {
             trust,
             keys,
             exchanges: HashMap::new(),
+            terms: HashMap::new(),
         })
     }
 
@@ -71,15 +76,23 @@ impl Traffic {
             phone.iter_mut().chain(&mut warnings).for_each(|row| row.fill(0));
         }
         let mut all_cells = Vec::new();
-        let record = offer.layout().pack(|job| {
+        let mut plaintext = offer.layout().pack(|job| {
             let rows = if job.rows == Rows::CheckIns { &phone[..] } else { &warnings };
             let cells = chosen(job).unwrap_or_else(|| self.cells(job, rows));
             all_cells.extend(cells.iter().map(|cell| (job.id(), cell.clone())));
             cells
         });
-        let key = offer.keys().choose(&mut self.dice).expect("a checked offer has a key").public;
+        let keys = offer.keys();
+        let key = match self.terms.entry(offer.id()).or_insert_with(|| offer.token_terms(&self.trust)) {
+            Some(terms) => {
+                let nonce = rand::random();
+                plaintext.extend(MINT.token(terms, &nonce));
+                keys[protocol::token_place(&nonce, keys.len())].public
+            }
+            None => keys.choose(&mut self.dice).expect("a checked offer has a key").public,
+        };
         let (header, exchange) = (Header { offer: offer.id(), key, slot }, self.exchange(key));
-        let (bytes, receipt_key) = seal_with(&self.trust, &header, &record, exchange);
+        let (bytes, receipt_key) = seal_with(&self.trust, &header, &plaintext, exchange);
         Sealed { bytes: bytes.into(), receipt_key, slot, cells: all_cells }
     }
 

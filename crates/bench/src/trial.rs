@@ -59,6 +59,7 @@ pub(crate) async fn trial(
     let (mut results, (rejoin, events)) = run.offer(&phases, disturb).await?;
     let checked = run.check([&mut results]).await?;
     Ok(Trial {
+        tokens: scenario.tokens,
         events: events.into_iter().map(|event| event.with_p99(&results)).collect(),
         exact_numbers: checked.exact_numbers,
         most_cohorts_released: checked.most_cohorts,

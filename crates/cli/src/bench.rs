@@ -6,7 +6,10 @@ use anyhow::{Result, ensure};
 use bench::{Cores, Fault, Keys, Measured, Mode, Scenario, measure, overload, pairs, reads};
 use indicatif::{ProgressBar, ProgressStyle};
 
-use crate::output::{say, table};
+use crate::{
+    output::{say, table},
+    switch::Switch,
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -52,6 +55,9 @@ pub struct Args {
     /// Fronts
     #[arg(long, default_value_t = 1)]
     fronts: u8,
+    /// Whether each upload carries an anonymous token
+    #[arg(long, default_value = "off")]
+    tokens: Switch,
     /// Offer twice the capacity and then 70% of it. The capacity is --rate, or else is searched for
     #[arg(long, group = "kind", conflicts_with = "fault")]
     overload: bool,
@@ -94,6 +100,12 @@ pub async fn run(args: Args) -> Result<()> {
     let heads =
         ["mode", "check-ins/s", "per core", "p99 ms", "CPU µs each", "floor µs", "ratio", "exact numbers"];
     say!("{}", table(heads, measured.iter().map(|(mode, measured)| row(*mode, measured))));
+    for (mode, issuer_us) in measured.iter().filter_map(|(mode, it)| Some((mode, it.issuer_us_per_token?))) {
+        say!(
+            "Tokens were on. Besides the above, the issuer spends {issuer_us:.0} µs on each ({}).",
+            name(*mode)
+        );
+    }
     say!(
         "The servers shared {} of this machine's cores. Every release matched what was sent.",
         cores.servers.len()
@@ -158,6 +170,7 @@ impl Args {
             fault,
             groups,
             fronts,
+            tokens: self.tokens.is_on(),
         }
     }
 }

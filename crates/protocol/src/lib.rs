@@ -41,7 +41,7 @@ pub use time::{Day, GRACE_SECONDS, Slot, Slots};
 pub use tlog::{Hash, MAX_ENTRY_BYTES};
 pub use token::{
     CheckedToken, IssuerKey, RSA_BYTES, TOKEN_BYTES, TOKENS_PATH, TokenId, TokenRequest, TokenTerms,
-    token_challenge,
+    token_challenge, token_place,
 };
 pub use trust::Trust;
 pub use upload::{

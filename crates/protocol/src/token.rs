@@ -154,9 +154,14 @@ impl CheckedToken {
 
     /// Which of an offer's `keys` keys takes this token. No other does, so groups need not share what they have seen.
     pub fn place(&self, keys: usize) -> usize {
-        let number = u64::from_le_bytes(*self.nonce.last_chunk().expect("a nonce is longer"));
-        number.checked_rem(keys as u64).unwrap_or(0) as usize
+        token_place(&self.nonce, keys)
     }
+}
+
+/// [`CheckedToken::place`], for whoever chose the nonce.
+pub fn token_place(nonce: &[u8; 32], keys: usize) -> usize {
+    let number = u64::from_le_bytes(*nonce.last_chunk().expect("a nonce is longer"));
+    number.checked_rem(keys as u64).unwrap_or(0) as usize
 }
 
 // A byte string in binary, and hex in text.
