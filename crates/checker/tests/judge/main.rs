@@ -74,6 +74,47 @@ fn only_real_uploads_get_receipts_and_only_their_own() {
 }
 
 #[test]
+fn only_an_upload_with_a_good_token_of_its_own_counts() {
+    let count = |run: &mut Run| {
+        run.rows(SERIAL, 0).push((STUFFED, vec![1]));
+        let row = run.rows(EXACT, 0).iter_mut().find(|(cohort, _)| *cohort == 56).unwrap();
+        row.1.iter_mut().for_each(|value| *value += 1);
+    };
+    caught(&["bad-tokens-refused", "acknowledged-counted"], |run| {
+        find!(run, Attempt, |it| it.serial == STUFFED).answer = Answer::Saved
+    });
+    caught(&["bad-tokens-refused", "exact-totals"], count);
+    caught(&["good-tokens-accepted"], |run| {
+        find!(run, Attempt, |it| it.serial == UNSURE_DROPPED).answer = Answer::Refused
+    });
+    let after_most_disks = |token| {
+        move |run: &mut Run| {
+            find!(run, Cheated, |it| it.serial == STUFFED).token = token;
+            run.fault(5, "wipe-disk", true);
+            count(run);
+        }
+    };
+    allowed(after_most_disks(BadToken::Spent));
+    caught(&["bad-tokens-refused", "exact-totals"], after_most_disks(BadToken::Forged));
+}
+
+#[test]
+fn an_account_gets_a_second_token_only_after_the_issuer_loses_its_disk() {
+    let after = |action, at_ms| {
+        move |run: &mut Run| {
+            run.fault(at_ms, action, false);
+            find!(run, Fault, |it| it.at_ms == at_ms).nodes = vec!["issuer-1".into()];
+            run.add(issued(100, 2, 2));
+        }
+    };
+    caught(&["one-token-a-day"], |run| run.add(issued(100, 1, 2)));
+    caught(&["one-token-a-day"], after("kill", 50));
+    caught(&["one-token-a-day"], after("wipe-disk", 1));
+    caught(&["one-token-a-day"], after("wipe-disk", 200));
+    allowed(after("wipe-disk", 50));
+}
+
+#[test]
 fn every_release_must_come() {
     for reply in [Reply::Pending, Reply::Lost, Reply::NotCollected, Reply::Unaffordable] {
         caught(&["releases-arrive"], |run| run.answer(EXACT, 0, &reply));

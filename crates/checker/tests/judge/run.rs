@@ -29,6 +29,8 @@ pub const UNSURE_DROPPED: u64 = 2;
 const OVERFULL: u64 = 3;
 /// An attacker's, beyond the caps.
 const HOSTILE: u64 = 4;
+/// An attacker's, with a spent token.
+pub const STUFFED: u64 = 1 << 20;
 
 /// Entries before the first close.
 const OPENING: usize = 8;
@@ -97,6 +99,8 @@ impl Run {
             Event::Loaded(Loaded { at_ms: 6, phone: 0, files: vec!["weights".into()], ran: true }),
             Event::Loaded(Loaded { at_ms: 6, phone: 0, files: vec!["rogue".into()], ran: false }),
             Event::Junk(Junk { at_ms: 7, kind: "garbage".into(), status: Some(400) }),
+            issued(2, 1, 1),
+            issued(4, 1, 1),
             Event::Asked(Asked { early: true, ..asked(EXACT, 0, 8, Reply::Pending) }),
         ]);
         run.awkward_uploads();
@@ -177,6 +181,13 @@ impl Run {
         self.upload(UNSURE_COUNTED, 0, warnings(&[50]), &[Answer::Unknown, Answer::Closed]);
         self.upload(UNSURE_DROPPED, 0, warnings(&[50]), &[Answer::Unknown, Answer::Closed]);
         self.upload(OVERFULL, 0, warnings(&[53, 52, 51, 54, 54, 54, 54]), &[Answer::Saved]);
+        self.upload(
+            STUFFED,
+            0,
+            Contents::Cells(vec![(SERIAL, STUFFED, 0), (EXACT, 56, 1)]),
+            &[Answer::Refused],
+        );
+        self.0.push(Event::Cheated(Cheated { serial: STUFFED, token: BadToken::Spent }));
         let cells = [EXACT, NOISY, TWIN].into_iter().flat_map(|job| [(job, 55, 300), (job, 55, 300)]);
         self.upload(
             HOSTILE,
@@ -188,7 +199,7 @@ impl Run {
 
     fn upload(&mut self, serial: u64, window: usize, contents: Contents, answers: &[Answer]) {
         let (at_ms, slot, hash) = (10 + 2000 * window as u64, WINDOWS[window].start, serial as u32);
-        let phone = (serial != HOSTILE).then_some(serial as u32);
+        let phone = (![HOSTILE, STUFFED].contains(&serial)).then_some(serial as u32);
         let sealed =
             Sealed { serial, at_ms, phone, slot, key: 0, offer: 0, checkpoint: 1, contents, hash, size: 200 };
         self.0.push(Event::Sealed(sealed));
@@ -220,6 +231,11 @@ fn truth(window: usize) -> impl Iterator<Item = (u64, Vec<i64>)> {
 
 fn warnings(regions: &[u64]) -> Contents {
     Contents::Rows { phone: vec![0], warnings: regions.iter().map(|region| vec![*region]).collect() }
+}
+
+/// To account 0, for day 0.
+pub fn issued(at_ms: u64, request: u32, signature: u32) -> Event {
+    Event::Issued(Issued { account: 0, day: 0, request, signature, sent_ms: at_ms, done_ms: at_ms + 1 })
 }
 
 pub fn asked(job: u32, window: usize, at_ms: u64, reply: Reply) -> Asked {
