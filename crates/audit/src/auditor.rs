@@ -62,8 +62,8 @@ impl Auditor {
     pub async fn audit(&mut self, now: u64) -> Result<Report, Error> {
         let extends = self.head.as_ref().map(|head| head.checkpoint().size);
         let head = self.catch_up().await?;
-        let mut report =
-            Report { extends, findings: self.findings.clone(), ..Report::of(&self.catalog, &head) };
+        let mut report = Report { extends, ..Report::of(&self.catalog, &head) };
+        report.findings.extend(self.findings.iter().cloned());
         report.notes.extend(self.notes.iter().cloned());
         // Or else the operator could show an auditor a past in which he had done nothing yet.
         if now.saturating_sub(head.time()) > Limits::default().max_staleness_seconds {

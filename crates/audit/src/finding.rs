@@ -37,6 +37,10 @@ pub enum Fault {
     UnloggedBuild,
     /// A key's quote or terms are false.
     BadKey,
+    /// Offers name two issuer keys for one day.
+    IssuerKeyChanged,
+    /// One day's offers name more than two gateway keys.
+    GatewayKeys,
     /// Any other entry that phones would refuse.
     BadEntry,
     /// A release is not the one that the log was charged for.
@@ -70,6 +74,8 @@ impl Fault {
             Self::SwappedBlob => "swapped-blob",
             Self::UnloggedBuild => "unlogged-build",
             Self::BadKey => "bad-key",
+            Self::IssuerKeyChanged => "issuer-key-changed",
+            Self::GatewayKeys => "gateway-keys",
             Self::BadEntry => "bad-entry",
             Self::UnloggedRelease => "unlogged-release",
         }

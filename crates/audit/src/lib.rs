@@ -4,6 +4,7 @@
 //! cache or a copy. It holds the log against the checkpoint in its [`Memory`], and gives a [`Report`].
 //! `docs/auditing.md` lists each check.
 
+mod admission;
 mod auditor;
 mod evidence;
 mod finding;

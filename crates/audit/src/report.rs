@@ -8,7 +8,7 @@ use tlog::Witnessed;
 
 use spending::{DailyLoss, Spending, daily_loss, spending};
 
-use crate::Finding;
+use crate::{Finding, admission::Admission};
 
 /// The result of auditing a log that is whole, witnessed and consistent with the last one seen.
 #[derive(Clone, Debug, Serialize)]
@@ -65,6 +65,7 @@ impl Report {
         let checked: Vec<&CheckedJob> = jobs.iter().map(|logged| &*logged.job).collect();
         let (builds, models) =
             (in_log_order(catalog, catalog.builds()), in_log_order(catalog, catalog.models()));
+        let admission = Admission::of(catalog);
         Self {
             deployment: catalog.trust().deployment.clone(),
             size: head.checkpoint().size,
@@ -76,8 +77,8 @@ impl Report {
             jobs: jobs.iter().map(JobAccount::of).collect(),
             loss_today: daily_loss(&checked, Slot::at(head.time()).day().slots()),
             loss_worst_day: daily_loss(&checked, Slots::starting(Slot(0), u32::MAX)),
-            notes: notes(catalog, &builds, &models),
-            findings: Vec::new(),
+            notes: notes(catalog, &builds, &models).into_iter().chain(admission.notes).collect(),
+            findings: admission.findings,
             builds,
             models,
         }

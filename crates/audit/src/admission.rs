@@ -1,0 +1,123 @@
+//! The issuer's and the gateway's keys. A key that few phones are given would mark those phones. No I/O.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use protocol::{Catalog, Day, GroupId, IssuerKey, Offer, PublicKey, Slot, Slots};
+
+use crate::{Fault, Finding};
+
+/// An honest operator may replace the gateway's key, but has no reason to do so twice in a day.
+const MAX_GATEWAY_KEYS_A_DAY: usize = 2;
+
+/// What the offers so far have said.
+#[derive(Default)]
+pub(crate) struct Admission {
+    pub findings: Vec<Finding>,
+    pub notes: BTreeSet<String>,
+    days: BTreeMap<Day, Seen>,
+    gateway: Option<PublicKey>,
+}
+
+#[derive(Default)]
+struct Seen {
+    issuers: BTreeSet<IssuerKey>,
+    gateways: BTreeSet<PublicKey>,
+    /// The groups of each offer that needs tokens, in the offer's order.
+    lists: BTreeSet<Vec<GroupId>>,
+    has_free_offer: bool,
+}
+
+impl Admission {
+    pub fn of(catalog: &Catalog) -> Self {
+        let offers = catalog.offers_during(Slots::starting(Slot(0), u32::MAX));
+        let offers: BTreeMap<_, _> =
+            offers.filter_map(|offer| Some((catalog.index_of(&offer.id())?, offer))).collect();
+        let mut admission = Self::default();
+        for (index, offer) in offers {
+            admission.add(index, offer.offer(), offer.keys().iter().map(|key| key.group).collect());
+        }
+        admission
+    }
+
+    fn add(&mut self, index: u64, offer: &Offer, groups: Vec<GroupId>) {
+        for (day, key) in offer.issuer_keys() {
+            let keys = &mut self.days.entry(day).or_default().issuers;
+            if keys.insert(key.clone()) && keys.len() > 1 {
+                let why = format!("day {} has been given another issuer key", day.0);
+                self.findings.push(Fault::IssuerKeyChanged.because(why).at(index));
+            }
+        }
+        let day = offer.slots.start.day();
+        let seen = self.days.entry(day).or_default();
+        if let Some(key) = offer.gateway {
+            if self.gateway.replace(key).is_some_and(|last| last != key) {
+                self.notes.insert(format!("entry {index} changes the gateway's key"));
+            }
+            if seen.gateways.insert(key) && seen.gateways.len() > MAX_GATEWAY_KEYS_A_DAY {
+                let why = format!("day {} has been given {} gateway keys", day.0, seen.gateways.len());
+                self.findings.push(Fault::GatewayKeys.because(why).at(index));
+            }
+        }
+        seen.has_free_offer |= offer.issuers.is_empty();
+        seen.lists.extend((!offer.issuers.is_empty()).then_some(groups));
+        if seen.lists.len() > 1 {
+            self.notes.insert(format!(
+                "the groups changed on day {}: a token counted once for each list of them",
+                day.0
+            ));
+        }
+        if seen.has_free_offer && !seen.lists.is_empty() {
+            self.notes.insert(format!("on day {}, some offers need a token and some do not", day.0));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each offer is its day, its gateway key, its issuer keys and its groups.
+    fn review(offers: &[(u32, u8, &[u8], &[u32])]) -> (Vec<(Fault, u64)>, Vec<String>) {
+        let mut admission = Admission::default();
+        for (index, (day, gateway, issuers, groups)) in (0..).zip(offers) {
+            let offer = Offer {
+                serial: index,
+                slots: Day(*day).slots(),
+                builds: vec![],
+                keys: vec![],
+                jobs: vec![],
+                models: vec![],
+                gateway: Some(PublicKey([*gateway; 32])),
+                issuers: issuers.iter().map(|key| IssuerKey::new(&[0x81 + 2 * key; 256]).unwrap()).collect(),
+            };
+            admission.add(index, &offer, groups.iter().copied().map(GroupId).collect());
+        }
+        let findings = admission.findings.iter().map(|finding| (finding.fault, finding.entry.unwrap()));
+        (findings.collect(), admission.notes.into_iter().collect())
+    }
+
+    #[test]
+    fn a_second_issuer_key_for_a_day_is_found_even_if_it_was_named_ahead() {
+        assert_eq!(review(&[(1, 0, &[1, 2, 3], &[0]), (2, 0, &[2, 3, 4], &[0, 1])]), (vec![], vec![]));
+        let swapped = review(&[(1, 0, &[1, 2, 3], &[0]), (2, 0, &[2, 9, 4], &[0]), (3, 0, &[9, 4], &[0])]);
+        assert_eq!(swapped.0, [(Fault::IssuerKeyChanged, 1)]);
+    }
+
+    #[test]
+    fn a_new_gateway_key_is_noted_and_a_third_in_a_day_is_found() {
+        let once = review(&[(1, 0, &[], &[0]), (1, 1, &[], &[0])]);
+        assert_eq!(once, (vec![], vec!["entry 1 changes the gateway's key".into()]));
+        assert_eq!(
+            review(&[(1, 0, &[], &[0]), (1, 1, &[], &[0]), (1, 2, &[], &[0])]).0,
+            [(Fault::GatewayKeys, 2)]
+        );
+    }
+
+    #[test]
+    fn a_day_on_which_a_token_bought_more_than_one_upload_is_noted() {
+        assert!(
+            review(&[(1, 0, &[1], &[0]), (1, 0, &[1], &[0, 1])]).1[0].contains("groups changed on day 1")
+        );
+        assert!(review(&[(1, 0, &[1], &[0]), (1, 0, &[], &[0])]).1[0].contains("some do not"));
+    }
+}
