@@ -42,11 +42,9 @@ impl<S: Storage> Phone<S> {
             requests.push((day, Request::token(day, blinding.request())));
             tokens.insert(day, (key.id(), Progress::Asked(blinding)));
         }
-        if !requests.is_empty() {
-            // Commit point. The issuer signs one request a day, so only these bytes may ever leave. They are written
-            // even if they were found here, since the write that put them here may never have finished.
-            self.commit(|state| state.tokens = tokens)?;
-        }
+        // Commit point. The issuer signs one request a day, so only these bytes may ever leave. It is written even if
+        // nothing is new: requests and tokens found at a restart may come from a write that a power cut could yet undo.
+        self.commit(|state| state.tokens = tokens)?;
         Ok(requests)
     }
 
