@@ -12,6 +12,7 @@ mod log;
 mod operator;
 mod phones;
 mod state_machine;
+mod tokens;
 mod uploads;
 
 use std::{
@@ -43,6 +44,7 @@ const TARGETS: &[Target] = &[
     ("phone-offers", operator::script_seeds, phones::offers),
     ("phone-files", phones::file_seeds, phones::files),
     ("uploads", uploads::batch_seeds, uploads::batches),
+    ("tokens", tokens::seeds, tokens::tokens),
     ("records", uploads::record_seeds, uploads::records),
     ("partials", uploads::partial_seeds, uploads::partials),
     ("restore", disks::restore_seeds, disks::restore),

@@ -2,6 +2,8 @@
 //!
 //! `cargo run --release -p phone --example cost`
 
+#[path = "../tests/phone/issuer.rs"]
+mod issuer;
 #[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/phone/world.rs"]
 mod world;

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use phone::{Config, File, Limits, MemoryStorage, Phone, Refusal, Storage, StorageError};
 use protocol::{Entry, Upload};
 
-use crate::world::{World, drop_receipts, job, warning};
+use crate::world::{World, drop_receipts, drop_tokens, job, warning};
 
 /// What becomes of a write that reports failure.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -85,6 +85,16 @@ impl Life {
         self.restart_if_killed();
     }
 
+    /// The issuer hears the first requests, but its answers are lost and then the power is.
+    fn fetch_tokens(&mut self) {
+        for meddle in [drop_tokens, |_: &_, response| response] {
+            while let Err(Refusal::Storage(_)) = self.world.fetch_tokens_via(&mut self.phone, meddle) {
+                self.restart_if_killed();
+            }
+            self.cut_power();
+        }
+    }
+
     /// Checks in again for as long as storage is what fails.
     fn check_in(&mut self, receipts: bool) {
         let meddle =
@@ -107,6 +117,10 @@ fn live(world: &World, config: &Config, faults: &[Fault]) -> usize {
             recorded.insert(day as u64);
         }
         life.restart_if_killed();
+        // Every later day is paid for on the first.
+        if day == 0 && world.issuer.is_some() {
+            life.fetch_tokens();
+        }
         life.check_in(false);
         life.cut_power();
         life.check_in(answered);
@@ -146,6 +160,17 @@ fn any_write_may_fail_or_be_the_last_and_so_may_one_of_the_next_three() {
         for second in (first.write + 1..=first.write + 3).flat_map(faults_at) {
             live(&world, &config, &[first, second]);
         }
+    }
+}
+
+/// The issuer signs only the first request that it hears for a day, and reading an upload checks its token.
+#[test]
+fn no_failed_write_nor_the_next_loses_a_token() {
+    let world = World::new([job("a")]).with_tokens();
+    let config = Config::shared(world.trust.clone(), Limits::default());
+    for first in (0..live(&world, &config, &[])).flat_map(faults_at) {
+        live(&world, &config, &[first]);
+        faults_at(first.write + 1).for_each(|second| _ = live(&world, &config, &[first, second]));
     }
 }
 

@@ -3,7 +3,9 @@
 mod attacks;
 mod counting;
 mod crashes;
+mod issuer;
 mod life;
 mod limits;
+mod tokens;
 mod vectors;
 mod world;

@@ -1,7 +1,8 @@
 //! The published vectors, as a phone meets them.
 
-use phone::{Action, Columns, Config, Limits, MemoryStorage, Phone, Value, Warning};
-use protocol::{Opener, SecretKey, Trust, Upload, decode};
+use num_bigint::BigUint;
+use phone::{Action, Columns, Config, Destination, Limits, MemoryStorage, Phone, Value, Warning};
+use protocol::{Opener, SecretKey, TOKEN_BYTES, Trust, Upload, decode};
 use serde_json::Value as Json;
 
 fn bytes(hex: &Json) -> Vec<u8> {
@@ -38,4 +39,35 @@ fn the_vectors_warnings_and_responses_give_the_vectors_record() {
     let key = SecretKey::new(&bytes(&vectors["upload"]["recipient_secret"]).try_into().unwrap());
     let opened = Opener::new(&key, &trust.digest(), &ours.header).open_all(&[ours]).remove(0).unwrap();
     assert_eq!(*opened.plaintext, bytes(&vectors["upload"]["record"]));
+}
+
+#[test]
+fn the_vectors_issuer_signs_a_token_that_picks_its_key() {
+    let vectors: Json = serde_json::from_str(include_str!("../../../../docs/protocol-vectors.json")).unwrap();
+    let (trust, tokens): (Trust, _) =
+        (decode(&bytes(&vectors["trust"]["bytes"])).unwrap(), &vectors["tokens"]);
+    let mut phone =
+        Phone::open(Config::new(trust.clone(), Limits::default()), MemoryStorage::default()).unwrap();
+    let [n, d] =
+        ["modulus", "private_exponent"].map(|name| BigUint::from_bytes_be(&bytes(&tokens["issuer"][name])));
+    let served = |request: &phone::Request| match (request.to, &request.body) {
+        (Destination::Issuer, Some(body)) if request.path == format!("/v1/tokens/{}", tokens["day"]) => {
+            assert_eq!(body[..3], bytes(&tokens["request"])[..3]);
+            let signature = BigUint::from_bytes_be(&body[3..]).modpow(&d, &n).to_bytes_be();
+            Some([vec![0; 256 - signature.len()], signature].concat().into())
+        }
+        _ => tokens["responses"].get(&request.path).map(|hex| bytes(hex).into()),
+    };
+    let now = vectors["witnessed_time"].as_u64().unwrap();
+    assert_eq!(phone.fetch_tokens_with(now, served).unwrap_err().code(), "unissued");
+    assert_eq!(phone.check_in_with(now, served).unwrap_err().code(), "unanswered");
+
+    let upload = Upload::parse(phone.pending().unwrap()).unwrap();
+    let secrets = [&vectors["upload"], &tokens["upload"]].map(|upload| bytes(&upload["recipient_secret"]));
+    let keys = secrets.map(|secret| SecretKey::new(&secret.try_into().unwrap()));
+    let place = keys.iter().position(|key| key.public() == upload.header.key).unwrap();
+    let opened =
+        Opener::new(&keys[place], &trust.digest(), &upload.header).open_all(&[upload]).remove(0).unwrap();
+    let token = opened.plaintext.last_chunk::<TOKEN_BYTES>().unwrap();
+    assert_eq!((&token[34..98], usize::from(token[26] % 2)), (&bytes(&tokens["token"])[34..98], place));
 }

@@ -9,7 +9,8 @@ use attest::Identity;
 use bytes::Bytes;
 use chip::{Chip, Vendor};
 use phone::{
-    Columns, Config, Limits, MemoryStorage, Outcome, Phone, Refusal, Request, Response, Storage, Warning,
+    Columns, Config, Destination, Limits, MemoryStorage, Outcome, Phone, Refusal, Request, Response, Storage,
+    Warning,
 };
 use privacy::{Budget, Fraction};
 use protocol::{
@@ -18,6 +19,8 @@ use protocol::{
     encode,
 };
 use tlog::{Checkpoint, Hash, Policy, Signer, Tree};
+
+use crate::issuer::{self, Issuer};
 
 pub const HOUR: u64 = 3600;
 pub const FIRST_DAY: Day = Day(20_000);
@@ -42,6 +45,7 @@ pub struct World {
     secrets: HashMap<PublicKey, [u8; 32]>,
     pub blobs: HashMap<Hash, Bytes>,
     pub verdict: Verdict,
+    pub issuer: Option<Issuer>,
     pub requests: Vec<Request>,
     pub bytes_served: usize,
 }
@@ -75,6 +79,7 @@ impl World {
             secrets: HashMap::new(),
             blobs: HashMap::new(),
             verdict: Verdict::Saved,
+            issuer: None,
             requests: Vec::new(),
             bytes_served: 0,
         };
@@ -83,6 +88,12 @@ impl World {
         world.offer.jobs = jobs.into_iter().map(|job| world.log(Entry::Job(job))).collect();
         world.renew();
         world
+    }
+
+    pub fn with_tokens(mut self) -> Self {
+        self.issuer = Some(Issuer::default());
+        self.renew();
+        self
     }
 
     pub fn config(&self) -> Config {
@@ -161,6 +172,10 @@ impl World {
 
     fn renew(&mut self) {
         self.offer.slots = Slot::at(self.time).day().slots();
+        if self.issuer.is_some() {
+            self.offer.issuers =
+                (self.offer.slots.start.day().0..).take(3).map(Day).map(issuer::key).collect();
+        }
         let key = self.key();
         self.publish_key(key);
     }
@@ -196,6 +211,9 @@ impl World {
                 encode(&self.proven(&id.parse().unwrap(), size.parse().unwrap())?).into()
             }
             ["v1", "blobs", hash] => self.blobs.get(&hash.parse().unwrap())?.clone(),
+            ["v1", "tokens", day] if request.to == Destination::Issuer => {
+                self.issuer.as_mut()?.answer(Day(day.parse().unwrap()), request.body.as_ref().unwrap())?
+            }
             ["v1", "upload"] => Bytes::copy_from_slice(
                 &self.open(request.body.as_ref().unwrap()).receipt_key.write(self.verdict),
             ),
@@ -222,6 +240,14 @@ impl World {
         phone.refresh_with(self.time, |request| self.serve(request))
     }
 
+    pub fn fetch_tokens_via(
+        &mut self,
+        phone: &mut Phone<impl Storage>,
+        mut meddle: impl FnMut(&Request, Response) -> Response,
+    ) -> Result<Outcome, Refusal> {
+        phone.fetch_tokens_with(self.time, |request| meddle(request, self.serve(request)))
+    }
+
     /// The code of a check-in that must be refused without sealing or sending anything.
     pub fn refusal(&mut self, phone: &mut Phone<impl Storage>) -> &'static str {
         self.refusal_via(phone, |_, response| response)
@@ -240,7 +266,8 @@ impl World {
 
     /// Every upload received, retries included.
     pub fn posts(&self) -> Vec<Bytes> {
-        self.requests.iter().filter_map(|request| request.body.clone()).collect()
+        let uploads = self.requests.iter().filter(|request| request.to != Destination::Issuer);
+        uploads.filter_map(|request| request.body.clone()).collect()
     }
 
     pub fn open(&self, upload: &[u8]) -> protocol::Opened {
@@ -250,9 +277,14 @@ impl World {
     }
 
     pub fn read(&self, upload: &[u8]) -> Sections {
-        let layout = self.catalog.offer(&Upload::parse(upload).unwrap().header.offer).unwrap().layout();
-        let record = self.open(upload).plaintext;
-        assert_eq!(record.len(), layout.bytes());
+        let header = Upload::parse(upload).unwrap().header;
+        let offer = self.catalog.offer(&header.offer).unwrap();
+        let (layout, record) = (offer.layout(), self.open(upload).plaintext);
+        assert_eq!(record.len(), offer.plaintext_bytes());
+        if let Some(terms) = offer.token_terms(&self.trust.digest()) {
+            let token = terms.check(&record[layout.bytes()..]).expect("the day's token");
+            assert_eq!(offer.keys()[token.place(offer.keys().len())].public, header.key);
+        }
         let section = |section| {
             let mut cells = Vec::new();
             layout.read(&record, section, |cohort, counts| cells.push((cohort, counts.to_vec())));
@@ -297,6 +329,10 @@ pub fn warning(n: i64) -> Warning {
 
 pub fn drop_receipts(request: &Request, response: Response) -> Response {
     response.filter(|_| request.body.is_none())
+}
+
+pub fn drop_tokens(request: &Request, response: Response) -> Response {
+    response.filter(|_| request.to != Destination::Issuer)
 }
 
 /// Passes each view through `change`.

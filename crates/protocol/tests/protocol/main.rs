@@ -6,5 +6,6 @@ mod codec;
 mod fixtures;
 mod jobs;
 mod records;
+mod tokens;
 mod uploads;
 mod vectors;

@@ -4,13 +4,16 @@ use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
 
 use protocol::{
     Build, Catalog, Cell, Close, Closing, Condition, Counter, Dimension, Domain, Entry, Hash, Header, Model,
-    Offer, Opener, ProvenEntry, Release, ReleaseEntry, Row, Rows, SecretKey, Test, Upload, Value, Verdict,
-    View, encode, seal,
+    Offer, Opener, ProvenEntry, Release, ReleaseEntry, Row, Rows, SecretKey, Test, TokenTerms, Upload, Value,
+    Verdict, View, encode, seal, token_challenge,
 };
 use serde_json::json;
 use tlog::{Checkpoint, Tree};
 
-use crate::fixtures::{BUILD, DAY, ORIGIN, counter, hour, hours, job, kind, note, quoted, terms, trust};
+use crate::{
+    fixtures::{BUILD, DAY, ORIGIN, counter, hour, hours, job, kind, note, quoted, terms, trust},
+    tokens,
+};
 
 const RECIPIENT: u8 = 0x40;
 const EPHEMERAL: [u8; 32] = [0x50; 32];
@@ -104,8 +107,6 @@ fn vectors() -> serde_json::Value {
     let opened = Opener::new(&key, &trust.digest(), &header).open_all(&[Upload::parse(&upload).unwrap()]);
 
     let warning = |version, category, score, action| json!({"model_version": version, "category": category, "score": score, "action": action});
-    let describe =
-        |entry: &Entry| json!({"value": entry, "bytes": hex::encode(encode(entry)), "id": entry.id()});
     json!({
         "trust": {"value": trust, "bytes": hex::encode(encode(&trust)), "digest": trust.digest()},
         "entries": entries.iter().map(describe).collect::<Vec<_>>(),
@@ -136,8 +137,82 @@ fn vectors() -> serde_json::Value {
             "closed": hex::encode(receipts.write(Verdict::Closed)),
             "refused": hex::encode(receipts.write(Verdict::Refused)),
         },
+        "tokens": with_tokens(&entries, time, &record),
         "release": hex::encode(encode(&release(entries[2].id()))),
     })
+}
+
+/// The same phone and `record`, once the log has gained a second key and an offer that needs tokens.
+fn with_tokens(earlier: &[Entry], time: u64, record: &[u8]) -> serde_json::Value {
+    let (trust, (issuer, exponent)) = (trust().digest(), tokens::key_pair());
+    let Entry::Offer(free) = &earlier[5] else { panic!("it is the offer") };
+    let key = Entry::Key(quoted(terms(RECIPIENT + 1), 0x30));
+    let (keys, issuers) = (vec![free.keys[0], key.id()], vec![issuer.clone(), tokens::rfc_key()]);
+    let offer = Entry::Offer(Offer { serial: 1, keys, issuers, ..free.clone() });
+    let entries = [earlier, &[key, offer]].concat();
+    let tree: Tree = entries.iter().map(Entry::id).collect();
+    let size = tree.size();
+    let proven = |index: u64| ProvenEntry {
+        index,
+        entry: encode(&entries[index as usize]).into(),
+        proof: tree.inclusion(index, size).unwrap(),
+    };
+    let mut responses = BTreeMap::from([(format!("/v1/blobs/{}", Hash::of(&list())), hex::encode(list()))]);
+    for since in [0, size] {
+        let view = View {
+            checkpoint: note(
+                &Checkpoint { origin: ORIGIN.into(), size, root: tree.root(size).unwrap() },
+                &[time; 4],
+            ),
+            consistency: vec![],
+            offer: proven(size - 1),
+            entries: [0, 1, 2, 3, 4, size - 2].map(proven).into(),
+        };
+        responses.insert(format!("/v1/view/{since}"), hex::encode(encode(&view)));
+    }
+
+    let (nonce, salt, blind) = (std::array::from_fn(|at| 0x81 + at as u8), [0x90; 48], [0x5a; 256]);
+    let challenge = token_challenge(&trust, DAY);
+    let token_terms = TokenTerms::new(&challenge, &issuer);
+    let issued = tokens::issue(&issuer, &token_terms.message(&nonce), &salt, &blind, tokens::sign);
+    let place = token_terms.check(&issued.token).unwrap().place(2);
+    let secret = [RECIPIENT + place as u8; 32];
+    let header = Header {
+        offer: entries[size as usize - 1].id(),
+        key: SecretKey::new(&secret).public(),
+        slot: hour(10),
+    };
+    let (upload, receipts) = seal(&trust, &header, &[record, &issued.token].concat(), &EPHEMERAL).unwrap();
+    json!({
+        "entries": entries[earlier.len()..].iter().map(describe).collect::<Vec<_>>(),
+        "responses": responses,
+        "day": DAY,
+        "issuer": {
+            "modulus": issuer,
+            "private_exponent": hex::encode(exponent),
+            "spki": hex::encode(issuer.spki()),
+            "id": issuer.id(),
+        },
+        "challenge": hex::encode(challenge),
+        "nonce": hex::encode(nonce),
+        "salt": hex::encode(salt),
+        "blind": hex::encode(blind),
+        "request": hex::encode(issued.request),
+        "response": hex::encode(issued.response),
+        "token": hex::encode(issued.token),
+        "place": place,
+        "upload": {
+            "recipient_secret": hex::encode(secret),
+            "ephemeral_secret": hex::encode(EPHEMERAL),
+            "bytes": hex::encode(upload),
+            "saved": hex::encode(receipts.write(Verdict::Saved)),
+            "refused": hex::encode(receipts.write(Verdict::Refused)),
+        },
+    })
+}
+
+fn describe(entry: &Entry) -> serde_json::Value {
+    json!({"value": entry, "bytes": hex::encode(encode(entry)), "id": entry.id()})
 }
 
 #[test]

@@ -9,4 +9,5 @@ mod group;
 mod leaks;
 mod noise;
 mod random;
+mod tokens;
 mod world;

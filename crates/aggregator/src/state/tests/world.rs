@@ -8,7 +8,7 @@ use chip::Vendor;
 use privacy::{Budget, Fraction};
 use protocol::{
     Advance, Build, Catalog, Cell, CheckedJob, Counter, Day, Dimension, Domain, Entry, GRACE_SECONDS,
-    GroupId, Hash, Header, Job, Key, KeyTerms, LogPosition, LogUpdate, Offer, ReceiptKey, Release,
+    GroupId, Hash, Header, IssuerKey, Job, Key, KeyTerms, LogPosition, LogUpdate, Offer, ReceiptKey, Release,
     ReleaseKind, Rows, Slot, Slots, Standing, Trust, decode, encode, seal, service::KeyRequest,
 };
 use tlog::{Checkpoint, Policy, Signer, Tree};
@@ -37,6 +37,8 @@ pub struct World {
     pub catalog: Catalog,
     /// Every release that has left an aggregator, by hash.
     pub blobs: BTreeMap<Hash, Release>,
+    /// What the next offer will name.
+    pub issuers: Vec<IssuerKey>,
     vendor: Vendor,
     log: Signer,
     witnesses: [Signer; 4],
@@ -93,7 +95,7 @@ impl World {
             Policy { log: log.vkey(), witnesses: witnesses.iter().map(Signer::vkey).collect(), quorum: 3 };
         let trust = Trust { deployment: "test".into(), no_noise_jobs: true, vendor: vendor.key(), ledger };
         let catalog = Catalog::new(Arc::new(trust));
-        let mut world = Self { catalog, blobs: BTreeMap::new(), vendor, log, witnesses };
+        let mut world = Self { catalog, blobs: BTreeMap::new(), issuers: Vec::new(), vendor, log, witnesses };
         world.catalog.witness(slot(0).time());
         world.log_build(GENUINE);
         world
@@ -152,7 +154,7 @@ impl World {
         self.log(Entry::Offer(Offer {
             serial: self.catalog.offer_count(),
             gateway: None,
-            issuers: Vec::new(),
+            issuers: self.issuers.clone(),
             slots: TODAY.slots(),
             builds: self.catalog.builds().keys().copied().collect(),
             keys: keys.to_vec(),
