@@ -5,12 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use axum::{
-    Router,
-    body::Body,
-    middleware::map_response,
-    response::{IntoResponse, Response},
-};
+use axum::{Router, body::to_bytes, middleware::map_response};
 use bytes::Bytes;
 use http::{
     HeaderValue, Method, Request, StatusCode,
@@ -19,13 +14,16 @@ use http::{
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
 use protocol::{Catalog, MAX_UPLOAD_BYTES, Upload, service::Outcome};
+use serving::{RequestBody, Site};
 use tokio::{runtime::Handle, task::JoinSet};
-use transport::{Problem, RequestBody, read_body};
+use transport::{Problem, read_body};
 
 use crate::{groups::Groups, mirror::Mirror, problems::standardise, vitals::Vitals};
 
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 const TRIES_WHILE_UNKNOWN: usize = 4;
+
+type Response = http::Response<Bytes>;
 
 pub struct Phones {
     pub vitals: Arc<Vitals>,
@@ -33,6 +31,20 @@ pub struct Phones {
     groups: Arc<Groups>,
     others: TowerToHyperService<Router>,
     others_run_on: Handle,
+}
+
+impl Site for Phones {
+    async fn answer(&self, request: Request<RequestBody>) -> Response {
+        let Some(_in_hand) = self.vitals.admit() else { return refuse(stopping()) };
+        let (method, path) = (request.method(), request.uri().path());
+        if method == Method::POST && path == "/v1/upload" {
+            self.answer_upload(request.into_body()).await
+        } else if let (&Method::GET, Some(since)) = (method, path.strip_prefix("/v1/view/")) {
+            self.view(since).unwrap_or_else(refuse)
+        } else {
+            Box::pin(self.elsewhere(request)).await
+        }
+    }
 }
 
 impl Phones {
@@ -47,25 +59,18 @@ impl Phones {
         }
     }
 
-    pub async fn answer(&self, request: Request<RequestBody>) -> Response {
-        let Some(_in_hand) = self.vitals.admit() else { return refuse(stopping()) };
-        let (method, path) = (request.method(), request.uri().path());
-        let answer = if method == Method::POST && path == "/v1/upload" {
-            Ok(self.answer_upload(request.into_body()).await)
-        } else if let (&Method::GET, Some(since)) = (method, path.strip_prefix("/v1/view/")) {
-            self.view(since)
-        } else {
-            return Box::pin(self.elsewhere(request)).await;
-        };
-        answer.unwrap_or_else(refuse)
-    }
-
     /// Some of these take a while, and must not hold up the check-ins that share their connection's thread.
     async fn elsewhere(&self, request: Request<RequestBody>) -> Response {
         let mut task = JoinSet::new();
-        task.spawn_on(self.others.call(request), &self.others_run_on);
+        let answer = self.others.call(request);
+        let whole = async {
+            let Ok(answer) = answer.await;
+            let (head, body) = answer.into_parts();
+            to_bytes(body, usize::MAX).await.map(|body| Response::from_parts(head, body))
+        };
+        task.spawn_on(whole, &self.others_run_on);
         match task.join_next().await {
-            Some(Ok(response)) => response.into_response(),
+            Some(Ok(Ok(response))) => response,
             _ => refuse(stopping()),
         }
     }
@@ -85,7 +90,7 @@ impl Phones {
             self.mirror.look(|log| Some((log.views.as_ref()?.since(log, since), log.cache_control.clone())));
         match view.flatten() {
             Some((Some(view), cache_control)) => {
-                let mut response = Response::new(Body::from(view));
+                let mut response = Response::new(view);
                 response.headers_mut().insert(CACHE_CONTROL, cache_control);
                 Ok(response)
             }
@@ -126,7 +131,7 @@ impl Phones {
         }
         self.vitals.count_wait(arrived);
         match outcome {
-            Outcome::Receipt(receipt) => Ok(Response::new(Body::from(Bytes::from_owner(receipt)))),
+            Outcome::Receipt(receipt) => Ok(Response::new(Bytes::from_owner(receipt))),
             Outcome::Unknown => Err(Problem::unavailable(
                 "unknown_offer",
                 "the upload's offer or key is not known here yet; if it is in the ledger, send the same bytes again",
@@ -152,7 +157,7 @@ fn overloaded() -> Problem {
 }
 
 fn refuse(problem: Problem) -> Response {
-    let mut response = problem.into_response();
+    let mut response = Response::from(problem);
     if response.status() == StatusCode::SERVICE_UNAVAILABLE {
         response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
     }

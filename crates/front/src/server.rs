@@ -1,11 +1,10 @@
 //! Starting a front.
 
-use std::{convert::Infallible, sync::Arc};
+use std::sync::Arc;
 
 use anyhow::Context;
 use axum::{Json, Router, routing::get};
 use host::Clock;
-use hyper::service::service_fn;
 use ledger_client::Ledger;
 use protocol::service::STATUS_PATH;
 use serving::{Threads, Tls};
@@ -43,14 +42,10 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
         .merge(engineers::router(mirror.clone(), ledger, blobs, groups.clone(), schema, config.grants));
     let phones = Arc::new(Phones::new(mirror.clone(), groups, others));
     let vitals = phones.vitals.clone();
-    let service = service_fn(move |request| {
-        let phones = phones.clone();
-        async move { Ok::<_, Infallible>(phones.answer(request).await) }
-    });
 
     let health = health_routes(vitals.clone(), Some(&config.token));
     tokio::spawn(serve(status_listener, config.token.guard(status(mirror)).merge(health)));
-    threads.first().spawn(serving::serve(listener, tls, service, Limits::default(), threads.clone()));
+    threads.first().spawn(serving::serve(listener, tls, phones, Limits::default(), threads.clone()));
     tracing::info!(listen = config.listen, "started");
     host::shutdown_signal().await;
     vitals.drain().await;

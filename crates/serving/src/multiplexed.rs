@@ -2,92 +2,139 @@
 //! a view does, and so that a round's answers leave in one write.
 
 use std::{
+    cell::RefCell,
     future::poll_fn,
-    io,
-    pin::pin,
-    sync::{
-        Arc, Mutex,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    mem::replace,
+    sync::Arc,
     task::{Context, Poll},
+    time::{SystemTime, UNIX_EPOCH},
 };
 
-use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use http::header::CONNECTION;
-use hyper::{
-    rt::Executor,
-    server::conn::http2,
-    service::{Service, service_fn},
+use bytes::Bytes;
+use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
+use h2::{
+    Reason,
+    server::{Builder, Connection, SendResponse},
 };
-use hyper_util::rt::TokioIo;
+use http::{
+    HeaderValue, Method, Request,
+    header::{CACHE_CONTROL, CONNECTION, DATE},
+};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    sync::Semaphore,
+    sync::{Semaphore, SemaphorePermit},
     task::unconstrained,
 };
-use transport::{Activity, Handler, watch};
+use transport::{Activity, Turn};
 
-use crate::cork::Cork;
+use crate::{RequestBody, Site, cork::Cork, site::OpenBodies};
 
 /// Requests that one connection may have in progress.
 const MAX_STREAMS: u32 = 256;
-/// Bytes of request bodies that one connection may have in flight.
+/// The same, with those that the client has cancelled. They keep their place until they are answered, so that
+/// cancelling is no way to start more work.
+const MAX_IN_HAND: usize = 2 * MAX_STREAMS as usize;
+/// Bytes of request bodies that one connection may have in flight, and one stream.
 const WINDOW_BYTES: u32 = 4 << 20;
+const STREAM_WINDOW_BYTES: u32 = 1 << 20;
+const MAX_HEADER_BYTES: u32 = 16 << 10;
 
-/// Where hyper leaves each new stream's work.
-#[derive(Clone, Default)]
-struct Inbox(Arc<Mutex<Vec<BoxFuture<'static, ()>>>>);
-
-/// Answers one connection's requests until it ends. Each holds one of `permits`, and is reset if there is none.
-/// An answer that says `Connection: close` ends it gently, as it would in HTTP/1.1.
+/// Answers one connection's requests until it ends. All but one of those in hand need one of `permits`, so that a
+/// phone is served even if others hold them all.
 pub(crate) async fn converse(
-    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    stream: impl AsyncRead + AsyncWrite + Unpin,
     activity: Arc<Activity>,
-    service: impl Handler<Future: 'static>,
+    site: Arc<impl Site>,
     permits: Arc<Semaphore>,
 ) {
-    let (service, closing) = (watch(service, activity, None), Arc::new(AtomicBool::new(false)));
-    let asked_to_close = closing.clone();
-    let service = service_fn(move |request| {
-        let (permit, closing) = (permits.clone().try_acquire_owned(), asked_to_close.clone());
-        let admitted = permit.map(|permit| (permit, Box::pin(service.call(request))));
-        async move {
-            let (_permit, answer) = admitted.map_err(io::Error::other)?;
-            let mut answer = answer.await.map_err(io::Error::other)?;
-            closing.fetch_or(answer.headers_mut().remove(CONNECTION).is_some(), Relaxed);
-            Ok::<_, io::Error>(answer)
-        }
-    });
+    let cork = Cork::default();
+    let handshake = Builder::new()
+        .max_concurrent_streams(MAX_STREAMS)
+        .initial_connection_window_size(WINDOW_BYTES)
+        .initial_window_size(STREAM_WINDOW_BYTES)
+        .max_header_list_size(MAX_HEADER_BYTES)
+        .handshake(cork.fit(stream));
+    let Ok(mut connection) = handshake.await else { return };
+    let (bodies, mut in_hand) = (OpenBodies::default(), FuturesUnordered::new());
 
-    let (inbox, cork, mut streams) = (Inbox::default(), Cork::default(), FuturesUnordered::new());
-    let mut http2 = http2::Builder::new(inbox.clone());
-    http2.max_concurrent_streams(MAX_STREAMS).initial_connection_window_size(WINDOW_BYTES);
-    let mut connection = pin!(http2.serve_connection(TokioIo::new(cork.fit(stream)), service));
+    // Lets the connection read and write, and takes up its new requests. `None` once it has ended.
+    let take_up = |connection: &mut Connection<_, _>, in_hand: &FuturesUnordered<_>, cx: &mut Context<'_>| {
+        let before = in_hand.len();
+        while let Poll::Ready(accepted) = connection.poll_accept(cx) {
+            let (request, mut reply) = accepted?.ok()?;
+            match (!in_hand.is_empty()).then(|| permits.try_acquire()).transpose() {
+                Ok(permit) if in_hand.len() < MAX_IN_HAND => {
+                    in_hand.push(answer(&*site, request.map(|body| bodies.open(body)), reply, permit));
+                }
+                _ => reply.send_reset(Reason::REFUSED_STREAM),
+            }
+        }
+        Some(in_hand.len() - before)
+    };
+    let mut last_turn = Turn::Idle;
     poll_fn(|cx| {
-        // Read, answer what can be answered, and write. An answer that misses the write wakes us again.
-        for is_corked in [true, true, false] {
-            cork.set(is_corked);
-            if connection.as_mut().poll(cx).is_ready() {
-                return Poll::Ready(());
+        cork.set(true);
+        if take_up(&mut connection, &in_hand, cx).is_none() {
+            return Poll::Ready(());
+        }
+        let mut has_answered = false;
+        // There are few enough to need no other budget.
+        while let Poll::Ready(Some(closes)) = unconstrained(in_hand.next()).poll_unpin(cx) {
+            has_answered = true;
+            if closes {
+                connection.graceful_shutdown();
             }
-            streams.extend(inbox.0.lock().expect("no holder panics").drain(..));
-            advance(&mut streams, cx);
-            if closing.swap(false, Relaxed) {
-                connection.as_mut().graceful_shutdown();
-            }
+        }
+        let turn = match in_hand.len() {
+            0 => Turn::Idle,
+            all if all > bodies.count() => Turn::Handler,
+            _ => Turn::Body,
+        };
+        // Neither pings nor more unfinished requests restart the client's clock.
+        if replace(&mut last_turn, turn) != turn || has_answered || turn == Turn::Handler {
+            activity.begin(turn);
+        }
+        cork.set(false);
+        match take_up(&mut connection, &in_hand, cx) {
+            None => return Poll::Ready(()),
+            Some(0) => {}
+            Some(_) => cx.waker().wake_by_ref(),
         }
         Poll::Pending
     })
     .await;
 }
 
-/// Polls every stream that is ready. There are at most [`MAX_STREAMS`], so they need no other budget.
-fn advance(streams: &mut FuturesUnordered<BoxFuture<'static, ()>>, cx: &mut Context<'_>) {
-    while let Poll::Ready(Some(())) = unconstrained(streams.next()).poll_unpin(cx) {}
+/// Hands one request's answer to the connection, and says whether that should now close.
+async fn answer(
+    site: &impl Site,
+    request: Request<RequestBody>,
+    mut reply: SendResponse<Bytes>,
+    _permit: Option<SemaphorePermit<'_>>,
+) -> bool {
+    let is_head = request.method() == Method::HEAD;
+    let mut body = Bytes::new();
+    let mut head = site.answer(request).await.map(|whole| body = whole);
+    let closes = head.headers_mut().remove(CONNECTION).is_some();
+    // Caches reckon an answer's age from it.
+    if head.headers().contains_key(CACHE_CONTROL) {
+        head.headers_mut().insert(DATE, date());
+    }
+    // These fail only if the client has gone. The library sends the body as fast as the client allows.
+    let has_body = !is_head && !body.is_empty();
+    if let (Ok(mut stream), true) = (reply.send_response(head, !has_body), has_body) {
+        let _ = stream.send_data(body, true);
+    }
+    closes
 }
 
-impl<F: Future<Output = ()> + Send + 'static> Executor<F> for Inbox {
-    fn execute(&self, stream: F) {
-        self.0.lock().expect("no holder panics").push(Box::pin(stream));
-    }
+fn date() -> HeaderValue {
+    thread_local!(static LAST: RefCell<Option<(u64, HeaderValue)>> = const { RefCell::new(None) });
+    let now = SystemTime::now();
+    let second = now.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+    LAST.with_borrow_mut(|last| {
+        last.take_if(|(then, _)| *then != second);
+        let spell = || httpdate::fmt_http_date(now).try_into().expect("it is plain ASCII");
+        last.get_or_insert_with(|| (second, spell())).1.clone()
+    })
 }

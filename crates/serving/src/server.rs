@@ -6,6 +6,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+use http::Request;
+use http_body_util::Full;
+use hyper::service::service_fn;
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Handle,
@@ -13,9 +16,9 @@ use tokio::{
     task::{JoinSet, unconstrained},
     time::timeout,
 };
-use transport::{Handler, Limits, accept, converse};
+use transport::{Limits, accept, converse};
 
-use crate::{Threads, Tls, multiplexed};
+use crate::{Site, Threads, Tls, multiplexed};
 
 /// Requests that all HTTP/2 connections together may have in progress. HTTP/1.1 has [`Limits::connections`].
 const MAX_STREAMS_IN_ALL: usize = 1 << 16;
@@ -26,15 +29,15 @@ const STINT: Duration = Duration::from_millis(100);
 pub async fn serve(
     listener: TcpListener,
     tls: Tls,
-    service: impl Handler<Future: 'static>,
+    site: Arc<impl Site>,
     limits: Limits,
     threads: Arc<Threads>,
 ) -> Infallible {
     let (here, streams) = (Handle::current().id(), Arc::new(Semaphore::new(MAX_STREAMS_IN_ALL)));
     // Unconstrained, so that callers queue here, where we can see them wait, and not in the kernel.
     unconstrained(accept(listener, limits, move |mut socket, activity| {
-        let (tls, service, others, streams) =
-            (tls.clone(), service.clone(), threads.clone(), streams.clone());
+        let (tls, site, others, streams) =
+            (tls.clone(), site.clone(), threads.clone(), streams.clone());
         threads.for_new().spawn(async move {
             if Handle::current().id() != here {
                 // From now on its own thread is woken for it.
@@ -47,9 +50,13 @@ pub async fn serve(
             // Each stage is boxed, so that a connection is as small as the one that it is in.
             let Ok(stream) = Box::pin(tls.accept(socket)).await else { return };
             if stream.get_ref().1.alpn_protocol() == Some(b"h2") {
-                let conversation = Box::pin(multiplexed::converse(stream, activity, service, streams));
+                let conversation = Box::pin(multiplexed::converse(stream, activity, site, streams));
                 follow_the_load(conversation, &others).await;
             } else {
+                let service = service_fn(move |request: Request<transport::RequestBody>| {
+                    let site = site.clone();
+                    async move { Ok::<_, Infallible>(site.answer(request.map(Into::into)).await.map(Full::new)) }
+                });
                 Box::pin(converse(stream, activity, None, service)).await;
             }
         })
@@ -59,6 +66,10 @@ pub async fn serve(
 
 /// Runs a lasting `connection` a stint at a time, each on whichever thread `threads` then chooses for it.
 async fn follow_the_load(mut connection: impl Future + Unpin + Send + 'static, threads: &Threads) {
+    // A phone's is over by then.
+    if timeout(STINT, &mut connection).await.is_ok() {
+        return;
+    }
     // Through a set, so that the connection ends when this task is ended.
     let (mut stint, seat) = (JoinSet::new(), threads.seat());
     loop {

@@ -1,12 +1,19 @@
 //! A server on real sockets, against rustls's and hyper's own clients.
 
-use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, future::pending, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use http::{Request, Response, header::CONNECTION};
+use h2::{
+    Reason, SendStream,
+    client::{ResponseFuture, SendRequest},
+};
+use http::{
+    Request, Response,
+    header::{CACHE_CONTROL, CONNECTION, DATE},
+};
 use http_body_util::{BodyExt, Full};
-use hyper::{client::conn::http2, service::service_fn};
+use hyper::client::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use rustls::{
     ClientConfig, ClientConnection, HandshakeKind, RootCertStore,
@@ -15,21 +22,30 @@ use rustls::{
         aws_lc_rs::{default_provider, kx_group::*},
     },
 };
-use serving::{Certificate, Threads, Tls};
+use serving::{Certificate, RequestBody, Site, Threads, Tls};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
     task::JoinHandle,
-    time::timeout,
+    time::{sleep, timeout},
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
-use transport::{Limits, RequestBody, listen, read_body};
+use transport::{Limits, listen, read_body};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
+const IMPATIENT: Limits = Limits {
+    connections: 100,
+    request_timeout: Duration::from_secs(2),
+    idle_timeout: Duration::from_secs(2),
+};
+
 type Sender = http2::SendRequest<Full<Bytes>>;
 
-/// Echoes each body. `/close` asks for the connection to end, and `/work` keeps the thread busy unless it is behind.
+/// Echoes each body. `/close` asks for the connection to end, `/work` keeps the thread busy unless it is behind,
+/// `/wait` takes a while, `/hang` takes for ever, and `/cached` may be kept.
+struct Echo;
+
 struct Server {
     address: String,
     roots: RootCertStore,
@@ -37,6 +53,10 @@ struct Server {
 
 impl Server {
     async fn start() -> Self {
+        Self::within(Limits::default()).await
+    }
+
+    async fn within(limits: Limits) -> Self {
         let made = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
         let certificate = Certificate {
             chain_der_hex: vec![hex::encode(made.cert.der())],
@@ -46,8 +66,7 @@ impl Server {
         let listener = threads.first().spawn(listen("127.0.0.1:0")).await.unwrap().unwrap();
         let (address, mut roots) = (listener.local_addr().unwrap().to_string(), RootCertStore::empty());
         roots.add(made.cert.der().clone()).unwrap();
-        let service = service_fn(answer);
-        threads.first().spawn(serving::serve(listener, tls, service, Limits::default(), threads.clone()));
+        threads.first().spawn(serving::serve(listener, tls, Arc::new(Echo), limits, threads.clone()));
         Self { address, roots }
     }
 
@@ -68,6 +87,14 @@ impl Server {
             .unwrap()
     }
 
+    /// A client that does only as it is told, and lets `window` bytes of each answer through.
+    async fn by_hand(&self, window: u32) -> (SendRequest<Bytes>, JoinHandle<()>) {
+        let mut builder = h2::client::Builder::new();
+        let handshake = builder.initial_window_size(window).handshake(self.connect(&[X25519]).await);
+        let (sender, connection) = handshake.await.unwrap();
+        (sender, tokio::spawn(async { drop(connection.await) }))
+    }
+
     async fn multiplexed(&self) -> (Sender, JoinHandle<hyper::Result<()>>) {
         let stream = TokioIo::new(self.connect(&[X25519]).await);
         let (sender, connection) = http2::handshake(TokioExecutor::new(), stream).await.unwrap();
@@ -75,21 +102,44 @@ impl Server {
     }
 }
 
-async fn answer(request: Request<RequestBody>) -> Result<Response<Full<Bytes>>, Infallible> {
-    let mut response = Response::builder();
-    match request.uri().path() {
-        "/close" => response = response.header(CONNECTION, "close"),
-        "/work" if serving::is_behind() => return Ok(Response::new("behind".into())),
-        "/work" => std::thread::sleep(Duration::from_millis(5)),
-        _ => {}
+impl Site for Echo {
+    async fn answer(&self, request: Request<RequestBody>) -> Response<Bytes> {
+        let mut response = Response::builder();
+        match request.uri().path() {
+            "/close" => response = response.header(CONNECTION, "close"),
+            "/work" if serving::is_behind() => return Response::new("behind".into()),
+            "/work" => std::thread::sleep(Duration::from_millis(5)),
+            "/wait" => sleep(2 * IMPATIENT.idle_timeout).await,
+            "/hang" => pending().await,
+            "/cached" => response = response.header(CACHE_CONTROL, "max-age=1"),
+            _ => {}
+        }
+        response.body(read_body(request.into_body(), usize::MAX, PATIENCE).await.unwrap_or_default()).unwrap()
     }
-    Ok(response.body(read_body(request.into_body(), usize::MAX, PATIENCE).await.unwrap().into()).unwrap())
 }
 
 async fn post(mut sender: Sender, path: &str, body: impl Into<Bytes>) -> Bytes {
     let request = Request::post(format!("https://localhost{path}")).body(Full::new(body.into())).unwrap();
     let answer = async { sender.send_request(request).await?.into_body().collect().await };
     timeout(PATIENCE, answer).await.expect("an answer was held back").unwrap().to_bytes()
+}
+
+async fn begin(
+    sender: &SendRequest<Bytes>,
+    path: &str,
+) -> Result<(ResponseFuture, SendStream<Bytes>), h2::Error> {
+    let request = Request::post(format!("https://localhost{path}")).body(()).unwrap();
+    sender.clone().ready().await?.send_request(request, false)
+}
+
+async fn send(sender: &SendRequest<Bytes>, path: &str) -> (ResponseFuture, SendStream<Bytes>) {
+    let (answer, mut body) = begin(sender, path).await.unwrap();
+    body.send_data("hello".into(), true).unwrap();
+    (answer, body)
+}
+
+async fn ends(connection: JoinHandle<()>) {
+    timeout(PATIENCE / 2, connection).await.expect("the connection stayed open").unwrap();
 }
 
 #[tokio::test]
@@ -151,4 +201,61 @@ async fn a_thread_that_is_behind_says_so_until_it_has_caught_up() {
     assert!(answers.iter().any(|answer| answer == "behind"));
     let caught_up = async { while post(sender.clone(), "/work", "done").await != "done" {} };
     timeout(PATIENCE, caught_up).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_answer_that_may_be_kept_is_dated() {
+    let (sender, _connection) = Server::start().await.by_hand(1024).await;
+    let answer = send(&sender, "/cached").await.0.await.unwrap();
+    httpdate::parse_http_date(answer.headers()[DATE].to_str().unwrap()).unwrap();
+}
+
+#[tokio::test]
+async fn a_slow_answer_is_waited_for_though_others_came_since_and_then_silence_is_not() {
+    let (sender, connection) = Server::within(IMPATIENT).await.by_hand(1024).await;
+    let (slow, _) = send(&sender, "/wait").await;
+    send(&sender, "/").await.0.await.unwrap();
+    slow.await.unwrap();
+    ends(connection).await;
+}
+
+#[tokio::test]
+async fn a_client_that_takes_no_answer_is_cut_off() {
+    let (sender, connection) = Server::within(IMPATIENT).await.by_hand(0).await;
+    let _unread = send(&sender, "/").await.0.await.unwrap();
+    ends(connection).await;
+}
+
+#[tokio::test]
+async fn a_client_that_begins_requests_and_finishes_none_is_cut_off() {
+    let (sender, connection) = Server::within(IMPATIENT).await.by_hand(1024).await;
+    tokio::spawn(async move {
+        let mut begun = Vec::new();
+        while let Ok(request) = begin(&sender, "/").await {
+            begun.push(request);
+            sleep(IMPATIENT.request_timeout / 4).await;
+        }
+    });
+    ends(connection).await;
+}
+
+#[tokio::test]
+async fn cancelling_a_request_does_not_stop_the_clock() {
+    let (sender, connection) = Server::within(IMPATIENT).await.by_hand(1024).await;
+    let (_answer, mut cancelled) = send(&sender, "/wait").await;
+    sleep(IMPATIENT.idle_timeout / 4).await;
+    cancelled.send_reset(Reason::CANCEL);
+    ends(connection).await;
+}
+
+#[tokio::test]
+async fn cancelling_requests_makes_no_room_for_endless_work() {
+    let (sender, _connection) = Server::start().await.by_hand(1024).await;
+    for _ in 0..1000 {
+        let _cancelled = send(&sender, "/hang").await;
+        if let Err(refusal) = send(&sender, "/").await.0.await {
+            return assert_eq!(refusal.reason(), Some(Reason::REFUSED_STREAM));
+        }
+    }
+    panic!("a thousand requests are in hand");
 }

@@ -20,8 +20,8 @@ use tokio::{
 };
 
 /// What a connection waits for.
-#[derive(Clone, Copy)]
-pub(crate) enum Turn {
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Turn {
     /// The client, to finish its handshake or a request's headers.
     Head,
     /// The client, to send more of a request's body.
@@ -77,7 +77,7 @@ impl Activity {
     }
 
     /// Starts a fresh wait.
-    pub(crate) fn begin(&self, turn: Turn) {
+    pub fn begin(&self, turn: Turn) {
         self.since_ms.store(self.now_ms(), Relaxed);
         self.turn.store(turn as u8, Relaxed);
     }

@@ -19,7 +19,7 @@ mod replicas;
 mod server;
 mod token;
 
-pub use activity::{Activity, Watched};
+pub use activity::{Activity, Turn, Watched};
 pub use body::{RequestBody, read_body};
 pub use bytes::Bytes;
 pub use client::{CallError, Client, Response};
@@ -30,7 +30,7 @@ pub use listen::{ListenError, listen, raise_file_limit};
 pub use moves::{MOVES_FILE, connect, heed_moves};
 pub use problem::Problem;
 pub use replicas::Replicas;
-pub use server::{Handler, accept, converse, serve, serve_service, serve_tls, serve_tls_service, watch};
+pub use server::{Handler, accept, converse, serve, serve_service, serve_tls, serve_tls_service};
 pub use token::{NotAToken, Token};
 
 /// What the other end of a TLS connection showed in the handshake, and proved that it holds the key of.

@@ -63,12 +63,20 @@ impl Problem {
     }
 }
 
-impl IntoResponse for Problem {
-    fn into_response(self) -> axum::response::Response {
-        let Self { status, code, detail } = self;
+impl From<Problem> for http::Response<bytes::Bytes> {
+    fn from(Problem { status, code, detail }: Problem) -> Self {
         let document = Document { title: phrase(status).to_owned(), status: status.as_u16(), code, detail };
         let json = serde_json::to_vec(&document).expect("strings and numbers always encode");
-        (status, [(CONTENT_TYPE, HeaderValue::from_static("application/problem+json"))], json).into_response()
+        let mut response = Self::new(json.into());
+        *response.status_mut() = status;
+        response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/problem+json"));
+        response
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> axum::response::Response {
+        http::Response::from(self).map(axum::body::Body::from)
     }
 }
 

@@ -158,7 +158,7 @@ pub async fn converse(
 }
 
 /// Wraps `service` so that it notes when each request begins and ends.
-pub fn watch<S: Handler>(
+fn watch<S: Handler>(
     service: S,
     activity: Arc<Activity>,
     peer: Option<PeerCertificate>,

@@ -1,0 +1,70 @@
+//! What is served, whichever version of HTTP carries it.
+
+use std::{
+    io,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, ready},
+};
+
+use bytes::Bytes;
+use h2::RecvStream;
+use http::{Request, Response};
+use hyper::body::{Body, Frame, SizeHint};
+
+/// Answers requests. It shares its thread with many other connections, so long work belongs elsewhere.
+pub trait Site: Send + Sync + 'static {
+    /// Must bound its own waits, and be safe to cancel. `Connection: close` ends the connection gently.
+    fn answer(&self, request: Request<RequestBody>) -> impl Future<Output = Response<Bytes>> + Send;
+}
+
+/// A request's body, for [`transport::read_body`]. Until it is dropped, the client may be on the server's clock.
+pub struct RequestBody(Source);
+
+enum Source {
+    Http1(transport::RequestBody),
+    Http2 { stream: RecvStream, _counted: Arc<()> },
+}
+
+/// Counts the bodies of an HTTP/2 connection that are still being read.
+#[derive(Default)]
+pub(crate) struct OpenBodies(Arc<()>);
+
+impl OpenBodies {
+    pub fn open(&self, stream: RecvStream) -> RequestBody {
+        RequestBody(Source::Http2 { stream, _counted: self.0.clone() })
+    }
+
+    pub fn count(&self) -> usize {
+        Arc::strong_count(&self.0) - 1
+    }
+}
+
+impl From<transport::RequestBody> for RequestBody {
+    fn from(body: transport::RequestBody) -> Self {
+        Self(Source::Http1(body))
+    }
+}
+
+impl Body for RequestBody {
+    type Data = Bytes;
+    type Error = io::Error;
+
+    fn poll_frame(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<io::Result<Frame<Bytes>>>> {
+        match &mut self.0 {
+            Source::Http1(body) => Pin::new(body).poll_frame(cx).map_err(io::Error::other),
+            Source::Http2 { stream, .. } => Poll::Ready(ready!(stream.poll_data(cx)).map(|piece| {
+                let piece = piece.map_err(io::Error::other)?;
+                stream.flow_control().release_capacity(piece.len()).map_err(io::Error::other)?;
+                Ok(Frame::data(piece))
+            })),
+        }
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        match &self.0 {
+            Source::Http1(body) => body.size_hint(),
+            Source::Http2 { .. } => SizeHint::default(),
+        }
+    }
+}
