@@ -8,15 +8,21 @@ use std::{cell::RefCell, future::poll_fn, task::Poll};
 
 use rustls::{
     Error, NamedGroup, PeerMisbehaved,
-    crypto::{ActiveKeyExchange, CompletedKeyExchange, SupportedKxGroup, aws_lc_rs::kx_group::X25519},
+    crypto::{
+        ActiveKeyExchange, CompletedKeyExchange, SupportedKxGroup,
+        aws_lc_rs::kx_group::{MLKEM768, X25519, X25519MLKEM768},
+    },
 };
 use x25519_batch::{Exchange, Point, exchange_all};
 use zeroize::Zeroizing;
 
 /// Enough to fill the lanes many times, and few enough to search.
 const MAX_TOGETHER: usize = 64;
-/// How an X25519 key share begins: its group and its length.
-const SHARE_PREFIX: [u8; 4] = [0x00, 0x1d, 0x00, 0x20];
+/// Each kind of key share that ends in an X25519 point: its group, how it begins, and the bytes before the point.
+const SHARES: [(NamedGroup, [u8; 4], usize); 2] = [
+    (NamedGroup::X25519, [0x00, 0x1d, 0x00, 0x20], 0),
+    (NamedGroup::X25519MLKEM768, [0x11, 0xec, 0x04, 0xc0], 1184),
+];
 
 thread_local! {
     /// Each announced share, with its exchange once that is computed.
@@ -27,12 +33,18 @@ thread_local! {
 #[derive(Debug)]
 pub(crate) struct Together;
 
+/// X25519MLKEM768 for rustls, with [`Together`] for its X25519. Phones' own systems offer it first.
+#[derive(Debug)]
+pub(crate) struct HybridTogether;
+
 /// Withdraws an announcement when it is dropped, on the same thread, so that no secret outlives its handshake.
 pub(crate) struct Announced(Point);
 
-/// What looks like the X25519 share in the start of a ClientHello. A wrong guess only wastes an exchange.
-pub(crate) fn guess_share(hello: &[u8]) -> Option<Point> {
-    hello.windows(36).find_map(|window| window.strip_prefix(&SHARE_PREFIX)?.try_into().ok())
+/// What looks like the X25519 point in a ClientHello's share for `group`. A wrong guess only wastes an exchange.
+pub(crate) fn guess_share(hello: &[u8], group: NamedGroup) -> Option<Point> {
+    let (_, prefix, skipped) = SHARES.into_iter().find(|(known, ..)| *known == group)?;
+    let start = hello.windows(prefix.len()).position(|window| window == prefix)? + prefix.len();
+    hello.get(start + skipped..)?.first_chunk().copied()
 }
 
 /// Says that rustls will soon ask this thread about `share`.
@@ -98,5 +110,27 @@ impl SupportedKxGroup for Together {
         let Exchange { public, shared } =
             share.try_into().ok().and_then(exchange).ok_or(PeerMisbehaved::InvalidKeyShare)?;
         Ok(CompletedKeyExchange { group: self.name(), pub_key: public.to_vec(), secret: shared[..].into() })
+    }
+}
+
+impl SupportedKxGroup for HybridTogether {
+    fn name(&self) -> NamedGroup {
+        NamedGroup::X25519MLKEM768
+    }
+
+    fn start(&self) -> Result<Box<dyn ActiveKeyExchange>, Error> {
+        X25519MLKEM768.start()
+    }
+
+    /// Both shares, and the secret, are ML-KEM's followed by X25519's.
+    fn start_and_complete(&self, share: &[u8]) -> Result<CompletedKeyExchange, Error> {
+        let (key, point) = share.split_last_chunk::<32>().ok_or(PeerMisbehaved::InvalidKeyShare)?;
+        let (first, second) = (MLKEM768.start_and_complete(key)?, Together.start_and_complete(point)?);
+        let secret = [first.secret.secret_bytes(), second.secret.secret_bytes()].concat().into();
+        Ok(CompletedKeyExchange {
+            group: self.name(),
+            pub_key: [first.pub_key, second.pub_key].concat(),
+            secret,
+        })
     }
 }

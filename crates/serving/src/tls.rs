@@ -24,9 +24,12 @@ use tokio_rustls::{LazyConfigAcceptor, StartHandshake, server::TlsStream};
 use tokio_util::io::InspectReader;
 
 use crate::{
-    exchanges::{Together, announce, guess_share, let_others_announce},
+    exchanges::{HybridTogether, Together, announce, guess_share, let_others_announce},
     hmac_sha256::HmacSha256,
 };
+
+/// How far into a hello its key share is looked for.
+const SEARCHED_BYTES: usize = 4096;
 
 static AES_128_GCM_SHA256: LazyLock<Tls13CipherSuite> = LazyLock::new(|| {
     let stock = cipher_suite::TLS13_AES_128_GCM_SHA256.tls13().expect("its name says so");
@@ -72,7 +75,8 @@ impl Tls {
             config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
             Ok((group.name(), Arc::new(config)))
         };
-        let groups = [&Together, kx_group::X25519MLKEM768, kx_group::SECP256R1, kx_group::SECP384R1];
+        let groups: [&dyn SupportedKxGroup; _] =
+            [&Together, &HybridTogether, kx_group::SECP256R1, kx_group::SECP384R1];
         groups.into_iter().map(config).collect::<anyhow::Result<_>>().map(Self)
     }
 
@@ -80,13 +84,18 @@ impl Tls {
         &self,
         mut socket: S,
     ) -> io::Result<TlsStream<S>> {
-        let mut share = None;
-        let inspected = InspectReader::new(&mut socket, |bytes| share = share.or_else(|| guess_share(bytes)));
+        let mut seen = Vec::new();
+        let inspected = InspectReader::new(&mut socket, |bytes| {
+            if seen.len() < SEARCHED_BYTES {
+                seen.extend_from_slice(bytes);
+            }
+        });
         let hello = LazyConfigAcceptor::new(Acceptor::default(), inspected).await?.accepted;
         let ours = |wanted: &NamedGroup| self.0.iter().find(|(group, _)| group == wanted);
         let choice = hello.client_hello().named_groups().and_then(|groups| groups.iter().find_map(ours));
         let (group, config) = choice.unwrap_or(&self.0[0]);
-        let announced = share.filter(|_| *group == NamedGroup::X25519).and_then(announce);
+        let announced = guess_share(&seen, *group).and_then(announce);
+        drop(seen);
         if announced.is_some() {
             let_others_announce().await;
         }

@@ -96,10 +96,13 @@ impl Server {
     }
 
     async fn multiplexed(&self) -> (Sender, JoinHandle<hyper::Result<()>>) {
-        let stream = TokioIo::new(self.connect(&[X25519]).await);
-        let (sender, connection) = http2::handshake(TokioExecutor::new(), stream).await.unwrap();
-        (sender, tokio::spawn(connection))
+        multiplex(self.connect(&[X25519]).await).await
     }
+}
+
+async fn multiplex(stream: TlsStream<TcpStream>) -> (Sender, JoinHandle<hyper::Result<()>>) {
+    let (sender, connection) = http2::handshake(TokioExecutor::new(), TokioIo::new(stream)).await.unwrap();
+    (sender, tokio::spawn(connection))
 }
 
 impl Site for Echo {
@@ -158,7 +161,10 @@ async fn a_clients_first_choice_of_key_exchange_is_taken_without_another_round_t
 #[tokio::test]
 async fn handshakes_that_come_together_each_get_their_own_keys() {
     let server = Server::start().await;
-    let echo = async |number: usize| post(server.multiplexed().await.0, "/", number.to_string()).await;
+    let echo = async |number: usize| {
+        let (sender, _) = multiplex(server.connect(&[[X25519, X25519MLKEM768][number % 2]]).await).await;
+        post(sender, "/", number.to_string()).await
+    };
     for (number, answer) in join_all((0..200).map(echo)).await.into_iter().enumerate() {
         assert_eq!(answer, number.to_string());
     }
