@@ -40,7 +40,7 @@ impl Site for Phones {
         if method == Method::POST && path == "/v1/upload" {
             self.answer_upload(request.into_body()).await
         } else if let (&Method::GET, Some(since)) = (method, path.strip_prefix("/v1/view/")) {
-            self.view(since).unwrap_or_else(refuse)
+            self.view(since, request.body()).unwrap_or_else(refuse)
         } else {
             Box::pin(self.elsewhere(request)).await
         }
@@ -75,9 +75,9 @@ impl Phones {
         }
     }
 
-    fn view(&self, since: &str) -> Result<Response, Problem> {
+    fn view(&self, since: &str, body: &RequestBody) -> Result<Response, Problem> {
         // The cheapest place to say no: the phone has sealed nothing, and those that have are served first.
-        if serving::is_behind() || self.groups.are_backed_up() {
+        if body.is_unwelcome() || self.groups.are_backed_up() {
             return Err(Problem::unavailable(
                 "overloaded",
                 "too many phones are checking in; try again later",

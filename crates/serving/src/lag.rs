@@ -20,7 +20,7 @@ thread_local! {
 }
 
 /// Whether the calling thread, which is one of the [`Threads`](crate::Threads), should refuse new work.
-pub fn is_behind() -> bool {
+pub(crate) fn is_behind() -> bool {
     if since_last_break() < NO_BREAK {
         return false;
     }
@@ -38,6 +38,6 @@ pub(crate) fn break_ended() {
     WAITED.set(Duration::ZERO);
 }
 
-pub(crate) fn since_last_break() -> Duration {
+fn since_last_break() -> Duration {
     LAST_BREAK.get().map_or(Duration::ZERO, |ended| ended.elapsed())
 }

@@ -14,7 +14,6 @@ mod site;
 mod threads;
 mod tls;
 
-pub use lag::is_behind;
 pub use server::serve;
 pub use site::{RequestBody, Site};
 pub use threads::Threads;

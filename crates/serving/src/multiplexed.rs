@@ -62,9 +62,15 @@ pub(crate) async fn converse(
         let before = in_hand.len();
         while let Poll::Ready(accepted) = connection.poll_accept(cx) {
             let (request, mut reply) = accepted?.ok()?;
+            let is_first = reply.stream_id().as_u32() == 1;
             match (!in_hand.is_empty()).then(|| permits.try_acquire()).transpose() {
                 Ok(permit) if in_hand.len() < MAX_IN_HAND => {
-                    in_hand.push(answer(&*site, request.map(|body| bodies.open(body)), reply, permit));
+                    in_hand.push(answer(
+                        &*site,
+                        request.map(|body| bodies.open(body, is_first)),
+                        reply,
+                        permit,
+                    ));
                 }
                 _ => reply.send_reset(Reason::REFUSED_STREAM),
             }

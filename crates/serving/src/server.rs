@@ -1,10 +1,6 @@
 //! From an accepted socket to a conversation, on the thread that suits it.
 
-use std::{
-    convert::Infallible,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{cell::Cell, convert::Infallible, sync::Arc, time::Duration};
 
 use http::Request;
 use http_body_util::Full;
@@ -16,9 +12,9 @@ use tokio::{
     task::{JoinSet, unconstrained},
     time::timeout,
 };
-use transport::{Limits, accept, converse};
+use transport::{Handler, Limits, accept, converse};
 
-use crate::{Site, Threads, Tls, multiplexed};
+use crate::{RequestBody, Site, Threads, Tls, multiplexed, threads::is_swamped};
 
 /// Requests that all HTTP/2 connections together may have in progress. HTTP/1.1 has [`Limits::connections`].
 const MAX_STREAMS_IN_ALL: usize = 1 << 16;
@@ -36,15 +32,14 @@ pub async fn serve(
     let (here, streams) = (Handle::current().id(), Arc::new(Semaphore::new(MAX_STREAMS_IN_ALL)));
     // Unconstrained, so that callers queue here, where we can see them wait, and not in the kernel.
     unconstrained(accept(listener, limits, move |mut socket, activity| {
-        let (tls, site, others, streams) =
-            (tls.clone(), site.clone(), threads.clone(), streams.clone());
+        let (tls, site, others, streams) = (tls.clone(), site.clone(), threads.clone(), streams.clone());
         threads.for_new().spawn(async move {
             if Handle::current().id() != here {
                 // From now on its own thread is woken for it.
                 let Ok(moved) = socket.socket.into_std().and_then(TcpStream::from_std) else { return };
                 socket.socket = moved;
             }
-            if socket.socket.readable().await.is_err() || others.is_swamped(activity.waited(Instant::now())) {
+            if socket.socket.readable().await.is_err() || is_swamped() {
                 return;
             }
             // Each stage is boxed, so that a connection is as small as the one that it is in.
@@ -53,15 +48,20 @@ pub async fn serve(
                 let conversation = Box::pin(multiplexed::converse(stream, activity, site, streams));
                 follow_the_load(conversation, &others).await;
             } else {
-                let service = service_fn(move |request: Request<transport::RequestBody>| {
-                    let site = site.clone();
-                    async move { Ok::<_, Infallible>(site.answer(request.map(Into::into)).await.map(Full::new)) }
-                });
-                Box::pin(converse(stream, activity, None, service)).await;
+                Box::pin(converse(stream, activity, None, service(site))).await;
             }
         })
     }))
     .await
+}
+
+/// `site`, for one HTTP/1.1 connection.
+fn service(site: Arc<impl Site>) -> impl Handler {
+    let is_first = Cell::new(true);
+    service_fn(move |request: Request<transport::RequestBody>| {
+        let (site, request) = (site.clone(), request.map(|body| RequestBody::http1(body, is_first.take())));
+        async move { Ok::<_, Infallible>(site.answer(request).await.map(Full::new)) }
+    })
 }
 
 /// Runs a lasting `connection` a stint at a time, each on whichever thread `threads` then chooses for it.

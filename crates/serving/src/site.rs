@@ -12,6 +12,8 @@ use h2::RecvStream;
 use http::{Request, Response};
 use hyper::body::{Body, Frame, SizeHint};
 
+use crate::lag;
+
 /// Answers requests. It shares its thread with many other connections, so long work belongs elsewhere.
 pub trait Site: Send + Sync + 'static {
     /// Must bound its own waits, and be safe to cancel. `Connection: close` ends the connection gently.
@@ -19,7 +21,10 @@ pub trait Site: Send + Sync + 'static {
 }
 
 /// A request's body, for [`transport::read_body`]. Until it is dropped, the client may be on the server's clock.
-pub struct RequestBody(Source);
+pub struct RequestBody {
+    source: Source,
+    is_first: bool,
+}
 
 enum Source {
     Http1(transport::RequestBody),
@@ -31,8 +36,8 @@ enum Source {
 pub(crate) struct OpenBodies(Arc<()>);
 
 impl OpenBodies {
-    pub fn open(&self, stream: RecvStream) -> RequestBody {
-        RequestBody(Source::Http2 { stream, _counted: self.0.clone() })
+    pub fn open(&self, stream: RecvStream, is_first: bool) -> RequestBody {
+        RequestBody { source: Source::Http2 { stream, _counted: self.0.clone() }, is_first }
     }
 
     pub fn count(&self) -> usize {
@@ -40,9 +45,15 @@ impl OpenBodies {
     }
 }
 
-impl From<transport::RequestBody> for RequestBody {
-    fn from(body: transport::RequestBody) -> Self {
-        Self(Source::Http1(body))
+impl RequestBody {
+    pub(crate) fn http1(body: transport::RequestBody, is_first: bool) -> Self {
+        Self { source: Source::Http1(body), is_first }
+    }
+
+    /// Whether the calling thread is so far behind that this request should be refused, if it begins new work.
+    /// Never for a connection's first: the time to refuse that was before the handshake, which is most of its cost.
+    pub fn is_unwelcome(&self) -> bool {
+        !self.is_first && lag::is_behind()
     }
 }
 
@@ -51,7 +62,7 @@ impl Body for RequestBody {
     type Error = io::Error;
 
     fn poll_frame(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<io::Result<Frame<Bytes>>>> {
-        match &mut self.0 {
+        match &mut self.source {
             Source::Http1(body) => Pin::new(body).poll_frame(cx).map_err(io::Error::other),
             Source::Http2 { stream, .. } => Poll::Ready(ready!(stream.poll_data(cx)).map(|piece| {
                 let piece = piece.map_err(io::Error::other)?;
@@ -62,7 +73,7 @@ impl Body for RequestBody {
     }
 
     fn size_hint(&self) -> SizeHint {
-        match &self.0 {
+        match &self.source {
             Source::Http1(body) => body.size_hint(),
             Source::Http2 { .. } => SizeHint::default(),
         }

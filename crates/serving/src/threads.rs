@@ -22,10 +22,6 @@ use crate::lag;
 const ROUND: Duration = Duration::from_millis(2);
 /// A thread with this many tasks takes no more if another can. Connections that are quiet now may all be busy later.
 const CROWDED_TASKS: usize = 192;
-/// A crowded thread that has worked for this long without a break has no time to spare.
-const BUSY_ROUND: Duration = Duration::from_millis(4);
-/// It then turns away a caller who has waited this long for it, and might not wait for the rest.
-const LONGEST_WAIT: Duration = Duration::from_millis(100);
 /// Connections are spread over enough threads to keep each no busier than this.
 const TARGET_LOAD: f64 = 0.5;
 const MEASURE_EVERY: Duration = Duration::from_millis(50);
@@ -99,14 +95,12 @@ impl Threads {
     pub(crate) fn for_seat(&self, seat: usize) -> &Handle {
         &self.workers[seat % self.in_use()].handle
     }
+}
 
-    /// Whether the calling thread, having kept a new connection waiting for `waited`, should close it unanswered.
-    /// Handshakes for callers who give up before the end would leave no time for anyone.
-    pub(crate) fn is_swamped(&self, waited: Duration) -> bool {
-        waited > LONGEST_WAIT
-            && lag::since_last_break() >= BUSY_ROUND
-            && Handle::current().metrics().num_alive_tasks() >= CROWDED_TASKS
-    }
+/// Whether the calling thread should close a new connection unanswered, and so finish those that it has in time.
+/// One that is behind with only a few has been held up, and will catch up.
+pub(crate) fn is_swamped() -> bool {
+    lag::is_behind() && Handle::current().metrics().num_alive_tasks() >= CROWDED_TASKS
 }
 
 impl Worker {

@@ -110,7 +110,7 @@ impl Site for Echo {
         let mut response = Response::builder();
         match request.uri().path() {
             "/close" => response = response.header(CONNECTION, "close"),
-            "/work" if serving::is_behind() => return Response::new("behind".into()),
+            "/work" if request.body().is_unwelcome() => return Response::new("behind".into()),
             "/work" => std::thread::sleep(Duration::from_millis(5)),
             "/wait" => sleep(2 * IMPATIENT.idle_timeout).await,
             "/hang" => pending().await,
