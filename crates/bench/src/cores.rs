@@ -59,11 +59,23 @@ pub(crate) fn run_on<T: Send + 'static>(
     core: usize,
     work: impl AsyncFnOnce() -> Result<T> + Send + 'static,
 ) -> impl Future<Output = Result<T>> {
+    run_napping_on(core, Duration::ZERO, work)
+}
+
+/// As [`run_on`], but the thread sleeps for `nap` whenever it runs out of work.
+pub(crate) fn run_napping_on<T: Send + 'static>(
+    core: usize,
+    nap: Duration,
+    work: impl AsyncFnOnce() -> Result<T> + Send + 'static,
+) -> impl Future<Output = Result<T>> {
     let (done, outcome) = tokio::sync::oneshot::channel();
     std::thread::spawn(move || {
         let run = || {
             pin(&[core])?;
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            let runtime = tokio::runtime::Builder::new_current_thread()
+                .enable_all()
+                .on_thread_park(move || std::thread::sleep(nap))
+                .build()?;
             tokio::task::LocalSet::new().block_on(&runtime, work())
         };
         let _ = done.send(run());

@@ -38,12 +38,12 @@ use rustls::crypto::{
     CryptoProvider,
     aws_lc_rs::{cipher_suite::TLS13_AES_128_GCM_SHA256, default_provider, kx_group},
 };
-use tokio::{net::TcpListener, task::spawn_local, time::sleep};
+use tokio::{net::TcpListener, time::sleep};
 use tokio_rustls::TlsAcceptor;
 
 use crate::{
     Mode, Scenario,
-    cores::{never_wait_to_be_woken, run_on, thread_cpu_us},
+    cores::{never_wait_to_be_woken, run_napping_on, run_on, thread_cpu_us},
     mint::MINT,
     returning::Sizes,
     route::Route,
@@ -54,6 +54,8 @@ const WARM_UP: Duration = Duration::from_millis(500);
 /// The floor is the lowest of these rounds.
 const ROUNDS: u32 = 5;
 const ROUND: Duration = Duration::from_millis(500);
+/// If the phones cannot keep the server busy, it lets their requests pile up. Waking for each would raise the floor.
+const NAP: Duration = Duration::from_millis(5);
 const DIRECT_CALLERS: usize = 256;
 /// Enough that each read and write carries many requests.
 const POOLED_CALLERS: usize = 1024;
@@ -81,7 +83,7 @@ pub(crate) async fn floor_us(stage: &Stage, scenario: &Scenario, sizes: Sizes) -
     let address = listener.local_addr()?.to_string();
     let end = Instant::now() + WARM_UP + ROUND * (ROUNDS + 1);
 
-    let server = run_on(scenario.cores.servers[0], async move || {
+    let server = run_napping_on(scenario.cores.servers[0], NAP, async move || {
         serve(TcpListener::from_std(listener)?, tls, sizes, tokens, end).await
     });
     let client_tls = deployment.tls()?;
@@ -123,10 +125,10 @@ async fn serve(
         served: 0.into(),
     });
     let server = bare.clone();
-    spawn_local(async move {
+    tokio::spawn(async move {
         while let Ok((socket, _)) = listener.accept().await {
             let (tls, bare) = (tls.clone(), server.clone());
-            spawn_local(async move {
+            tokio::spawn(async move {
                 socket.set_nodelay(true).ok()?;
                 let stream = tls.accept(socket).await.ok()?;
                 let multiplexed = stream.get_ref().1.alpn_protocol().is_some();
