@@ -47,19 +47,21 @@ pub(crate) fn guess_share(hello: &[u8], group: NamedGroup) -> Option<Point> {
     hello.get(start + skipped..)?.first_chunk().copied()
 }
 
-/// Says that rustls will soon ask this thread about `share`.
-pub(crate) fn announce(share: Point) -> Option<Announced> {
-    ANNOUNCED.with_borrow_mut(|all| {
-        (all.len() < MAX_TOGETHER).then(|| {
-            all.push((share, None));
-            Announced(share)
-        })
-    })
+/// Says that rustls will soon ask this thread about `share`, and lets other connections say the same.
+pub(crate) async fn announce(share: Point) -> Announced {
+    // Those that fill the list are ahead in the queue. To go on alone would make a rush dearer than a lull.
+    while ANNOUNCED.with_borrow(Vec::len) >= MAX_TOGETHER {
+        let_others_run().await;
+    }
+    ANNOUNCED.with_borrow_mut(|all| all.push((share, None)));
+    let announced = Announced(share);
+    let_others_run().await;
+    announced
 }
 
 /// Goes to the back of the thread's queue. Tokio's `yield_now` would also look for new events, and so start the next
 /// round without a break.
-pub(crate) async fn let_others_announce() {
+async fn let_others_run() {
     let mut has_waited = false;
     poll_fn(|cx| {
         if std::mem::replace(&mut has_waited, true) {

@@ -7,6 +7,7 @@ use std::{
     sync::{Arc, LazyLock},
 };
 
+use futures_util::future::OptionFuture;
 use rustls::{
     CipherSuiteCommon, NamedGroup, ServerConfig, SupportedCipherSuite, Tls13CipherSuite,
     crypto::{
@@ -24,7 +25,7 @@ use tokio_rustls::{LazyConfigAcceptor, StartHandshake, server::TlsStream};
 use tokio_util::io::InspectReader;
 
 use crate::{
-    exchanges::{HybridTogether, Together, announce, guess_share, let_others_announce},
+    exchanges::{HybridTogether, Together, announce, guess_share},
     hmac_sha256::HmacSha256,
 };
 
@@ -94,13 +95,9 @@ impl Tls {
         let ours = |wanted: &NamedGroup| self.0.iter().find(|(group, _)| group == wanted);
         let choice = hello.client_hello().named_groups().and_then(|groups| groups.iter().find_map(ours));
         let (group, config) = choice.unwrap_or(&self.0[0]);
-        let announced = guess_share(&seen, *group).and_then(announce);
-        drop(seen);
-        if announced.is_some() {
-            let_others_announce().await;
-        }
+        let announced = OptionFuture::from(guess_share(&seen, *group).map(announce)).await;
         let handshake = StartHandshake::from_parts(hello, socket).into_stream(config.clone());
-        drop(announced);
+        drop((announced, seen));
         handshake.await
     }
 }
