@@ -27,7 +27,7 @@ use tokio::{
 };
 use transport::{Activity, Turn};
 
-use crate::{RequestBody, Site, cork::Cork, site::OpenBodies};
+use crate::{RequestBody, Site, cork::Cork, site::AwaitedBodies};
 
 /// Requests that one connection may have in progress.
 const MAX_STREAMS: u32 = 256;
@@ -55,7 +55,7 @@ pub(crate) async fn converse(
         .max_header_list_size(MAX_HEADER_BYTES)
         .handshake(cork.fit(stream));
     let Ok(mut connection) = handshake.await else { return };
-    let (bodies, mut in_hand) = (OpenBodies::default(), FuturesUnordered::new());
+    let (bodies, mut in_hand) = (AwaitedBodies::default(), FuturesUnordered::new());
 
     // Lets the connection read and write, and takes up its new requests. `None` once it has ended.
     let take_up = |connection: &mut Connection<_, _>, in_hand: &FuturesUnordered<_>, cx: &mut Context<'_>| {

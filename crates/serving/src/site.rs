@@ -3,7 +3,7 @@
 use std::{
     io,
     pin::Pin,
-    sync::Arc,
+    sync::{Arc, Weak},
     task::{Context, Poll, ready},
 };
 
@@ -20,7 +20,7 @@ pub trait Site: Send + Sync + 'static {
     fn answer(&self, request: Request<RequestBody>) -> impl Future<Output = Response<Bytes>> + Send;
 }
 
-/// A request's body, for [`transport::read_body`]. Until it is dropped, the client may be on the server's clock.
+/// A request's body, for [`transport::read_body`]. While it is waited for, the client is on the server's clock.
 pub struct RequestBody {
     source: Source,
     is_first: bool,
@@ -28,16 +28,19 @@ pub struct RequestBody {
 
 enum Source {
     Http1(transport::RequestBody),
-    Http2 { stream: RecvStream, _counted: Arc<()> },
+    Http2 { stream: RecvStream, count: Weak<()>, counted: Option<Arc<()>> },
 }
 
-/// Counts the bodies of an HTTP/2 connection that are still being read.
+/// Counts the bodies of an HTTP/2 connection whose readers are waiting for the client.
 #[derive(Default)]
-pub(crate) struct OpenBodies(Arc<()>);
+pub(crate) struct AwaitedBodies(Arc<()>);
 
-impl OpenBodies {
+impl AwaitedBodies {
     pub fn open(&self, stream: RecvStream, is_first: bool) -> RequestBody {
-        RequestBody { source: Source::Http2 { stream, _counted: self.0.clone() }, is_first }
+        RequestBody {
+            source: Source::Http2 { stream, count: Arc::downgrade(&self.0), counted: None },
+            is_first,
+        }
     }
 
     pub fn count(&self) -> usize {
@@ -64,11 +67,15 @@ impl Body for RequestBody {
     fn poll_frame(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<io::Result<Frame<Bytes>>>> {
         match &mut self.source {
             Source::Http1(body) => Pin::new(body).poll_frame(cx).map_err(io::Error::other),
-            Source::Http2 { stream, .. } => Poll::Ready(ready!(stream.poll_data(cx)).map(|piece| {
-                let piece = piece.map_err(io::Error::other)?;
-                stream.flow_control().release_capacity(piece.len()).map_err(io::Error::other)?;
-                Ok(Frame::data(piece))
-            })),
+            Source::Http2 { stream, count, counted } => {
+                let piece = stream.poll_data(cx);
+                *counted = piece.is_pending().then(|| count.upgrade()).flatten();
+                Poll::Ready(ready!(piece).map(|piece| {
+                    let piece = piece.map_err(io::Error::other)?;
+                    stream.flow_control().release_capacity(piece.len()).map_err(io::Error::other)?;
+                    Ok(Frame::data(piece))
+                }))
+            }
         }
     }
 
