@@ -100,11 +100,14 @@ pub(crate) async fn converse(
         if replace(&mut last_turn, turn) != turn || has_answered || turn == Turn::Handler {
             activity.begin(turn);
         }
-        cork.set(false);
-        match take_up(&mut connection, &in_hand, cx) {
-            None => return Poll::Ready(()),
-            Some(0) => {}
-            Some(_) => cx.waker().wake_by_ref(),
+        // First the answers are gathered, and then they are written.
+        for is_corked in [true, false] {
+            cork.set(is_corked);
+            match take_up(&mut connection, &in_hand, cx) {
+                None => return Poll::Ready(()),
+                Some(0) => {}
+                Some(_) => cx.waker().wake_by_ref(),
+            }
         }
         Poll::Pending
     })
