@@ -8,7 +8,6 @@ use std::{
     time::Duration,
 };
 
-use axum::{body::Body, response::IntoResponse};
 use base64::{Engine, engine::general_purpose::URL_SAFE};
 use http::{
     HeaderValue, Method, Request, Response, StatusCode,
@@ -16,8 +15,9 @@ use http::{
 };
 use protocol::{Day, RSA_BYTES, TOKENS_PATH, TokenRequest};
 use serde_json::json;
+use serving::{RequestBody, Site};
 use tokio::{sync::Semaphore, time::timeout};
-use transport::{Bytes, Health, Metrics, Problem, RequestBody, read_body};
+use transport::{Bytes, Health, Metrics, Problem, read_body};
 
 use crate::{DayKey, accounts::Doorman, calendar::Calendar, clerk::Clerk, register::Before};
 
@@ -132,8 +132,8 @@ impl Counter {
     }
 }
 
-impl Counter {
-    pub async fn answer(&self, request: Request<RequestBody>) -> axum::response::Response {
+impl Site for Counter {
+    async fn answer(&self, request: Request<RequestBody>) -> Response<Bytes> {
         let uri = request.uri().clone();
         let answer = match (request.method(), uri.path().strip_prefix(TOKENS_PATH)) {
             (&Method::POST, Some(day)) => {
@@ -148,7 +148,7 @@ impl Counter {
                 Err(Problem::not_found("no_such_path", "nothing is served at this path; see docs/tokens.md"))
             }
         };
-        answer.map(|response| response.map(Body::from)).into_response()
+        answer.unwrap_or_else(Response::from)
     }
 }
 

@@ -30,12 +30,7 @@ pub async fn run(config: Config) -> Result<()> {
     thread::spawn(move || report.send(desk.work()));
     let health = health_routes(counter.clone(), Some(&config.token));
     tokio::spawn(serve(status_listener, config.token.guard(status(counter.clone())).merge(health)));
-    let site = counter.clone();
-    let service = hyper::service::service_fn(move |request| {
-        let site = site.clone();
-        async move { Ok::<_, std::convert::Infallible>(site.answer(request).await) }
-    });
-    threads.first().spawn(serving::serve(listener, tls, service, Limits::default(), threads.clone()));
+    threads.first().spawn(serving::serve(listener, tls, counter.clone(), Limits::default(), threads.clone()));
     tracing::info!(listen = config.listen, "started");
 
     let ledger = Ledger::new(config.ledger, config.token);
