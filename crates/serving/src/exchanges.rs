@@ -4,7 +4,7 @@
 //! expects to be asked about, and lets the others run. The first question then answers them all. Every connection
 //! gets a secret of its own, used once.
 
-use std::{cell::RefCell, future::poll_fn, task::Poll};
+use std::{cell::RefCell, future::poll_fn, sync::Arc, task::Poll};
 
 use rustls::{
     Error, NamedGroup, PeerMisbehaved,
@@ -18,6 +18,8 @@ use zeroize::Zeroizing;
 
 /// Enough to fill the lanes many times, and few enough to search.
 const MAX_TOGETHER: usize = 64;
+/// Handshakes that may wait for a place among those. Their turns are so quick that `lag` cannot see them queue.
+const MAX_WAITING: usize = 4 * MAX_TOGETHER;
 /// Each kind of key share that ends in an X25519 point: its group, how it begins, and the bytes before the point.
 const SHARES: [(NamedGroup, [u8; 4], usize); 2] = [
     (NamedGroup::X25519, [0x00, 0x1d, 0x00, 0x20], 0),
@@ -27,6 +29,8 @@ const SHARES: [(NamedGroup, [u8; 4], usize); 2] = [
 thread_local! {
     /// Each announced share, with its exchange once that is computed.
     static ANNOUNCED: RefCell<Vec<(Point, Option<Exchange>)>> = const { RefCell::new(Vec::new()) };
+    /// Each handshake that waits to announce its share holds a clone.
+    static WAITING: Arc<()> = Arc::default();
 }
 
 /// X25519 for rustls, quicker for shares that were announced.
@@ -50,13 +54,20 @@ pub(crate) fn guess_share(hello: &[u8], group: NamedGroup) -> Option<Point> {
 /// Says that rustls will soon ask this thread about `share`, and lets other connections say the same.
 pub(crate) async fn announce(share: Point) -> Announced {
     // Those that fill the list are ahead in the queue. To go on alone would make a rush dearer than a lull.
+    let waiting = WAITING.with(Arc::clone);
     while ANNOUNCED.with_borrow(Vec::len) >= MAX_TOGETHER {
         let_others_run().await;
     }
+    drop(waiting);
     ANNOUNCED.with_borrow_mut(|all| all.push((share, None)));
     let announced = Announced(share);
     let_others_run().await;
     announced
+}
+
+/// Whether this thread has as many handshakes waiting as it can finish soon.
+pub(crate) fn are_backed_up() -> bool {
+    WAITING.with(Arc::strong_count) > MAX_WAITING
 }
 
 /// Goes to the back of the thread's queue. Tokio's `yield_now` would also look for new events, and so start the next

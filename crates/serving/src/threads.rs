@@ -16,7 +16,7 @@ use std::{
 
 use tokio::runtime::{Builder, Handle};
 
-use crate::lag;
+use crate::{exchanges, lag};
 
 /// A thread that runs out of work sooner than this naps for the rest.
 const ROUND: Duration = Duration::from_millis(2);
@@ -100,7 +100,8 @@ impl Threads {
 /// Whether the calling thread should close a new connection unanswered, and so finish those that it has in time.
 /// One that is behind with only a few has been held up, and will catch up.
 pub(crate) fn is_swamped() -> bool {
-    lag::is_behind() && Handle::current().metrics().num_alive_tasks() >= CROWDED_TASKS
+    let is_crowded = Handle::current().metrics().num_alive_tasks() >= CROWDED_TASKS;
+    is_crowded && (lag::is_behind() || exchanges::are_backed_up())
 }
 
 impl Worker {
@@ -148,5 +149,33 @@ impl Timesheet {
         let busy_for = self.busy_for();
         *self = Self { busy_since: None, earlier: self.earlier + busy_for };
         busy_for
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::task::{JoinSet, yield_now};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_long_queue_of_handshakes_swamps_a_thread_however_quick_its_turns() {
+        let (mut handshakes, begun) = (JoinSet::new(), Arc::new(AtomicUsize::new(0)));
+        for (callers, swamps) in [(CROWDED_TASKS, false), (1000, true)] {
+            while handshakes.len() < callers {
+                let begun = begun.clone();
+                handshakes.spawn(async move {
+                    begun.fetch_add(1, Relaxed);
+                    let _announced = exchanges::announce([9; 32]).await;
+                    std::future::pending::<()>().await;
+                });
+            }
+            while begun.load(Relaxed) < callers {
+                yield_now().await;
+            }
+            assert_eq!(is_swamped(), swamps);
+        }
+        handshakes.shutdown().await;
+        assert!(!exchanges::are_backed_up());
     }
 }
