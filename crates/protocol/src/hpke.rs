@@ -16,7 +16,8 @@ use zeroize::Zeroizing;
 
 const KEM: &[u8] = b"KEM\x00\x20";
 const SUITE: &[u8] = b"HPKE\x00\x20\x00\x01\x00\x01";
-pub(crate) const TAG_BYTES: usize = 16;
+/// What sealing adds to a message.
+pub const TAG_BYTES: usize = 16;
 
 /// HMAC under the empty salt, which every upload needs once.
 static UNSALTED: LazyLock<Keyed> = LazyLock::new(|| Keyed::new(b""));
@@ -33,19 +34,20 @@ pub struct SecretKey {
 }
 
 /// `key_schedule_context` of section 5.1: the part of the key schedule that depends only on `info`.
-pub(crate) struct Schedule([u8; 65]);
+pub struct Schedule([u8; 65]);
 
 /// The secrets that a sender and a recipient share.
-pub(crate) struct Context {
+pub struct Context {
     key: LessSafeKey,
     nonce: [u8; 12],
-    pub(crate) exporter: Exporter,
+    /// For secrets that are derived from the context.
+    pub exporter: Exporter,
 }
 
 /// The exporter secret of section 5.3.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(from = "[u8; 32]", into = "[u8; 32]")]
-pub(crate) struct Exporter(Zeroizing<[u8; 32]>);
+pub struct Exporter(Zeroizing<[u8; 32]>);
 
 /// HMAC-SHA256 that has taken in its key. That is half the cost of a short message, so it is worth reusing.
 struct Keyed(Hmac<Sha256>);
@@ -63,18 +65,19 @@ impl SecretKey {
     }
 
     /// `None` if `peer` has low order, which would make the result zero whatever the secret.
-    pub(crate) fn agree(&self, peer: &PublicKey) -> Option<Shared> {
+    pub fn agree(&self, peer: &PublicKey) -> Option<Shared> {
         self.private.agree(&peer.0)
     }
 
     /// [`agree`](Self::agree) with each of `peers`.
-    pub(crate) fn agree_all(&self, peers: impl Iterator<Item = PublicKey>) -> Vec<Option<Shared>> {
+    pub fn agree_all(&self, peers: impl Iterator<Item = PublicKey>) -> Vec<Option<Shared>> {
         self.private.agree_all(&peers.map(|peer| peer.0).collect::<Vec<_>>())
     }
 }
 
 impl Schedule {
-    pub(crate) fn new(info: &[u8]) -> Self {
+    /// For messages that are bound to `info`.
+    pub fn new(info: &[u8]) -> Self {
         let mut context = [0; 65];
         context[1..33].copy_from_slice(&*UNSALTED.extract(SUITE, b"psk_id_hash", b""));
         context[33..].copy_from_slice(&*UNSALTED.extract(SUITE, b"info_hash", info));
@@ -82,7 +85,7 @@ impl Schedule {
     }
 
     /// Sections 4.1 and 5.1, from the X25519 result `dh`.
-    pub(crate) fn context(&self, dh: &[u8; 32], ephemeral: &PublicKey, recipient: &PublicKey) -> Context {
+    pub fn context(&self, dh: &[u8; 32], ephemeral: &PublicKey, recipient: &PublicKey) -> Context {
         let prk = Keyed::new(&*UNSALTED.extract(KEM, b"eae_prk", dh));
         let shared = prk.expand::<32>(KEM, b"shared_secret", [ephemeral.0, recipient.0].as_flattened());
         let secret = Keyed::new(&*Keyed::new(&*shared).extract(SUITE, b"secret", b""));
@@ -97,7 +100,7 @@ impl Schedule {
 
 impl Context {
     /// The ciphertext and tag of the context's only message.
-    pub(crate) fn seal(&self, plaintext: &[u8]) -> Vec<u8> {
+    pub fn seal(&self, plaintext: &[u8]) -> Vec<u8> {
         let mut sealed = Vec::with_capacity(plaintext.len() + TAG_BYTES);
         sealed.extend_from_slice(plaintext);
         let nonce = Nonce::assume_unique_for_key(self.nonce);
@@ -105,7 +108,8 @@ impl Context {
         sealed
     }
 
-    pub(crate) fn open(&self, sealed: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
+    /// The context's only message, unless `sealed` is not that.
+    pub fn open(&self, sealed: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
         let mut plaintext = Zeroizing::new(sealed.to_vec());
         let nonce = Nonce::assume_unique_for_key(self.nonce);
         let length = self.key.open_in_place(nonce, Aad::empty(), &mut plaintext).ok()?.len();
@@ -115,7 +119,8 @@ impl Context {
 }
 
 impl Exporter {
-    pub(crate) fn export(&self, context: &[u8]) -> [u8; 16] {
+    /// The secret that is named `context`.
+    pub fn export(&self, context: &[u8]) -> [u8; 16] {
         *Keyed::new(&*self.0).expand(SUITE, b"sec", context)
     }
 }

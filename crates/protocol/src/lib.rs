@@ -10,7 +10,7 @@ mod catalog;
 mod codec;
 mod entry;
 mod follow;
-mod hpke;
+pub mod hpke;
 mod job;
 mod key;
 mod offer;

@@ -1,0 +1,79 @@
+//! Requests and responses in Binary HTTP (RFC 9292), with only the parts that a check-in uses.
+
+use std::io::Cursor;
+
+use bhttp::{Message, Mode, StatusCode};
+use bytes::Bytes;
+
+/// A `GET` or a `POST`. It has no place for a header, so none can be sent, and any that arrives is dropped.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Request {
+    /// From the first slash on.
+    pub path: String,
+    /// `POST` these bytes; with none, `GET`.
+    pub body: Option<Bytes>,
+}
+
+/// An answer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Response {
+    /// The HTTP status.
+    pub status: u16,
+    /// Names, in lower case, and values.
+    pub headers: Vec<(Vec<u8>, Vec<u8>)>,
+    /// The body.
+    pub body: Bytes,
+}
+
+impl Request {
+    /// The authority is the same for every phone. A gateway serves only its own front, whatever is asked for.
+    pub fn encode(&self) -> Vec<u8> {
+        let method = if self.body.is_some() { "POST" } else { "GET" };
+        let head = Message::request(method.into(), "https".into(), "tally".into(), self.path.clone().into());
+        encode(head, self.body.as_deref().unwrap_or_default())
+    }
+
+    /// `None` for anything but a `GET` or a `POST`.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let message = decode(bytes)?;
+        let body = match message.control().method()? {
+            b"GET" => None,
+            b"POST" => Some(Bytes::copy_from_slice(message.content())),
+            _ => return None,
+        };
+        Some(Self { path: str::from_utf8(message.control().path()?).ok()?.to_owned(), body })
+    }
+}
+
+impl Response {
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        let mut head = Message::response(StatusCode::try_from(self.status).expect("it is an HTTP status"));
+        self.headers.iter().for_each(|(name, value)| head.put_header(&name[..], &value[..]));
+        encode(head, &self.body)
+    }
+
+    /// `None` for anything but a response.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let message = decode(bytes)?;
+        Some(Self {
+            status: message.control().status()?.code(),
+            headers: message
+                .header()
+                .iter()
+                .map(|field| (field.name().into(), field.value().into()))
+                .collect(),
+            body: Bytes::copy_from_slice(message.content()),
+        })
+    }
+}
+
+fn encode(mut message: Message, content: &[u8]) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(content.len() + 64);
+    message.write_content(content);
+    message.write_bhttp(Mode::KnownLength, &mut bytes).expect("a vector takes any write");
+    bytes
+}
+
+fn decode(bytes: &[u8]) -> Option<Message> {
+    Message::read_bhttp::<_, Cursor<&[u8]>>(&mut Cursor::new(bytes)).ok()
+}
