@@ -12,12 +12,14 @@
 
 use std::sync::Arc;
 
+use oblivious::Exchange;
 use protocol::{Day, Header, Offer, OfferError, Slot, Verdict, View, decode};
 use zeroize::Zeroizing;
 
 use crate::{
     Disclosure, File, Phone, Refusal, Request, Response, Storage, StorageError, count, random,
     reading::{Reading, Verified, Want},
+    relayed,
     request::bounded,
     state::Pending,
 };
@@ -60,9 +62,9 @@ pub(crate) struct Waiting {
 enum Stage {
     View { goal: Goal, now: u64 },
     Fetch { goal: Goal, reading: Box<Reading>, wants: Vec<Want> },
-    Send,
-    Resend { now: u64 },
     Issue { days: Vec<Day> },
+    Send(Option<Exchange>),
+    Resend { exchange: Option<Exchange>, now: u64 },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -81,11 +83,14 @@ impl<S: Storage> Phone<S> {
             return Err(Refusal::OptedOut);
         }
         self.discard_expired()?;
-        let Some(upload) = self.pending().cloned() else { return Ok(self.ask_for_view(Goal::Upload, now)) };
+        // One that cannot be encapsulated waits, like one that gets no answer, for a view that lets it go.
+        let resend =
+            self.state.pending.as_ref().and_then(|pending| relayed::wrap(&self.config, pending).ok());
+        let Some((request, exchange)) = resend else { return Ok(self.ask_for_view(Goal::Upload, now)) };
         // An upload found at a restart may come from a write that never finished, which a power cut could yet
         // undo, freeing the day. So it is written again before it leaves.
         self.commit(|_| ())?;
-        Ok(self.ask(vec![Request::upload(upload)], Stage::Resend { now }))
+        Ok(self.ask(vec![request], Stage::Resend { exchange, now }))
     }
 
     /// Begins to read the ledger without uploading, to learn of new models. It works after an opt-out too.
@@ -119,12 +124,21 @@ impl<S: Storage> Phone<S> {
                 self.read_on(reading, goal)
             }
             Stage::Issue { days } => self.take_tokens(days.into_iter().zip(responses)).map(Step::Done),
-            Stage::Send => self.take_receipt(next()),
+            Stage::Send(exchange) => self.take_receipt(relayed::unwrap(exchange, next())),
             // Its key may be gone for good, and only a view can show that the time has come to give up.
-            Stage::Resend { now } => match self.take_receipt(next()) {
+            Stage::Resend { exchange, now } => match self.take_receipt(relayed::unwrap(exchange, next())) {
                 Err(Refusal::Unanswered | Refusal::ForgedReceipt) => Ok(self.ask_for_view(Goal::Upload, now)),
                 answered => answered,
             },
+        }
+    }
+
+    /// What a gateway said inside `sealed`, if that answers the encapsulated upload that is out. The phone needs no
+    /// such call; it is for an app that wants the status or the `Retry-After`.
+    pub fn look_inside(&self, sealed: &[u8]) -> Option<oblivious::Response> {
+        match &self.waiting.as_ref()?.stage {
+            Stage::Send(exchange) | Stage::Resend { exchange, .. } => exchange.as_ref()?.open(sealed),
+            _ => None,
         }
     }
 
@@ -239,6 +253,7 @@ impl<S: Storage> Phone<S> {
             return Err(Refusal::DayUsed);
         }
         let token = self.token_for(verified.offer.offer())?.map_or(&[][..], |(token, _)| token.bytes());
+        let gateway = verified.offer.offer().gateway;
         let header = Header { offer: verified.offer.id(), key: verified.offer.keys()[0].public, slot };
         let record = count::record(verified, &self.state, self.config.limits());
         let plaintext = Zeroizing::new([&record, token].concat());
@@ -246,15 +261,15 @@ impl<S: Storage> Phone<S> {
         let (upload, receipt_key) = sealed.ok_or(OfferError::Keys)?;
         let disclose = || Box::new(Disclosure::of(&record, verified, self.config.limits()));
         let disclosure = self.config.discloses().then(disclose);
-        let pending = Pending { slot, upload: upload.into(), receipt_key, disclosure };
-        let request = Request::upload(pending.upload.clone());
+        let pending = Pending { slot, upload: upload.into(), receipt_key, gateway, disclosure };
+        let (request, exchange) = relayed::wrap(&self.config, &pending)?;
         // Commit point. Crash earlier: these bytes never left, and the warnings and the token are still there.
         // Crash later: they are gone, the day is used, and only these bytes can be sent.
         self.commit(|state| {
             (state.last_day, state.pending, state.warnings) = (Some(slot.day()), Some(pending), Vec::new());
             state.tokens.retain(|day, _| *day > slot.day());
         })?;
-        Ok(self.ask(vec![request], Stage::Send))
+        Ok(self.ask(vec![request], Stage::Send(exchange)))
     }
 
     fn take_receipt(&mut self, response: Response) -> Result<Step, Refusal> {

@@ -9,7 +9,9 @@ use crate::{Limits, cache::Cache};
 
 /// The roots of trust and the phone's limits. Cloning it is cheap.
 #[derive(Clone)]
-pub struct Config(Arc<Parts>);
+pub struct Config(Arc<Parts>, UsesRelay);
+
+type UsesRelay = bool;
 
 struct Parts {
     trust: Trust,
@@ -37,6 +39,17 @@ impl Config {
         Self::of(trust, limits, Cache::remembering(), false)
     }
 
+    /// For a phone whose requests go to a relay. It sends uploads only by Oblivious HTTP, to the gateway's key in an
+    /// offer that it has verified. If the offer has none, it sends nothing.
+    pub fn through_relay(self) -> Self {
+        Self(self.0, true)
+    }
+
+    /// Whether it is [for such a phone](Self::through_relay).
+    pub fn uses_relay(&self) -> bool {
+        self.1
+    }
+
     /// The roots of trust.
     pub fn trust(&self) -> &Trust {
         &self.0.trust
@@ -60,6 +73,6 @@ impl Config {
     }
 
     fn of(trust: Trust, limits: Limits, cache: Cache, discloses: bool) -> Self {
-        Self(Arc::new(Parts { digest: trust.digest(), trust, limits, cache, discloses }))
+        Self(Arc::new(Parts { digest: trust.digest(), trust, limits, cache, discloses }), false)
     }
 }

@@ -40,6 +40,7 @@ mod model;
 mod phone;
 mod reading;
 mod refusal;
+mod relayed;
 mod request;
 mod state;
 mod storage;

@@ -38,6 +38,8 @@ pub enum Refusal {
     NotLogged(Hash),
     #[error("the offer is not for the present hour")]
     OutOfDate,
+    #[error("the offer has no usable gateway key, and this phone uploads only through a relay")]
+    NoGateway,
     #[error(transparent)]
     BadOffer(#[from] OfferError),
     #[error(transparent)]
@@ -102,6 +104,7 @@ impl Refusal {
             Self::IssuerKeyChanged => ("issuer-key-changed", Report),
             Self::Unwitnessed(_) => ("unwitnessed", Report),
             Self::Inconsistent => ("inconsistent", Report),
+            Self::NoGateway => ("no-gateway", Report),
             Self::Fork => ("fork", Report),
             Self::NotLogged(_) => ("not-logged", Report),
             Self::BadOffer(OfferError::UnloggedReader(_)) => ("unlogged-build", Report),

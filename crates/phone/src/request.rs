@@ -37,6 +37,15 @@ pub struct Request {
 pub type Response = Option<Bytes>;
 
 impl Request {
+    /// The `Content-Type` that the app must give the body.
+    pub fn content_type(&self) -> &'static str {
+        match self.to {
+            Destination::Issuer => "application/private-token-request",
+            Destination::Front if self.path == oblivious::PATH => oblivious::REQUEST_TYPE,
+            Destination::Front => "application/octet-stream",
+        }
+    }
+
     pub(crate) fn view(since: u64) -> Self {
         Self::get(format!("/v1/view/{since}"), MAX_VIEW_BYTES)
     }
@@ -61,6 +70,14 @@ impl Request {
     /// A read from a front.
     pub fn get(path: String, max_response_bytes: usize) -> Self {
         Self { to: Destination::Front, path, body: None, max_response_bytes }
+    }
+
+    pub(crate) fn encapsulated(upload: Bytes) -> Self {
+        Self {
+            path: oblivious::PATH.into(),
+            max_response_bytes: oblivious::OVERHEAD_BYTES,
+            ..Self::upload(upload)
+        }
     }
 }
 

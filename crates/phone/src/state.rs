@@ -2,7 +2,7 @@
 //! day and its token in one atomic step.
 
 use bytes::Bytes;
-use protocol::{Day, ReceiptKey, Slot};
+use protocol::{Day, PublicKey, ReceiptKey, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::{Columns, Disclosure, Warning, WarningId, tokens::Tokens};
@@ -25,6 +25,8 @@ pub(crate) struct Pending {
     pub slot: Slot,
     pub upload: Bytes,
     pub receipt_key: ReceiptKey,
+    /// From the offer that it was sealed under.
+    pub gateway: Option<PublicKey>,
     pub disclosure: Option<Box<Disclosure>>,
 }
 

@@ -16,6 +16,8 @@ pub struct Request {
     pub path: String,
     /// POST these bytes. With none, GET.
     pub body: Option<Vec<u8>>,
+    /// The `Content-Type` of a POST.
+    pub content_type: String,
     /// The app may stop reading a response that is longer.
     pub max_response_bytes: u64,
 }
@@ -48,6 +50,7 @@ pub(crate) fn fetch(https: &dyn Https, request: &phone::Request) -> phone::Respo
     let response = https.send(Request {
         path: request.path.clone(),
         body: request.body.as_deref().map(<[u8]>::to_vec),
+        content_type: request.content_type().into(),
         max_response_bytes: request.max_response_bytes as u64,
     });
     response.ok().filter(|response| response.status == 200).map(|response| response.body.into())

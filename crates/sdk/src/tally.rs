@@ -52,16 +52,14 @@ impl Tally {
     /// deployment's `public/trust.toml`: ship it in the app, and never download it.
     #[uniffi::constructor]
     pub fn new(folder: String, trust: String, https: Arc<dyn Https>) -> Result<Self, TallyError> {
-        let trust: Trust =
-            toml::from_str(&trust).map_err(|error| TallyError::Trust(error.message().into()))?;
-        trust.ledger.check().map_err(|error| TallyError::Trust(error.to_string()))?;
-        let folder = Folder::claim(folder.into())?;
-        let phone = Phone::open(Config::disclosing(trust, Limits::default()), folder.clone())?;
-        if phone.is_opted_out() {
-            // The app may have been killed in the middle of opting out.
-            history::wipe(&folder)?;
-        }
-        Ok(Self { phone: phone.into(), https: https.into(), folder })
+        Self::open(folder, config(&trust)?, https)
+    }
+
+    /// The same, where `https` goes to a relay, which hides the phone's address from the operator. Uploads leave
+    /// only by Oblivious HTTP, under the key on the ledger. Never have `https` fall back to a front.
+    #[uniffi::constructor]
+    pub fn through_relay(folder: String, trust: String, https: Arc<dyn Https>) -> Result<Self, TallyError> {
+        Self::open(folder, config(&trust)?.through_relay(), https)
     }
 
     /// Sets the columns that describe the phone, such as its region. Later warnings take any that they lack.
@@ -116,6 +114,16 @@ impl Tally {
 }
 
 impl Tally {
+    fn open(folder: String, config: Config, https: Arc<dyn Https>) -> Result<Self, TallyError> {
+        let folder = Folder::claim(folder.into())?;
+        let phone = Phone::open(config, folder.clone())?;
+        if phone.is_opted_out() {
+            // The app may have been killed in the middle of opting out.
+            history::wipe(&folder)?;
+        }
+        Ok(Self { phone: phone.into(), https: https.into(), folder })
+    }
+
     /// A phone believes only what it has written, so one that panicked is as good as one that crashed.
     pub(crate) fn phone(&self) -> MutexGuard<'_, Phone<Folder>> {
         self.phone.lock().unwrap_or_else(PoisonError::into_inner)
@@ -124,6 +132,12 @@ impl Tally {
     pub(crate) fn https(&self) -> MutexGuard<'_, Arc<dyn Https>> {
         self.https.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+fn config(trust: &str) -> Result<Config, TallyError> {
+    let trust: Trust = toml::from_str(trust).map_err(|error| TallyError::Trust(error.message().into()))?;
+    trust.ledger.check().map_err(|error| TallyError::Trust(error.to_string()))?;
+    Ok(Config::disclosing(trust, Limits::default()))
 }
 
 fn to_columns(columns: HashMap<String, Value>) -> Columns {
