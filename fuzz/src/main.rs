@@ -7,6 +7,7 @@
 
 mod disks;
 mod entries;
+mod gateway;
 mod hardware;
 mod log;
 mod operator;
@@ -43,6 +44,7 @@ const TARGETS: &[Target] = &[
     ("phone-views", phones::view_seeds, phones::views),
     ("phone-offers", operator::script_seeds, phones::offers),
     ("phone-files", phones::file_seeds, phones::files),
+    ("gateway", gateway::seeds, gateway::requests),
     ("uploads", uploads::batch_seeds, uploads::batches),
     ("tokens", tokens::seeds, tokens::tokens),
     ("records", uploads::record_seeds, uploads::records),

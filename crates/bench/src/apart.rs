@@ -150,6 +150,7 @@ impl Agreement {
         ensure!(self.jobs > 0 && self.jobs.is_multiple_of(20), "`jobs` must be a multiple of 20");
         ensure!(self.seconds > 0 && self.rate > 0, "`seconds` and `rate` must be above 0");
         Ok(Scenario {
+            relay: crate::Relay::Off,
             mode: self.mode,
             cores: Cores::all_for_phones()?,
             rate: Some(self.rate.into()),

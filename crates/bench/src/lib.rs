@@ -39,5 +39,5 @@ pub use overload::{Overload, overload};
 pub use pairs::{Pairs, pairs};
 pub use reads::{Reads, reads};
 pub use report::{Measured, Trial};
-pub use scenario::{Fault, Keys, Mode, Scenario};
+pub use scenario::{Fault, Keys, Mode, Relay, Scenario};
 pub use search::measure;

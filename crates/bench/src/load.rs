@@ -11,10 +11,11 @@ use std::{
 
 use anyhow::Result;
 use fleet::{
-    https::{Call, Dialer, Reply},
+    https::{Call, Connection, Dialer, Reply},
     workload::Workload,
 };
-use protocol::{Catalog, Slot, Slots, Verdict};
+use oblivious::KeyConfig;
+use protocol::{Catalog, PublicKey, Slot, Slots, Verdict};
 use rand::seq::SliceRandom;
 use tokio::{
     sync::{Semaphore, watch},
@@ -24,7 +25,7 @@ use tokio::{
 use transport::StatusCode;
 
 use crate::{
-    Mode, Scenario,
+    Mode, Relay, Scenario,
     collection::Collection,
     cores::{never_wait_to_be_woken, thread_cpu_us},
     results::Results,
@@ -41,6 +42,7 @@ const SIZES_YESTERDAY: u64 = 50;
 /// One thread's share of a trial.
 pub(crate) struct Load {
     route: Route,
+    relay: Relay,
     /// The most check-ins in progress. Later ones wait, on the clock.
     at_once: usize,
     catalog: watch::Receiver<Catalog>,
@@ -60,6 +62,8 @@ pub(crate) struct Phase {
 /// Load with its connections open.
 pub(crate) struct Ready {
     route: Route,
+    relay: Relay,
+    gateway: Option<PublicKey>,
     turns: Semaphore,
     catalog: watch::Receiver<Catalog>,
     slots: Slots,
@@ -84,7 +88,7 @@ impl Load {
         yesterday: u64,
     ) -> Result<Self> {
         let deployment = &collection.deployment;
-        let mut fronts = deployment.fronts()?;
+        let mut fronts = if scenario.relay.is_used() { deployment.relays()? } else { deployment.fronts()? };
         let first = thread % fronts.len();
         fronts.swap(0, first);
         fronts[1..].shuffle(&mut rand::rng());
@@ -95,6 +99,7 @@ impl Load {
         };
         Ok(Self {
             route: Route::new(scenario.mode, Dialer::new(&*deployment.tls()?), fronts),
+            relay: scenario.relay,
             at_once,
             catalog: collection.catalog.clone(),
             slots: collection.slots,
@@ -104,10 +109,11 @@ impl Load {
     }
 
     pub async fn connect(self) -> Result<Rc<Ready>> {
-        let Self { route, at_once, catalog, slots, yesterday, traffic } = self;
+        let Self { route, relay, at_once, catalog, slots, yesterday, traffic } = self;
         route.call(&mut None, Call::Get(format!("/v1/view/{yesterday}"))).await?;
         let (turns, traffic, results) = (Semaphore::new(at_once), traffic.into(), Results::default().into());
-        Ok(Rc::new(Ready { route, turns, catalog, slots, yesterday, traffic, results }))
+        let gateway = catalog.borrow().current_offer(slots.start).and_then(|offer| offer.offer().gateway);
+        Ok(Rc::new(Ready { route, relay, gateway, turns, catalog, slots, yesterday, traffic, results }))
     }
 }
 
@@ -167,7 +173,7 @@ impl Ready {
             Some(upload) => upload,
             None => {
                 let since = self.yesterday + rand::random_range(0..SIZES_YESTERDAY);
-                match self.route.call(&mut connection, Call::Get(format!("/v1/view/{since}"))).await {
+                match self.call(&mut connection, Call::Get(format!("/v1/view/{since}"))).await {
                     Ok(view) if view.status == StatusCode::OK => upload.insert(self.seal()),
                     Ok(view) if says_come_back(&view) => return Ok(Fate::Refused),
                     Err(error) if error.kind() == TURNED_AWAY => return Ok(Fate::Refused),
@@ -175,7 +181,7 @@ impl Ready {
                 }
             }
         };
-        let reply = self.route.call(&mut connection, Call::upload(upload.bytes.clone())).await?;
+        let reply = self.call(&mut connection, Call::upload(upload.bytes.clone())).await?;
         // After any other 503 the upload may have been counted.
         let never_passed_on = || reply.body.windows(12).any(|word| word == b"\"overloaded\"");
         Ok(if says_come_back(&reply) && never_passed_on() {
@@ -185,6 +191,18 @@ impl Ready {
         } else {
             Fate::Unknown
         })
+    }
+
+    /// Makes `call`, encapsulated if the scenario says so.
+    async fn call(&self, connection: &mut Option<Connection>, call: Call) -> io::Result<Reply> {
+        let wraps = matches!((self.relay, &call), (Relay::Whole, _) | (Relay::On, Call::Upload { .. }));
+        if !wraps {
+            return self.route.call(connection, call).await;
+        }
+        let key = self.gateway.expect("a cluster with a relay offers a gateway");
+        let exchange = self.traffic.borrow_mut().exchange(key);
+        let (sealed, exchange) = KeyConfig::of(key).encapsulate_with(&call.inner(), exchange);
+        Ok(self.route.call(connection, Call::encapsulated(sealed)).await?.opened_by(&exchange))
     }
 
     fn seal(&self) -> Sealed {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::Serialize;
 
-use crate::{Event, results::Results};
+use crate::{Event, Relay, results::Results};
 
 /// The result of one scenario.
 #[derive(Clone, Debug, Serialize)]
@@ -12,6 +12,10 @@ pub struct Measured {
     /// The last, full-length trial.
     #[serde(flatten)]
     pub trial: Trial,
+    /// Whether check-ins went through a relay. Its CPU is then part of every total, though another party would pay it.
+    pub relay: bool,
+    /// How they did.
+    pub relay_variant: Relay,
     /// The cores that all the servers shared.
     pub server_cores: usize,
     /// `checkins_per_s` over `server_cores`.

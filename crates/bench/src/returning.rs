@@ -6,7 +6,7 @@ use phone::{Config, Destination, Limits, MemoryStorage, Phone, Step};
 
 use protocol::TokenRequest;
 
-use crate::{cores::thread_cpu_us, mint::MINT, report::PhoneCost, stage::Stage};
+use crate::{Relay, cores::thread_cpu_us, mint::MINT, report::PhoneCost, stage::Stage};
 
 /// The bodies of a check-in, in bytes.
 #[derive(Clone, Copy, Default)]
@@ -16,11 +16,13 @@ pub(crate) struct Sizes {
 }
 
 /// The phone reads the ledger and fetches any tokens, a day's worth of entries is logged, and the phone checks in.
-pub(crate) async fn returning_phone(stage: &Stage) -> Result<(PhoneCost, Sizes)> {
+pub(crate) async fn returning_phone(stage: &Stage, relay: Relay) -> Result<(PhoneCost, Sizes)> {
     let deployment = stage.cluster.deployment();
+    // Not by way of the relay, whose view may be a minute old. The bytes are the same.
     let mut connection = Dialer::new(&*deployment.tls()?).open(&deployment.fronts()?[0]).await?;
-    let mut phone =
-        Phone::open(Config::new(deployment.trust()?, Limits::for_tests()), MemoryStorage::default())?;
+    let config = Config::new(deployment.trust()?, Limits::for_tests());
+    let config = if matches!(relay, Relay::On | Relay::Whole) { config.through_relay() } else { config };
+    let mut phone = Phone::open(config, MemoryStorage::default())?;
     let step = phone.fetch_tokens(stage.slots.start.time())?;
     run(&mut phone, step, &mut connection).await?;
 

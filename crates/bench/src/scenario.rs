@@ -16,6 +16,8 @@ pub(crate) const SITE: &str = "site";
 pub struct Scenario {
     /// How check-ins arrive.
     pub mode: Mode,
+    /// Whether they go through a relay, and how.
+    pub relay: Relay,
     /// Where servers and phones run.
     pub cores: Cores,
     /// Check-ins offered each second. `None` searches for the highest rate that holds the p99.
@@ -54,6 +56,20 @@ pub enum Mode {
     Pooled,
 }
 
+/// What stands between phones and fronts. A relay shares the servers' cores, and [`Mode`] is then how phones reach it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Relay {
+    /// Nothing.
+    Off,
+    /// A relay that serves the view, and forwards the upload by Oblivious HTTP.
+    On,
+    /// The same, but the upload has no wrapping besides its own.
+    Bare,
+    /// A relay that only forwards, as anyone's standard one does: the view is encapsulated too.
+    Whole,
+}
+
 /// How check-ins are spread over cohorts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Keys {
@@ -76,6 +92,13 @@ pub enum Fault {
     PauseLeader,
     /// A follower restarts with an empty disk.
     WipeFollower,
+}
+
+impl Relay {
+    /// Whether there is one.
+    pub fn is_used(self) -> bool {
+        self != Self::Off
+    }
 }
 
 impl Scenario {

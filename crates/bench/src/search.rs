@@ -26,7 +26,7 @@ pub async fn measure(scenario: &Scenario, progress: &ProgressBar) -> Result<Meas
     progress.set_message("measuring the floor");
     let (phone, floor_us) = {
         let stage = Stage::set_up(scenario, &Arc::new(scenario.workload(scenario.seconds)?)).await?;
-        let (phone, sizes) = returning_phone(&stage).await?;
+        let (phone, sizes) = returning_phone(&stage, scenario.relay).await?;
         (phone, floor_us(&stage, scenario, sizes).await?)
     };
     let issuer_us_per_token = if scenario.tokens { Some(issuer_us(scenario).await?) } else { None };
@@ -39,6 +39,8 @@ pub async fn measure(scenario: &Scenario, progress: &ProgressBar) -> Result<Meas
         (trial.checkins_per_s / server_cores as f64, trial.cpu_us_per_checkin / floor_us);
     Ok(Measured {
         trial,
+        relay: scenario.relay.is_used(),
+        relay_variant: scenario.relay,
         server_cores,
         checkins_per_s_per_core,
         floor_us,

@@ -43,8 +43,8 @@ impl Testbed {
     /// Its clock starts so many `days_early` for `first`, and runs at its natural speed.
     pub async fn start(scenario: &Scenario, days_early: u32) -> Result<Self> {
         let (folder, first) = (tempfile::tempdir()?, fleet::midnight(real_ms() / 1000));
-        let Scenario { groups, fronts, tokens, .. } = *scenario;
-        let shape = Shape { groups, fronts, tokens, ..Shape::default() };
+        let Scenario { groups, fronts, tokens, relay, .. } = *scenario;
+        let shape = Shape { groups, fronts, tokens, relays: relay.is_used().into(), ..Shape::default() };
         let start = Day(first.day().0 - days_early).slots().start;
         let (cores, plan) = (Some(&scenario.cores.servers[..]), ClockPlan::starting_now(start.time(), 1.0));
         let cluster =
@@ -71,6 +71,9 @@ impl Stage {
         let collection = Collection::watch(cluster.deployment().clone(), workload, first)?;
         let published = collection.publish().await;
         cluster.check_alive().and(published)?;
+        // A relay's view is from before all that, and would last another minute.
+        cluster.with_role(Role::Relay).try_for_each(Process::restart)?;
+        cluster.wait_until_ready(PATIENCE).await?;
         Ok(Self {
             cluster,
             yesterday: collection.yesterday(),

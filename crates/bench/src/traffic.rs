@@ -30,7 +30,7 @@ pub(crate) struct Traffic {
     dice: Dice,
     trust: Hash,
     keys: Keys,
-    /// Not yet used, by the aggregators' key.
+    /// Not yet used, by the aggregators' or the gateway's key.
     exchanges: HashMap<PublicKey, Vec<Exchange>>,
     /// By the offer's id.
     terms: HashMap<Hash, Option<TokenTerms>>,
@@ -96,13 +96,14 @@ impl Traffic {
         Sealed { bytes: bytes.into(), receipt_key, slot, cells: all_cells }
     }
 
-    fn exchange(&mut self, key: PublicKey) -> Exchange {
+    /// A fresh one with `key`.
+    pub fn exchange(&mut self, key: PublicKey) -> Exchange {
         let unused = self.exchanges.entry(key).or_default();
         if unused.is_empty() {
             let secrets: [_; EXCHANGES] = rand::random();
             unused.extend(exchange_all(&secrets, &[key.0; EXCHANGES]).into_iter().flatten());
         }
-        unused.pop().expect("an aggregator's key has full order")
+        unused.pop().expect("a server's key has full order")
     }
 
     /// The first cohorts that `rows` touch, within the job's bounds.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, num::NonZeroU8, time::Duration};
 
 use anyhow::{Result, ensure};
-use bench::{Cores, Fault, Keys, Measured, Mode, Scenario, measure, overload, pairs, reads};
+use bench::{Cores, Fault, Keys, Measured, Mode, Relay, Scenario, measure, overload, pairs, reads};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::{
@@ -19,6 +19,9 @@ pub struct Args {
     /// Measure only this mode
     #[arg(long)]
     mode: Option<Mode>,
+    /// Send check-ins through a relay, which shares the servers' cores and is counted with them
+    #[arg(long, default_value = "off", conflicts_with = "reads")]
+    relay: Relay,
     /// Offer this many check-ins a second, rather than search for the most that hold a p99 of 100 ms
     #[arg(long)]
     rate: Option<f64>,
@@ -106,6 +109,11 @@ pub async fn run(args: Args) -> Result<()> {
             name(*mode)
         );
     }
+    for (mode, measured) in &measured {
+        let roles = measured.trial.cpu_us_by_role.iter().filter(|(_, us)| **us > 0.0);
+        let roles: Vec<_> = roles.map(|(role, us)| format!("{role} {us:.1}")).collect();
+        say!("CPU µs each by role, {}: {}", name(*mode), roles.join(", "));
+    }
     say!(
         "The servers shared {} of this machine's cores. Every release matched what was sent.",
         cores.servers.len()
@@ -158,6 +166,7 @@ impl Args {
         let job_copies = self.jobs / 20;
         Scenario {
             mode,
+            relay: self.relay,
             cores,
             rate,
             seconds,

@@ -34,6 +34,9 @@ pub struct Args {
     /// Whether there is an issuer, and uploads need its tokens
     #[arg(long, default_value = "off")]
     tokens: Switch,
+    /// Send phones through relays, one for each front, by Oblivious HTTP
+    #[arg(long, default_value = "off")]
+    relay: Switch,
     /// The log that an aggregator writes between checkpoints [default: 64 MiB]
     #[arg(long, value_name = "BYTES")]
     checkpoint_bytes: Option<u64>,
@@ -86,6 +89,7 @@ pub async fn run(args: Args) -> Result<()> {
     let Args { groups, replicas, fronts, checkpoint_bytes, history, keep, .. } = args;
     let Faults { random_faults, fault_every: every_s, lose_majority: loses_majority, recover_within } =
         args.faults;
+    let relay = args.relay.is_on();
     let schedule = random_faults.map(|seed| Schedule { seed, every_s, loses_majority });
     let mut workload = Workload::read(&args.workload)?.scaled(args.rate_scale)?;
     let target = match args.elsewhere {
@@ -100,6 +104,7 @@ pub async fn run(args: Args) -> Result<()> {
             let (usual, drawn_bytes) = schedule.as_ref().map(Schedule::cluster).unzip();
             let usual = usual.unwrap_or_default();
             let shape = Shape {
+                relays: if relay { fronts.unwrap_or(usual.fronts) } else { 0 },
                 groups: groups.unwrap_or(usual.groups),
                 replicas: replicas.unwrap_or(usual.replicas),
                 fronts: fronts.unwrap_or(usual.fronts),
@@ -121,7 +126,8 @@ pub async fn run(args: Args) -> Result<()> {
     // A bad path should not cost a whole run, nor a run that fails leave an earlier one's report.
     write_report(b"{\"ok\": false}\n")?;
     let report =
-        fleet::run(workload, Options { target, binaries: Binaries::current()?, history, keep }).await?;
+        fleet::run(workload, Options { target, relay, binaries: Binaries::current()?, history, keep })
+            .await?;
     say!("{report}");
     write_report(&serde_json::to_vec_pretty(&report)?)?;
     ensure!(report.ok != Some(false), "the run did not pass; docs/promises.md explains each check");

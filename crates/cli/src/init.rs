@@ -5,14 +5,14 @@ use std::path::PathBuf;
 use anyhow::Result;
 use deployment::{Options, Shape, Topology, read_toml};
 
-use crate::{job_file::read_schema, output::say, target::Folder};
+use crate::{job_file::read_schema, output::say, switch::Switch, target::Folder};
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     folder: Folder,
     /// The machines and their roles, as in examples/topology.toml [default: all on this machine]
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["groups", "replicas", "fronts", "address"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["groups", "replicas", "fronts", "relay", "address"])]
     topology: Option<PathBuf>,
     /// The columns that the app records [default: those of examples/schema.toml]
     #[arg(long, value_name = "FILE")]
@@ -26,6 +26,9 @@ pub struct Args {
     /// Fronts
     #[arg(long, default_value_t = Shape::default().fronts)]
     fronts: u8,
+    /// Whether there is a relay, and the fronts take Oblivious HTTP
+    #[arg(long, default_value = "on")]
+    relay: Switch,
     /// Where they all listen. A second deployment can use 127.0.0.2
     #[arg(long, default_value = "127.0.0.1")]
     address: String,
@@ -36,7 +39,7 @@ pub struct Args {
 }
 
 pub fn run(
-    Args { folder, topology, schema, groups, replicas, fronts, address, test_clock }: Args,
+    Args { folder, topology, schema, groups, replicas, fronts, relay, address, test_clock }: Args,
 ) -> Result<()> {
     let (topology, next) = match topology {
         Some(path) => {
@@ -44,7 +47,13 @@ pub fn run(
         }
         None => {
             let next = format!("Start it with: tally up{}", folder.option());
-            (Topology::local(Shape { groups, replicas, fronts, ..Shape::default() }, &address), next)
+            (
+                Topology::local(
+                    Shape { groups, replicas, fronts, relays: relay.is_on().into(), ..Shape::default() },
+                    &address,
+                ),
+                next,
+            )
         }
     };
     let mut options =
@@ -56,7 +65,7 @@ pub fn run(
     let own_machines = topology.machines.iter().filter(|machine| machine.witness_key.is_none());
     say!("Made the deployment {} in {}", deployment.trust()?.deployment, folder.dir.display());
     say!(
-        "  public/     what phones and auditors trust, the schema, and all that another party's witness needs"
+        "  public/     what phones and auditors trust, the schema, and all that another party's witness or relay needs"
     );
     say!("  admin/      tokens and the vendor's key: keep these to yourself");
     say!("  machines/   {} folders, each with one machine's secrets", own_machines.count());

@@ -8,6 +8,7 @@ mod completions;
 mod demo;
 mod door;
 mod fleet;
+mod gateway;
 mod group;
 mod init;
 mod job;
@@ -17,6 +18,7 @@ mod machine;
 mod model;
 mod monitoring;
 mod output;
+mod relay;
 mod release;
 mod run;
 mod status;
@@ -83,6 +85,11 @@ enum Command {
     /// Set up a witness of someone else's deployment
     #[command(subcommand)]
     Witness(witness::Command),
+    /// Change the key that phones encapsulate their uploads to
+    #[command(subcommand)]
+    Gateway(gateway::Command),
+    /// Run a relay that hides phones from a deployment's operator, until Ctrl-C
+    Relay(relay::Args),
     /// Tell replicas about their machines
     #[command(subcommand)]
     Machine(machine::Command),
@@ -119,6 +126,8 @@ async fn main() -> ExitCode {
         Command::Group(command) => group::run(command).await,
         Command::Upgrade(args) => upgrade::run(args).await,
         Command::Witness(command) => witness::run(command),
+        Command::Gateway(command) => gateway::run(command).await,
+        Command::Relay(args) => relay::run(args).await,
         Command::Machine(command) => machine::run(command).await,
         Command::Fleet(args) => fleet::run(args).await,
         Command::Check(args) => check::run(&args),

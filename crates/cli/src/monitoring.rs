@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use deployment::{Node, Role, Service};
+use deployment::{Node, Service};
 
 use crate::{output::say, target::Folder};
 
@@ -25,8 +25,8 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<()> {
     let deployment = args.folder.open()?;
-    let (witnesses, ours): (Vec<_>, Vec<_>) =
-        deployment.topology()?.nodes().into_iter().partition(|node| node.role == Role::Witness);
+    let (others, ours): (Vec<_>, Vec<_>) =
+        deployment.topology()?.nodes().into_iter().partition(|node| node.role.is_outside());
     let config = format!(
         "# Made by `tally monitoring`. Make it again when machines are added or removed.
 global: {{ scrape_interval: 15s, evaluation_interval: 15s }}
@@ -35,12 +35,12 @@ scrape_configs:
   - job_name: tally
     authorization: {{ credentials_file: metrics.token }}
     static_configs:
-{}  # Witnesses belong to other parties, who are not to see a token.
+{}  # Witnesses and relays belong to other parties, who are not to see a token.
   - job_name: tally-witnesses
     static_configs:
 {}",
         targets(&ours),
-        targets(&witnesses)
+        targets(&others)
     );
     let token = deployment.operator_token()?.for_metrics();
     let write = || {

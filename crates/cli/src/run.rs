@@ -11,7 +11,7 @@ use protocol::Hash;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// witness, ledger, aggregator, front or issuer
+    /// witness, ledger, aggregator, front, issuer or relay
     role: Role,
     /// Its configuration. Paths in it are relative to its folder
     config: PathBuf,
@@ -35,6 +35,7 @@ pub async fn run(args: Args) -> Result<()> {
         Role::Ledger => ledger::run(read_toml(&path)?, host::shutdown_signal()).await,
         Role::Front => front::run(read_toml(&path)?).await,
         Role::Issuer => issuer::run(read_toml(&path)?).await,
+        Role::Relay => relay::run(read_toml(&path)?).await,
         Role::Aggregator => {
             let config: chip::Config = read_toml(&path)?;
             let own = Some(folder.join(&config.binary)).filter(|own| own.exists());

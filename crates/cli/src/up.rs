@@ -105,6 +105,9 @@ async fn become_ready(cluster: &Cluster, folder: &Folder) -> Result<()> {
         return Ok(());
     }
     say!("Ready at https://{}", deployment.fronts()?.join(" and https://"));
+    for relay in deployment.relays()? {
+        say!("Phones can call the relay at https://{relay}");
+    }
     say!("Ctrl-C stops it. In another terminal:");
     say!("  tally build publish{dir} --commit \"$(git rev-parse HEAD)\"");
     say!("  tally model publish{dir} --version 1 models/1");

@@ -24,6 +24,7 @@ pub(crate) const CA: &str = "public/ca.pem";
 pub(crate) const FRONTS: &str = "public/fronts.txt";
 pub(crate) const ISSUER: &str = "public/issuer.txt";
 pub(crate) const ACCOUNTS: &str = "admin/accounts.toml";
+pub(crate) const RELAYS: &str = "public/relays.txt";
 const SCHEMA: &str = "public/schema.toml";
 pub(crate) const TOPOLOGY: &str = "admin/topology.toml";
 pub(crate) const CA_KEY: &str = "admin/ca-key.pem";
@@ -87,7 +88,12 @@ impl Deployment {
         Ok(issuer::credential(&self.accounts_seed()?, account.as_bytes()))
     }
 
-    /// The certificate of the authority that vouches for its fronts and its issuer.
+    /// The relays in its topology, as `host:port`.
+    pub fn relays(&self) -> Result<Vec<String>> {
+        Ok(read(&self.path.join(RELAYS))?.split_whitespace().map(str::to_owned).collect())
+    }
+
+    /// The certificate of the authority that vouches for its fronts, its issuer and its own relays.
     pub fn ca_path(&self) -> PathBuf {
         self.path.join(CA)
     }

@@ -20,7 +20,7 @@ use transport::Token;
 use crate::{
     Binaries, Deployment, Machine, MachineFolder, Node, Role, Service, Topology,
     authority::Authority,
-    folder::{ACCOUNTS, CA, CA_KEY, FRONTS, ISSUER, OPERATOR, TOPOLOGY, TRUST, VENDOR, WITNESSES},
+    folder::{ACCOUNTS, CA, CA_KEY, FRONTS, ISSUER, OPERATOR, RELAYS, TOPOLOGY, TRUST, VENDOR, WITNESSES},
     outside_witness::Witnesses,
     topology::WITNESS_QUORUM,
 };
@@ -98,6 +98,7 @@ struct Secrets {
     ledger_peers: Seed,
     /// Behind the credentials that the issuer takes, if there is one.
     accounts: Option<Seed>,
+    gateway: Option<Seed>,
     /// By machine, which is also the witness's name in the policy. Other parties' are not here.
     witnesses: BTreeMap<String, Seed>,
     authority: Authority,
@@ -138,6 +139,7 @@ impl Secrets {
             log,
             ledger_peers: Seed::generate(),
             accounts: topology.machines.iter().any(|machine| machine.issuer.is_some()).then(Seed::generate),
+            gateway: topology.gateway.then(Seed::generate),
             witnesses,
             operator: Token::generate(),
             tokens: api::Role::ALL.map(|role| (role, Token::generate())),
@@ -182,6 +184,7 @@ impl<'a> Writer<'a, '_> {
                 Role::Aggregator => write_toml(&path, &self.chip(node, listen, folder)?),
                 Role::Front => write_toml(&path, &self.front(node, listen)?),
                 Role::Issuer => write_toml(&path, &self.issuer(node, listen)?),
+                Role::Relay => write_toml(&path, &self.relay(node, listen)?),
             }?;
         }
         Ok(())
@@ -203,7 +206,7 @@ impl<'a> Writer<'a, '_> {
         let groups = self.groups(node, Service::Main).into_iter();
         Ok(ledger::Config {
             tokens: self.secrets.accounts.is_some(),
-            gateway: None,
+            gateway: self.secrets.gateway.as_ref().map(crate::gateway::public),
             machine: node.machine.clone(),
             folder: MachineFolder::relative_data(node.role),
             listen: listen(Service::Main),
@@ -250,6 +253,7 @@ impl<'a> Writer<'a, '_> {
             listen_status: listen(Service::Status),
             folder: MachineFolder::relative_data(node.role),
             certificates,
+            gateway_seeds: self.secrets.gateway.iter().cloned().collect(),
             schema: self.options.schema.clone(),
             trust: self.secrets.trust.clone(),
             clock_plan: self.clock_plan()?,
@@ -271,6 +275,18 @@ impl<'a> Writer<'a, '_> {
             seeds: vec![Seed::generate()],
             accounts: issuer::Accounts::Signed { seed },
             trust: self.secrets.trust.clone(),
+            certificates: self.secrets.authority.issue(&node.host)?,
+        })
+    }
+
+    fn relay(&mut self, node: &Node, listen: impl Fn(Service) -> String) -> Result<relay::Config> {
+        let fronts = self.dial(node, Service::Main, |to| to.role == Role::Front);
+        Ok(relay::Config {
+            listen: listen(Service::Main),
+            listen_status: listen(Service::Status),
+            fronts: fronts.into_iter().map(|(_, address)| address).collect(),
+            fronts_ca_pem: self.secrets.authority.certificate_pem(),
+            policy: self.secrets.trust.ledger.clone(),
             certificates: self.secrets.authority.issue(&node.host)?,
         })
     }
@@ -321,7 +337,7 @@ impl<'a> Writer<'a, '_> {
 }
 
 /// The public files that say where machines are, by name.
-pub(crate) fn public_addresses(topology: &Topology) -> Result<[(&'static str, String); 3]> {
+pub(crate) fn public_addresses(topology: &Topology) -> Result<[(&'static str, String); 4]> {
     let addresses = |role| {
         let nodes = topology.nodes().into_iter().filter(move |node| node.role == role);
         nodes.map(|node| node.address(Service::Main) + "\n").collect()
@@ -332,10 +348,12 @@ pub(crate) fn public_addresses(topology: &Topology) -> Result<[(&'static str, St
         aggregator: None,
         front: None,
         issuer: None,
+        relay: None,
         ..all.clone()
     });
     Ok([
         (FRONTS, addresses(Role::Front)),
+        (RELAYS, addresses(Role::Relay)),
         (ISSUER, addresses(Role::Issuer)),
         (WITNESSES, toml::to_string_pretty(&Witnesses { machine: witnesses.collect() })?),
     ])

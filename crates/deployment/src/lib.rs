@@ -4,7 +4,7 @@
 //!
 //! ```text
 //! public/          for phones, auditors and witnesses: trust.toml, policy.txt, ca.pem, fronts.txt, issuer.txt,
-//!                  witnesses.toml, schema.toml
+//!                  relays.txt, witnesses.toml, schema.toml
 //! admin/           for the operator: topology.toml, the tokens, the vendor's and the TLS authority's keys
 //! machines/NAME/   for that machine alone: its roles' configurations and keys, data/ and logs/
 //! ```
@@ -32,6 +32,7 @@ mod change;
 mod cluster;
 mod extend;
 mod folder;
+mod gateway;
 mod init;
 mod kernel;
 mod loopback;
@@ -47,6 +48,7 @@ mod topology;
 pub use change::Upgrade;
 pub use cluster::Cluster;
 pub use folder::{Deployment, MachineFolder, read_toml};
+pub use gateway::{add_gateway_key, offer_gateway_key, retire_gateway_keys};
 pub use init::{Dial, Link, Options, init};
 pub use kernel::Usage;
 pub use loopback::Loopback;

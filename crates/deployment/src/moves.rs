@@ -111,6 +111,10 @@ fn listen_anew(deployment: &Deployment, machine: &Machine, node: &Node) -> Resul
             let (listen, listen_status) = (at(Service::Main), at(Service::Status));
             Ok(issuer::Config { listen, listen_status, certificates: certificates()?, ..old })
         }),
+        Role::Relay => edit(&path, |old| {
+            let (listen, listen_status) = (at(Service::Main), at(Service::Status));
+            Ok(relay::Config { listen, listen_status, certificates: certificates()?, ..old })
+        }),
         Role::Aggregator => {
             let path = folder.path().join(read_toml::<chip::Config>(&path)?.host);
             let host = aggregator::HostConfig {
@@ -124,7 +128,10 @@ fn listen_anew(deployment: &Deployment, machine: &Machine, node: &Node) -> Resul
     }
 }
 
-fn edit<T: Serialize + DeserializeOwned>(path: &Path, change: impl FnOnce(T) -> Result<T>) -> Result<()> {
+pub(crate) fn edit<T: Serialize + DeserializeOwned>(
+    path: &Path,
+    change: impl FnOnce(T) -> Result<T>,
+) -> Result<()> {
     replace_file(path, toml::to_string_pretty(&change(read_toml(path)?)?)?.as_bytes())
 }
 

@@ -17,6 +17,8 @@ pub enum Role {
     Front,
     /// Gives each account its daily token.
     Issuer,
+    /// Stands between phones and fronts.
+    Relay,
 }
 
 /// What a node listens for. Each of its role's [services](Role::services) has a port, counted from the node's first.
@@ -51,7 +53,8 @@ pub struct Node {
 
 impl Role {
     /// Every role, with those that others depend on first.
-    pub const ALL: [Self; 5] = [Self::Witness, Self::Ledger, Self::Aggregator, Self::Front, Self::Issuer];
+    pub const ALL: [Self; 6] =
+        [Self::Witness, Self::Ledger, Self::Aggregator, Self::Front, Self::Issuer, Self::Relay];
 
     /// Its name in files and commands.
     pub fn name(self) -> &'static str {
@@ -61,6 +64,7 @@ impl Role {
             Self::Aggregator => "aggregator",
             Self::Front => "front",
             Self::Issuer => "issuer",
+            Self::Relay => "relay",
         }
     }
 
@@ -68,10 +72,15 @@ impl Role {
     pub fn services(self) -> &'static [Service] {
         match self {
             Self::Witness => &[Service::Main],
-            Self::Front | Self::Issuer => &[Service::Main, Service::Status],
+            Self::Front | Self::Issuer | Self::Relay => &[Service::Main, Service::Status],
             Self::Ledger => &[Service::Main, Service::Peers],
             Self::Aggregator => &[Service::Main, Service::Peers, Service::Partials],
         }
+    }
+
+    /// Whether it is meant to be run by another party, and so holds none of the operator's tokens.
+    pub fn is_outside(self) -> bool {
+        matches!(self, Self::Witness | Self::Relay)
     }
 
     /// Whether its nodes are replicas with a leader.
@@ -114,6 +123,6 @@ impl FromStr for Role {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let role = Self::ALL.into_iter().find(|role| role.name() == text);
-        role.ok_or("a role is witness, ledger, aggregator, front or issuer")
+        role.ok_or("a role is witness, ledger, aggregator, front, issuer or relay")
     }
 }

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
-use protocol::{Hash, service::STATUS_PATH};
+use protocol::{Hash, PublicKey, service::STATUS_PATH};
 use serde::Deserialize;
 use transport::{Bytes, Client, Method};
 
-use crate::{Deployment, Node, Role, Service};
+use crate::{Deployment, Node, Service};
 
 /// A paused node never answers, and callers ask every node at once.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -27,6 +27,9 @@ pub struct NodeStatus {
     pub witnessed_time: Option<u64>,
     /// An aggregator's build.
     pub measurement: Option<Hash>,
+    /// Those that a front can open.
+    #[serde(default)]
+    pub gateway_keys: Vec<PublicKey>,
     /// What the deployment lacks, as this node sees it, though the node itself may be serving.
     #[serde(rename = "waiting_for")]
     pub note: Option<String>,
@@ -92,8 +95,8 @@ impl Operator {
     }
 
     async fn call(&self, node: &Node, method: Method, path: &str, timeout: Duration) -> Result<Bytes> {
-        // Witnesses belong to other parties, who are not to see the operator's token.
-        let client = if node.role == Role::Witness { &self.without_token } else { &self.with_token };
+        // Witnesses and relays belong to other parties, who are not to see the operator's token.
+        let client = if node.role.is_outside() { &self.without_token } else { &self.with_token };
         Ok(client.call(method, &node.address(Service::Status), path, Bytes::new(), timeout).await?.ok()?.body)
     }
 }

@@ -22,6 +22,9 @@ pub(crate) const LOCAL_PORT: u16 = 7400;
 pub struct Topology {
     /// The deployment's name begins with this, and ends with random digits.
     pub name: String,
+    /// Whether the fronts take Oblivious HTTP, so that anyone can run a relay. They do unless this is `false`.
+    #[serde(default = "on")]
+    pub gateway: bool,
     /// Its machines.
     #[serde(rename = "machine")]
     pub machines: Vec<Machine>,
@@ -51,6 +54,8 @@ pub struct Machine {
     pub front: Option<Port>,
     /// The issuer. It also takes the next port. If no machine has it, uploads need no tokens.
     pub issuer: Option<Port>,
+    /// A relay of the operator's own, which hides nothing from him. It also takes the next port.
+    pub relay: Option<Port>,
 }
 
 /// Where a role listens.
@@ -82,11 +87,13 @@ pub struct Shape {
     pub fronts: u8,
     /// Whether there is an issuer, and uploads need its tokens.
     pub tokens: bool,
+    /// Relays. With none, the fronts have no gateway either.
+    pub relays: u8,
 }
 
 impl Default for Shape {
     fn default() -> Self {
-        Self { groups: 1, replicas: 3, fronts: 1, tokens: false }
+        Self { groups: 1, replicas: 3, fronts: 1, tokens: false, relays: 0 }
     }
 }
 
@@ -105,6 +112,7 @@ impl Topology {
                 match role {
                     Role::Front => machine.front = Some(Port { port }),
                     Role::Issuer => machine.issuer = Some(Port { port }),
+                    Role::Relay => machine.relay = Some(Port { port }),
                     Role::Witness => machine.witness = Some(Port { port }),
                     Role::Ledger => machine.ledger = Some(Port { port }),
                     Role::Aggregator => {
@@ -120,7 +128,8 @@ impl Topology {
         add(Role::Ledger, 0, 3);
         (0..shape.groups).for_each(|group| add(Role::Aggregator, group, shape.replicas.into()));
         add(Role::Issuer, 0, shape.tokens.into());
-        Self { name: "local".to_owned(), machines }
+        add(Role::Relay, 0, shape.relays.into());
+        Self { name: "local".to_owned(), gateway: shape.relays > 0, machines }
     }
 
     /// Every node, by role and then in the order of the machines.
@@ -133,7 +142,7 @@ impl Topology {
     /// The nodes that the operator runs: all but other parties' witnesses.
     pub fn own_nodes(&self) -> Vec<Node> {
         let own = self.machines.iter().filter(|machine| machine.witness_key.is_none());
-        Self { name: self.name.clone(), machines: own.cloned().collect() }.nodes()
+        Self { machines: own.cloned().collect(), ..self.clone() }.nodes()
     }
 
     /// Says what is wrong with it, if anything.
@@ -150,12 +159,15 @@ impl Topology {
         }
         if let Some(idle) = self.machines.iter().find(|machine| machine.nodes().is_empty()) {
             bail!(
-                "{} has no role; give it a witness, a ledger, an aggregator, a front or the issuer",
+                "{} has no role; give it a witness, a ledger, an aggregator, a front, a relay or the issuer",
                 idle.name
             );
         }
         self.machines.iter().try_for_each(check_witness_key)?;
         let nodes = self.nodes();
+        if let Some(relay) = nodes.iter().find(|node| node.role == Role::Relay && !self.gateway) {
+            bail!("{} is a relay, which needs a gateway; remove it, or `gateway = false`", relay.name);
+        }
         check_ports(&nodes)?;
         check_counts(&nodes)
     }
@@ -170,6 +182,7 @@ impl Machine {
             self.aggregator.map(|at| (Role::Aggregator, Some(at.group), at.port)),
             self.front.map(|at| (Role::Front, None, at.port)),
             self.issuer.map(|at| (Role::Issuer, None, at.port)),
+            self.relay.map(|at| (Role::Relay, None, at.port)),
         ];
         let alone = roles.iter().flatten().count() == 1;
         let node = |(role, group, port)| Node {
@@ -186,6 +199,10 @@ impl Machine {
     pub(crate) fn listens_at(&self, node: &Node, service: Service) -> String {
         node.address_on(self.listen.as_ref().unwrap_or(&self.address), service)
     }
+}
+
+fn on() -> bool {
+    true
 }
 
 /// Names become folders, parts of URLs and the names of keys.

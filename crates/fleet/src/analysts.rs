@@ -182,10 +182,11 @@ fn refusal(error: &api::Error) -> Reply {
 
 /// Records the checkpoints that the front numbered `front` shows, for as long as it is left to.
 pub async fn observe(world: Arc<World>, front: usize) {
-    let (mut line, mut last) = (world.line(front), None::<tlog::Checkpoint>);
+    let dial = || world.dialer.line(&world.fronts[front], world.timeout());
+    let (mut line, mut last) = (dial(), None::<tlog::Checkpoint>);
     loop {
         if line.is_broken() {
-            line = world.line(front);
+            line = dial();
         }
         let path = format!("/v1/view/{}", last.as_ref().map_or(0, |last| last.size));
         let body = line.call(Call::Get(path)).await.and_then(https::Reply::for_phone);

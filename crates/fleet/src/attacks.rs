@@ -58,6 +58,14 @@ async fn attack(world: &World, kind: Attack, dice: &mut Dice) -> Option<Answer> 
         let sample = world.overheard.lock().unwrap();
         sample.get(pick.checked_rem(sample.len())?).cloned()
     };
+    // With a relay, half of the attacks on an upload's bytes are made on its encapsulation instead.
+    let spoils_bytes =
+        matches!(kind, Attack::Garbage | Attack::Oversized | Attack::Truncated | Attack::BitFlip);
+    let gateway = world.gateway().filter(|_| spoils_bytes && pick % 2 == 0);
+    let genuine = || match gateway {
+        Some(key) => Some(key.encapsulate(&Call::upload(overheard()?.bytes.clone()).inner())?.0),
+        None => Some(overheard()?.bytes.to_vec()),
+    };
     let junk: Bytes = match kind {
         Attack::Replay => return Some(overheard()?.send(world.line(turn), &world.recorder).await),
         Attack::OverBounds => {
@@ -78,15 +86,15 @@ async fn attack(world: &World, kind: Attack, dice: &mut Dice) -> Option<Answer> 
             bytes.into()
         }
         Attack::Oversized => {
-            let mut bytes = overheard().map(|sent| sent.bytes.to_vec()).unwrap_or_default();
+            let mut bytes = genuine().unwrap_or_default();
             bytes.resize(OVERSIZED_BYTES, 0);
             bytes.into()
         }
         Attack::Truncated => {
-            overheard().map(|sent| sent.bytes.slice(..dice.random_range(0..sent.bytes.len())))?
+            genuine().map(|bytes| Bytes::copy_from_slice(&bytes[..dice.random_range(0..bytes.len())]))?
         }
         Attack::BitFlip => {
-            let mut bytes = overheard()?.bytes.to_vec();
+            let mut bytes = genuine()?;
             let bit = dice.random_range(0..8 * bytes.len());
             bytes[bit / 8] ^= 1 << (bit % 8);
             bytes.into()
@@ -100,7 +108,8 @@ async fn attack(world: &World, kind: Attack, dice: &mut Dice) -> Option<Answer> 
         }
     };
     let at_ms = world.recorder.now_ms();
-    let status = world.line(turn).call(Call::upload(junk)).await.map(|reply| reply.status.as_u16());
+    let call = if gateway.is_some() { Call::encapsulated(junk) } else { Call::upload(junk) };
+    let status = world.line(turn).call(call).await.map(|reply| reply.status.as_u16());
     world.recorder.record(Event::Junk(Junk { at_ms, kind: kind.to_string(), status }));
     Some(status.map_or(Answer::Unknown, Answer::Status))
 }

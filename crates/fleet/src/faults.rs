@@ -309,7 +309,7 @@ impl Faults {
         let is_lost = |peer: &&Process| {
             self.harm_to(peer).behind || victims.iter().any(|hit| hit.node() == peer.node())
         };
-        !matches!(member.node().role, Kind::Front | Kind::Issuer)
+        !matches!(member.node().role, Kind::Front | Kind::Issuer | Kind::Relay)
             && 2 * peers().filter(is_lost).count() >= peers().count()
     }
 
@@ -350,6 +350,7 @@ fn members<'a>(cluster: &'a TestCluster, fault: &Fault) -> Vec<&'a Process> {
         Role::Witness => Kind::Witness,
         Role::Front => Kind::Front,
         Role::Issuer => Kind::Issuer,
+        Role::Relay => Kind::Relay,
         Role::All => return cluster.present().collect(),
     };
     cluster

@@ -21,6 +21,7 @@ use hyper::{
     client::conn::{http1, http2},
 };
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use oblivious::KeyConfig;
 use phone::{Outcome, Phone, Refusal, Step, Storage};
 use rustix::process::{Resource, getrlimit};
 use rustls::{ClientConfig, client::Resumption, pki_types::ServerName};
@@ -81,6 +82,7 @@ pub struct Line<'a> {
     address: &'a str,
     timeout: Duration,
     pool: Option<&'a Pool>,
+    gateway: Option<KeyConfig>,
     connection: Option<Connection>,
     broken: bool,
 }
@@ -105,6 +107,13 @@ pub enum Call {
         credential: transport::Token,
         /// The bytes.
         body: Bytes,
+    },
+    /// `POST` a request of Oblivious HTTP.
+    Encapsulated {
+        /// The bytes.
+        body: Bytes,
+        /// How long they take to leave.
+        spread: Duration,
     },
 }
 
@@ -134,7 +143,7 @@ impl Dialer {
     /// A line to the front at `address`, which is `host:port`. It connects for its first call, and waits `timeout`
     /// for each answer.
     pub fn line<'a>(&'a self, address: &'a str, timeout: Duration) -> Line<'a> {
-        Line { dialer: self, address, timeout, pool: None, connection: None, broken: false }
+        Line { dialer: self, address, timeout, pool: None, gateway: None, connection: None, broken: false }
     }
 
     /// Connects and shakes hands, and sends nothing.
@@ -192,7 +201,11 @@ impl Call {
 
 impl From<phone::Request> for Call {
     fn from(request: phone::Request) -> Self {
-        request.body.map_or(Self::Get(request.path), Self::upload)
+        match request.body {
+            Some(body) if request.path == oblivious::PATH => Self::encapsulated(body),
+            Some(body) => Self::upload(body),
+            None => Self::Get(request.path),
+        }
     }
 }
 
@@ -207,6 +220,11 @@ impl<'a> Line<'a> {
     /// Borrows from `pool`, if there is one, in place of a connection of its own.
     pub fn through(self, pool: Option<&'a Pool>) -> Self {
         Self { pool, ..self }
+    }
+
+    /// Encapsulates each bare upload to `gateway`, if there is one, and opens the answer.
+    pub fn wrapping(self, gateway: Option<KeyConfig>) -> Self {
+        Self { gateway, ..self }
     }
 
     /// Whether a call has failed.
@@ -230,7 +248,18 @@ impl<'a> Line<'a> {
 
     /// One request. `None` after an error or a timeout.
     pub async fn call(&mut self, call: Call) -> Option<Reply> {
-        let spread = if let Call::Upload { spread, .. } = call { spread } else { Duration::ZERO };
+        let Some(gateway) = self.gateway.filter(|_| matches!(call, Call::Upload { .. })) else {
+            return self.call_as_it_is(call).await;
+        };
+        let (sealed, exchange) = gateway.encapsulate(&call.inner())?;
+        Some(self.call_as_it_is(Call::encapsulated(sealed)).await?.opened_by(&exchange))
+    }
+
+    async fn call_as_it_is(&mut self, call: Call) -> Option<Reply> {
+        let spread = match call {
+            Call::Get(_) | Call::Token { .. } => Duration::ZERO,
+            Call::Upload { spread, .. } | Call::Encapsulated { spread, .. } => spread,
+        };
         let deadline = Instant::now() + self.timeout + spread;
         self.connect().await;
         let reply = match (self.pool, &mut self.connection) {
@@ -302,6 +331,12 @@ impl Connection {
                 .method(Method::POST)
                 .header(header::AUTHORIZATION, format!("Bearer {}", credential.reveal()))
                 .body(Full::new(body).boxed_unsync()),
+            Call::Encapsulated { body, spread } => {
+                let request = to(oblivious::PATH)
+                    .method(Method::POST)
+                    .header(header::CONTENT_TYPE, oblivious::REQUEST_TYPE);
+                request.header(header::CONTENT_LENGTH, body.len()).body(paced(body, spread))
+            }
         };
         let request = request.map_err(io::Error::other)?;
         let answer = match &mut self.sender {

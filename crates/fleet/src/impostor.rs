@@ -12,8 +12,7 @@ use http::{Method, Request, Response, StatusCode};
 use http_body_util::Full;
 use hyper::service::service_fn;
 use protocol::{
-    Build, CheckedOffer, Entry, Hash, Key, KeyTerms, MAX_UPLOAD_BYTES, Offer, ProvenEntry, SecretKey, View,
-    encode,
+    Build, CheckedOffer, Entry, Hash, Key, KeyTerms, Offer, ProvenEntry, SecretKey, View, encode,
 };
 use rustls::crypto::aws_lc_rs::default_provider;
 use serde::de::DeserializeOwned;
@@ -90,9 +89,13 @@ impl Liar {
             return Some((StatusCode::OK, encode(&self.view(since.parse().ok()?)?).into()));
         }
         let call = match *request.method() {
-            Method::POST => Call::upload(
-                read_body(request.into_body(), MAX_UPLOAD_BYTES, Duration::from_secs(60)).await.ok()?,
-            ),
+            Method::POST => {
+                let body =
+                    read_body(request.into_body(), oblivious::MAX_REQUEST_BYTES, Duration::from_secs(60))
+                        .await
+                        .ok()?;
+                if path == oblivious::PATH { Call::encapsulated(body) } else { Call::upload(body) }
+            }
             _ => Call::Get(path),
         };
         let reply = self.world.line(rand::random::<u32>() as usize).call(call).await?;

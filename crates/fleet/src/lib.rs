@@ -29,6 +29,7 @@ mod prepare;
 mod publish;
 mod recorder;
 mod recovery;
+mod relayed;
 mod report;
 mod run;
 mod schedule;

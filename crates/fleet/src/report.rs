@@ -21,6 +21,8 @@ pub struct Report {
     pub ok: Option<bool>,
     /// Whether uploads needed tokens.
     pub tokens: bool,
+    /// Whether phones went through a relay, by Oblivious HTTP.
+    pub relay: bool,
     /// Of all the phases.
     #[serde(flatten)]
     pub check_ins: CheckInReport,

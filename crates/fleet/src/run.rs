@@ -47,6 +47,8 @@ const NOTICE: Duration = Duration::from_millis(100);
 pub struct Options {
     /// On what.
     pub target: Target,
+    /// Whether phones go through the cluster's relays.
+    pub relay: bool,
     /// The programs of a local cluster. Any other is offered this aggregator, if it has logged no build.
     pub binaries: Binaries,
     /// Where the history goes, if it is to be kept.
@@ -163,6 +165,9 @@ async fn run_in(
     };
     let cluster = teardown.0.as_ref();
 
+    let relays = if options.relay { deployment.relays()? } else { Vec::new() };
+    ensure!(options.relay != relays.is_empty(), "the deployment has no relay; add one, or give --relay off");
+
     let mirror = watch::Sender::new(Mirror::new(deployment.trust()?));
     let stale_views = workload.fault.iter().filter(|fault| fault.action == Action::StaleView);
     let memory = seconds(stale_views.map(|fault| fault.age_s).fold(0.0, f64::max));
@@ -180,6 +185,7 @@ async fn run_in(
         handsets: Handsets::new(starts),
         fronts: deployment.fronts()?,
         accounts: Accounts::of(&deployment)?,
+        relays,
         check_ins: Dialer::new(&tls),
         dialer: Dialer::new(&tls),
         pools: sizes.filter(|size| *size > 0).map(|size| (size, Pool::new(size as usize))).collect(),
@@ -268,6 +274,7 @@ fn report(
     Report {
         ok: judgement.as_ref().map(|judgement| judgement.ok() && played.unexpected_exits.is_empty()),
         tokens: world.accounts.is_some(),
+        relay: !world.relays.is_empty(),
         check_ins: (&total).into(),
         phases: meter.phases.iter().map(Into::into).collect(),
         failed_attempts: meter.failed_attempts.clone(),

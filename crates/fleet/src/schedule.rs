@@ -17,6 +17,9 @@ const CALM_S: f64 = 12.0;
 /// From several checkpoints a second, so that whoever returns must be sent one, to the usual size.
 const CHECKPOINT_BYTES: [u64; 5] = [16 << 10, 64 << 10, 256 << 10, 1 << 20, 64 << 20];
 
+/// A relay has no disk, so it suffers only the first so many of [`ACTIONS`].
+const RELAY_ACTIONS: usize = 3;
+
 /// With their weights.
 const ACTIONS: [(Action, u32); 8] = [
     (Action::Kill, 5),
@@ -39,8 +42,8 @@ const ROLES: [(Role, u32); 8] = [
     (Role::Front, 1),
 ];
 
-/// The issuer's faults are this many times further apart than the others.
-const ISSUER_RARITY: f64 = 4.0;
+/// The issuer's faults, and the relays', are this many times further apart than the others.
+const OPTIONAL_RARITY: f64 = 4.0;
 /// Those of [`ACTIONS`] that strike one node.
 const ISSUER_ACTIONS: usize = 5;
 
@@ -93,18 +96,28 @@ impl Schedule {
             });
         }
         if shape.tokens {
-            faults.extend(self.issuer_faults(shape, end_s));
+            faults.extend(self.optional_faults(Role::Issuer, 1 << 63, shape, end_s));
+        }
+        if shape.relays > 0 {
+            faults.extend(self.optional_faults(Role::Relay, 1 << 62, shape, end_s));
         }
         faults
     }
 
-    /// They are drawn apart and listed last, so a seed strikes the other roles as it does without tokens.
-    fn issuer_faults(&self, shape: Shape, end_s: f64) -> impl Iterator<Item = Fault> {
-        poisson(1.0 / (ISSUER_RARITY * self.every_s), end_s, self.dice(1 << 63)).map(
+    /// For a role that a cluster may lack. They are drawn apart and listed last, so a seed strikes the other roles
+    /// as it does without that one.
+    fn optional_faults(
+        &self,
+        role: Role,
+        stream: u64,
+        shape: Shape,
+        end_s: f64,
+    ) -> impl Iterator<Item = Fault> {
+        let actions = &ACTIONS[..if role == Role::Issuer { ISSUER_ACTIONS } else { RELAY_ACTIONS }];
+        poisson(1.0 / (OPTIONAL_RARITY * self.every_s), end_s, self.dice(stream)).map(
             move |(at_s, mut dice)| {
-                let (action, drawn) =
-                    (weighted(&mut dice, &ACTIONS[..ISSUER_ACTIONS]), fault(&mut dice, shape, at_s));
-                Fault { action, role: Role::Issuer, for_s: drawn.for_s.min(end_s - at_s), ..drawn }
+                let (action, drawn) = (weighted(&mut dice, actions), fault(&mut dice, shape, at_s));
+                Fault { action, role, for_s: drawn.for_s.min(end_s - at_s), ..drawn }
             },
         )
     }
@@ -168,6 +181,15 @@ mod tests {
         let (same, added) = with.split_at(without.len());
         assert!(same.iter().map(name).eq(without.iter().map(name)));
         assert!(!added.is_empty() && added.iter().all(|fault| fault.role == Role::Issuer));
+    }
+
+    #[test]
+    fn a_relay_adds_its_own_faults_and_changes_no_other() {
+        let schedule = Schedule { seed: 1, every_s: 2.0, loses_majority: false };
+        let with = schedule.faults(Shape { relays: 1, ..Shape::default() }, 45.0);
+        let (others, own) = with.split_at(faults(1).len());
+        assert_eq!(format!("{others:?}"), format!("{:?}", faults(1)));
+        assert!(!own.is_empty() && own.iter().all(|fault| fault.role == Role::Relay));
     }
 
     /// Tests and documents name seeds, and must go on meaning the same faults.

@@ -96,5 +96,9 @@ impl std::ops::Deref for TestCluster {
 /// Phones and analysts still reach an isolated node, and they reach everything through the fronts. So an isolated
 /// leader goes on being sent uploads, which it must not acknowledge.
 fn cut_by(Link { from, to, .. }: Link<'_>) -> Vec<String> {
-    if from.role == Role::Front { vec![from.name.clone()] } else { vec![from.name.clone(), to.name.clone()] }
+    if matches!(from.role, Role::Front | Role::Relay) {
+        vec![from.name.clone()]
+    } else {
+        vec![from.name.clone(), to.name.clone()]
+    }
 }

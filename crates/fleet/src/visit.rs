@@ -68,7 +68,9 @@ impl<'a> Visit<'a> {
         skew_s: i64,
         dice: Dice,
     ) -> Self {
-        let phone = Phone::open(world.handsets.starts.config.clone(), handset.storage.clone());
+        let config = world.handsets.starts.config.clone();
+        let config = if world.relays.is_empty() { config } else { config.through_relay() };
+        let phone = Phone::open(config, handset.storage.clone());
         Self {
             phone: phone.expect("storage in memory holds what the phone wrote"),
             number,
@@ -149,7 +151,7 @@ impl<'a> Visit<'a> {
         let (mut responses, mut view) = (Vec::new(), None);
         for Request { path, body, .. } in requests {
             // Sealed uploads enter the history before anything can cut the visit short.
-            let upload = body.map(|body| (self.identify(&body, network), body));
+            let upload = body.map(|body| (self.identify(&self.within(&body), network), body));
             if network.rtt_ms > 0.0 && !line.is_broken() {
                 line.connect().await;
                 self.delay(seconds(network.rtt_ms / 1000.0)).await;
@@ -187,11 +189,18 @@ impl<'a> Visit<'a> {
         }
         let (slow, lost_ack) = (self.dice.random_bool(network.slow), self.dice.random_bool(network.lost_ack));
         let spread = if slow { seconds(network.slow_s) } else { Duration::ZERO };
-        let (flight, deadline) =
-            (sent.depart(&body, &self.world.recorder), Instant::now() + self.world.timeout() + spread);
-        let reply = line.call(Call::Upload { body, spread }).await;
+        let (flight, deadline) = (
+            sent.depart(&self.within(&body), &self.world.recorder),
+            Instant::now() + self.world.timeout() + spread,
+        );
+        let is_bare = self.world.relays.is_empty();
+        let reply = line
+            .call(if is_bare { Call::Upload { body, spread } } else { Call::Encapsulated { body, spread } })
+            .await;
+        let inner = reply.as_ref().and_then(|reply| Reply::from_inner(self.phone.look_inside(&reply.body)?));
+        self.retry_after = inner.as_ref().and_then(|inner| inner.retry_after).unwrap_or(self.retry_after);
         self.injected += spread;
-        let answer = sent.answer(reply.as_ref());
+        let answer = sent.answer(inner.as_ref().or(reply.as_ref()));
         if matches!(answer, Answer::Saved | Answer::Closed | Answer::Refused) {
             self.world.receipt_came(sent);
         }
@@ -204,6 +213,11 @@ impl<'a> Visit<'a> {
         }
         flight.land(answer);
         reply
+    }
+
+    /// The upload that `body` carries. Each encapsulation of it is different.
+    fn within(&self, body: &Bytes) -> Bytes {
+        self.phone.pending().filter(|_| !self.world.relays.is_empty()).unwrap_or(body).clone()
     }
 
     async fn delay(&mut self, delay: Duration) {
@@ -220,10 +234,12 @@ impl<'a> Visit<'a> {
             return pending;
         }
         let (row, serial) = self.next.take().expect("only a check-in seals, and it says what first");
+        // The copy is shown bare receipts.
+        let copy = Phone::open(self.world.handsets.starts.config.clone(), self.phone.clone().into_storage());
         let sent = Arc::new(Sent {
             serial,
             bytes: body.clone(),
-            sealer: Sealer::Phone(Box::new(self.phone.clone())),
+            sealer: Sealer::Phone(Box::new(copy.expect("storage in memory holds what the phone wrote"))),
         });
         self.record_sealing(&sent, &row);
         self.handset.pending = Some(sent.clone());

@@ -10,6 +10,7 @@ use std::{
 };
 
 use deployment::Deployment;
+use oblivious::KeyConfig;
 use protocol::{CheckedJob, Trust, Upload};
 use rand::RngExt;
 use tokio::sync::watch;
@@ -55,6 +56,8 @@ pub struct World {
     pub fronts: Vec<String>,
     /// The deployment's issuer, if it has one.
     pub accounts: Option<Accounts>,
+    /// What phones and attackers call in their place. Empty if the run is without a relay.
+    pub relays: Vec<String>,
     /// The deployment's ledger.
     pub mirror: watch::Sender<Mirror>,
 
@@ -106,9 +109,16 @@ impl World {
         self.share.nth(self.serials.fetch_add(1, Relaxed))
     }
 
-    /// The fronts take turns.
+    /// The fronts take turns, or the relays if there are any.
     pub fn front(&self, turn: usize) -> &str {
-        &self.fronts[turn % self.fronts.len()]
+        let entrances = if self.relays.is_empty() { &self.fronts } else { &self.relays };
+        &entrances[turn % entrances.len()]
+    }
+
+    /// The key that is on offer, in a run with a relay.
+    pub fn gateway(&self) -> Option<KeyConfig> {
+        self.relays.first()?;
+        self.mirror.borrow().as_it_was(Duration::ZERO)?.1.offer().gateway.map(KeyConfig::of)
     }
 
     /// How long a client waits for an answer.
@@ -118,7 +128,7 @@ impl World {
 
     /// A line of its own to a front, for what is no part of a check-in.
     pub fn line(&self, turn: usize) -> Line<'_> {
-        self.dialer.line(self.front(turn), self.timeout())
+        self.dialer.line(self.front(turn), self.timeout()).wrapping(self.gateway())
     }
 
     /// What the network is like just now.

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use host::Seed;
 use protocol::{GroupId, Trust};
 use serde::{Deserialize, Serialize};
 use serving::Certificate;
@@ -31,6 +32,9 @@ pub struct Config {
     pub trust: Trust,
     /// In order of preference.
     pub certificates: Vec<Certificate>,
+    /// The secret keys of its gateway for Oblivious HTTP, oldest first. With none, it opens nothing.
+    #[serde(default)]
+    pub gateway_seeds: Vec<Seed>,
     /// Where uploads go. Groups that came later are found in the ledger's directory.
     pub groups: Vec<Group>,
     /// Who may use the engineers' API.

@@ -11,6 +11,7 @@ mod config;
 mod console;
 mod dispatch;
 mod engineers;
+mod gateway;
 mod groups;
 mod mirror;
 mod phones;

@@ -126,5 +126,7 @@ impl Log {
 }
 
 fn cache_control(clock: &Clock) -> http::HeaderValue {
-    format!("max-age={}", clock.real(CACHE_LIFETIME).as_secs()).try_into().expect("it is plain ASCII")
+    // A simulation's clock that stands still will be moved by hand, at any moment.
+    let lifetime = if clock.speed() == 0.0 { Duration::ZERO } else { clock.real(CACHE_LIFETIME) };
+    format!("max-age={}", lifetime.as_secs()).try_into().expect("it is plain ASCII")
 }

@@ -5,29 +5,40 @@ use std::{
     time::{Duration, Instant},
 };
 
-use axum::{Router, body::to_bytes, middleware::map_response};
+use axum::{
+    Router,
+    body::{Body, to_bytes},
+    middleware::map_response,
+};
 use bytes::Bytes;
 use http::{
-    HeaderValue, Method, Request, StatusCode,
-    header::{CACHE_CONTROL, CONNECTION, RETRY_AFTER},
+    HeaderValue, Method, Request,
+    header::{CACHE_CONTROL, CONNECTION},
 };
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
 use protocol::{Catalog, MAX_UPLOAD_BYTES, Upload, service::Outcome};
-use serving::{RequestBody, Site};
+use serving::{RequestBody, Site, refusal};
 use tokio::{runtime::Handle, task::JoinSet};
 use transport::{Problem, read_body};
 
-use crate::{groups::Groups, mirror::Mirror, problems::standardise, vitals::Vitals};
+use crate::{
+    gateway::{self, Gateway},
+    groups::Groups,
+    mirror::Mirror,
+    problems::standardise,
+    vitals::Vitals,
+};
 
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 const TRIES_WHILE_UNKNOWN: usize = 4;
 
-type Response = http::Response<Bytes>;
+pub type Response = http::Response<Bytes>;
 
 pub struct Phones {
     pub vitals: Arc<Vitals>,
-    mirror: Mirror,
+    pub mirror: Mirror,
+    pub gateway: Gateway,
     groups: Arc<Groups>,
     others: TowerToHyperService<Router>,
     others_run_on: Handle,
@@ -35,24 +46,30 @@ pub struct Phones {
 
 impl Site for Phones {
     async fn answer(&self, request: Request<RequestBody>) -> Response {
-        let Some(_in_hand) = self.vitals.admit() else { return refuse(stopping()) };
+        let Some(_in_hand) = self.vitals.drain.admit() else { return refusal(stopping()) };
         let (method, path) = (request.method(), request.uri().path());
         if method == Method::POST && path == "/v1/upload" {
-            self.answer_upload(request.into_body()).await
+            let upload = read_body(request.into_body(), MAX_UPLOAD_BYTES, UPLOAD_TIMEOUT).await;
+            self.last_if_draining(self.answer_upload(upload).await)
         } else if let (&Method::GET, Some(since)) = (method, path.strip_prefix("/v1/view/")) {
-            self.view(since, request.body()).unwrap_or_else(refuse)
+            self.welcome(request.body()).and_then(|()| self.view(since)).unwrap_or_else(refusal)
+        } else if method == Method::POST && path == oblivious::PATH {
+            self.last_if_draining(Box::pin(self.gateway.answer(self, request)).await.unwrap_or_else(refusal))
+        } else if method == Method::GET && path == oblivious::PATH {
+            gateway::key_config(self).unwrap_or_else(refusal)
         } else {
-            Box::pin(self.elsewhere(request)).await
+            Box::pin(self.elsewhere(request.map(Body::new))).await
         }
     }
 }
 
 impl Phones {
     /// `others` gets every request that is not part of a check-in, on the calling runtime.
-    pub fn new(mirror: Mirror, groups: Arc<Groups>, others: Router) -> Self {
+    pub fn new(mirror: Mirror, groups: Arc<Groups>, gateway: Gateway, others: Router) -> Self {
         Self {
             vitals: Arc::new(Vitals::new(mirror.clone())),
             mirror,
+            gateway,
             groups,
             others: TowerToHyperService::new(others.layer(map_response(standardise))),
             others_run_on: Handle::current(),
@@ -60,7 +77,7 @@ impl Phones {
     }
 
     /// Some of these take a while, and must not hold up the check-ins that share their connection's thread.
-    async fn elsewhere(&self, request: Request<RequestBody>) -> Response {
+    pub async fn elsewhere(&self, request: Request<Body>) -> Response {
         let mut task = JoinSet::new();
         let answer = self.others.call(request);
         let whole = async {
@@ -71,18 +88,22 @@ impl Phones {
         task.spawn_on(whole, &self.others_run_on);
         match task.join_next().await {
             Some(Ok(Ok(response))) => response,
-            _ => refuse(stopping()),
+            _ => refusal(stopping()),
         }
     }
 
-    fn view(&self, since: &str, body: &RequestBody) -> Result<Response, Problem> {
-        // The cheapest place to say no: the phone has sealed nothing, and those that have are served first.
+    /// For a check-in's first request, the cheapest place to say no. Those that are further on are served first.
+    pub fn welcome(&self, body: &RequestBody) -> Result<(), Problem> {
         if body.is_unwelcome() || self.groups.are_backed_up() {
             return Err(Problem::unavailable(
                 "overloaded",
                 "too many phones are checking in; try again later",
             ));
         }
+        Ok(())
+    }
+
+    pub fn view(&self, since: &str) -> Result<Response, Problem> {
         let not_a_size =
             |_| Problem::bad_request("bad_size", "ask for /v1/view/ and the size of your last checkpoint");
         let since = since.parse().map_err(not_a_size)?;
@@ -101,19 +122,21 @@ impl Phones {
         }
     }
 
-    async fn answer_upload(&self, body: RequestBody) -> Response {
-        let answer = self.upload(body).await;
+    pub async fn answer_upload(&self, upload: Result<Bytes, Problem>) -> Response {
+        let answer = async { self.upload(upload?).await }.await;
         self.vitals.count_upload(answer.as_ref().err());
-        let mut response = answer.unwrap_or_else(refuse);
-        // So that a relay's pool turns to another front. After a view it would cut a check-in in two.
-        if self.vitals.is_draining() {
+        answer.unwrap_or_else(refusal)
+    }
+
+    /// So that a relay turns to another front. After a view it would cut a check-in in two.
+    fn last_if_draining(&self, mut response: Response) -> Response {
+        if self.vitals.drain.has_begun() {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         response
     }
 
-    async fn upload(&self, body: RequestBody) -> Result<Response, Problem> {
-        let upload = read_body(body, MAX_UPLOAD_BYTES, UPLOAD_TIMEOUT).await?;
+    async fn upload(&self, upload: Bytes) -> Result<Response, Problem> {
         let arrived = Instant::now();
         let header = Upload::parse(&upload).map_err(|why| Problem::bad_request("malformed", why))?.header;
         let group = |catalog: &Catalog| {
@@ -154,12 +177,4 @@ fn stopping() -> Problem {
 
 fn overloaded() -> Problem {
     Problem::unavailable("overloaded", "too many uploads are waiting; send the same bytes again later")
-}
-
-fn refuse(problem: Problem) -> Response {
-    let mut response = Response::from(problem);
-    if response.status() == StatusCode::SERVICE_UNAVAILABLE {
-        response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
-    }
-    response
 }

@@ -6,13 +6,13 @@ use anyhow::Context;
 use axum::{Json, Router, routing::get};
 use host::Clock;
 use ledger_client::Ledger;
-use protocol::service::STATUS_PATH;
+use protocol::{PublicKey, service::STATUS_PATH};
 use serving::{Threads, Tls};
 use transport::{Client, Limits, health_routes, listen, serve};
 
 use crate::{
-    Config, batcher::Batcher, blobs::Blobs, console, dispatch::Dispatcher, engineers, groups::Groups,
-    mirror::Mirror, phones::Phones, public, spares::Spares,
+    Config, batcher::Batcher, blobs::Blobs, console, dispatch::Dispatcher, engineers, gateway::Gateway,
+    groups::Groups, mirror::Mirror, phones::Phones, public, spares::Spares,
 };
 
 /// Serves until SIGTERM or SIGINT, and then drains.
@@ -20,6 +20,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let tls = Tls::new(&config.certificates)
         .context("the front's certificate or key is unusable; run `tally init` for new ones")?;
     let schema = config.schema.parse().context("the schema in the front's configuration is unusable")?;
+    let gateway = Gateway::new(&config.gateway_seeds)?;
     let (threads, address) = (Arc::new(Threads::start()?), config.listen.clone());
     let listener = threads.first().spawn(async move { listen(&address).await }).await??;
     let status_listener = listen(&config.listen_status).await?;
@@ -40,24 +41,28 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let others = public::router(mirror.clone(), blobs.clone())
         .merge(console::router())
         .merge(engineers::router(mirror.clone(), ledger, blobs, groups.clone(), schema, config.grants));
-    let phones = Arc::new(Phones::new(mirror.clone(), groups, others));
+    let phones = Arc::new(Phones::new(mirror.clone(), groups, gateway, others));
     let vitals = phones.vitals.clone();
 
     let health = health_routes(vitals.clone(), Some(&config.token));
-    tokio::spawn(serve(status_listener, config.token.guard(status(mirror)).merge(health)));
+    tokio::spawn(serve(
+        status_listener,
+        config.token.guard(status(mirror, phones.gateway.keys())).merge(health),
+    ));
     threads.first().spawn(serving::serve(listener, tls, phones, Limits::default(), threads.clone()));
     tracing::info!(listen = config.listen, "started");
     host::shutdown_signal().await;
-    vitals.drain().await;
+    vitals.drain.run().await;
     Ok(())
 }
 
-fn status(mirror: Mirror) -> Router {
+fn status(mirror: Mirror, gateway_keys: Vec<PublicKey>) -> Router {
     let report = move || async move {
         let position = mirror.read(|catalog| catalog.position().clone());
         Json(serde_json::json!({
             "log_size": position.as_ref().map(|position| position.size()),
             "witnessed_time": position.as_ref().map(|position| position.time()),
+            "gateway_keys": gateway_keys,
             "has_offer": mirror.look(|log| log.views.is_some()).unwrap_or(false),
         }))
     };

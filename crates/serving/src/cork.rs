@@ -3,8 +3,9 @@
 //! HTTP/2 flushes after every body of some size, which would make a TLS record and a system call of each view.
 
 use std::{
+    future::poll_fn,
     io::{self, IoSlice},
-    pin::Pin,
+    pin::{Pin, pin},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -18,18 +19,31 @@ use tokio::io::{AsyncRead, AsyncWrite, BufWriter, ReadBuf};
 const HELD_BYTES: usize = 32 << 10;
 
 /// A stream that ignores flushes while its [`Cork`] is in.
-pub(crate) struct Corked<S>(BufWriter<S>, Cork);
+pub struct Corked<S>(BufWriter<S>, Cork);
 
 /// Whoever puts it in must take it out, and have the stream flushed, before they sleep.
 #[derive(Clone, Default)]
-pub(crate) struct Cork(Arc<AtomicBool>);
+pub struct Cork(Arc<AtomicBool>);
 
 impl Cork {
+    /// Makes `stream` heed this cork.
     pub fn fit<S: AsyncWrite>(&self, stream: S) -> Corked<S> {
         Corked(BufWriter::with_capacity(HELD_BYTES, stream), self.clone())
     }
 
-    pub fn set(&self, is_in: bool) {
+    /// Runs `connection`, which flushes its stream whenever it is polled, with one write for each waking.
+    pub async fn gather<F: Future>(self, connection: F) -> F::Output {
+        let mut connection = pin!(connection);
+        poll_fn(|cx| {
+            self.set(true);
+            let polled = connection.as_mut().poll(cx);
+            self.set(false);
+            if polled.is_ready() { polled } else { connection.as_mut().poll(cx) }
+        })
+        .await
+    }
+
+    pub(crate) fn set(&self, is_in: bool) {
         self.0.store(is_in, Relaxed);
     }
 }

@@ -4,7 +4,9 @@
 //! are [`transport`]'s. What this crate adds is doing things together: a thread works in rounds, and each round's key
 //! exchanges are one computation, and its answers on a connection one write. See `journal/working-in-rounds.md`.
 
+mod budget;
 mod cork;
+mod drain;
 mod exchanges;
 mod hmac_sha256;
 mod lag;
@@ -14,7 +16,10 @@ mod site;
 mod threads;
 mod tls;
 
+pub use budget::{Budget, Buffer};
+pub use cork::{Cork, Corked};
+pub use drain::{Drain, InHand};
 pub use server::serve;
-pub use site::{RequestBody, Site};
+pub use site::{RequestBody, Site, refusal};
 pub use threads::Threads;
 pub use tls::{Certificate, Tls, server_config};

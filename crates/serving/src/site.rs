@@ -9,8 +9,9 @@ use std::{
 
 use bytes::Bytes;
 use h2::RecvStream;
-use http::{Request, Response};
+use http::{HeaderValue, Request, Response, StatusCode, header::RETRY_AFTER};
 use hyper::body::{Body, Frame, SizeHint};
+use transport::Problem;
 
 use crate::lag;
 
@@ -18,6 +19,15 @@ use crate::lag;
 pub trait Site: Send + Sync + 'static {
     /// Must bound its own waits, and be safe to cancel. `Connection: close` ends the connection gently.
     fn answer(&self, request: Request<RequestBody>) -> impl Future<Output = Response<Bytes>> + Send;
+}
+
+/// The answer that says `problem`, and when to come back if that may help.
+pub fn refusal(problem: Problem) -> Response<Bytes> {
+    let mut response = Response::from(problem);
+    if response.status() == StatusCode::SERVICE_UNAVAILABLE {
+        response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+    }
+    response
 }
 
 /// A request's body, for [`transport::read_body`]. While it is waited for, the client is on the server's clock.

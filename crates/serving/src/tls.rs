@@ -7,6 +7,7 @@ use std::{
     sync::{Arc, LazyLock},
 };
 
+use anyhow::Context;
 use futures_util::future::OptionFuture;
 use rustls::{
     CipherSuiteCommon, NamedGroup, ServerConfig, SupportedCipherSuite, Tls13CipherSuite,
@@ -15,7 +16,7 @@ use rustls::{
         aws_lc_rs::{cipher_suite, default_provider, kx_group},
         tls13::HkdfUsingHmac,
     },
-    pki_types::{CertificateDer, PrivatePkcs8KeyDer},
+    pki_types::{CertificateDer, PrivatePkcs8KeyDer, pem::PemObject},
     server::{Acceptor, ClientHello, NoServerSessionStorage, ResolvesServerCert},
     sign::CertifiedKey,
 };
@@ -119,6 +120,17 @@ pub fn server_config(certificates: &[Certificate], provider: CryptoProvider) -> 
 }
 
 impl Certificate {
+    /// From the texts of the two usual files.
+    pub fn from_pem(chain: &str, key: &str) -> anyhow::Result<Self> {
+        let chain = CertificateDer::pem_slice_iter(chain.as_bytes()).map(|der| der.map(hex::encode));
+        let key = PrivatePkcs8KeyDer::from_pem_slice(key.as_bytes())
+            .context("the key is not in PKCS #8; convert it with `openssl pkey`")?;
+        Ok(Self {
+            chain_der_hex: chain.collect::<Result<_, _>>().context("the certificate is not in PEM")?,
+            key_der_hex: hex::encode(key.secret_pkcs8_der()),
+        })
+    }
+
     fn load(&self, provider: &CryptoProvider) -> anyhow::Result<Arc<CertifiedKey>> {
         let chain = self.chain_der_hex.iter().map(|der| hex::decode(der).map(CertificateDer::from));
         let key = PrivatePkcs8KeyDer::from(hex::decode(&self.key_der_hex)?);

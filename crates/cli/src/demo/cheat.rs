@@ -60,7 +60,7 @@ impl Cheat {
         };
         let router = Router::new()
             .route("/v1/view/{since}", get(async move |Path(since): Path<u64>| encode(&view_since(since))))
-            .route("/v1/upload", post(async move || _ = counter.fetch_add(1, Relaxed)));
+            .fallback(post(async move || _ = counter.fetch_add(1, Relaxed)));
         let honest = first(stage, Role::Front)?;
         let config: front::Config =
             read_toml(&stage.deployment().machine(&honest.machine).config(Role::Front))?;

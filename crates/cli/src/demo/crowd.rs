@@ -53,6 +53,7 @@ struct Shared {
     first: Phone<MemoryStorage>,
     downloads: BTreeMap<Hash, Bytes>,
     dialer: Dialer,
+    /// Or the relay, if there is one.
     front: String,
     clock: Clock,
 }
@@ -86,7 +87,11 @@ impl Crowd {
             ..Limits::default()
         };
         let config = Config::shared(deployment.trust()?, limits);
-        let (dialer, front) = (Dialer::new(&*deployment.tls()?), deployment.fronts()?.remove(0));
+        let (config, front) = match deployment.relays()?.pop() {
+            Some(relay) => (config.through_relay(), relay),
+            None => (config, deployment.fronts()?.remove(0)),
+        };
+        let dialer = Dialer::new(&*deployment.tls()?);
         let prepare = async || {
             let (mut phone, mut line) =
                 (Phone::open(config.clone(), MemoryStorage::default())?, dialer.line(&front, TIMEOUT));

@@ -22,7 +22,7 @@ use self::{
     screen::{aside, done, grouped, heading},
     stage::{Stage, patiently},
 };
-use crate::{door::Door, output::say};
+use crate::{door::Door, output::say, switch::Switch};
 
 /// Phones that check in once the leader is dead, and phones that are shown the tampered build.
 const ENCORE_PHONES: u32 = 200;
@@ -35,6 +35,9 @@ pub struct Args {
     /// How many phones check in during the day
     #[arg(long, default_value_t = 20_000, value_name = "N")]
     phones: u32,
+    /// Whether phones go through a relay
+    #[arg(long, default_value = "on")]
+    relay: Switch,
 }
 
 /// The day's warnings, as an engineer reads them and as the ledger's entry names them.
@@ -63,7 +66,7 @@ async fn story(args: &Args, folder: &TempDir) -> Result<()> {
         "\n{} counts what happens on phones without anyone seeing one phone's counts.",
         style("Tally").bold()
     );
-    let (stage, crowd) = set_up(folder).await?;
+    let (stage, crowd) = set_up(args, folder).await?;
     let truth = live_a_day(&stage, &crowd, args.phones).await?;
     let numbers = show_numbers(&stage, &truth).await?;
     kill_the_leader(&stage, &crowd, &numbers).await?;
@@ -78,10 +81,13 @@ async fn story(args: &Args, folder: &TempDir) -> Result<()> {
     Ok(())
 }
 
-async fn set_up(folder: &TempDir) -> Result<(Stage, Crowd)> {
+async fn set_up(args: &Args, folder: &TempDir) -> Result<(Stage, Crowd)> {
     heading(1, "A cluster starts");
-    let stage = screen::during("starting", Stage::start(folder.path())).await?;
+    let stage = screen::during("starting", Stage::start(folder.path(), args.relay.is_on())).await?;
     done("3 aggregators on emulated chips, 3 ledger replicas, 4 witnesses and a front");
+    if args.relay.is_on() {
+        done("A relay stands before the front, which never learns a phone's address");
+    }
     let crowd = screen::during("publishing", async {
         stage.publish().await?;
         Crowd::gather(&stage).await

@@ -8,6 +8,7 @@ mod clones;
 mod disks;
 mod leaks;
 mod ledger;
+mod relayed;
 mod releases;
 mod secrets;
 mod toolkit;

@@ -67,7 +67,7 @@ fn ctrl_c_in_the_middle_of_the_demo_leaves_nothing() {
     let site = Site::empty();
     let mut demo = site.start("demo --exit --phones 10000000");
     demo.wait_for("live through a day");
-    assert_eq!(site.processes("run").len(), 11);
+    assert_eq!(site.processes("run").len(), 12);
     assert!(demo.signal(Signal::INT).success());
     assert_nothing_is_left(&site);
 }

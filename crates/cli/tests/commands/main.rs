@@ -10,6 +10,7 @@ mod issuing;
 mod monitoring;
 mod operating;
 mod outsiders;
+mod relaying;
 mod releases;
 mod running;
 mod sdk;

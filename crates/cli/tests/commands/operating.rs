@@ -125,7 +125,7 @@ fn machines_run_from_their_own_folders_and_carry_on_when_one_is_declared_lost() 
     eventually(|| {
         site.run("status")
             .err()
-            .filter(|said| said.contains("only 10 of 13"))
+            .filter(|said| said.contains("only 11 of 14"))
             .ok_or_else(|| format!("{:?}", site.run("status")))
     });
 }

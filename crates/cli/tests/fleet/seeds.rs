@@ -43,6 +43,25 @@ seeds! {
     seed_59: 59,
 }
 
+/// The same faults as without a relay, and some of the relay's own. Half of the junk is aimed at the gateway.
+fn loses_nothing_through_a_relay(seed: u32) {
+    let run = run(&format!("--random-faults {seed} --relay on"));
+    assert_eq!(run.report["relay"], true);
+    assert!(run.any(|event| matches!(event, Event::Fault(fault) if fault.nodes.iter().all(|it| it.starts_with("relay")) && !fault.nodes.is_empty())));
+    assert!(run.count("/promises/P5/checked") > 0 && run.count("/promises/P6/checked") > 0);
+    assert_eq!(run.count("/releases/lost"), 0);
+}
+
+#[test]
+fn seed_5_through_a_relay() {
+    loses_nothing_through_a_relay(5);
+}
+
+#[test]
+fn seed_24_through_a_relay() {
+    loses_nothing_through_a_relay(24);
+}
+
 #[test]
 fn a_group_that_loses_most_of_its_disks_says_so_or_counts_everything_and_carries_on() {
     let run = run("--random-faults 1001 --lose-majority");

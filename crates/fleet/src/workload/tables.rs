@@ -190,6 +190,7 @@ pub enum Role {
     Witness,
     Front,
     Issuer,
+    Relay,
     All,
 }
 

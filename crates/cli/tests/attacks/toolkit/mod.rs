@@ -7,6 +7,7 @@ pub mod jobs;
 mod log;
 mod network;
 mod operator;
+mod peephole;
 
 use std::{
     fmt::Display,
@@ -20,6 +21,7 @@ pub use group::{Group, Replica};
 pub use log::Log;
 pub use network::{Turn, impostor};
 pub use operator::{Operator, Setup, genuine_binary};
+pub use peephole::{Peephole, Seen, https_from};
 use protocol::{Day, Slots};
 use tokio::runtime::{Builder, Runtime};
 

@@ -159,6 +159,13 @@ impl Operator {
         ClockPlan::starting_now(time, 1.0).write(self.folder.path().join("clock.json")).unwrap();
     }
 
+    /// Has every server's clock run on from witnessed time at `speed`, and waits for fronts to notice.
+    pub fn run_clocks(&self, speed: f64) {
+        let time = self.log().time;
+        ClockPlan::starting_now(time, speed).write(self.folder.path().join("clock.json")).unwrap();
+        until("a later time", || self.log().time > time + 120);
+    }
+
     /// Sets the clocks, and waits for witnessed time to follow.
     pub fn advance_to(&self, hour: u32) -> Log {
         self.set_clocks(hour.into());

@@ -1,0 +1,43 @@
+//! `tally relay`: for a party that runs a relay in front of someone else's deployment.
+
+use std::{fs, path::PathBuf};
+
+use anyhow::{Context, Result};
+use serving::Certificate;
+
+use crate::target::Folder;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Only its public/ folder is read
+    #[command(flatten)]
+    folder: Folder,
+    /// Where phones reach it, as HOST:PORT
+    #[arg(long, default_value = "0.0.0.0:443")]
+    listen: String,
+    /// Where it serves /livez, /readyz and /metrics
+    #[arg(long, default_value = "127.0.0.1:7451")]
+    listen_status: String,
+    /// Its own certificate chain, in PEM
+    #[arg(long, value_name = "FILE")]
+    certificate: PathBuf,
+    /// That certificate's key, in PEM and PKCS #8
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+}
+
+pub async fn run(Args { folder, listen, listen_status, certificate, key }: Args) -> Result<()> {
+    let deployment = folder.open()?;
+    let read =
+        |path: &PathBuf| fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
+    let config = relay::Config {
+        listen,
+        listen_status,
+        fronts: deployment.fronts()?,
+        fronts_ca_pem: read(&deployment.ca_path())?,
+        policy: deployment.trust()?.ledger,
+        certificates: vec![Certificate::from_pem(&read(&certificate)?, &read(&key)?)?],
+    };
+    host::init_logging();
+    relay::run(config).await
+}

@@ -1,0 +1,145 @@
+//! The gateway of Oblivious HTTP (RFC 9458): a relay's way in. It takes what a phone asks, and nothing else.
+
+use std::{cell::RefCell, sync::Arc, time::Duration};
+
+use anyhow::Context;
+use axum::body::Body;
+use bytes::Bytes;
+use host::Seed;
+use http::{
+    HeaderValue, Request, StatusCode,
+    header::{CACHE_CONTROL, CONTENT_TYPE},
+};
+use oblivious::{KeyConfig, MAX_REQUEST_BYTES, Opened, Unopened};
+use protocol::{PublicKey, SecretKey, Slot};
+use serving::{Budget, RequestBody, refusal};
+use tokio::sync::oneshot;
+use transport::{Problem, read_body};
+
+use crate::phones::{Phones, Response};
+
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+/// The longest that a phone reads: a list of names. Builds are fetched without a relay.
+const MAX_ANSWER_BYTES: usize = 16 << 20;
+/// Each encapsulated answer is a copy of its own, which is kept until the caller takes it.
+const MAX_HELD_BYTES: usize = 256 << 20;
+/// Section 5.3.
+const KEY_PROBLEM: &str = r#"{"type":"https://iana.org/assignments/http-problem-types#ohttp-key","#;
+
+/// A request, and where to say what it holds.
+type Waiting = (Bytes, oneshot::Sender<Result<Opened, Unopened>>);
+
+thread_local! {
+    /// What has come to this serving thread in its present round. A process has one gateway.
+    static ROUND: RefCell<Vec<Waiting>> = const { RefCell::new(Vec::new()) };
+}
+
+pub struct Gateway {
+    keys: Arc<oblivious::Gateway>,
+    budget: Budget,
+}
+
+impl Gateway {
+    pub fn new(seeds: &[Seed]) -> anyhow::Result<Self> {
+        let keys = oblivious::Gateway::new(seeds.iter().map(|seed| SecretKey::new(seed.bytes())));
+        let keys =
+            keys.context("two of `gateway_seeds` have the same key id; remove the one that is not offered")?;
+        Ok(Self { keys: keys.into(), budget: Budget::new(MAX_HELD_BYTES) })
+    }
+
+    pub fn keys(&self) -> Vec<PublicKey> {
+        self.keys.keys().collect()
+    }
+
+    /// A refusal is in the clear only if the request was not opened, and so was not passed on.
+    pub async fn answer(&self, phones: &Phones, request: Request<RequestBody>) -> Result<Response, Problem> {
+        if request.headers().get(CONTENT_TYPE).is_none_or(|it| it != oblivious::REQUEST_TYPE) {
+            let detail = format!("send Content-Type: {}", oblivious::REQUEST_TYPE);
+            return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "wrong_type", detail));
+        }
+        // A relay serves views itself, so this is the first place to say no, and it is before the key exchange.
+        phones.welcome(request.body())?;
+        let sealed = read_body(request.into_body(), MAX_REQUEST_BYTES, BODY_TIMEOUT).await?;
+        let Opened { request, exchange } = match self.open(sealed).await {
+            Ok(opened) => opened,
+            Err(why) => return Ok(unopened(why)),
+        };
+        let (head, body) = target(phones, request).await.unwrap_or_else(refusal).into_parts();
+        let headers =
+            head.headers.iter().map(|(name, value)| (name.as_str().into(), value.as_bytes().into()));
+        let inner = oblivious::Response { status: head.status.as_u16(), headers: headers.collect(), body };
+        let mut sealed = self.budget.buffer();
+        // Only reads have answers long enough to be refused.
+        let no_room =
+            || Problem::unavailable("overloaded", "too many long answers are on their way; try again");
+        sealed.extend(&exchange.seal(&inner)).ok_or_else(no_room)?;
+        Ok(typed(Bytes::from_owner(sealed), oblivious::RESPONSE_TYPE))
+    }
+
+    /// The first request of a round starts a task, which runs after all else that is ready and opens them together.
+    async fn open(&self, sealed: Bytes) -> Result<Opened, Unopened> {
+        let (sender, opened) = oneshot::channel();
+        let is_first = ROUND.with_borrow_mut(|round| {
+            round.push((sealed, sender));
+            round.len() == 1
+        });
+        if is_first {
+            let keys = self.keys.clone();
+            tokio::spawn(async move {
+                let (sealed, senders): (Vec<_>, Vec<_>) = ROUND.take().into_iter().unzip();
+                keys.open_all(&sealed)
+                    .into_iter()
+                    .zip(senders)
+                    .for_each(|(opened, to)| drop(to.send(opened)));
+            });
+        }
+        opened.await.expect("serving threads last as long as the process")
+    }
+}
+
+/// The configuration of the key that is on offer. It is for other people's clients: phones take the key from the offer.
+pub fn key_config(phones: &Phones) -> Result<Response, Problem> {
+    let offered = phones.mirror.look(|log| {
+        let offer = log.catalog.current_offer(Slot::at(log.catalog.position().time()))?;
+        Some((offer.offer().gateway, log.cache_control.clone()))
+    });
+    let no_offer = || Problem::unavailable("no_offer", "no offer is current; try again later");
+    let (key, cache_control) = offered.flatten().ok_or_else(no_offer)?;
+    let key = key.ok_or_else(|| Problem::not_found("no_gateway", "this deployment has no gateway"))?;
+    let mut response = typed(KeyConfig::of(key).encode().into(), oblivious::KEYS_TYPE);
+    response.headers_mut().insert(CACHE_CONTROL, cache_control);
+    Ok(response)
+}
+
+/// The router is given no header, so nothing that needs a token could be reached even if its path were let through.
+async fn target(phones: &Phones, request: Option<oblivious::Request>) -> Result<Response, Problem> {
+    let malformed = || Problem::bad_request("malformed", "encapsulate a GET or a POST, in Binary HTTP");
+    let oblivious::Request { path, body } = request.ok_or_else(malformed)?;
+    match (body, path.strip_prefix("/v1/view/")) {
+        (Some(upload), _) if path == "/v1/upload" => Ok(phones.answer_upload(Ok(upload)).await),
+        (None, Some(since)) => phones.view(since),
+        (None, _) if path.starts_with("/v1/entry/") || path.starts_with("/v1/blobs/") => {
+            let request = Request::get(path).body(Body::empty()).map_err(|_| malformed())?;
+            let too_large =
+                || Problem::bad_request("too_large", "that is too long to encapsulate; fetch it directly");
+            let answer = Box::pin(phones.elsewhere(request)).await;
+            Some(answer).filter(|answer| answer.body().len() <= MAX_ANSWER_BYTES).ok_or_else(too_large)
+        }
+        _ => {
+            Err(Problem::not_found("no_such_path", "the gateway serves only check-ins; see docs/protocol.md"))
+        }
+    }
+}
+
+fn unopened(why: Unopened) -> Response {
+    let code = if why == Unopened::UnknownKey { "unknown_key" } else { "unreadable" };
+    // Either may mean that the client has the wrong key, which the RFC has the problem's `type` say.
+    refusal(Problem::bad_request(code, why))
+        .map(|problem| [KEY_PROBLEM.as_bytes(), &problem[1..]].concat().into())
+}
+
+fn typed(body: Bytes, media_type: &'static str) -> Response {
+    let mut response = Response::new(body);
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(media_type));
+    response
+}

@@ -1,0 +1,199 @@
+//! The links to the fronts: one to each that is up, and more as the load needs them. Fronts take requests in turn,
+//! so which front or link carries one says nothing of who sent it.
+
+use std::{
+    pin::pin,
+    sync::{
+        Arc, RwLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use http::StatusCode;
+use serving::{Budget, refusal};
+use tokio::{
+    sync::Notify,
+    time::{sleep, timeout},
+};
+use tokio_rustls::TlsConnector;
+use transport::Problem;
+
+use crate::{
+    Response,
+    link::{Errand, Failure, Link, Stream},
+};
+
+/// To one front. Links that fall idle are closed by it.
+const MAX_LINKS: usize = 64;
+/// All the long answers that are cached, or on their way to a phone.
+const MAX_HELD_BYTES: usize = 1 << 30;
+const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a front that has failed or is stopping is left alone, if there is another.
+const REST: Duration = Duration::from_secs(1);
+/// The same, if there is none.
+const SHORT_REST: Duration = Duration::from_millis(100);
+/// How long a request waits for a link with room.
+const ROOM_TIMEOUT: Duration = Duration::from_millis(250);
+/// It outlasts an election, and the fetching of a large blob.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub(crate) struct Fronts {
+    fronts: Vec<Front>,
+    turn: AtomicUsize,
+    /// Told of each new link.
+    opened: Notify,
+    budget: Budget,
+}
+
+struct Front {
+    address: String,
+    links: RwLock<Vec<Arc<Link>>>,
+    /// Told when it may need another link.
+    short: Notify,
+}
+
+impl Fronts {
+    /// Keeps links open for good, on the calling runtime.
+    pub fn start(addresses: Vec<String>, tls: &TlsConnector) -> Arc<Self> {
+        let front = |address| Front { address, links: RwLock::default(), short: Notify::new() };
+        let fronts = Arc::new(Self {
+            fronts: addresses.into_iter().map(front).collect(),
+            turn: 0.into(),
+            opened: Notify::new(),
+            budget: Budget::new(MAX_HELD_BYTES),
+        });
+        for index in 0..fronts.fronts.len() {
+            tokio::spawn(fronts.clone().keep_links(index, tls.clone()));
+        }
+        fronts
+    }
+
+    /// How many links are open to each front.
+    pub fn links(&self) -> impl Iterator<Item = (&str, usize)> {
+        self.fronts.iter().map(|front| (&front.address[..], front.open_links().len()))
+    }
+
+    /// Whether any front can be reached.
+    pub fn are_reachable(&self) -> bool {
+        self.links().any(|(_, links)| links > 0)
+    }
+
+    /// Fetches `path`, which must be the relay's own spelling of it.
+    pub async fn get(&self, path: &str) -> Response {
+        self.send(Errand { path: path.parse().expect("the relay spelled it"), body: None }).await
+    }
+
+    /// A front's answer, or the relay's refusal.
+    pub async fn send(&self, errand: Errand) -> Response {
+        timeout(ANSWER_TIMEOUT, self.try_in_turn(&errand)).await.unwrap_or_else(|_| no_answer())
+    }
+
+    /// An upload goes to a second front only if the first has certainly not acted on it (RFC 9458, section 6.5).
+    async fn try_in_turn(&self, errand: &Errand) -> Response {
+        let (first, is_read) = (self.turn.fetch_add(1, Relaxed), errand.body.is_none());
+        let mut refused = None;
+        // A second link to the only front is worth a try too.
+        for attempt in 0..self.fronts.len().max(2) {
+            let Some(stream) = self.stream(first.wrapping_add(attempt)).await else {
+                return refused.unwrap_or_else(|| self.no_room());
+            };
+            match stream.send(errand, &self.budget).await {
+                Ok(answer) if answer.status() != StatusCode::SERVICE_UNAVAILABLE => return answer,
+                Ok(answer) if is_stopping(&answer) || is_read && self.fronts.len() > 1 => {
+                    refused = Some(answer)
+                }
+                Ok(answer) => return answer,
+                Err(Failure::Lost) if !is_read => return no_answer(),
+                Err(_) => {}
+            }
+        }
+        refused.unwrap_or_else(no_answer)
+    }
+
+    /// On the front whose `turn` it is, or else on the next that has room.
+    async fn stream(&self, turn: usize) -> Option<Stream> {
+        let (earlier, later) = self.fronts.split_at(turn % self.fronts.len());
+        let look = || later.iter().chain(earlier).find_map(Front::stream);
+        if let Some(stream) = look() {
+            return Some(stream);
+        }
+        let opened = pin!(self.opened.notified());
+        _ = timeout(ROOM_TIMEOUT, opened).await;
+        look()
+    }
+
+    fn no_room(&self) -> Response {
+        refusal(if self.are_reachable() {
+            Problem::unavailable("overloaded", "too many requests are waiting; try again later")
+        } else {
+            Problem::unavailable("no_front", "this relay can reach no front; try again later")
+        })
+    }
+
+    async fn keep_links(self: Arc<Self>, index: usize, tls: TlsConnector) {
+        let (front, mut is_failing) = (&self.fronts[index], false);
+        loop {
+            let links = front.open_links();
+            if links.len() >= MAX_LINKS || !links.iter().all(|link| link.is_busy()) {
+                drop(links);
+                front.short.notified().await;
+                if front.open_links().is_empty() {
+                    self.rest().await;
+                }
+                continue;
+            }
+            match timeout(DIAL_TIMEOUT, Link::open(&tls, &front.address))
+                .await
+                .unwrap_or_else(|e| Err(e.into()))
+            {
+                Ok((link, connection)) => {
+                    *front.links.write().expect("no holder panics") = [links, vec![link]].concat();
+                    let fronts = self.clone();
+                    tokio::spawn(async move {
+                        connection.await;
+                        fronts.fronts[index].short.notify_one();
+                    });
+                    self.opened.notify_waiters();
+                    if std::mem::take(&mut is_failing) {
+                        tracing::info!("the front at {} answers again", front.address);
+                    }
+                }
+                Err(error) => {
+                    if !std::mem::replace(&mut is_failing, true) {
+                        tracing::warn!("cannot reach the front at {}: {error}", front.address);
+                    }
+                    self.rest().await;
+                }
+            }
+        }
+    }
+
+    async fn rest(&self) {
+        sleep(if self.are_reachable() { REST } else { SHORT_REST }).await;
+    }
+}
+
+impl Front {
+    fn open_links(&self) -> Vec<Arc<Link>> {
+        self.links.read().expect("no holder panics").iter().filter(|link| link.is_open()).cloned().collect()
+    }
+
+    /// On the first link that has room, so that those opened in a rush fall idle after it.
+    fn stream(&self) -> Option<Stream> {
+        let links = self.links.read().expect("no holder panics");
+        if links.iter().all(|link| !link.is_open() || link.is_busy()) {
+            self.short.notify_one();
+        }
+        links.iter().find_map(Link::stream)
+    }
+}
+
+fn is_stopping(answer: &Response) -> bool {
+    serde_json::from_slice::<serde_json::Value>(answer.body())
+        .is_ok_and(|problem| problem["code"] == "stopping")
+}
+
+fn no_answer() -> Response {
+    refusal(Problem::unavailable("no_answer", "the front did not answer; send the same request again"))
+}
