@@ -120,9 +120,10 @@ impl Blobs {
     /// A frozen part for each piece.
     pub fn parts(&self) -> impl Iterator<Item = Part> {
         self.pieces.iter().map(|(hash, piece)| {
-            // The bytes of a frozen part that is on disk are not asked for.
-            let piece = piece.clone().unwrap_or_default();
-            Part { role: role_of(hash), frozen: true, bytes: Box::new(|| piece) }
+            // If that ever fails, a restart is better than a file that would pass for the piece for good.
+            let piece = piece.clone();
+            let bytes = Box::new(|| piece.expect("the bytes of a frozen part on disk are not asked for"));
+            Part { role: role_of(hash), frozen: true, bytes }
         })
     }
 
