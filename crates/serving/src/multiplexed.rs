@@ -147,3 +147,41 @@ fn date() -> HeaderValue {
         last.get_or_insert_with(|| (second, spell())).1.clone()
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use futures_util::future::try_join_all;
+    use http::Response;
+    use tokio_util::io::InspectWriter;
+    use transport::{Limits, accept, listen};
+
+    use super::*;
+
+    struct Views;
+
+    impl Site for Views {
+        async fn answer(&self, _: Request<RequestBody>) -> Response<Bytes> {
+            Response::new(vec![0; 1000].into())
+        }
+    }
+
+    #[tokio::test]
+    async fn requests_that_come_together_are_answered_in_few_writes() {
+        static WRITES: AtomicUsize = AtomicUsize::new(0);
+        let listener = listen("127.0.0.1:0").await.unwrap();
+        let socket = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        tokio::spawn(accept(listener, Limits::default(), |socket, activity| {
+            let socket = InspectWriter::new(socket, |_| _ = WRITES.fetch_add(1, Relaxed));
+            tokio::spawn(converse(socket, activity, Arc::new(Views), Arc::new(Semaphore::new(100))))
+        }));
+        let (mut sender, connection) = h2::client::handshake(socket).await.unwrap();
+        let mut ask =
+            |_| sender.send_request(Request::get("https://front/").body(()).unwrap(), true).unwrap().0;
+        let answers: Vec<_> = (0..30).map(&mut ask).collect();
+        tokio::spawn(connection);
+        try_join_all(answers).await.unwrap();
+        assert!(WRITES.load(Relaxed) < 15, "{WRITES:?} writes");
+    }
+}
