@@ -52,7 +52,7 @@ async fn uploads(State(node): State<Arc<Node>>, body: Body) -> Result<impl IntoR
     }
     let (outcomes, bookmark) = node.rounds.take(batch).await.map_err(unavailable)?;
     let bookmark = bookmark.map(|bookmark| [(BOOKMARK_HEADER, hex::encode(encode(&bookmark)))]);
-    let follows = (!node.replica.leads() || node.intake.is_behind()).then_some([(FOLLOWER_HEADER, "1")]);
+    let follows = (!node.replica.leads()).then_some([(FOLLOWER_HEADER, "1")]);
     Ok((bookmark, follows, encode(&outcomes)))
 }
 

@@ -1,16 +1,7 @@
 //! A batch of uploads, from ciphertext to receipts. Any replica can do this, so the cost of opening, and of checking tokens, is paid once
 //! and spread over the group.
 
-use std::{
-    collections::BTreeMap,
-    iter::zip,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    thread::available_parallelism,
-    time::Instant,
-};
+use std::{collections::BTreeMap, iter::zip, sync::Arc, thread::available_parallelism};
 
 use bytes::Bytes;
 use protocol::{
@@ -22,7 +13,7 @@ use tokio::sync::Semaphore;
 use zeroize::Zeroizing;
 
 use crate::{
-    rounds::{Answer, PACE},
+    rounds::Answer,
     state::{Command, Recipient, Records, State},
 };
 
@@ -31,7 +22,6 @@ pub(crate) struct Intake {
     replica: Replica<State>,
     trust: Hash,
     cores: Arc<Semaphore>,
-    behind: Arc<AtomicBool>,
 }
 
 /// What is needed to answer a batch.
@@ -45,17 +35,11 @@ pub(crate) struct OpenedBatch {
 impl Intake {
     pub fn new(replica: Replica<State>, trust: Hash) -> Self {
         let cores = Arc::new(Semaphore::new(available_parallelism().map_or(1, usize::from)));
-        Self { replica, trust, cores, behind: Arc::default() }
-    }
-
-    /// Whether the last round took longer to open than the next took to gather.
-    pub fn is_behind(&self) -> bool {
-        self.behind.load(Relaxed)
+        Self { replica, trust, cores }
     }
 
     /// After an error, the batch may still have been counted; sending it again does no harm.
     pub async fn take(self, batch: Batch) -> Answer {
-        let began = Instant::now();
         let core = self.cores.acquire_owned().await.expect("the semaphore is never closed");
         let (replica, trust) = (self.replica.clone(), self.trust);
         // Off the runtime's thread, which must go on answering.
@@ -64,7 +48,6 @@ impl Intake {
             open(&batch, &trust, |header| replica.read(|state| state.recipient(header)))
         });
         let (records, opened) = opening.await.map_err(|_| Unavailable::Stopped)??;
-        self.behind.store(began.elapsed() > PACE, Relaxed);
         if records.is_empty() {
             return Ok((opened.outcomes, None));
         }

@@ -13,7 +13,7 @@ use tokio::{
 };
 
 /// The least time from one round to the next, unless that one is full.
-pub(crate) const PACE: Duration = Duration::from_millis(10);
+const PACE: Duration = Duration::from_millis(10);
 /// One core opens a round, and a larger one would keep its phones waiting while other cores stood idle.
 const FULL_UPLOADS: usize = 1024;
 /// The weight of the batches that await an answer. Beyond this the front is told to try elsewhere.
