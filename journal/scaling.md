@@ -1,6 +1,6 @@
 # Measuring scale
 
-The figures are in [the benchmarks](../docs/benchmarks.md#scale). Every run here was made once, on shared virtual
+The figures are in [the benchmarks](../docs/benchmarks.md#scale). Unless it says otherwise, each run was made once, on shared virtual
 machines whose network tunnel uses their own cores.
 
 ## Which generator
@@ -51,10 +51,34 @@ One cost does grow with size. Each front sends each group a batch every 15 ms, s
 and get smaller. At 30,000/s for each group, the aggregators spent 21 µs on a check-in with one group, 29 with two,
 30 with four and 43 with eight. With 8 fronts and 70,000/s for each group, eight groups spent 16 µs, against 12 for one.
 
-Not tried: a wait that grows with the number of fronts; having each front serve a few groups, chosen by the key in the
-upload's header; and keeping leaders away from busy fronts. The design is unchanged, and the bar is missed.
+## With rounds
 
-## Unexplained
+[Rounds](rounds.md) stop Raft entries from growing with the fronts. We then measured again, with a front beside each aggregator.
 
-Many runs with no fault had a few check-ins that took about a second, even on machines that were a fifth busy. The
-five-minute run lost a third of one second's receipts at 98 s, and made them up in the next two. We found neither cause.
+1. **2-core machines, again a mistake.** At 30,000/s for each of eight groups, rounds cut the aggregators from 6.1 cores to 4.3,
+   and the median from 179 ms to 96. But the hosts took 7 of the 48 cores and the tunnel 8. Eight single groups, side by side
+   at that rate, had p99s from 79 to 401 ms. That measures the machines, and it shows that one single group is no yardstick.
+2. **One core of a 3-core machine**, at `1b062fe`. The hosts took next to nothing. Measured one by one, the eight sets held 34,000 to
+   55,000/s, and together 272,000/s: 75% of the sum. The aggregators spent 16 to 20 µs on a check-in, against 10 to 17 in one group.
+3. **A leader that falls behind shares the opening.** When a round took over 10 ms to open, it asked the fronts to take turns with
+   its followers. We expected this to rescue the slowest set. It is `SPREAD`, removed in the commit after it.
+
+   | p99, ms, eight groups | 272,000/s | 288,000/s |
+   |---|---|---|
+   | The leader opens | 85; and a trial with 1.2% refused | 114 |
+   | It shares | 102 | 150 |
+
+   Three trials against two show no gain. Each follower's rounds are more entries for the same leader to order.
+
+The bar is missed, by less. What is left is that every group gets an equal share, however slow its leader. Weights on an offer's keys
+would mend that, and so might handing the lead to a group's least busy machine. Neither was tried. Nor was a longer wait in fronts
+that serve many groups, which would trade latency for fewer requests.
+
+## Slow seconds
+
+- In the trials of 15 s, seconds 8 and 13 were often the slowest. That is when windows close and their releases are made, on the
+  same one core. We take drawing noise, eight releases at once, to be the cause, and have not shown it. On a real clock it comes once in four hours.
+- Earlier runs with no fault often had a few check-ins of about a second. [One likely cause](rounds.md#the-slow-tail) is gone. Of the
+  trials since that refused nothing, we saw two with one, so there may be another.
+- The earlier five-minute run lost a third of one second's receipts with no fault. In the later one, no second away from the fault fell
+  more than 1% short. We never found the cause.
