@@ -55,13 +55,13 @@ and get smaller. At 30,000/s for each group, the aggregators spent 21 µs on a c
 
 [Rounds](rounds.md) stop Raft entries from growing with the fronts. We then measured again, with a front beside each aggregator.
 
-1. **2-core machines, again a mistake.** At 30,000/s for each of eight groups, rounds cut the aggregators from 6.1 cores to 4.3,
+1. **2-core machines, again a mistake**, with the earlier front and one trial each. At 30,000/s for each of eight groups, rounds cut the aggregators from 6.1 cores to 4.3,
    and the median from 179 ms to 96. But the hosts took 7 of the 48 cores and the tunnel 8. Eight single groups, side by side
    at that rate, had p99s from 79 to 401 ms. That measures the machines, and it shows that one single group is no yardstick.
 2. **One core of a 3-core machine**, at `1b062fe`. The hosts took next to nothing. Measured one by one, the eight sets held 34,000 to
    55,000/s, and together 272,000/s: 75% of the sum. The aggregators spent 16 to 20 µs on a check-in, against 10 to 17 in one group.
 3. **A leader that falls behind shares the opening.** When a round took over 10 ms to open, it asked the fronts to take turns with
-   its followers. We expected this to rescue the slowest set. It is `SPREAD`, removed in the commit after it.
+   its followers. We expected this to rescue the slowest set. It is `2e4194e`, removed in the commit after it.
 
    | p99, ms, eight groups | 272,000/s | 288,000/s |
    |---|---|---|
@@ -78,7 +78,8 @@ that serve many groups, which would trade latency for fewer requests.
 
 - In the trials of 15 s, seconds 8 and 13 were often the slowest. That is when windows close and their releases are made, on the
   same one core. We take drawing noise, eight releases at once, to be the cause, and have not shown it. On a real clock it comes once in four hours.
-- Earlier runs with no fault often had a few check-ins of about a second. [One likely cause](rounds.md#the-slow-tail) is gone. Of the
-  trials since that refused nothing, we saw two with one, so there may be another.
+- Earlier runs with no fault often had a few check-ins of about a second. [One likely cause](rounds.md#the-slow-tail) is gone, but they
+  are not: four of the trials that refused nothing had a slowest check-in of 1,050 to 1,100 ms. That is still TCP's wait for a lost SYN,
+  and generators now open connections under load, but we have not traced one.
 - The earlier five-minute run lost a third of one second's receipts with no fault. In the later one, no second away from the fault fell
   more than 1% short. We never found the cause.
