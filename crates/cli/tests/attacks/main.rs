@@ -11,5 +11,6 @@ mod ledger;
 mod relayed;
 mod releases;
 mod secrets;
+mod tokens;
 mod toolkit;
 mod uploads;

@@ -2,7 +2,7 @@
 
 use std::{env::join_paths, fs, process::Command};
 
-use deployment::Options;
+use deployment::{Binaries, Cluster, Options, Shape, Topology, init};
 use front::api;
 use host::{Clock, ClockPlan};
 use privacy::{Budget, Fraction};
@@ -12,8 +12,8 @@ use protocol::{
 
 use crate::{
     outsiders::{install, python_program, run},
-    running::{grow, log, persist, start, wait_until_offered},
-    site::{Site, repository},
+    running::{grow, log, open, persist, start, wait_until_offered},
+    site::{Site, TALLY, repository},
 };
 
 const CROWD: i64 = 120;
@@ -63,14 +63,8 @@ async fn python_phones_are_counted_once_and_can_say_what_they_sent() {
     log(&site, &entries).await;
     wait_until_offered(&site, entries[1].id()).await;
 
-    let python = |program| {
-        let mut python = python_program(&site, "python");
-        python.env("PYTHONPATH", join_paths(["target/sdk/python", "examples/sdk"].map(repository)).unwrap());
-        python.env("TMPDIR", site.folder.path()).arg(repository(program)).arg("tally-local/public");
-        python
-    };
-    run(python("crates/sdk/tests/phones.py").arg(CROWD.to_string()));
-    let said = run(python("examples/sdk/app.py").arg("phone"));
+    run(python(&site, "crates/sdk/tests/phones.py").arg(CROWD.to_string()));
+    let said = run(python(&site, "examples/sdk/app.py").arg("phone"));
     println!("{said}");
     assert!(said.contains("model_version 2, region PT: warnings 1, reported 0"), "{said}");
 
@@ -82,4 +76,42 @@ async fn python_phones_are_counted_once_and_can_say_what_they_sent() {
     for ((estimate, column), truth) in row.estimates.iter().zip(&report.columns).zip(truths) {
         assert!(((estimate.value - truth).abs() as f64) < 7.0 * column.standard_deviation, "{report:?}");
     }
+    the_example_app_keeps_its_warnings_until_it_has_fetched_a_token().await;
+}
+
+/// Part of the test above, which has built the bindings.
+async fn the_example_app_keeps_its_warnings_until_it_has_fetched_a_token() {
+    let site = Site::empty();
+    let (clock, slot) = (site.path("clock.json"), Slot::at(Clock::system().now()));
+    ClockPlan::starting_now(slot.time(), 0.0).write(&clock).unwrap();
+    let topology = Topology::local(Shape { tokens: true, ..Shape::default() }, &site.loopback.address());
+    let options = Options { clock_plan: Some(clock), ..Options::default() };
+    let deployment = init(&topology, site.path("tally-local"), options).unwrap();
+    let cluster = Cluster::start(deployment, Binaries::beside(TALLY)).unwrap();
+    open(&cluster).await;
+    grow(&site, 1..3).await;
+    let entry = [Entry::Job(job("modest", slot, 4.0).calibrated().unwrap())];
+    log(&site, &entry).await;
+    wait_until_offered(&site, entry[0].id()).await;
+
+    let app = |credential: &[&str]| run(python(&site, "examples/sdk/app.py").arg("phone").args(credential));
+    let until = async |credential: &[&str], words: &str| {
+        persist(async || Some(app(credential)).filter(|said| said.starts_with(words)).ok_or(words)).await
+    };
+    assert!(app(&[]).starts_with("no-token"));
+    assert!(app(&["nonsense"]).starts_with("unissued"));
+    until(&[site.deployment().credential("zoe").unwrap().reveal()], "stocked: the phone holds 3 tokens")
+        .await;
+    let said = until(&[], "saved").await;
+    assert!(
+        said.contains("region PT: warnings 2") && said.matches("sent one encrypted").count() == 1,
+        "{said}"
+    );
+}
+
+fn python(site: &Site, program: &str) -> Command {
+    let mut python = python_program(site, "python");
+    python.env("PYTHONPATH", join_paths(["target/sdk/python", "examples/sdk"].map(repository)).unwrap());
+    python.env("TMPDIR", site.folder.path()).arg(repository(program)).arg("tally-local/public");
+    python
 }

@@ -20,7 +20,7 @@ pub use gateway::Held;
 pub use group::{Group, Replica};
 pub use log::Log;
 pub use network::{Turn, impostor};
-pub use operator::{Operator, Setup, genuine_binary};
+pub use operator::{Operator, Phone, Setup, TALLY, genuine_binary};
 pub use peephole::{Peephole, Seen, https_from};
 use protocol::{Day, Slots};
 use tokio::runtime::{Builder, Runtime};

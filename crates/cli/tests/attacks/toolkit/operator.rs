@@ -277,6 +277,15 @@ impl Operator {
         Some(answer.ok()?.ok().ok()?.body)
     }
 
+    /// What the real issuer answers to `account`.
+    pub fn issuer(&self, account: &str, Request { path, body, .. }: &Request) -> Response {
+        let deployment = self.cluster.deployment();
+        let client =
+            Client::tls(deployment.tls().unwrap()).with_token(deployment.credential(account).unwrap());
+        let issuer = deployment.issuer().unwrap().expect("tokens are on");
+        Some(wait(client.call(Method::POST, &issuer, path, body.clone()?, TIMEOUT)).ok()?.ok().ok()?.body)
+    }
+
     /// An honest check-in, through the real front.
     pub fn check_in(&self, phone: &mut Phone) -> phone::Outcome {
         persist("a receipt", || phone.check_in_with(self.now(), |request| self.front(request)))

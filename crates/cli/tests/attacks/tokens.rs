@@ -1,0 +1,367 @@
+//! Stuffing the count, and finding out whose token paid for an upload.
+
+use std::{collections::BTreeSet, process::Command};
+
+use deployment::{Role, Shape};
+use host::Seed;
+use issuer::DayKey;
+use num_bigint::BigUint;
+use phone::{Blinding, Destination, File, Outcome, Request, Response, Storage};
+use protocol::{
+    Cell, CheckedOffer, Day, Entry, Header, Job, Offer, RSA_BYTES, TOKEN_BYTES, TOKENS_PATH, TokenRequest,
+    Upload,
+    Verdict::{self, Refused, Saved},
+    service,
+};
+use transport::Bytes;
+
+use crate::toolkit::{
+    DAY, Operator, Phone, Setup, TALLY, files, find, hours,
+    jobs::{edited, once_each, uploads},
+    persist, until,
+};
+
+/// The census, over four hours.
+fn job() -> Job {
+    edited(|job| (job.slots, job.releases[0].length) = (hours(0, 4), 4))
+}
+
+fn start(groups: u8) -> Operator {
+    Setup { shape: Shape { groups, tokens: true, ..Shape::default() }, jobs: vec![job()], ..Setup::default() }
+        .start()
+}
+
+/// An attacker with some accounts, who seals what he likes.
+struct Stuffer<'a> {
+    operator: &'a Operator,
+    offer: std::sync::Arc<CheckedOffer>,
+}
+
+impl<'a> Stuffer<'a> {
+    fn new(operator: &'a Operator) -> Self {
+        Self { operator, offer: operator.catalog().current_offer(hours(0, 1).start).unwrap().clone() }
+    }
+
+    /// Under `offer`, which he has the operator log.
+    fn under(&self, offer: Offer) -> Self {
+        let entry = Entry::Offer(offer);
+        let log = self.operator.append(std::slice::from_ref(&entry));
+        self.operator.groups.iter().for_each(|group| group.follow(&log));
+        Self { offer: log.catalog(&self.operator.trust).offer(&entry.id()).unwrap().clone(), ..*self }
+    }
+
+    /// From the real issuer, under the key of the day that is `ahead` of the offer's, for the challenge of `day`.
+    fn buy(&self, account: &str, ahead: u32, day: Day) -> Vec<u8> {
+        let key = &self.offer.offer().issuers[ahead as usize];
+        let blinding = Blinding::new(key, &self.operator.trust.digest(), day).unwrap();
+        let path = format!("{TOKENS_PATH}/{}", DAY.0 + ahead);
+        let request = Request { body: Some(blinding.request()), ..Request::get(path, RSA_BYTES) };
+        blinding
+            .finish(&find("a token", || self.operator.issuer(account, &request)))
+            .unwrap()
+            .bytes()
+            .to_vec()
+    }
+
+    /// The group that takes `token`.
+    fn home(&self, token: &[u8]) -> usize {
+        let token = self.offer.token_terms(&self.operator.trust.digest()).unwrap().check(token).unwrap();
+        self.offer.keys()[token.place(self.offer.keys().len())].group.0 as usize
+    }
+
+    /// One warning about `site`, and then `token`.
+    fn seal(&self, group: usize, hour: u32, site: u64, token: &[u8]) -> Bytes {
+        let key = self.offer.keys().iter().find(|key| key.group.0 as usize == group).unwrap().public;
+        let header = Header { offer: self.offer.id(), key, slot: hours(hour, hour + 1).start };
+        let record = self.offer.layout().pack(|_| vec![Cell { cohort: site, counts: vec![1] }]);
+        let plaintext = [&record, token].concat();
+        protocol::seal(&self.operator.trust.digest(), &header, &plaintext, Seed::generate().bytes())
+            .unwrap()
+            .0
+            .into()
+    }
+}
+
+/// Fetches tokens from the real issuer, and returns all that passed.
+fn stock(operator: &Operator, phone: &mut Phone, account: &str) -> Vec<(Request, Response)> {
+    let mut seen = Vec::new();
+    persist("tokens", || {
+        phone.fetch_tokens_with(operator.now(), |request| {
+            let response = match request.to {
+                Destination::Issuer => operator.issuer(account, request),
+                _ => operator.front(request),
+            };
+            seen.push((request.clone(), response.clone()));
+            response
+        })
+    });
+    seen
+}
+
+fn is_saved(outcome: Outcome) -> bool {
+    matches!(outcome, Outcome::Answered { verdict: Saved, .. })
+}
+
+/// The sites that the job's release shows, once its hours are over.
+fn counted(operator: &Operator) -> std::collections::BTreeMap<u64, i64> {
+    operator.advance_to(5);
+    uploads(&operator.release(&job(), job().slots).unwrap())
+}
+
+#[test]
+fn a27_a_token_pays_for_one_upload_in_any_slot_or_group_and_whatever_restarts() {
+    let operator = start(2);
+    let stuffer = Stuffer::new(&operator);
+    let token = stuffer.buy("mallory", 0, DAY);
+    let home = stuffer.home(&token);
+    let group = &operator.groups[home];
+    let first = [stuffer.seal(home, 1, 1, &token)];
+    let others = || (1..4).map(|hour| stuffer.seal(home, hour, 666, &token)).collect::<Vec<_>>();
+    let second = others();
+    let holds_firm = |replica: usize| {
+        let outcomes = group.replicas[replica].deliver(&[&first[..], &second, &others(), &first].concat());
+        let code = |outcome| if let service::Outcome::Receipt([code, ..]) = outcome { code } else { u8::MAX };
+        let wanted = [Saved].into_iter().chain([Refused; 6]).chain([Saved]).map(|verdict| verdict as u8);
+        assert_eq!(outcomes.into_iter().map(code).collect::<Vec<_>>(), wanted.collect::<Vec<_>>());
+    };
+    (0..3).for_each(holds_firm);
+    operator.groups[1 - home].expect(&[stuffer.seal(1 - home, 1, 666, &token)], Refused);
+
+    let leads = |at: &usize| {
+        group.replicas[*at].wait_for("its role", |_| true)["replica"]["role"]
+            == serde_json::json!(replica::Role::Leader)
+    };
+    let leader = find("a leader", || (0..3).find(leads));
+    group.replicas[leader].process.kill();
+    holds_firm((leader + 1) % 3);
+
+    // Once more to a group that has only its checkpoint to remember the token by. The parts are the outline, the log,
+    // three slots' ids, the counts and the tokens.
+    group.checkpoint_always();
+    group.kill();
+    group.start();
+    for replica in &group.replicas {
+        files::checkpoint_parts(&replica.process.data_folder(), 7);
+    }
+    group.kill();
+    group.start();
+    group.expect(&others(), Refused);
+    holds_firm(0);
+
+    // The ids of the first upload's slot are gone now, and its token is not.
+    operator.advance_to(3);
+    group.holds(0);
+    group.expect(&first, Verdict::Closed);
+    group.expect(&others()[1..], Refused);
+    assert_eq!(counted(&operator), once_each([1]));
+}
+
+#[test]
+fn a28_no_token_a_forged_one_or_another_day_s_changes_no_total() {
+    let operator = start(1);
+    let stuffer = Stuffer::new(&operator);
+    let (good, spare) = (stuffer.buy("mallory", 0, DAY), stuffer.buy("trudy", 0, DAY));
+    let tomorrow = Day(DAY.0 + 1);
+    let new_nonce = [&good[..2], &[9; 32], &good[34..]].concat();
+    let bad = [
+        vec![],
+        vec![0; TOKEN_BYTES],
+        new_nonce,
+        [&good[..98], &spare[98..]].concat(),
+        stuffer.buy("mallory", 1, tomorrow),
+        // The issuer is blind, so it signs today's challenge with tomorrow's key, and the other way round.
+        stuffer.buy("trudy", 1, DAY),
+        stuffer.buy("eve", 0, tomorrow),
+    ];
+    let through_the_front = |site, token: &[u8]| {
+        let request =
+            Request { body: Some(stuffer.seal(0, 0, site, token)), ..Request::get("/v1/upload".into(), 17) };
+        find("a receipt", || operator.front(&request))[0]
+    };
+    for token in bad {
+        assert_eq!(through_the_front(666, &token), Refused as u8);
+    }
+    assert_eq!([through_the_front(1, &good), through_the_front(2, &spare)], [Saved as u8; 2]);
+    assert_eq!(counted(&operator), once_each([1, 2]));
+}
+
+#[test]
+fn a29_when_the_groups_change_a_token_counts_once_for_each_list_of_them() {
+    let operator = start(3);
+    let all = Stuffer::new(&operator);
+    let keys = all.offer.offer().keys.clone();
+    let drained = all.under(Offer { keys: keys[..2].into(), ..operator.offer() });
+    let again = all.under(Offer { serial: 2000, ..all.offer.offer().clone() });
+    let mut tokens = (0..).map(|account| all.buy(&format!("account {account}"), 0, DAY));
+    let stays = tokens.find(|token| all.home(token) == drained.home(token)).unwrap();
+    let moves = tokens.find(|token| all.home(token) != drained.home(token)).unwrap();
+    for (site, token) in [(1, stays), (2, moves)] {
+        for stuffer in [&all, &drained, &again] {
+            for group in 0..stuffer.offer.keys().len() {
+                let batch: Vec<_> = (0..4).map(|hour| stuffer.seal(group, hour, site, &token)).collect();
+                operator.groups[group].deliver(&batch);
+            }
+        }
+    }
+    assert_eq!(counted(&operator), [(1, 1), (2, 2)].into());
+    until("the auditor's note", || audit(&operator)["notes"].to_string().contains("the groups changed"));
+}
+
+#[test]
+fn a30_a_group_that_loses_its_disks_takes_a_token_once_more_and_reports_the_loss() {
+    let operator = start(1);
+    let before = Stuffer::new(&operator);
+    let token = before.buy("mallory", 0, DAY);
+    operator.group().save(&[before.seal(0, 0, 1, &token)]);
+    operator.roll_back(&[(); 3].map(|()| files::Files::new()));
+    operator.group().start();
+    until("a new key", || operator.offer().keys != before.offer.offer().keys);
+    let after = Stuffer::new(&operator);
+    operator.group().follow(&operator.log());
+    operator.group().save(&[after.seal(0, 1, 2, &token)]);
+    operator.group().expect(&[1, 2].map(|hour| after.seal(0, hour, 666, &token)), Refused);
+    operator.advance_to(5);
+    assert_eq!(operator.release(&job(), job().slots).err(), Some(front::api::ReleaseStanding::Lost));
+}
+
+#[test]
+fn a31_an_issuer_with_a_key_for_one_phone_gets_no_upload_out_of_it() {
+    let operator = start(1);
+    let (mut target, mut stocked) = (operator.phone(&[1]), operator.phone(&[2]));
+    stock(&operator, &mut stocked, "bob");
+    let own = DayKey::derive(&Seed::generate(), DAY);
+    let refusal = target.fetch_tokens_with(operator.now(), |request| match &request.body {
+        Some(body) => {
+            let mut blinded = TokenRequest::parse(body).unwrap().blinded;
+            // So that it is below his modulus, whatever the request.
+            blinded[0] &= 0x7f;
+            Some(own.blind_sign(&blinded).unwrap().to_vec().into())
+        }
+        None => Some(find("the front", || operator.front(request))),
+    });
+    assert_eq!(refusal.unwrap_err().code(), "forged-token");
+    let (log, honest) = (operator.log(), Stuffer::new(&operator).offer.id());
+    assert_eq!(operator.show(&mut target, &log, honest).unwrap_err().code(), "no-token");
+
+    // To be believed, his key has to be in an offer; and that has to be in the ledger, where all can see it.
+    let offer = Entry::Offer(Offer { issuers: vec![own.public().clone()], ..operator.offer() });
+    let mut fetch_under = |log: &crate::toolkit::Log| {
+        let answer = |request: &Request| {
+            assert_ne!(request.to, Destination::Issuer);
+            log.answer(offer.id(), &request.path)
+        };
+        target.fetch_tokens_with(operator.now(), answer).unwrap_err().code()
+    };
+    assert_eq!(fetch_under(&log.with(&offer)), "not-logged");
+    let is_found = || audit(&operator)["findings"].to_string().contains("issuer-key-changed");
+    assert!(!is_found());
+    let log = operator.append(std::slice::from_ref(&offer));
+    assert_eq!(fetch_under(&log), "issuer-key-changed");
+    assert_eq!(operator.show(&mut stocked, &log, offer.id()).unwrap_err().code(), "issuer-key-changed");
+    until("the auditor's finding", is_found);
+
+    // The ledger puts the true offer back, and neither phone has lost its warning.
+    until("the true offer", || operator.offer().issuers.len() == 3);
+    stock(&operator, &mut target, "alice");
+    assert!([&mut target, &mut stocked].into_iter().all(|phone| is_saved(operator.check_in(phone))));
+    assert_eq!(counted(&operator), once_each([1, 2]));
+}
+
+#[test]
+fn a32_all_that_issuer_and_front_see_fits_any_account_to_any_upload() {
+    let operator = start(1);
+    let key = operator.offer().issuers[0].clone();
+    let accounts = ["account-of-alice", "account-of-bob", "account-of-carol", "account-of-dave"];
+    let (mut signed, mut tokens, mut fetches, mut check_ins) = (vec![], vec![], vec![], vec![]);
+    for account in accounts {
+        let mut phone = operator.phone(&[1]);
+        let fetch = stock(&operator, &mut phone, account);
+        let todays = |(request, _): &&(Request, Response)| request.path == format!("{TOKENS_PATH}/{}", DAY.0);
+        signed.extend(fetch.iter().filter(todays).find_map(|(_, response)| response.clone()));
+        fetches.extend(fetch);
+        // Only the phone knows this. A token holds its key's id, 66 bytes in.
+        let state = phone.clone().into_storage().read(File::State).unwrap().unwrap();
+        let is_token = |bytes: &&[u8]| bytes[..2] == [0, 2] && bytes[66..98] == key.id().0;
+        tokens.push(state.windows(TOKEN_BYTES).find(is_token).unwrap().to_vec());
+        let mut seen = Vec::new();
+        let mut watch = |request: &Request| {
+            assert_ne!(request.to, Destination::Issuer, "the time of this request would name the account");
+            let response = find("the front", || operator.front(request));
+            seen.push((request.clone(), Some(response.clone())));
+            Some(response)
+        };
+        assert!(is_saved(phone.check_in_with(operator.now(), &mut watch).unwrap()));
+        check_ins.push(seen);
+    }
+
+    // The front sees the same of every phone, but for ciphertext.
+    let outline = |(request, _): &(Request, Response)| {
+        (
+            request.path.clone(),
+            request.body.as_ref().map(|body| (body.len(), Upload::parse(body).unwrap().header)),
+        )
+    };
+    let outlines = check_ins.iter().map(|seen| seen.iter().map(outline).collect::<Vec<_>>());
+    assert_eq!(outlines.collect::<BTreeSet<_>>().len(), 1);
+
+    // No part of a token is in any message, file or log, and no part of what the issuer saw is in an upload.
+    let bodies = |seen: &[(Request, Response)]| -> Vec<u8> {
+        seen.iter()
+            .flat_map(|(request, response)| request.body.iter().chain(response))
+            .flatten()
+            .copied()
+            .collect()
+    };
+    fetches.retain(|(request, _)| request.to == Destination::Issuer);
+    let (at_issuer, at_front) = (bodies(&fetches), bodies(&check_ins.concat()));
+    let disks = files::read(operator.cluster.deployment().path());
+    let secrets: BTreeSet<_> =
+        tokens.iter().flat_map(|token| [&token[2..18], &token[18..34], &token[98..114]]).collect();
+    let small_files = disks.values().filter(|bytes| bytes.len() < 8 << 20);
+    for bytes in small_files.chain([&at_issuer, &at_front]) {
+        assert!(!bytes.windows(16).any(|window| secrets.contains(window)));
+    }
+    let at_issuer: BTreeSet<_> = at_issuer.windows(16).collect();
+    assert!(!at_front.windows(16).any(|window| at_issuer.contains(window)));
+
+    // Were the tokens laid bare, each answer of the issuer would fit each of them, by a blinding factor as likely as any.
+    let n = BigUint::from_bytes_be(key.modulus());
+    let unsign = |token: &Vec<u8>| BigUint::from_bytes_be(&token[98..]).modinv(&n).unwrap();
+    let pairs = tokens.iter().map(unsign).flat_map(|inverse| {
+        signed.iter().map(|response| BigUint::from_bytes_be(response) * &inverse % &n).collect::<Vec<_>>()
+    });
+    let factors: BTreeSet<_> = pairs.filter(|factor| factor.bits() > 2000).collect();
+    assert_eq!(factors.len(), accounts.len().pow(2));
+}
+
+#[test]
+fn a33_two_days_without_the_issuer_stop_no_phone_that_fetched_ahead() {
+    let operator = start(1);
+    let (mut ahead, mut late) = (operator.phone(&[1]), operator.phone(&[2]));
+    stock(&operator, &mut ahead, "alice");
+    let issuer = operator.cluster.with_role(Role::Issuer).next().unwrap();
+    issuer.kill();
+    for day in 0..3 {
+        let log = operator.advance_to(24 * day + 1);
+        let offer =
+            |catalog: protocol::Catalog| Some(catalog.current_offer(protocol::Slot::at(log.time))?.id());
+        let offer = find("the day's offer", || offer(operator.catalog()));
+        assert_eq!(operator.show(&mut late, &operator.log(), offer).unwrap_err().code(), "no-token");
+        let outcome = operator.check_in(&mut ahead);
+        assert!(is_saved(outcome) && ahead.last_day() == Some(Day(DAY.0 + day)), "{outcome:?}");
+    }
+    issuer.start().unwrap();
+    stock(&operator, &mut late, "bob");
+    assert!(is_saved(operator.check_in(&mut late)));
+}
+
+/// What `tally audit` says.
+fn audit(operator: &Operator) -> serde_json::Value {
+    let mut command = Command::new(TALLY);
+    let said = command
+        .args(["audit", "--json", "--dir"])
+        .arg(operator.cluster.deployment().path())
+        .output()
+        .unwrap();
+    serde_json::from_slice(&said.stdout).unwrap()
+}
