@@ -124,7 +124,7 @@ impl Phones {
 
     pub async fn answer_upload(&self, upload: Result<Bytes, Problem>) -> Response {
         let answer = async { self.upload(upload?).await }.await;
-        self.vitals.count_upload(answer.as_ref().err());
+        self.vitals.count_upload(answer.as_ref().map(Response::body));
         answer.unwrap_or_else(refusal)
     }
 

@@ -6,13 +6,14 @@ use std::{
     time::Instant,
 };
 
+use protocol::Verdict;
 use serving::Drain;
-use transport::{Health, Metrics, Problem};
+use transport::{Bytes, Health, Metrics, Problem};
 
 use crate::mirror::Mirror;
 
-/// A receipt, each code that means "send it again", and all other refusals.
-const OUTCOMES: [&str; 5] = ["receipt", "no_quorum", "overloaded", "unknown_offer", "invalid"];
+/// A receipt, one that refuses the token, each code that means "send it again", and all other refusals.
+const OUTCOMES: [&str; 6] = ["receipt", "refused", "no_quorum", "overloaded", "unknown_offer", "invalid"];
 /// The upper ends of the histogram's buckets, but for the last.
 const BUCKETS_MS: [u64; 7] = [10, 25, 50, 100, 250, 500, 1000];
 
@@ -35,9 +36,13 @@ impl Vitals {
         }
     }
 
-    /// Counts an upload's answer. `refusal` is `None` for a receipt.
-    pub fn count_upload(&self, refusal: Option<&Problem>) {
-        let code = refusal.map_or(OUTCOMES[0], |problem| &problem.code);
+    /// Counts an upload's answer.
+    pub fn count_upload(&self, answer: Result<&Bytes, &Problem>) {
+        let code = match answer {
+            Ok(receipt) if receipt.first() == Some(&(Verdict::Refused as u8)) => "refused",
+            Ok(_) => "receipt",
+            Err(problem) => &problem.code,
+        };
         let outcome = OUTCOMES.iter().position(|known| *known == code).unwrap_or(OUTCOMES.len() - 1);
         self.outcomes[outcome].fetch_add(1, Relaxed);
     }
