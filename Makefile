@@ -30,10 +30,11 @@ fuzz: tools
 planted-bugs: tools
 	planted-bugs/run
 
-# 240 random fault schedules, and 32 that lose most of a group's disks. About four core-hours.
+# 240 random fault schedules, 32 that lose most of a group's disks, and 48 with tokens on. About six core-hours.
 faults: release
 	tools/fault-campaign 1 240
 	tools/fault-campaign 1001 1032 --lose-majority
+	tools/fault-campaign 2001 2048 --tokens on
 
 # Every bar of docs/benchmarks.md, on 32 quiet cores. Try `make bars BARS="overload reads"`.
 bars: release

@@ -136,3 +136,24 @@ tests:
         exp_alerts:
           - exp_labels: { group: "0", severity: ticket }
             exp_annotations: { summary: "Group 0 has made 20 keys today, of the 64 allowed." }
+
+  - name: the issuer is late with one key, and then with two; its account service fails
+    interval: 1m
+    input_series:
+      - { series: 'tally_issuer_keys_left{node="l"}', values: 8x9 7x19 6x30 }
+      - { series: 'tally_token_requests_total{outcome="issued"}', values: 0+1000x60 }
+      - { series: 'tally_token_requests_total{outcome="bad_credential"}', values: 0+1000x60 }
+      - { series: 'tally_token_requests_total{outcome="accounts_unavailable"}', values: 0x30 0+100x30 }
+    alert_rule_test:
+      - { alertname: TallyIssuerKeysRunningOut, eval_time: 29m }
+      - alertname: TallyIssuerKeysRunningOut
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "The ledger has the issuer's keys for only 6 days." }
+      - { alertname: TallyTokensRefused, eval_time: 29m }
+      - alertname: TallyTokensRefused
+        eval_time: 55m
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations: { summary: Over 1% of requests for tokens are told to try again. }

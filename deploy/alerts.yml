@@ -80,3 +80,17 @@ groups:
         for: 1m
         labels: { severity: ticket }
         annotations: { summary: "Group {{ $labels.group }} has made {{ $value }} keys today, of the 64 allowed." }
+
+      - alert: TallyIssuerKeysRunningOut
+        expr: max(tally_issuer_keys_left) < 7
+        for: 10m
+        labels: { severity: page }
+        annotations: { summary: "The ledger has the issuer's keys for only {{ $value }} days." }
+
+      - alert: TallyTokensRefused
+        expr: >-
+          sum(rate(tally_token_requests_total{outcome=~"no_key|overloaded|accounts_unavailable"}[5m]))
+          / sum(rate(tally_token_requests_total[5m])) > 0.01
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "Over 1% of requests for tokens are told to try again." }

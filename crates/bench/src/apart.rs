@@ -82,6 +82,7 @@ impl Agreement {
     /// Offers the share numbered `share`, from 0, and returns its record. The first machine also logs the jobs, and
     /// the `build` that the aggregators run.
     pub async fn offer(&self, deployment: Deployment, share: u32, build: Bytes) -> Result<Vec<u8>> {
+        ensure!(deployment.issuer()?.is_none(), "this load has no tokens; make a deployment with no issuer");
         let (number, share) = (share as usize, Share::new(share, self.shares)?);
         let label = share.label(self, &deployment.trust()?);
         let start = Instant::now() + Duration::from_millis(self.start_ms().saturating_sub(real_ms()));

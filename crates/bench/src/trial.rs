@@ -57,6 +57,10 @@ pub(crate) async fn trial(
         tokio::try_join!(fault, observe(stage, start, seconds))
     };
     let (mut results, (rejoin, events)) = run.offer(&phases, disturb).await?;
+    let spent_tokens = match scenario.tokens {
+        true => Some(stage.metric(stage.leader().await?, "tally_spent_tokens").await?),
+        false => None,
+    };
     let checked = run.check([&mut results]).await?;
     Ok(Trial {
         tokens: scenario.tokens,
@@ -67,6 +71,7 @@ pub(crate) async fn trial(
         ledger_entries: stage.log_size() - log_size,
         rejoin_s: rejoin.map(|took| took.as_secs_f64()),
         replica_peak_mb: stage.peak_mb(Role::Aggregator),
+        spent_tokens,
         front_peak_mb: stage.peak_mb(Role::Front),
         ..Trial::of(&results, rate, seconds, run.cpu_since(&cpu_before))
     })

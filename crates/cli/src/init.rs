@@ -12,7 +12,7 @@ pub struct Args {
     #[command(flatten)]
     folder: Folder,
     /// The machines and their roles, as in examples/topology.toml [default: all on this machine]
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["groups", "replicas", "fronts", "relay", "address"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["groups", "replicas", "fronts", "relay", "tokens", "address"])]
     topology: Option<PathBuf>,
     /// The columns that the app records [default: those of examples/schema.toml]
     #[arg(long, value_name = "FILE")]
@@ -29,6 +29,9 @@ pub struct Args {
     /// Whether there is a relay, and the fronts take Oblivious HTTP
     #[arg(long, default_value = "on")]
     relay: Switch,
+    /// Whether there is an issuer, and an upload counts only with its account's token for the day
+    #[arg(long, default_value = "on")]
+    tokens: Switch,
     /// Where they all listen. A second deployment can use 127.0.0.2
     #[arg(long, default_value = "127.0.0.1")]
     address: String,
@@ -39,7 +42,7 @@ pub struct Args {
 }
 
 pub fn run(
-    Args { folder, topology, schema, groups, replicas, fronts, relay, address, test_clock }: Args,
+    Args { folder, topology, schema, groups, replicas, fronts, relay, tokens, address, test_clock }: Args,
 ) -> Result<()> {
     let (topology, next) = match topology {
         Some(path) => {
@@ -47,13 +50,9 @@ pub fn run(
         }
         None => {
             let next = format!("Start it with: tally up{}", folder.option());
-            (
-                Topology::local(
-                    Shape { groups, replicas, fronts, relays: relay.is_on().into(), ..Shape::default() },
-                    &address,
-                ),
-                next,
-            )
+            let shape =
+                Shape { groups, replicas, fronts, relays: relay.is_on().into(), tokens: tokens.is_on() };
+            (Topology::local(shape, &address), next)
         }
     };
     let mut options =

@@ -5,6 +5,7 @@ mod bench;
 mod build;
 mod check;
 mod completions;
+mod credential;
 mod demo;
 mod door;
 mod fleet;
@@ -75,6 +76,8 @@ enum Command {
     /// Create, list and revoke the API's tokens
     #[command(subcommand)]
     Token(token::Command),
+    /// Print what an account shows the issuer, until an account service takes over
+    Credential(credential::Args),
     /// Check the public ledger, a release or a phone's evidence, trusting no server
     Audit(audit::Args),
     /// Add, drain and remove groups of aggregators
@@ -122,6 +125,7 @@ async fn main() -> ExitCode {
         Command::Job(command) => job::run(command).await,
         Command::Release(command) => release::run(command).await,
         Command::Token(command) => token::run(command).await,
+        Command::Credential(args) => credential::run(&args),
         Command::Audit(args) => return audit::run(args).await,
         Command::Group(command) => group::run(command).await,
         Command::Upgrade(args) => upgrade::run(args).await,
@@ -145,8 +149,11 @@ mod tests {
 
     use super::*;
 
-    const MANUALS: [&str; 2] =
-        [include_str!("../../../docs/operations.md"), include_str!("../../../docs/changing.md")];
+    const MANUALS: [&str; 3] = [
+        include_str!("../../../docs/operations.md"),
+        include_str!("../../../docs/changing.md"),
+        include_str!("../../../docs/tokens.md"),
+    ];
 
     /// Whether `line` parses, or fails only for one of the `excuses`.
     #[track_caller]

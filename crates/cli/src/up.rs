@@ -108,6 +108,9 @@ async fn become_ready(cluster: &Cluster, folder: &Folder) -> Result<()> {
     for relay in deployment.relays()? {
         say!("Phones can call the relay at https://{relay}");
     }
+    if let Some(issuer) = deployment.issuer()? {
+        say!("Phones get their tokens at https://{issuer}");
+    }
     say!("Ctrl-C stops it. In another terminal:");
     say!("  tally build publish{dir} --commit \"$(git rev-parse HEAD)\"");
     say!("  tally model publish{dir} --version 1 models/1");

@@ -25,8 +25,14 @@ impl Accounts {
         deployment.issuer()?.map(|issuer| Ok(Self { issuer, seed: deployment.accounts_seed()? })).transpose()
     }
 
+    /// A phone's request to the issuer, with the credential that its app would add.
+    pub fn call(&self, account: u64, path: String, body: Bytes) -> Call {
+        let credential = issuer::credential(&self.seed, format!("account {account}").as_bytes());
+        Call::Token { path, credential, body }
+    }
+
     /// Asks once, over a `line` to the issuer, and records any signature that comes.
-    pub async fn ask(
+    pub(crate) async fn ask(
         &self,
         line: &mut Line<'_>,
         account: u64,
@@ -35,9 +41,8 @@ impl Accounts {
         recorder: &Recorder,
     ) -> Option<Reply> {
         let day = path.rsplit('/').next()?.parse().ok()?;
-        let credential = issuer::credential(&self.seed, format!("account {account}").as_bytes());
         let (request, sent_ms) = (fingerprint(&body), recorder.now_ms());
-        let reply = line.call(Call::Token { path, credential, body }).await?;
+        let reply = line.call(self.call(account, path, body)).await?;
         if reply.status == StatusCode::OK {
             let (signature, done_ms) = (fingerprint(&reply.body), recorder.now_ms());
             recorder.record(Event::Issued(Issued { account, day, request, signature, sent_ms, done_ms }));

@@ -42,6 +42,7 @@ mod visit;
 pub mod workload;
 mod world;
 
+pub use accounts::Accounts;
 pub use report::Report;
 pub use run::{Options, Target, run};
 pub use schedule::Schedule;

@@ -73,12 +73,13 @@ impl Counter {
         request: Request<RequestBody>,
     ) -> Result<(&'static str, Bytes), Problem> {
         let (head, body) = request.into_parts();
+        if body.is_unwelcome() {
+            return Err(overloaded());
+        }
         let body = read_body(body, TokenRequest::BYTES, BODY_TIMEOUT).await?;
         let request = TokenRequest::parse(&body).map_err(unprocessable)?;
         let (day, key) = self.key_for(day, &request)?;
 
-        let overloaded =
-            || Problem::unavailable("overloaded", "the issuer is busy; send the same request later");
         let _in_hand = self.in_hand.try_acquire().map_err(|_| overloaded())?;
         let account = self.doorman.account(&head.headers).await?;
         let entered = self.clerk.enter(day, key.line(&account, &request.blinded));
@@ -187,4 +188,8 @@ fn unprocessable(detail: impl ToString) -> Problem {
 
 fn no_key() -> Problem {
     Problem::unavailable("no_key", "the issuer cannot sign for that day yet; send the same request later")
+}
+
+fn overloaded() -> Problem {
+    Problem::unavailable("overloaded", "the issuer is busy; send the same request later")
 }

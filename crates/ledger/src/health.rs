@@ -2,9 +2,10 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use protocol::Day;
 use transport::{Health, Metrics};
 
-use crate::{Status, Why, backlog::backlog, node::Node};
+use crate::{Status, Why, backlog::backlog, node::Node, state::State};
 
 impl Health for Node {
     fn is_ready(&self) -> bool {
@@ -30,6 +31,13 @@ impl Health for Node {
         if let Ok(bytes) = self.replica.read(|state| state.blobs.bytes_in_memory()) {
             metrics.gauge("blob_memory_bytes", "Blobs that are in memory until the next checkpoint.", bytes);
         }
+        if let Ok(Some(days)) = self.replica.read(days_with_issuer_keys) {
+            metrics.gauge(
+                "issuer_keys_left",
+                "Days that can be offered with the issuer's keys, from today on.",
+                days,
+            );
+        }
         let Ok(missing) = backlog(self) else { return };
         let count = |is: fn(Why) -> bool| missing.iter().filter(|missing| is(missing.why)).count() as u64;
         metrics.gauge(
@@ -45,4 +53,10 @@ impl Health for Node {
         let too_large = count(|why| why == Why::TooLarge);
         metrics.gauge("releases_too_large", "Releases of the last two days that were too large.", too_large);
     }
+}
+
+/// `None` if there has never been an issuer.
+fn days_with_issuer_keys(state: &State) -> Option<u64> {
+    let (keys, today) = (&state.directory.issuers, state.slot()?.day());
+    (!keys.is_empty()).then(|| (today.0..).take_while(|day| keys.contains_key(&Day(*day))).count() as u64)
 }

@@ -4,22 +4,29 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use classifier::{Classifier, links};
-use fleet::https::{Call, Dialer, Reply};
+use fleet::{
+    Accounts,
+    https::{Call, Dialer, Reply},
+};
 use host::Clock;
 use indicatif::ProgressBar;
 use phone::{
-    Action, Advice, Columns, Config, Limits, MemoryStorage, Outcome, Phone, Refusal, Verdict, Warning,
+    Action, Advice, Columns, Config, Destination, Limits, MemoryStorage, Outcome, Phone, Refusal, Step,
+    Verdict, Warning,
 };
 use protocol::Hash;
 use rand::seq::IndexedRandom;
 use tokio::{task::JoinSet, time::sleep};
-use transport::Bytes;
+use transport::{Bytes, StatusCode};
 
 use super::stage::{Stage, patiently};
 
@@ -56,6 +63,9 @@ struct Shared {
     /// Or the relay, if there is one.
     front: String,
     clock: Clock,
+    accounts: Option<Accounts>,
+    /// How many accounts have been given out. No two phones share one.
+    accounts_used: AtomicU64,
 }
 
 /// What the phones with receipts really counted, which no server ever learns.
@@ -105,7 +115,15 @@ impl Crowd {
             Ok((phone, downloads))
         };
         let (first, downloads) = patiently("download the models", prepare).await?;
-        Ok(Self(Arc::new(Shared { first, downloads, dialer, front, clock: stage.clock.clone() })))
+        Ok(Self(Arc::new(Shared {
+            first,
+            downloads,
+            dialer,
+            front,
+            clock: stage.clock.clone(),
+            accounts: Accounts::of(deployment)?,
+            accounts_used: 0.into(),
+        })))
     }
 
     /// Has the phones with these numbers live their day and check in, until each holds a receipt.
@@ -121,6 +139,7 @@ impl Crowd {
                 let shared = self.0.clone();
                 under_way.spawn(async move {
                     let mut life = shared.live(number)?;
+                    shared.fetch_tokens(&mut life.phone, shared.accounts_used.fetch_add(1, Relaxed)).await?;
                     match shared.call(&mut life.phone, &shared.front).await? {
                         Outcome::Answered { verdict: Verdict::Saved, .. } => Ok(life),
                         other => bail!("a phone's upload was not saved: {other:?}"),
@@ -131,6 +150,19 @@ impl Crowd {
             truth.add(&life??);
             bar.inc(1);
         }
+    }
+
+    pub fn needs_tokens(&self) -> bool {
+        self.0.accounts.is_some()
+    }
+
+    /// Has two phones ask for the same account's tokens, and fails unless the issuer turns the second away.
+    pub async fn double_dip(&self) -> Result<()> {
+        let (shared, account) = (&self.0, self.0.accounts_used.fetch_add(1, Relaxed));
+        shared.fetch_tokens(&mut shared.first.clone(), account).await?;
+        let second = shared.fetch_tokens(&mut shared.first.clone(), account).await;
+        ensure!(second.is_ok_and(|served| !served), "an account was not refused its second token");
+        Ok(())
     }
 
     /// Sends `count` phones to the cheating `front`, and gives the one reason for which they all refused it.
@@ -169,6 +201,50 @@ impl Shared {
             }
         }
         Ok(Life { phone, region, version, warnings })
+    }
+
+    /// Gets tokens for today and the coming days, if uploads need them. False if the account has had them already.
+    async fn fetch_tokens(&self, phone: &mut Phone<MemoryStorage>, account: u64) -> Result<bool> {
+        let Some(accounts) = &self.accounts else { return Ok(true) };
+        let deadline = Instant::now() + GIVE_UP_AFTER;
+        loop {
+            match self.try_for_tokens(phone, accounts, account).await {
+                Err(why) if why.advice() == Advice::Retry && Instant::now() < deadline => {
+                    sleep(RETRY_AFTER).await
+                }
+                outcome => return outcome.context("a phone got no token"),
+            }
+        }
+    }
+
+    async fn try_for_tokens(
+        &self,
+        phone: &mut Phone<MemoryStorage>,
+        accounts: &Accounts,
+        account: u64,
+    ) -> Result<bool, Refusal> {
+        let (mut front, mut issuer) =
+            (self.dialer.line(&self.front, TIMEOUT), self.dialer.line(&accounts.issuer, TIMEOUT));
+        let mut step = phone.fetch_tokens(self.clock.now())?;
+        while let Step::Send(requests) = step {
+            let mut responses = Vec::new();
+            for request in requests {
+                let reply = match request.to {
+                    Destination::Issuer => {
+                        issuer
+                            .call(accounts.call(account, request.path, request.body.unwrap_or_default()))
+                            .await
+                    }
+                    _ => front.call(request.into()).await,
+                };
+                if reply.as_ref().is_some_and(|reply| reply.status == StatusCode::CONFLICT) {
+                    return Ok(false);
+                }
+                responses.push(reply.and_then(Reply::for_phone));
+            }
+            step = phone.resume(responses)?;
+        }
+        Ok(true)
     }
 
     /// Checks in, and again after any accident.

@@ -11,6 +11,7 @@ use std::{env, time::Instant};
 
 use anyhow::{Result, ensure};
 use console::style;
+use deployment::Shape;
 use front::api::ReleaseReport;
 use protocol::{GroupId, Hash};
 use tempfile::TempDir;
@@ -38,6 +39,9 @@ pub struct Args {
     /// Whether phones go through a relay
     #[arg(long, default_value = "on")]
     relay: Switch,
+    /// Whether each phone must get an anonymous token from the issuer
+    #[arg(long, default_value = "on")]
+    tokens: Switch,
 }
 
 /// The day's warnings, as an engineer reads them and as the ledger's entry names them.
@@ -83,8 +87,12 @@ async fn story(args: &Args, folder: &TempDir) -> Result<()> {
 
 async fn set_up(args: &Args, folder: &TempDir) -> Result<(Stage, Crowd)> {
     heading(1, "A cluster starts");
-    let stage = screen::during("starting", Stage::start(folder.path(), args.relay.is_on())).await?;
+    let shape = Shape { tokens: args.tokens.is_on(), relays: args.relay.is_on().into(), ..Shape::default() };
+    let stage = screen::during("starting", Stage::start(folder.path(), shape)).await?;
     done("3 aggregators on emulated chips, 3 ledger replicas, 4 witnesses and a front");
+    if shape.tokens {
+        done("An issuer, which gives each account one anonymous token a day");
+    }
     if args.relay.is_on() {
         done("A relay stands before the front, which never learns a phone's address");
     }
@@ -110,6 +118,10 @@ async fn live_a_day(stage: &Stage, crowd: &Crowd, phones: u32) -> Result<Truth> 
     }
     bar.finish_and_clear();
     done(format!("{} uploads saved, each with a receipt", grouped(truth.phones)));
+    if crowd.needs_tokens() {
+        crowd.double_dip().await?;
+        done("Each spent a blind token; an account that asked for a second was refused");
+    }
     Ok(truth)
 }
 

@@ -43,12 +43,11 @@ pub struct Stage {
 
 impl Stage {
     /// Starts every node, with the clock standing at the day's first midnight.
-    pub async fn start(folder: &Path, relay: bool) -> Result<Self> {
+    pub async fn start(folder: &Path, shape: Shape) -> Result<Self> {
         let (loopback, plan) = (Loopback::reserve()?, folder.join("clock.json"));
         let day = Day(Slot::at(Clock::system().now()).day().0.saturating_sub(1));
         let midnight = day.slots().start;
         ClockPlan::starting_now(midnight.time(), 0.0).write(&plan)?;
-        let shape = Shape { relays: relay.into(), ..Shape::default() };
         let topology = Topology { name: "demo".into(), ..Topology::local(shape, &loopback.address()) };
         let options = Options { schema: SCHEMA.into(), clock_plan: Some(plan.clone()), ..Options::default() };
         let deployment = init(&topology, folder.join("cluster"), options)?;

@@ -27,6 +27,7 @@ fn the_demo_tells_its_story_and_ends_by_itself() {
     let story = site.ok("demo --exit --phones 6000");
     for words in [
         "6,000 uploads saved",
+        "asked for a second was refused",
         "antarctica v1 withheld",
         "rate is inflated",
         "took over",
@@ -67,7 +68,7 @@ fn ctrl_c_in_the_middle_of_the_demo_leaves_nothing() {
     let site = Site::empty();
     let mut demo = site.start("demo --exit --phones 10000000");
     demo.wait_for("live through a day");
-    assert_eq!(site.processes("run").len(), 12);
+    assert_eq!(site.processes("run").len(), 13);
     assert!(demo.signal(Signal::INT).success());
     assert_nothing_is_left(&site);
 }

@@ -145,6 +145,10 @@ async fn racing_requests_get_one_token_for_each_account_while_the_issuer_crashes
 async fn a_bad_request_costs_no_token_and_days_follow_the_witnesses() {
     let office = Office::open().await;
     let keys = office.keys().await;
+    assert_eq!(
+        office.site.ok("credential zoe").trim(),
+        office.cluster.deployment().credential("zoe").unwrap().reveal()
+    );
     assert!(keys.keys().copied().eq((-1..=7).map(ahead)));
     let (good, zoe) = (request(&keys[&DAY], 0), office.cluster.deployment().credential("zoe").unwrap());
 

@@ -10,14 +10,14 @@ use std::{
 };
 
 use anyhow::ensure;
-use deployment::{Node, Options, Role, Service};
+use deployment::{Binaries, Cluster, Node, Options, Role, Service};
 use host::{ClockPlan, real_ms};
 use rustix::process::{Pid, Signal, kill_process};
 use rustls::{ClientConnection, StreamOwned};
 use transport::{Bytes, Client, Method, StatusCode};
 
 use crate::{
-    running::{persist, start, to_front, wait_until_offered},
+    running::{open, persist, start, to_front, wait_until_offered},
     site::{PATIENCE, Site, TALLY, has_row, repository},
 };
 
@@ -76,7 +76,9 @@ fn systemd_finds_nothing_wrong_with_the_unit() {
 #[tokio::test]
 async fn every_node_gives_what_the_alerts_read_to_a_token_that_can_do_no_more() {
     let site = Site::empty();
-    let cluster = start(&site, Options::default()).await;
+    site.ok(&format!("init --address {}", site.loopback.address()));
+    let cluster = Cluster::start(site.deployment(), Binaries::beside(TALLY)).unwrap();
+    open(&cluster).await;
     let (nodes, manual) = (site.deployment().topology().unwrap().nodes(), read("docs/operations.md"));
     for node in &nodes {
         until_answers(node, "/readyz", StatusCode::OK).await;
@@ -95,7 +97,7 @@ async fn every_node_gives_what_the_alerts_read_to_a_token_that_can_do_no_more() 
         assert_eq!(get(&stranger, node, "/livez").await.unwrap().0, StatusCode::OK);
         for (client, path) in [(&stranger, "/metrics"), (&monitor, "/status")] {
             let refused = get(client, node, path).await.unwrap().0 == StatusCode::UNAUTHORIZED;
-            assert_eq!(refused, node.role != Role::Witness, "{} {path}", node.name);
+            assert_eq!(refused, !node.role.is_outside(), "{} {path}", node.name);
         }
         let (_, page) = get(&monitor, node, "/metrics").await.unwrap();
         fs::write(site.path("page"), &page).unwrap();

@@ -84,7 +84,7 @@ fn a_cluster_stops_at_ctrl_c_and_starts_again_with_its_data() {
 fn a_node_that_dies_is_started_again_and_votes_again() {
     let site = Site::initialised();
     let mut up = site.up();
-    for name in ["aggregator-0-1", "ledger-1", "witness-1", "front-1"] {
+    for name in ["aggregator-0-1", "ledger-1", "witness-1", "front-1", "issuer-1"] {
         let [pid] = site.processes(&format!("machines/{name}/"))[..] else {
             panic!("{name} is not one process")
         };
@@ -125,7 +125,7 @@ fn machines_run_from_their_own_folders_and_carry_on_when_one_is_declared_lost() 
     eventually(|| {
         site.run("status")
             .err()
-            .filter(|said| said.contains("only 11 of 14"))
+            .filter(|said| said.contains("only 12 of 15"))
             .ok_or_else(|| format!("{:?}", site.run("status")))
     });
 }

@@ -27,7 +27,8 @@ const WAVES: usize = 10;
 #[tokio::test(flavor = "multi_thread")]
 async fn slow_and_silent_clients_cannot_starve_phones() {
     assert!(raise_file_limit() > WAVES * WAVE, "this test needs more open files: raise `ulimit -Hn`");
-    let site = Site::initialised();
+    let site = Site::empty();
+    site.ok(&format!("init --address {} --tokens off", site.loopback.address()));
     let cluster = start(&site).await;
     let (front, tls) = (phones(&site).front, site.deployment().tls().unwrap());
 

@@ -73,7 +73,7 @@ fn a_cluster_that_is_already_up_can_be_driven() {
     let (folder, loopback, start_s) =
         (folder.path(), Loopback::reserve().unwrap(), host::real_ms() / 1000 + SET_UP_S);
     for line in [
-        format!("init --dir there --address {} --test-clock clock.json", loopback.address()),
+        format!("init --dir there --address {} --tokens off --test-clock clock.json", loopback.address()),
         format!("fleet --workload w.toml --write-clock clock.json --start-at {start_s}"),
     ] {
         assert!(tally(folder, &line).output().unwrap().status.success(), "{line}");
@@ -121,7 +121,10 @@ fn offer(shares: &[usize]) -> (tempfile::TempDir, Loopback, KillOnDrop) {
     fs::write(folder.path().join("run.toml"), run).unwrap();
     let start = |line: &str| KillOnDrop(tally(folder.path(), line).stdout(Stdio::null()).spawn().unwrap());
     let succeed = |mut step: KillOnDrop| assert!(step.0.wait().unwrap().success());
-    succeed(start(&format!("init --dir there --address {} --test-clock clock.json", loopback.address())));
+    succeed(start(&format!(
+        "init --dir there --address {} --tokens off --test-clock clock.json",
+        loopback.address()
+    )));
     succeed(start("load run.toml clock clock.json"));
     let up = start("up --dir there");
     let offers = shares.iter().enumerate().map(|(number, share)| {

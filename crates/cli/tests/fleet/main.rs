@@ -10,3 +10,4 @@ mod rolling;
 mod run;
 mod seeds;
 mod shares;
+mod tokens;

@@ -30,7 +30,10 @@ async fn a_rolling_restart_refuses_no_check_in_and_needs_no_cold_start() {
     let folder = folder_with(&format!("{}\n{phases}", SMALL.replace("phones = 2000", "phones = 2400")));
     let (loopback, start_s) = (Loopback::reserve().unwrap(), host::real_ms() / 1000 + SET_UP_S);
     for line in [
-        format!("init --dir there --address {} --fronts 2 --test-clock clock.json", loopback.address()),
+        format!(
+            "init --dir there --address {} --fronts 2 --tokens off --test-clock clock.json",
+            loopback.address()
+        ),
         format!("fleet --workload w.toml --write-clock clock.json --start-at {start_s}"),
     ] {
         assert!(tally(folder.path(), &line).output().unwrap().status.success(), "{line}");

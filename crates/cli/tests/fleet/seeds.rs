@@ -52,6 +52,14 @@ fn loses_nothing_through_a_relay(seed: u32) {
     assert_eq!(run.count("/releases/lost"), 0);
 }
 
+fn loses_nothing_with_tokens_on(seed: u32) {
+    let run = run(&format!("--random-faults {seed} --tokens on"));
+    let struck = |node: &String| node == "issuer-1";
+    assert!(run.any(|event| matches!(event, Event::Fault(fault) if fault.nodes.iter().any(struck))));
+    assert!(run.any(|event| matches!(event, Event::Cheated(_))));
+    assert_eq!(run.count("/releases/lost"), 0);
+}
+
 #[test]
 fn seed_5_through_a_relay() {
     loses_nothing_through_a_relay(5);
@@ -60,6 +68,22 @@ fn seed_5_through_a_relay() {
 #[test]
 fn seed_24_through_a_relay() {
     loses_nothing_through_a_relay(24);
+}
+
+#[test]
+fn seed_2001_with_tokens() {
+    loses_nothing_with_tokens_on(2001);
+}
+
+#[test]
+fn seed_2002_with_tokens() {
+    loses_nothing_with_tokens_on(2002);
+}
+
+#[test]
+fn seed_2003_with_tokens_through_a_relay() {
+    let run = run("--random-faults 2003 --tokens on --relay on");
+    assert_eq!(run.count("/releases/lost"), 0);
 }
 
 #[test]

@@ -87,7 +87,7 @@ fn play(shares: &[u32], of: u32, harm: impl FnOnce(&Path)) -> TempDir {
     let (folder, loopback) = (folder_with(&format!("{SMALL}\n{BUSY}")), Loopback::reserve().unwrap());
     let fleet = format!("fleet --workload w.toml --start-at {}", host::real_ms() / 1000 + SET_UP_S);
     for line in [
-        format!("init --dir there --address {} --test-clock clock.json", loopback.address()),
+        format!("init --dir there --address {} --tokens off --test-clock clock.json", loopback.address()),
         format!("{fleet} --write-clock clock.json"),
     ] {
         assert!(tally(folder.path(), &line).output().unwrap().status.success(), "{line}");
