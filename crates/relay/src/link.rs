@@ -18,7 +18,10 @@ use http::{
 };
 use rustls::pki_types::ServerName;
 use serving::{Budget, Cork};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    net::TcpStream,
+    time::{sleep, timeout},
+};
 use tokio_rustls::TlsConnector;
 
 use crate::Response;
@@ -65,9 +68,11 @@ impl Link {
         tls: &TlsConnector,
         address: &str,
     ) -> Result<(Arc<Self>, impl Future<Output = ()> + use<>)> {
+        // A front that has moved has a certificate for its new address.
+        let address = transport::whereabouts(address);
         let authority: Authority = address.parse()?;
         let name = ServerName::try_from(authority.host().trim_matches(['[', ']']).to_owned())?;
-        let socket = transport::connect(address).await?;
+        let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
         let mut http2 = h2::client::Builder::new();
         http2.initial_window_size(WINDOW_BYTES).initial_connection_window_size(WINDOW_BYTES);

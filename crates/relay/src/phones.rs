@@ -24,7 +24,7 @@ pub(crate) struct Phones {
     pub views: Arc<Views>,
     fronts: Arc<Fronts>,
     cache: Cache,
-    /// Forwarded requests that a front answered with 200, and the others.
+    /// Forwarded requests that got any answer but 503, and the others.
     forwarded: [AtomicU64; 2],
 }
 
@@ -79,7 +79,7 @@ impl Phones {
             Err(problem) => return refusal(problem),
         };
         let mut answer = self.fronts.send(Errand { path: PathAndQuery::from_static(path), body }).await;
-        self.forwarded[usize::from(answer.status() != StatusCode::OK)].fetch_add(1, Relaxed);
+        self.forwarded[usize::from(answer.status() == StatusCode::SERVICE_UNAVAILABLE)].fetch_add(1, Relaxed);
         // After a view it would cut a check-in in two.
         if self.drain.has_begun() {
             answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));

@@ -27,7 +27,7 @@ pub use connections::Limits;
 pub use health::{Health, Metrics, health_routes};
 pub use http::{HeaderMap, Method, StatusCode};
 pub use listen::{ListenError, listen, raise_file_limit};
-pub use moves::{MOVES_FILE, connect, heed_moves};
+pub use moves::{MOVES_FILE, connect, heed_moves, whereabouts};
 pub use problem::Problem;
 pub use replicas::Replicas;
 pub use server::{Handler, accept, converse, serve, serve_service, serve_tls, serve_tls_service};

@@ -20,8 +20,13 @@ pub fn heed_moves() {
 
 /// Dials `address`, or the place that it has moved to.
 pub async fn connect(address: &str) -> io::Result<TcpStream> {
+    TcpStream::connect(whereabouts(address)).await
+}
+
+/// `address`, or the place that it has moved to.
+pub fn whereabouts(address: &str) -> String {
     let read = |path| io::read_to_string(io::Read::take(File::open(path)?, MAX_MOVES_BYTES));
     let moves = MOVES.get().and_then(|path| read(path).ok()).unwrap_or_default();
     let moved = moves.lines().filter_map(|line| line.split_once(' ')).find(|(old, _)| *old == address);
-    TcpStream::connect(moved.map_or(address, |(_, new)| new)).await
+    moved.map_or(address, |(_, new)| new).to_owned()
 }

@@ -95,7 +95,7 @@ fn a_stranger_relays_from_public_facts_and_no_phone_is_stranded_by_a_new_key() {
     send(&mut late);
 
     assert!(relay.signal(Signal::TERM).success());
-    assert!(relay.output().contains("unanswered=0"), "{}", relay.output());
+    assert!(relay.output().contains(r#"unanswered="0""#), "{}", relay.output());
 }
 
 #[test]
