@@ -110,6 +110,11 @@ fn p7_secrets_and_counts_cannot_be_printed() {
     const {
         assert!(Type::<Header>::IS_DEBUG);
         assert!(
+            !Type::<phone::Token>::IS_DEBUG
+                && !Type::<phone::Blinding>::IS_DEBUG
+                && !Type::<protocol::CheckedToken>::IS_DEBUG
+        );
+        assert!(
             !Type::<Cell>::IS_DEBUG
                 && !Type::<protocol::Opened>::IS_DEBUG
                 && !Type::<protocol::Release>::IS_DEBUG
