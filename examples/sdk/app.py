@@ -21,7 +21,8 @@ class Server(Https):
         self.tls = ssl.create_default_context(cafile=public / "ca.pem")
 
     def send(self, request):
-        message = urllib.request.Request(self.url + request.path, request.body, self.headers)
+        headers = {"Content-Type": request.content_type, **self.headers}
+        message = urllib.request.Request(self.url + request.path, request.body, headers)
         with urllib.request.urlopen(message, timeout=30, context=self.tls) as answer:
             return Response(status=answer.status, body=answer.read(request.max_response_bytes))
 
@@ -33,8 +34,15 @@ class Front(Server):
 
 class Issuer(Server):
     def __init__(self, public, credential):
-        headers = {"Authorization": f"Bearer {credential}", "Content-Type": "application/private-token-request"}
-        super().__init__(public, "issuer.txt", headers)
+        super().__init__(public, "issuer.txt", {"Authorization": f"Bearer {credential}"})
+
+
+def open_tally(public, folder):
+    """Through the relay, if the deployment has one. A real app decides that when it is built."""
+    trust = (public / "trust.toml").read_text()
+    if (public / "relays.txt").read_text().split():
+        return Tally.through_relay(folder, trust, Server(public, "relays.txt", {}))
+    return Tally(folder, trust, Front(public))
 
 
 def warn_and_check_in(tally):
@@ -47,7 +55,7 @@ def warn_and_check_in(tally):
 
 if __name__ == "__main__":
     public, folder, credential = Path(sys.argv[1]), sys.argv[2], sys.argv[3:]
-    tally = Tally(folder, (public / "trust.toml").read_text(), Front(public))
+    tally = open_tally(public, folder)
     result = tally.fetch_tokens(Issuer(public, *credential)) if credential else warn_and_check_in(tally)
     pause = seconds_until_retry(1) if result.outcome == Outcome.RETRY else seconds_until_next_check_in()
     print(f"{result.code}: {result.detail}. Run this again in {pause} s.")

@@ -2,18 +2,19 @@
 
 use std::{env::join_paths, fs, process::Command};
 
-use deployment::{Binaries, Cluster, Options, Shape, Topology, init};
+use deployment::{Binaries, Cluster, Options, Service, Shape, Topology, init};
 use front::api;
 use host::{Clock, ClockPlan};
 use privacy::{Budget, Fraction};
 use protocol::{
     Condition, Counter, Dimension, Domain, Entry, Job, ReleaseKind, Rows, Slot, Slots, Test, Value,
 };
+use transport::{Bytes, Client, Method};
 
 use crate::{
     outsiders::{install, python_program, run},
     running::{grow, log, open, persist, start, wait_until_offered},
-    site::{Site, TALLY, repository},
+    site::{PATIENCE, Site, TALLY, repository},
 };
 
 const CROWD: i64 = 120;
@@ -79,12 +80,13 @@ async fn python_phones_are_counted_once_and_can_say_what_they_sent() {
     the_example_app_keeps_its_warnings_until_it_has_fetched_a_token().await;
 }
 
-/// Part of the test above, which has built the bindings.
+/// Part of the test above, which has built the bindings. This app goes through the relay.
 async fn the_example_app_keeps_its_warnings_until_it_has_fetched_a_token() {
     let site = Site::empty();
     let (clock, slot) = (site.path("clock.json"), Slot::at(Clock::system().now()));
     ClockPlan::starting_now(slot.time(), 0.0).write(&clock).unwrap();
-    let topology = Topology::local(Shape { tokens: true, ..Shape::default() }, &site.loopback.address());
+    let topology =
+        Topology::local(Shape { tokens: true, relays: 1, ..Shape::default() }, &site.loopback.address());
     let options = Options { clock_plan: Some(clock), ..Options::default() };
     let deployment = init(&topology, site.path("tally-local"), options).unwrap();
     let cluster = Cluster::start(deployment, Binaries::beside(TALLY)).unwrap();
@@ -107,6 +109,10 @@ async fn the_example_app_keeps_its_warnings_until_it_has_fetched_a_token() {
         said.contains("region PT: warnings 2") && said.matches("sent one encrypted").count() == 1,
         "{said}"
     );
+    let status = site.node("relay-1").address(Service::Status);
+    let metrics =
+        Client::plain().call(Method::GET, &status, "/metrics", Bytes::new(), PATIENCE).await.unwrap();
+    assert!(!String::from_utf8_lossy(&metrics.body).contains("outcome=\"answered\"} 0"));
 }
 
 fn python(site: &Site, program: &str) -> Command {
