@@ -30,11 +30,13 @@ fuzz: tools
 planted-bugs: tools
 	planted-bugs/run
 
-# 240 random fault schedules, 32 that lose most of a group's disks, and 48 with tokens on. About six core-hours.
+# 240 random fault schedules, 32 that lose most of a group's disks, 48 with tokens on, and 48 with a relay too.
+# About seven core-hours.
 faults: release
 	tools/fault-campaign 1 240
 	tools/fault-campaign 1001 1032 --lose-majority
 	tools/fault-campaign 2001 2048 --tokens on
+	tools/fault-campaign 3001 3048 --tokens on --relay on
 
 # Every bar of docs/benchmarks.md, on 32 quiet cores. Try `make bars BARS="overload reads"`.
 bars: release

@@ -82,6 +82,19 @@ tests:
           - exp_labels: { severity: page }
             exp_annotations: { summary: Phones are not offered every group. }
 
+  - name: one relay that is cut off is named
+    interval: 1m
+    input_series:
+      - { series: 'tally_relay_forwarded_total{node="a", outcome="answered"}', values: 0+1000x30 }
+      - { series: 'tally_relay_forwarded_total{node="a", outcome="refused"}', values: 0+10x30 }
+      - { series: 'tally_relay_forwarded_total{node="b", outcome="refused"}', values: 0+10x30 }
+    alert_rule_test:
+      - alertname: TallyRelayRefusing
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: page, node: b }
+            exp_annotations: { summary: b gets over 5% of uploads no further. }
+
   - name: junk from strangers is not a refusal
     interval: 1m
     input_series:

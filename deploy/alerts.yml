@@ -49,6 +49,14 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Over 1% of uploads are told to try again." }
 
+      - alert: TallyRelayRefusing
+        expr: >-
+          sum by (node) (rate(tally_relay_forwarded_total{outcome="refused"}[5m]))
+          / sum by (node) (rate(tally_relay_forwarded_total[5m])) > 0.05
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.node }} gets over 5% of uploads no further." }
+
       - alert: TallyUploadsSlow
         expr: >-
           sum(rate(tally_upload_seconds_bucket{le="0.25"}[5m]))

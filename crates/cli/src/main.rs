@@ -149,9 +149,10 @@ mod tests {
 
     use super::*;
 
-    const MANUALS: [&str; 3] = [
+    const MANUALS: [&str; 4] = [
         include_str!("../../../docs/operations.md"),
         include_str!("../../../docs/changing.md"),
+        include_str!("../../../docs/relay.md"),
         include_str!("../../../docs/tokens.md"),
     ];
 

@@ -50,6 +50,14 @@ fn the_example_of_the_rfc_comes_out_to_the_byte() {
         "c789e7151fcba46158ca84b04464910d86f9013e404feea014e7be4a441f234f857fbd"
     );
     assert_eq!(asker.open(&response).unwrap().status, 200);
+    assert!(include_str!("../../../docs/protocol.md").contains(&hex::encode(response)));
+}
+
+#[test]
+fn an_upload_and_its_receipt_are_framed_as_the_protocol_says() {
+    let expected = [&b"\0\x04POST\x05https\x05tally\x0a/v1/upload\0\x40\xc8"[..], &[7; 200], b"\0"].concat();
+    assert_eq!(upload().encode(), expected);
+    assert_eq!(receipt().encode(), [&b"\x01\x40\xc8\x04\x01a\x01b\x11"[..], &[9; 17], b"\0"].concat());
 }
 
 #[test]

@@ -20,7 +20,7 @@ fn a_stranger_relays_from_public_facts_and_no_phone_is_stranded_by_a_new_key() {
     let set_clock =
         |day: u64| ClockPlan::starting_now(midnight + day * 86_400, 61.0).write(site.path("clock.json"));
     set_clock(0).unwrap();
-    site.ok(&format!("init --address {} --test-clock clock.json", site.loopback.address()));
+    site.ok(&format!("init --address {} --tokens off --test-clock clock.json", site.loopback.address()));
     let cluster = Cluster::start(site.deployment(), Binaries::beside(TALLY)).unwrap();
     let restart = |role| {
         cluster.with_role(role).for_each(|process| process.restart().unwrap());

@@ -47,7 +47,8 @@ seeds! {
 fn loses_nothing_through_a_relay(seed: u32) {
     let run = run(&format!("--random-faults {seed} --relay on"));
     assert_eq!(run.report["relay"], true);
-    assert!(run.any(|event| matches!(event, Event::Fault(fault) if fault.nodes.iter().all(|it| it.starts_with("relay")) && !fault.nodes.is_empty())));
+    let faults = run.report["faults"].as_array().unwrap();
+    assert!(faults.iter().any(|fault| fault["role"] == "relay" && !fault["fired_s"].is_null()));
     assert!(run.count("/promises/P5/checked") > 0 && run.count("/promises/P6/checked") > 0);
     assert_eq!(run.count("/releases/lost"), 0);
 }
