@@ -39,6 +39,8 @@ servers together rose from 223–317 to 272–376. A phone sends and receives 17
 
 Latency was not measurable on that machine. `off` and `bare` kept a p99 under 90 ms, but `on` had 56, 397 and 3,260 ms, and `whole` had 150 ms to
 5 s and refused up to 8%. The bad runs came while compilers shared the cores. We have not shown that this is the only cause.
+One overload run there (`--overload --rate 12000`, 2 cores) answered every check-in and released the right numbers, but with a p99 of seconds, and
+was not back under 100 ms by its end. A front's refusal now comes after the phone has sealed, since the relay goes on serving views.
 
 **Bare forwarding is the way round the second exchange**, and we kept it. An upload is already sealed, of a fixed size, with a receipt that only the
 aggregator can write, and what hides the phone from the front is the relay, not the wrapping. The relay then also learns the offer, key and slot, the
@@ -72,4 +74,5 @@ front cannot make it fetch an endless log. The test plays exactly that operator.
   relay cannot see it, so phones would have been stuck with it.
 - **Overload is refused in the clear, before the key exchange.** A front used to refuse at the view, which it no longer serves.
 - **The key's id is its first byte**, so that 32 bytes in the offer settle the whole configuration, and an id cannot mark a phone.
+- The `gateway` fuzz target found nothing in 492,000 inputs, of which 5% were read as requests.
 - An existing test found that the relay could not follow a front that had moved: it dialled the new address and checked the old name.
