@@ -1,7 +1,7 @@
 # rustup installs here, and a shell that was already open does not know it.
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
-.PHONY: bars demo test faults fuzz planted-bugs release reproduce tools
+.PHONY: bars demo test faults fuzz outside planted-bugs release reproduce tools
 
 # A cluster, a few jobs and a day of phones, on this machine.
 demo: release
@@ -18,6 +18,7 @@ test:
 	cargo clippy --locked --workspace --all-targets -- -D warnings
 	cargo build --locked --workspace
 	cargo test --locked --workspace --no-fail-fast
+	outside/run test
 	cargo clippy --locked --package fuzz --features libfuzzer -- --cfg fuzzing -D warnings
 	rm -rf target/fuzz-check && SEED=1 RESULTS=target/fuzz-check fuzz/run 5000
 
@@ -37,6 +38,10 @@ faults: release
 	tools/fault-campaign 1001 1032 --lose-majority
 	tools/fault-campaign 2001 2048 --tokens on
 	tools/fault-campaign 3001 3048 --tokens on --relay on
+
+# The check from outside, over 48 fault schedules. See outside/README.md.
+outside: release
+	outside/run 0 47 --tally target/release/tally
 
 # Every bar of docs/benchmarks.md, on 32 quiet cores. Try `make bars BARS="overload reads"`.
 bars: release

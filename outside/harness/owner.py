@@ -1,0 +1,83 @@
+"""A phone in someone's hands: it is warned, fetches tokens and checks in, and all that it does is recorded."""
+
+import itertools
+import os
+from collections import namedtuple
+
+from phone import counting, sealing
+from phone.messages import sha256
+from phone.phone import Phone
+from phone.refusal import Refusal
+
+from . import accounts, routes, workload
+
+RELAYED = 0.4
+
+Sealed = namedtuple("Sealed", "verified token upload")
+NUMBERS, NOTES_RECORDED = itertools.count(), set()
+
+
+def unique_number():
+    """Unique among all of a run's processes, and below 2^40."""
+    return os.getpid() % 2**18 << 22 | next(NUMBERS)
+
+
+class OwnedPhone(Phone):
+    def __init__(self, site, trust, shelf, chance):
+        is_relayed = bool(site.addresses("relays")) and chance.random() < RELAYED
+        super().__init__(trust, workload.columns(chance), counting.NO_LIMITS, is_relayed)
+        self.site, self.chance, self.account = site, chance, f"{accounts.PREFIX}{unique_number()}"
+        # Checking the same jobs for every phone would leave little time to send anything.
+        self.shelf.good_jobs, self.shelf.blobs = shelf.good_jobs, shelf.blobs
+        self.sealed = None
+
+    def wake(self, route):
+        """One attempt at today's check-in. Returns the receipt's meaning, or the refusal's code."""
+        now = self.site.clock.now()
+        try:
+            if not self.pending:
+                self.prepare(route, now)
+            return self.check_in(route, now)
+        except Refusal as refusal:
+            self.site.record("refusal", phone=self.account, by=route.connection.address, **vars(refusal))
+            return refusal.code
+
+    def prepare(self, route, now):
+        today = self.blindings.get(now // 86_400)
+        if self.site.addresses("issuer") and not (today and today.token):
+            self.fetch_tokens(route, routes.issuer(self.site, self.account), now)
+        if not self.warnings:
+            for warning in workload.warnings(self.chance):
+                self.warn(warning)
+
+    def advance(self, front):
+        view = super().advance(front)
+        if self.note not in NOTES_RECORDED:
+            self.site.record("note", note=self.note)
+            NOTES_RECORDED.add(self.note)
+        return view
+
+    def count(self, verified):
+        self.columns["serial"] = unique_number()
+        return super().count(verified)
+
+    def seal(self, verified, record, token, kind="honest"):
+        upload = sealing.seal(self.digest, verified.id, verified.key.public, verified.slot, record + token)
+        self.site.record(
+            "sealed",
+            upload=routes.name_of(upload.body),
+            kind=kind,
+            phone=self.account,
+            serial=self.columns["serial"],
+            checkpoint=self.checkpoint,
+            offer=verified.id,
+            key=verified.key_id,
+            slot=verified.slot,
+            record=record,
+            token=sha256(token)[:16] if token else None,
+            length=len(upload.body),
+            receipts={receipt.hex(): meaning for receipt, meaning in upload.receipts.items()},
+        )
+        if kind == "honest":
+            self.sealed = Sealed(verified, token, upload)
+        return upload

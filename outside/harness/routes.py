@@ -1,0 +1,68 @@
+"""A phone's ways to the servers. They record every upload and token request, and lose some answers."""
+
+import time
+
+from phone import oblivious
+from phone.messages import sha256
+from phone.postcard import Malformed
+
+LOST_ANSWERS = 0.05
+
+
+def name_of(upload):
+    return sha256(upload)[:16]
+
+
+class Route:
+    """One connection to a front or a relay."""
+
+    def __init__(self, site, address, chance):
+        self.site, self.connection, self.chance = site, site.connect(address), chance
+        self.was_answered = None
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.connection.https.close()
+
+    def get(self, path):
+        status, body = self.connection.ask(path)
+        return body if status == 200 else None
+
+    def upload(self, upload, gateway):
+        receipt = self.post(upload, gateway)
+        return None if self.chance.random() < LOST_ANSWERS else receipt
+
+    def post(self, upload, gateway=None):
+        began = time.monotonic()
+        status, body = self.encapsulated(upload, gateway) if gateway else self.connection.ask("/v1/upload", upload)
+        self.was_answered = status == 200
+        receipt = body if status == 200 else None
+        facts = dict(began=began, by=self.connection.address, status=status, receipt=receipt)
+        self.site.record("sent", upload=name_of(upload), encapsulated=bool(gateway), **facts)
+        return receipt
+
+    def encapsulated(self, upload, gateway):
+        attempt = oblivious.Encapsulation(gateway, oblivious.inner_request(upload))
+        status, body = self.connection.ask(oblivious.PATH, attempt.request, content_type=oblivious.CONTENT_TYPE)
+        try:
+            return oblivious.inner_answer(attempt.open(body)) if status == 200 else (status, body)
+        except Malformed:
+            # Recorded as a receipt, which the judge will find false.
+            return status, body
+
+
+def issuer(site, account, device="phone"):
+    """The issuer, as one of an account's devices calls it."""
+
+    def ask(day, request):
+        began, (address,) = time.monotonic(), site.addresses("issuer")
+        with site.connect(address) as connection:
+            credential, content_type = f"{account}/{device}", "application/private-token-request"
+            status, body = connection.ask(f"/v1/tokens/{day}", request, credential, content_type)
+        facts = dict(began=began, account=account, day=day, request=name_of(request), response=name_of(body))
+        site.record("issue", status=status, **facts)
+        return body if status == 200 else None
+
+    return ask

@@ -1,0 +1,147 @@
+"""One run, from `tally init` to the last release."""
+
+import json
+import multiprocessing
+import random
+import resource
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from phone.messages import TRUST
+
+from . import accounts, auditor, changes, crowd, engineer, workload
+from .cluster import Cluster, Stuck
+from .faults import Fault, choose_victims
+from .site import Site
+
+REPOSITORY = Path(__file__).parents[2]
+# The cluster has recovered when so many new uploads in a row have got receipts, whatever their route and group.
+STREAK = 150
+
+
+class Run:
+    def __init__(self, folder, tally, schedule, crowds, rate):
+        (folder / "record").mkdir(parents=True)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+        self.site, self.schedule, self.crowds, self.rate = Site(folder), schedule, crowds, rate
+        self.chance = random.Random(schedule.seed)
+        self.site.clock.set((int(time.time()) // 86_400 * 24 + schedule.start_hour) * 3600, speed=0)
+        self.cluster = Cluster(self.site, tally, schedule.shape, workload.SECRET[:14])
+        self.processes = multiprocessing.get_context("spawn")
+        self.stopping, self.progress, self.clients = self.processes.Event(), crowd.Progress(self.processes), []
+
+    def play(self):
+        self.site.record("run", schedule=self.schedule._asdict(), trust=TRUST.write(self.site.trust()))
+        try:
+            self.set_up()
+            self.start_clients()
+            self.recover()
+            for number, episode in enumerate(self.schedule.episodes):
+                if number % 3 == 0:
+                    for machine in self.cluster.machines.values():
+                        machine.back_up()
+                    self.recover()
+                self.suffer(episode)
+            self.stop_clients()
+            self.collect()
+        except Stuck as stuck:
+            self.site.record("stuck", waiting_for=str(stuck))
+        finally:
+            for client in self.clients:
+                client.kill()
+            self.cluster.shut_down()
+        self.search()
+
+    def set_up(self):
+        cluster, sql = self.cluster, self.site.folder / "in-sql.sql"
+        cluster.tend()
+        cluster.insist("build", "publish", "--commit", "first")
+        cluster.insist("model", "publish", "--version", "1", REPOSITORY / "models/1")
+        for job in workload.first_jobs(self.site.clock.slot() + 1):
+            changes.create_job(self.site, job.copy)
+        sql.write_text(workload.SQL)
+        cluster.insist("job", "create", sql)
+        self.site.clock.jump(1)
+        cluster.wait_until_ready()
+
+    def revoked_token(self):
+        token = self.cluster.insist("token", "create", "leaver", "--role", "reader").strip()
+        self.cluster.insist("token", "revoke", "leaver")
+        asker = engineer.Engineer(self.site)
+        is_refused = lambda: all(asker.call(front, "/api/jobs", token=token).status == 401 for front in asker.fronts)  # noqa: E731
+        self.cluster.wait_until("a revoked token is refused", is_refused)
+        return token
+
+    def start_clients(self):
+        seed, unwanted = self.schedule.seed, workload.late_job(self.site.clock.slot() + 1000)
+        parts = [(crowd.play, self.progress, f"{seed} {n}", self.rate / self.crowds) for n in range(self.crowds)]
+        parts += [(engineer.work, seed, self.revoked_token(), json.dumps(unwanted).encode()), (auditor.watch,)]
+        for part, *arguments in parts:
+            self.clients.append(self.processes.Process(target=part, args=(self.site, self.stopping, *arguments)))
+            self.clients[-1].start()
+
+    def stop_clients(self):
+        self.stopping.set()
+        self.cluster.wait_until("the clients stop", lambda: not any(client.is_alive() for client in self.clients))
+        assert not any(client.exitcode for client in self.clients), "a client of the harness failed"
+
+    def suffer(self, episode):
+        faults = [Fault(self.cluster, *chosen) for chosen in choose_victims(self.cluster, episode.blows, self.chance)]
+        with ThreadPoolExecutor(1) as operator:
+            change = episode.change and operator.submit(changes.BY_NAME[episode.change], self.cluster)
+            for fault in faults:
+                fault.strike(self.chance)
+                self.hold(episode.gap_s)
+            self.hold(episode.hold_s / 2)
+            self.site.clock.jump(episode.hours)
+            tried = self.progress.tried.value
+            self.hold(episode.hold_s / 2)
+            self.cluster.wait_until("phones try", lambda: self.progress.tried.value > tried)
+            for fault in self.chance.sample(faults, len(faults)):
+                fault.undo()
+                self.hold(episode.gap_s)
+            if change:
+                self.cluster.wait_until(f"the change `{episode.change}` is made", change.done)
+                change.result()
+                self.site.record("changed", change=episode.change)
+        self.recover()
+
+    def hold(self, seconds):
+        end = time.monotonic() + seconds
+        self.cluster.wait_until("time passes", lambda: time.monotonic() >= end)
+
+    def recover(self):
+        self.cluster.wait_until_ready()
+        self.progress.streak.value = 0
+        self.cluster.wait_until("uploads get receipts", lambda: self.progress.streak.value >= STREAK)
+        # A replica that was cut off may have called itself ready before it learned that it had been dropped.
+        self.cluster.wait_until_ready()
+        self.site.record("recovered", slot=self.site.clock.slot())
+
+    def collect(self):
+        """Lets the last windows end. Then reads every release and the whole log from every front."""
+        last = (self.site.clock.slot() // 24 + 1) * 24 + self.schedule.start_hour + 1
+        last -= 24 * (last - 24 > self.site.clock.slot())
+        self.site.clock.set((last + 1) * 3600 + 600)
+        asker, wait_until = engineer.Engineer(self.site), self.cluster.wait_until
+        for front in asker.fronts:
+            wait_until("the jobs are listed", lambda front=front: asker.learn_schedule(front))
+            for release in asker.releases(ending_by=last):
+                for form in ["raw", "report"]:
+                    wait_until(f"the release {release}", lambda ask=(front, release, form): asker.ask(*ask))
+        self.site.clock.set(self.site.clock.now() + 1, speed=0)
+        for front in asker.fronts:
+            reader = auditor.Auditor(self.site, front)
+            wait_until("the log is read", reader.read_log)
+            wait_until("its blobs are read", reader.read_blobs)
+        self.site.record("finished", last=last)
+
+    def search(self):
+        """Looks for what phones counted, and for accounts' names, in all that the servers wrote or sent each other."""
+        machines, secret = self.cluster.machines.values(), self.cluster.network.secret
+        wanted = [secret, secret.hex().encode(), str(list(secret))[1:-1].encode(), accounts.PREFIX.encode()]
+        files = [path for machine in machines for path in machine.folder.rglob("*") if path.is_file()]
+        found = [str(path) for path in files if any(map(path.read_bytes().__contains__, wanted))]
+        found += ["a link between servers"] * self.cluster.network.sightings
+        self.site.record("searched", secret=secret, files=len(files), carried=self.cluster.network.carried, found=found)

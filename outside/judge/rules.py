@@ -1,0 +1,31 @@
+"""What a rule is, and the verdict on it."""
+
+from collections import namedtuple
+
+RULES = {}
+
+
+class Verdict(namedtuple("Verdict", "promise rule cases violations")):
+    @property
+    def word(self):
+        return "BROKEN" if self.violations else "held" if self.cases else "not exercised"
+
+
+def rule(promise):
+    """A rule yields, for each case that the record has of it, whether it held and what the case was."""
+
+    def register(check):
+        RULES[check.__name__.replace("_", "-")] = promise, check
+        return check
+
+    return register
+
+
+def judge(record, name):
+    promise, check = RULES[name]
+    cases = list(check(record))
+    return Verdict(promise, name, len(cases), [case for held, case in cases if not held])
+
+
+def judge_all(record):
+    return sorted(judge(record, name) for name in RULES)

@@ -1,0 +1,66 @@
+"""An account gets one token a day, and a token buys one upload."""
+
+from .record import grouped
+from .rules import rule
+
+
+@rule("tokens")
+def a_token_counts_once(record):
+    """The threat model allows once for each list of groups, never twice in a group, and once more for a disaster."""
+    spending = (upload for upload in record.uploads.values() if upload.token and upload.offer in record.logged)
+    for token, uploads in grouped(spending, lambda upload: upload.token).items():
+        if len(uploads) > 1:
+            taken = [u for u in uploads if any(record.counts[u.upload]) or "saved" in record.receipts[u.upload]]
+            groups = {record.group(upload) for upload in taken}
+            lists = {tuple(groups_offered(record, upload)) for upload in taken}
+            excused = sum(disaster.group in groups and disaster.began > taken[0].at for disaster in record.disasters)
+            yield len(taken) <= min(len(groups), len(lists)) + excused, f"the token {token} counted {len(taken)} times"
+
+
+def groups_offered(record, upload):
+    return (record.logged[key.hex()].value.terms.group for key in record.logged[upload.offer].value.keys)
+
+
+@rule("tokens")
+def an_unspent_token_is_taken(record):
+    for uploads in grouped(record.uploads.values(), lambda upload: upload.token).values():
+        if uploads[0].token and uploads[0].kind == "honest" and record.receipts[uploads[0].upload]:
+            # Another upload with this token is sealed only after this one is saved, and a disaster may forget that.
+            refused = record.receipts[uploads[0].upload].get("refused")
+            is_excused = refused and len(uploads) > 1 and any(d.began < refused for d in record.disasters)
+            yield not refused or bool(is_excused), f"upload {uploads[0].upload} was refused"
+
+
+def by_account_and_day(record):
+    return grouped(record.events["issue"], lambda issue: (issue.account, issue.day)).items()
+
+
+def times_forgotten(record, issues):
+    losses = (f for f in record.events["fault"] if f.role == "issuer" and f.action in ("old", "empty"))
+    return sum(issues[0].began < loss.at and loss.began < issues[-1].at for loss in losses)
+
+
+@rule("tokens")
+def one_token_for_each_account(record):
+    for (account, day), issues in by_account_and_day(record):
+        if len({issue.request for issue in issues}) > 1:
+            signed = {issue.request for issue in issues if issue.status == 200}
+            yield len(signed) <= 1 + times_forgotten(record, issues), f"{account} got {len(signed)} for day {day}"
+
+
+@rule("tokens")
+def the_issuer_repeats_itself(record):
+    for (account, day), issues in by_account_and_day(record):
+        first = next((issue for issue in issues if issue.status == 200), None)
+        again = [i for i in issues if first and i.request == first.request and i.began > first.at]
+        for issue in again:
+            if issue.status == 200 or issue.status == 409 and not times_forgotten(record, issues):
+                yield issue.response == first.response, f"{account} got another answer for day {day}"
+
+
+@rule("tokens")
+def one_issuer_key_a_day(record):
+    offers = [entry.value for entry in record.entries("offer")]
+    keys = {(day, key) for offer in offers for day, key in enumerate(offer.issuers, offer.slots.start // 24)}
+    for day, its_keys in grouped(keys, lambda pair: pair[0]).items():
+        yield len(its_keys) == 1, f"day {day} has {len(its_keys)} keys"

@@ -1,0 +1,83 @@
+"""The messages of section 1. `Slots` become ranges, and a `Value` a str or an int."""
+
+import hashlib
+from fractions import Fraction
+from functools import lru_cache
+
+from . import postcard
+from .postcard import B32, B64, BOOL, BYTES, F64, I64, NOTHING, STRING, U32, U64
+from .postcard import choice, converted, fields, list_of, map_of, optional, set_of, tuple_of
+
+
+def sha256(data):
+    return hashlib.sha256(data).digest()
+
+
+def entry_id(entry):
+    return sha256(b"\0" + entry)
+
+
+def days_touched(slots):
+    return slots[-1] // 24 - slots[0] // 24 + 1 if slots else 0
+
+
+def proper_fraction(pair):
+    if not 0 < pair[0] <= pair[1]:
+        raise postcard.Malformed("a share is above 0 and at most 1")
+    return Fraction(*pair)
+
+
+SLOTS = converted(tuple_of(U32, U32), lambda ends: range(*ends), lambda slots: (slots.start, slots.stop))
+FRACTION = converted(tuple_of(U32, U32), proper_fraction, Fraction.as_integer_ratio)
+VALUE = converted(
+    choice(name=STRING, integer=I64),
+    lambda chosen: chosen.value,
+    lambda value: postcard.Chosen("name" if isinstance(value, str) else "integer", value),
+)
+IDS = list_of(B32)
+
+TEST = choice(among=list_of(VALUE), not_among=list_of(VALUE), between=tuple_of(I64, I64))
+FILTER = list_of(fields(column=STRING, test=TEST))
+DOMAIN = choice(names=list_of(STRING), range=fields(first=I64, count=U64), listed=fields(blob=B32, count=U64))
+CALIBRATION = fields(variances=list_of(U64), gate=U64, threshold=U64)
+JOB = fields(
+    name=STRING,
+    rows=choice(warnings=NOTHING, check_ins=NOTHING),
+    filter=FILTER,
+    dimensions=list_of(fields(column=STRING, domain=DOMAIN)),
+    counters=list_of(fields(name=STRING, filter=FILTER, cap=U32)),
+    max_cohorts=U32,
+    k=U64,
+    slots=SLOTS,
+    budget=optional(fields(epsilon=F64, delta=F64)),
+    releases=list_of(fields(length=U32, share=FRACTION, calibrations=map_of(U32, CALIBRATION))),
+)
+
+KEY_TERMS = fields(public=B32, group=U32, slots=SLOTS, readers=set_of(B32))
+QUOTE = fields(chip_key=B32, vendor_signature=B64, measurement=B32, trust=B32, signature=B64)
+OFFER = fields(
+    serial=U64, slots=SLOTS, builds=IDS, keys=IDS, jobs=IDS, models=IDS, gateway=optional(B32), issuers=list_of(BYTES)
+)
+ENTRY = choice(
+    build=fields(measurement=B32, commit=STRING),
+    model=fields(version=U32, files=map_of(STRING, B32)),
+    job=JOB,
+    key=fields(terms=KEY_TERMS, quote=QUOTE),
+    offer=OFFER,
+    close=fields(key=B32, slots=SLOTS, closing=choice(frozen=B32, lost=NOTHING, unused=NOTHING)),
+    release=fields(job=B32, slots=SLOTS, share=FRACTION, numbers=B32),
+)
+
+TRUST = fields(deployment=STRING, no_noise_jobs=BOOL, vendor=B32, log=STRING, witnesses=list_of(STRING), quorum=U64)
+PROVEN_ENTRY = fields(index=U64, entry=BYTES, proof=IDS)
+VIEW = fields(checkpoint=STRING, consistency=IDS, offer=PROVEN_ENTRY, entries=list_of(PROVEN_ENTRY))
+RELEASE = fields(salt=B32, job=B32, slots=SLOTS, rows=list_of(tuple_of(U64, list_of(I64))))
+NAMES = list_of(STRING)
+
+
+@lru_cache(maxsize=4096)
+def decode_entry(entry):
+    """The phones of one process share the result, so nobody may change it."""
+    if len(entry) > 65_535:
+        raise postcard.Malformed("an entry has at most 65,535 bytes")
+    return postcard.decode(ENTRY, entry)

@@ -1,0 +1,108 @@
+"""Verifying an offer and all that it names (section 4, steps 6 to 10)."""
+
+from collections import namedtuple
+
+from . import counting, jobs, merkle, postcard, tokens
+from .checkpoints import is_signed
+from .messages import KEY_TERMS, NAMES, PROVEN_ENTRY, TRUST, days_touched, decode_entry, entry_id, sha256
+from .refusal import Refusal, require
+
+Verified = namedtuple("Verified", "id offer slot key_id key jobs lists")
+
+
+class Shelf:
+    """The entries that a phone has proven, and the lists that it has fetched."""
+
+    def __init__(self, trust):
+        self.trust, self.entries, self.blobs, self.good_jobs = trust, {}, {}, set()
+
+    def verify(self, view, checkpoint, front, pick_key):
+        slot, offer_id = checkpoint.time // 3600, entry_id(view.offer.entry)
+        self.prove(offer_id, view.offer, checkpoint)
+        offer = self.read(offer_id, "offer")
+        require(slot in offer.slots, "out-of-date")
+        require(offer.keys, "bad-offer", "no key")
+        key_id = pick_key(offer)
+
+        at_hand = {entry_id(proven.entry): proven for proven in view.entries}
+        named = [key_id, *offer.builds, *offer.jobs, *offer.models]
+        for wanted in named:
+            if wanted not in self.entries:
+                path = f"/v1/entry/{wanted.hex()}/{checkpoint.size}"
+                self.prove(wanted, at_hand.get(wanted) or fetch(front, path, PROVEN_ENTRY), checkpoint)
+        key = self.read(key_id, "key")
+        builds = [self.read(build, "build") for build in offer.builds]
+        for model in offer.models:
+            self.read(model, "model")
+        its_jobs = [self.job(job) for job in offer.jobs]
+        listed = [d.domain.value for job in its_jobs for d in job.dimensions if d.domain.kind == "listed"]
+        lists = {domain.blob: self.names(domain, front) for domain in listed}
+
+        check_key(key, self.trust)
+        size = sum(len(self.entries[entry]) for entry in named) + sum(len(self.blobs[blob]) for blob in lists)
+        require(size <= 32 << 20 and counting.record_length(its_jobs) <= 16_384, "bad-offer", "too large")
+        check_offer(offer, key.terms, builds)
+        return Verified(offer_id, offer, slot, key_id, key.terms, its_jobs, lists)
+
+    def prove(self, wanted, proven, checkpoint):
+        is_it = entry_id(proven.entry) == wanted
+        require(is_it and merkle.is_included(wanted, proven.index, proven.proof, checkpoint), "not-logged")
+        self.entries[wanted] = proven.entry
+
+    def read(self, wanted, kind):
+        try:
+            entry = decode_entry(self.entries[wanted])
+        except postcard.Malformed as error:
+            raise Refusal("bad-offer", f"a malformed {kind}") from error
+        require(entry.kind == kind, "bad-offer", f"not a {kind}")
+        return entry.value
+
+    def job(self, wanted):
+        job = self.read(wanted, "job")
+        if wanted not in self.good_jobs:
+            jobs.check(job, self.trust)
+            self.good_jobs.add(wanted)
+        return job
+
+    def blob(self, digest, front):
+        if digest not in self.blobs:
+            blob = fetch(front, f"/v1/blobs/{digest.hex()}")
+            require(sha256(blob) == digest, "not-logged", "a swapped blob")
+            self.blobs[digest] = blob
+        return self.blobs[digest]
+
+    def names(self, domain, front):
+        try:
+            names = postcard.decode(NAMES, self.blob(domain.blob, front))
+        except postcard.Malformed as error:
+            raise Refusal("bad-job", "not a list of names") from error
+        require(len(names) == len(set(names)) == domain.count, "bad-job", "not the list that the job describes")
+        return names
+
+
+def fetch(front, path, codec=None):
+    body = front.get(path)
+    require(body is not None, "unreachable", path)
+    try:
+        return postcard.decode(codec, body) if codec else body
+    except postcard.Malformed as error:
+        raise Refusal("malformed", path) from error
+
+
+def check_key(key, trust):
+    quote, terms = key.quote, key.terms
+    certificate = b"tally chip certificate v1\n" + quote.chip_key
+    require(is_signed(trust.vendor, quote.vendor_signature, certificate), "bad-key", "not the vendor's chip")
+    digest = sha256(b"tally upload key v1\n" + KEY_TERMS.write(terms))
+    quoted = b"tally quote v1\n" + quote.measurement + quote.trust + digest
+    require(is_signed(quote.chip_key, quote.signature, quoted), "bad-key", "not the chip's quote")
+    require(quote.trust == sha256(TRUST.write(trust)), "bad-key", "another trust configuration")
+    require(quote.measurement in terms.readers and days_touched(terms.slots) == 1, "bad-key", "its terms")
+
+
+def check_offer(offer, key, builds):
+    within = days_touched(offer.slots) == 1 and offer.slots[0] in key.slots and offer.slots[-1] in key.slots
+    require(within, "bad-offer", "its slots")
+    require(jobs.distinct(offer.builds + offer.keys + offer.jobs + offer.models), "bad-offer", "an id is repeated")
+    require(len(offer.issuers) <= 3 and all(map(tokens.is_modulus, offer.issuers)), "bad-offer", "its issuers")
+    require(key.readers <= {build.measurement for build in builds}, "unlogged-build")

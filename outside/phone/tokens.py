@@ -1,0 +1,54 @@
+"""Blind tokens (section 8). The page's own arithmetic is followed, since that is what is being checked."""
+
+import math
+import secrets
+from hashlib import sha384
+
+from .messages import sha256
+from .refusal import require
+
+EXPONENT = 65_537
+SPKI_BEFORE = bytes.fromhex(
+    "30820152 303d 06092a864886f70d01010a 3030 a00d300b0609608648016503040202"
+    "a11a3018 06092a864886f70d010108 300b0609608648016503040202 a203020130"
+    "0382010f00 3082010a 0282010100"
+)
+SPKI_AFTER = bytes.fromhex("0203010001")
+
+
+def is_modulus(modulus):
+    return len(modulus) == 256 and modulus[0] >= 0x80 and modulus[-1] % 2 == 1
+
+
+def picked_key(token, keys):
+    return keys[int.from_bytes(token[26:34], "little") % len(keys)]
+
+
+def padded(message, salt):
+    h = sha384(bytes(8) + sha384(message).digest() + salt).digest()
+    mask = b"".join(sha384(h + counter.to_bytes(4)).digest() for counter in range(5))[:207]
+    masked = int.from_bytes(bytes(158) + b"\1" + salt) ^ int.from_bytes(mask)
+    return int.from_bytes(masked.to_bytes(207) + h + b"\xbc") % 2**2047
+
+
+class Blinding:
+    """One day's request, and then its token."""
+
+    def __init__(self, modulus, trust_digest, day, nonce=None, salt=None, r=0):
+        self.modulus, self.token = modulus, None
+        n, key_id = int.from_bytes(modulus), sha256(SPKI_BEFORE + modulus + SPKI_AFTER)
+        context = sha256(b"tally token\n" + trust_digest + day.to_bytes(4, "little"))
+        challenge = b"\0\2\0\5tally\x20" + context + b"\0\0"
+        self.message = b"\0\2" + (nonce or secrets.token_bytes(32)) + sha256(challenge) + key_id
+        self.m = padded(self.message, salt or secrets.token_bytes(48))
+        require(math.gcd(self.m, n) == 1, "bad-offer", "the issuer's modulus shares a factor")
+        while math.gcd(r, n) != 1:
+            r = secrets.randbelow(n)
+        self.r = r
+        self.request = b"\0\2" + key_id[-1:] + (self.m * pow(r, EXPONENT, n) % n).to_bytes(256)
+
+    def finish(self, response):
+        n = int.from_bytes(self.modulus)
+        signature = int.from_bytes(response) * pow(self.r, -1, n) % n
+        require(len(response) == 256 and pow(signature, EXPONENT, n) == self.m, "forged-token")
+        self.token = self.message + signature.to_bytes(256)

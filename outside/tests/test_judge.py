@@ -1,0 +1,295 @@
+"""The tour keeps every promise, and each rule catches a record that was doctored to break it."""
+
+import copy
+from fractions import Fraction
+
+import pytest
+from forgery import Forgery
+
+from judge import accidents, truth
+from judge.record import Record, window_of
+from judge.rules import RULES, judge
+from phone.postcard import Chosen
+
+DOCTORS = []
+
+
+def breaks(*rules):
+    def register(doctor):
+        DOCTORS.extend(pytest.param(rule, doctor, id=f"{rule}: {doctor.__name__}") for rule in rules)
+        return doctor
+
+    return register
+
+
+@pytest.fixture(scope="module")
+def good(tour):
+    return Record(tour)
+
+
+@pytest.mark.parametrize("rule", RULES)
+def test_the_tour_exercises_and_keeps(good, rule):
+    verdict = judge(good, rule)
+    # The tour loses no majority, so that it has no excuse for anything.
+    assert verdict.word == ("not exercised" if rule == "a-lost-majority-is-reported" else "held"), verdict.violations[
+        :5
+    ]
+
+
+@pytest.mark.parametrize("rule, doctor", DOCTORS)
+def test_a_doctored_record_breaks(tour, good, rule, doctor):
+    forgery = Forgery(tour, good)
+    doctor(forgery)
+    assert judge(forgery.record(), rule).word == "BROKEN"
+
+
+def test_every_rule_has_a_doctor():
+    assert {doctor.values[0] for doctor in DOCTORS} == RULES.keys()
+
+
+def test_a_run_that_shows_nothing_keeps_nothing(tour):
+    empty = Record(tour[:1])
+    assert "held" not in {judge(empty, rule).word for rule in RULES}
+
+
+@breaks("saved-counts-once", "totals-are-exact")
+def a_saved_upload_is_dropped(f):
+    f.recount(f.saved(name for name, upload in f.good.uploads.items() if upload.kind == "honest"), 0)
+
+
+@breaks("saved-counts-once", "retries-count-once")
+def a_retry_counts_twice(f):
+    f.recount(f.saved(name for name, sends in f.good.sends.items() if len(sends) > 1), 2)
+
+
+@breaks("only-what-was-sent-counts")
+def an_upload_is_invented(f):
+    f.rewrite(f.windows("census")[:1], lambda rows: [*rows, (2**40 - 1, [1])])
+
+
+@breaks("receipts-are-genuine")
+def a_receipt_is_forged(f):
+    f.one("sent", status=200).receipt = "00" * 17
+
+
+@breaks("refused-never-counts")
+def a_refused_upload_counts(f):
+    f.recount(next(name for name, heard in f.good.receipts.items() if "refused" in heard), 1)
+
+
+@breaks("junk-changes-nothing")
+def a_bad_token_counts(f):
+    f.recount(f.one("sealed", kind="bad-token").upload, 1)
+
+
+@breaks("junk-changes-nothing")
+def junk_gets_a_receipt(f):
+    next(sent for sent in f.all("sent") if sent.upload not in f.good.uploads).status = 200
+
+
+@breaks("totals-are-exact", "reports-match-the-numbers", "numbers-are-charged-once")
+def a_total_is_off_by_one(f):
+    f.rewrite(f.windows("sites"), lambda rows: [(rows[0][0], [*rows[0][1][:-1], rows[0][1][-1] + 1]), *rows[1:]])
+
+
+@breaks("noisy-totals-are-near", "noise-is-as-published")
+def noisy_totals_are_doubled(f):
+    f.rewrite(f.windows("noisy"), lambda rows: [(cohort, [2 * value for value in values]) for cohort, values in rows])
+
+
+@breaks("large-cohorts-appear")
+def a_cohort_is_left_out(f):
+    f.rewrite(f.windows("sites")[:1], lambda rows: rows[1:])
+
+
+@breaks("releases-arrive")
+def a_release_is_lost_for_no_reason(f):
+    window = min(f.windows("census"), key=lambda window: window.slots.stop)
+    for asked in f.all("asked", status=200):
+        if window_of(asked) == window:
+            asked.status, asked.answer = 410, "lost"
+
+
+@breaks("releases-arrive", "answers-repeat")
+def a_served_release_is_later_lost(f):
+    f.add(f.one("asked", status=200), status=410, answer="lost")
+
+
+def faults(f, **facts):
+    return [fault for fault in f.good.events["fault"] if vars(fault).items() >= facts.items()]
+
+
+@breaks("right-in-a-partition")
+def an_upload_counts_twice_in_a_pause(f):
+    f.recount(f.saved(accidents.sent_during(f.good, faults(f, action="pause"))), 2)
+
+
+@breaks("right-after-a-bad-disk")
+def an_upload_goes_with_a_disk(f):
+    f.recount(f.saved(accidents.saved_before(f.good, faults(f, action="empty", role="aggregator"))), 0)
+
+
+@breaks("right-after-all-are-killed")
+def an_upload_goes_with_the_power(f):
+    f.recount(f.saved(accidents.saved_before(f.good, faults(f, victim="everything"))), 0)
+
+
+@breaks("a-lost-majority-is-reported")
+def a_wiped_group_releases_short(f):
+    f.one("fault", action="empty", role="aggregator", victim="aggregator-leader").victim = "group"
+    f.one("fault", victim="group").group = 0
+    f.recount(f.saved(f.good.uploads), 0)
+
+
+@breaks("right-through-a-change-of-groups")
+def an_upload_to_the_new_group_is_dropped(f):
+    f.recount(f.saved(name for name, upload in f.good.uploads.items() if f.good.group(upload) == 1), 0)
+
+
+@breaks("relayed-uploads-count-once")
+def a_relayed_upload_counts_twice(f):
+    f.recount(f.saved(sent.upload for sent in f.all("sent", encapsulated=True)), 2)
+
+
+@breaks("recovers-unaided")
+def the_cluster_sticks(f):
+    f.add(f.one("recovered"), event="stuck", waiting_for="uploads get receipts")
+
+
+@breaks("no-node-crashes")
+def a_node_crashes(f):
+    f.add(f.one("fault"), event="crash", status=101)
+
+
+@breaks("answers-repeat", "numbers-are-charged-once")
+def noise_is_drawn_again(f):
+    first = f.one("asked", status=200, form="raw")
+    f.add(first, answer=next(a.answer for a in f.all("asked", status=200, form="raw") if a.answer != first.answer))
+
+
+@breaks("numbers-are-charged-once")
+def a_release_is_charged_twice(f):
+    f.append_entry(Chosen("release", f.good.entries("release")[0].value))
+
+
+@breaks("budgets-hold")
+def an_unscheduled_release_is_charged(f):
+    entry = copy.copy(f.good.entries("release")[0].value)
+    entry.slots, entry.share = range(entry.slots.start, entry.slots.start + 5), Fraction(1, 2)
+    f.append_entry(Chosen("release", entry))
+
+
+@breaks("noise-affords-the-budget")
+def a_job_has_too_little_noise(f):
+    f.relog("job", lambda job: job.budget and setattr(job.budget, "epsilon", job.budget.epsilon / 2))
+
+
+@breaks("nothing-leaves-early")
+def an_open_window_is_served(f):
+    asked = f.one("asked", status=200)
+    asked.clock = asked.end * 3600
+
+
+@breaks("slots-close-before-release")
+def closes_are_missing(f):
+    f.relog("close", lambda close: setattr(close, "key", bytes(32)))
+
+
+@breaks("small-cohorts-are-withheld")
+def a_small_cohort_is_shown(f):
+    tables = ((window, truth.totals(f.good)[window].most) for window in f.windows("sites"))
+    window, row = next((window, row) for window, table in tables for row in table.items() if row[1][0] == 3)
+    f.rewrite([window], lambda rows: sorted([*rows, row]))
+
+
+def renoise(f, noise):
+    totals = truth.totals(f.good)
+    for window in f.windows("noisy"):
+        true = totals[window].least
+        f.rewrite([window], lambda rows, true=true: [(cohort, noise(true[cohort], values)) for cohort, values in rows])
+
+
+@breaks("noise-is-as-published")
+def the_noise_is_halved(f):
+    renoise(f, lambda true, noisy: [t + int((n - t) / 2) for t, n in zip(true, noisy, strict=True)])
+
+
+@breaks("noise-is-fresh")
+def columns_share_their_noise(f):
+    renoise(f, lambda true, noisy: [t + noisy[3] - true[3] for t in true])
+
+
+@breaks("uploads-go-to-what-is-logged")
+def an_offer_is_not_in_the_checkpoint(f):
+    f.one("sealed", kind="honest").offer = f.all("sealed", kind="honest")[-1].offer
+
+
+@breaks("logged-files-are-served")
+def a_blob_is_swapped(f):
+    f.one("blob", status=200).got = "00" * 32
+
+
+@breaks("no-honest-view-is-refused")
+def a_phone_sees_a_fork(f):
+    f.one("refusal").code = "inconsistent"
+
+
+@breaks("checkpoints-are-witnessed", "one-checkpoint-of-each-size")
+def a_checkpoint_has_another_root(f):
+    note = f.one("note")
+    origin, size, _, rest = note.note.split("\n", 3)
+    f.add(note, note="\n".join([origin, size, "A" * 43 + "=", rest]))
+
+
+@breaks("one-history")
+def the_log_is_rewritten(f):
+    f.relog("build", lambda build: setattr(build, "commit", "another"))
+
+
+@breaks("sizes-say-nothing")
+def a_busy_phone_sends_more(f):
+    f.all("sealed", kind="honest")[10].length += 1
+
+
+@breaks("counts-are-nowhere-in-the-clear")
+def counts_are_on_a_disk(f):
+    f.one("searched").found = ["a file"]
+
+
+@breaks("a-token-counts-once")
+def a_spent_token_counts(f):
+    f.recount(f.one("sealed", kind="spent-token").upload, 1)
+
+
+@breaks("an-unspent-token-is-taken")
+def an_honest_phone_is_refused(f):
+    upload = f.one("sealed", upload=f.saved(f.good.uploads))
+    upload.receipts = dict.fromkeys(upload.receipts, "refused")
+
+
+@breaks("one-token-for-each-account")
+def an_account_gets_two_tokens(f):
+    f.add(f.all("issue", status=200)[-1], request="another")
+
+
+@breaks("the-issuer-repeats-itself")
+def the_issuer_changes_its_answer(f):
+    first = f.one("issue", status=200)
+    f.add(first, began=first.at + 1, response="another")
+
+
+@breaks("one-issuer-key-a-day")
+def a_day_has_two_issuer_keys(f):
+    offer = copy.copy(f.good.entries("offer")[-1].value)
+    offer.issuers = offer.issuers[::-1]
+    f.append_entry(Chosen("offer", offer))
+
+
+@breaks("doors-stay-shut")
+def a_revoked_token_works(f):
+    f.one("door", door="revoked").status = 200
+
+
+@breaks("created-jobs-are-logged-once")
+def a_created_job_is_forgotten(f):
+    f.one("created").job = "00" * 32

@@ -1,0 +1,110 @@
+"""The phone against docs/protocol-vectors.json."""
+
+import json
+import re
+from pathlib import Path
+
+import pytest
+from pyhpke import KEMKey, KEMKeyPair
+
+from phone import counting, merkle, oblivious, postcard, sealing, tokens
+from phone.checkpoints import witnessed
+from phone.messages import ENTRY, TRUST, VIEW, entry_id
+from phone.phone import Phone
+from phone.refusal import Refusal
+
+DOCS = Path(__file__).parents[2] / "docs"
+VECTORS = json.loads((DOCS / "protocol-vectors.json").read_text())
+NOW = VECTORS["witnessed_time"]
+unhex = bytes.fromhex
+
+
+class Front:
+    def __init__(self, responses):
+        self.responses, self.uploads = {path: unhex(body) for path, body in responses.items()}, []
+
+    def get(self, path):
+        return self.responses.get(path)
+
+    def upload(self, body, gateway):
+        self.uploads.append(body)
+
+
+def new_phone():
+    phone = Phone(
+        postcard.decode(TRUST, unhex(VECTORS["trust"]["bytes"])), VECTORS["phone"]["columns"], counting.Limits()
+    )
+    for warning in VECTORS["phone"]["warnings"]:
+        phone.warn(warning)
+    return phone
+
+
+def key_pair(secret):
+    secret = sealing.SUITE.kem.deserialize_private_key(unhex(secret))
+    return KEMKeyPair(secret, KEMKey.from_pyca_cryptography_key(secret.raw.public_key()))
+
+
+def test_the_entries_decode_and_hash_to_the_checkpoint():
+    entries = [unhex(entry["bytes"]) for entry in VECTORS["entries"]]
+    assert [postcard.decode(ENTRY, entry).kind for entry in entries] == [[*e["value"]][0] for e in VECTORS["entries"]]
+    earlier = witnessed(VECTORS["earlier_checkpoint"], new_phone().trust)
+    assert merkle.roots(map(entry_id, entries))[earlier.size] == earlier.root
+
+
+@pytest.mark.parametrize("spelling", ["8500", "0500", "ffffffff1f", ""])
+def test_other_spellings_are_refused(spelling):
+    with pytest.raises(postcard.Malformed):
+        postcard.decode(postcard.U32, unhex(spelling))
+
+
+@pytest.mark.parametrize("earlier", [False, True])
+def test_the_upload_is_the_vectors(earlier):
+    phone, expected = new_phone(), VECTORS["upload"]
+    if earlier:
+        phone.checkpoint = witnessed(VECTORS["earlier_checkpoint"], phone.trust)
+    verified = phone.refresh(Front(VECTORS["responses"]), NOW)
+    record = phone.count(verified)
+    assert (phone.checkpoint.time, record.hex()) == (NOW, expected["record"])
+    ephemeral = key_pair(expected["ephemeral_secret"])
+    upload = sealing.seal(phone.digest, verified.id, verified.key.public, verified.slot, record, ephemeral)
+    assert upload.body.hex() == expected["bytes"]
+    assert upload.receipts == {unhex(expected[meaning]): meaning for meaning in ["saved", "closed", "refused"]}
+
+
+def test_the_token_is_the_vectors():
+    phone, expected = new_phone(), VECTORS["tokens"]
+    offer = phone.refresh(Front(expected["responses"]), NOW).offer
+    secrets = unhex(expected["nonce"]), unhex(expected["salt"]), int(expected["blind"], 16)
+    blinding = tokens.Blinding(offer.issuers[0], phone.digest, expected["day"], *secrets)
+    assert blinding.request.hex() == expected["request"]
+    blinding.finish(unhex(expected["response"]))
+    assert blinding.token.hex() == expected["token"]
+    assert tokens.picked_key(blinding.token, offer.keys) == offer.keys[expected["place"]]
+
+
+def test_the_encapsulation_is_the_pages_example():
+    example = dict(re.findall(r"^([a-z' ]+?)  +([0-9a-f]+)$", (DOCS / "protocol.md").read_text(), re.MULTILINE))
+    gateway = key_pair(example["gateway's secret"]).public_key.to_public_bytes()
+    attempt = oblivious.Encapsulation(gateway, unhex(example["inner"]), b"\1", key_pair(example["ephemeral secret"]))
+    assert attempt.request.hex() == example["request"]
+    assert attempt.open(unhex(example["response"])).hex() == example["answer"]
+
+
+def test_a_retry_is_the_same_bytes():
+    phone, front = new_phone(), Front(VECTORS["responses"])
+    for _ in range(2):
+        with pytest.raises(Refusal):
+            phone.check_in(front, NOW)
+    assert front.uploads == [phone.pending.body] * 2
+
+
+def test_nothing_is_sent_after_a_changed_bit_in_the_offer_or_its_proof():
+    genuine = unhex(VECTORS["responses"]["/v1/view/0"])
+    offer = postcard.decode(VIEW, genuine).offer
+    start = genuine.index(offer.entry)
+    for at in range(start, start + len(offer.entry) + 32 * len(offer.proof)):
+        front = Front(VECTORS["responses"])
+        front.responses["/v1/view/0"] = genuine[:at] + bytes([genuine[at] ^ 1]) + genuine[at + 1 :]
+        with pytest.raises(Refusal):
+            new_phone().check_in(front, NOW)
+        assert not front.uploads
