@@ -69,7 +69,10 @@ class Run:
         token = self.cluster.insist("token", "create", "leaver", "--role", "reader").strip()
         self.cluster.insist("token", "revoke", "leaver")
         asker = engineer.Engineer(self.site)
-        is_refused = lambda: all(asker.call(front, "/api/jobs", token=token).status == 401 for front in asker.fronts)  # noqa: E731
+
+        def is_refused():
+            return all(asker.call(front, "/api/jobs", token=token).status == 401 for front in asker.fronts)
+
         self.cluster.wait_until("a revoked token is refused", is_refused)
         return token
 
@@ -78,8 +81,9 @@ class Run:
         parts = [(crowd.play, self.progress, f"{seed} {n}", self.rate / self.crowds) for n in range(self.crowds)]
         parts += [(engineer.work, seed, self.revoked_token(), json.dumps(unwanted).encode()), (auditor.watch,)]
         for part, *arguments in parts:
-            self.clients.append(self.processes.Process(target=part, args=(self.site, self.stopping, *arguments)))
-            self.clients[-1].start()
+            client = self.processes.Process(target=part, args=(self.site, self.stopping, *arguments))
+            client.start()
+            self.clients.append(client)
 
     def stop_clients(self):
         self.stopping.set()
@@ -121,8 +125,8 @@ class Run:
 
     def collect(self):
         """Lets the last windows end. Then reads every release and the whole log from every front."""
-        last = (self.site.clock.slot() // 24 + 1) * 24 + self.schedule.start_hour + 1
-        last -= 24 * (last - 24 > self.site.clock.slot())
+        now, first = self.site.clock.slot(), self.schedule.start_hour + 1
+        last = now + 1 + (first - now - 1) % 24
         self.site.clock.set((last + 1) * 3600 + 600)
         asker, wait_until = engineer.Engineer(self.site), self.cluster.wait_until
         for front in asker.fronts:

@@ -80,15 +80,15 @@ def nothing_leaves_early(record):
 
 @rule("P2")
 def slots_close_before_release(record):
-    closed, charged = {}, charges(record)
+    """These are the keys of every offer that names the job, whether or not a phone used them."""
+    closed, charged, offers = {}, charges(record), [entry.value for entry in record.entries("offer")]
     for close in reversed(record.entries("close")):
         closed.update({(close.value.key, slot): close.index for slot in close.value.slots})
-    used = {(upload.key, upload.slot) for name, upload in record.uploads.items() if "saved" in record.receipts[name]}
     for window in record.releases.keys() & charged.keys():
-        for key, slot in used:
-            if slot in window.slots:
-                at = closed.get((record.logged[key].value.terms.public, slot), math.inf)
-                yield at < charged[window][0].index, f"{window} was charged before the key {key} closed {slot}"
+        naming = [offer for offer in offers if bytes.fromhex(window.job) in offer.jobs]
+        for key, slot in {(key, s) for offer in naming for key in offer.keys for s in window.slots if s in offer.slots}:
+            at = closed.get((record.logged[key.hex()].value.terms.public, slot), math.inf)
+            yield at < charged[window][0].index, f"{window} was charged before the key {key.hex()} closed {slot}"
 
 
 @rule("P2")

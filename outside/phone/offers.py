@@ -1,6 +1,7 @@
 """Verifying an offer and all that it names (section 4, steps 6 to 10)."""
 
 from collections import namedtuple
+from functools import lru_cache
 
 from . import counting, jobs, merkle, postcard, tokens
 from .checkpoints import is_signed
@@ -72,12 +73,17 @@ class Shelf:
         return self.blobs[digest]
 
     def names(self, domain, front):
-        try:
-            names = postcard.decode(NAMES, self.blob(domain.blob, front))
-        except postcard.Malformed as error:
-            raise Refusal("bad-job", "not a list of names") from error
-        require(len(names) == len(set(names)) == domain.count, "bad-job", "not the list that the job describes")
-        return names
+        return checked_names(self.blob(domain.blob, front), domain.count)
+
+
+@lru_cache
+def checked_names(blob, count):
+    try:
+        names = postcard.decode(NAMES, blob)
+    except postcard.Malformed as error:
+        raise Refusal("bad-job", "not a list of names") from error
+    require(len(names) == len(set(names)) == count, "bad-job", "not the list that the job describes")
+    return names
 
 
 def fetch(front, path, codec=None):
