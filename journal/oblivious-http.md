@@ -39,6 +39,7 @@ servers together rose from 223–317 to 272–376. A phone sends and receives 17
 
 Latency was not measurable on that machine. `off` and `bare` kept a p99 under 90 ms, but `on` had 56, 397 and 3,260 ms, and `whole` had 150 ms to
 5 s and refused up to 8%. The bad runs came while compilers shared the cores. We have not shown that this is the only cause.
+Two later pairs cost more all round (`off` 49 and 58 µs, `on` 84 and 99); `on` had a p99 of 61 ms in one, and refused 1% in the other.
 One overload run there (`--overload --rate 12000`, 2 cores) answered every check-in and released the right numbers, but with a p99 of seconds, and
 was not back under 100 ms by its end. A front's refusal now comes after the phone has sealed, since the relay goes on serving views.
 
