@@ -32,7 +32,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let client = Client::plain().with_token(config.token.clone());
     let first = threads.first().clone();
     let batcher = move |client, addresses| {
-        let _on_first_thread = first.enter();
+        let _on_first_thread = (serving::knob("APART", 0) == 0).then(|| first.enter());
         Batcher::start(Dispatcher::new(client, addresses).with_reminders())
     };
     let groups =
