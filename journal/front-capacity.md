@@ -51,7 +51,7 @@ client's clock. The turn is now worked out from all the streams. A cancelled req
 | A P-256 certificate | 233, 276, 257 | 42, 45, 43 |
 | P-256, HTTP/2 and X25519MLKEM768, as a phone's own system would ask | 344, 405, 366 | 48, 55, 48 |
 
-- Rounds of 4 ms save a tenth, but miss the bar of 50 ms. They stay at 2 ms.
+- Rounds of 4 ms save a tenth, but miss the bar of 50 ms. They stayed at 2 ms, until the change below.
 - mimalloc, in a third try, again gained nothing that we could tell from noise. Nor did huge pages at 6,400/s (275, 230
   and 264 µs against 235, 231 and 269 for the system's allocator), where memory rose from 59-75 MB to 75-128.
 - A lower priority for the serving threads, so that the aggregators go first, held 6,597, 6,260 and 7,108 a second against
@@ -59,6 +59,25 @@ client's clock. The turn is now worked out from all the streams. A cancelled req
 - Fat LTO with one codegen unit had not built in four minutes, and was not measured.
 - **A real phone costs a front about half as much again as the benchmark's.** The X25519 half of its key exchange is
   computed together with the others'; we did not measure that gain alone.
+
+## Batches off the serving threads
+
+A batch was timed, sent and answered on the first serving thread, so each of its steps waited for a round. Three runs of
+each, in turn, alone on the EPYC, with the switches of `KNOBS`:
+
+| | `direct`, 6,000/s: µs | p99, ms | `pooled`, 34,000/s: front, µs | p50, ms |
+|---|---|---|---|---|
+| Rounds of 2 ms | 268, 277, 286 | 75, 71, 73 | 24.5, 23.9, 24.1 | 68, 146, 137 |
+| Rounds of 4 ms | 271, 260, 281 | 95, 70, 91 | | |
+| And events looked for only between rounds | 275, 278, 259 | 98, 112, 81 | | |
+| And batches elsewhere; `direct` with `TCP_DEFER_ACCEPT` | 271, 277, 236 | 73, 64, 55 | 20.5, 20.1, 24.7 | 47, 55, 143 |
+| And each thread pinned to a core | 272, 285, 280 | 75, 79, 87 | 21.7, 21.0, 24.4 | 95, 148, 115 |
+| Unpinned, rounds of 6 ms, lingering 30 | 263, 272, 287 | 93, 94, 101 | | |
+
+We had expected longer rounds to save CPU in `direct`. Near capacity they save nothing, since a round is long anyway.
+Moving the batches buys back the latency of longer rounds, which do help `pooled`. We took that and rounds of 3 ms.
+Deferred accepts were not measured alone, and are left out: they need `unsafe`, and a hello that follows its connection
+at once is read in the same round either way. No `pooled` run held the p99 at this rate.
 
 ## The floor
 

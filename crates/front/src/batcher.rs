@@ -71,12 +71,11 @@ impl Batcher {
         };
         let shared = Arc::new(shared);
         let timer = shared.clone();
-        let linger = Duration::from_millis(serving::knob("LINGER", LINGER.as_millis() as u64));
         let task = tokio::spawn(async move {
             loop {
                 timer.begun.notified().await;
                 // A batch that fills up leaves by itself, and the next one has its own time.
-                while timeout(linger, timer.begun.notified()).await.is_ok() {}
+                while timeout(LINGER, timer.begun.notified()).await.is_ok() {}
                 let batch = std::mem::take(&mut *timer.filling.lock().expect("no holder panics"));
                 timer.send(batch);
             }

@@ -30,11 +30,8 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let mirror = Mirror::follow(ledger.clone(), Arc::new(config.trust), clock);
 
     let client = Client::plain().with_token(config.token.clone());
-    let first = threads.first().clone();
-    let batcher = move |client, addresses| {
-        let _on_first_thread = (serving::knob("APART", 0) == 0).then(|| first.enter());
-        Batcher::start(Dispatcher::new(client, addresses).with_reminders())
-    };
+    // Here and not on the serving threads, where each step of a batch would wait for a round.
+    let batcher = |client, addresses| Batcher::start(Dispatcher::new(client, addresses).with_reminders());
     let groups =
         Groups::follow(config.groups, client, batcher, ledger.clone(), mirror.clone(), spares.clone());
     let blobs = Blobs::start(ledger.clone(), spares, &mirror);

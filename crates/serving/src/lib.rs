@@ -21,5 +21,5 @@ pub use cork::{Cork, Corked};
 pub use drain::{Drain, InHand};
 pub use server::serve;
 pub use site::{RequestBody, Site, refusal};
-pub use threads::{Threads, knob};
+pub use threads::Threads;
 pub use tls::{Certificate, Tls, server_config};

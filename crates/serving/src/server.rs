@@ -29,11 +29,6 @@ pub async fn serve(
     limits: Limits,
     threads: Arc<Threads>,
 ) -> Infallible {
-    #[allow(unsafe_code)]
-    if crate::knob("DEFER", 0) == 1 {
-        unsafe extern "C" { fn setsockopt(fd: i32, l: i32, n: i32, v: *const i32, len: u32) -> i32; }
-        assert_eq!(unsafe { setsockopt(std::os::fd::AsRawFd::as_raw_fd(&listener), 6, 9, &5, 4) }, 0);
-    }
     let (here, streams) = (Handle::current().id(), Arc::new(Semaphore::new(MAX_STREAMS_IN_ALL)));
     // Unconstrained, so that callers queue here, where we can see them wait, and not in the kernel.
     unconstrained(accept(listener, limits, move |mut socket, activity| {

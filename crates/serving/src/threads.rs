@@ -19,7 +19,7 @@ use tokio::runtime::{Builder, Handle};
 use crate::{exchanges, lag};
 
 /// A thread that runs out of work sooner than this naps for the rest.
-const ROUND: Duration = Duration::from_millis(2);
+const ROUND: Duration = Duration::from_millis(3);
 /// A thread with this many tasks takes no more if another can. Connections that are quiet now may all be busy later.
 const CROWDED_TASKS: usize = 192;
 /// Connections are spread over enough threads to keep each no busier than this.
@@ -104,18 +104,15 @@ pub(crate) fn is_swamped() -> bool {
     is_crowded && (lag::is_behind() || exchanges::are_backed_up())
 }
 
-
-pub fn knob(name: &str, or: u64) -> u64 { std::env::var(name).map_or(or, |v| v.parse().unwrap()) }
 impl Worker {
     fn start() -> io::Result<Self> {
         let timesheet = Arc::new(Mutex::new(Timesheet::default()));
         let (at_rest, at_work) = (timesheet.clone(), timesheet.clone());
-        let round = Duration::from_millis(knob("ROUND", ROUND.as_millis() as u64));
-        let runtime = Builder::new_current_thread().event_interval(knob("EVENTS", 61) as u32)
+        let runtime = Builder::new_current_thread()
             .enable_all()
             .on_thread_park(move || {
                 let busy_for = at_rest.lock().expect("no holder panics").clock_out();
-                thread::sleep(round.saturating_sub(busy_for));
+                thread::sleep(ROUND.saturating_sub(busy_for));
             })
             .on_thread_unpark(move || {
                 at_work.lock().expect("no holder panics").busy_since = Some(Instant::now());
@@ -125,16 +122,7 @@ impl Worker {
         let handle = runtime.handle().clone();
         thread::Builder::new()
             .name("serving".into())
-            .spawn(move || {
-                static NEXT: AtomicUsize = AtomicUsize::new(0);
-                if knob("PIN", 0) == 1 {
-                    use rustix::thread::*;
-                    let allowed = sched_getaffinity(None).unwrap();
-                    let cpu = (0..CpuSet::MAX_CPU).filter(|c| allowed.is_set(*c)).nth(NEXT.fetch_add(1, Relaxed)).unwrap();
-                    let mut set = CpuSet::new(); set.set(cpu); sched_setaffinity(None, &set).unwrap();
-                }
-                runtime.block_on(std::future::pending::<()>())
-            })?;
+            .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
         Ok(Self { handle, timesheet })
     }
 
