@@ -63,7 +63,7 @@ client's clock. The turn is now worked out from all the streams. A cancelled req
 ## Batches off the serving threads
 
 A batch was timed, sent and answered on the first serving thread, so each of its steps waited for a round. Three runs of
-each, in turn, alone on the EPYC, with the switches of `KNOBS`:
+each, in turn, alone on the EPYC, with the switches of `f36229c`:
 
 | | `direct`, 6,000/s: µs | p99, ms | `pooled`, 34,000/s: front, µs | p50, ms |
 |---|---|---|---|---|
