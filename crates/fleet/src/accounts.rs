@@ -6,6 +6,7 @@ use checker::history::{Event, Issued};
 use deployment::Deployment;
 use host::Seed;
 use http::StatusCode;
+use protocol::Day;
 
 use crate::{
     https::{Call, Line, Reply},
@@ -40,7 +41,7 @@ impl Accounts {
         body: Bytes,
         recorder: &Recorder,
     ) -> Option<Reply> {
-        let day = path.rsplit('/').next()?.parse().ok()?;
+        let day = day_of(&path)?.0;
         let (request, sent_ms) = (fingerprint(&body), recorder.now_ms());
         let reply = line.call(self.call(account, path, body)).await?;
         if reply.status == StatusCode::OK {
@@ -49,4 +50,9 @@ impl Accounts {
         }
         Some(reply)
     }
+}
+
+/// The day that a request to the issuer is for.
+pub fn day_of(path: &str) -> Option<Day> {
+    path.rsplit('/').next()?.parse().ok().map(Day)
 }

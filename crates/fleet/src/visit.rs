@@ -11,6 +11,7 @@ use tlog::Checkpoint;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
+    accounts::day_of,
     chance::Dice,
     columns,
     handset::{Handset, Sealer, Sent},
@@ -132,6 +133,11 @@ impl<'a> Visit<'a> {
         let accounts = world.accounts.as_ref().expect("only a deployment with an issuer offers its keys");
         let mut line = world.dialer.line(&accounts.issuer, world.timeout());
         for Request { path, body, .. } in requests {
+            // Every phone of a short run is new. Tokens for days after it would triple the issuer's real load.
+            if day_of(&path).is_some_and(|day| day.slots().start >= world.jobs[0].slots.end) {
+                responses.push(None);
+                continue;
+            }
             let (account, body) = (self.number.into(), body.unwrap_or_default());
             let reply = accounts.ask(&mut line, account, path, body, &world.recorder).await;
             let lost = self.dice.random_bool(world.network().lost_ack);
