@@ -6,7 +6,10 @@ use std::{
     io,
 };
 
-use tracing::{Event, Level, Subscriber, field::Field};
+use tracing::{
+    Event, Level, Subscriber,
+    field::{Field, Visit},
+};
 use tracing_subscriber::{
     filter::Targets,
     fmt::{
@@ -37,11 +40,21 @@ impl<S: Subscriber + for<'a> LookupSpan<'a>, N: for<'a> FormatFields<'a> + 'stat
     fn format_event(&self, _: &FmtContext<'_, S, N>, mut line: Writer<'_>, event: &Event<'_>) -> fmt::Result {
         write!(line, "time=")?;
         SystemTime.format_time(&mut line)?;
-        let mut fields = String::new();
-        event.record(&mut |field: &Field, value: &dyn Debug| {
-            // Quoted, so that text from the network cannot forge a field or a line.
-            _ = write!(fields, " {field}={:?}", format!("{value:?}"));
-        });
-        writeln!(line, " level={} target={}{fields}", event.metadata().level(), event.metadata().target())
+        let mut fields = Fields(String::new());
+        event.record(&mut fields);
+        writeln!(line, " level={} target={}{}", event.metadata().level(), event.metadata().target(), fields.0)
+    }
+}
+
+/// An event's fields, each value quoted once, so that text from the network cannot forge a field or a line.
+struct Fields(String);
+
+impl Visit for Fields {
+    fn record_str(&mut self, field: &Field, value: &str) {
+        _ = write!(self.0, " {field}={value:?}");
+    }
+
+    fn record_debug(&mut self, field: &Field, value: &dyn Debug) {
+        self.record_str(field, &format!("{value:?}"));
     }
 }
