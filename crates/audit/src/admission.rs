@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use jiff::Timestamp;
 use protocol::{Catalog, Day, GroupId, IssuerKey, Offer, PublicKey, Slot, Slots};
 
 use crate::{Fault, Finding};
@@ -43,7 +44,7 @@ impl Admission {
         for (day, key) in offer.issuer_keys() {
             let keys = &mut self.days.entry(day).or_default().issuers;
             if keys.insert(key.clone()) && keys.len() > 1 {
-                let why = format!("day {} has been given another issuer key", day.0);
+                let why = format!("{} has been given another issuer key", date(day));
                 self.findings.push(Fault::IssuerKeyChanged.because(why).at(index));
             }
         }
@@ -54,7 +55,7 @@ impl Admission {
                 self.notes.insert(format!("entry {index} changes the gateway's key"));
             }
             if seen.gateways.insert(key) && seen.gateways.len() > MAX_GATEWAY_KEYS_A_DAY {
-                let why = format!("day {} has been given {} gateway keys", day.0, seen.gateways.len());
+                let why = format!("{} has been given {} gateway keys", date(day), seen.gateways.len());
                 self.findings.push(Fault::GatewayKeys.because(why).at(index));
             }
         }
@@ -62,14 +63,20 @@ impl Admission {
         seen.lists.extend((!offer.issuers.is_empty()).then_some(groups));
         if seen.lists.len() > 1 {
             self.notes.insert(format!(
-                "the groups changed on day {}: a token counted once for each list of them",
-                day.0
+                "the groups changed on {}: a token could count once for each list of them",
+                date(day)
             ));
         }
         if seen.has_free_offer && !seen.lists.is_empty() {
-            self.notes.insert(format!("on day {}, some offers need a token and some do not", day.0));
+            self.notes.insert(format!("on {}, some offers need a token and some do not", date(day)));
         }
     }
+}
+
+/// The day in UTC, or its number if no calendar goes so far.
+fn date(day: Day) -> String {
+    let midnight = Timestamp::from_second(i64::from(day.0) * 86_400);
+    midnight.map_or_else(|_| format!("day {}", day.0), |time| time.strftime("%Y-%m-%d").to_string())
 }
 
 #[cfg(test)]
@@ -116,7 +123,8 @@ mod tests {
     #[test]
     fn a_day_on_which_a_token_bought_more_than_one_upload_is_noted() {
         assert!(
-            review(&[(1, 0, &[1], &[0]), (1, 0, &[1], &[0, 1])]).1[0].contains("groups changed on day 1")
+            review(&[(1, 0, &[1], &[0]), (1, 0, &[1], &[0, 1])]).1[0]
+                .contains("groups changed on 1970-01-02")
         );
         assert!(review(&[(1, 0, &[1], &[0]), (1, 0, &[], &[0])]).1[0].contains("some do not"));
     }
