@@ -1,7 +1,7 @@
 //! `tally machine`.
 
 use anyhow::{Context, Result, ensure};
-use deployment::{Deployment, Node, Operator, move_machine, replace_machine};
+use deployment::{Deployment, Node, Operator, Role, move_machine, replace_machine};
 use transport::MOVES_FILE;
 
 use crate::{output::say, target::Folder};
@@ -43,7 +43,11 @@ async fn silent_replicas(deployment: &Deployment, name: &str) -> Result<Vec<Node
     lost.retain(|node| node.machine == name && node.role.is_replicated());
     ensure!(!lost.is_empty(), "no machine named {name} runs a replica; `tally status` lists them");
     for node in &lost {
-        ensure!(operator.status(node).await.is_err(), "{} still answers, so {name} is not lost", node.name);
+        ensure!(
+            operator.status(node).await.is_err(),
+            "{} still answers, so its machine is not lost",
+            node.name
+        );
     }
     Ok(lost)
 }
@@ -52,7 +56,8 @@ async fn replace(deployment: &Deployment, name: &str, address: Option<&str>) -> 
     let machine = deployment.topology()?.machines.into_iter().find(|machine| machine.name == name);
     let machine =
         machine.with_context(|| format!("no machine is named {name}; `tally status` lists them"))?;
-    if machine.nodes().iter().any(|node| node.role.is_replicated()) {
+    let has_replicas = machine.nodes().iter().any(|node| node.role.is_replicated());
+    if has_replicas {
         silent_replicas(deployment, name).await?;
         let kept = replace_machine(deployment, name)?;
         say!("What was left of the old {name} is in {}.", kept.display());
@@ -62,14 +67,19 @@ async fn replace(deployment: &Deployment, name: &str, address: Option<&str>) -> 
         say!(
             "{name} is now at {address}. Copy admin/{MOVES_FILE} into the folder of every machine that runs"
         );
-        say!("elsewhere; none needs a restart. If {name} is a front or a witness, hand out public/ again.");
+        say!("elsewhere; none needs a restart. If public/ gives its address, hand that out again.");
     }
     if machine.witness_key.is_none() {
         say!(
             "Copy {} to the new machine, and run `tally up` on it.",
             deployment.machine(name).path().display()
         );
+    }
+    if has_replicas {
         say!("Its replicas will catch up, and then vote.");
+    }
+    if machine.nodes().iter().any(|node| node.role == Role::Issuer) {
+        say!("Stop the old issuer first: two would each give every account a token.");
     }
     Ok(())
 }

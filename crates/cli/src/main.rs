@@ -102,10 +102,10 @@ enum Command {
     Check(check::Args),
     /// Measure check-ins per second per server core
     Bench(bench::Args),
+    /// Offer the benchmark's load from several machines to a test deployment on others, and check the counts
+    Load(load::Args),
     /// Print a script that completes these commands in your shell
     Completions(completions::Args),
-    /// Offer that load from several machines to a test deployment on others, and check the counts
-    Load(load::Args),
     /// Run one role in the foreground
     #[command(hide = true)]
     Run(run::Args),
