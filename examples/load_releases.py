@@ -3,7 +3,7 @@
     tally release export warnings-by-region --format parquet > releases.parquet
     python examples/load_releases.py releases.parquet region warnings
 
-A .csv or .jsonl file gives the same answer.
+It needs pandas, pyarrow and duckdb. A .csv or .jsonl file gives the same answer.
 """
 
 import sys
