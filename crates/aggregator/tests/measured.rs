@@ -9,8 +9,9 @@ const LIBRARIES: &str = "aws-lc-rs axum base64 bytes chacha20 futures-util hashb
     hyper hyper-util openraft parking_lot postcard rustix rustls serde serde_json sha2 thiserror tokio \
     tokio-rustls tracing zeroize";
 
-/// Where `unsafe` is allowed: starting a process, and the processor's vector instructions.
-const UNSAFE: [&str; 3] = ["chip/src/launch.rs", "deployment/src/process.rs", "x25519-batch/src/vector"];
+/// Where `unsafe` is allowed: starting a process, the issuer's calls to AWS-LC, and the processor's vector instructions.
+const UNSAFE: [&str; 4] =
+    ["chip/src/launch.rs", "deployment/src/process.rs", "issuer/src/rsa.rs", "x25519-batch/src/vector"];
 
 #[test]
 fn the_binary_holds_only_measured_crates_and_the_libraries_listed() {
