@@ -5,7 +5,7 @@ use aws_lc_rs::{
     rsa::{KeyPair, KeySize},
     signature::{KeyPair as _, RSA_PSS_SHA384},
 };
-use protocol::{Day, Hash, IssuerKey, Job, TokenTerms, encode, token_challenge};
+use protocol::{Day, Hash, IssuerKey, Job, Standing, TokenTerms, encode, token_challenge};
 
 use super::{
     group::{Answer::*, Group},
@@ -119,6 +119,41 @@ fn a_day_s_tokens_are_kept_until_its_last_slot_closes_and_then_it_takes_no_more(
     let key = world.log_key_of(group, &[ROGUE]);
     reoffer(&mut world, &[key], &mut groups);
     assert_eq!(groups[0].copy().send(&spend(&world, &groups[0], 23, 1, &token)), Closed);
+}
+
+#[test]
+fn a30_a_group_that_is_rolled_back_takes_a_token_once_more_and_reports_the_loss() {
+    let (mut world, mut groups, job) = World::collecting::<1>(job(DENSE));
+    let token = Issuer::guarding(&mut world, &mut groups).token(&world, TODAY, 0);
+    let mut restored = [groups[0].copy()];
+    let [first, second, third] =
+        [(0, 1), (3, 2), (3, 3)].map(|(hour, cohort)| spend(&world, &groups[0], hour, cohort, &token));
+    assert_eq!(groups[0].send_all(&[first.clone(), second.clone()]), [Saved, Refused]);
+    world.pass(0);
+    world.settle(&mut groups);
+    assert_eq!(world.released(&job, hour(0)).unwrap(), [(1, [1, 1])].into());
+
+    restored[0].cold_start(false);
+    world.settle(&mut restored);
+    // The upload that was counted is not told `refused`, although another now holds its token.
+    assert_eq!(restored[0].send_all(&[second, third]), [Saved, Refused]);
+    assert_eq!(restored[0].send(&first), Closed);
+    world.pass(3);
+    world.settle(&mut restored);
+    assert_eq!(world.released(&job, hour(3)).unwrap(), [(2, [1, 1])].into());
+    assert!(matches!(world.standing(&job, job.slots), Standing::Lost));
+}
+
+#[test]
+fn a_token_is_not_spent_by_an_upload_that_is_told_to_retry_or_that_its_slot_is_closed() {
+    let (mut world, mut groups, _) = World::collecting::<1>(job(DENSE));
+    let token = Issuer::guarding(&mut world, &mut groups).token(&world, TODAY, 0);
+    let [group] = &mut groups;
+    let [early, late] = [0, 3].map(|hour| spend(&world, group, hour, 1, &token));
+    group.cold_start(true);
+    assert_eq!(group.send_all(&[early.clone(), late.clone()]), [Retry, Retry]);
+    group.close(&mut world);
+    assert_eq!(group.send_all(&[early, late]), [Closed, Saved]);
 }
 
 #[test]
