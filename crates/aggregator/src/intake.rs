@@ -1,5 +1,5 @@
-//! A batch of uploads, from ciphertext to receipts. Any replica can do this, so the cost of opening, and of checking tokens, is paid once
-//! and spread over the group.
+//! A batch of uploads, from ciphertext to receipts. Only the replica that takes the batch opens it and checks its
+//! tokens: Raft carries the ids and the records. Any replica can, and fronts prefer the leader.
 
 use std::{collections::BTreeMap, iter::zip, sync::Arc, thread::available_parallelism};
 
@@ -28,7 +28,7 @@ pub(crate) struct Intake {
 pub(crate) struct OpenedBatch {
     /// One for each upload. Those that opened say [`Outcome::Retry`] until they have a verdict.
     outcomes: Vec<Outcome>,
-    /// For each header under which something is to be counted: its uploads' places in the batch, and the keys to their receipts.
+    /// For each [`Records`]: its uploads' places in the batch, and the keys to their receipts.
     senders: Vec<Vec<(usize, ReceiptKey)>>,
 }
 

@@ -2,7 +2,7 @@
 //!
 //! `state` is what a group's replicas agree on, and does no I/O. The other modules each drive one trip through it:
 //!
-//! - an upload: `host_api` → `intake` → [Raft] → `state` → a receipt;
+//! - an upload: `host_api` → `rounds` → `intake` → [Raft] → `state` → a receipt;
 //! - the ledger: `following` → [Raft] → `state`, and back out as `close` entries;
 //! - a release: `releasing` → `partial` → `draft` → [Raft] → the ledger → the blob store.
 //!

@@ -13,15 +13,13 @@
 use std::sync::Arc;
 
 use oblivious::Exchange;
-use protocol::{Day, Header, Offer, OfferError, Slot, Verdict, View, decode};
-use zeroize::Zeroizing;
+use protocol::{Day, Offer, Slot, Verdict, View, decode};
 
 use crate::{
-    Disclosure, File, Phone, Refusal, Request, Response, Storage, StorageError, count, random,
-    reading::{Reading, Verified, Want},
+    File, Phone, Refusal, Request, Response, Storage,
+    reading::{Reading, Want},
     relayed,
     request::bounded,
-    state::Pending,
 };
 
 /// What a phone wants next.
@@ -124,11 +122,11 @@ impl<S: Storage> Phone<S> {
                 self.read_on(reading, goal)
             }
             Stage::Issue { days } => self.take_tokens(days.into_iter().zip(responses)).map(Step::Done),
-            Stage::Send(exchange) => self.take_receipt(relayed::unwrap(exchange, next())),
+            Stage::Send(exchange) => self.take_receipt(relayed::unwrap(exchange, next())).map(Step::Done),
             // Its key may be gone for good, and only a view can show that the time has come to give up.
             Stage::Resend { exchange, now } => match self.take_receipt(relayed::unwrap(exchange, next())) {
                 Err(Refusal::Unanswered | Refusal::ForgedReceipt) => Ok(self.ask_for_view(Goal::Upload, now)),
-                answered => answered,
+                answered => answered.map(Step::Done),
             },
         }
     }
@@ -243,50 +241,10 @@ impl<S: Storage> Phone<S> {
                     self.ask(requests, Stage::Issue { days })
                 })
             }
-            Goal::Upload => self.seal(&verified),
-        }
-    }
-
-    fn seal(&mut self, verified: &Verified) -> Result<Step, Refusal> {
-        let slot = verified.slot;
-        if self.state.last_day >= Some(slot.day()) {
-            return Err(Refusal::DayUsed);
-        }
-        let token = self.token_for(verified.offer.offer())?.map_or(&[][..], |(token, _)| token.bytes());
-        let gateway = verified.offer.offer().gateway;
-        let header = Header { offer: verified.offer.id(), key: verified.offer.keys()[0].public, slot };
-        let record = count::record(verified, &self.state, self.config.limits());
-        let plaintext = Zeroizing::new([&record, token].concat());
-        let sealed = protocol::seal(self.config.digest(), &header, &plaintext, &random());
-        let (upload, receipt_key) = sealed.ok_or(OfferError::Keys)?;
-        let disclose = || Box::new(Disclosure::of(&record, verified, self.config.limits()));
-        let disclosure = self.config.discloses().then(disclose);
-        let pending = Pending { slot, upload: upload.into(), receipt_key, gateway, disclosure };
-        let (request, exchange) = relayed::wrap(&self.config, &pending)?;
-        // Commit point. Crash earlier: these bytes never left, and the warnings and the token are still there.
-        // Crash later: they are gone, the day is used, and only these bytes can be sent.
-        self.commit(|state| {
-            (state.last_day, state.pending, state.warnings) = (Some(slot.day()), Some(pending), Vec::new());
-            state.tokens.retain(|day, _| *day > slot.day());
-        })?;
-        Ok(self.ask(vec![request], Stage::Send(exchange)))
-    }
-
-    fn take_receipt(&mut self, response: Response) -> Result<Step, Refusal> {
-        let pending = self.state.pending.as_ref().ok_or(Refusal::OutOfStep)?;
-        let receipt = response.ok_or(Refusal::Unanswered)?;
-        let verdict = pending.receipt_key.check(&receipt).ok_or(Refusal::ForgedReceipt)?;
-        let slot = pending.slot;
-        self.commit(|state| state.pending = None)?;
-        Ok(Step::Done(Outcome::Answered { verdict, slot }))
-    }
-
-    fn discard_expired(&mut self) -> Result<(), StorageError> {
-        match (&self.state.pending, &self.head) {
-            (Some(pending), Some(head)) if pending.has_expired(head.time) => {
-                self.commit(|state| state.pending = None)
+            Goal::Upload => {
+                let (request, exchange) = self.seal(&verified)?;
+                Ok(self.ask(vec![request], Stage::Send(exchange)))
             }
-            _ => Ok(()),
         }
     }
 }

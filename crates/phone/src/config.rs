@@ -9,9 +9,10 @@ use crate::{Limits, cache::Cache};
 
 /// The roots of trust and the phone's limits. Cloning it is cheap.
 #[derive(Clone)]
-pub struct Config(Arc<Parts>, UsesRelay);
-
-type UsesRelay = bool;
+pub struct Config {
+    parts: Arc<Parts>,
+    uses_relay: bool,
+}
 
 struct Parts {
     trust: Trust,
@@ -42,37 +43,37 @@ impl Config {
     /// For a phone whose requests go to a relay. It sends uploads only by Oblivious HTTP, to the gateway's key in an
     /// offer that it has verified. If the offer has none, it sends nothing.
     pub fn through_relay(self) -> Self {
-        Self(self.0, true)
-    }
-
-    /// Whether it is [for such a phone](Self::through_relay).
-    pub fn uses_relay(&self) -> bool {
-        self.1
+        Self { uses_relay: true, ..self }
     }
 
     /// The roots of trust.
     pub fn trust(&self) -> &Trust {
-        &self.0.trust
+        &self.parts.trust
     }
 
     /// The limits.
     pub fn limits(&self) -> &Limits {
-        &self.0.limits
+        &self.parts.limits
     }
 
     pub(crate) fn digest(&self) -> &Hash {
-        &self.0.digest
+        &self.parts.digest
     }
 
     pub(crate) fn cache(&self) -> &Cache {
-        &self.0.cache
+        &self.parts.cache
+    }
+
+    pub(crate) fn uses_relay(&self) -> bool {
+        self.uses_relay
     }
 
     pub(crate) fn discloses(&self) -> bool {
-        self.0.discloses
+        self.parts.discloses
     }
 
     fn of(trust: Trust, limits: Limits, cache: Cache, discloses: bool) -> Self {
-        Self(Arc::new(Parts { digest: trust.digest(), trust, limits, cache, discloses }), false)
+        let parts = Arc::new(Parts { digest: trust.digest(), trust, limits, cache, discloses });
+        Self { parts, uses_relay: false }
     }
 }

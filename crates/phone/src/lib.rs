@@ -45,6 +45,7 @@ mod request;
 mod state;
 mod storage;
 mod tokens;
+mod upload;
 mod warning;
 
 pub use blinding::{Blinding, Token};

@@ -5,8 +5,8 @@ use tlog::{Hash, NoteError};
 
 use crate::StorageError;
 
-/// Why a check-in, a refresh or a fetch of tokens stopped. None of it depends on what the phone counted, and nothing counted is
-/// lost by it.
+/// Why a check-in, a refresh or a fetch of tokens stopped. None of it depends on what the phone counted, and
+/// nothing counted is lost by it.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Refusal {

@@ -5,7 +5,7 @@
 
 use oblivious::{Exchange, KeyConfig};
 
-use crate::{Config, Refusal, Request, Response, state::Pending};
+use crate::{Config, Refusal, Request, Response, upload::Pending};
 
 /// The request that sends `pending`, encapsulated afresh if the phone uses a relay, and what opens the answer.
 pub(crate) fn wrap(config: &Config, pending: &Pending) -> Result<(Request, Option<Exchange>), Refusal> {

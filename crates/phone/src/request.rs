@@ -12,10 +12,9 @@ const MAX_LIST_BYTES: usize = 16 << 20;
 /// Who a [`Request`] is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Destination {
-    /// Any front. The app adds no cookie and nothing else that names the phone.
+    /// Any front, or the relay of a phone that uses one. The app adds no cookie and nothing else that names the phone.
     Front,
-    /// The issuer of tokens, directly. The app adds the account's credential, as `Authorization: Bearer …`, and
-    /// `Content-Type: application/private-token-request`.
+    /// The issuer of tokens, directly. The app adds the account's credential, as `Authorization: Bearer …`.
     Issuer,
 }
 

@@ -1,11 +1,10 @@
 //! The private part of a phone's storage. It is one file, so that warnings turn into an upload and use up the
 //! day and its token in one atomic step.
 
-use bytes::Bytes;
-use protocol::{Day, PublicKey, ReceiptKey, Slot};
+use protocol::Day;
 use serde::{Deserialize, Serialize};
 
-use crate::{Columns, Disclosure, Warning, WarningId, tokens::Tokens};
+use crate::{Columns, Warning, WarningId, tokens::Tokens, upload::Pending};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct State {
@@ -17,22 +16,4 @@ pub(crate) struct State {
     /// Oldest first.
     pub warnings: Vec<(WarningId, Warning)>,
     pub tokens: Tokens,
-}
-
-/// An upload that has no receipt yet.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Pending {
-    pub slot: Slot,
-    pub upload: Bytes,
-    pub receipt_key: ReceiptKey,
-    /// From the offer that it was sealed under.
-    pub gateway: Option<PublicKey>,
-    pub disclosure: Option<Box<Disclosure>>,
-}
-
-impl Pending {
-    /// Whether, at this witnessed time, it is past its grace and in the way of a later day's upload.
-    pub fn has_expired(&self, time: u64) -> bool {
-        self.slot.day() < Slot::at(time).day() && self.slot < Slot::first_not_due(time)
-    }
 }

@@ -65,7 +65,7 @@ pub struct Bookmark {
     /// Drawn at random by each cold start.
     #[serde(with = "postcard::fixint::le")]
     pub generation: u64,
-    /// How many batches that generation had committed.
+    /// How many times that generation had committed uploads, or doubted them.
     #[serde(with = "postcard::fixint::le")]
     pub batches: u64,
 }

@@ -7,7 +7,8 @@ use protocol::Slot;
 
 use crate::{Https, Tally, folder::Folder, history, https::fetch, schedule::now};
 
-/// How a check-in or a fetch of tokens ended. None of it depends on what the phone counted, so it may go into the app's own metrics.
+/// How a check-in or a fetch of tokens ended. None of it depends on what the phone counted, so it may go
+/// into the app's own metrics.
 #[derive(uniffi::Record)]
 pub struct CheckIn {
     /// What to do next.

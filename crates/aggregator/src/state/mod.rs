@@ -13,6 +13,7 @@ mod releases;
 mod spent;
 #[cfg(test)]
 mod tests;
+mod uploads;
 
 use std::{collections::BTreeMap, error::Error, sync::Arc};
 
@@ -26,8 +27,9 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
     counts::{Counts, Totals},
-    keys::{MAX_MINTS_PER_DAY, Recipient, Records, Secret},
+    keys::{MAX_MINTS_PER_DAY, Secret},
     releases::{Charged, Due, PartialName, Piece, Withheld},
+    uploads::{Recipient, Records},
 };
 use self::{history::History, keys::HeldKey, releases::HeldDraft, spent::Spent};
 

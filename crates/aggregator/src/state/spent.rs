@@ -19,9 +19,13 @@ impl Default for Spent {
 }
 
 impl Spent {
-    /// `None` if the day has been forgotten.
-    pub fn on(&mut self, day: Day) -> Option<&mut IdSet> {
-        (day >= self.first_day).then(|| self.days.entry(day).or_default())
+    pub fn has_forgotten(&self, day: Day) -> bool {
+        day < self.first_day
+    }
+
+    /// The tokens spent on `day`, which must not have been forgotten.
+    pub fn on(&mut self, day: Day) -> &mut IdSet {
+        self.days.entry(day).or_default()
     }
 
     /// Forgets each day whose slots all come before `slot`.

@@ -1,0 +1,76 @@
+//! The day's upload: sealed once, and kept until it has a receipt or can no longer get one.
+
+use bytes::Bytes;
+use oblivious::Exchange;
+use protocol::{Header, OfferError, PublicKey, ReceiptKey, Slot};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::{
+    Disclosure, Outcome, Phone, Refusal, Request, Response, Storage, StorageError, count, random,
+    reading::Verified, relayed,
+};
+
+/// An upload that has no receipt yet.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Pending {
+    pub slot: Slot,
+    pub upload: Bytes,
+    pub receipt_key: ReceiptKey,
+    /// From the offer that it was sealed under.
+    pub gateway: Option<PublicKey>,
+    pub disclosure: Option<Box<Disclosure>>,
+}
+
+impl Pending {
+    /// Whether, at this witnessed time, it is past its grace and in the way of a later day's upload.
+    fn has_expired(&self, time: u64) -> bool {
+        self.slot.day() < Slot::at(time).day() && self.slot < Slot::first_not_due(time)
+    }
+}
+
+impl<S: Storage> Phone<S> {
+    /// Turns the warnings and the token into the pending upload. Returns its first request, and what opens the answer.
+    pub(crate) fn seal(&mut self, verified: &Verified) -> Result<(Request, Option<Exchange>), Refusal> {
+        let slot = verified.slot;
+        if self.state.last_day >= Some(slot.day()) {
+            return Err(Refusal::DayUsed);
+        }
+        let token = self.token_for(verified.offer.offer())?.map_or(&[][..], |(token, _)| token.bytes());
+        let gateway = verified.offer.offer().gateway;
+        let header = Header { offer: verified.offer.id(), key: verified.offer.keys()[0].public, slot };
+        let record = count::record(verified, &self.state, self.config.limits());
+        let plaintext = Zeroizing::new([&record, token].concat());
+        let sealed = protocol::seal(self.config.digest(), &header, &plaintext, &random());
+        let (upload, receipt_key) = sealed.ok_or(OfferError::Keys)?;
+        let disclose = || Box::new(Disclosure::of(&record, verified, self.config.limits()));
+        let disclosure = self.config.discloses().then(disclose);
+        let pending = Pending { slot, upload: upload.into(), receipt_key, gateway, disclosure };
+        let first_try = relayed::wrap(&self.config, &pending)?;
+        // Commit point. Crash earlier: these bytes never left, and the warnings and the token are still there.
+        // Crash later: they are gone, the day is used, and only these bytes can be sent.
+        self.commit(|state| {
+            (state.last_day, state.pending, state.warnings) = (Some(slot.day()), Some(pending), Vec::new());
+            state.tokens.retain(|day, _| *day > slot.day());
+        })?;
+        Ok(first_try)
+    }
+
+    pub(crate) fn take_receipt(&mut self, response: Response) -> Result<Outcome, Refusal> {
+        let pending = self.state.pending.as_ref().ok_or(Refusal::OutOfStep)?;
+        let receipt = response.ok_or(Refusal::Unanswered)?;
+        let verdict = pending.receipt_key.check(&receipt).ok_or(Refusal::ForgedReceipt)?;
+        let slot = pending.slot;
+        self.commit(|state| state.pending = None)?;
+        Ok(Outcome::Answered { verdict, slot })
+    }
+
+    pub(crate) fn discard_expired(&mut self) -> Result<(), StorageError> {
+        match (&self.state.pending, &self.head) {
+            (Some(pending), Some(head)) if pending.has_expired(head.time) => {
+                self.commit(|state| state.pending = None)
+            }
+            _ => Ok(()),
+        }
+    }
+}
