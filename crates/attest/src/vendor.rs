@@ -2,11 +2,12 @@
 
 use std::{fmt, str::FromStr};
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use tlog::{Hash, SignatureCheck};
 
 /// The hardware vendor's Ed25519 public key. It is 32 bare bytes in binary formats, and hex in text.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "Hash", into = "Hash")]
 pub struct VendorKey(pub [u8; 32]);
 
 /// The text was not a [`VendorKey`].
@@ -75,14 +76,14 @@ impl FromStr for VendorKey {
     }
 }
 
-impl Serialize for VendorKey {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Hash(self.0).serialize(serializer)
+impl From<Hash> for VendorKey {
+    fn from(spelling: Hash) -> Self {
+        Self(spelling.0)
     }
 }
 
-impl<'de> Deserialize<'de> for VendorKey {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Hash::deserialize(deserializer).map(|Hash(bytes)| Self(bytes))
+impl From<VendorKey> for Hash {
+    fn from(key: VendorKey) -> Self {
+        Self(key.0)
     }
 }

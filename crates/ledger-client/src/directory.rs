@@ -20,7 +20,7 @@ pub struct Directory {
     pub removed: BTreeSet<GroupId>,
     /// What is no longer offered: jobs and models by their entries' ids, and builds by their measurements.
     pub retired: BTreeSet<Hash>,
-    /// Tokens for the fronts' API that came after the first ones, by their hashes. Only fronts read this.
+    /// Bearer tokens for the fronts' API that came after the first ones, by their hashes. Only fronts read this.
     pub tokens: BTreeMap<Hash, Grant>,
     /// The hashes of tokens that fronts no longer accept.
     pub revoked: BTreeSet<Hash>,

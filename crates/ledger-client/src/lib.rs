@@ -104,11 +104,7 @@ impl Ledger {
     /// Logs `entries`, and returns once the ledger says that they are witnessed.
     pub async fn append(&self, entries: &[Entry]) -> Result<(), LedgerError> {
         let entries: Vec<Bytes> = entries.iter().map(|entry| encode(entry).into()).collect();
-        self.0
-            .call(Method::POST, "/v1/entries", encode(&entries).into(), APPEND_WAIT + MARGIN)
-            .await?
-            .ok()?;
-        Ok(())
+        self.post("/v1/entries", encode(&entries)).await
     }
 
     /// Stores `blob` for good, and returns its name.
@@ -149,10 +145,11 @@ impl Ledger {
 
     /// Adds `changes` to the directory, for good.
     pub async fn amend(&self, changes: &Directory) -> Result<(), LedgerError> {
-        self.0
-            .call(Method::POST, "/v1/directory", encode(changes).into(), APPEND_WAIT + MARGIN)
-            .await?
-            .ok()?;
+        self.post("/v1/directory", encode(changes)).await
+    }
+
+    async fn post(&self, path: &str, body: Vec<u8>) -> Result<(), LedgerError> {
+        self.0.call(Method::POST, path, body.into(), APPEND_WAIT + MARGIN).await?.ok()?;
         Ok(())
     }
 }

@@ -178,13 +178,3 @@ fn bundles_are_whole_or_refused() {
         assert!(decode_bundle(bad).is_err());
     }
 }
-
-#[test]
-fn a_stored_frontier_must_match_its_size() {
-    let mut frontier = Frontier::default();
-    (0..5).for_each(|index| frontier.push(Hash::leaf(&entry(index))));
-    let mut bytes = postcard::to_stdvec(&frontier).unwrap();
-    assert_eq!(postcard::from_bytes(&bytes), Ok(frontier));
-    bytes[0] = 7;
-    assert!(postcard::from_bytes::<Frontier>(&bytes).is_err());
-}

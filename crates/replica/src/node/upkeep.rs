@@ -101,18 +101,11 @@ pub(super) async fn keep_roster<S: StateMachine>(node: &Node<S>) -> Infallible {
             watched.retain(|id, _| roster.members.contains(id));
             let health: BTreeMap<_, _> = member.metrics(|metrics| {
                 let others = roster.members.iter().filter(|id| **id != member.target.id);
-                others
-                    .map(|id| {
-                        (
-                            *id,
-                            watched.entry(*id).or_insert_with(|| Watched::new(metrics)).health(
-                                id,
-                                metrics,
-                                &member.store,
-                            ),
-                        )
-                    })
-                    .collect()
+                let judge = |id: &NodeId| {
+                    let watched = watched.entry(*id).or_insert_with(|| Watched::new(metrics));
+                    (*id, watched.health(id, metrics, &member.store))
+                };
+                others.map(judge).collect()
             });
             let next = roster
                 .next(node.peers.machines.len(), |id| health.get(id).copied().unwrap_or(Health::CaughtUp));
