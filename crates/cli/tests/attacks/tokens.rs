@@ -254,7 +254,10 @@ fn a31_an_issuer_with_a_key_for_one_phone_gets_no_upload_out_of_it() {
     };
     assert_eq!(fetch_under(&log.with(&offer)), "not-logged");
     let is_found = || audit(&operator)["findings"].to_string().contains("issuer-key-changed");
-    assert!(!is_found());
+    // The toolkit logs its build and stores no binary. That is all that the auditor has against it so far.
+    let before = audit(&operator);
+    let faults: Vec<_> = before["findings"].as_array().unwrap().iter().map(|it| &it["fault"]).collect();
+    assert_eq!(faults, ["missing"]);
     let log = operator.append(std::slice::from_ref(&offer));
     assert_eq!(fetch_under(&log), "issuer-key-changed");
     assert_eq!(operator.show(&mut stocked, &log, offer.id()).unwrap_err().code(), "issuer-key-changed");
