@@ -21,7 +21,7 @@ def options():
     parser = argparse.ArgumentParser(prog="outside/run", description=__doc__)
     parser.add_argument("first", type=int, help="the first seed")
     parser.add_argument("last", type=int, nargs="?", help="the last seed")
-    parser.add_argument("--at-once", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4), help="runs at a time")
+    parser.add_argument("--at-once", type=int, default=max(1, len(os.sched_getaffinity(0)) // 5), help="runs at a time")
     parser.add_argument("--rate", type=int, default=400, help="the most check-ins a second in each run")
     parser.add_argument("--tally", type=Path, default=REPOSITORY / "target/debug/tally", help="the program to check")
     parser.add_argument("--into", type=Path, default=REPOSITORY / "target/outside-runs", help="where runs are kept")

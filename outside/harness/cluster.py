@@ -1,10 +1,12 @@
 """A test deployment, made and changed with the documented commands."""
 
 import json
+import os
 import secrets
 import subprocess
 import time
 import tomllib
+from functools import lru_cache
 
 from . import accounts
 from .machines import Machine
@@ -14,6 +16,9 @@ from .network import Network
 DEADLINE_S = 180
 # Small enough that restarts begin from checkpoints.
 CHECKPOINT_BYTES = 48 << 10
+
+# Work in this process delays the proxies, which share its interpreter.
+parse_toml = lru_cache(tomllib.loads)
 
 
 class Stuck(Exception):
@@ -45,7 +50,7 @@ class Cluster:
 
     def tend(self):
         """Starts the machines that the topology has gained, and any that died by itself."""
-        topology = tomllib.loads((self.site.deployment / "admin/topology.toml").read_text())
+        topology = parse_toml((self.site.deployment / "admin/topology.toml").read_text())
         described = [machine for machine in topology["machine"] if machine["name"] not in self.machines]
         if new := [Machine(self.tally, self.site.deployment, machine) for machine in described]:
             self.machines.update((machine.name, machine) for machine in new)
@@ -64,7 +69,8 @@ class Cluster:
         self.tend()
         while not condition():
             if time.monotonic() > deadline:
-                raise Stuck(f"{what}\n{self.command('status').stdout}")
+                load = f"The load is {os.getloadavg()[0]:.0f}, and the proxies lag by {self.network.lag_s():.2f} s."
+                raise Stuck(f"{what}\n{load}\n{self.command('status').stdout}")
             time.sleep(0.1)
             self.tend()
 

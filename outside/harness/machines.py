@@ -62,7 +62,7 @@ class Machine:
         self.disk.mkdir(exist_ok=True)
         self.signal(signal.SIGSTOP)
         while is_alive(self.process.pid, unless="ZT"):
-            time.sleep(0.001)
+            time.sleep(0.01)
         shutil.copytree(self.disk, self.backup)
         self.signal(signal.SIGCONT)
 

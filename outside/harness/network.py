@@ -6,8 +6,11 @@ privileges. A cut holds bytes back and closes nothing, so what was in flight arr
 
 import asyncio
 import threading
-from collections import Counter
+import time
+from collections import Counter, deque
 from functools import partial
+
+import uvloop
 
 
 class Network:
@@ -15,8 +18,8 @@ class Network:
         self.secret, self.sightings = secret, 0
         self.carried, self.held = 0, Counter()
         self.silenced, self.deafened = set(), set()
-        self.proxies, self.pumps = {}, set()
-        self.loop = asyncio.new_event_loop()
+        self.proxies, self.waiting, self.dials = {}, set(), set()
+        self.loop = uvloop.new_event_loop()
         threading.Thread(target=self.loop.run_forever, daemon=True).start()
 
     def connect(self, machines):
@@ -38,43 +41,74 @@ class Network:
     def heal(self, name):
         self.silenced.discard(name)
         self.deafened.discard(name)
+        self.loop.call_soon_threadsafe(self.release)
+
+    def release(self):
+        waiting, self.waiting = self.waiting, set()
+        for end in waiting:
+            end.pass_on()
+
+    def lag_s(self):
+        """How long the proxies take to get round to something. On a starved machine they are a fault of their own."""
+        began = time.monotonic()
+        asyncio.run_coroutine_threadsafe(asyncio.sleep(0), self.loop).result()
+        return time.monotonic() - began
 
     def proxy(self, caller, callee, port):
         link = caller.name, callee.name, port
         if link not in self.proxies:
-            starting = asyncio.start_server(partial(self.carry, caller, callee, port), callee.address, 0)
+            accept = partial(End, self, caller.name, callee.name, dial=(callee.address, port))
+            starting = self.loop.create_server(accept, callee.address, 0)
             self.proxies[link] = asyncio.run_coroutine_threadsafe(starting, self.loop).result()
         return "{}:{}".format(*self.proxies[link].sockets[0].getsockname())
 
-    async def carry(self, caller, callee, port, from_caller, to_caller):
-        self.pumps.add(asyncio.current_task())
-        try:
-            await self.passable(caller.name, callee.name)
-            from_callee, to_callee = await asyncio.open_connection(callee.address, port)
-            await asyncio.gather(
-                self.pump(from_caller, to_callee, caller.name, callee.name),
-                self.pump(from_callee, to_caller, callee.name, caller.name),
-            )
-        except OSError:
-            to_caller.close()
-        self.pumps.discard(asyncio.current_task())
 
-    async def pump(self, reader, writer, source, target):
-        tail = b""
-        try:
-            while data := await reader.read(1 << 18):
-                self.carried += len(data)
-                self.sightings += self.secret in tail + data
-                tail = data[1 - len(self.secret) :]
-                await self.passable(source, target)
-                writer.write(data)
-                await writer.drain()
-        except OSError:
-            pass
-        await self.passable(source, target)
-        writer.close()
+class End(asyncio.Protocol):
+    """A proxy's connection with `source`, whose bytes are for `target`. A None in the queue is the connection's end."""
 
-    async def passable(self, source, target):
-        while source in self.silenced or target in self.deafened:
-            self.held.update({source, target} & self.silenced)
-            await asyncio.sleep(0.05)
+    def __init__(self, network, source, target, dial=None, other=None):
+        self.network, self.source, self.target, self.dial, self.other = network, source, target, dial, other
+        self.transport, self.queue, self.tail = None, deque(), b""
+
+    def connection_made(self, transport):
+        self.transport = transport
+        if self.other:
+            self.other.other = self
+        (self.other or self).pass_on()
+
+    def data_received(self, data):
+        network = self.network
+        network.carried += len(data)
+        network.sightings += network.secret in self.tail + data
+        self.tail = data[1 - len(network.secret) :]
+        self.queue.append(data)
+        self.pass_on()
+
+    def connection_lost(self, error):
+        # A call that was given up before it was put through never arrives.
+        self.dial = None
+        self.queue.append(None)
+        self.pass_on()
+
+    def pass_on(self):
+        network = self.network
+        if self.source in network.silenced or self.target in network.deafened:
+            network.held.update({self.source, self.target} & network.silenced)
+            network.waiting.add(self)
+        elif self.dial:
+            dialling = network.loop.create_task(self.put_through(self.dial))
+            network.dials.add(dialling)
+            dialling.add_done_callback(network.dials.discard)
+            self.dial = None
+        elif self.other:
+            while self.queue and not self.other.transport.is_closing():
+                data = self.queue.popleft()
+                self.other.transport.write(data) if data else self.other.transport.close()
+            self.queue.clear()
+
+    async def put_through(self, address):
+        try:
+            other = partial(End, self.network, self.target, self.source, other=self)
+            await self.network.loop.create_connection(other, *address)
+        except OSError:
+            self.transport.close()

@@ -48,9 +48,9 @@ class Run:
         except Stuck as stuck:
             self.site.record("stuck", waiting_for=str(stuck))
         finally:
+            self.cluster.shut_down()
             for client in self.clients:
                 client.kill()
-            self.cluster.shut_down()
         self.search()
 
     def set_up(self):
