@@ -269,7 +269,8 @@ def an_honest_phone_is_refused(f):
 
 @breaks("one-token-for-each-account")
 def an_account_gets_two_tokens(f):
-    f.add(f.all("issue", status=200)[-1], request="another")
+    f.add(f.one("issue", status=200), account="twice", request="one")
+    f.add(f.one("issue", status=200), account="twice", request="another")
 
 
 @breaks("the-issuer-repeats-itself")
