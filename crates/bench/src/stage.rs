@@ -1,14 +1,10 @@
 //! A fresh cluster on this machine, with its jobs published.
 
-use std::{
-    cell::RefCell,
-    collections::BTreeMap,
-    time::{Duration, SystemTime},
-};
+use std::{cell::RefCell, time::SystemTime};
 
 use anyhow::{Context, Result};
 use deployment::{Binaries, Process, Role, Service, Shape};
-use fleet::{TestCluster, workload::Workload};
+use fleet::{ClusterOptions, TestCluster, workload::Workload};
 use host::{ClockPlan, Leg, real_ms};
 use ledger_client::Directory;
 use protocol::{Day, GroupId, Slot};
@@ -46,10 +42,10 @@ impl Testbed {
         let Scenario { groups, fronts, tokens, relay, .. } = *scenario;
         let shape = Shape { groups, fronts, tokens, relays: relay.is_used().into(), ..Shape::default() };
         let start = Day(first.day().0 - days_early).slots().start;
-        let (cores, plan) = (Some(&scenario.cores.servers[..]), ClockPlan::starting_now(start.time(), 1.0));
-        let cluster =
-            TestCluster::start_on(cores, folder.path(), shape, Binaries::current()?, &plan, false, None)
-                .await?;
+        let plan = ClockPlan::starting_now(start.time(), 1.0);
+        let options =
+            ClusterOptions { shape, cpus: Some(&scenario.cores.servers), ..ClusterOptions::default() };
+        let cluster = TestCluster::start(folder.path(), Binaries::current()?, &plan, options).await?;
         Ok(Self { cluster, first, plan, folder })
     }
 }
@@ -97,16 +93,9 @@ impl Stage {
         self.set_clock(ClockPlan::starting_now(time, 1.0))
     }
 
-    /// The CPU time that every server process has used, by role.
-    pub fn cpu(&self) -> BTreeMap<&'static str, Duration> {
-        let used = |role| self.cluster.with_role(role).map(|process| process.usage().cpu).sum();
-        Role::ALL.into_iter().map(|role| (role.name(), used(role))).collect()
-    }
-
     /// The most memory that any process of `role` has held.
     pub fn peak_mb(&self, role: Role) -> u64 {
-        let peaks = self.cluster.with_role(role).map(|process| process.usage().peak_rss_bytes);
-        peaks.max().unwrap_or(0) / 1_000_000
+        self.cluster.peak_rss_bytes(role) / 1_000_000
     }
 
     /// The first group's leader.

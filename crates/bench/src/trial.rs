@@ -2,7 +2,6 @@
 
 use std::{
     cell::RefCell,
-    collections::BTreeMap,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -48,7 +47,7 @@ pub(crate) async fn trial(
 ) -> Result<Trial> {
     let run = Run::prepare(scenario, seconds, progress).await?;
     let (stage, phases) = (&run.stage, [Phase { rate, seconds }]);
-    let (log_size, cpu_before) = (stage.log_size(), stage.cpu());
+    let (log_size, cpu_before) = (stage.log_size(), stage.cluster.cpu_by_role());
     let disturb = async |start| {
         let fault = async {
             sleep(Duration::from_secs_f64(seconds / 3.0)).await;
@@ -73,7 +72,7 @@ pub(crate) async fn trial(
         replica_peak_mb: stage.peak_mb(Role::Aggregator),
         spent_tokens,
         front_peak_mb: stage.peak_mb(Role::Front),
-        ..Trial::of(&results, rate, seconds, run.cpu_since(&cpu_before))
+        ..Trial::of(&results, rate, seconds, stage.cluster.cpu_since(&cpu_before))
     })
 }
 
@@ -148,11 +147,6 @@ impl<'a> Run<'a> {
             most_cohorts: releases.iter().map(|release| release.rows.len()).max().unwrap_or(0),
             delay,
         })
-    }
-
-    /// By role.
-    pub fn cpu_since(&self, before: &BTreeMap<&'static str, Duration>) -> BTreeMap<&'static str, Duration> {
-        self.stage.cpu().into_iter().map(|(role, used)| (role, used.saturating_sub(before[role]))).collect()
     }
 }
 

@@ -7,6 +7,7 @@
 //! Other programs can borrow a [`TestCluster`] and the phones' [`https`].
 
 mod accounts;
+mod aim;
 mod analysts;
 mod attacks;
 pub mod chance;
@@ -24,12 +25,10 @@ mod meter;
 mod mirror;
 mod play;
 pub mod population;
-mod ports;
 mod prepare;
 mod publish;
 mod recorder;
 mod recovery;
-mod relayed;
 mod report;
 mod run;
 mod schedule;
@@ -47,6 +46,6 @@ pub use report::Report;
 pub use run::{Options, Target, run};
 pub use schedule::Schedule;
 pub use share::Share;
-pub use test_cluster::TestCluster;
+pub use test_cluster::{ClusterOptions, TestCluster};
 pub use timeline::{agreed_plan, midnight, plan_until};
 pub use workload::Workload;

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use checker::history::Answer;
 use hdrhistogram::Histogram;
 use protocol::Verdict;
 use serde::Serialize;
@@ -193,4 +194,16 @@ impl Default for Times {
 /// Adds one to `name`.
 pub fn count(counts: &mut Counts, name: &str) {
     *counts.entry(name.to_owned()).or_default() += 1;
+}
+
+/// The answer to an attack, as the report names it.
+pub fn describe(answer: Answer) -> String {
+    match answer {
+        Answer::Saved => "saved".into(),
+        Answer::Closed => "closed".into(),
+        Answer::Refused => "refused".into(),
+        Answer::Forged => "forged".into(),
+        Answer::Status(status) => status.to_string(),
+        Answer::Unknown => "no answer".into(),
+    }
 }

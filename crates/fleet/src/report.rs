@@ -72,7 +72,7 @@ pub struct Report {
     /// Jobs that would not have had one window.
     pub skipped_jobs: Vec<String>,
     /// The judgement in short.
-    pub promises: BTreeMap<&'static str, Tally>,
+    pub promises: BTreeMap<&'static str, Score>,
     /// In full.
     pub judgement: Option<Judgement>,
 }
@@ -96,7 +96,7 @@ pub struct CheckInReport {
 
 /// How one promise fared.
 #[derive(Serialize)]
-pub struct Tally {
+pub struct Score {
     /// How many things were checked.
     pub checked: u64,
     /// How many were wrong.

@@ -21,7 +21,7 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
-    Report, Share, TestCluster, Workload,
+    ClusterOptions, Report, Share, TestCluster, Workload,
     accounts::Accounts,
     columns,
     handset::Handsets,
@@ -34,7 +34,7 @@ use crate::{
     prepare::{join, prepare},
     recorder::Recorder,
     recovery,
-    report::Tally,
+    report::Score,
     timeline::{self, Timeline, agreed_plan, midnight, moment, seconds},
     workload::{self, Action, Fault, PublishKind},
     world::World,
@@ -133,28 +133,13 @@ async fn run_in(
     };
     let recorder = Recorder::create(&history, columns::start(&workload, label), began.into())?;
     let (deployment, teardown) = match &options.target {
-        Target::Local { shape, checkpoint_bytes } => {
-            let upgrades =
-                workload.publish.iter().filter(|it| it.kind == PublishKind::Aggregator && it.logged);
-            let groups = usize::from(shape.groups) * (1 + upgrades.count());
-            let beyond = workload.fault.iter().any(|fault| usize::from(fault.group) >= groups);
-            ensure!(!beyond, "a fault names a group that the cluster lacks; they are numbered from 0");
-            let uncut = |fault: &Fault| fault.group >= shape.groups && fault.action == Action::Isolate;
-            ensure!(!workload.fault.iter().any(uncut), "a group that an upgrade adds cannot be isolated");
-            let hits_issuer = workload.fault.iter().any(|fault| fault.role == workload::Role::Issuer);
-            ensure!(shape.tokens || !hits_issuer, "a fault names the issuer; add --tokens on");
+        &Target::Local { shape, checkpoint_bytes } => {
+            check_victims(&workload, shape)?;
             eprintln!("starting a cluster");
             let proxied = workload.fault.iter().any(|fault| fault.action == Action::Isolate);
-            let cluster = TestCluster::start_on(
-                None,
-                folder,
-                *shape,
-                options.binaries.clone(),
-                &timeline::stopped(first),
-                proxied,
-                *checkpoint_bytes,
-            )
-            .await?;
+            let kind = ClusterOptions { shape, cpus: None, proxied, checkpoint_bytes };
+            let cluster =
+                TestCluster::start(folder, options.binaries.clone(), &timeline::stopped(first), kind).await?;
             (cluster.deployment().clone(), Teardown(Some(Arc::new(cluster))))
         }
         Target::Running { deployment, .. } => {
@@ -175,7 +160,7 @@ async fn run_in(
     following.spawn(Mirror::follow(mirror.clone(), deployment.ledger()?, memory));
     let starts = prepare(&workload, &jobs, first, &deployment, &mirror, share).await?;
 
-    let usage_before = cluster.map(|cluster| cpu_by_role(cluster)).unwrap_or_default();
+    let cpu_before = cluster.map(|cluster| cluster.cpu_by_role()).unwrap_or_default();
     let (trust, tls) = (deployment.trust()?, deployment.tls()?);
     let checked = jobs.planned.iter().map(|planned| Ok(Arc::new(planned.job.clone().check(&trust)?)));
     let sizes = (0..workload.phase.len()).map(|phase| workload.conditions(phase).network.connections);
@@ -206,14 +191,26 @@ async fn run_in(
     world.jobs.iter().zip(0..).for_each(|(job, number)| world.recorder.job(number, job));
 
     let played = play(&world, &jobs, cluster, folder).await?;
-    let mut cpu = cluster.map(|cluster| cpu_by_role(cluster)).unwrap_or_default();
-    cpu.iter_mut().for_each(|(role, cpu)| *cpu = cpu.saturating_sub(usage_before[role]));
+    let cpu = cluster.map(|cluster| cluster.cpu_since(&cpu_before)).unwrap_or_default();
     let peak_rss_mb = cluster.map(|cluster| peak_rss_mb_by_role(cluster)).unwrap_or_default();
     world.recorder.finish(world.mirror.borrow().catalog.entries())?;
     drop((following, teardown));
 
     let judgement = if share == Share::WHOLE { Some(judge(history).await?) } else { None };
     Ok(report(&world, played, jobs.skipped, &cpu, peak_rss_mb, judgement))
+}
+
+/// Fails if a fault could not strike a cluster of `shape`.
+fn check_victims(workload: &Workload, shape: Shape) -> Result<()> {
+    let upgrades = workload.publish.iter().filter(|it| it.kind == PublishKind::Aggregator && it.logged);
+    let groups = usize::from(shape.groups) * (1 + upgrades.count());
+    let beyond = workload.fault.iter().any(|fault| usize::from(fault.group) >= groups);
+    ensure!(!beyond, "a fault names a group that the cluster lacks; they are numbered from 0");
+    let uncut = |fault: &Fault| fault.group >= shape.groups && fault.action == Action::Isolate;
+    ensure!(!workload.fault.iter().any(uncut), "a group that an upgrade adds cannot be isolated");
+    let hits_issuer = workload.fault.iter().any(|fault| fault.role == workload::Role::Issuer);
+    ensure!(shape.tokens || !hits_issuer, "a fault names the issuer; add --tokens on");
+    Ok(())
 }
 
 async fn judge(history: PathBuf) -> Result<checker::Judgement> {
@@ -262,8 +259,8 @@ fn report(
     let meter = world.meter();
     let total = meter.total();
     let per_check_in = |cpu: Duration| cpu.as_micros() as f64 / total.acknowledged.max(1) as f64;
-    let tally =
-        |promise: &checker::Promise| Tally { checked: promise.checked, violations: promise.violations };
+    let score =
+        |promise: &checker::Promise| Score { checked: promise.checked, violations: promise.violations };
     let groups: BTreeSet<_> = world.mirror.borrow().catalog.keys().map(|key| key.group).collect();
     let gaps = meter.receipts.gaps(groups.iter().copied(), world.workload.duration_s());
     let is_dead = |group: &GroupId| {
@@ -303,21 +300,14 @@ fn report(
         unexpected_exits: played.unexpected_exits,
         skipped_jobs,
         promises: (judgement.iter().flat_map(|judgement| &judgement.promises))
-            .map(|promise| (promise.promise, tally(promise)))
+            .map(|promise| (promise.promise, score(promise)))
             .collect(),
         judgement,
     }
 }
 
-fn cpu_by_role(cluster: &TestCluster) -> BTreeMap<&'static str, Duration> {
-    let ever = |role| cluster.past_and_present().filter(move |process| process.node().role == role);
-    Role::ALL.map(|role| (role.name(), ever(role).map(|process| process.usage().cpu).sum())).into()
-}
-
 fn peak_rss_mb_by_role(cluster: &TestCluster) -> BTreeMap<&'static str, f64> {
-    let peak =
-        |role| cluster.with_role(role).map(|process| process.usage().peak_rss_bytes).max().unwrap_or(0);
-    Role::ALL.map(|role| (role.name(), peak(role) as f64 / 1e6)).into()
+    Role::ALL.map(|role| (role.name(), cluster.peak_rss_bytes(role) as f64 / 1e6)).into()
 }
 
 fn empty_folder(folder: &Path) -> Result<PathBuf> {

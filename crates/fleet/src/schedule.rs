@@ -17,9 +17,6 @@ const CALM_S: f64 = 12.0;
 /// From several checkpoints a second, so that whoever returns must be sent one, to the usual size.
 const CHECKPOINT_BYTES: [u64; 5] = [16 << 10, 64 << 10, 256 << 10, 1 << 20, 64 << 20];
 
-/// A relay has no disk, so it suffers only the first so many of [`ACTIONS`].
-const RELAY_ACTIONS: usize = 3;
-
 /// With their weights.
 const ACTIONS: [(Action, u32); 8] = [
     (Action::Kill, 5),
@@ -44,8 +41,10 @@ const ROLES: [(Role, u32); 8] = [
 
 /// The issuer's faults, and the relays', are this many times further apart than the others.
 const OPTIONAL_RARITY: f64 = 4.0;
-/// Those of [`ACTIONS`] that strike one node.
+/// The issuer suffers the first so many of [`ACTIONS`], which strike one node.
 const ISSUER_ACTIONS: usize = 5;
+/// A relay has no disk, and so suffers fewer.
+const RELAY_ACTIONS: usize = 3;
 
 /// A random schedule.
 #[derive(Clone, Copy, Debug)]

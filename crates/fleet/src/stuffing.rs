@@ -9,10 +9,11 @@ use rand::{Rng, RngExt, seq::IndexedRandom};
 use tokio::time::sleep;
 
 use crate::{
-    attacks::{Aim, describe},
+    aim::Aim,
     chance::{Dice, Purpose, dice, poisson},
     handset::Sent,
     https::Reply,
+    meter::describe,
     timeline::seconds,
     world::World,
 };
@@ -73,9 +74,9 @@ pub async fn buy_token(world: &World, aim: &mut Aim) -> Option<Vec<u8>> {
 }
 
 /// Sends an upload that is sound but for its token. `None` if it could not be set up.
-async fn cheat(world: &World, fault: BadToken, dice: &mut Dice) -> Option<Answer> {
+async fn cheat(world: &World, flaw: BadToken, dice: &mut Dice) -> Option<Answer> {
     let mut aim = Aim::now(world, dice)?;
-    let token = match fault {
+    let token = match flaw {
         BadToken::Missing => vec![0; *[0, TOKEN_BYTES].choose(dice)?],
         BadToken::Forged => {
             let mut token = buy_token(world, &mut aim).await?;
@@ -90,7 +91,7 @@ async fn cheat(world: &World, fault: BadToken, dice: &mut Dice) -> Option<Answer
         BadToken::Spent => spend_token(world, &mut aim, dice).await?,
     };
     let sent = aim.seal_full(world, 1, &token)?;
-    world.recorder.record(Event::Cheated(Cheated { serial: sent.serial, token: fault }));
+    world.recorder.record(Event::Cheated(Cheated { serial: sent.serial, token: flaw }));
     Some(send(world, &sent, dice).await)
 }
 

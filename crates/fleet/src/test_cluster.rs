@@ -1,6 +1,7 @@
 //! A cluster of real processes on this host, made for one test.
 
 use std::{
+    collections::BTreeMap,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -23,30 +24,28 @@ pub struct TestCluster {
     _loopback: Loopback,
 }
 
+/// What kind of [`TestCluster`] to start.
+#[derive(Clone, Copy, Default)]
+pub struct ClusterOptions<'a> {
+    /// How many of each node.
+    pub shape: Shape,
+    /// Where every server is kept, if not just anywhere.
+    pub cpus: Option<&'a [usize]>,
+    /// Whether every link between servers runs through this process, so that nodes can be isolated.
+    pub proxied: bool,
+    /// How much log aggregators write between checkpoints, if not the usual amount.
+    pub checkpoint_bytes: Option<u64>,
+}
+
 impl TestCluster {
     /// Makes a deployment under `folder`, starts it, logs its build and waits until phones are offered a key.
-    /// With `proxied`, every link between servers runs through this process, so that nodes can be isolated.
     pub async fn start(
         folder: &Path,
-        shape: Shape,
         binaries: Binaries,
         plan: &ClockPlan,
-        proxied: bool,
+        options: ClusterOptions<'_>,
     ) -> Result<Self> {
-        Self::start_on(None, folder, shape, binaries, plan, proxied, None).await
-    }
-
-    /// As [`start`](Self::start), with every server kept on `cpus` if they are given, and with so much log
-    /// between checkpoints.
-    pub async fn start_on(
-        cpus: Option<&[usize]>,
-        folder: &Path,
-        shape: Shape,
-        binaries: Binaries,
-        plan: &ClockPlan,
-        proxied: bool,
-        checkpoint_bytes: Option<u64>,
-    ) -> Result<Self> {
+        let ClusterOptions { shape, cpus, proxied, checkpoint_bytes } = options;
         let (loopback, clock) = (Loopback::reserve()?, folder.join("clock.json"));
         plan.write(&clock)?;
         let (mut links, mut failure) = (Links::default(), Ok(()));
@@ -82,6 +81,22 @@ impl TestCluster {
     /// Has every server follow `plan`, within some 20 ms.
     pub fn set_clock(&self, plan: &ClockPlan) -> Result<()> {
         plan.write(&self.clock)
+    }
+
+    /// The CPU time that all the processes of each role have ever used.
+    pub fn cpu_by_role(&self) -> BTreeMap<&'static str, Duration> {
+        let ever = |role| self.past_and_present().filter(move |process| process.node().role == role);
+        Role::ALL.map(|role| (role.name(), ever(role).map(|process| process.usage().cpu).sum())).into()
+    }
+
+    /// The same, since it was `before`.
+    pub fn cpu_since(&self, before: &BTreeMap<&'static str, Duration>) -> BTreeMap<&'static str, Duration> {
+        self.cpu_by_role().into_iter().map(|(role, used)| (role, used.saturating_sub(before[role]))).collect()
+    }
+
+    /// The most memory that any node of `role` has held.
+    pub fn peak_rss_bytes(&self, role: Role) -> u64 {
+        self.with_role(role).map(|process| process.usage().peak_rss_bytes).max().unwrap_or(0)
     }
 }
 

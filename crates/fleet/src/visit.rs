@@ -98,7 +98,7 @@ impl<'a> Visit<'a> {
         let mut line = match &detour {
             Some(impostor) => dialer.line(impostor, world.timeout()),
             None => dialer
-                .line(world.front(self.turn), world.timeout())
+                .line(world.entrance(self.turn), world.timeout())
                 .through(world.pools.get(&network.connections)),
         };
         (self.lost, self.retry_after) = (self.dice.random_bool(network.lost_request), Duration::ZERO);
@@ -157,7 +157,7 @@ impl<'a> Visit<'a> {
         let (mut responses, mut view) = (Vec::new(), None);
         for Request { path, body, .. } in requests {
             // Sealed uploads enter the history before anything can cut the visit short.
-            let upload = body.map(|body| (self.identify(&self.within(&body), network), body));
+            let upload = body.map(|body| (self.identify(&self.upload_in(&body), network), body));
             if network.rtt_ms > 0.0 && !line.is_broken() {
                 line.connect().await;
                 self.delay(seconds(network.rtt_ms / 1000.0)).await;
@@ -196,7 +196,7 @@ impl<'a> Visit<'a> {
         let (slow, lost_ack) = (self.dice.random_bool(network.slow), self.dice.random_bool(network.lost_ack));
         let spread = if slow { seconds(network.slow_s) } else { Duration::ZERO };
         let (flight, deadline) = (
-            sent.depart(&self.within(&body), &self.world.recorder),
+            sent.depart(&self.upload_in(&body), &self.world.recorder),
             Instant::now() + self.world.timeout() + spread,
         );
         let is_bare = self.world.relays.is_empty();
@@ -222,7 +222,7 @@ impl<'a> Visit<'a> {
     }
 
     /// The upload that `body` carries. Each encapsulation of it is different.
-    fn within(&self, body: &Bytes) -> Bytes {
+    fn upload_in(&self, body: &Bytes) -> Bytes {
         self.phone.pending().filter(|_| !self.world.relays.is_empty()).unwrap_or(body).clone()
     }
 

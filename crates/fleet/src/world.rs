@@ -54,10 +54,10 @@ pub struct World {
     pub trust: Trust,
     /// The deployment's fronts.
     pub fronts: Vec<String>,
-    /// The deployment's issuer, if it has one.
-    pub accounts: Option<Accounts>,
     /// What phones and attackers call in their place. Empty if the run is without a relay.
     pub relays: Vec<String>,
+    /// The deployment's issuer, if it has one.
+    pub accounts: Option<Accounts>,
     /// The deployment's ledger.
     pub mirror: watch::Sender<Mirror>,
 
@@ -110,12 +110,12 @@ impl World {
     }
 
     /// The fronts take turns, or the relays if there are any.
-    pub fn front(&self, turn: usize) -> &str {
+    pub fn entrance(&self, turn: usize) -> &str {
         let entrances = if self.relays.is_empty() { &self.fronts } else { &self.relays };
         &entrances[turn % entrances.len()]
     }
 
-    /// The key that is on offer, in a run with a relay.
+    /// The gateway's key that is on offer, in a run with a relay.
     pub fn gateway(&self) -> Option<KeyConfig> {
         self.relays.first()?;
         self.mirror.borrow().as_it_was(Duration::ZERO)?.1.offer().gateway.map(KeyConfig::of)
@@ -126,9 +126,9 @@ impl World {
         seconds(self.workload.retry.timeout_ms / 1000.0)
     }
 
-    /// A line of its own to a front, for what is no part of a check-in.
+    /// A line of its own to a front or a relay, for what is no part of a check-in.
     pub fn line(&self, turn: usize) -> Line<'_> {
-        self.dialer.line(self.front(turn), self.timeout()).wrapping(self.gateway())
+        self.dialer.line(self.entrance(turn), self.timeout()).wrapping(self.gateway())
     }
 
     /// What the network is like just now.
