@@ -1,4 +1,5 @@
-//! The certificate authority behind the fronts' HTTPS. It keeps tokens from eavesdroppers; no promise rests on it.
+//! The certificate authority behind the HTTPS of the fronts, the issuer and the operator's own relays. It keeps bearer
+//! tokens and credentials from eavesdroppers; no promise rests on it.
 
 use anyhow::Result;
 use rcgen::{

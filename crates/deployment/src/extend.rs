@@ -12,8 +12,9 @@ use transport::MOVES_FILE;
 
 use crate::{
     AggregatorPort, Deployment, Machine, MachineFolder, Node, Options, Role, Service, Topology,
+    files::{PROGRAM, SECRET, write, write_toml},
     folder::TOPOLOGY,
-    init::{PROGRAM, SECRET, write, write_chip, write_toml},
+    init::write_chip,
     moves::Moves,
 };
 

@@ -3,7 +3,6 @@
 
 use std::{
     collections::BTreeMap,
-    fs,
     path::{Path, PathBuf, absolute},
     sync::Arc,
 };
@@ -14,10 +13,12 @@ use front::api;
 use host::Seed;
 use ledger_client::Ledger;
 use protocol::Trust;
-use serde::de::DeserializeOwned;
 use transport::Token;
 
-use crate::{Machine, Node, Role, Service, Topology};
+use crate::{
+    Machine, Node, Role, Service, Topology,
+    files::{read, read_toml},
+};
 
 pub(crate) const TRUST: &str = "public/trust.toml";
 pub(crate) const CA: &str = "public/ca.pem";
@@ -70,12 +71,12 @@ impl Deployment {
 
     /// Its fronts, as `host:port`.
     pub fn fronts(&self) -> Result<Vec<String>> {
-        Ok(read(&self.path.join(FRONTS))?.split_whitespace().map(str::to_owned).collect())
+        self.read_addresses(FRONTS)
     }
 
     /// Its issuer, as `host:port`, if uploads need tokens.
     pub fn issuer(&self) -> Result<Option<String>> {
-        Ok(read(&self.path.join(ISSUER))?.split_whitespace().next().map(str::to_owned))
+        Ok(self.read_addresses(ISSUER)?.into_iter().next())
     }
 
     /// What makes [credentials](issuer::credential), until the issuer is given an account service.
@@ -90,7 +91,7 @@ impl Deployment {
 
     /// The relays in its topology, as `host:port`.
     pub fn relays(&self) -> Result<Vec<String>> {
-        Ok(read(&self.path.join(RELAYS))?.split_whitespace().map(str::to_owned).collect())
+        self.read_addresses(RELAYS)
     }
 
     /// The certificate of the authority that vouches for its fronts, its issuer and its own relays.
@@ -103,7 +104,7 @@ impl Deployment {
         self.path.join(SCHEMA)
     }
 
-    /// TLS for reaching its fronts.
+    /// TLS for reaching its fronts, its issuer and its own relays.
     pub fn tls(&self) -> Result<Arc<rustls::ClientConfig>> {
         api::tls_client(&read(&self.ca_path())?)
             .with_context(|| format!("{} is not a certificate", self.ca_path().display()))
@@ -142,6 +143,10 @@ impl Deployment {
 
     pub(crate) fn vendor(&self) -> Result<Vendor> {
         Ok(Vendor::from_seed(self.read_seed(VENDOR)?.bytes()))
+    }
+
+    fn read_addresses(&self, name: &str) -> Result<Vec<String>> {
+        Ok(read(&self.path.join(name))?.split_whitespace().map(str::to_owned).collect())
     }
 
     fn read_seed(&self, name: &str) -> Result<Seed> {
@@ -202,17 +207,4 @@ impl MachineFolder {
     pub(crate) fn relative_data(role: Role) -> PathBuf {
         Path::new("data").join(role.name())
     }
-}
-
-/// Reads a TOML file, with errors that name the file and the line. They do not quote it: it may hold a secret.
-pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let text = read(path)?;
-    toml::from_str(&text).map_err(|error| {
-        let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
-        anyhow::anyhow!("{}, line {}: {}", path.display(), 1 + before.matches('\n').count(), error.message())
-    })
-}
-
-fn read(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }

@@ -7,8 +7,9 @@ use host::Seed;
 use oblivious::KeyConfig;
 use protocol::{Catalog, LogPosition, PublicKey, SecretKey, Slot, Slots};
 
-use crate::{Deployment, Operator, Role, extend::Editing, moves::edit, read_toml};
+use crate::{Deployment, Operator, Role, extend::Editing, files::edit, read_toml};
 
+const MAX_KEYS: usize = 8;
 /// A phone sends an upload again until its day is over and its grace has passed, which is well within this.
 const KEPT_SLOTS: u32 = 24;
 
@@ -17,7 +18,7 @@ pub fn add_gateway_key(deployment: &Deployment) -> Result<PublicKey> {
     let mut editing = Editing::begin(deployment)?;
     let mut seeds = seeds(deployment)?;
     let id = |seed: &Seed| KeyConfig::of(public(seed)).id();
-    ensure!(seeds.len() < 8, "the fronts have {} keys already; retire some first", seeds.len());
+    ensure!(seeds.len() < MAX_KEYS, "the fronts have {} keys already; retire some first", seeds.len());
     let new = std::iter::repeat_with(Seed::generate).find(|new| seeds.iter().all(|old| id(old) != id(new)));
     seeds.extend(new);
     give_to_fronts(deployment, &seeds)?;

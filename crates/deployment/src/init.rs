@@ -2,9 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, DirBuilder, File},
-    io::Write,
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    fs,
     path::{Path, PathBuf, absolute},
 };
 
@@ -13,21 +11,17 @@ use chip::Vendor;
 use front::api::{self, TokenGrant};
 use host::Seed;
 use protocol::{GroupId, Trust, encode};
-use serde::Serialize;
 use tlog::{Policy, Signer};
 use transport::Token;
 
 use crate::{
     Binaries, Deployment, Machine, MachineFolder, Node, Role, Service, Topology,
     authority::Authority,
+    files::{PUBLIC, SECRET, write, write_toml},
     folder::{ACCOUNTS, CA, CA_KEY, FRONTS, ISSUER, OPERATOR, RELAYS, TOPOLOGY, TRUST, VENDOR, WITNESSES},
     outside_witness::Witnesses,
     topology::WITNESS_QUORUM,
 };
-
-pub(crate) const SECRET: u32 = 0o600;
-pub(crate) const PROGRAM: u32 = 0o700;
-pub(crate) const PUBLIC: u32 = 0o644;
 
 /// What a deployment may change. The default is production.
 pub struct Options<'a> {
@@ -375,21 +369,4 @@ pub(crate) fn write_chip(
     write(&folder.path().join(&config.trust), SECRET, encode(trust))?;
     write(&folder.path().join(&config.host), SECRET, serde_json::to_vec_pretty(host)?)?;
     Ok(config)
-}
-
-pub(crate) fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
-    write(path, SECRET, toml::to_string_pretty(value)?)
-}
-
-/// A secret's folder is its owner's alone too.
-pub(crate) fn write(path: &Path, mode: u32, contents: impl AsRef<[u8]>) -> Result<()> {
-    let write = || {
-        let folder = path.parent().expect("the path is absolute");
-        fs::create_dir_all(folder.parent().unwrap_or(folder))?;
-        DirBuilder::new().recursive(true).mode(if mode == PUBLIC { 0o755 } else { 0o700 }).create(folder)?;
-        let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
-        file.write_all(contents.as_ref())?;
-        file.sync_all()
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
 }

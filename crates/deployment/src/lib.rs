@@ -31,6 +31,7 @@ mod authority;
 mod change;
 mod cluster;
 mod extend;
+mod files;
 mod folder;
 mod gateway;
 mod init;
@@ -47,7 +48,8 @@ mod topology;
 
 pub use change::Upgrade;
 pub use cluster::Cluster;
-pub use folder::{Deployment, MachineFolder, read_toml};
+pub use files::read_toml;
+pub use folder::{Deployment, MachineFolder};
 pub use gateway::{add_gateway_key, offer_gateway_key, retire_gateway_keys};
 pub use init::{Dial, Link, Options, init};
 pub use kernel::Usage;

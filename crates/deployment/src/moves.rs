@@ -6,20 +6,19 @@ use std::{
     fs::{self, Permissions},
     io::ErrorKind,
     os::unix::fs::PermissionsExt,
-    path::Path,
 };
 
 use anyhow::{Context, Result, ensure};
 use host::replace_file;
-use serde::{Serialize, de::DeserializeOwned};
 use transport::MOVES_FILE;
 
 use crate::{
     Deployment, Machine, Node, Role, Service,
     authority::Authority,
     extend::Editing,
+    files::{PUBLIC, edit},
     folder::{CA_KEY, MOVES},
-    init::{PUBLIC, public_addresses},
+    init::public_addresses,
     read_toml,
 };
 
@@ -126,13 +125,6 @@ fn listen_anew(deployment: &Deployment, machine: &Machine, node: &Node) -> Resul
             replace_file(&path, &serde_json::to_vec_pretty(&host)?)
         }
     }
-}
-
-pub(crate) fn edit<T: Serialize + DeserializeOwned>(
-    path: &Path,
-    change: impl FnOnce(T) -> Result<T>,
-) -> Result<()> {
-    replace_file(path, toml::to_string_pretty(&change(read_toml(path)?)?)?.as_bytes())
 }
 
 #[cfg(test)]

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tlog::{Signer, VerifierKey};
 
 use crate::{
-    Deployment, Machine, MachineFolder, Role, Service, folder::WITNESSES, init::write_toml, read_toml,
+    Deployment, Machine, MachineFolder, Role, Service, files::write_toml, folder::WITNESSES, read_toml,
     topology::check_name,
 };
 

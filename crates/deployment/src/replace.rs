@@ -5,7 +5,7 @@ use std::{fs, path::PathBuf};
 use anyhow::{Context, Result};
 use host::real_ms;
 
-use crate::{Deployment, Role, init::write_toml, read_toml};
+use crate::{Deployment, Role, files::write_toml, read_toml};
 
 /// Gives the machine `name` a new chip, and its replicas empty disks. It keeps its name and address, so no other
 /// machine's files change. The old chip, and whatever data is here, go to the folder that is returned.

@@ -9,7 +9,7 @@ use tlog::VerifierKey;
 
 use crate::{Node, Role, Service};
 
-/// The design's restart rules for witnesses are argued for exactly these numbers.
+/// The rules by which witnesses restart are argued for exactly these numbers.
 const WITNESSES: usize = 4;
 pub(crate) const WITNESS_QUORUM: usize = 3;
 const REPLICA_COUNTS: [usize; 2] = [3, 5];
@@ -140,7 +140,7 @@ impl Topology {
     }
 
     /// The nodes that the operator runs: all but other parties' witnesses.
-    pub fn own_nodes(&self) -> Vec<Node> {
+    pub(crate) fn own_nodes(&self) -> Vec<Node> {
         let own = self.machines.iter().filter(|machine| machine.witness_key.is_none());
         Self { machines: own.cloned().collect(), ..self.clone() }.nodes()
     }
