@@ -150,36 +150,22 @@ async fn watched<T>(name: String, work: impl AsyncFnOnce(&ProgressBar) -> Result
 
 impl Args {
     fn scenario(&self, mode: Mode, cores: Cores) -> Scenario {
-        let Self {
-            rate,
-            seconds,
-            hour_s,
-            keys,
-            million_cohorts,
-            ids,
-            across_checkpoint,
-            fault,
-            groups,
-            fronts,
-            ..
-        } = *self;
-        let job_copies = self.jobs / 20;
         Scenario {
             mode,
-            relay: self.relay,
             cores,
-            rate,
-            seconds,
-            hour_s,
-            job_copies,
-            keys,
-            million_cohorts,
-            ids,
-            across_checkpoint,
-            fault,
-            groups,
-            fronts,
+            job_copies: self.jobs / 20,
             tokens: self.tokens.is_on(),
+            relay: self.relay,
+            rate: self.rate,
+            seconds: self.seconds,
+            hour_s: self.hour_s,
+            keys: self.keys,
+            million_cohorts: self.million_cohorts,
+            ids: self.ids,
+            across_checkpoint: self.across_checkpoint,
+            fault: self.fault,
+            groups: self.groups,
+            fronts: self.fronts,
         }
     }
 }

@@ -1,14 +1,14 @@
 //! `tally build`.
 
-use std::{fs, path::PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use deployment::{Binaries, Survey};
 use front::api::Role;
 use protocol::Hash;
 
 use crate::{
-    group,
+    files, group,
     output::say,
     target::{Folder, Target},
 };
@@ -51,7 +51,7 @@ pub async fn run(command: Command) -> Result<()> {
 async fn publish(binary: Option<PathBuf>, commit: &str, target: &Target) -> Result<()> {
     let client = target.client(Role::Publisher)?;
     let path = binary.unwrap_or(Binaries::current()?.aggregator);
-    let binary = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    let binary = files::read(&path)?;
     let measurement = Hash::of(&binary);
     let published = client.publish_build(binary.into(), commit).await?;
     say!("Build {measurement} is entry {} of the ledger.", published.index);

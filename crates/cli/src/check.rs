@@ -5,7 +5,7 @@ use std::{fs::File, io::BufReader, path::PathBuf};
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish};
 
-use crate::output::say;
+use crate::output::{self, say};
 
 const BUFFER_BYTES: usize = 1 << 20;
 
@@ -33,7 +33,7 @@ pub fn run(args: &Args) -> Result<()> {
     })?;
     progress.finish_and_clear();
     if args.json {
-        say!("{}", serde_json::to_string_pretty(&judgement)?);
+        output::json(&judgement)?;
     } else {
         say!("{judgement}");
     }

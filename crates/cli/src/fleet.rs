@@ -1,12 +1,12 @@
 //! `tally fleet`.
 
-use std::{fs, path::PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use deployment::{Binaries, Deployment, Shape};
 use fleet::{Options, Schedule, Share, Target, Workload};
 
-use crate::{output::say, switch::Switch};
+use crate::{files, output::say, switch::Switch};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -117,12 +117,7 @@ pub async fn run(args: Args) -> Result<()> {
             Target::Local { shape, checkpoint_bytes: checkpoint_bytes.or(drawn_bytes) }
         }
     };
-    let write_report = |json: &[u8]| {
-        let write = |path: &PathBuf| {
-            fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))
-        };
-        args.report.iter().try_for_each(write)
-    };
+    let write_report = |json: &[u8]| args.report.iter().try_for_each(|path| files::write(path, json));
     // A bad path should not cost a whole run, nor a run that fails leave an earlier one's report.
     write_report(b"{\"ok\": false}\n")?;
     let report =

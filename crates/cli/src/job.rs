@@ -186,7 +186,7 @@ async fn among_others(file: &JobFile, client: &Client) -> Result<(Job, Vec<Job>)
 
 fn print<T: Serialize + ?Sized>(report: &T, json: bool, in_words: impl FnOnce(&T)) -> Result<()> {
     if json {
-        say!("{}", serde_json::to_string_pretty(report)?);
+        output::json(&report)?;
     } else {
         in_words(report);
     }

@@ -1,13 +1,12 @@
 //! A job as an engineer writes it: a file of SQL, whose name is the job's.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
 use protocol::{Job, Slot};
 use query::Schema;
+
+use crate::files::read_text;
 
 pub struct JobFile {
     path: PathBuf,
@@ -17,7 +16,7 @@ pub struct JobFile {
 
 impl JobFile {
     pub fn read(path: &Path, schema: &Path) -> Result<Self> {
-        Ok(Self { path: path.into(), sql: read(path)?, schema: read_schema(schema)?.1 })
+        Ok(Self { path: path.into(), sql: read_text(path)?, schema: read_schema(schema)?.1 })
     }
 
     /// The calibrated job. It starts no sooner than `earliest`, unless the file says when.
@@ -30,11 +29,7 @@ impl JobFile {
 
 /// A schema, and its text.
 pub fn read_schema(path: &Path) -> Result<(String, Schema)> {
-    let text = read(path)?;
+    let text = read_text(path)?;
     let schema = text.parse().with_context(|| format!("{} is not a usable schema", path.display()))?;
     Ok((text, schema))
-}
-
-fn read(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }

@@ -1,15 +1,16 @@
 //! `tally load`.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bench::Agreement;
 use deployment::{Binaries, Deployment, read_toml};
 
-use crate::{output::say, target::Folder};
+use crate::{
+    files::{read, write},
+    output::say,
+    target::Folder,
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -52,14 +53,11 @@ pub async fn run(args: Args) -> Result<()> {
     match args.step {
         Step::Clock { file } => agreement.clock()?.write(file),
         Step::Offer { folder, share, record } => {
-            let write = |bytes: &[u8]| {
-                fs::write(&record, bytes).with_context(|| format!("cannot write {}", record.display()))
-            };
             // A bad path should not cost a whole run.
-            write(&[])?;
+            write(&record, &[])?;
             let build = read(&Binaries::current()?.aggregator)?;
             eprintln!("Offering share {share} for {} s from {}.", agreement.seconds, agreement.start_at);
-            write(&agreement.offer(Deployment::open(folder.dir)?, share, build.into()).await?)
+            write(&record, &agreement.offer(Deployment::open(folder.dir)?, share, build.into()).await?)
         }
         Step::Check { folder, records } => {
             let records = records.iter().map(|path| read(path)).collect::<Result<Vec<_>>>()?;
@@ -68,8 +66,4 @@ pub async fn run(args: Args) -> Result<()> {
             Ok(())
         }
     }
-}
-
-fn read(path: &Path) -> Result<Vec<u8>> {
-    fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }

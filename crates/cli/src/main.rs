@@ -8,6 +8,7 @@ mod completions;
 mod credential;
 mod demo;
 mod door;
+mod files;
 mod fleet;
 mod gateway;
 mod group;

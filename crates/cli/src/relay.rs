@@ -1,11 +1,11 @@
 //! `tally relay`: for a party that runs a relay in front of someone else's deployment.
 
-use std::{fs, path::PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serving::Certificate;
 
-use crate::target::Folder;
+use crate::{files::read_text, target::Folder};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,15 +28,13 @@ pub struct Args {
 
 pub async fn run(Args { folder, listen, listen_status, certificate, key }: Args) -> Result<()> {
     let deployment = folder.open()?;
-    let read =
-        |path: &PathBuf| fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
     let config = relay::Config {
         listen,
         listen_status,
         fronts: deployment.fronts()?,
-        fronts_ca_pem: read(&deployment.ca_path())?,
+        fronts_ca_pem: read_text(&deployment.ca_path())?,
         policy: deployment.trust()?.ledger,
-        certificates: vec![Certificate::from_pem(&read(&certificate)?, &read(&key)?)?],
+        certificates: vec![Certificate::from_pem(&read_text(&certificate)?, &read_text(&key)?)?],
     };
     host::init_logging();
     relay::run(config).await

@@ -9,6 +9,8 @@ use anyhow::{Context, Result, bail};
 use deployment::{Role, read_toml};
 use protocol::Hash;
 
+use crate::files::read;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// witness, ledger, aggregator, front, issuer or relay
@@ -50,7 +52,6 @@ pub async fn run(args: Args) -> Result<()> {
 /// A build cannot unseal another's files, and takes them for a corrupt disk. A whole group that was rebuilt and
 /// restarted would so lose every open slot. The host therefore notes, beside the data, which build it is for.
 fn refuse_another_builds_data(binary: &Path, host: &Path) -> Result<()> {
-    let read = |path: &Path| fs::read(path).with_context(|| format!("cannot read {}", path.display()));
     let host: aggregator::HostConfig = serde_json::from_slice(&read(host)?)
         .with_context(|| format!("cannot understand {}", host.display()))?;
     let (data, note, build) = (&host.folder, host.folder.with_extension("build"), Hash::of(&read(binary)?));

@@ -1,12 +1,12 @@
 //! `tally upgrade`.
 
-use std::{fs, path::PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use deployment::{Survey, Upgrade};
 use protocol::Hash;
 
-use crate::{group, output::say, target::Folder};
+use crate::{files, group, output::say, target::Folder};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -20,7 +20,7 @@ pub struct Args {
 }
 
 pub async fn run(Args { build, commit, folder }: Args) -> Result<()> {
-    let binary = fs::read(&build).with_context(|| format!("cannot read {}", build.display()))?;
+    let binary = files::read(&build)?;
     let (survey, measurement) = (&mut Survey::of(&folder.open()?).await?, Hash::of(&binary));
     let Upgrade { new, old } = survey.begin_upgrade(binary.into(), &commit).await?;
     say!("Build {measurement} is logged.");

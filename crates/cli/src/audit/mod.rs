@@ -25,7 +25,7 @@ use serde_json::json;
 use tlog::{Ed25519, Signed};
 
 use self::print::Printer;
-use crate::{output::period, release};
+use crate::{files::read, output::period, release};
 
 const FOLLOW_EVERY: Duration = Duration::from_secs(2);
 
@@ -229,8 +229,4 @@ impl Verdict {
     fn of(report: &Report) -> Self {
         if report.findings.is_empty() { Self::Passed } else { Self::Failed }
     }
-}
-
-fn read(path: &Path) -> Result<Vec<u8>> {
-    fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }

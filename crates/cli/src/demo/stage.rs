@@ -1,7 +1,6 @@
 //! The demo's cluster. Its trust configuration is a production one; only its clock is ours.
 
 use std::{
-    fs,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
@@ -14,6 +13,7 @@ use protocol::{Day, Entry, GRACE_SECONDS, Hash, Job, Slot};
 use tokio::time::sleep;
 
 use super::crowd::VERSIONS;
+use crate::files;
 
 const SCHEMA: &str = include_str!("jobs/schema.toml");
 /// The first is the one that is charted.
@@ -112,8 +112,7 @@ impl Stage {
 
     /// The honest aggregator's binary.
     pub fn binary(&self) -> Result<Vec<u8>> {
-        let path = Binaries::current()?.aggregator;
-        fs::read(&path).with_context(|| format!("cannot read {}", path.display()))
+        files::read(&Binaries::current()?.aggregator)
     }
 
     /// Its measurement.
