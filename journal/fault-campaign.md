@@ -62,7 +62,7 @@ beginning was real, though. A leader wiped while only two replicas vote stops th
 Both failed once, in a development build on a machine with four to six times more work than cores.
 
 - **Seed 5** went 10.7 s without a receipt, against `--recover-within 10`, on a machine at a load of 130. We never found the
-  cause. The limit was taken out of the tests as a bar on speed, and put back when a second reader pointed out that they would
+  cause. The limit was taken out of the tests as a bar on speed, and put back when a review showed that they would
   then miss a stall that a later fault happens to cure.
 - **Seed 1001** wiped two disks of three, and lost no release; the judge found every acknowledged upload counted. One victim
   had returned from an earlier wipe only 2 s before. By the code, if it was not yet a member again, the other two held every

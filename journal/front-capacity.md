@@ -1,7 +1,7 @@
 # What limits a front on two cores
 
 Figures are from a 32-core EPYC virtual machine without AVX-512, with 2 server cores and trials of 4 s, in turn. Several
-ran side by side, and in the second session the host was busy too: **differences under a tenth are noise**. The switches
+ran side by side, and during the later trials the host was busy too: **differences under a tenth are noise**. The switches
 for the settings that lost were a few lines each, and were not committed.
 
 At the highest rate that held the p99, the two cores were 73 to 92% full in `direct` (5,700 to 7,100/s) and 71 to 87% in

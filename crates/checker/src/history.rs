@@ -2,8 +2,8 @@
 //!
 //! A long run has millions of uploads, so what they share (a job, an offer, a key, a checkpoint) is defined once
 //! under a small number, on a line before its first use. Hashes and keys are hexadecimal. Times ending in `_ms` are
-//! real milliseconds since the recording began, or since the agreed start if there is one. Lines of different clients interleave, so times are only roughly
-//! in order; each phone's and each upload's own lines are in order.
+//! real milliseconds since the recording began, or since the agreed start if there is one. Lines of different clients
+//! interleave, so times are only roughly in order; each phone's and each upload's own lines are in order.
 
 use std::{
     fmt,

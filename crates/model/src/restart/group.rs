@@ -71,7 +71,7 @@ impl Group {
         &self.machines[usize::from(machine)]
     }
 
-    pub fn machine_mut(&mut self, machine: MachineId) -> &mut Machine {
+    fn machine_mut(&mut self, machine: MachineId) -> &mut Machine {
         &mut self.machines[usize::from(machine)]
     }
 
