@@ -9,7 +9,7 @@ use std::{
 };
 
 use checker::history::{Event, Logged};
-use deployment::{Binaries, Loopback};
+use deployment::{Binaries, Deployment, Loopback, Survey};
 use host::{ClockPlan, real_ms};
 
 use crate::run::{Run, SMALL, folder_with, tally};
@@ -64,6 +64,14 @@ fn readers_by_build(run: &Run) -> BTreeMap<&str, BTreeSet<&str>> {
         }
     }
     builds
+}
+
+fn build_of(run: &Run, key: u32) -> &str {
+    let build = run.events.iter().find_map(|event| match event {
+        Event::Key(it) if it.key == key => Some(&it.build),
+        _ => None,
+    });
+    build.unwrap()
 }
 
 #[test]
@@ -132,9 +140,16 @@ fn a_model_and_the_build_before_an_upgrade_are_retired_while_leaders_die() {
         let groups: serde_json::Value = serde_json::from_str(&insist(tally, "group list --json")).unwrap();
         let binary = fs::read(Binaries::beside(env!("CARGO_BIN_EXE_tally")).aggregator).unwrap();
         fs::write(folder.join("new"), [&binary[..], b"!"].concat()).unwrap();
+        fs::write(folder.join("old"), binary).unwrap();
         insist(tally, "upgrade new --commit two");
         insist(tally, &format!("build retire {}", groups[0]["build"].as_str().unwrap()));
         insist(tally, "model retire 2");
+        // The upgrade alone moves phones off the old build. Only its retirement bars the way back.
+        let is_barred = |_| {
+            sleep(Duration::from_millis(250));
+            tally("upgrade old --commit one").unwrap_err().contains("retired for good")
+        };
+        assert!((0..120).any(is_barred));
     });
     assert_eq!(run.victims().len(), 3);
     let entries =
@@ -149,13 +164,31 @@ fn a_model_and_the_build_before_an_upgrade_are_retired_while_leaders_die() {
         _ => None,
     });
     assert!(!offers_model(offer.unwrap()), "the last phone was not offered the model");
-    let build = |key| {
-        run.events.iter().find_map(|event| match event {
-            Event::Key(it) if it.key == key => Some(&it.build),
-            _ => None,
-        })
-    };
-    assert_ne!(build(first.key), build(last.key));
+    assert_ne!(build_of(&run, first.key), build_of(&run, last.key));
+    assert_eq!(run.count("/releases/released"), run.sum("/releases"));
+}
+
+#[test]
+fn a_build_that_is_still_serving_is_retired_while_the_ledgers_leaders_die() {
+    let kill = |at_s| format!(r#"{{ at_s = {at_s}, action = "kill", role = "ledger-leader", for_s = 1 }}"#);
+    let faults = format!("fault = [{}]", [2, 6, 10, 14, 18].map(kill).join(", "));
+    let run = run_while(&workload(&faults), "", |tally, folder| {
+        // Half an upgrade: both builds serve, and nothing but the retirement will drain the old one.
+        let binary = fs::read(Binaries::beside(env!("CARGO_BIN_EXE_tally")).aggregator).unwrap();
+        let deployment = Deployment::open(folder.join("kept/deployment")).unwrap();
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let mut survey = Survey::of(&deployment).await.unwrap();
+            let upgrade = survey.begin_upgrade([&binary[..], b"!"].concat().into(), "two").await.unwrap();
+            survey.wait_until_offered(&upgrade.new).await.unwrap();
+        });
+        let groups: serde_json::Value = serde_json::from_str(&insist(tally, "group list --json")).unwrap();
+        assert_eq!(groups[0]["state"], "serving");
+        insist(tally, &format!("build retire {}", groups[0]["build"].as_str().unwrap()));
+    });
+    assert_eq!(run.victims().len(), 5);
+    // With both builds on offer, half of these would go to the old one.
+    let builds: Vec<_> = run.sealed().map(|sealed| build_of(&run, sealed.key)).collect();
+    assert!(!builds[builds.len() - 30..].contains(&builds[0]), "phones still use the retired build");
     assert_eq!(run.count("/releases/released"), run.sum("/releases"));
 }
 

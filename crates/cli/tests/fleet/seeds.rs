@@ -18,17 +18,18 @@ fn run(options: &str) -> Run {
     run
 }
 
-fn loses_nothing(seed: u32) {
-    let run = run(&format!("--random-faults {seed}"));
+fn loses_nothing(seed: u32, options: &str) -> Run {
+    let run = run(&format!("--random-faults {seed} {options}"));
     assert!(run.count("/promises/P5/checked") > 0 && run.count("/promises/P6/checked") > 0);
     assert_eq!(run.count("/releases/lost"), 0);
+    run
 }
 
 macro_rules! seeds {
     ($($name:ident: $seed:literal,)*) => {$(
         #[test]
         fn $name() {
-            loses_nothing($seed);
+            loses_nothing($seed, "");
         }
     )*};
 }
@@ -43,48 +44,45 @@ seeds! {
     seed_59: 59,
 }
 
-/// The same faults as without a relay, and some of the relay's own. Half of the junk is aimed at the gateway.
-fn loses_nothing_through_a_relay(seed: u32) {
-    let run = run(&format!("--random-faults {seed} --relay on"));
+/// A relay adds faults of its own to the seed's, and some of the junk is aimed at the gateway.
+fn assert_relay_was_tried(run: &Run) {
     assert_eq!(run.report["relay"], true);
     let faults = run.report["faults"].as_array().unwrap();
     assert!(faults.iter().any(|fault| fault["role"] == "relay" && !fault["fired_s"].is_null()));
-    assert!(run.count("/promises/P5/checked") > 0 && run.count("/promises/P6/checked") > 0);
-    assert_eq!(run.count("/releases/lost"), 0);
 }
 
-fn loses_nothing_with_tokens_on(seed: u32) {
-    let run = run(&format!("--random-faults {seed} --tokens on"));
+/// Tokens add faults of the issuer, and attempts to stuff the count.
+fn assert_tokens_were_tried(run: &Run) {
     let struck = |node: &String| node == "issuer-1";
     assert!(run.any(|event| matches!(event, Event::Fault(fault) if fault.nodes.iter().any(struck))));
     assert!(run.any(|event| matches!(event, Event::Cheated(_))));
-    assert_eq!(run.count("/releases/lost"), 0);
 }
 
 #[test]
 fn seed_5_through_a_relay() {
-    loses_nothing_through_a_relay(5);
+    assert_relay_was_tried(&loses_nothing(5, "--relay on"));
 }
 
 #[test]
 fn seed_24_through_a_relay() {
-    loses_nothing_through_a_relay(24);
+    assert_relay_was_tried(&loses_nothing(24, "--relay on"));
 }
 
 #[test]
 fn seed_2001_with_tokens() {
-    loses_nothing_with_tokens_on(2001);
+    assert_tokens_were_tried(&loses_nothing(2001, "--tokens on"));
 }
 
 #[test]
 fn seed_2002_with_tokens() {
-    loses_nothing_with_tokens_on(2002);
+    assert_tokens_were_tried(&loses_nothing(2002, "--tokens on"));
 }
 
 #[test]
 fn seed_2003_with_tokens_through_a_relay() {
-    let run = run("--random-faults 2003 --tokens on --relay on");
-    assert_eq!(run.count("/releases/lost"), 0);
+    let run = loses_nothing(2003, "--tokens on --relay on");
+    assert_tokens_were_tried(&run);
+    assert_relay_was_tried(&run);
 }
 
 #[test]

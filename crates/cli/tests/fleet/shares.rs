@@ -8,7 +8,7 @@ use std::{
     process::Stdio,
 };
 
-use checker::history::{self, Event};
+use checker::history::{self, Answer, Event};
 use deployment::Loopback;
 use rustix::process::{Signal, kill_process};
 use serde_json::Value;
@@ -32,7 +32,7 @@ const BUSY: &str = r#"
 
 #[test]
 fn three_fleets_are_judged_as_one_though_the_aggregators_are_killed() {
-    let folder = play(&[0, 1, 2], 3, |folder| {
+    let (folder, killed_ms) = play(&[0, 1, 2], 3, |folder| {
         let group = (1..=3).map(|n| folder.join(format!("there/machines/aggregator-0-{n}")));
         let victims: Vec<_> = group.flat_map(|machine| processes_in(&machine)).collect();
         // An aggregator may have gone with its chip already.
@@ -57,6 +57,13 @@ fn three_fleets_are_judged_as_one_though_the_aggregators_are_killed() {
         counted["check"] == "acknowledged-counted"
             && counted["checked"].as_u64() >= Some(sum("acknowledged"))
     );
+    for n in 0..3 {
+        let is_new_receipt = |event| matches!(event, Event::Attempt(it) if it.sent_ms > killed_ms && it.answer == Answer::Saved);
+        assert!(
+            events(&folder.join(format!("{n}.jsonl"))).any(is_new_receipt),
+            "share {n} had no receipt after the kill"
+        );
+    }
     let phones = [0, 1, 2].map(|n| phones(&folder.join(format!("{n}.jsonl"))));
     assert_eq!(phones.iter().flatten().collect::<BTreeSet<_>>().len(), phones.iter().flatten().count());
 
@@ -77,15 +84,17 @@ fn three_fleets_are_judged_as_one_though_the_aggregators_are_killed() {
 
 #[test]
 fn a_share_that_two_fleets_played_fails_though_only_one_of_their_histories_is_given() {
-    let folder = play(&[0, 1, 1], 2, |_| {});
+    let (folder, _) = play(&[0, 1, 1], 2, |_| {});
     let verdict = check(folder.path(), "0.jsonl 1.jsonl").unwrap_err();
     assert!(verdict.contains("Broken: P1"), "{verdict}");
 }
 
 /// Has a fleet play each of `shares`, and does `harm` a few seconds into the run. The nth writes `n.jsonl` and `n.json`.
-fn play(shares: &[u32], of: u32, harm: impl FnOnce(&Path)) -> TempDir {
+/// Returns their folder, and when the harm was done by the histories' clock.
+fn play(shares: &[u32], of: u32, harm: impl FnOnce(&Path)) -> (TempDir, u64) {
     let (folder, loopback) = (folder_with(&format!("{SMALL}\n{BUSY}")), Loopback::reserve().unwrap());
-    let fleet = format!("fleet --workload w.toml --start-at {}", host::real_ms() / 1000 + SET_UP_S);
+    let start_s = host::real_ms() / 1000 + SET_UP_S;
+    let fleet = format!("fleet --workload w.toml --start-at {start_s}");
     for line in [
         format!("init --dir there --address {} --tokens off --test-clock clock.json", loopback.address()),
         format!("{fleet} --write-clock clock.json"),
@@ -107,9 +116,10 @@ fn play(shares: &[u32], of: u32, harm: impl FnOnce(&Path)) -> TempDir {
     let mut progress = progress.inspect(|line| println!("{line}"));
     assert!(progress.any(|line| line.contains("check-ins offered")));
     harm(folder.path());
+    let harmed_ms = host::real_ms() - start_s * 1000;
     progress.for_each(drop);
     assert!(fleets.iter_mut().all(|fleet| fleet.0.wait().unwrap().success()));
-    folder
+    (folder, harmed_ms)
 }
 
 /// What `tally check` prints.
@@ -121,6 +131,9 @@ fn check(folder: &Path, arguments: &str) -> Result<String, String> {
 
 /// Those that read the ledger in `history`, as all that check in do.
 fn phones(history: &Path) -> BTreeSet<u32> {
-    let events = history::read(BufReader::new(fs::File::open(history).unwrap())).map(Result::unwrap);
-    events.filter_map(|event| if let Event::Saw(saw) = event { saw.phone } else { None }).collect()
+    events(history).filter_map(|event| if let Event::Saw(saw) = event { saw.phone } else { None }).collect()
+}
+
+fn events(history: &Path) -> impl Iterator<Item = Event> + use<> {
+    history::read(BufReader::new(fs::File::open(history).unwrap())).map(Result::unwrap)
 }
