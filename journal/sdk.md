@@ -25,4 +25,5 @@ committed with the upload, so no crash lets bytes leave that the history lacks. 
 counts stay on it in the clear, until an opt-out. Simulated phones keep none of it.
 
 **Not done.** Kotlin and Swift were generated and not compiled: no toolchain for either was at hand. For the same reason
-the size (4.6 MB, 1.8 MB compressed) is of a stripped Linux `dev` build. The `phone` profile has not been measured.
+the size is of a stripped Linux build: 2,496,960 bytes, or 1,168,666 compressed, with the `phone` profile at a1058b2. The `dev`
+profile gave 4.6 MB and 1.8 MB, before tokens and the relay.
