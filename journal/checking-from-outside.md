@@ -1,0 +1,45 @@
+# Checking from outside
+
+## The problem
+The fleet, its phones and its judge were written by people who knew the servers. They can share a misreading with them, and
+they cannot tell whether the documents are enough. So [`outside/`](../outside) was written from the documents alone, in Python.
+
+## Decisions
+Only the chosen option was built, except where a result is given.
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| Who moves time? | The harness, by rewriting the clock's plan. It jumps an hour in the middle of a fault | A plan fixed beforehand, under which a slow machine plays another story |
+| When does an episode end? | When every node is ready and 150 new uploads in a row get receipts | The first receipt, which one live group or front can give while another stays dead |
+| How are links cut? | A proxy for each pair of machines, through `moves.txt`. A cut holds bytes, and delivers them late | Network namespaces, which cost no processor time, but which many CI containers forbid |
+| What is the truth? | The bits that each upload sealed, read as the protocol says that aggregators read them | The phones' warnings, which cannot judge an upload of random bits. The vectors check the phone's counting |
+| Where do accounts come from? | An account service in the harness | `tally credential`: a process for each phone, and the service's path would go unchecked |
+
+## What it found
+**No wrong number.** The phone matched the vectors at its first run, tokens and Oblivious HTTP included, and real servers
+saved its first uploads. [reliability.md](../docs/reliability.md) has the runs. All the findings were in the documents:
+
+- The README said that anyone can send uploads, and that who uploaded when is outside the model, after tokens and the relay had come.
+- The API's description sent auditors to `protocol.md` for `/log/`, of which it said nothing.
+- Nothing said how `trust.toml` becomes a `Trust`, or in what order a release has its rows and values.
+- The clock's plan and `moves.txt` were named but not described, nor was it said that nodes follow a plan that changes.
+- A release was said to wait for "every offered key". It waits for those that were offered with its job.
+
+## Wrong guesses
+- **The judge believed that last sentence**, and failed seed 5: a group was added after a job had been retired, and the job's
+  release did not wait for it. It holds nothing for that job, so the system is right. The rule now asks for a close from every key
+  of every offer that names the job, used or not, and that same record passes.
+- **The harness was a fault of its own.** At a load average of up to 300 on 20 cores, seeds 1, 3, 5, 6 and 9 missed the three
+  minutes allowed for recovery, and broke no other rule. In the two that we read, every replica of every group waited for all of its
+  fellows at once, while each answered `tally status`, which goes through no proxy. So we blame the proxies, which were Python's
+  asyncio streams on one thread; their lag was not measured. Nine clusters that an earlier crash of the harness had left running added
+  to the load. The proxies are now callbacks on uvloop, servers are stopped first, and a missed deadline reports the load and the
+  proxies' lag. The deadline and the seeds are unchanged, and those seeds then passed, at loads of 120 to 250.
+
+## Can it fail?
+Each rule has a doctored record that breaks it. And with `no-deduplication` planted in the real aggregator, the tour broke twelve
+rules: 819 of its 4,039 saved uploads had counted more than once.
+
+## What is weak
+The load is light. A Python phone makes several TLS handshakes and three blind tokens for each check-in, so a run sends some
+7,000 uploads, at tens to a few hundred a second. `tally fleet` has the heavy runs.
