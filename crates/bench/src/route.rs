@@ -96,8 +96,8 @@ impl Route {
         let (sent, is_read) = (Instant::now(), matches!(call, Call::Get(_)));
         let reply = timeout(SILENCE, self.fronts[front].call(&self.dialer, own, call)).await;
         let reply = reply.unwrap_or_else(|elapsed| Err(elapsed.into()));
-        if let (Some(turns), false) = (&self.turns, is_read) {
-            let is_served = reply.as_ref().is_ok_and(|reply| !reply.status.is_server_error());
+        let is_served = reply.as_ref().is_ok_and(|reply| !reply.status.is_server_error());
+        if let (Some(turns), true) = (&self.turns, !is_read || !is_served) {
             turns.note(front, is_served.then(|| sent.elapsed()));
         }
         if reply.is_err() {

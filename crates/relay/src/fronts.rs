@@ -96,8 +96,8 @@ impl Fronts {
                 return refused.unwrap_or_else(|| self.no_room());
             };
             let (sent, answer) = (Instant::now(), stream.send(errand, &self.budget).await);
-            if !is_read {
-                let is_served = answer.as_ref().is_ok_and(|answer| !answer.status().is_server_error());
+            let is_served = answer.as_ref().is_ok_and(|answer| !answer.status().is_server_error());
+            if !is_read || !is_served {
                 self.turns.note(front, is_served.then(|| sent.elapsed()));
             }
             match answer {

@@ -15,7 +15,7 @@ const SHORTEST_TURN: f64 = 16.0;
 /// When requests are few, a turn ends after this.
 const TURN_TIME: Duration = Duration::from_millis(50);
 /// A front's turn is halved for each of these by which it answers later than the median front.
-const HALVED_BY: Duration = Duration::from_millis(6);
+const HALVED_BY: Duration = Duration::from_millis(3);
 /// No answer counts as later than this, so that one stall is soon forgotten.
 const LATEST: Duration = Duration::from_millis(150);
 /// How far each turn's answers move a front's usual delay.
@@ -56,7 +56,7 @@ impl Turns {
         rota.current
     }
 
-    /// Notes how long `front` took over an upload, or with `None` that it failed, however quickly.
+    /// Notes how long `front` took over an upload, or with `None` that it failed any request, however quickly.
     pub fn note(&self, front: usize, took: Option<Duration>) {
         let delays = &mut self.0.lock().expect("no holder panics").fronts[front];
         delays.total += took.map_or(LATEST, |took| took.min(LATEST));
@@ -113,7 +113,7 @@ mod tests {
     #[test]
     fn a_front_that_is_late_or_failing_gets_shorter_turns_until_it_is_well() {
         let turns = Turns::new(3);
-        assert_eq!(settled(&turns, [Some(30), Some(30), Some(36)]), [128, 128, 64]);
+        assert_eq!(settled(&turns, [Some(30), Some(30), Some(33)]), [128, 128, 64]);
         assert_eq!(settled(&turns, [Some(30), Some(900), Some(30)]), [128, 16, 128]);
         assert_eq!(settled(&turns, [None, Some(30), Some(30)]), [16, 128, 128]);
         assert_eq!(settled(&turns, [Some(80); 3]), [128; 3]);
