@@ -110,7 +110,7 @@ impl Load {
 
     pub async fn connect(self) -> Result<Rc<Ready>> {
         let Self { route, relay, at_once, catalog, slots, yesterday, traffic } = self;
-        route.open(Call::Get(format!("/v1/view/{yesterday}"))).await?;
+        route.call(&mut None, Call::Get(format!("/v1/view/{yesterday}"))).await?;
         let (turns, traffic, results) = (Semaphore::new(at_once), traffic.into(), Results::default().into());
         let gateway = catalog.borrow().current_offer(slots.start).and_then(|offer| offer.offer().gateway);
         Ok(Rc::new(Ready { route, relay, gateway, turns, catalog, slots, yesterday, traffic, results }))

@@ -3,12 +3,10 @@
 use std::{
     cell::Cell,
     io::{self, ErrorKind},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use fleet::https::{Call, Connection, Dialer, Pool, Reply};
-use futures_util::future::join_all;
-use relay::Turns;
 use tokio::time::timeout;
 
 use crate::Mode;
@@ -23,17 +21,15 @@ const MAX_CONNECTIONS: usize = 128;
 /// The error of a call whose own connection the front closed before the handshake.
 pub(crate) const TURNED_AWAY: ErrorKind = ErrorKind::ResourceBusy;
 
-/// One thread's way to the fronts. It passes over those that have failed, until they all have.
+/// One thread's way to the fronts. It keeps to one until that fails, and then moves to the next.
 pub(crate) struct Route {
     dialer: Dialer,
     fronts: Vec<Front>,
-    /// Shared connections take a relay's turns. Phones know nothing of a front's load, so they keep to the first.
-    turns: Option<Turns>,
+    current: Cell<usize>,
 }
 
 struct Front {
     address: String,
-    has_failed: Cell<bool>,
     /// Empty in [`Mode::Direct`].
     shared: Vec<Shared>,
 }
@@ -51,22 +47,8 @@ impl Route {
     pub fn new(mode: Mode, dialer: Dialer, addresses: Vec<String>) -> Self {
         let connections = if mode == Mode::Pooled { MAX_CONNECTIONS } else { 0 };
         let shared = |_| Shared { connection: Pool::new(1), streams: Cell::new(0) };
-        let front = |address| Front {
-            address,
-            has_failed: Cell::new(false),
-            shared: (0..connections).map(shared).collect(),
-        };
-        let turns = (mode == Mode::Pooled).then(|| Turns::new(addresses.len()));
-        Self { dialer, fronts: addresses.into_iter().map(front).collect(), turns }
-    }
-
-    /// Makes `call` before the load begins. Like a relay, it then has a shared connection to each front that is up.
-    pub async fn open(&self, call: Call) -> io::Result<Reply> {
-        if self.turns.is_some() {
-            let greet = async |front| self.call_on(front, &mut None, call.clone()).await;
-            join_all((0..self.fronts.len()).map(greet)).await;
-        }
-        self.call(&mut None, call).await
+        let front = |address| Front { address, shared: (0..connections).map(shared).collect() };
+        Self { dialer, fronts: addresses.into_iter().map(front).collect(), current: Cell::new(0) }
     }
 
     /// Makes `call` on a shared connection, or else on the check-in's `own`, which it opens if need be.
@@ -77,32 +59,21 @@ impl Route {
         if let [only] = &self.fronts[..] {
             return only.call(&self.dialer, own, call).await;
         }
-        match (self.call_on(self.choose(), own, call.clone()).await, &call) {
-            (Err(_), Call::Get(_)) => self.call_on(self.choose(), own, call).await,
+        match (self.call_current(own, call.clone()).await, &call) {
+            (Err(_), Call::Get(_)) => self.call_current(own, call).await,
             (reply, _) => reply,
         }
     }
 
-    fn choose(&self) -> usize {
-        let turn = self.turns.as_ref().map_or(0, |turns| turns.take(Instant::now()));
-        let mut in_order = (turn..self.fronts.len()).chain(0..turn);
-        in_order.find(|front| !self.fronts[*front].has_failed.get()).unwrap_or_else(|| {
-            self.fronts.iter().for_each(|front| front.has_failed.set(false));
-            turn
-        })
-    }
-
-    async fn call_on(&self, front: usize, own: &mut Option<Connection>, call: Call) -> io::Result<Reply> {
-        let (sent, is_read) = (Instant::now(), matches!(call, Call::Get(_)));
-        let reply = timeout(SILENCE, self.fronts[front].call(&self.dialer, own, call)).await;
+    async fn call_current(&self, own: &mut Option<Connection>, call: Call) -> io::Result<Reply> {
+        let tried = self.current.get();
+        let reply = timeout(SILENCE, self.fronts[tried].call(&self.dialer, own, call)).await;
         let reply = reply.unwrap_or_else(|elapsed| Err(elapsed.into()));
-        let is_served = reply.as_ref().is_ok_and(|reply| !reply.status.is_server_error());
-        if let (Some(turns), true) = (&self.turns, !is_read || !is_served) {
-            turns.note(front, is_served.then(|| sent.elapsed()));
-        }
         if reply.is_err() {
             *own = None;
-            self.fronts[front].has_failed.set(true);
+            if self.current.get() == tried {
+                self.current.set((tried + 1) % self.fronts.len());
+            }
         }
         reply
     }

@@ -1,10 +1,13 @@
-//! The links to the fronts: one to each that is up, and more as the load needs them. Fronts take [`Turns`],
+//! The links to the fronts: one to each that is up, and more as the load needs them. Fronts take requests in turn,
 //! so which front or link carries one says nothing of who sent it.
 
 use std::{
     pin::pin,
-    sync::{Arc, RwLock},
-    time::{Duration, Instant},
+    sync::{
+        Arc, RwLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use http::StatusCode;
@@ -17,7 +20,7 @@ use tokio_rustls::TlsConnector;
 use transport::Problem;
 
 use crate::{
-    Response, Turns,
+    Response,
     link::{Errand, Failure, Link, Stream},
 };
 
@@ -37,7 +40,7 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct Fronts {
     fronts: Vec<Front>,
-    turns: Turns,
+    turn: AtomicUsize,
     /// Told of each new link.
     opened: Notify,
     budget: Budget,
@@ -55,8 +58,8 @@ impl Fronts {
     pub fn start(addresses: Vec<String>, tls: &TlsConnector) -> Arc<Self> {
         let front = |address| Front { address, links: RwLock::default(), short: Notify::new() };
         let fronts = Arc::new(Self {
-            turns: Turns::new(addresses.len()),
             fronts: addresses.into_iter().map(front).collect(),
+            turn: 0.into(),
             opened: Notify::new(),
             budget: Budget::new(MAX_HELD_BYTES),
         });
@@ -88,19 +91,14 @@ impl Fronts {
 
     /// An upload goes to a second front only if the first has certainly not acted on it (RFC 9458, section 6.5).
     async fn try_in_turn(&self, errand: &Errand) -> Response {
-        let (first, is_read) = (self.turns.take(Instant::now()), errand.body.is_none());
+        let (first, is_read) = (self.turn.fetch_add(1, Relaxed), errand.body.is_none());
         let mut refused = None;
         // A second link to the only front is worth a try too.
         for attempt in 0..self.fronts.len().max(2) {
-            let Some((front, stream)) = self.stream(first + attempt).await else {
+            let Some(stream) = self.stream(first.wrapping_add(attempt)).await else {
                 return refused.unwrap_or_else(|| self.no_room());
             };
-            let (sent, answer) = (Instant::now(), stream.send(errand, &self.budget).await);
-            let is_served = answer.as_ref().is_ok_and(|answer| !answer.status().is_server_error());
-            if !is_read || !is_served {
-                self.turns.note(front, is_served.then(|| sent.elapsed()));
-            }
-            match answer {
+            match stream.send(errand, &self.budget).await {
                 Ok(answer) if answer.status() != StatusCode::SERVICE_UNAVAILABLE => return answer,
                 Ok(answer) if is_stopping(&answer) || is_read && self.fronts.len() > 1 => {
                     refused = Some(answer)
@@ -113,10 +111,10 @@ impl Fronts {
         refused.unwrap_or_else(no_answer)
     }
 
-    /// On the front whose `turn` it is, or else on the next that has room; with that front's number.
-    async fn stream(&self, turn: usize) -> Option<(usize, Stream)> {
-        let in_order = || (turn..turn + self.fronts.len()).map(|front| front % self.fronts.len());
-        let look = || in_order().find_map(|front| Some((front, self.fronts[front].stream()?)));
+    /// On the front whose `turn` it is, or else on the next that has room.
+    async fn stream(&self, turn: usize) -> Option<Stream> {
+        let (earlier, later) = self.fronts.split_at(turn % self.fronts.len());
+        let look = || later.iter().chain(earlier).find_map(Front::stream);
         if let Some(stream) = look() {
             return Some(stream);
         }

@@ -11,11 +11,9 @@ mod fronts;
 mod link;
 mod phones;
 mod server;
-mod turns;
 mod views;
 
 pub use config::Config;
 pub use server::run;
-pub use turns::Turns;
 
 type Response = http::Response<bytes::Bytes>;
