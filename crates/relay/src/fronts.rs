@@ -2,7 +2,6 @@
 //! so which front or link carries one says nothing of who sent it.
 
 use std::{
-    pin::pin,
     sync::{
         Arc, RwLock,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -41,8 +40,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) struct Fronts {
     fronts: Vec<Front>,
     turn: AtomicUsize,
-    /// Told of each new link.
-    opened: Notify,
+    /// Told of each new link, and of each request that has left one.
+    room: Notify,
     budget: Budget,
 }
 
@@ -60,7 +59,7 @@ impl Fronts {
         let fronts = Arc::new(Self {
             fronts: addresses.into_iter().map(front).collect(),
             turn: 0.into(),
-            opened: Notify::new(),
+            room: Notify::new(),
             budget: Budget::new(MAX_HELD_BYTES),
         });
         for index in 0..fronts.fronts.len() {
@@ -98,7 +97,9 @@ impl Fronts {
             let Some(stream) = self.stream(first.wrapping_add(attempt)).await else {
                 return refused.unwrap_or_else(|| self.no_room());
             };
-            match stream.send(errand, &self.budget).await {
+            let answer = stream.send(errand, &self.budget).await;
+            self.room.notify_one();
+            match answer {
                 Ok(answer) if answer.status() != StatusCode::SERVICE_UNAVAILABLE => return answer,
                 Ok(answer) if is_stopping(&answer) || is_read && self.fronts.len() > 1 => {
                     refused = Some(answer)
@@ -118,9 +119,16 @@ impl Fronts {
         if let Some(stream) = look() {
             return Some(stream);
         }
-        let opened = pin!(self.opened.notified());
-        _ = timeout(ROOM_TIMEOUT, opened).await;
-        look()
+        let wait = async {
+            loop {
+                let room = self.room.notified();
+                match look() {
+                    Some(stream) => return stream,
+                    None => room.await,
+                }
+            }
+        };
+        timeout(ROOM_TIMEOUT, wait).await.ok()
     }
 
     fn no_room(&self) -> Response {
@@ -154,7 +162,7 @@ impl Fronts {
                         connection.await;
                         fronts.fronts[index].short.notify_one();
                     });
-                    self.opened.notify_waiters();
+                    self.room.notify_waiters();
                     if std::mem::take(&mut is_failing) {
                         tracing::info!("the front at {} answers again", front.address);
                     }

@@ -5,6 +5,7 @@
 //! Nothing of a phone's request is passed on but an upload's body: `link` writes every request afresh. Reads are
 //! answered from a `cache`, and `views` are made here, so that no front learns when a phone last called.
 
+mod backlog;
 mod cache;
 mod config;
 mod fronts;

@@ -6,7 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use http::{HeaderValue, Method, Request, StatusCode, header::CONNECTION, uri::PathAndQuery};
@@ -14,7 +14,7 @@ use protocol::{Hash, MAX_UPLOAD_BYTES};
 use serving::{Drain, RequestBody, Site, refusal};
 use transport::{Health, Metrics, Problem, read_body};
 
-use crate::{Response, cache::Cache, fronts::Fronts, link::Errand, views::Views};
+use crate::{Response, backlog::Backlog, cache::Cache, fronts::Fronts, link::Errand, views::Views};
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 const UPLOAD_PATH: &str = "/v1/upload";
@@ -24,6 +24,7 @@ pub(crate) struct Phones {
     pub views: Arc<Views>,
     fronts: Arc<Fronts>,
     cache: Cache,
+    backlog: Backlog,
     /// Forwarded requests that got any answer but 503, and the others.
     forwarded: [AtomicU64; 2],
 }
@@ -43,10 +44,7 @@ impl Site for Phones {
             (&Method::POST, UPLOAD_PATH) => {
                 self.forward(UPLOAD_PATH, "application/octet-stream", body, MAX_UPLOAD_BYTES).await
             }
-            (&Method::GET, _) if body.is_unwelcome() => refusal(Problem::unavailable(
-                "overloaded",
-                "too many phones are checking in; try again later",
-            )),
+            (&Method::GET, _) if body.is_unwelcome() => overloaded(),
             (&Method::GET, path) => self.read(path).await.unwrap_or_else(no_such_path),
             _ => no_such_path(),
         }
@@ -56,12 +54,13 @@ impl Site for Phones {
 impl Phones {
     pub fn new(fronts: Arc<Fronts>, views: Arc<Views>) -> Self {
         let cache = Cache::new(fronts.clone());
-        Self { drain: Drain::default(), views, fronts, cache, forwarded: Default::default() }
+        Self { drain: Drain::default(), views, fronts, cache, backlog: Backlog::default(), forwarded: Default::default() }
     }
 
     async fn read(&self, path: &str) -> Option<Response> {
         if let Some(since) = path.strip_prefix("/v1/view/") {
-            return Some(self.views.since(since.parse().ok()?).await);
+            let (since, is_backed_up) = (since.parse().ok()?, self.backlog.is_long(Instant::now()));
+            return Some(if is_backed_up { overloaded() } else { self.views.since(since).await });
         }
         Some(self.cache.get(public_path(path)?).await)
     }
@@ -78,7 +77,11 @@ impl Phones {
             Ok(body) => Some((media_type, body)),
             Err(problem) => return refusal(problem),
         };
+        let waiting = self.backlog.join(Instant::now());
         let mut answer = self.fronts.send(Errand { path: PathAndQuery::from_static(path), body }).await;
+        if answer.status() == StatusCode::OK {
+            waiting.answered(Instant::now());
+        }
         self.forwarded[usize::from(answer.status() == StatusCode::SERVICE_UNAVAILABLE)].fetch_add(1, Relaxed);
         // After a view it would cut a check-in in two.
         if self.drain.has_begun() {
@@ -122,6 +125,10 @@ fn public_path(path: &str) -> Option<String> {
     } else {
         (path == oblivious::PATH).then(|| path.to_owned())
     }
+}
+
+fn overloaded() -> Response {
+    refusal(Problem::unavailable("overloaded", "too many phones are checking in; try again later"))
 }
 
 fn no_such_path() -> Response {
