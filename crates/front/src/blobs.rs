@@ -10,6 +10,7 @@ use std::{
 use bytes::Bytes;
 use ledger_client::{Ledger, LedgerError, Shelf};
 use protocol::{Domain, Entry, Hash, decode};
+use serving::Budget;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
@@ -20,6 +21,8 @@ use crate::{
 /// Beyond either of these, all are dropped from memory.
 const MAX_KEPT_BYTES: usize = 256 << 20;
 const MAX_KEPT_BLOBS: usize = 4096;
+/// With those that have been dropped, but are still on their way to slow callers.
+const MAX_HELD_BYTES: usize = 2 * MAX_KEPT_BYTES;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A release's numbers are stored just after it is logged, and some never are. So the pause between two looks for a
 /// blob starts short, and grows by half.
@@ -32,13 +35,15 @@ pub struct Blobs {
     ledger: Ledger,
     spares: Spares,
     kept: Arc<Mutex<HashMap<Name, Bytes>>>,
+    held: Budget,
 }
 
 impl Blobs {
     /// Starts two tasks. One fetches blobs as the log comes to name them. The other, each time `mirror` regains the
     /// ledger, stores again whatever is missing there.
     pub fn start(ledger: Ledger, spares: Spares, mirror: &Mirror) -> Self {
-        let (blobs, mut contact) = (Self { ledger, spares, kept: Arc::default() }, mirror.contact());
+        let blobs = Self { ledger, spares, kept: Arc::default(), held: Budget::new(MAX_HELD_BYTES) };
+        let mut contact = mirror.contact();
         tokio::spawn(blobs.clone().collect(mirror.clone()));
         let keeper = blobs.clone();
         tokio::spawn(async move {
@@ -77,8 +82,8 @@ impl Blobs {
             kept.clear();
         }
         // A copy, since a small body may be a slice of a connection's much larger buffer.
-        kept.insert(name, Bytes::copy_from_slice(&blob));
-        Ok(Some(blob))
+        let Ok(copy) = self.held.hold(blob.to_vec()) else { return Ok(Some(blob)) };
+        Ok(Some(kept.entry(name).or_insert(copy).clone()))
     }
 
     /// The ledger's copy, and whether our disk took it.

@@ -68,12 +68,10 @@ impl Gateway {
         let headers =
             head.headers.iter().map(|(name, value)| (name.as_str().into(), value.as_bytes().into()));
         let inner = oblivious::Response { status: head.status.as_u16(), headers: headers.collect(), body };
-        let mut sealed = self.budget.buffer();
         // Only reads have answers long enough to be refused.
         let no_room =
-            || Problem::unavailable("overloaded", "too many long answers are on their way; try again");
-        sealed.extend(&exchange.seal(&inner)).ok_or_else(no_room)?;
-        Ok(typed(Bytes::from_owner(sealed), oblivious::RESPONSE_TYPE))
+            |_| Problem::unavailable("overloaded", "too many long answers are on their way; try again");
+        Ok(typed(self.budget.hold(exchange.seal(&inner)).map_err(no_room)?, oblivious::RESPONSE_TYPE))
     }
 
     /// The first request of a round starts a task, which runs after all else that is ready and opens them together.

@@ -2,13 +2,18 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// An answer this short is not counted, so that long ones cannot crowd out receipts.
-const FREE_BYTES: usize = 16 << 10;
+pub(crate) const FREE_BYTES: usize = 16 << 10;
 
 /// So many bytes, to be shared.
-pub struct Budget(Arc<Semaphore>);
+#[derive(Clone)]
+pub struct Budget {
+    free: Arc<Semaphore>,
+    bytes: usize,
+}
 
 /// Bytes that count against a [`Budget`] until they are dropped. Pass it to `Bytes::from_owner`.
 pub struct Buffer {
@@ -20,12 +25,23 @@ pub struct Buffer {
 impl Budget {
     /// With all of it free.
     pub fn new(bytes: usize) -> Self {
-        Self(Semaphore::new(bytes).into())
+        Self { free: Semaphore::new(bytes).into(), bytes }
     }
 
     /// An empty buffer.
     pub fn buffer(&self) -> Buffer {
-        Buffer { bytes: Vec::new(), budget: self.0.clone(), permits: Vec::new() }
+        Buffer { bytes: Vec::new(), budget: self.free.clone(), permits: Vec::new() }
+    }
+
+    /// `answer`, counted until its last clone is dropped. It comes back as the error if there is no room. One that is
+    /// longer than the whole budget takes all of it.
+    pub fn hold(&self, answer: Vec<u8>) -> Result<Bytes, Vec<u8>> {
+        if answer.len() <= FREE_BYTES {
+            return Ok(answer.into());
+        }
+        let needed = answer.len().min(self.bytes).try_into().unwrap_or(u32::MAX);
+        let Ok(permit) = self.free.clone().try_acquire_many_owned(needed) else { return Err(answer) };
+        Ok(Bytes::from_owner(Buffer { bytes: answer, budget: self.free.clone(), permits: vec![permit] }))
     }
 }
 

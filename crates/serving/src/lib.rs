@@ -4,6 +4,7 @@
 //! are [`transport`]'s. What this crate adds is doing things together: a thread works in rounds, and each round's key
 //! exchanges are one computation, and its answers on a connection one write. See `journal/working-in-rounds.md`.
 
+mod body;
 mod budget;
 mod cork;
 mod drain;
@@ -11,15 +12,17 @@ mod exchanges;
 mod hmac_sha256;
 mod lag;
 mod multiplexed;
+mod permits;
 mod server;
 mod site;
 mod threads;
 mod tls;
 
+pub use body::RequestBody;
 pub use budget::{Budget, Buffer};
 pub use cork::{Cork, Corked};
 pub use drain::{Drain, InHand};
 pub use server::serve;
-pub use site::{RequestBody, Site, refusal};
+pub use site::{Site, refusal};
 pub use threads::Threads;
 pub use tls::{Certificate, Tls, server_config};

@@ -17,17 +17,19 @@ use h2::{
     server::{Builder, Connection, SendResponse},
 };
 use http::{
-    HeaderValue, Method, Request,
-    header::{CACHE_CONTROL, CONNECTION, DATE},
+    HeaderValue, Method, Request, Response,
+    header::{CACHE_CONTROL, CONNECTION, CONTENT_LENGTH, DATE},
 };
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    sync::{Semaphore, SemaphorePermit},
+    sync::SemaphorePermit,
     task::unconstrained,
 };
-use transport::{Activity, Turn};
+use transport::{Activity, Problem, Turn};
 
-use crate::{RequestBody, Site, cork::Cork, site::AwaitedBodies};
+use crate::{
+    Budget, RequestBody, Site, body::AwaitedBodies, budget::FREE_BYTES, cork::Cork, permits::Permits, refusal,
+};
 
 /// Requests that one connection may have in progress.
 const MAX_STREAMS: u32 = 256;
@@ -37,6 +39,8 @@ const MAX_IN_HAND: usize = 2 * MAX_STREAMS as usize;
 /// Bytes of request bodies that one connection may have in flight, and one stream.
 const WINDOW_BYTES: u32 = 4 << 20;
 const STREAM_WINDOW_BYTES: u32 = 1 << 20;
+/// Bytes of long answers, made for one connection alone, that its client may always leave untaken.
+const MAX_UNTAKEN_BYTES: usize = 4 << 20;
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 
 /// Answers one connection's requests until it ends. All but one of those in hand need one of `permits`, so that a
@@ -45,7 +49,8 @@ pub(crate) async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     activity: Arc<Activity>,
     site: Arc<impl Site>,
-    permits: Arc<Semaphore>,
+    permits: Permits,
+    untaken_in_all: Budget,
 ) {
     let cork = Cork::default();
     let handshake = Builder::new()
@@ -55,7 +60,9 @@ pub(crate) async fn converse(
         .max_header_list_size(MAX_HEADER_BYTES)
         .handshake(cork.fit(stream));
     let Ok(mut connection) = handshake.await else { return };
-    let (bodies, mut in_hand) = (AwaitedBodies::default(), FuturesUnordered::new());
+    let (bodies, untaken) =
+        (AwaitedBodies::new(permits.clone()), [Budget::new(MAX_UNTAKEN_BYTES), untaken_in_all]);
+    let mut in_hand = FuturesUnordered::new();
 
     // Lets the connection read and write, and takes up its new requests. `None` once it has ended.
     let take_up = |connection: &mut Connection<_, _>, in_hand: &FuturesUnordered<_>, cx: &mut Context<'_>| {
@@ -63,14 +70,10 @@ pub(crate) async fn converse(
         while let Poll::Ready(accepted) = connection.poll_accept(cx) {
             let (request, mut reply) = accepted?.ok()?;
             let is_first = reply.stream_id().as_u32() == 1;
-            match (!in_hand.is_empty()).then(|| permits.try_acquire()).transpose() {
+            match (!in_hand.is_empty()).then(|| permits.take()).transpose() {
                 Ok(permit) if in_hand.len() < MAX_IN_HAND => {
-                    in_hand.push(answer(
-                        &*site,
-                        request.map(|body| bodies.open(body, is_first)),
-                        reply,
-                        permit,
-                    ));
+                    let request = request.map(|body| bodies.open(body, is_first));
+                    in_hand.push(answer(&*site, request, reply, &untaken, permit));
                 }
                 _ => reply.send_reset(Reason::REFUSED_STREAM),
             }
@@ -119,15 +122,20 @@ async fn answer(
     site: &impl Site,
     request: Request<RequestBody>,
     mut reply: SendResponse<Bytes>,
+    untaken: &[Budget; 2],
     _permit: Option<SemaphorePermit<'_>>,
 ) -> bool {
     let is_head = request.method() == Method::HEAD;
     let mut body = Bytes::new();
-    let mut head = site.answer(request).await.map(|whole| body = whole);
+    let mut head = counted(site.answer(request).await, untaken).map(|whole| body = whole);
     let closes = head.headers_mut().remove(CONNECTION).is_some();
     // Caches reckon an answer's age from it.
     if head.headers().contains_key(CACHE_CONTROL) {
         head.headers_mut().insert(DATE, date());
+    }
+    // The stream's end says where a body ends. The length is for a download's progress, or is what was asked for.
+    if body.len() > FREE_BYTES || is_head && !body.is_empty() {
+        head.headers_mut().insert(CONTENT_LENGTH, body.len().into());
     }
     // These fail only if the client has gone. The library sends the body as fast as the client allows.
     let has_body = !is_head && !body.is_empty();
@@ -135,6 +143,18 @@ async fn answer(
         let _ = stream.send_data(body, true);
     }
     closes
+}
+
+/// `answer`, or a refusal if it fits in neither budget. A body that the site also keeps takes no more memory.
+fn counted(answer: Response<Bytes>, [own, common]: &[Budget; 2]) -> Response<Bytes> {
+    if answer.body().len() <= FREE_BYTES || !answer.body().is_unique() {
+        return answer;
+    }
+    let (head, body) = answer.into_parts();
+    match own.hold(body.into()).or_else(|body| common.hold(body)) {
+        Ok(body) => Response::from_parts(head, body),
+        Err(_) => refusal(Problem::unavailable("untaken", "take your earlier answers, and then ask again")),
+    }
 }
 
 fn date() -> HeaderValue {
@@ -150,12 +170,14 @@ fn date() -> HeaderValue {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+    use std::{
+        sync::atomic::{AtomicUsize, Ordering::Relaxed},
+        time::Duration,
+    };
 
     use futures_util::future::try_join_all;
-    use http::Response;
     use tokio_util::io::InspectWriter;
-    use transport::{Limits, accept, listen};
+    use transport::{Limits, accept, listen, read_body};
 
     use super::*;
 
@@ -167,6 +189,39 @@ mod tests {
         }
     }
 
+    struct Uploads;
+
+    impl Site for Uploads {
+        async fn answer(&self, request: Request<RequestBody>) -> Response<Bytes> {
+            read_body(request.into_body(), 100, Duration::MAX).await.map_or_else(refusal, Response::new)
+        }
+    }
+
+    #[tokio::test]
+    async fn unfinished_bodies_give_up_scarce_permits_but_a_connection_may_keep_one() {
+        let (listener, permits) = (listen("127.0.0.1:0").await.unwrap(), Permits::new(100));
+        let (address, shared) = (listener.local_addr().unwrap(), permits.clone());
+        let limits = Limits { request_timeout: Duration::MAX, ..Limits::default() };
+        tokio::spawn(accept(listener, limits, move |socket, activity| {
+            tokio::spawn(converse(socket, activity, Arc::new(Uploads), shared.clone(), Budget::new(0)))
+        }));
+        let begin = async |uploads| {
+            let socket = tokio::net::TcpStream::connect(address).await.unwrap();
+            let (mut sender, connection) = h2::client::handshake(socket).await.unwrap();
+            let post = |_| sender.send_request(Request::post("https://front/").body(()).unwrap(), false);
+            let begun: Vec<_> = (0..uploads).map(post).map(Result::unwrap).collect();
+            tokio::spawn(connection);
+            begun
+        };
+        let (answer, mut body) = begin(1).await.remove(0);
+        let (hoarded, _bodies): (Vec<_>, Vec<_>) = begin(101).await.into_iter().unzip();
+        let given_up = FuturesUnordered::from_iter(hoarded).take(50).count();
+        tokio::time::timeout(Duration::from_secs(30), given_up).await.expect("the permits were kept");
+        assert!(!permits.are_scarce());
+        body.send_data("slow".into(), true).unwrap();
+        assert!(answer.await.unwrap().status().is_success());
+    }
+
     #[tokio::test]
     async fn requests_that_come_together_are_answered_in_few_writes() {
         static WRITES: AtomicUsize = AtomicUsize::new(0);
@@ -174,7 +229,7 @@ mod tests {
         let socket = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         tokio::spawn(accept(listener, Limits::default(), |socket, activity| {
             let socket = InspectWriter::new(socket, |_| _ = WRITES.fetch_add(1, Relaxed));
-            tokio::spawn(converse(socket, activity, Arc::new(Views), Arc::new(Semaphore::new(100))))
+            tokio::spawn(converse(socket, activity, Arc::new(Views), Permits::new(100), Budget::new(0)))
         }));
         let (mut sender, connection) = h2::client::handshake(socket).await.unwrap();
         let mut ask =

@@ -8,16 +8,17 @@ use hyper::service::service_fn;
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Handle,
-    sync::Semaphore,
     task::{JoinSet, unconstrained},
     time::timeout,
 };
 use transport::{Handler, Limits, accept, converse};
 
-use crate::{RequestBody, Site, Threads, Tls, multiplexed, threads::is_swamped};
+use crate::{Budget, RequestBody, Site, Threads, Tls, multiplexed, permits::Permits, threads::is_swamped};
 
 /// Requests that all HTTP/2 connections together may have in progress. HTTP/1.1 has [`Limits::connections`].
 const MAX_STREAMS_IN_ALL: usize = 1 << 16;
+/// Bytes of long answers that they may leave untaken between them, beyond each one's own allowance.
+const MAX_UNTAKEN_IN_ALL: usize = 256 << 20;
 /// How long an HTTP/2 connection stays on a thread before it may be moved.
 const STINT: Duration = Duration::from_millis(100);
 
@@ -29,10 +30,12 @@ pub async fn serve(
     limits: Limits,
     threads: Arc<Threads>,
 ) -> Infallible {
-    let (here, streams) = (Handle::current().id(), Arc::new(Semaphore::new(MAX_STREAMS_IN_ALL)));
+    let (here, permits) = (Handle::current().id(), Permits::new(MAX_STREAMS_IN_ALL));
+    let untaken = Budget::new(MAX_UNTAKEN_IN_ALL);
     // Unconstrained, so that callers queue here, where we can see them wait, and not in the kernel.
     unconstrained(accept(listener, limits, move |mut socket, activity| {
-        let (tls, site, others, streams) = (tls.clone(), site.clone(), threads.clone(), streams.clone());
+        let (tls, site, others) = (tls.clone(), site.clone(), threads.clone());
+        let (permits, untaken) = (permits.clone(), untaken.clone());
         threads.for_new().spawn(async move {
             if Handle::current().id() != here {
                 // From now on its own thread is woken for it.
@@ -45,7 +48,7 @@ pub async fn serve(
             // Each stage is boxed, so that a connection is as small as the one that it is in.
             let Ok(stream) = Box::pin(tls.accept(socket)).await else { return };
             if stream.get_ref().1.alpn_protocol() == Some(b"h2") {
-                let conversation = Box::pin(multiplexed::converse(stream, activity, site, streams));
+                let conversation = Box::pin(multiplexed::converse(stream, activity, site, permits, untaken));
                 follow_the_load(conversation, &others).await;
             } else {
                 Box::pin(converse(stream, activity, None, service(site))).await;

@@ -10,7 +10,7 @@ use h2::{
 };
 use http::{
     Request, Response,
-    header::{CACHE_CONTROL, CONNECTION, DATE},
+    header::{CACHE_CONTROL, CONNECTION, CONTENT_LENGTH, DATE},
 };
 use http_body_util::{BodyExt, Full};
 use hyper::client::conn::http2;
@@ -43,7 +43,8 @@ const IMPATIENT: Limits = Limits {
 type Sender = http2::SendRequest<Full<Bytes>>;
 
 /// Echoes each body. `/close` asks for the connection to end, `/work` keeps the thread busy unless it is behind,
-/// `/wait` takes a while, `/hang` takes for ever, and `/cached` may be kept.
+/// `/wait` takes a while, `/hang` takes for ever, and `/cached` may be kept. `/made` is a long answer made afresh, and
+/// `/kept` one that all share.
 struct Echo;
 
 struct Server {
@@ -113,6 +114,8 @@ impl Site for Echo {
             "/work" if request.body().is_unwelcome() => return Response::new("behind".into()),
             "/work" => std::thread::sleep(Duration::from_millis(5)),
             "/wait" => sleep(2 * IMPATIENT.idle_timeout).await,
+            "/made" => return Response::new(vec![0; 4 << 20].into()),
+            "/kept" => return Response::new(Bytes::from_static(&[0; 1 << 20])),
             "/hang" => pending().await,
             "/cached" => response = response.header(CACHE_CONTROL, "max-age=1"),
             _ => {}
@@ -230,6 +233,19 @@ async fn a_client_that_takes_no_answer_is_cut_off() {
     let (sender, connection) = Server::within(IMPATIENT).await.by_hand(0).await;
     let _unread = send(&sender, "/").await.0.await.unwrap();
     ends(connection).await;
+}
+
+#[tokio::test]
+async fn a_client_that_takes_no_answer_is_made_only_so_many_until_it_does() {
+    let (sender, _connection) = Server::start().await.by_hand(0).await;
+    let ask = async |path| send(&sender, path).await.0.await.unwrap();
+    let made = join_all(["/made"; 100].map(ask)).await;
+    assert_eq!(made.iter().filter(|answer| answer.status().is_success()).count(), 1 + 256 / 4);
+    for kept in join_all(["/kept"; 100].map(ask)).await {
+        assert_eq!(kept.headers()[CONTENT_LENGTH], "1048576");
+    }
+    drop(made);
+    timeout(PATIENCE, async { while !ask("/made").await.status().is_success() {} }).await.unwrap();
 }
 
 #[tokio::test]
