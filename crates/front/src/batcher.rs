@@ -35,6 +35,8 @@ const MAX_WAITING: usize = 16_384;
 /// fewer waiting, and one that is only busy answers sooner.
 const LONG_QUEUE: usize = 4096;
 const LATE: Duration = Duration::from_millis(150);
+/// We may have shown phones a new offer a moment before the group read it. A later batch will do.
+const TRIES_WHILE_UNKNOWN: usize = 4;
 
 /// Dropping it ends its task, and its dispatcher's.
 pub struct Batcher(Arc<Shared>, AbortHandle);
@@ -83,9 +85,23 @@ impl Batcher {
         Self(shared, task.abort_handle())
     }
 
+    /// What the group makes of `upload`. `None` only if it was never sent, because too many are waiting: a batch that
+    /// one replica called unknown may have been counted by another.
+    pub async fn deliver(&self, upload: Bytes) -> Option<Outcome> {
+        let mut outcome = None;
+        for _ in 0..TRIES_WHILE_UNKNOWN {
+            let Some(answer) = self.submit(upload.clone()) else { break };
+            outcome = Some(answer.await.unwrap_or(Outcome::Retry));
+            if outcome != Some(Outcome::Unknown) {
+                break;
+            }
+        }
+        outcome
+    }
+
     /// Where the outcome will arrive, or `None` if too many uploads are waiting. If the group gives no answer
     /// in time the channel closes, and the upload may or may not have been saved.
-    pub fn submit(&self, upload: Bytes) -> Option<oneshot::Receiver<Outcome>> {
+    fn submit(&self, upload: Bytes) -> Option<oneshot::Receiver<Outcome>> {
         let shared = &self.0;
         shared
             .waiting

@@ -31,7 +31,6 @@ use crate::{
 };
 
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
-const TRIES_WHILE_UNKNOWN: usize = 4;
 
 pub type Response = http::Response<Bytes>;
 
@@ -143,15 +142,10 @@ impl Phones {
             catalog.offer(&header.offer).and(catalog.key(&header.key)).map(|(key, _)| key.group)
         };
         let route = self.mirror.read(group).flatten().and_then(|group| self.groups.get(group));
-        let mut outcome = Outcome::Unknown;
-        // We may have shown phones a new offer a moment before the group read it. A later batch will do.
-        for route in std::iter::repeat_n(route.as_ref(), TRIES_WHILE_UNKNOWN).flatten() {
-            outcome =
-                route.batcher.submit(upload.clone()).ok_or_else(overloaded)?.await.unwrap_or(Outcome::Retry);
-            if outcome != Outcome::Unknown {
-                break;
-            }
-        }
+        let outcome = match route {
+            Some(route) => route.batcher.deliver(upload).await.ok_or_else(overloaded)?,
+            None => Outcome::Unknown,
+        };
         self.vitals.count_wait(arrived);
         match outcome {
             Outcome::Receipt(receipt) => Ok(Response::new(Bytes::from_owner(receipt))),

@@ -1,6 +1,6 @@
 //! These run on one thread, so no batch's timer can fire between two submissions.
 
-use futures_util::future::join_all;
+use futures_util::{FutureExt, future::join_all};
 
 use super::*;
 use crate::dispatch::tests::{DEADLINE, Fake, Mood, dispatcher, eventually, receipt, upload};
@@ -55,6 +55,18 @@ async fn a_group_is_backed_up_only_while_it_is_both_late_and_crowded() {
     assert_eq!(batcher.is_backed_up(), Some(false));
     let _second = crowd();
     assert_eq!(batcher.is_backed_up(), Some(true));
+}
+
+#[tokio::test]
+async fn an_upload_that_was_sent_once_is_never_said_to_be_turned_away() {
+    let fakes = Fake::group([Mood::Behind]).await;
+    let batcher = Batcher::start(dispatcher(&fakes));
+    let mut sent = Box::pin(batcher.deliver(upload(0)));
+    assert_eq!((&mut sent).now_or_never(), None);
+    eventually(async || batcher.is_backed_up().is_none().then_some(())).await;
+    (0..MAX_WAITING).for_each(|number| drop(batcher.submit(upload(number))));
+    assert_eq!(batcher.deliver(upload(1)).await, None);
+    assert!(sent.await.is_some());
 }
 
 /// Sends `upload` until it has an outcome, which must be its own.

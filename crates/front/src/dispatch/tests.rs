@@ -18,6 +18,8 @@ pub enum Mood {
     Frozen,
     Refusing,
     Garbling,
+    /// Has not read the offer yet.
+    Behind,
     /// Answers, but only after it has been passed over.
     Slow,
     /// Never answers a batch that begins with upload 0, as if its packets were lost.
@@ -142,6 +144,7 @@ async fn answer(State((mut mood, batches)): FakeState, body: Body) -> Result<Vec
     match mood {
         Mood::Refusing => return Err(Problem::unavailable("unavailable", "there is no leader")),
         Mood::Garbling => return Ok(b"\xff\xff".to_vec()),
+        Mood::Behind => return Ok(encode(&batch.iter().map(|_| Outcome::Unknown).collect::<Vec<_>>())),
         Mood::Slow => sleep(3 * SILENCE).await,
         Mood::Losing if batch[0] == upload(0) => std::future::pending().await,
         _ => {}
