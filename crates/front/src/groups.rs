@@ -34,7 +34,7 @@ pub struct Route {
 
 impl Groups {
     /// Starts a task that follows the directory for good. `batcher` starts one for a group's addresses.
-    pub fn follow(
+    pub async fn follow(
         first: Vec<Group>,
         client: Client,
         batcher: impl Fn(Client, Vec<String>) -> Batcher + Send + Sync + 'static,
@@ -47,16 +47,16 @@ impl Groups {
             Arc::new(Route { batcher: batcher(client.clone(), addresses.to_vec()), replicas })
         };
         let routes = first.iter().map(|group| (group.id, route(&group.addresses))).collect();
+        // Before anyone is served: a ledger that has lost its disks would say that no token is revoked.
+        let mut on_disk = spares.directory().await;
         let groups = Arc::new(Self {
             routes: RwLock::new(routes),
-            directory: Mutex::default(),
+            directory: Mutex::new(on_disk.clone()),
             read_at: Mutex::default(),
         });
         let follower = groups.clone();
         tokio::spawn(async move {
             let log_size = || mirror.read(|catalog| catalog.position().size());
-            let mut on_disk = spares.directory().await;
-            follower.learn(on_disk.clone());
             loop {
                 let size = log_size();
                 // The mirror complains when the ledger cannot be reached.
@@ -126,5 +126,26 @@ impl Groups {
 
     pub fn directory(&self) -> MutexGuard<'_, Directory> {
         self.directory.lock().expect("no holder panics")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use host::Clock;
+
+    use super::*;
+    use crate::{dispatch::Dispatcher, test_trust};
+
+    #[tokio::test]
+    async fn revocations_on_the_disk_are_known_from_the_first_moment() {
+        let folder = tempfile::tempdir().unwrap();
+        let spares = Spares::open(folder.path(), "test").unwrap();
+        let directory = Directory { revoked: [Hash::of(b"stolen")].into(), ..Directory::default() };
+        spares.store_directory(&directory).await.unwrap();
+        let ledger = Ledger::new(Vec::new(), "token-of-the-operator".parse().unwrap());
+        let mirror = Mirror::follow(ledger.clone(), test_trust().into(), Clock::system());
+        let batcher = |client, addresses| Batcher::start(Dispatcher::new(client, addresses));
+        let groups = Groups::follow(Vec::new(), Client::plain(), batcher, ledger, mirror, spares).await;
+        assert!(*groups.directory() == directory);
     }
 }

@@ -24,3 +24,12 @@ mod vitals;
 
 pub use config::{Config, Group};
 pub use server::run;
+
+/// A deployment that has no witnesses.
+#[cfg(test)]
+fn test_trust() -> protocol::Trust {
+    let log = tlog::Signer::log("log", &[0; 32]).vkey();
+    let (ledger, vendor) =
+        (tlog::Policy { log, witnesses: Vec::new(), quorum: 0 }, attest::VendorKey([0; 32]));
+    protocol::Trust { deployment: "test".into(), no_noise_jobs: false, vendor, ledger }
+}

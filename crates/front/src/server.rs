@@ -33,7 +33,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     // Here and not on the serving threads, where each step of a batch would wait for a round.
     let batcher = |client, addresses| Batcher::start(Dispatcher::new(client, addresses).with_reminders());
     let groups =
-        Groups::follow(config.groups, client, batcher, ledger.clone(), mirror.clone(), spares.clone());
+        Groups::follow(config.groups, client, batcher, ledger.clone(), mirror.clone(), spares.clone()).await;
     let blobs = Blobs::start(ledger.clone(), spares, &mirror);
     let others = public::router(mirror.clone(), blobs.clone())
         .merge(console::router())

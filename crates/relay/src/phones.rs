@@ -54,7 +54,14 @@ impl Site for Phones {
 impl Phones {
     pub fn new(fronts: Arc<Fronts>, views: Arc<Views>) -> Self {
         let cache = Cache::new(fronts.clone());
-        Self { drain: Drain::default(), views, fronts, cache, backlog: Backlog::default(), forwarded: Default::default() }
+        Self {
+            drain: Drain::default(),
+            views,
+            fronts,
+            cache,
+            backlog: Backlog::default(),
+            forwarded: Default::default(),
+        }
     }
 
     async fn read(&self, path: &str) -> Option<Response> {

@@ -73,34 +73,26 @@ fn estimate(value: i64, column: &Column) -> Estimate {
 
 #[cfg(test)]
 mod tests {
-    use attest::VendorKey;
     use privacy::{Budget, Fraction};
-    use protocol::{Job, ReleaseKind, Row, Rows, Slot, Slots, Trust};
-    use tlog::{Policy, Signer};
+    use protocol::{Job, ReleaseKind, Row, Rows, Slot, Slots};
 
     use super::*;
 
-    const BUDGET: Budget = Budget { epsilon: 4.0, delta: 1e-9 };
-    const HALF: Fraction = Fraction::new(1, 2).unwrap();
-
-    /// Four days, released every six hours and every day.
+    /// Of one cohort and one column.
     fn job() -> CheckedJob {
-        let ledger = Policy { log: Signer::log("log", &[0; 32]).vkey(), witnesses: Vec::new(), quorum: 0 };
-        let trust =
-            Trust { deployment: "test".into(), no_noise_jobs: false, vendor: VendorKey([0; 32]), ledger };
         let job = Job {
-            name: "test".into(),
+            name: "narrow".into(),
             rows: Rows::CheckIns,
-            filter: Vec::new(),
-            dimensions: Vec::new(),
-            counters: Vec::new(),
-            max_cohorts: 1,
+            slots: Slots::starting(Slot(0), 24),
+            releases: vec![ReleaseKind::new(6, Fraction::new(1, 1).unwrap())],
+            budget: Some(Budget { epsilon: 4.0, delta: 1e-9 }),
             k: 50,
-            slots: Slots::starting(Slot(0), 4 * 24),
-            budget: Some(BUDGET),
-            releases: vec![ReleaseKind::new(6, HALF), ReleaseKind::new(24, HALF)],
+            max_cohorts: 1,
+            counters: Vec::new(),
+            dimensions: Vec::new(),
+            filter: Vec::new(),
         };
-        job.calibrated().unwrap().check(&trust).unwrap()
+        job.calibrated().unwrap().check(&crate::test_trust()).unwrap()
     }
 
     #[test]
