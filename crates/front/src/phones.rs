@@ -11,10 +11,7 @@ use axum::{
     middleware::map_response,
 };
 use bytes::Bytes;
-use http::{
-    HeaderValue, Method, Request,
-    header::{CACHE_CONTROL, CONNECTION},
-};
+use http::{Method, Request, header::CACHE_CONTROL};
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
 use protocol::{Catalog, MAX_UPLOAD_BYTES, Upload, service::Outcome};
@@ -45,15 +42,16 @@ pub struct Phones {
 
 impl Site for Phones {
     async fn answer(&self, request: Request<RequestBody>) -> Response {
-        let Some(_in_hand) = self.vitals.drain.admit() else { return refusal(stopping()) };
+        let drain = &self.vitals.drain;
+        let Some(_in_hand) = drain.admit() else { return refusal(stopping()) };
         let (method, path) = (request.method(), request.uri().path());
         if method == Method::POST && path == "/v1/upload" {
             let upload = read_body(request.into_body(), MAX_UPLOAD_BYTES, UPLOAD_TIMEOUT).await;
-            self.last_if_draining(self.answer_upload(upload).await)
+            drain.last_if_begun(self.answer_upload(upload).await)
         } else if let (&Method::GET, Some(since)) = (method, path.strip_prefix("/v1/view/")) {
             self.welcome(request.body()).and_then(|()| self.view(since)).unwrap_or_else(refusal)
         } else if method == Method::POST && path == oblivious::PATH {
-            self.last_if_draining(Box::pin(self.gateway.answer(self, request)).await.unwrap_or_else(refusal))
+            drain.last_if_begun(Box::pin(self.gateway.answer(self, request)).await.unwrap_or_else(refusal))
         } else if method == Method::GET && path == oblivious::PATH {
             gateway::key_config(self).unwrap_or_else(refusal)
         } else {
@@ -127,14 +125,6 @@ impl Phones {
         answer.unwrap_or_else(refusal)
     }
 
-    /// So that a relay turns to another front. After a view it would cut a check-in in two.
-    fn last_if_draining(&self, mut response: Response) -> Response {
-        if self.vitals.drain.has_begun() {
-            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-        }
-        response
-    }
-
     async fn upload(&self, upload: Bytes) -> Result<Response, Problem> {
         let arrived = Instant::now();
         let header = Upload::parse(&upload).map_err(|why| Problem::bad_request("malformed", why))?.header;
@@ -165,7 +155,7 @@ impl Phones {
     }
 }
 
-fn stopping() -> Problem {
+pub fn stopping() -> Problem {
     Problem::unavailable("stopping", "this front is stopping; try another")
 }
 

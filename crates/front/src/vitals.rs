@@ -7,7 +7,7 @@ use std::{
 };
 
 use protocol::Verdict;
-use serving::Drain;
+use serving::{Drain, Outcomes};
 use transport::{Bytes, Health, Metrics, Problem};
 
 use crate::mirror::Mirror;
@@ -20,7 +20,7 @@ const BUCKETS_MS: [u64; 7] = [10, 25, 50, 100, 250, 500, 1000];
 pub struct Vitals {
     mirror: Mirror,
     pub drain: Drain,
-    outcomes: [AtomicU64; OUTCOMES.len()],
+    uploads: Outcomes,
     buckets: [AtomicU64; BUCKETS_MS.len() + 1],
     waited_us: AtomicU64,
 }
@@ -30,7 +30,7 @@ impl Vitals {
         Self {
             mirror,
             drain: Drain::default(),
-            outcomes: Default::default(),
+            uploads: Outcomes::new(&OUTCOMES),
             buckets: Default::default(),
             waited_us: 0.into(),
         }
@@ -38,13 +38,11 @@ impl Vitals {
 
     /// Counts an upload's answer.
     pub fn count_upload(&self, answer: Result<&Bytes, &Problem>) {
-        let code = match answer {
+        self.uploads.count(match answer {
             Ok(receipt) if receipt.first() == Some(&(Verdict::Refused as u8)) => "refused",
             Ok(_) => "receipt",
             Err(problem) => &problem.code,
-        };
-        let outcome = OUTCOMES.iter().position(|known| *known == code).unwrap_or(OUTCOMES.len() - 1);
-        self.outcomes[outcome].fetch_add(1, Relaxed);
+        });
     }
 
     /// Counts the wait of an upload that was whole at `arrived`, and whose group has now answered or failed to.
@@ -63,11 +61,7 @@ impl Health for Vitals {
     fn measure(&self, metrics: &mut Metrics) {
         self.mirror.read(|catalog| metrics.log(catalog.position().size(), catalog.position().time()));
         self.drain.measure(metrics);
-
-        metrics.describe("uploads_total", "counter", "Uploads, by answer. A retry counts again.");
-        for (outcome, count) in OUTCOMES.iter().zip(&self.outcomes) {
-            metrics.sample(&format!("uploads_total{{outcome=\"{outcome}\"}}"), count.load(Relaxed));
-        }
+        self.uploads.measure(metrics, "uploads_total", "Uploads, by answer. A retry counts again.");
         metrics.describe(
             "upload_seconds",
             "histogram",

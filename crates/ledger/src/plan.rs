@@ -104,7 +104,7 @@ struct DayPlanner<'a> {
 impl<'a> DayPlanner<'a> {
     fn new(catalog: &'a Catalog, retired: &'a BTreeSet<Hash>, slots: Slots) -> Self {
         let day = slots.start.day().slots();
-        let jobs = in_log_order(catalog, catalog.jobs()).map(|(_, logged)| &logged.job);
+        let jobs = catalog.in_log_order(catalog.jobs()).map(|(_, logged)| &logged.job);
         let jobs: Vec<_> =
             jobs.filter(|job| job.slots.overlaps(day) && !retired.contains(&job.id())).collect();
         let releases = jobs.iter().flat_map(|job| job.schedule_during(day)).map(|release| release.slots);
@@ -132,7 +132,7 @@ impl<'a> DayPlanner<'a> {
         let issuers = admission.issuers_from(self.slots.start.day())?;
         let keys = self.keys(groups, answers);
         let readers: BTreeSet<_> = keys.iter().flat_map(|(key, _)| &key.readers).collect();
-        let models = in_log_order(self.catalog, self.catalog.models()).map(|(id, _)| *id);
+        let models = self.catalog.in_log_order(self.catalog.models()).map(|(id, _)| *id);
         let models: Vec<_> = models.filter(|id| !self.retired.contains(id)).collect();
         (!keys.is_empty()).then(|| Offer {
             serial: self.catalog.offer_count(),
@@ -186,15 +186,6 @@ impl<'a> DayPlanner<'a> {
         let builds = self.catalog.builds().iter().filter(|(_, build)| build.measurement == *measurement);
         builds.map(|(id, _)| *id).min_by_key(|id| self.catalog.index_of(id))
     }
-}
-
-fn in_log_order<'a, T>(
-    catalog: &Catalog,
-    entries: &'a BTreeMap<Hash, T>,
-) -> impl Iterator<Item = (&'a Hash, &'a T)> + use<'a, T> {
-    let mut entries: Vec<_> = entries.iter().collect();
-    entries.sort_by_cached_key(|(id, _)| catalog.index_of(id));
-    entries.into_iter()
 }
 
 #[cfg(test)]

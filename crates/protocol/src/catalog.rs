@@ -143,6 +143,16 @@ impl Catalog {
         self.indexes.get(id).copied()
     }
 
+    /// `entries`, which are by id, oldest first.
+    pub fn in_log_order<'a, T>(
+        &self,
+        entries: &'a BTreeMap<Hash, T>,
+    ) -> impl Iterator<Item = (&'a Hash, &'a T)> + use<'a, T> {
+        let mut entries: Vec<_> = entries.iter().collect();
+        entries.sort_by_cached_key(|(id, _)| self.index_of(id));
+        entries.into_iter()
+    }
+
     /// Builds, by id.
     pub fn builds(&self) -> &BTreeMap<Hash, Build> {
         &self.builds

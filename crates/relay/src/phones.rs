@@ -2,16 +2,13 @@
 //! again before it is passed on.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::{Duration, Instant},
 };
 
-use http::{HeaderValue, Method, Request, StatusCode, header::CONNECTION, uri::PathAndQuery};
+use http::{Method, Request, StatusCode, uri::PathAndQuery};
 use protocol::{Hash, MAX_UPLOAD_BYTES};
-use serving::{Drain, RequestBody, Site, refusal};
+use serving::{Drain, Outcomes, RequestBody, Site, refusal};
 use transport::{Health, Metrics, Problem, read_body};
 
 use crate::{Response, backlog::Backlog, cache::Cache, fronts::Fronts, link::Errand, views::Views};
@@ -25,8 +22,7 @@ pub(crate) struct Phones {
     fronts: Arc<Fronts>,
     cache: Cache,
     backlog: Backlog,
-    /// Forwarded requests that got any answer but 503, and the others.
-    forwarded: [AtomicU64; 2],
+    forwarded: Outcomes,
 }
 
 impl Site for Phones {
@@ -53,15 +49,8 @@ impl Site for Phones {
 
 impl Phones {
     pub fn new(fronts: Arc<Fronts>, views: Arc<Views>) -> Self {
-        let cache = Cache::new(fronts.clone());
-        Self {
-            drain: Drain::default(),
-            views,
-            fronts,
-            cache,
-            backlog: Backlog::default(),
-            forwarded: Default::default(),
-        }
+        let (cache, forwarded) = (Cache::new(fronts.clone()), Outcomes::new(&["answered", "refused"]));
+        Self { drain: Drain::default(), views, fronts, cache, backlog: Backlog::default(), forwarded }
     }
 
     async fn read(&self, path: &str) -> Option<Response> {
@@ -85,16 +74,13 @@ impl Phones {
             Err(problem) => return refusal(problem),
         };
         let waiting = self.backlog.join(Instant::now());
-        let mut answer = self.fronts.send(Errand { path: PathAndQuery::from_static(path), body }).await;
+        let answer = self.fronts.send(Errand { path: PathAndQuery::from_static(path), body }).await;
         if answer.status() == StatusCode::OK {
             waiting.answered(Instant::now());
         }
-        self.forwarded[usize::from(answer.status() == StatusCode::SERVICE_UNAVAILABLE)].fetch_add(1, Relaxed);
-        // After a view it would cut a check-in in two.
-        if self.drain.has_begun() {
-            answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-        }
-        answer
+        let is_refused = answer.status() == StatusCode::SERVICE_UNAVAILABLE;
+        self.forwarded.count(if is_refused { "refused" } else { "answered" });
+        self.drain.last_if_begun(answer)
     }
 }
 
@@ -108,14 +94,8 @@ impl Health for Phones {
             metrics.log(size, time);
         }
         self.drain.measure(metrics);
-        metrics.describe(
-            "relay_forwarded_total",
-            "counter",
-            "Uploads and other encapsulated requests, by answer.",
-        );
-        for (outcome, count) in ["answered", "refused"].iter().zip(&self.forwarded) {
-            metrics.sample(&format!("relay_forwarded_total{{outcome=\"{outcome}\"}}"), count.load(Relaxed));
-        }
+        let help = "Uploads and other encapsulated requests, by answer.";
+        self.forwarded.measure(metrics, "relay_forwarded_total", help);
         metrics.describe("relay_links", "gauge", "Connections open to each front.");
         for (front, links) in self.fronts.links() {
             metrics.sample(&format!("relay_links{{front={front:?}}}"), links);

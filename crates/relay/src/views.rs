@@ -5,7 +5,6 @@
 //! are asked only for `/v1/view/0` and for tiles, whoever is calling.
 
 use std::{
-    collections::HashMap,
     sync::{Arc, Mutex, RwLock},
     time::Duration,
 };
@@ -13,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use http::{HeaderMap, StatusCode};
 use protocol::{Entry, Hash, ProvenEntry, View, decode, encode};
-use serving::refusal;
+use serving::{Memo, refusal};
 use tlog::{Ed25519, Policy, TileId, TilePath, Tree, Witnessed};
 use transport::Problem;
 
@@ -22,10 +21,6 @@ use crate::{
     cache::{Fetch, lifetime},
     fronts::Fronts,
 };
-
-/// Anyone can ask for the view of every size, and one view can hold every job.
-const MAX_KEPT_VIEWS: usize = 4096;
-const MAX_KEPT_BYTES: usize = 64 << 20;
 
 pub(crate) struct Views {
     fronts: Arc<Fronts>,
@@ -47,7 +42,7 @@ struct Edition {
     /// For each of `whole.entries`. A phone needs a new key each day, however long ago it was logged.
     is_key: Vec<bool>,
     headers: HeaderMap,
-    made: RwLock<(HashMap<u64, Bytes>, usize)>,
+    made: Memo,
 }
 
 impl Views {
@@ -120,7 +115,7 @@ impl Views {
         self.grow_tree(&witnessed).await?;
         let is_key = |proven: &ProvenEntry| matches!(decode(&proven.entry), Ok(Entry::Key(_)));
         let (is_key, headers) = (whole.entries.iter().map(is_key).collect(), answer.headers().clone());
-        Some(Arc::new(Edition { whole, witnessed, is_key, headers, made: RwLock::default() }))
+        Some(Arc::new(Edition { whole, witnessed, is_key, headers, made: Memo::default() }))
     }
 
     fn verify(&self, note: &str) -> Option<Witnessed> {
@@ -153,24 +148,17 @@ impl Views {
 
 impl Edition {
     fn since(&self, tree: &RwLock<Tree>, since: u64) -> Option<Bytes> {
-        if let Some(view) = self.made.read().expect("no holder panics").0.get(&since) {
-            return Some(view.clone());
-        }
-        let size = self.witnessed.checkpoint().size;
-        let needed = self.whole.entries.iter().zip(&self.is_key);
-        let needed = needed.filter(|(entry, is_key)| **is_key || entry.index >= since);
-        let view = Bytes::from(encode(&View {
-            consistency: tree.read().expect("no holder panics").consistency(since, size)?,
-            checkpoint: self.whole.checkpoint.clone(),
-            offer: self.whole.offer.clone(),
-            entries: needed.map(|(entry, _)| entry.clone()).collect(),
-        }));
-        let (views, bytes) = &mut *self.made.write().expect("no holder panics");
-        if views.len() < MAX_KEPT_VIEWS && *bytes < MAX_KEPT_BYTES {
-            *bytes += view.len();
-            views.insert(since, view.clone());
-        }
-        Some(view)
+        self.made.get_or_make(since, || {
+            let size = self.witnessed.checkpoint().size;
+            let needed = self.whole.entries.iter().zip(&self.is_key);
+            let needed = needed.filter(|(entry, is_key)| **is_key || entry.index >= since);
+            Some(encode(&View {
+                consistency: tree.read().expect("no holder panics").consistency(since, size)?,
+                checkpoint: self.whole.checkpoint.clone(),
+                offer: self.whole.offer.clone(),
+                entries: needed.map(|(entry, _)| entry.clone()).collect(),
+            }))
+        })
     }
 }
 

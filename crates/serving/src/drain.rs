@@ -5,6 +5,8 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
+use http::{HeaderValue, Response, header::CONNECTION};
 use tokio::time::{sleep, timeout};
 use transport::Metrics;
 
@@ -38,9 +40,18 @@ impl Drain {
         })
     }
 
-    /// Whether `/readyz` should fail, and callers be told not to use their connections again.
+    /// Whether `/readyz` should fail.
     pub fn has_begun(&self) -> bool {
         self.draining.load(Relaxed)
+    }
+
+    /// `answer`, as its connection's last if the drain has begun, so that the caller turns to another server. It is for
+    /// the end of a caller's business: after a view it would cut a check-in in two.
+    pub fn last_if_begun(&self, mut answer: Response<Bytes>) -> Response<Bytes> {
+        if self.has_begun() {
+            answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        answer
     }
 
     /// Serves on until requests stop coming, and returns once those in hand are answered.

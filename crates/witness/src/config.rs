@@ -20,7 +20,7 @@ pub struct Config {
     pub seed: Seed,
     /// Where it listens, as `host:port`.
     pub listen: String,
-    /// Where it keeps the checkpoint last cosigned. The folder is tied to the log's key.
+    /// Where it keeps the checkpoint last cosigned, and its copy of the log. The folder is tied to the log's key.
     pub folder: PathBuf,
     /// A [`host::ClockPlan`] to follow in place of the machine's clock.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -15,7 +15,10 @@ use super::{
     Shared,
     releases::{charged, unfit},
 };
-use crate::api::{Format, Selection, Table};
+use crate::{
+    api::{Format, Selection, Table},
+    phones::stopping,
+};
 
 /// The file is made in memory. A single release may have more.
 const MAX_ROWS: usize = 1_000_000;
@@ -45,9 +48,9 @@ pub(super) async fn export(
         }
         releases.push(release);
     }
-    // Phones are served by this thread too.
+    // Batches of uploads are sent from this runtime too.
     let file = spawn_blocking(move || Some(Table::new(&job, &releases)?.write(format))).await;
-    let file = file.map_err(|_| Problem::unavailable("stopping", "this front is stopping; try another"))?;
+    let file = file.map_err(|_| stopping())?;
     Ok(([(CONTENT_TYPE, format.media_type())], file.ok_or_else(unfit)?).into_response())
 }
 

@@ -42,10 +42,8 @@ pub(super) async fn log(shared: &Shared, mut job: Job) -> Result<Json<JobReport>
 
 pub(super) async fn list(State(shared): State<Shared>) -> Result<Json<Vec<JobSummary>>, Problem> {
     shared.read(|catalog| {
-        let mut jobs: Vec<_> =
-            catalog.jobs().values().map(|logged| shared.summary(catalog, logged)).collect();
-        jobs.sort_by_key(|job| catalog.index_of(&job.id));
-        Ok(Json(jobs))
+        let jobs = catalog.in_log_order(catalog.jobs());
+        Ok(Json(jobs.map(|(_, logged)| shared.summary(catalog, logged)).collect()))
     })
 }
 

@@ -15,8 +15,6 @@ use crate::api::{Published, Stored};
 /// Long enough to outlast an election in the ledger.
 const LOG_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// A change of the mirror can slip between a look and the wait for the next one.
-const LOOK_AGAIN: Duration = Duration::from_millis(50);
 
 pub(super) async fn file(State(shared): State<Shared>, body: Body) -> Result<Json<Stored>, Problem> {
     let file = read_body(body, MAX_BLOB_BYTES, BODY_TIMEOUT).await?;
@@ -79,10 +77,11 @@ impl Shared {
                 sleep(RETRY_PAUSE).await;
             }
             loop {
+                let changed = self.mirror.changed();
                 match self.mirror.read(|catalog| catalog.index_of(&id)).flatten() {
                     Some(index) => return Published { id, index },
-                    None => timeout(LOOK_AGAIN, self.mirror.changed()).await.ok(),
-                };
+                    None => changed.await,
+                }
             }
         };
         timeout(LOG_TIMEOUT, logging).await.map_err(|_| obstacle)

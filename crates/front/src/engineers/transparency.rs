@@ -1,7 +1,6 @@
 //! The public record: what the ledger lists, for anyone who would rather not replay it.
 
 use std::{
-    collections::BTreeMap,
     sync::PoisonError,
     time::{Duration, Instant},
 };
@@ -12,7 +11,7 @@ use axum::{
 };
 use bytes::Bytes;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
-use protocol::{Catalog, Hash, Job, Slot};
+use protocol::{Job, Slot};
 use tlog::{Ed25519, Signed, VerifierKey};
 use transport::Problem;
 
@@ -73,13 +72,16 @@ impl Shared {
             checkpoint: SignedCheckpoint { size, root, witnessed_time, note: log.note.clone() },
             witnesses: witnesses(log),
             quorum: trust.ledger.quorum,
-            builds: in_log_order(catalog, catalog.builds())
+            builds: catalog
+                .in_log_order(catalog.builds())
                 .map(|(id, build)| PublishedBuild { build: build.clone(), offered: offered(id) })
                 .collect(),
-            models: in_log_order(catalog, catalog.models())
+            models: catalog
+                .in_log_order(catalog.models())
                 .map(|(id, model)| PublishedModel { model: model.clone(), offered: offered(id) })
                 .collect(),
-            jobs: in_log_order(catalog, catalog.jobs())
+            jobs: catalog
+                .in_log_order(catalog.jobs())
                 .map(|(_, logged)| JobReport {
                     summary: self.summary(catalog, logged),
                     job: Job::clone(&logged.job),
@@ -87,13 +89,4 @@ impl Shared {
                 .collect(),
         }
     }
-}
-
-fn in_log_order<'a, T>(
-    catalog: &Catalog,
-    entries: &'a BTreeMap<Hash, T>,
-) -> impl Iterator<Item = (&'a Hash, &'a T)> {
-    let mut entries: Vec<_> = entries.iter().collect();
-    entries.sort_by_cached_key(|(id, _)| catalog.index_of(id));
-    entries.into_iter()
 }

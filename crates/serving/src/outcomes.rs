@@ -1,0 +1,30 @@
+//! Counting a site's answers by kind.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use transport::Metrics;
+
+/// A count for each of a fixed list of names, the last of which stands for all others.
+pub struct Outcomes(Vec<(&'static str, AtomicU64)>);
+
+impl Outcomes {
+    /// All at zero.
+    pub fn new(names: &[&'static str]) -> Self {
+        Self(names.iter().map(|name| (*name, 0.into())).collect())
+    }
+
+    /// Adds one.
+    pub fn count(&self, outcome: &str) {
+        if let Some((_, count)) = self.0.iter().find(|(name, _)| *name == outcome).or(self.0.last()) {
+            count.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// Writes them as the counter `name`, labelled by outcome.
+    pub fn measure(&self, metrics: &mut Metrics, name: &str, help: &str) {
+        metrics.describe(name, "counter", help);
+        for (outcome, count) in &self.0 {
+            metrics.sample(&format!("{name}{{outcome=\"{outcome}\"}}"), count.load(Relaxed));
+        }
+    }
+}
