@@ -1,12 +1,6 @@
 //! Where phones are served: issuance and the issuer's directory (RFC 9578, sections 6 and 4).
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use base64::{Engine, engine::general_purpose::URL_SAFE};
 use http::{
@@ -15,7 +9,7 @@ use http::{
 };
 use protocol::{Day, RSA_BYTES, TOKENS_PATH, TokenRequest};
 use serde_json::json;
-use serving::{RequestBody, Site};
+use serving::{Drain, Outcomes, RequestBody, Site, refusal};
 use tokio::{sync::Semaphore, time::timeout};
 use transport::{Bytes, Health, Metrics, Problem, read_body};
 
@@ -23,7 +17,7 @@ use crate::{DayKey, accounts::Doorman, calendar::Calendar, clerk::Clerk, registe
 
 const DIRECTORY_PATH: &str = "/.well-known/private-token-issuer-directory";
 /// Requests that may be waiting for the account service or the disk.
-const MAX_IN_HAND: u32 = 4096;
+const MAX_WAITING: usize = 4096;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 const DISK_TIMEOUT: Duration = Duration::from_secs(5);
 /// A first token, the same again, the refusals that an operator should tell apart, and all others.
@@ -40,11 +34,11 @@ const OUTCOMES: [&str; 8] = [
 
 pub struct Counter {
     pub calendar: Calendar,
+    pub drain: Drain,
     doorman: Doorman,
     clerk: Clerk,
-    in_hand: Semaphore,
-    draining: AtomicBool,
-    outcomes: [AtomicU64; OUTCOMES.len()],
+    waiting: Semaphore,
+    outcomes: Outcomes,
 }
 
 impl Counter {
@@ -53,17 +47,10 @@ impl Counter {
             calendar: Calendar::default(),
             doorman,
             clerk,
-            in_hand: Semaphore::new(MAX_IN_HAND as usize),
-            draining: false.into(),
-            outcomes: Default::default(),
+            waiting: Semaphore::new(MAX_WAITING),
+            drain: Drain::default(),
+            outcomes: Outcomes::new(&OUTCOMES),
         }
-    }
-
-    /// Takes no more requests, and returns once those in hand have their answers.
-    pub async fn drain(&self) {
-        self.draining.store(true, Relaxed);
-        _ = timeout(DISK_TIMEOUT, self.in_hand.acquire_many(MAX_IN_HAND)).await;
-        self.in_hand.close();
     }
 
     /// `day` is what follows [`TOKENS_PATH`]. Returns the outcome's name and the signature.
@@ -80,7 +67,7 @@ impl Counter {
         let request = TokenRequest::parse(&body).map_err(unprocessable)?;
         let (day, key) = self.key_for(day, &request)?;
 
-        let _in_hand = self.in_hand.try_acquire().map_err(|_| overloaded())?;
+        let _waiting = self.waiting.try_acquire().map_err(|_| overloaded())?;
         let account = self.doorman.account(&head.headers).await?;
         let entered = self.clerk.enter(day, key.line(&account, &request.blinded));
         let outcome = match timeout(DISK_TIMEOUT, entered).await.ok().flatten().ok_or_else(overloaded)? {
@@ -126,20 +113,22 @@ impl Counter {
         });
         Ok(respond("application/private-token-issuer-directory", "max-age=60", directory.to_string().into()))
     }
-
-    fn count(&self, outcome: &str) {
-        let index = OUTCOMES.iter().position(|known| *known == outcome).unwrap_or(OUTCOMES.len() - 1);
-        self.outcomes[index].fetch_add(1, Relaxed);
-    }
 }
 
 impl Site for Counter {
     async fn answer(&self, request: Request<RequestBody>) -> Response<Bytes> {
+        let Some(_in_hand) = self.drain.admit() else {
+            return refusal(Problem::unavailable(
+                "stopping",
+                "the issuer is stopping; send the same request later",
+            ));
+        };
         let uri = request.uri().clone();
         let answer = match (request.method(), uri.path().strip_prefix(TOKENS_PATH)) {
             (&Method::POST, Some(day)) => {
                 let issued = self.issue(day, request).await;
-                self.count(issued.as_ref().map_or_else(|problem| &problem.code[..], |(outcome, _)| outcome));
+                self.outcomes
+                    .count(issued.as_ref().map_or_else(|problem| &problem.code[..], |(outcome, _)| outcome));
                 issued.map(|(_, signature)| {
                     respond("application/private-token-response", "no-store", signature)
                 })
@@ -149,13 +138,13 @@ impl Site for Counter {
                 Err(Problem::not_found("no_such_path", "nothing is served at this path; see docs/tokens.md"))
             }
         };
-        answer.unwrap_or_else(Response::from)
+        answer.unwrap_or_else(refusal)
     }
 }
 
 impl Health for Counter {
     fn is_ready(&self) -> bool {
-        !self.draining.load(Relaxed) && self.calendar.is_complete()
+        !self.drain.has_begun() && self.calendar.is_complete()
     }
 
     fn measure(&self, metrics: &mut Metrics) {
@@ -168,10 +157,7 @@ impl Health for Counter {
             "Days whose key on the ledger is from none of its seeds.",
             foreign,
         );
-        metrics.describe("token_requests_total", "counter", "Requests for tokens, by answer.");
-        for (outcome, count) in OUTCOMES.iter().zip(&self.outcomes) {
-            metrics.sample(&format!("token_requests_total{{outcome=\"{outcome}\"}}"), count.load(Relaxed));
-        }
+        self.outcomes.measure(metrics, "token_requests_total", "Requests for tokens, by answer.");
     }
 }
 

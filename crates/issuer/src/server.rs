@@ -1,6 +1,6 @@
 //! Starting an issuer.
 
-use std::{sync::Arc, thread, time::Duration};
+use std::{sync::Arc, thread};
 
 use anyhow::{Context, Result, ensure};
 use axum::{Json, Router, routing::get};
@@ -8,13 +8,10 @@ use host::DataFolder;
 use ledger_client::Ledger;
 use protocol::service::STATUS_PATH;
 use serving::{Threads, Tls};
-use tokio::{sync::oneshot, time::sleep};
+use tokio::sync::oneshot;
 use transport::{Limits, health_routes, listen, serve};
 
 use crate::{Config, accounts::Doorman, clerk::Clerk, counter::Counter};
-
-/// Time for an answer to get from its handler to the socket.
-const FLUSH: Duration = Duration::from_millis(100);
 
 /// Serves until SIGTERM or SIGINT, and then drains. Fails if the disk does.
 pub async fn run(config: Config) -> Result<()> {
@@ -40,9 +37,7 @@ pub async fn run(config: Config) -> Result<()> {
         failure = clerk_stopped => return failure?,
         () = host::shutdown_signal() => {}
     }
-    counter.drain().await;
-    sleep(FLUSH).await;
-    tracing::info!("drained");
+    counter.drain.run().await;
     Ok(())
 }
 
