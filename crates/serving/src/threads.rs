@@ -110,6 +110,9 @@ impl Worker {
         let (at_rest, at_work) = (timesheet.clone(), timesheet.clone());
         let runtime = Builder::new_current_thread()
             .enable_all()
+            // Receipts and new connections come from other threads. Tokio would give them one turn in 31, and they
+            // would queue where `lag` does not look.
+            .global_queue_interval(2)
             .on_thread_park(move || {
                 let busy_for = at_rest.lock().expect("no holder panics").clock_out();
                 thread::sleep(ROUND.saturating_sub(busy_for));
@@ -154,9 +157,30 @@ impl Timesheet {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::mpsc;
+
     use tokio::task::{JoinSet, yield_now};
 
     use super::*;
+
+    #[test]
+    fn work_from_other_threads_does_not_queue_behind_a_busy_threads_own() {
+        let (worker, own_turns) = (Worker::start().unwrap(), Arc::new(AtomicUsize::new(0)));
+        let ((all_sent, wait), (report, reports)) = (mpsc::channel(), mpsc::channel());
+        let turns = own_turns.clone();
+        worker.handle.spawn(async move {
+            wait.recv().unwrap();
+            for turns in std::iter::repeat_n(turns, 10_000) {
+                tokio::spawn(async move { turns.fetch_add(1, Relaxed) });
+            }
+        });
+        for (turns, report) in std::iter::repeat_n((own_turns, report), 100) {
+            worker.handle.spawn(async move { report.send(turns.load(Relaxed)) });
+        }
+        all_sent.send(()).unwrap();
+        let last_waited = reports.iter().max().unwrap();
+        assert!(last_waited <= 200, "{last_waited} of its own went first");
+    }
 
     #[tokio::test]
     async fn a_long_queue_of_handshakes_swamps_a_thread_however_quick_its_turns() {
