@@ -56,5 +56,6 @@ async fn a_rolling_restart_refuses_no_check_in_and_needs_no_cold_start() {
     let logs: String =
         cluster.processes().iter().map(|it| fs::read_to_string(it.log_path()).unwrap()).collect();
     assert!(logs.contains("handed_over=\"true\"") && !logs.contains("generation 2"), "{logs}");
-    assert_eq!(logs.matches("message=\"drained\" unanswered=\"0\"").count(), 2);
+    // Two fronts and the relay.
+    assert_eq!(logs.matches("message=\"drained\" unanswered=\"0\"").count(), 3);
 }
