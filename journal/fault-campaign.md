@@ -24,6 +24,11 @@ suspected the attackers' oversized records. In fact a stale view had shown new p
 Their uploads were 117 bytes of nothing, and belonged to no total. The judge now needs no fate for an upload whose offer
 names no job; it already checks that list against the ledger. The seeds, unchanged, are tests.
 
+**The same words, in four tests at a load average of 540.** The clock plans showed that the senders had stopped 4 to 9 s after the
+drain's end, which is past the serial job's one spare hour (1.5 or 2 s). So phones had time to seal for slots that it does not cover;
+the histories were not kept, so that is inferred. A view that arrives after the drain's end is now never given to a phone, and attackers
+stop aiming. The judge and the tests are as they were.
+
 **The simulator, after any long outage.** At 2,500 a second, runs passed with half their check-ins unfinished. We suspected
 the front of spending its handshakes on phones that had given up, and tried it: one front on one core, 3,000 a second, no
 aggregators for 15 s. It never recovered, but the front was nearly idle, and the simulator had six cores in the kernel. All

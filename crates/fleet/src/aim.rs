@@ -27,10 +27,10 @@ pub struct Aim {
 struct Bits(Vec<bool>);
 
 impl Aim {
-    /// At any key of the current offer.
+    /// At any key of the current offer, while the run lasts.
     pub fn now(world: &World, dice: &mut Dice) -> Option<Self> {
         let mirror = world.mirror.borrow();
-        let (note, offer) = mirror.as_it_was(Duration::ZERO)?;
+        let (note, offer) = mirror.as_it_was(Duration::ZERO).filter(|_| !world.is_overdue())?;
         let key = offer.keys().choose(dice)?.clone();
         Some(Self {
             checkpoint: note.checkpoint().clone(),

@@ -175,6 +175,9 @@ impl<'a> Visit<'a> {
             }
             responses.push(response);
         }
+        if view.is_some() && self.world.is_overdue() {
+            return std::future::pending().await;
+        }
         let held = self.checkpoint();
         let step = self.phone.resume(responses);
         if let Some(view) = view {

@@ -90,6 +90,12 @@ impl World {
         self.senders.spawn(self.drained.clone().run_until_cancelled_owned(work));
     }
 
+    /// Whether the drain's time is up. A starved machine stops the senders seconds later, and what they sealed
+    /// meanwhile would lie beyond the serial job.
+    pub fn is_overdue(&self) -> bool {
+        self.timeline.now_s() >= self.workload.duration_s() + self.workload.drain_s
+    }
+
     /// The figures.
     pub fn meter(&self) -> MutexGuard<'_, Meter> {
         self.meter.lock().unwrap()
