@@ -9,9 +9,9 @@ use std::{
 };
 
 /// This many may wait however slow the fronts are, so that they never run out of work.
-const LONG_QUEUE: usize = 1024;
+const LONG_QUEUE: usize = 2048;
 /// How much longer than the quickest an answer may take, before it has plainly stood in a queue.
-const LATE_BY: Duration = Duration::from_millis(100);
+const LATE_BY: Duration = Duration::from_millis(50);
 /// The way to the fronts may change.
 const QUICKEST_KEPT_FOR: Duration = Duration::from_secs(60);
 
