@@ -59,3 +59,33 @@ that has waited 100 ms for a crowded thread.
 **A second try at the allocator.** With mimalloc taking over C's allocations too, allocation fell from 8-9.5% of the
 front's profile to 4%, in three runs each. But the front's CPU did not measurably move (244, 203, 212 µs against 217,
 218, 210), and its memory doubled, so we left it out. That one was not committed: it is two lines.
+
+## A queue that the lag could not see
+
+After batches left the serving threads, `--mode direct --overload --rate 9121 --seconds 10` failed to recover in three
+runs of five, and took 7 s in another (2 server cores of a shared Xeon). Some seconds into the rush the front stopped
+refusing, while it held 8,000 connections, which was all that the phones would open. We first suspected the kernel's
+queue of connections, but it was short and never overflowed.
+
+Receipts now came from another thread. Tokio keeps such wakings in a second queue, which gets one turn in 31 while the
+thread has work of its own. So new handshakes overtook finished check-ins, and the task that times the queue, which is
+in the first, saw no wait. That queue now gets every second turn.
+
+| | Goodput | p99 of the saved | Front's peak | Recovery |
+|---|---|---|---|---|
+| `direct`, before | 84 to 108% | 0.7 to 5.0 s | 127 to 388 MB | 1 s, 7 s, and never, thrice |
+| `direct`, after | 117, 121% | 215, 208 ms | 73, 75 MB | 1 s, 1 s |
+| `pooled`, 50,000/s, before | 117, 129% | 3.0, 2.4 s | 250, 264 MB | 2 s, 2 s |
+| `pooled`, after | 79, 114% | 606, 434 ms | 106, 96 MB | 1 s, 1 s |
+
+Refusals in `pooled` are still slow, with a p99 of 791 and 258 ms. With no overload, five pairs at 50,000/s cost about the
+same (32.3 to 36.5 µs before, 30.8 to 38.5 after), but the p99 was higher in each: 73, 85, 77, 63 and 60 ms became 101,
+187, 83, 81 and 72. Other changes lay between the two builds, and the machine was busy, so we do not know that this is why.
+
+## Clients that hold on
+
+An HTTP/2 client could leave 256 long answers untaken. Our first bound, of 8 MB a connection, refused a test's burst of
+honest requests. Now each connection has 4 MB, and beyond that they share 256 MB; an answer that the site keeps anyway is
+not counted. And 256 connections could hold every permit with bodies that never came. A share for each connection would
+not help, since those who came first keep theirs. So while over half are taken, a body that has been awaited for a second
+fails, unless it is its connection's only one. To starve a relay now takes a flood, which we do not defend against.

@@ -60,6 +60,24 @@ On paper only:
 - **One ephemeral key for both layers.** It saves the phone one multiplication of four, and the servers none, since their secrets differ.
 - **The same key for the gateway and the group** would give the front the aggregators' secret.
 
+## Overload
+
+A front sheds load at the view, and the relay served views whatever the fronts did. Uploads then queued on its links, up to 16,384 of them. The relay
+now refuses views while many uploads wait and none has come through in good time, reckoned from the quickest of late. Both are needed: a count alone
+would take a distant front, or one dead group, for overload. Also, a request that found every link full was woken only by a new link, so it could
+wait 250 ms beside a free stream.
+
+`tally bench --mode pooled --relay on --overload --seconds 5`, on 2 cores of a shared machine:
+
+| Refuse views when | `--rate` | Goodput | p99 of the saved, ms | p99 of refusals, ms | Recovery, s |
+|---|---|---|---|---|---|
+| Only if its own thread is behind | 24,000 | 89% | 1,458 | 971 | 1 |
+| 1,024 wait, 50 ms late | 26,000 | 88, 100% | 239, 167 | 71, 52 | 8, 1; it refused some in the calm |
+| 1,024 wait, 100 ms late | 26,000 | 87, 119, 110% | 473, 414, 422 | 183, 144, 164 | 1, 0, 1 |
+| **2,048 wait, 50 ms late** | 26,000 | 131, 114, 107% | 160, 187, 202 | 44, 59, 65 | 0, 0, 1 |
+
+The machine grew quieter for the last row, and its capacity then was above the rate that we gave, so that goodput is flattered.
+
 ## A cache does not hide `since`
 
 The plan was for the relay to cache views by path, so that the front would not see `since`. That was a wrong guess: it sees the first request for each.
