@@ -10,6 +10,9 @@ loses an upload. We did not try a fixed speed, for the reason above.
 The first run took 21.9 s and 29 s of CPU, pinned to two cores of a busy 32-core machine (release build, 20,000 phones,
 each with a full TLS handshake).
 
+With tokens and the relay (a1058b2) it takes 68 s and 116 s of CPU on two nearly idle cores of a Xeon, and 16 s with `--tokens off`;
+one run each. Every phone is new, and fetches three days' tokens. On two cores that other work shared, it took 84, 130 and 139 s.
+
 **The tampered build.** Three ways were considered, and only the last was built.
 - A quote made up in the demo's process is cheap, but nothing is launched, so it shows nothing about chips.
 - An offer that is not in the ledger is refused at its inclusion proof, before the phone looks at the build.
