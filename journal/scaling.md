@@ -70,9 +70,42 @@ and get smaller. At 30,000/s for each group, the aggregators spent 21 µs on a c
 
    Three trials against two show no gain. Each follower's rounds are more entries for the same leader to order.
 
-The bar is missed, by less. What is left is that every group gets an equal share, however slow its leader. Weights on an offer's keys
-would mend that, and so might handing the lead to a group's least busy machine. Neither was tried. Nor was a longer wait in fronts
-that serve many groups, which would trade latency for fewer requests.
+What is left is that every group and every front gets an equal share, however slow its machine.
+
+## Unequal turns
+
+A group's share cannot move: offers have no weights, and their format is fixed. But fronts do over half the work, and that can.
+So a relay gave each front a run of requests, halved for every 6 ms by which it answered later than the median front, and the
+generators used the same code (`1e097cb`). The median, since a front that refuses at once inside the encapsulation would be the quickest.
+We then halved for every 3 ms and counted refused views too (`35230c0`), and also ran the fronts at a lower priority than the aggregators.
+Both were built on `a1058b2`, and `b9c92fb` removes them.
+
+Eight groups, one trial each. Every trial missed the p99. The cells are the share refused, and the fronts' µs for each check-in:
+
+| Offered, thousands a second | 288 | 312 to 316 | 344 to 348 | 384 |
+|---|---|---|---|---|
+| Equal shares | 2.7%, 29 | 1.1%, 27 | 1.3%, 25 | 1.6%, 24 |
+| `1e097cb` | | 1.9%, 31; 2.1%, 32 | 2.0%, 30 | 2.9%, 29 |
+| and nice 10 | | 2.0%, 29 | 2.5%, 28 | |
+| `35230c0` | 1.3%, 33 | | | |
+| and nice 10 | 1.1%, 31 | | | |
+
+Load did move: at 348,000/s, the fronts beside leaders used 0.26 to 0.33 of a core and most others 0.42 to 0.55. But the fronts paid
+15 to 20% more, we suppose because each connection carried less at a time. And the refusals hardly followed the rate. Below 384,000/s they came with hosts
+taking a third of a core or more from a server, at times a leader's, which no choice of front avoids. The hosts changed from minute to minute and the rows were
+not alternated, so this shows no gain, and does not show that there is none on steady machines. We stopped its search after three trials of twelve.
+
+Our script also gave each trial the next one's binary. That touched only the column of 288, whose labels we corrected by the order of the trials.
+
+## A stricter yardstick
+
+Taking each row's best trial rewards luck. So for `a1058b2` we fixed [a search and a rule](../docs/benchmarks.md#from-1-to-8-groups) beforehand, and
+it gave 63%. We had also meant to report the highest rate that held twice, but three sets held none twice. The trials of turns ran between
+the search's third pair and its fourth.
+
+The bar is missed, and in this layout on these machines equal shares could not meet it: the slowest set held 70% of the mean, and eight
+groups held 91% of eight times that. We did not try weights on an offer's keys, handing the lead to a group's least busy
+machine, a longer wait in fronts that serve many groups, or fronts on their own machines again.
 
 ## Slow seconds
 
