@@ -56,7 +56,7 @@ fn refuse_another_builds_data(binary: &Path, host: &Path) -> Result<()> {
         .with_context(|| format!("cannot understand {}", host.display()))?;
     let (data, note, build) = (&host.folder, host.folder.with_extension("build"), Hash::of(&read(binary)?));
     let has_data = fs::read_dir(data).is_ok_and(|mut files| files.next().is_some());
-    match fs::read_to_string(&note).ok().and_then(|text| text.parse::<Hash>().ok()) {
+    match fs::read_to_string(&note).ok().and_then(|text| owner_in(&text)) {
         Some(owner) if owner == build => Ok(()),
         Some(owner) if has_data => bail!(
             "{} is sealed to build {owner}, and {} is another build, which cannot read it. Run the old build \
@@ -67,7 +67,33 @@ fn refuse_another_builds_data(binary: &Path, host: &Path) -> Result<()> {
         ),
         _ => {
             fs::create_dir_all(note.with_file_name(""))?;
-            host::replace_file(&note, build.to_string().as_bytes())
+            host::replace_file(&note, note_of(build).as_bytes())
+        }
+    }
+}
+
+/// The build is written twice, so that a damaged note counts as none. Taken for another build's, it would keep the
+/// replica down until somebody came.
+fn note_of(build: Hash) -> String {
+    format!("{build}\n{build}\n")
+}
+
+fn owner_in(note: &str) -> Option<Hash> {
+    note.lines().next()?.parse().ok().filter(|owner| note == note_of(*owner))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn f11_no_flipped_bit_makes_a_note_name_another_build() {
+        let build = Hash::of(b"a build");
+        assert_eq!(owner_in(&note_of(build)), Some(build));
+        for bit in 0..8 * note_of(build).len() {
+            let mut note = note_of(build).into_bytes();
+            note[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(owner_in(&String::from_utf8_lossy(&note)), None);
         }
     }
 }
