@@ -43,3 +43,10 @@ rules: 819 of its 4,039 saved uploads had counted more than once.
 ## What is weak
 The load is light. A Python phone makes several TLS handshakes and three blind tokens for each check-in, so a run sends some
 7,000 uploads, at tens to a few hundred a second. `tally fleet` has the heavy runs.
+
+## A flipped bit in a note
+
+The last campaign's seed 4 failed at `862ef49`. Beside an aggregator's data, its host notes which build sealed it, so that
+a wrong binary is refused before it takes the folder for a corrupt one. One flipped bit made that note name another build,
+and the replica exited 1,543 times. Our own tests flip bits only in sealed files, which are authenticated. Since `7d2cc4a` the
+note holds the hash twice, and a damaged one counts as none.
