@@ -17,13 +17,16 @@ Only the chosen option was built, except where a result is given.
 
 ## What it found
 **No wrong number.** The phone matched the vectors at its first run, tokens and Oblivious HTTP included, and real servers
-saved its first uploads. [reliability.md](../docs/reliability.md) has the runs. All the findings were in the documents:
+saved its first uploads. [reliability.md](../docs/reliability.md) has the runs. The first findings were all in the documents:
 
 - The README said that anyone can send uploads, and that who uploaded when is outside the model, after tokens and the relay had come.
 - The API's description sent auditors to `protocol.md` for `/log/`, of which it said nothing.
 - Nothing said how `trust.toml` becomes a `Trust`, or in what order a release has its rows and values.
 - The clock's plan and `moves.txt` were named but not described, nor was it said that nodes follow a plan that changes.
 - A release was said to wait for "every offered key". It waits for those that were offered with its job.
+
+The first campaign of 48 seeds then found a bug in the system. Seed 4 flipped a bit in the plain note of which build sealed a folder, and
+the replica took it for another build's and stayed down. The same seed had passed before, its bit falling elsewhere.
 
 ## Wrong guesses
 - **The judge believed that last sentence**, and failed seed 5: a group was added after a job had been retired, and the job's
