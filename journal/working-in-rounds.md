@@ -51,3 +51,16 @@ was in sockets that it had not read yet.
 
 On one core, offered 44,000/s: 30,800/s saved, refusals in 30 ms at the median, none unanswered, 80 MB, and the p99 held
 again a second after the load fell.
+
+## The slowest refusals
+
+They miss our limit of 100 ms. We blamed the 100 ms without a break that a thread waits before it refuses, and tried 25.
+`72bd743` on the idle Xeon, `--mode pooled --overload --rate 55000 --seconds 5`, in turn:
+
+| | Refusals' p50, ms | Their p99 | Saved a second |
+|---|---|---|---|
+| 100 ms | 50, 41, 46 | 237, 178, 167 | 57,032, 56,259, 65,110 |
+| 25 ms | 41, 36, 40 | 207, 121, 432 | 53,149, 58,972, 56,069 |
+
+So that is not the cause, or not all of it, and we changed nothing. In a profile of the overloaded front, HTTP/2 had 39%,
+allocation 15%, the kernel 11% and copying 8%. A refused view pays for those too, but that does not explain the tail.
