@@ -112,7 +112,7 @@ impl Operator {
                 issuers: Vec::new(),
                 slots,
                 builds: self.logged.builds.clone(),
-                keys: named(&self.logged.keys, &keys).map(|(id, _)| id).collect(),
+                keys: named(&self.logged.keys, &keys).zip(&keys).map(weighed).collect(),
                 jobs: named(&self.logged.jobs, &jobs).collect(),
                 models: named(&self.logged.models, &models).collect(),
             }),
@@ -249,4 +249,9 @@ fn pair(seed: u8) -> Ed25519KeyPair {
 
 fn public(pair: &Ed25519KeyPair) -> [u8; 32] {
     pair.public_key().as_ref().try_into().unwrap()
+}
+
+/// The number that chose a key is its weight too.
+fn weighed(((id, _), number): ((Hash, PublicKey), &u8)) -> OfferedKey {
+    OfferedKey { id, weight: Weight::new(*number).unwrap_or_default() }
 }

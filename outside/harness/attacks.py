@@ -17,8 +17,9 @@ def refreshed(phone, new_route, token, place=0):
     """Today's offer, with the key that the token picks, or one so many places on."""
 
     def pick_key(offer):
-        picked = offer.keys.index(tokens.picked_key(token or bytes(34), offer.keys))
-        return offer.keys[(picked + place) % len(offer.keys)]
+        keys = list(offer.keys)
+        picked = keys.index(tokens.picked_key(token or bytes(34), offer.keys))
+        return keys[(picked + place) % len(keys)]
 
     with new_route() as route:
         return phone.verify(phone.advance(route), route, phone.site.clock.now(), pick_key)

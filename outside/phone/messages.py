@@ -5,7 +5,7 @@ from fractions import Fraction
 from functools import lru_cache
 
 from . import postcard
-from .postcard import B32, B64, BOOL, BYTES, F64, I64, NOTHING, STRING, U32, U64
+from .postcard import B32, B64, BOOL, BYTES, F64, I64, NOTHING, STRING, U8, U32, U64
 from .postcard import choice, converted, fields, list_of, map_of, optional, set_of, tuple_of
 
 
@@ -25,6 +25,12 @@ def proper_fraction(pair):
     if not 0 < pair[0] <= pair[1]:
         raise postcard.Malformed("a share is above 0 and at most 1")
     return Fraction(*pair)
+
+
+def weights_by_id(pairs):
+    if not all(weight for _, weight in pairs):
+        raise postcard.Malformed("a weight is not 0")
+    return dict(pairs)
 
 
 SLOTS = converted(tuple_of(U32, U32), lambda ends: range(*ends), lambda slots: (slots.start, slots.stop))
@@ -55,8 +61,10 @@ JOB = fields(
 
 KEY_TERMS = fields(public=B32, group=U32, slots=SLOTS, readers=set_of(B32))
 QUOTE = fields(chip_key=B32, vendor_signature=B64, measurement=B32, trust=B32, signature=B64)
+# In the offer's order. One that repeats an id does not encode to the same bytes, and so is refused.
+KEYS = converted(list_of(tuple_of(B32, U8)), weights_by_id, dict.items)
 OFFER = fields(
-    serial=U64, slots=SLOTS, builds=IDS, keys=IDS, jobs=IDS, models=IDS, gateway=optional(B32), issuers=list_of(BYTES)
+    serial=U64, slots=SLOTS, builds=IDS, keys=KEYS, jobs=IDS, models=IDS, gateway=optional(B32), issuers=list_of(BYTES)
 )
 ENTRY = choice(
     build=fields(measurement=B32, commit=STRING),

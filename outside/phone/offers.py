@@ -109,6 +109,6 @@ def check_key(key, trust):
 def check_offer(offer, key, builds):
     within = days_touched(offer.slots) == 1 and offer.slots[0] in key.slots and offer.slots[-1] in key.slots
     require(within, "bad-offer", "its slots")
-    require(jobs.distinct(offer.builds + offer.keys + offer.jobs + offer.models), "bad-offer", "an id is repeated")
+    require(jobs.distinct([*offer.builds, *offer.keys, *offer.jobs, *offer.models]), "bad-offer", "an id is repeated")
     require(len(offer.issuers) <= 3 and all(map(tokens.is_modulus, offer.issuers)), "bad-offer", "its issuers")
     require(key.readers <= {build.measurement for build in builds}, "unlogged-build")

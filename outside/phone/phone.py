@@ -5,8 +5,6 @@ encapsulates if it is given a key. An `issuer` is a function of a day and a requ
 otherwise None.
 """
 
-import secrets
-
 from . import checkpoints, counting, merkle, sealing, tokens
 from .messages import TRUST, VIEW, sha256
 from .offers import Shelf, fetch
@@ -42,7 +40,7 @@ class Phone:
         token = blinding and blinding.token
 
         def pick_key(offer):
-            return tokens.picked_key(token, offer.keys) if offer.issuers and token else secrets.choice(offer.keys)
+            return tokens.picked_key(token if offer.issuers else None, offer.keys)
 
         verified = self.verify(view, front, now, pick_key)
         require(day > self.last_day, "day-used")
@@ -58,7 +56,7 @@ class Phone:
         return self.send(front)
 
     def refresh(self, front, now):
-        return self.verify(self.advance(front), front, now, lambda offer: secrets.choice(offer.keys))
+        return self.verify(self.advance(front), front, now, lambda offer: tokens.picked_key(None, offer.keys))
 
     def fetch_tokens(self, front, issuer, now):
         verified = self.refresh(front, now)

@@ -59,6 +59,7 @@ def converted(codec, after_reading, before_writing):
     return Codec(lambda stream: after_reading(codec.read(stream)), lambda value: codec.write(before_writing(value)))
 
 
+U8 = converted(fixed(1), int.from_bytes, int.to_bytes)
 U32, U64 = unsigned(32), unsigned(64)
 I64 = converted(U64, lambda n: -(n + 1) // 2 if n % 2 else n // 2, lambda n: 2 * n if n >= 0 else -2 * n - 1)
 BOOL = converted(U32, bool, int)

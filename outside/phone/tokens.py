@@ -3,6 +3,7 @@
 import math
 import secrets
 from hashlib import sha384
+from itertools import accumulate
 
 from .messages import sha256
 from .refusal import require
@@ -21,7 +22,10 @@ def is_modulus(modulus):
 
 
 def picked_key(token, keys):
-    return keys[int.from_bytes(token[26:34], "little") % len(keys)]
+    """By the token's lot or, with none, by a random one. `keys` gives each id's weight."""
+    lot = int.from_bytes(token[26:34], "little") if token else secrets.randbits(64)
+    r = lot % sum(keys.values())
+    return next(key for key, so_far in zip(keys, accumulate(keys.values()), strict=True) if so_far > r)
 
 
 def padded(message, salt):

@@ -79,7 +79,7 @@ def test_the_token_is_the_vectors():
     assert blinding.request.hex() == expected["request"]
     blinding.finish(unhex(expected["response"]))
     assert blinding.token.hex() == expected["token"]
-    assert tokens.picked_key(blinding.token, offer.keys) == offer.keys[expected["place"]]
+    assert tokens.picked_key(blinding.token, offer.keys) == list(offer.keys)[expected["place"]]
 
 
 def test_the_encapsulation_is_the_pages_example():
@@ -108,3 +108,8 @@ def test_nothing_is_sent_after_a_changed_bit_in_the_offer_or_its_proof():
         with pytest.raises(Refusal):
             new_phone().check_in(front, NOW)
         assert not front.uploads
+
+
+def test_lots_pick_keys_as_the_protocol_says():
+    picked = (tokens.picked_key(bytes(26) + lot.to_bytes(8, "little"), {"a": 2, "b": 1, "c": 3}) for lot in range(7))
+    assert "".join(picked) == "aabccca"

@@ -82,7 +82,7 @@ impl OpenedBatch {
         let (places, uploads): (Vec<_>, Vec<_>) =
             uploads.into_iter().filter(|(_, upload)| fits(upload)).unzip();
         let is_ours =
-            |token: &CheckedToken| offer.keys()[token.place(offer.keys().len())].public == header.key;
+            |token: &CheckedToken| offer.picked(token.lot()).is_some_and(|key| key.public == header.key);
         let mut bytes = Zeroizing::new(Vec::with_capacity(uploads.len() * Records::stride(offer)));
         let mut senders = Vec::with_capacity(uploads.len());
         for (place, upload) in zip(places, Opener::new(secret.key(), trust, &header).open_all(&uploads)) {

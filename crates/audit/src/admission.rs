@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::Timestamp;
-use protocol::{Catalog, Day, GroupId, IssuerKey, Offer, PublicKey, Slot, Slots};
+use protocol::{Catalog, Day, GroupId, IssuerKey, Offer, PublicKey, Slot, Slots, Weight};
 
 use crate::{Fault, Finding};
 
@@ -23,8 +23,8 @@ pub(crate) struct Admission {
 struct Seen {
     issuers: BTreeSet<IssuerKey>,
     gateways: BTreeSet<PublicKey>,
-    /// The groups of each offer that needs tokens, in the offer's order.
-    lists: BTreeSet<Vec<GroupId>>,
+    /// The groups and weights of each offer that needs tokens, in the offer's order.
+    lists: BTreeSet<Vec<(GroupId, Weight)>>,
     has_free_offer: bool,
 }
 
@@ -35,12 +35,12 @@ impl Admission {
             offers.filter_map(|offer| Some((catalog.index_of(&offer.id())?, offer))).collect();
         let mut admission = Self::default();
         for (index, offer) in offers {
-            admission.add(index, offer.offer(), offer.keys().iter().map(|key| key.group).collect());
+            admission.add(index, offer.offer(), offer.weights().collect());
         }
         admission
     }
 
-    fn add(&mut self, index: u64, offer: &Offer, groups: Vec<GroupId>) {
+    fn add(&mut self, index: u64, offer: &Offer, groups: Vec<(GroupId, Weight)>) {
         for (day, key) in offer.issuer_keys() {
             let keys = &mut self.days.entry(day).or_default().issuers;
             if keys.insert(key.clone()) && keys.len() > 1 {
@@ -97,7 +97,7 @@ mod tests {
                 gateway: Some(PublicKey([*gateway; 32])),
                 issuers: issuers.iter().map(|key| IssuerKey::new(&[0x81 + 2 * key; 256]).unwrap()).collect(),
             };
-            admission.add(index, &offer, groups.iter().copied().map(GroupId).collect());
+            admission.add(index, &offer, groups.iter().map(|id| (GroupId(*id), Weight::default())).collect());
         }
         let findings = admission.findings.iter().map(|finding| (finding.fault, finding.entry.unwrap()));
         (findings.collect(), admission.notes.into_iter().collect())

@@ -10,8 +10,7 @@ use deployment::Role;
 use fleet::workload::Workload;
 use futures_util::future::try_join_all;
 use indicatif::ProgressBar;
-use protocol::{Entry, Hash, View, decode};
-use rand::seq::IndexedRandom;
+use protocol::{Entry, Hash, View, decode, pick};
 use serde::Serialize;
 use tokio::{sync::Semaphore, task::JoinSet, time::timeout_at};
 use transport::{Bytes, Client, Method};
@@ -169,8 +168,8 @@ impl Readers {
         let _connection = self.connections.acquire().await;
         let view: View = decode(&self.get(&format!("/v1/view/{since}")).await?)?;
         let Entry::Offer(offer) = decode(&view.offer.entry)? else { bail!("the view has no offer") };
-        let key = offer.keys.choose(&mut rand::rng()).context("the offer has no key")?;
-        if !view.entries.iter().any(|proven| Hash::leaf(&proven.entry) == *key) {
+        let key = offer.keys[pick(&offer.keys, rand::random()).context("the offer has no key")?].id;
+        if !view.entries.iter().any(|proven| Hash::leaf(&proven.entry) == key) {
             let size = view.checkpoint.lines().nth(1).context("the checkpoint has no size")?;
             self.get(&format!("/v1/entry/{key}/{size}")).await?;
         }

@@ -15,7 +15,7 @@ use fleet::{
 use protocol::{
     Cell, CheckedJob, CheckedOffer, Hash, Header, PublicKey, ReceiptKey, Rows, Slot, TokenTerms, seal_with,
 };
-use rand::{RngExt, seq::IndexedRandom};
+use rand::RngExt;
 use x25519_batch::{Exchange, exchange_all};
 
 use crate::{Keys, mint::MINT};
@@ -82,15 +82,15 @@ impl Traffic {
             all_cells.extend(cells.iter().map(|cell| (job.id(), cell.clone())));
             cells
         });
-        let keys = offer.keys();
-        let key = match self.terms.entry(offer.id()).or_insert_with(|| offer.token_terms(&self.trust)) {
+        let lot = match self.terms.entry(offer.id()).or_insert_with(|| offer.token_terms(&self.trust)) {
             Some(terms) => {
                 let nonce = rand::random();
                 plaintext.extend(MINT.token(terms, &nonce));
-                keys[protocol::token_place(&nonce, keys.len())].public
+                protocol::token_lot(&nonce)
             }
-            None => keys.choose(&mut self.dice).expect("a checked offer has a key").public,
+            None => self.dice.random(),
         };
+        let key = offer.picked(lot).expect("a catalog checks every key").public;
         let (header, exchange) = (Header { offer: offer.id(), key, slot }, self.exchange(key));
         let (bytes, receipt_key) = seal_with(&self.trust, &header, &plaintext, exchange);
         Sealed { bytes: bytes.into(), receipt_key, slot, cells: all_cells }

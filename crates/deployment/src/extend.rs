@@ -70,6 +70,7 @@ impl<'a> Editing<'a> {
                 changed.push(machine.clone());
             }
         }
+        self.topology.weights.remove(&group);
         self.topology.machines.retain(|machine| !machine.nodes().is_empty());
         self.topology.check()?;
         for machine in &changed {

@@ -74,7 +74,7 @@ pub fn init(topology: &Topology, folder: impl AsRef<Path>, options: Options<'_>)
     );
     let nodes = topology.nodes();
     let secrets = Secrets::generate(topology, options.no_noise_jobs)?;
-    let mut writer = Writer { secrets: &secrets, nodes: &nodes, options };
+    let mut writer = Writer { topology, secrets: &secrets, nodes: &nodes, options };
     for machine in topology.machines.iter().filter(|machine| machine.witness_key.is_none()) {
         writer.write_machine(machine, &deployment.machine(&machine.name))?;
     }
@@ -101,6 +101,7 @@ struct Secrets {
 }
 
 struct Writer<'a, 'o> {
+    topology: &'a Topology,
     secrets: &'a Secrets,
     nodes: &'a [Node],
     options: Options<'o>,
@@ -212,7 +213,9 @@ impl<'a> Writer<'a, '_> {
             witnesses: self.witnesses(node),
             machines: self.peers(node),
             checkpoint_every_bytes: self.options.checkpoint_every_bytes / 8,
-            groups: groups.map(|(id, addresses)| ledger::Group { id, addresses }).collect(),
+            groups: groups
+                .map(|(id, addresses)| ledger::Group { id, weight: self.topology.weight(id), addresses })
+                .collect(),
             trust: self.secrets.trust.clone(),
         })
     }

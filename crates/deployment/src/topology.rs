@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
-use protocol::{GroupId, Hash};
+use protocol::{GroupId, Hash, Weight};
 use serde::{Deserialize, Serialize};
 use tlog::VerifierKey;
 
@@ -25,6 +25,9 @@ pub struct Topology {
     /// Whether the fronts take Oblivious HTTP, so that anyone can run a relay. They do unless this is `false`.
     #[serde(default = "on")]
     pub gateway: bool,
+    /// Groups take uploads in proportion to these. One that is not named has the default weight.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub weights: BTreeMap<GroupId, Weight>,
     /// Its machines.
     #[serde(rename = "machine")]
     pub machines: Vec<Machine>,
@@ -129,7 +132,7 @@ impl Topology {
         (0..shape.groups).for_each(|group| add(Role::Aggregator, group, shape.replicas.into()));
         add(Role::Issuer, 0, shape.tokens.into());
         add(Role::Relay, 0, shape.relays.into());
-        Self { name: "local".to_owned(), gateway: shape.relays > 0, machines }
+        Self { name: "local".to_owned(), gateway: shape.relays > 0, weights: BTreeMap::new(), machines }
     }
 
     /// Every node, by role and then in the order of the machines.
@@ -137,6 +140,11 @@ impl Topology {
         let mut nodes: Vec<_> = self.machines.iter().flat_map(Machine::nodes).collect();
         nodes.sort_by_key(|node| (node.role, node.group));
         nodes
+    }
+
+    /// The weight of `group`.
+    pub fn weight(&self, group: GroupId) -> Weight {
+        self.weights.get(&group).copied().unwrap_or_default()
     }
 
     /// The nodes that the operator runs: all but other parties' witnesses.
@@ -167,6 +175,10 @@ impl Topology {
         let nodes = self.nodes();
         if let Some(relay) = nodes.iter().find(|node| node.role == Role::Relay && !self.gateway) {
             bail!("{} is a relay, which needs a gateway; remove it, or `gateway = false`", relay.name);
+        }
+        for group in self.weights.keys() {
+            let exists = nodes.iter().any(|node| node.group == Some(*group));
+            ensure!(exists, "`weights` names group {group}, which has no aggregators; remove it");
         }
         check_ports(&nodes)?;
         check_counts(&nodes)

@@ -95,6 +95,21 @@ fn the_dial_hook_sees_each_link_once_and_redirects_only_its_caller() {
 }
 
 #[test]
+fn the_ledger_is_given_the_topologys_weights() {
+    let (folder, text) =
+        (tempdir().unwrap(), toml::to_string(&local(Shape { groups: 3, ..Shape::default() })).unwrap());
+    let weighed = |weights: &str| toml::from_str::<Topology>(&format!("{text}[weights]\n{weights}"));
+    assert!(weighed("0 = 0").is_err() && weighed("0 = 256").is_err());
+    assert!(weighed("3 = 1").unwrap().check().unwrap_err().to_string().contains("names group 3"));
+
+    let topology = weighed("0 = 1\n2 = 255").unwrap();
+    let deployment = init(&topology, &folder, Options::default()).unwrap();
+    assert_eq!(deployment.topology().unwrap(), topology);
+    let ledger: ledger::Config = read_toml(&deployment.machine("ledger-2").config(Role::Ledger)).unwrap();
+    assert!(ledger.groups.iter().map(|group| group.weight.get()).eq([1, 50, 255]));
+}
+
+#[test]
 fn a_bad_topology_is_refused_with_the_reason() {
     let refusal = |change: fn(&mut Topology)| {
         let mut topology = local(Shape::default());

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use checker::history::{Contents, Event, Sealed};
 use protocol::{CheckedJob, CheckedKey, CheckedOffer, GroupId, Header, Slot};
-use rand::seq::IndexedRandom;
+use rand::RngExt;
 use tlog::Checkpoint;
 
 use crate::{
@@ -31,7 +31,7 @@ impl Aim {
     pub fn now(world: &World, dice: &mut Dice) -> Option<Self> {
         let mirror = world.mirror.borrow();
         let (note, offer) = mirror.as_it_was(Duration::ZERO).filter(|_| !world.is_overdue())?;
-        let key = offer.keys().choose(dice)?.clone();
+        let key = offer.picked(dice.random())?.clone();
         Some(Self {
             checkpoint: note.checkpoint().clone(),
             offer: offer.clone(),
@@ -42,8 +42,8 @@ impl Aim {
 
     /// Turns to the key that takes `token`, if it is good.
     pub fn follow(&mut self, world: &World, token: &[u8]) -> Option<()> {
-        let (keys, token) = (self.offer.keys(), self.offer.token_terms(&world.trust.digest())?.check(token)?);
-        self.key = keys[token.place(keys.len())].clone();
+        let token = self.offer.token_terms(&world.trust.digest())?.check(token)?;
+        self.key = self.offer.picked(token.lot())?.clone();
         Some(())
     }
 

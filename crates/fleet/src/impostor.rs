@@ -126,8 +126,8 @@ impl Liar {
                 entries.into_iter().zip(first..).map(proven).collect::<Option<_>>()?
             }
         };
-        let Offer { builds, keys, jobs, models, .. } = offer.offer();
-        let named = builds.iter().chain(keys).chain(jobs).chain(models);
+        let Offer { builds, jobs, models, .. } = offer.offer();
+        let named = builds.iter().chain(offer.offer().key_ids()).chain(jobs).chain(models);
         let offer = forged.pop().unwrap_or(true_offer);
         let entries = named.filter_map(|id| mirror.proven(id, &tree, size)).chain(forged).collect();
         Some(View {
@@ -150,8 +150,11 @@ impl Liar {
         let quote =
             self.chip.quote(Identity { measurement, trust: self.world.trust.digest() }, &terms.digest());
         let key = Entry::Key(Key { terms, quote });
-        let offer =
-            Entry::Offer(Offer { builds: vec![build.id()], keys: vec![key.id()], ..offer.offer().clone() });
+        let offer = Entry::Offer(Offer {
+            builds: vec![build.id()],
+            keys: vec![key.id().into()],
+            ..offer.offer().clone()
+        });
         [build, key, offer].map(|entry| encode(&entry).into())
     }
 }

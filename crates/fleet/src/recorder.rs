@@ -186,7 +186,7 @@ fn logged(entry: Entry) -> Logged {
         Entry::Offer(offer) => Logged::Offer {
             slots: slots(offer.slots),
             builds: texts(&offer.builds),
-            keys: texts(&offer.keys),
+            keys: offer.key_ids().map(Hash::to_string).collect(),
             jobs: texts(&offer.jobs),
             models: texts(&offer.models),
         },

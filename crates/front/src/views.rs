@@ -27,7 +27,7 @@ impl Views {
         let keys = if offer.keys.len() <= MAX_KEYS_INCLUDED { &offer.keys[..] } else { &[] };
         Some(Self {
             offer: prove(&current.id())?,
-            keys: keys.iter().filter_map(prove).collect(),
+            keys: keys.iter().filter_map(|key| prove(&key.id)).collect(),
             others: offer.builds.iter().chain(&offer.jobs).chain(&offer.models).filter_map(prove).collect(),
             made: Memo::default(),
         })

@@ -2,18 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use protocol::{Day, GroupId, IssuerKey};
+use protocol::{Day, GroupId, IssuerKey, Weight};
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
 /// The operator's changes. It only grows, so changes can be repeated and copies merged in any order.
 ///
 /// It is replicated beside the log but is no part of it, and nobody trusts it: it says where to dial and what
-/// offers are to leave out, and whatever comes of either is checked.
+/// to offer, and whatever comes of either is checked.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Directory {
     /// The groups that came after the first ones, which configurations name.
     pub added: BTreeMap<GroupId, Addresses>,
+    /// The newest weight of each group that came later, or has been weighed again.
+    pub weights: BTreeMap<GroupId, Weighing>,
     /// Groups whose keys are no longer offered.
     pub drained: BTreeSet<GroupId>,
     /// Drained groups that have been stopped, and are not to be dialled.
@@ -26,6 +28,15 @@ pub struct Directory {
     pub revoked: BTreeSet<Hash>,
     /// The issuer's key for each day, which it sends well ahead.
     pub issuers: BTreeMap<Day, IssuerKey>,
+}
+
+/// A weight that the operator gave a group. Of two, the greater holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Weighing {
+    /// Above that of every earlier one.
+    pub serial: u64,
+    /// The weight.
+    pub weight: Weight,
 }
 
 /// Whose a token is, and what it allows.
@@ -51,6 +62,10 @@ impl Directory {
     pub fn merge(&mut self, other: Self) {
         for (group, addresses) in other.added {
             self.added.entry(group).or_insert(addresses);
+        }
+        for (group, weighing) in other.weights {
+            let held = self.weights.entry(group).or_insert(weighing);
+            *held = weighing.max(*held);
         }
         self.drained.extend(other.drained);
         self.removed.extend(other.removed);

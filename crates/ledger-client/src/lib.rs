@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use tlog::{Hash, Policy, Witnessed};
 use transport::{CallError, Client, Problem, Replicas, Token};
 
-pub use crate::directory::{Addresses, Directory, Grant};
+pub use crate::directory::{Addresses, Directory, Grant, Weighing};
 
 /// How long a replica holds a follower's request when it has nothing new.
 pub const FOLLOW_WAIT: Duration = Duration::from_millis(500);

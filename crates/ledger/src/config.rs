@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use host::Seed;
-use protocol::{GroupId, PublicKey, Trust};
+use protocol::{GroupId, PublicKey, Trust, Weight};
 use replica::Machine;
 use serde::{Deserialize, Serialize};
 use tlog::Signer;
@@ -47,7 +47,7 @@ pub struct Config {
     pub witnesses: BTreeMap<String, String>,
     /// Every replica, this one included, and where this one dials its `listen_peers`.
     pub machines: Vec<Machine>,
-    /// The first groups whose keys are offered to phones. The directory adds to them, and drains them.
+    /// The first groups whose keys are offered to phones. The directory adds to them, weighs and drains them.
     pub groups: Vec<Group>,
     /// The deployment's roots of trust.
     pub trust: Trust,
@@ -59,6 +59,9 @@ pub struct Config {
 pub struct Group {
     /// Its number.
     pub id: GroupId,
+    /// Its share of uploads, until the directory gives it another.
+    #[serde(default)]
+    pub weight: Weight,
     /// Where each replica's `listen_host` is dialled.
     pub addresses: Vec<String>,
 }
@@ -72,7 +75,7 @@ impl Config {
             "`log_seed` is not the secret of the log's key in `trust`; is it from another deployment?"
         );
         let mut seen = BTreeSet::new();
-        for Group { id, addresses } in &self.groups {
+        for Group { id, addresses, .. } in &self.groups {
             ensure!(seen.insert(id), "group {id} is in `groups` twice; remove one");
             ensure!(!addresses.is_empty(), "add the addresses of group {id} to `groups`");
         }

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::Result;
 use host::Clock;
-use protocol::Hash;
+use protocol::{Hash, Weight};
 use replica::{Replica, Unavailable};
 use tokio::sync::watch;
 use zeroize::Zeroizing;
@@ -112,8 +112,12 @@ impl Node {
     pub fn groups(&self, state: &State) -> Vec<Group> {
         let is_new = |id| self.first_groups.iter().all(|first| first.id != id);
         let added = state.directory.added.iter().filter(|(id, _)| is_new(**id));
-        let added = added.map(|(&id, addresses)| Group { id, addresses: addresses.hosts.clone() });
-        let all = self.first_groups.iter().cloned().chain(added);
+        let added =
+            added.map(|(&id, at)| Group { id, weight: Weight::default(), addresses: at.hosts.clone() });
+        let all = self.first_groups.iter().cloned().chain(added).map(|group| Group {
+            weight: state.directory.weights.get(&group.id).map_or(group.weight, |newest| newest.weight),
+            ..group
+        });
         all.filter(|group| !state.directory.drained.contains(&group.id)).collect()
     }
 

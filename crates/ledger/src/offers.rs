@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures_util::{FutureExt, future::join_all};
 use protocol::{
-    GroupId, Hash, Key, PublicKey, Trust, decode, encode,
+    GroupId, Hash, Key, PublicKey, Trust, Weight, decode, encode,
     service::{KEYS_PATH, KeyRequest},
 };
 use replica::Unavailable;
@@ -66,11 +66,12 @@ impl Offering {
     /// Asks and plans until the directory changes.
     async fn follow_directory(&self, node: &Node, desk: &Desk) -> Result<(), Unavailable> {
         let (groups, directory) = node.replica.read(|state| (node.groups(state), state.directory.clone()))?;
-        let ids: Vec<_> = groups.iter().map(|group| group.id).collect();
+        let weighed: Vec<_> = groups.iter().map(|group| (group.id, group.weight)).collect();
         let admission =
             Admission { gateway: self.gateway, issuers: self.tokens.then_some(&directory.issuers) };
         let asking = join_all(groups.into_iter().map(|group| self.keep_asking(group, desk)));
-        let working = async { tokio::try_join!(keep_planning(node, &ids, admission, desk), asking.map(Ok)) };
+        let working =
+            async { tokio::try_join!(keep_planning(node, &weighed, admission, desk), asking.map(Ok)) };
         tokio::select! {
             biased;
             changed = node.wait_for(|state| (state.directory != directory).then_some(())) => changed,
@@ -78,7 +79,7 @@ impl Offering {
         }
     }
 
-    async fn keep_asking(&self, Group { id, addresses }: Group, desk: &Desk) {
+    async fn keep_asking(&self, Group { id, addresses, .. }: Group, desk: &Desk) {
         let group = &Replicas::new(self.client.clone(), addresses);
         let (mut requests, mut failing) = (desk.requests.subscribe(), false);
         loop {
@@ -112,7 +113,7 @@ impl Offering {
 /// Plans again whenever the log grows, a slot begins or a group gives a new key.
 async fn keep_planning(
     node: &Node,
-    groups: &[GroupId],
+    groups: &[(GroupId, Weight)],
     admission: Admission<'_>,
     desk: &Desk,
 ) -> Result<Infallible, Unavailable> {

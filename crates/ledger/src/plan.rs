@@ -10,7 +10,7 @@ use std::{
 
 use protocol::{
     Catalog, CheckedKey, Closing, Day, Entry, GroupId, Hash, IssuerKey, Key, Layout, MAX_ISSUER_KEYS, Offer,
-    PublicKey, Slot, Slots, service::KeyRequest,
+    OfferedKey, PublicKey, Slot, Slots, Weight, service::KeyRequest,
 };
 
 /// How many models an offer names: the newest.
@@ -48,7 +48,7 @@ pub(crate) struct Plan {
 pub(crate) fn plan(
     catalog: &Catalog,
     now: Slot,
-    groups: &[GroupId],
+    groups: &[(GroupId, Weight)],
     retired: &BTreeSet<Hash>,
     answers: &Answers,
     admission: Admission<'_>,
@@ -128,7 +128,12 @@ impl<'a> DayPlanner<'a> {
     }
 
     /// `None` while no group has a key that can be offered, or the issuer has given none.
-    fn offer(&self, groups: &[GroupId], answers: &Answers, admission: Admission<'_>) -> Option<Offer> {
+    fn offer(
+        &self,
+        groups: &[(GroupId, Weight)],
+        answers: &Answers,
+        admission: Admission<'_>,
+    ) -> Option<Offer> {
         let issuers = admission.issuers_from(self.slots.start.day())?;
         let keys = self.keys(groups, answers);
         let readers: BTreeSet<_> = keys.iter().flat_map(|(key, _)| &key.readers).collect();
@@ -138,7 +143,7 @@ impl<'a> DayPlanner<'a> {
             serial: self.catalog.offer_count(),
             slots: self.slots,
             builds: readers.into_iter().filter_map(|reader| self.build_entry(reader)).collect(),
-            keys: keys.iter().map(|(_, id)| *id).collect(),
+            keys: keys.iter().map(|(_, offered)| *offered).collect(),
             jobs: self.jobs.clone(),
             models: models[models.len().saturating_sub(MODELS_OFFERED)..].to_vec(),
             gateway: admission.gateway,
@@ -146,15 +151,20 @@ impl<'a> DayPlanner<'a> {
         })
     }
 
-    /// For each group, the key that it last gave or else the one now on offer, with the id of its entry.
-    fn keys(&self, groups: &[GroupId], answers: &Answers) -> Vec<(&'a Arc<CheckedKey>, Hash)> {
+    /// For each group, the key that it last gave or else the one now on offer, and how an offer is to name it.
+    fn keys(
+        &self,
+        groups: &[(GroupId, Weight)],
+        answers: &Answers,
+    ) -> Vec<(&'a Arc<CheckedKey>, OfferedKey)> {
         let current = self.catalog.current_offer(self.slots.start);
         let on_offer = current.map_or(&[][..], |offer| offer.keys());
         // A key that lacks a reader may stay until its successor comes, but may join no further release.
         let no_new_job =
             current.is_some_and(|offer| self.jobs.iter().all(|id| offer.offer().jobs.contains(id)));
+        let settled = self.settled_weights();
         let (mut chosen, mut readers) = (Vec::new(), self.readers.clone());
-        for &group in groups {
+        for &(group, weight) in groups {
             let given = answers.get(&(self.slots.start.day(), group)).map(|key| &key.terms.public);
             let offered = on_offer.iter().filter(|key| key.group == group).map(|key| &key.public);
             let mut candidates =
@@ -165,10 +175,17 @@ impl<'a> DayPlanner<'a> {
             };
             if let Some((key, id)) = candidates.find(|(key, _)| key.group == group && fits(key)) {
                 readers.insert(key.build());
-                chosen.push((key, id));
+                chosen.push((key, OfferedKey { id, weight: settled.get(&group).copied().unwrap_or(weight) }));
             }
         }
         chosen
+    }
+
+    /// The weights that the day's tokens have been offered. They must stay: an offer that was replaced still takes
+    /// uploads, so under other weights a token could pick a second group, and count there too.
+    fn settled_weights(&self) -> BTreeMap<GroupId, Weight> {
+        let offers = self.catalog.offers_during(self.slots.start.day().slots());
+        offers.filter(|offer| offer.needs_token()).flat_map(|offer| offer.weights()).collect()
     }
 
     /// Whether phones would accept `key`, its build is not retired, and its group has not given it up for the

@@ -211,11 +211,11 @@ impl<S: Storage> Phone<S> {
             return Err(Refusal::Early { hours: ahead / 3600 });
         }
         // Only for an upload: which key a phone reads while it fetches tokens must say nothing of the ones it holds.
-        let place = |offer: &Offer| match goal {
-            Goal::Upload => self.token_for(offer).ok()?.map(|(_, place)| place),
+        let lot = |offer: &Offer| match goal {
+            Goal::Upload => self.token_for(offer).ok()?.map(|(_, lot)| lot),
             Goal::Refresh | Goal::Tokens => None,
         };
-        let reading = Reading::begin(view, head, self.known.clone(), place)?;
+        let reading = Reading::begin(view, head, self.known.clone(), lot)?;
         self.read_on(Box::new(reading), goal)
     }
 

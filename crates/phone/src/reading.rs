@@ -8,7 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use protocol::{CheckedOffer, Entry, Offer, OfferError, ProvenEntry, Slot, View, decode};
+use protocol::{CheckedOffer, Entry, Offer, OfferError, ProvenEntry, Slot, View, decode, pick};
 use tlog::Hash;
 
 use crate::{
@@ -48,12 +48,12 @@ pub(crate) struct Verified {
 }
 
 impl Reading {
-    /// `place` says which of the offer's keys to use. If it does not, one is picked at random.
+    /// `lot` picks which of the offer's keys to use. If it gives none, one is drawn at random.
     pub fn begin(
         view: View,
         head: Arc<Head>,
         known: Arc<Known>,
-        place: impl FnOnce(&Offer) -> Option<usize>,
+        lot: impl FnOnce(&Offer) -> Option<u64>,
     ) -> Result<Self, Refusal> {
         let id = head.includes(&view.offer)?;
         let Ok(Entry::Offer(offer)) = decode(&view.offer.entry) else {
@@ -63,8 +63,8 @@ impl Reading {
             return Err(Refusal::OutOfDate);
         }
         // Before looking at what the view holds, so that a front cannot steer the phone by what it leaves out.
-        let place = place(&offer).or_else(|| pick(offer.keys.len()));
-        let key = *place.and_then(|place| offer.keys.get(place)).ok_or(OfferError::Keys)?;
+        let lot = lot(&offer).unwrap_or_else(|| u64::from_le_bytes(*random()));
+        let key = offer.keys[pick(&offer.keys, lot).ok_or(OfferError::Keys)?].id;
         let mut reading = Self { head, offer, key, known, new: Sources::default(), fetched_bytes: 0 };
         let mut lacking: BTreeSet<_> = reading.lacking_entries().collect();
         for inlined in view.entries {
@@ -172,9 +172,4 @@ impl Reading {
 
 fn gather<'a>(hashes: BTreeSet<Hash>, find: impl Fn(&Hash) -> Option<&'a Bytes>) -> BTreeMap<Hash, Bytes> {
     hashes.into_iter().filter_map(|hash| Some((hash, find(&hash)?.clone()))).collect()
-}
-
-/// Uniform to within 2^-117, since an offer has room for fewer than 2^11 keys.
-fn pick(keys: usize) -> Option<usize> {
-    u128::from_le_bytes(*random()).checked_rem(keys as u128).map(|place| place as usize)
 }

@@ -71,13 +71,13 @@ impl<S: Storage> Phone<S> {
         Outcome::Stocked { days: self.token_days().len() }
     }
 
-    /// The token that an upload under `offer` must carry, if it must, and the place of the key that takes it.
-    pub(crate) fn token_for(&self, offer: &Offer) -> Result<Option<(&Token, usize)>, Refusal> {
+    /// The token that an upload under `offer` must carry, if it must, and the lot that picks its key.
+    pub(crate) fn token_for(&self, offer: &Offer) -> Result<Option<(&Token, u64)>, Refusal> {
         let Some((day, key)) = offer.issuer_keys().next() else { return Ok(None) };
         let Some((_, Progress::Signed(token))) = self.state.tokens.get(&day) else {
             return Err(Refusal::NoToken);
         };
         let checked = TokenTerms::new(&token_challenge(self.config.digest(), day), key).check(token.bytes());
-        Ok(Some((token, checked.ok_or(Refusal::IssuerKeyChanged)?.place(offer.keys.len()))))
+        Ok(Some((token, checked.ok_or(Refusal::IssuerKeyChanged)?.lot())))
     }
 }

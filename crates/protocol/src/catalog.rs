@@ -216,7 +216,7 @@ impl Catalog {
     }
 
     fn add_offer(&mut self, offer: Offer) -> Result<(), Ignored> {
-        let keys = find_all(&offer.keys, |id| self.key_entries.get(id).cloned())?;
+        let keys = find_all(offer.key_ids(), |id| self.key_entries.get(id).cloned())?;
         // Phones refuse an offer whose models they cannot prove, so it must not become the current one.
         find_all(&offer.models, |id| self.models.get(id))?;
         let job = |id: &Hash| self.jobs.get(id).map(|logged| logged.job.clone());

@@ -24,6 +24,7 @@ mod token;
 mod trust;
 mod upload;
 mod view;
+mod weight;
 
 pub use catalog::{Catalog, Ignored, LoggedJob};
 pub use codec::{Malformed, decode, encode};
@@ -41,7 +42,7 @@ pub use time::{Day, GRACE_SECONDS, Slot, Slots};
 pub use tlog::{Hash, MAX_ENTRY_BYTES};
 pub use token::{
     CheckedToken, IssuerKey, RSA_BYTES, TOKEN_BYTES, TOKENS_PATH, TokenId, TokenRequest, TokenTerms,
-    token_challenge, token_place,
+    token_challenge, token_lot,
 };
 pub use trust::Trust;
 pub use upload::{
@@ -49,3 +50,4 @@ pub use upload::{
     seal, seal_with,
 };
 pub use view::{ProvenEntry, View};
+pub use weight::{OfferedKey, Weight, pick};

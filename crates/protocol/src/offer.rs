@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
 use crate::{
-    Build, CheckedJob, CheckedKey, Day, Entry, IssuerKey, Layout, PublicKey, Slots, TOKEN_BYTES, TokenTerms,
-    job::distinct, token_challenge,
+    Build, CheckedJob, CheckedKey, Day, Entry, GroupId, IssuerKey, Layout, OfferedKey, PublicKey, Slots,
+    TOKEN_BYTES, TokenTerms, Weight, job::distinct, pick, token_challenge,
 };
 
 /// An offer names the issuer's keys for at most this many days.
@@ -23,8 +23,8 @@ pub struct Offer {
     pub slots: Slots,
     /// Every build that may read an upload.
     pub builds: Vec<Hash>,
-    /// A phone's token picks one. Without tokens, the phone picks at random.
-    pub keys: Vec<Hash>,
+    /// A phone [picks](pick) one by its token's lot. Without tokens, it draws a lot at random.
+    pub keys: Vec<OfferedKey>,
     /// In the order of an upload's sections.
     pub jobs: Vec<Hash>,
     /// The models that a phone may run.
@@ -73,6 +73,11 @@ pub enum OfferError {
 }
 
 impl Offer {
+    /// The ids of its keys' entries.
+    pub fn key_ids(&self) -> impl Iterator<Item = &Hash> + Clone {
+        self.keys.iter().map(|key| &key.id)
+    }
+
     /// The issuer's keys, each with its day.
     pub fn issuer_keys(&self) -> impl Iterator<Item = (Day, &IssuerKey)> {
         (self.slots.start.day().0..).map(Day).zip(&self.issuers)
@@ -89,7 +94,7 @@ impl Offer {
         if self.slots.days_touched() != 1 {
             return Err(OfferError::Slots);
         }
-        let named = self.builds.iter().chain(&self.keys).chain(&self.jobs).chain(&self.models);
+        let named = self.builds.iter().chain(self.key_ids()).chain(&self.jobs).chain(&self.models);
         if !distinct(named) || !distinct(keys.iter().map(|key| key.public)) {
             return Err(OfferError::Repeats);
         }
@@ -131,6 +136,16 @@ impl CheckedOffer {
         &self.keys
     }
 
+    /// The key that `lot` [picks](pick). Only for an offer whose keys were all checked.
+    pub fn picked(&self, lot: u64) -> Option<&Arc<CheckedKey>> {
+        self.keys.get(pick(&self.offer.keys, lot)?)
+    }
+
+    /// Each key's group and weight. Only for an offer whose keys were all checked.
+    pub fn weights(&self) -> impl Iterator<Item = (GroupId, Weight)> {
+        self.keys.iter().zip(&self.offer.keys).map(|(key, offered)| (key.group, offered.weight))
+    }
+
     /// Its jobs, and where each lies in an upload.
     pub fn layout(&self) -> &Layout {
         &self.layout
@@ -153,6 +168,9 @@ impl CheckedOffer {
     }
 }
 
-pub(crate) fn find_all<T>(ids: &[Hash], find: impl Fn(&Hash) -> Option<T>) -> Result<Vec<T>, OfferError> {
-    ids.iter().map(|id| find(id).ok_or(OfferError::Missing(*id))).collect()
+pub(crate) fn find_all<'a, T>(
+    ids: impl IntoIterator<Item = &'a Hash>,
+    find: impl Fn(&Hash) -> Option<T>,
+) -> Result<Vec<T>, OfferError> {
+    ids.into_iter().map(|id| find(id).ok_or(OfferError::Missing(*id))).collect()
 }

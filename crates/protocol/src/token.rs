@@ -152,16 +152,15 @@ impl CheckedToken {
         *self.nonce.first_chunk().expect("a nonce is longer")
     }
 
-    /// Which of an offer's `keys` keys takes this token. No other does, so groups need not share what they have seen.
-    pub fn place(&self, keys: usize) -> usize {
-        token_place(&self.nonce, keys)
+    /// It [picks](crate::pick) the key that takes this token. No other does, so groups need not share what they have seen.
+    pub fn lot(&self) -> u64 {
+        token_lot(&self.nonce)
     }
 }
 
-/// [`CheckedToken::place`], for whoever chose the nonce.
-pub fn token_place(nonce: &[u8; 32], keys: usize) -> usize {
-    let number = u64::from_le_bytes(*nonce.last_chunk().expect("a nonce is longer"));
-    number.checked_rem(keys as u64).unwrap_or(0) as usize
+/// [`CheckedToken::lot`], for whoever chose the nonce.
+pub fn token_lot(nonce: &[u8; 32]) -> u64 {
+    u64::from_le_bytes(*nonce.last_chunk().expect("a nonce is longer"))
 }
 
 // A byte string in binary, and hex in text.

@@ -134,7 +134,7 @@ async fn log_offer(stage: &Stage, key: Key) -> Result<Offer> {
     catalog.advance(patiently("read the ledger", read).await?);
     let honest = catalog.current_offer(Slot::at(catalog.position().time())).context("there is no offer")?;
     let key = Entry::Key(key);
-    let offer = Offer { keys: vec![key.id()], ..honest.offer().clone() };
+    let offer = Offer { keys: vec![key.id().into()], ..honest.offer().clone() };
     let entries = [key, Entry::Offer(offer.clone())];
     patiently("log the tampered build's key", async || Ok(ledger.append(&entries).await?)).await?;
     Ok(offer)
@@ -149,15 +149,12 @@ async fn prove(stage: &Stage, offer: &Offer) -> Result<(View, Tree)> {
         let (index, entry) = (0..).zip(log.entries()).find(|(_, entry)| Hash::leaf(entry) == *id)?;
         Some(ProvenEntry { index, entry: entry.clone(), proof: tree.inclusion(index, tree.size())? })
     };
+    let named = offer.builds.iter().chain(offer.key_ids()).chain(&offer.jobs).chain(&offer.models);
     let view = View {
         checkpoint: witnessed.note().to_owned(),
         consistency: Vec::new(),
         offer: proven(&Entry::Offer(offer.clone()).id()).context("it is not witnessed yet")?,
-        entries: [&offer.builds, &offer.keys, &offer.jobs, &offer.models]
-            .into_iter()
-            .flatten()
-            .filter_map(proven)
-            .collect(),
+        entries: named.filter_map(proven).collect(),
     };
     Ok((view, tree))
 }

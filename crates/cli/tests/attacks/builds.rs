@@ -98,7 +98,7 @@ fn a18_a_build_logged_later_gets_nothing_that_was_sent_to_earlier_keys() {
     assert_ne!(late_key.terms.public, early_key.public);
     let builds = [&operator.build, &rogue].map(|build| Entry::Build(build.clone()).id()).into();
     let (late_key, late_entry) = (late_key.terms.clone(), Entry::Key(late_key));
-    let offer = Offer { builds, keys: vec![late_entry.id()], ..operator.offer() };
+    let offer = Offer { builds, keys: vec![late_entry.id().into()], ..operator.offer() };
     let late = operator.push(&[late_entry], offer).unwrap();
     group.follow(&operator.log());
     let header_bytes = 1 + size_of::<Hash>() + size_of::<PublicKey>();
@@ -163,7 +163,7 @@ fn run_impostors(operator: &Operator, corrupt: impl Fn(&Replica), repair: impl F
 /// Whether a phone will seal to `key`, when it is logged and offered for `slots` beside the genuine build.
 fn offer_key(operator: &Operator, key: Key, slots: Slots) -> Result<(), &'static str> {
     let key = Entry::Key(key);
-    let offer = Offer { slots, keys: vec![key.id()], ..operator.offer() };
+    let offer = Offer { slots, keys: vec![key.id().into()], ..operator.offer() };
     operator.push(&[key], offer).map(drop)
 }
 

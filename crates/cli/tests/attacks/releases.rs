@@ -7,8 +7,8 @@ use front::api::{self, ReleaseStanding};
 use ledger_client::Shelf;
 use privacy::Fraction;
 use protocol::{
-    Close, Closing, Entry, Hash, Job, Offer, Release, ReleaseEntry, ReleaseKind, Row, Verdict, encode,
-    service::KeyRequest,
+    Close, Closing, Entry, Hash, Job, Offer, OfferedKey, Release, ReleaseEntry, ReleaseKind, Row, Verdict,
+    encode, service::KeyRequest,
 };
 
 use crate::toolkit::{jobs::*, *};
@@ -24,7 +24,8 @@ fn a15_a_key_logged_many_times_or_reached_by_many_routes_is_summed_once() {
     let request = KeyRequest { slots: terms.slots, readers: terms.readers };
     let keys: Vec<_> =
         operator.group().replicas.iter().map(|replica| Entry::Key(replica.key(&request))).collect();
-    let (ids, base): (Vec<_>, _) = (keys.iter().map(Entry::id).collect(), operator.offer());
+    let (ids, base): (Vec<_>, _) =
+        (keys.iter().map(|key| OfferedKey::from(key.id())).collect(), operator.offer());
     assert!(ids[0] != ids[1] && ids[1] != ids[2]);
     for keys_offered in [&ids[..1], &ids[1..2], &ids[2..], &ids] {
         let upload = operator.push(&keys, Offer { keys: keys_offered.to_vec(), ..base.clone() }).unwrap();

@@ -66,7 +66,7 @@ impl<'a> Stuffer<'a> {
     /// The group that takes `token`.
     fn home(&self, token: &[u8]) -> usize {
         let token = self.offer.token_terms(&self.operator.trust.digest()).unwrap().check(token).unwrap();
-        self.offer.keys()[token.place(self.offer.keys().len())].group.0 as usize
+        self.offer.picked(token.lot()).unwrap().group.0 as usize
     }
 
     /// One warning about `site`, and then `token`.

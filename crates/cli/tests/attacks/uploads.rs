@@ -24,7 +24,7 @@ fn a8_a_relabelled_or_reframed_upload_does_not_open() {
     let (publics, second) = ([operator.key().terms.public, second.terms.public], Entry::Key(second));
     let base = operator.offer();
     let offer = |job| {
-        let keys = vec![base.keys[0], second.id()];
+        let keys = vec![base.keys[0], second.id().into()];
         Entry::Offer(Offer { slots: hours(0, 12), keys, jobs: vec![id(&job)], ..base.clone() })
     };
     let (private, exact) = (offer(noisy("private")), offer(census()));

@@ -19,6 +19,7 @@ const NEW: Hash = Hash([2; 32]);
 /// Gives the same key for the same slots and readers, until it loses its disks.
 struct Group {
     id: GroupId,
+    weight: Weight,
     build: Hash,
     silent: bool,
     losses: u8,
@@ -62,7 +63,7 @@ impl World {
 
     fn add_group(&mut self, build: Hash) {
         let id = GroupId(self.groups.last().map_or(0, |last| last.id.0 + 1));
-        self.groups.push(Group { id, build, silent: false, losses: 0 });
+        self.groups.push(Group { id, weight: Weight::default(), build, silent: false, losses: 0 });
     }
 
     /// Every entry that the planner makes goes through here too, so all must pass the catalog's checks.
@@ -72,7 +73,7 @@ impl World {
     }
 
     fn plan(&self) -> Plan {
-        let groups: Vec<_> = self.groups.iter().map(|group| group.id).collect();
+        let groups: Vec<_> = self.groups.iter().map(|group| (group.id, group.weight)).collect();
         let admission = Admission { gateway: self.gateway, issuers: self.issuers.as_ref() };
         plan(&self.catalog, self.now, &groups, &self.retired, &self.answers, admission)
     }

@@ -180,7 +180,8 @@ async fn f10_disks_restored_from_a_backup_sign_nothing_and_take_nothing() {
 #[tokio::test]
 async fn f10_missing_entries_are_taken_from_a_group_only_if_they_are_what_was_witnessed() {
     let (port, mut cluster) = (Port::reserve(), Cluster::new());
-    cluster.groups = vec![Group { id: GroupId(0), addresses: vec![port.address.clone()] }];
+    cluster.groups =
+        vec![Group { id: GroupId(0), weight: Default::default(), addresses: vec![port.address.clone()] }];
     let mut cluster = cluster.started();
     cluster.append(&entries([0, 1, 2])).await;
 

@@ -36,8 +36,11 @@ fn keys(log: &Catalog, slot: Slot) -> Vec<PublicKey> {
 #[tokio::test]
 async fn offers_follow_groups_builds_models_and_days_across_a_change_of_leader() {
     let (mut cluster, ports) = (Cluster::new(), [Port::reserve(), Port::reserve()]);
-    let groups =
-        (0..).zip(&ports).map(|(id, port)| Group { id: GroupId(id), addresses: vec![port.address.clone()] });
+    let groups = (0..).zip(&ports).map(|(id, port)| Group {
+        id: GroupId(id),
+        weight: Default::default(),
+        addresses: vec![port.address.clone()],
+    });
     cluster.groups = groups.collect();
     let frozen = transport::listen(&ports[0].address).await.unwrap();
     let second = start_group(&cluster, &ports[1], 1, 0);

@@ -278,7 +278,7 @@ fn a_front_cannot_choose_the_key_by_inlining_only_one() {
     for _ in 0..2 {
         let key = world.key();
         let id = world.log(Entry::Key(key));
-        world.offer.keys.push(id);
+        world.offer.keys.push(id.into());
     }
     world.publish();
     let mut phone = world.phone();
@@ -290,6 +290,23 @@ fn a_front_cannot_choose_the_key_by_inlining_only_one() {
     assert_eq!(BTreeSet::from_iter(&keys).len(), 3);
     // Six standard deviations either way.
     assert!(keys.iter().all(|key| (51..150).contains(&keys.iter().filter(|each| *each == key).count())));
+}
+
+#[test]
+fn without_a_token_chance_picks_the_key_by_weight() {
+    let mut world = World::new([job("a")]);
+    let key = world.key();
+    let (light, id) = (key.terms.public, world.log(Entry::Key(key)));
+    world.offer.keys.push(protocol::OfferedKey { id, weight: protocol::Weight::new(10).unwrap() });
+    world.publish();
+    let mut phone = world.phone();
+    world.refresh(&mut phone).unwrap();
+    for _ in 0..300 {
+        world.check_in(&mut phone.clone()).unwrap();
+    }
+    let taken = world.posts().iter().filter(|post| Upload::parse(post).unwrap().header.key == light).count();
+    // A sixth of them, and six standard deviations either way.
+    assert!((11..90).contains(&taken), "{taken}");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use phone::{Destination, File, MemoryStorage, Outcome, Phone, Request, Response, Storage};
-use protocol::{Day, Entry, IssuerKey, Upload};
+use protocol::{Day, Entry, IssuerKey, OfferedKey, Upload, Weight};
 
 use crate::{
     issuer,
@@ -113,12 +113,12 @@ fn a_modulus_that_is_no_rsa_key_gives_no_token_and_no_panic() {
 #[test]
 fn the_token_picks_the_key_of_the_upload_but_not_the_one_read_while_fetching() {
     let (mut world, _) = start();
-    world.offer.keys = (0..3)
-        .map(|_| {
+    world.offer.keys = [5, 3, 4]
+        .map(|weight| {
             let key = world.key();
-            world.log(Entry::Key(key))
+            OfferedKey { id: world.log(Entry::Key(key)), weight: Weight::new(weight).unwrap() }
         })
-        .collect();
+        .into();
     world.publish();
     for _ in 0..60 {
         let mut phone = world.phone();

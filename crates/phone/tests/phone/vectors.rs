@@ -69,5 +69,7 @@ fn the_vectors_issuer_signs_a_token_that_picks_its_key() {
     let opened =
         Opener::new(&keys[place], &trust.digest(), &upload.header).open_all(&[upload]).remove(0).unwrap();
     let token = opened.plaintext.last_chunk::<TOKEN_BYTES>().unwrap();
-    assert_eq!((&token[34..98], usize::from(token[26] % 2)), (&bytes(&tokens["token"])[34..98], place));
+    // The keys weigh 50 and 201.
+    let picked = usize::from(u64::from_le_bytes(token[26..34].try_into().unwrap()) % 251 >= 50);
+    assert_eq!((&token[34..98], picked), (&bytes(&tokens["token"])[34..98], place));
 }

@@ -159,7 +159,7 @@ impl World {
     }
 
     pub fn publish_key(&mut self, key: Key) {
-        self.offer.keys = vec![self.log(Entry::Key(key))];
+        self.offer.keys = vec![self.log(Entry::Key(key)).into()];
         self.publish();
     }
 
@@ -199,7 +199,7 @@ impl World {
             checkpoint: log().sign(&head) + &cosignatures,
             consistency: self.tree.consistency(since, head.size).unwrap_or_default(),
             offer: self.proven(&self.current, head.size).unwrap(),
-            entries: self.offer.keys.iter().filter_map(|id| self.proven(id, head.size)).collect(),
+            entries: self.offer.key_ids().filter_map(|id| self.proven(id, head.size)).collect(),
         }
     }
 
@@ -283,7 +283,7 @@ impl World {
         assert_eq!(record.len(), offer.plaintext_bytes());
         if let Some(terms) = offer.token_terms(&self.trust.digest()) {
             let token = terms.check(&record[layout.bytes()..]).expect("the day's token");
-            assert_eq!(offer.keys()[token.place(offer.keys().len())].public, header.key);
+            assert_eq!(offer.picked(token.lot()).unwrap().public, header.key);
         }
         let section = |section| {
             let mut cells = Vec::new();

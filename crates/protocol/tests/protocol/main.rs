@@ -9,3 +9,4 @@ mod records;
 mod tokens;
 mod uploads;
 mod vectors;
+mod weights;

@@ -122,7 +122,7 @@ fn a_second_signature_of_one_nonce_is_the_same_token() {
     let tokens = [1, 2].map(|salt| token(&nonce, salt));
     assert_ne!(tokens[0], tokens[1]);
     for token in tokens.map(|token| terms.check(&token).unwrap()) {
-        assert_eq!((&token.id()[..], token.place(1000) as u64), (&nonce[..16], 0x1f1e_1d1c_1b1a_1918 % 1000));
+        assert_eq!((&token.id()[..], token.lot()), (&nonce[..16], 0x1f1e_1d1c_1b1a_1918));
     }
 }
 

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
 
 use protocol::{
     Build, Catalog, Cell, Close, Closing, Condition, Counter, Dimension, Domain, Entry, Hash, Header, Model,
-    Offer, Opener, ProvenEntry, Release, ReleaseEntry, Row, Rows, SecretKey, Test, TokenTerms, Upload, Value,
-    Verdict, View, encode, seal, token_challenge,
+    Offer, OfferedKey, Opener, ProvenEntry, Release, ReleaseEntry, Row, Rows, SecretKey, Test, TokenTerms,
+    Upload, Value, Verdict, View, Weight, encode, pick, seal, token_challenge,
 };
 use serde_json::json;
 use tlog::{Checkpoint, Tree};
@@ -54,7 +54,7 @@ pub fn entries() -> Vec<Entry> {
         serial: 0,
         slots: DAY.slots(),
         builds: vec![build.id()],
-        keys: vec![key.id()],
+        keys: vec![key.id().into()],
         jobs: vec![warnings.id(), phones.id()],
         models: vec![model.id()],
         gateway: None,
@@ -147,8 +147,9 @@ fn with_tokens(earlier: &[Entry], time: u64, record: &[u8]) -> serde_json::Value
     let (trust, (issuer, exponent)) = (trust().digest(), tokens::key_pair());
     let Entry::Offer(free) = &earlier[5] else { panic!("it is the offer") };
     let key = Entry::Key(quoted(terms(RECIPIENT + 1), 0x30));
-    let (keys, issuers) = (vec![free.keys[0], key.id()], vec![issuer.clone(), tokens::rfc_key()]);
-    let offer = Entry::Offer(Offer { serial: 1, keys, issuers, ..free.clone() });
+    let keys = vec![free.keys[0], OfferedKey { id: key.id(), weight: Weight::new(201).unwrap() }];
+    let issuers = vec![issuer.clone(), tokens::rfc_key()];
+    let offer = Entry::Offer(Offer { serial: 1, keys: keys.clone(), issuers, ..free.clone() });
     let entries = [earlier, &[key, offer]].concat();
     let tree: Tree = entries.iter().map(Entry::id).collect();
     let size = tree.size();
@@ -175,7 +176,7 @@ fn with_tokens(earlier: &[Entry], time: u64, record: &[u8]) -> serde_json::Value
     let challenge = token_challenge(&trust, DAY);
     let token_terms = TokenTerms::new(&challenge, &issuer);
     let issued = tokens::issue(&issuer, &token_terms.message(&nonce), &salt, &blind, tokens::sign);
-    let place = token_terms.check(&issued.token).unwrap().place(2);
+    let place = pick(&keys, token_terms.check(&issued.token).unwrap().lot()).unwrap();
     let secret = [RECIPIENT + place as u8; 32];
     let header = Header {
         offer: entries[size as usize - 1].id(),

@@ -5,7 +5,7 @@ use aws_lc_rs::{
     rsa::{KeyPair, KeySize},
     signature::{KeyPair as _, RSA_PSS_SHA384},
 };
-use protocol::{Day, Hash, IssuerKey, Job, Standing, TokenTerms, encode, token_challenge};
+use protocol::{Day, Hash, IssuerKey, Job, Standing, TokenTerms, Weight, encode, token_challenge};
 
 use super::{
     group::{Answer::*, Group},
@@ -20,7 +20,7 @@ impl Issuer {
     fn guarding(world: &mut World, groups: &mut [Group]) -> Self {
         let issuer = Self(KeyPair::generate(KeySize::Rsa2048).unwrap());
         world.issuers = vec![issuer.key()];
-        let keys = world.catalog.current_offer(slot(0)).unwrap().offer().keys.clone();
+        let keys: Vec<_> = world.catalog.current_offer(slot(0)).unwrap().offer().key_ids().copied().collect();
         reoffer(world, &keys, groups);
         issuer
     }
@@ -32,7 +32,7 @@ impl Issuer {
     /// A new token, which picks the key at `place` modulo their number.
     fn token(&self, world: &World, day: Day, place: u64) -> Vec<u8> {
         let mut nonce = *random();
-        nonce[24..].copy_from_slice(&place.to_le_bytes());
+        nonce[24..].copy_from_slice(&(place * u64::from(Weight::default().get())).to_le_bytes());
         let message = TokenTerms::new(&token_challenge(&world.catalog.trust().digest(), day), &self.key())
             .message(&nonce);
         let mut signature = [0; 256];

@@ -157,7 +157,7 @@ impl World {
             issuers: self.issuers.clone(),
             slots: TODAY.slots(),
             builds: self.catalog.builds().keys().copied().collect(),
-            keys: keys.to_vec(),
+            keys: keys.iter().copied().map(Into::into).collect(),
             jobs: jobs.iter().map(|job| job.id()).collect(),
             models: vec![],
         }))

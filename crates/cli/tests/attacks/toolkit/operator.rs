@@ -221,7 +221,7 @@ impl Operator {
 
     /// The first key of [`Self::offer`].
     pub fn key(&self) -> Key {
-        let (id, log) = (self.offer().keys[0], self.log());
+        let (id, log) = (self.offer().keys[0].id, self.log());
         match log.entries.iter().find(|entry| Hash::leaf(entry) == id).map(|entry| decode(entry)) {
             Some(Ok(Entry::Key(key))) => key,
             _ => panic!("the offer names no key"),
