@@ -65,7 +65,8 @@ pub async fn polls(world: Arc<World>) {
     }
 }
 
-async fn check_in(world: Arc<World>, number: u32, traits: Traits, arrival: u64, at_s: f64) {
+/// One turn of the phone numbered `number`, which was due at `at_s`.
+pub async fn check_in(world: Arc<World>, number: u32, traits: Traits, arrival: u64, at_s: f64) {
     let (workload, due) = (&world.workload, world.timeline.at(at_s));
     world.meter().began(due.elapsed());
     let mut handset = world.handsets.get(number, traits.history_seen).lock_owned().await;

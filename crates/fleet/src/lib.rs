@@ -23,6 +23,7 @@ pub mod jobs;
 mod links;
 mod meter;
 mod mirror;
+mod overtime;
 mod play;
 pub mod population;
 mod prepare;

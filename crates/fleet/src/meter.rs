@@ -34,6 +34,8 @@ pub struct Meter {
     pub longest_stall: Duration,
     /// When each group gave none.
     pub receipts: Receipts,
+    /// When the last check-in arrived that was added after the phases; or 0.
+    pub last_latecomer_s: f64,
     waiting_since: Option<Instant>,
 }
 
@@ -81,6 +83,12 @@ impl Meter {
     /// A check-in has arrived.
     pub fn offered(&mut self, phase: usize) {
         self.phases[phase].offered += 1;
+    }
+
+    /// One has arrived after the last phase, and counts towards that.
+    pub fn offered_late(&mut self, at_s: f64) {
+        self.offered(self.phases.len() - 1);
+        self.last_latecomer_s = at_s;
     }
 
     /// It has begun, `lag` late.

@@ -24,7 +24,7 @@ use crate::{
     footprint::{self, Footprint},
     jobs::Jobs,
     meter::Counts,
-    publish,
+    overtime, publish,
     stuffing::stuffing,
     workload::PublishKind,
     world::World,
@@ -82,8 +82,13 @@ pub async fn play(
     world.spawn(attacks(world.clone()));
     world.spawn(stuffing(world.clone()));
     world.spawn(analysts.clone().browse());
-    let start_fault = |number| AbortOnDropHandle::new(busy.spawn(faults.clone().play(number)));
+    let harmful = TaskTracker::new();
+    let start_fault =
+        |number| AbortOnDropHandle::new(busy.spawn(harmful.track_future(faults.clone().play(number))));
     let playing: Vec<_> = (0..world.workload.fault.len()).map(start_fault).collect();
+    if world.workload.overtime_s > 0.0 {
+        world.spawn(busy.track_future(overtime::outlast(world.clone(), harmful)));
+    }
 
     let story = async {
         let undone = try_join_all(playing.into_iter().map(async |fault| fault.await?));
@@ -141,12 +146,11 @@ async fn drain(
     cluster: Option<&Arc<TestCluster>>,
     busy: &TaskTracker,
 ) -> Result<()> {
-    let end_s = world.workload.duration_s();
-    world.timeline.until(end_s).await;
+    world.timeline.until(world.workload.duration_s()).await;
     busy.close();
     tokio::select! {
         () = busy.wait() => {}
-        () = world.timeline.until(end_s + world.workload.drain_s) => {}
+        () = world.timeline.until(world.workload.deadline_s()) => {}
     }
     world.drained.cancel();
     world.senders.close();

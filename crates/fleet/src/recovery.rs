@@ -19,7 +19,7 @@ pub struct Gap {
     pub group: GroupId,
     /// Its last receipt before.
     pub from_s: f64,
-    /// Its next, or the end of the last phase.
+    /// Its next, or the end of the load.
     pub to_s: f64,
 }
 

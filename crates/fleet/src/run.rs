@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use deployment::{Binaries, Deployment, Role, Shape};
 use host::real_ms;
-use protocol::{Catalog, GroupId, Slot};
+use protocol::{GroupId, Slot};
 use tokio::{
     sync::watch,
     task::{JoinSet, block_in_place},
@@ -127,6 +127,7 @@ async fn run_in(
     let (label, began) = match &options.target {
         Target::Local { .. } => (None, Instant::now()),
         Target::Running { deployment, start_s, .. } => {
+            ensure!(workload.overtime_s == 0.0, "`overtime_s` needs a cluster whose clock is ours to set");
             let label = share.label(&(&workload, start_s), &deployment.trust()?);
             ((share != Share::WHOLE).then_some(label), moment(start_s.saturating_mul(1000)))
         }
@@ -242,12 +243,6 @@ fn start_clock(
     Ok(Timeline::new(plan, start_ms))
 }
 
-/// The groups that have not been drained.
-fn offered_groups(catalog: &Catalog) -> Vec<GroupId> {
-    let offer = catalog.current_offer(Slot::at(catalog.position().time()));
-    offer.iter().flat_map(|offer| offer.keys()).map(|key| key.group).collect()
-}
-
 fn report(
     world: &World,
     played: Played,
@@ -262,12 +257,12 @@ fn report(
     let score =
         |promise: &checker::Promise| Score { checked: promise.checked, violations: promise.violations };
     let groups: BTreeSet<_> = world.mirror.borrow().catalog.keys().map(|key| key.group).collect();
-    let gaps = meter.receipts.gaps(groups.iter().copied(), world.workload.duration_s());
+    let load_ended_s = world.workload.duration_s().max(meter.last_latecomer_s);
+    let gaps = meter.receipts.gaps(groups.iter().copied(), load_ended_s);
     let is_dead = |group: &GroupId| {
-        total.unfinished() > 0
-            && meter.receipts.fell_silent(*group, world.workload.duration_s(), &played.faults)
+        total.unfinished() > 0 && meter.receipts.fell_silent(*group, load_ended_s, &played.faults)
     };
-    let dead = offered_groups(&world.mirror.borrow().catalog).into_iter().find(is_dead);
+    let dead = world.offered_groups().into_iter().find(is_dead);
     Report {
         ok: judgement.as_ref().map(|judgement| judgement.ok() && played.unexpected_exits.is_empty()),
         tokens: world.accounts.is_some(),

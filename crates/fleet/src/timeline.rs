@@ -13,6 +13,9 @@ use crate::{jobs::Jobs, workload::Workload};
 /// After the jump: fast enough that the ledger is still cosigned twice a second.
 const LAST_SPEED: f64 = 600.0;
 
+/// The protocol time that a whole overtime takes. The serial job has an hour to spare.
+const OVERTIME_SECONDS: f64 = 1800.0;
+
 /// The run's two clocks.
 pub struct Timeline {
     start: Instant,
@@ -44,7 +47,7 @@ pub fn stopped(slot: Slot) -> ClockPlan {
     ClockPlan { legs: vec![Leg { from_real_ms: 0, protocol_s: slot.time(), speed: 0.0 }] }
 }
 
-/// A plan that leaves `first` at `start_ms`, at the workload's speed.
+/// A plan that leaves `first` at `start_ms`, at the workload's speed, and slows down for any overtime.
 pub fn running(workload: &Workload, first: Slot, start_ms: u64) -> ClockPlan {
     let mut plan = stopped(first);
     plan.legs.push(Leg {
@@ -52,6 +55,12 @@ pub fn running(workload: &Workload, first: Slot, start_ms: u64) -> ClockPlan {
         protocol_s: first.time(),
         speed: 3600.0 / workload.hour_s(),
     });
+    if workload.overtime_s > 0.0 {
+        let from_real_ms =
+            start_ms.saturating_add(((workload.duration_s() + workload.drain_s) * 1000.0) as u64);
+        let speed = OVERTIME_SECONDS / workload.overtime_s.max(1.0);
+        plan.legs.push(Leg { from_real_ms, protocol_s: plan.at(from_real_ms), speed });
+    }
     plan
 }
 
@@ -67,6 +76,7 @@ pub fn moment(unix_ms: u64) -> Instant {
 
 fn jump(plan: &mut ClockPlan, at_ms: u64, end: Slot) {
     let protocol_s = plan.at(at_ms).max(end.time() + GRACE_SECONDS) + 60;
+    plan.legs.retain(|leg| leg.from_real_ms <= at_ms);
     plan.legs.push(Leg { from_real_ms: at_ms, protocol_s, speed: LAST_SPEED });
 }
 
@@ -101,5 +111,24 @@ impl Timeline {
         let mut plan = self.plan.lock().unwrap();
         jump(&mut plan, real_ms(), end);
         plan.clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overtime_stays_within_the_serial_job_and_gives_way_to_the_jump() {
+        let text = "phones = 100\novertime_s = 300\nphase = [{ duration_s = 24, rate = 1 }]\n\
+                    dimension = [{ name = 'region', cardinality = 2 }]\njob = [{ group_by = ['region'] }]";
+        let (workload, first) = (Workload::parse(text).unwrap(), Slot(24 * 20_000));
+        let end = Jobs::compile(&workload, first).unwrap().planned[0].job.slots.end;
+        let mut plan = running(&workload, first, 0);
+        assert_eq!(Slot::at(plan.at(34_000)), first.plus(34));
+        assert!(plan.at((workload.deadline_s() * 1000.0) as u64) < end.time());
+
+        jump(&mut plan, 25_000, end);
+        assert!(plan.legs.is_sorted_by_key(|leg| leg.from_real_ms) && plan.at(40_000) > end.time());
     }
 }

@@ -11,7 +11,7 @@ use std::{
 
 use deployment::Deployment;
 use oblivious::KeyConfig;
-use protocol::{CheckedJob, Trust, Upload};
+use protocol::{CheckedJob, GroupId, Slot, Trust, Upload};
 use rand::RngExt;
 use tokio::sync::watch;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
@@ -93,7 +93,14 @@ impl World {
     /// Whether the drain's time is up. A starved machine stops the senders seconds later, and what they sealed
     /// meanwhile would lie beyond the serial job.
     pub fn is_overdue(&self) -> bool {
-        self.timeline.now_s() >= self.workload.duration_s() + self.workload.drain_s
+        self.timeline.now_s() >= self.workload.deadline_s()
+    }
+
+    /// The groups that have not been drained.
+    pub fn offered_groups(&self) -> Vec<GroupId> {
+        let catalog = &self.mirror.borrow().catalog;
+        let offer = catalog.current_offer(Slot::at(catalog.position().time()));
+        offer.iter().flat_map(|offer| offer.keys()).map(|key| key.group).collect()
     }
 
     /// The figures.

@@ -5,6 +5,7 @@
 mod changes;
 mod command;
 mod faults;
+mod overtime;
 mod phones;
 mod rolling;
 mod run;

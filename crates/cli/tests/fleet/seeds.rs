@@ -7,9 +7,11 @@ use crate::run::{Run, shipped};
 /// Demands that the cluster came back: every node serves again, and every group gives a receipt after the last fault.
 /// Recovery usually takes under a second, so a stall of ten is a fault even if a later one happens to cure it.
 fn run(options: &str) -> Run {
-    let run =
-        Run::of(&shipped("random-faults.toml"), &format!("--rate-scale 0.2 --recover-within 10 {options}"));
+    // On a slow machine, faults that wait for a release come late. The load then goes on until they are over.
+    let workload = format!("overtime_s = 300\n{}", shipped("random-faults.toml"));
+    let run = Run::of(&workload, &format!("--rate-scale 0.2 --recover-within 10 {options}"));
     assert!(run.report["unhealed"].is_null());
+    assert_eq!(run.count("/refused/unfinished"), 0);
     let list = |name: &str| run.report[name].as_array().unwrap();
     let calm_s = list("faults").iter().filter_map(|fault| fault["undone_s"].as_f64()).fold(0.0, f64::max);
     let last_receipts = list("last_receipt_s");

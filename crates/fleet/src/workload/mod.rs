@@ -99,6 +99,11 @@ impl File {
         self.phase.iter().map(|phase| phase.duration_s).sum()
     }
 
+    /// The second at which the drain ends, whatever is still under way.
+    pub fn deadline_s(&self) -> f64 {
+        self.duration_s() + self.drain_s + self.overtime_s
+    }
+
     /// Real seconds in one simulated hour.
     pub fn hour_s(&self) -> f64 {
         self.duration_s() / (24.0 * self.days)

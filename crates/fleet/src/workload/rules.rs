@@ -66,6 +66,7 @@ fn check_clients(file: &File) -> Result<()> {
     positive([("retry.timeout_ms", retry.timeout_ms)])?;
     amounts([
         ("drain_s", file.drain_s),
+        ("overtime_s", file.overtime_s),
         ("retry.backoff_ms", retry.backoff_ms),
         ("retry.backoff_max_ms", retry.backoff_max_ms),
         ("clock.skew_h", clock.skew_h),

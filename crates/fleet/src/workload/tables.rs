@@ -16,6 +16,8 @@ pub struct File {
     pub days: f64,
     #[serde(default = "number::<10>")]
     pub drain_s: f64,
+    #[serde(default)]
+    pub overtime_s: f64,
     pub phase: Vec<Phase>,
     pub dimension: Vec<Dimension>,
     pub job: Vec<Job>,
