@@ -32,7 +32,7 @@ planted-bugs: tools
 	planted-bugs/run
 
 # 240 random fault schedules, 32 that lose most of a group's disks, 48 with tokens on, and 48 with a relay too.
-# About seven core-hours.
+# About twenty core-hours.
 faults: release
 	tools/fault-campaign 1 240
 	tools/fault-campaign 1001 1032 --lose-majority
