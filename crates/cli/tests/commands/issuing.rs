@@ -9,7 +9,10 @@ use protocol::{Day, IssuerKey, RSA_BYTES, TokenRequest};
 use tokio::time::{sleep, timeout};
 use transport::{Bytes, Client, Method, Token};
 
-use crate::site::{PATIENCE, Site, TALLY};
+use crate::{
+    site::{PATIENCE, Site, TALLY},
+    synced::Watched,
+};
 
 const DAY: Day = Day(21_000);
 
@@ -139,6 +142,37 @@ async fn racing_requests_get_one_token_for_each_account_while_the_issuer_crashes
     for text in [String::from_utf8_lossy(&register).into(), log, office.metrics().await] {
         assert!(!text.contains("account-") && !text.contains(&hex::encode("account-")));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_power_cut_just_after_a_signature_gives_no_account_a_second_token() {
+    const CUTS: usize = 4;
+    const AT_ONCE: usize = 8;
+    let office = Office::open().await;
+    let (keys, issuer) = (office.keys().await, Watched::start(office.issuer(), &office.site.path("watched")));
+    let mut signed = Vec::new();
+    for cut in 0..CUTS {
+        // Every other cut follows the first lines of a new register.
+        let day = ahead(cut as i32 / 2);
+        let first = request(&keys[&day], 0);
+        let apply = async |number| {
+            let account = format!("account-{cut}-{number}");
+            let signature = office.ask(&account, day, &first).await.unwrap();
+            // The others are left anywhere between asking and being answered.
+            if number == 0 {
+                issuer.cut_power();
+            }
+            (account, day, signature)
+        };
+        signed.extend(join_all((0..AT_ONCE).map(apply)).await);
+    }
+    issuer.cut_power();
+    let ask_again = async |(account, day, signature): (String, Day, Bytes)| {
+        let [first, second] = [0, 1].map(|which| request(&keys[&day], which));
+        assert_eq!(office.ask(&account, day, &second).await.err(), Some(409), "{account} got a second token");
+        assert_eq!(office.ask(&account, day, &first).await, Ok(signature));
+    };
+    join_all(signed.into_iter().map(ask_again)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

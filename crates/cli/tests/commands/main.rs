@@ -16,3 +16,4 @@ mod running;
 mod sdk;
 mod site;
 mod slow_clients;
+mod synced;
