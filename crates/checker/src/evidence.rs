@@ -46,6 +46,8 @@ pub struct Evidence {
     pub faults: Vec<Fault>,
     /// When a majority of some group's disks was first lost.
     pub majority_lost_ms: Option<u64>,
+    /// Each group of aggregators that lost one, and when.
+    pub groups_lost: Vec<(u32, u64)>,
     /// When every server's disk was first lost at once.
     pub all_lost_ms: Option<u64>,
     pub ended: bool,
@@ -73,6 +75,8 @@ pub struct Upload {
     /// It had an authentic receipt that its token is no good.
     pub refused: bool,
     pub bad_token: Option<history::BadToken>,
+    /// The place in [`Evidence::uploads`] of the one that had spent its token.
+    pub spent_by: Option<usize>,
     /// Some attempt was not turned away for good.
     pub may_have_arrived: bool,
     pub forged_receipt: bool,
@@ -168,8 +172,10 @@ impl Evidence {
             Event::Sealed(sealed) => self.take_upload(sealed)?,
             Event::Attempt(attempt) => self.take_attempt(&attempt)?,
             Event::Cheated(cheated) => {
-                let place = *self.by_serial.get(&cheated.serial).ok_or("nobody sealed its upload")?;
-                self.uploads[place].bad_token = Some(cheated.token);
+                let place = |serial| self.by_serial.get(&serial).copied().ok_or("nobody sealed its upload");
+                let upload = &mut self.uploads[place(cheated.serial)?];
+                upload.bad_token = Some(cheated.token);
+                upload.spent_by = cheated.spent_by.map(place).transpose()?;
             }
             Event::Issued(issued) => self.issued.push(issued),
             Event::Junk(junk) => self.junk.push(junk),
@@ -187,6 +193,7 @@ impl Evidence {
                 if takes_disk && fault.nodes.iter().any(|node| node.starts_with("issuer")) {
                     self.issuer_lost_ms.push(fault.at_ms);
                 }
+                self.groups_lost.extend(fault.groups_lost.iter().map(|group| (*group, fault.at_ms)));
                 if fault.every_disk_lost {
                     self.all_lost_ms = Some(fault.at_ms.min(self.all_lost_ms.unwrap_or(u64::MAX)));
                 }
@@ -271,6 +278,7 @@ impl Evidence {
             saved: false,
             refused: false,
             bad_token: None,
+            spent_by: None,
             may_have_arrived: false,
             forged_receipt: false,
             bytes_changed: false,

@@ -160,6 +160,9 @@ pub struct Key {
     pub key: u32,
     /// The public key.
     pub public: String,
+    /// The group that holds it, if that is known.
+    #[serde(default)]
+    pub group: Option<u32>,
     /// The measurement of the build that holds it.
     pub build: String,
     /// The measurements of all builds that may read what is sent to it.
@@ -259,6 +262,9 @@ pub struct Cheated {
     pub serial: u64,
     /// What is wrong.
     pub token: BadToken,
+    /// The upload that had spent the token, if one had.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub spent_by: Option<u64>,
 }
 
 /// Why a token is no good.
@@ -392,6 +398,9 @@ pub struct Fault {
     /// Whether, with it, a majority of some replicated group's disks had been wiped or put back without catching
     /// up in between. From then on the promises allow a window to be reported lost.
     pub majority_of_disks_lost: bool,
+    /// The groups of aggregators of which that is so. They may have forgotten which tokens were spent before.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub groups_lost: Vec<u32>,
     /// Whether it took the disk of every server at once, and with them every copy of the log and its blobs. From then
     /// on a release may never come, or come and later be lost.
     #[serde(default)]

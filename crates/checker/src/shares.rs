@@ -140,7 +140,9 @@ impl<H: Iterator<Item = io::Result<Event>>> Merged<H> {
                 };
             }
             Event::Offer(it) => return self.offers.define(&mut it.offer, (&it.id, &it.jobs)),
-            Event::Key(it) => return self.keys.define(&mut it.key, (&it.public, &it.build, &it.readers)),
+            Event::Key(it) => {
+                return self.keys.define(&mut it.key, (&it.public, it.group, &it.build, &it.readers));
+            }
             Event::Checkpoint(it) => return self.checkpoints.define(&mut it.checkpoint, (it.size, &it.root)),
             Event::Numbers(it) => return self.numbers.define(&mut it.numbers, (&it.hash, &it.rows)),
             Event::Entry(entry) => {

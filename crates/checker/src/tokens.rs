@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use crate::{
     evidence::{Evidence, Upload},
     findings::{Check, Findings, Span},
-    history::BadToken,
+    history::{BadToken, SLOTS_PER_DAY},
 };
 
 pub fn judge(evidence: &Evidence, findings: &mut Findings) {
@@ -35,8 +35,17 @@ pub fn judge(evidence: &Evidence, findings: &mut Findings) {
     }
 }
 
-/// Why `upload` must not count, if it must not. A group that loses most of its disks forgets what was spent.
+/// Why `upload` must not count, if it must not.
 pub fn barred_by(evidence: &Evidence, upload: &Upload) -> Option<BadToken> {
-    let forgot = evidence.majority_lost_ms.is_some_and(|at_ms| at_ms <= upload.done_ms);
-    upload.bad_token.filter(|token| !(*token == BadToken::Spent && forgot))
+    let forgotten = |first: usize| is_forgotten(evidence, &evidence.uploads[first], upload);
+    upload.bad_token.filter(|token| !(*token == BadToken::Spent && upload.spent_by.is_some_and(forgotten)))
+}
+
+/// A token is good with one group on one day. That group forgets it only by losing most of its disks between the two uses.
+fn is_forgotten(evidence: &Evidence, first: &Upload, second: &Upload) -> bool {
+    let place = |upload: &Upload| (evidence.keys[&upload.key].group, upload.slot / SLOTS_PER_DAY);
+    let forgot = |(group, at_ms): &(u32, u64)| {
+        place(first).0 == Some(*group) && (first.at_ms..=second.done_ms).contains(at_ms)
+    };
+    place(first) == place(second) && evidence.groups_lost.iter().any(forgot)
 }

@@ -1,7 +1,7 @@
 //! Faults: finding their victims, striking them, and undoing it. They may overlap in any way.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::PathBuf,
     sync::{Arc, Mutex},
     time::Duration,
@@ -36,6 +36,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A fault that still waits for a release when the drain ends may wait this much longer, and last this long.
 const LAST_RELEASE_WAIT: Duration = Duration::from_secs(60);
 const LAST_FAULT_LASTS: Duration = Duration::from_secs(10);
+
+/// The groups that a fault has left without a majority of their disks. `None` is the ledger.
+type Lost = BTreeSet<Option<GroupId>>;
 
 /// The faults of one run.
 pub struct Faults {
@@ -119,7 +122,7 @@ impl Faults {
         let mut began_ms = 0;
         if let Some(lie) = lie {
             let _impostor = Impostor::start(world, lie, fault.share).await?;
-            began_ms = self.hold(fault, &mut report, false).await;
+            began_ms = self.hold(fault, &mut report, &Lost::new()).await;
         } else if let Some(cluster) = &self.cluster {
             let mut victims = self.victims(cluster, number).await;
             if victims.is_empty() {
@@ -128,7 +131,7 @@ impl Faults {
             if fault.when == When::Settled && !settling::freeze_ledger(cluster, &world.drained).await {
                 return Ok(FaultReport { skipped: Some("the cluster never settled"), ..report });
             }
-            let majority_lost = block_in_place(|| self.strike(cluster, &mut victims, number))?;
+            let lost = block_in_place(|| self.strike(cluster, &mut victims, number))?;
             if fault.when == When::Settled {
                 settling::thaw_ledger(cluster);
             }
@@ -136,7 +139,7 @@ impl Faults {
                 return Ok(FaultReport { skipped: Some("no disk could be spared"), ..report });
             }
             report.nodes = victims.iter().map(|victim| victim.node().name.clone()).collect();
-            began_ms = self.hold(fault, &mut report, majority_lost).await;
+            began_ms = self.hold(fault, &mut report, &lost).await;
             block_in_place(|| {
                 victims.iter().try_for_each(|victim| self.change(cluster, victim, action, -1))
             })?;
@@ -232,7 +235,7 @@ impl Faults {
     }
 
     /// Records the fault, and waits until it is time to undo it. Returns its time in the history.
-    async fn hold(&self, fault: &Fault, report: &mut FaultReport, majority_of_disks_lost: bool) -> u64 {
+    async fn hold(&self, fault: &Fault, report: &mut FaultReport, lost: &Lost) -> u64 {
         let (world, action, nodes) = (&self.world, fault.action.to_string(), report.nodes.clone());
         report.fired_s = Some(world.timeline.now_s());
         eprintln!("{:6.1} s  {action} {}", world.timeline.now_s(), nodes.join(", "));
@@ -241,8 +244,9 @@ impl Faults {
             at_ms,
             action,
             nodes,
-            majority_of_disks_lost,
-            every_disk_lost: majority_of_disks_lost && fault.role == Role::All,
+            majority_of_disks_lost: !lost.is_empty(),
+            groups_lost: lost.iter().flatten().map(|group| group.0).collect(),
+            every_disk_lost: !lost.is_empty() && fault.role == Role::All,
         }));
         if world.drained.is_cancelled() {
             sleep(seconds(fault.for_s).min(LAST_FAULT_LASTS)).await;
@@ -276,8 +280,8 @@ impl Faults {
         victims
     }
 
-    /// Drops the victims that must be spared. Returns whether a majority of some group's disks is now lost.
-    fn strike(&self, cluster: &TestCluster, victims: &mut Vec<&Process>, number: usize) -> Result<bool> {
+    /// Drops the victims that must be spared.
+    fn strike(&self, cluster: &TestCluster, victims: &mut Vec<&Process>, number: usize) -> Result<Lost> {
         let Fault { action, spare_majority, .. } = self.world.workload.fault[number];
         let _striking = self.striking.lock().unwrap();
         if spare_majority && matches!(action, Action::WipeDisk | Action::RestoreOldDisk) {
@@ -294,13 +298,14 @@ impl Faults {
             match action {
                 Action::WipeDisk => disks::wipe(&victim.data_folder()),
                 Action::RestoreOldDisk => disks::copy(&self.old_disk(number, victim), &victim.data_folder()),
-                _ => return Ok(false),
+                _ => return Ok(Lost::new()),
             }
             .with_context(|| format!("cannot replace the disk of {}", victim.node().name))?;
         }
         disks::wipe(&self.old_disks.join(number.to_string()))?;
-        let mut replicas = victims.iter().filter(|victim| victim.node().role.is_replicated());
-        Ok(replicas.any(|victim| self.would_lose_half(cluster, victim, victims)))
+        let replicas = victims.iter().filter(|victim| victim.node().role.is_replicated());
+        let lost = replicas.filter(|victim| self.would_lose_half(cluster, victim, victims));
+        Ok(lost.map(|victim| victim.node().group).collect())
     }
 
     /// Whether half or more of `member`'s kind are behind, once `victims` are: most of a group, or two witnesses.

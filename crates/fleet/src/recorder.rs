@@ -102,11 +102,13 @@ impl Recorder {
     /// recorded as held by no known build.
     pub fn key(&self, public: PublicKey, checked: impl FnOnce() -> Option<CheckedKey>) -> u32 {
         self.number(&self.keys, public.0, |key| {
-            let (build, readers) =
-                checked().map(|key| (key.build(), texts(&key.readers))).unwrap_or_default();
+            let (group, build, readers) = checked()
+                .map(|key| (Some(key.group.0), key.build(), texts(&key.readers)))
+                .unwrap_or_default();
             Event::Key(history::Key {
                 key,
                 public: Hash(public.0).to_string(),
+                group,
                 build: build.to_string(),
                 readers,
             })

@@ -75,7 +75,7 @@ pub async fn buy_token(world: &World, aim: &mut Aim) -> Option<Vec<u8>> {
 
 /// Sends an upload that is sound but for its token. `None` if it could not be set up.
 async fn cheat(world: &World, flaw: BadToken, dice: &mut Dice) -> Option<Answer> {
-    let mut aim = Aim::now(world, dice)?;
+    let (mut aim, mut spent_by) = (Aim::now(world, dice)?, None);
     let token = match flaw {
         BadToken::Missing => vec![0; *[0, TOKEN_BYTES].choose(dice)?],
         BadToken::Forged => {
@@ -88,17 +88,23 @@ async fn cheat(world: &World, flaw: BadToken, dice: &mut Dice) -> Option<Answer>
             }
             token
         }
-        BadToken::Spent => spend_token(world, &mut aim, dice).await?,
+        BadToken::Spent => {
+            let (token, serial) = spend_token(world, &mut aim, dice).await?;
+            spent_by = Some(serial);
+            token
+        }
     };
     let sent = aim.seal_full(world, 1, &token)?;
-    world.recorder.record(Event::Cheated(Cheated { serial: sent.serial, token: flaw }));
+    world.recorder.record(Event::Cheated(Cheated { serial: sent.serial, token: flaw, spent_by }));
     Some(send(world, &sent, dice).await)
 }
 
-/// Spends a token, waits, and aims anew: at the key that took it or, half of the time, at any.
-async fn spend_token(world: &World, aim: &mut Aim, dice: &mut Dice) -> Option<Vec<u8>> {
+/// Spends a token, waits, and aims anew: at the key that took it or, half of the time, at any. Returns the token, and
+/// the serial number of the upload that spent it.
+async fn spend_token(world: &World, aim: &mut Aim, dice: &mut Dice) -> Option<(Vec<u8>, u64)> {
     let token = buy_token(world, aim).await?;
-    if send(world, &aim.seal_full(world, 1, &token)?, dice).await != Answer::Saved {
+    let first = aim.seal_full(world, 1, &token)?;
+    if send(world, &first, dice).await != Answer::Saved {
         return None;
     }
     sleep(seconds(dice.random::<f64>() * WAIT_S)).await;
@@ -109,7 +115,7 @@ async fn spend_token(world: &World, aim: &mut Aim, dice: &mut Dice) -> Option<Ve
         _ = later.follow(world, &token);
     }
     *aim = later;
-    Some(token)
+    Some((token, first.serial))
 }
 
 /// One account asks for a token, later for another, and then for the first again. Returns the second answer.

@@ -73,29 +73,69 @@ fn only_real_uploads_get_receipts_and_only_their_own() {
     caught(&["junk-refused"], |run| find!(run, Junk, |it| it.kind == "garbage").status = Some(200));
 }
 
+fn count_stuffed(run: &mut Run) {
+    run.rows(SERIAL, 0).push((STUFFED, vec![1]));
+    let row = run.rows(EXACT, 0).iter_mut().find(|(cohort, _)| *cohort == 56).unwrap();
+    row.1.iter_mut().for_each(|value| *value += 1);
+}
+
 #[test]
 fn only_an_upload_with_a_good_token_of_its_own_counts() {
-    let count = |run: &mut Run| {
-        run.rows(SERIAL, 0).push((STUFFED, vec![1]));
-        let row = run.rows(EXACT, 0).iter_mut().find(|(cohort, _)| *cohort == 56).unwrap();
-        row.1.iter_mut().for_each(|value| *value += 1);
-    };
     caught(&["bad-tokens-refused", "acknowledged-counted"], |run| {
         find!(run, Attempt, |it| it.serial == STUFFED).answer = Answer::Saved
     });
-    caught(&["bad-tokens-refused", "exact-totals"], count);
+    caught(&["bad-tokens-refused", "exact-totals"], count_stuffed);
     caught(&["good-tokens-accepted"], |run| {
         find!(run, Attempt, |it| it.serial == UNSURE_DROPPED).answer = Answer::Refused
     });
-    let after_most_disks = |token| {
+}
+
+#[test]
+fn a_token_counts_again_only_with_the_group_that_forgot_it_and_on_its_own_day() {
+    // It was spent with group 0 at 10 ms, and its second upload was answered at 15 ms.
+    let counted_again = |change: fn(&mut Run)| {
         move |run: &mut Run| {
-            find!(run, Cheated, |it| it.serial == STUFFED).token = token;
-            run.fault(5, "wipe-disk", true);
-            count(run);
+            run.fault(12, "wipe-disk", true);
+            loss(run).groups_lost = vec![0];
+            count_stuffed(run);
+            change(run);
         }
     };
-    allowed(after_most_disks(BadToken::Spent));
-    caught(&["bad-tokens-refused", "exact-totals"], after_most_disks(BadToken::Forged));
+    fn loss(run: &mut Run) -> &mut Fault {
+        find!(run, Fault, |it| it.majority_of_disks_lost)
+    }
+    fn send_to_group(run: &mut Run, group: u32) {
+        let other = Key { key: 1, group: Some(group), ..find!(run, Key, |it| it.key == 0).clone() };
+        run.0.insert(1, Event::Key(other));
+        find!(run, Sealed, |it| it.serial == STUFFED).key = 1;
+    }
+    allowed(counted_again(|_| {}));
+    allowed(counted_again(|run| send_to_group(run, 0)));
+    let unexcused: [fn(&mut Run); 8] = [
+        // The ledger lost its disks, or another group did.
+        |run| loss(run).groups_lost = vec![],
+        |run| loss(run).groups_lost = vec![1],
+        // Before the first use, or after the second.
+        |run| loss(run).at_ms = 9,
+        |run| loss(run).at_ms = 16,
+        // It was never good with the group that took it, whatever that has lost.
+        |run| {
+            loss(run).groups_lost = vec![0, 1];
+            send_to_group(run, 1);
+        },
+        |run| find!(run, Cheated, |it| it.serial == STUFFED).token = BadToken::Forged,
+        |run| find!(run, Cheated, |it| it.serial == STUFFED).spent_by = None,
+        // It was another day's.
+        |run| {
+            let first = find!(run, Sealed, |it| it.serial == STUFFED).clone();
+            let place = run.0.iter().position(|event| matches!(event, Event::Cheated(_))).unwrap();
+            run.0.insert(place, Event::Sealed(Sealed { serial: STUFFED + 1, slot: SLOTS_PER_DAY, ..first }));
+            find!(run, Cheated, |it| it.serial == STUFFED).spent_by = Some(STUFFED + 1);
+        },
+    ];
+    for change in unexcused {
+        caught(&["bad-tokens-refused", "exact-totals"], counted_again(change));
+    }
 }
 
 #[test]

@@ -91,7 +91,13 @@ impl Run {
         run.0.extend([SERIAL, EXACT, NOISY, TWIN].map(|number| Event::Job(job(number))));
         run.0.extend([
             Event::Offer(Offer { offer: 0, id: id(7), jobs: (2..6).map(id).collect() }),
-            Event::Key(Key { key: 0, public: "key".into(), build: "v1".into(), readers: vec!["v1".into()] }),
+            Event::Key(Key {
+                key: 0,
+                public: "key".into(),
+                group: Some(0),
+                build: "v1".into(),
+                readers: vec!["v1".into()],
+            }),
             checkpoint(0, 1),
             checkpoint(1, OPENING),
             Event::Saw(Saw { at_ms: 5, phone: None, held: None, shown: 1, refused: None }),
@@ -155,6 +161,7 @@ impl Run {
             action: action.into(),
             nodes: vec![],
             majority_of_disks_lost,
+            groups_lost: vec![],
             every_disk_lost: false,
         }));
     }
@@ -187,7 +194,11 @@ impl Run {
             Contents::Cells(vec![(SERIAL, STUFFED, 0), (EXACT, 56, 1)]),
             &[Answer::Refused],
         );
-        self.0.push(Event::Cheated(Cheated { serial: STUFFED, token: BadToken::Spent }));
+        self.0.push(Event::Cheated(Cheated {
+            serial: STUFFED,
+            token: BadToken::Spent,
+            spent_by: Some(RETRIED),
+        }));
         let cells = [EXACT, NOISY, TWIN].into_iter().flat_map(|job| [(job, 55, 300), (job, 55, 300)]);
         self.upload(
             HOSTILE,

@@ -85,6 +85,7 @@ fn everything_is_killed_at_once() {
 fn a_lost_majority_loses_windows_and_releases_nothing_wrong() {
     let run = run(r#"{ at_s = 8, action = "wipe-disk", role = "aggregator", count = 3, for_s = 1 }"#, "");
     assert!(lost_a_majority(&run));
+    assert!(run.any(|event| matches!(event, Event::Fault(fault) if fault.groups_lost == [0])));
     assert!(run.count("/releases/lost") > 0);
 }
 
