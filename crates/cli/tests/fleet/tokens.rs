@@ -1,6 +1,8 @@
 //! Anonymous tokens, under load and faults.
 
-use checker::history::Event;
+use std::collections::BTreeSet;
+
+use checker::history::{Answer, Event, SLOTS_PER_DAY};
 
 use crate::run::{Run, SMALL, shipped};
 
@@ -31,5 +33,33 @@ fn phones_that_fetched_ahead_carry_on_through_a_day_without_the_issuer() {
     let find = |pick: fn(&Event) -> Option<u64>| run.events.iter().find_map(pick).unwrap();
     let down_ms = find(|event| if let Event::Fault(fault) = event { Some(fault.at_ms) } else { None });
     let up_ms = find(|event| if let Event::Undone(undone) = event { Some(undone.at_ms) } else { None });
-    assert!(run.sealed().filter(|sealed| (down_ms..up_ms).contains(&sealed.at_ms)).count() > 100);
+    assert_eq!(run.victims(), [["issuer-1"]]);
+    assert_eq!(run.count("/refused/refused"), 0);
+
+    let (mut stock, mut saved) = (BTreeSet::new(), BTreeSet::new());
+    for event in &run.events {
+        match event {
+            Event::Issued(it) if it.sent_ms <= down_ms => _ = stock.insert((it.account, it.day)),
+            Event::Attempt(it) if it.answer == Answer::Saved && it.done_ms < up_ms => {
+                _ = saved.insert(it.serial)
+            }
+            _ => {}
+        }
+    }
+    let first_day = run.jobs().next().unwrap().slots.start / SLOTS_PER_DAY;
+    let is_stocked = |phone: &u64| (first_day..first_day + 3).all(|day| stock.contains(&(*phone, day)));
+    // A phone has at most three turns. Unless the machine is too slow for its first, it lacks a token in none.
+    let unstocked = 300 - (0..300).filter(is_stocked).count() as u64;
+    assert!(run.count("/refused/no-token") <= 3 * unstocked, "{}", run.report["refused"]);
+
+    // Those that were sealed and saved with the issuer down, under a token from before.
+    let carried_on = run.sealed().filter(|sealed| sealed.at_ms > down_ms && saved.contains(&sealed.serial));
+    let days: Vec<_> = (carried_on
+        .map(|sealed| (u64::from(sealed.phone.unwrap()), sealed.slot / SLOTS_PER_DAY)))
+    .filter(|token| stock.contains(token))
+    .map(|(_, day)| day)
+    .collect();
+    assert!(days.len() > 100, "{days:?}");
+    // The third day began without it.
+    assert!(days.iter().filter(|day| **day == first_day + 2).count() > 50, "{days:?}");
 }
