@@ -32,7 +32,7 @@ const BUSY: &str = r#"
 
 #[test]
 fn three_fleets_are_judged_as_one_though_the_aggregators_are_killed() {
-    let (folder, killed_ms) = play(&[0, 1, 2], 3, |folder| {
+    let (folder, killed_ms) = play(&[0, 1, 2], 3, "on", |folder| {
         let group = (1..=3).map(|n| folder.join(format!("there/machines/aggregator-0-{n}")));
         let victims: Vec<_> = group.flat_map(|machine| processes_in(&machine)).collect();
         // An aggregator may have gone with its chip already.
@@ -57,6 +57,12 @@ fn three_fleets_are_judged_as_one_though_the_aggregators_are_killed() {
         counted["check"] == "acknowledged-counted"
             && counted["checked"].as_u64() >= Some(sum("acknowledged"))
     );
+    let checks = judgement["promises"][0]["checks"].as_array().unwrap();
+    for name in ["bad-tokens-refused", "good-tokens-accepted", "one-token-a-day"] {
+        assert!(checks.iter().any(|it| it["check"] == name && it["checked"].as_u64() > Some(0)), "{name}");
+    }
+    let answered = |attack| reports.iter().any(|report| report.pointer(attack).is_some());
+    assert!(answered("/hostile/spent-token/refused") && answered("/hostile/second-token/409"));
     for n in 0..3 {
         let is_new_receipt = |event| matches!(event, Event::Attempt(it) if it.sent_ms > killed_ms && it.answer == Answer::Saved);
         assert!(
@@ -84,19 +90,22 @@ fn three_fleets_are_judged_as_one_though_the_aggregators_are_killed() {
 
 #[test]
 fn a_share_that_two_fleets_played_fails_though_only_one_of_their_histories_is_given() {
-    let (folder, _) = play(&[0, 1, 1], 2, |_| {});
+    let (folder, _) = play(&[0, 1, 1], 2, "off", |_| {});
     let verdict = check(folder.path(), "0.jsonl 1.jsonl").unwrap_err();
     assert!(verdict.contains("Broken: P1"), "{verdict}");
 }
 
 /// Has a fleet play each of `shares`, and does `harm` a few seconds into the run. The nth writes `n.jsonl` and `n.json`.
 /// Returns their folder, and when the harm was done by the histories' clock.
-fn play(shares: &[u32], of: u32, harm: impl FnOnce(&Path)) -> (TempDir, u64) {
+fn play(shares: &[u32], of: u32, tokens: &str, harm: impl FnOnce(&Path)) -> (TempDir, u64) {
     let (folder, loopback) = (folder_with(&format!("{SMALL}\n{BUSY}")), Loopback::reserve().unwrap());
     let start_s = host::real_ms() / 1000 + SET_UP_S;
     let fleet = format!("fleet --workload w.toml --start-at {start_s}");
     for line in [
-        format!("init --dir there --address {} --tokens off --test-clock clock.json", loopback.address()),
+        format!(
+            "init --dir there --address {} --tokens {tokens} --test-clock clock.json",
+            loopback.address()
+        ),
         format!("{fleet} --write-clock clock.json"),
     ] {
         assert!(tally(folder.path(), &line).output().unwrap().status.success(), "{line}");
