@@ -708,8 +708,11 @@ components:
           type: array
           items:
             type: object
-            required: [id, replicas]
-            properties: { id: { type: integer }, replicas: { $ref: "#/components/schemas/Replicas" } }
+            required: [id, weight, replicas]
+            properties:
+              id: { type: integer }
+              weight: { type: [integer, "null"], description: Groups on offer take uploads in proportion to these }
+              replicas: { $ref: "#/components/schemas/Replicas" }
         witnesses: { $ref: "#/components/schemas/Witnesses" }
     Replicas:
       type: array

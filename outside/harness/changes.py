@@ -37,6 +37,16 @@ def add(cluster):
     cluster.insist("group", "add")
 
 
+def add_lighter(cluster):
+    cluster.insist("group", "add", "--weight", "30")
+
+
+def weigh(cluster):
+    groups = json.loads(cluster.insist("group", "list", "--json"))
+    serving = [group["id"] for group in groups if group["state"] in ("joining", "serving")]
+    cluster.insist("group", "weigh", *(f"{group}={150 // (1 + place)}" for place, group in enumerate(serving)))
+
+
 def drain(cluster):
     cluster.insist("group", "drain", "0")
 
@@ -48,4 +58,4 @@ def upgrade(cluster):
     cluster.insist("upgrade", build, "--commit", "next")
 
 
-BY_NAME = {change.__name__: change for change in [job, retire, add, drain, upgrade]}
+BY_NAME = {change.__name__: change for change in [job, retire, add, add_lighter, weigh, drain, upgrade]}

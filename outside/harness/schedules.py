@@ -29,7 +29,7 @@ TOUR = Schedule(
         Episode(every_role("old"), gap_s=0.2),
         Episode(["kill everything"]),
         Episode(["mute aggregator-leader", *every_role("cut")[2:]], hold_s=2),
-        Episode(["kill aggregator-leader", "stop ledger-leader"], change="add"),
+        Episode(["kill aggregator-leader", "stop ledger-leader"], change="add_lighter"),
         Episode(every_role("empty"), gap_s=0.2),
         Episode(["pause aggregator-leader", "kill front"], hold_s=4, change="drain"),
         Episode(["flip aggregator", "kill everything"], change="retire"),
@@ -38,12 +38,14 @@ TOUR = Schedule(
 
 
 def drawn(seed, length=12):
-    """Every fourth seed also loses more than a minority of disks, once."""
+    """Every fourth seed also loses more than a minority of disks, once. Every odd one also weighs its groups anew."""
     chance = random.Random(seed)
     shape = {"groups": chance.choice([1, 1, 2]), "replicas": chance.choice([3, 3, 5]), "fronts": chance.choice([1, 2])}
     shape |= {option: chance.choice(["on", "on", "on", "off"]) for option in ["tokens", "relay"]}
     changes = ["job", "retire", *chance.choice([["add"], ["add", "drain"], ["upgrade"]])]
     changes = dict(zip(sorted(chance.sample(range(length), len(changes))), changes, strict=True))
+    if seed % 2:
+        changes[next(number for number in range(length // 2, length) if number not in changes)] = "weigh"
     episodes = [episode(chance, shape)._replace(change=changes.get(number)) for number in range(length)]
     if seed % 4 == 0:
         disaster = f"{chance.choice(['empty', 'old'])} {chance.choice(['group', 'group', 'ledgers'])}"

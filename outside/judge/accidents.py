@@ -72,10 +72,10 @@ def a_lost_majority_is_reported(record):
 
 @rule("changes")
 def right_through_a_change_of_groups(record):
-    """These are the uploads of days on which offers named more than one list of groups."""
+    """These are the uploads of days on which offers named more than one list of groups and weights."""
     groups = {}
     for upload in record.uploads.values():
         if upload.offer in record.logged:
-            groups.setdefault(upload.slot // 24, set()).add(tuple(record.logged[upload.offer].value.keys))
+            groups.setdefault(upload.slot // 24, set()).add(tuple(record.logged[upload.offer].value.keys.items()))
     changing = {day for day, lists in groups.items() if len(lists) > 1}
     return counted_once(record, (name for name, upload in record.uploads.items() if upload.slot // 24 in changing))

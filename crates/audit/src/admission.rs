@@ -63,7 +63,7 @@ impl Admission {
         seen.lists.extend((!offer.issuers.is_empty()).then_some(groups));
         if seen.lists.len() > 1 {
             self.notes.insert(format!(
-                "the groups changed on {}: a token could count once for each list of them",
+                "the groups changed, or their weights did, on {}: a token could count once for each list of them",
                 date(day)
             ));
         }
@@ -124,7 +124,7 @@ mod tests {
     fn a_day_on_which_a_token_bought_more_than_one_upload_is_noted() {
         assert!(
             review(&[(1, 0, &[1], &[0]), (1, 0, &[1], &[0, 1])]).1[0]
-                .contains("groups changed on 1970-01-02")
+                .contains("groups changed, or their weights did, on 1970-01-02")
         );
         assert!(review(&[(1, 0, &[1], &[0]), (1, 0, &[], &[0])]).1[0].contains("some do not"));
     }

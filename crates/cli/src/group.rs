@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use deployment::{Group, Phase, Role, Survey};
-use protocol::GroupId;
+use protocol::{GroupId, Weight};
 
 use crate::{
     output::{self, date, say, table},
@@ -24,6 +24,17 @@ pub enum Command {
         /// Its 3 or 5 machines' addresses [default: beside the newest serving group, on other ports]
         #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',')]
         at: Vec<String>,
+        /// Groups take uploads in proportion to their weights, from 1 to 255
+        #[arg(long, default_value_t)]
+        weight: Weight,
+        #[command(flatten)]
+        folder: Folder,
+    },
+    /// Change groups' shares of the uploads: at once or, with tokens, from the day after tomorrow
+    Weigh {
+        /// Groups take uploads in proportion to their weights, from 1 to 255
+        #[arg(required = true, value_name = "GROUP=WEIGHT", value_parser = group_and_weight)]
+        weights: Vec<(GroupId, Weight)>,
         #[command(flatten)]
         folder: Folder,
     },
@@ -47,14 +58,25 @@ pub enum Command {
 }
 
 pub async fn run(command: Command) -> Result<()> {
-    use Command::{Add, Drain, List, Remove};
-    let (List { folder, .. } | Add { folder, .. } | Drain { folder, .. } | Remove { folder, .. }) = &command;
+    use Command::{Add, Drain, List, Remove, Weigh};
+    let (List { folder, .. }
+    | Add { folder, .. }
+    | Weigh { folder, .. }
+    | Drain { folder, .. }
+    | Remove { folder, .. }) = &command;
     let survey = &mut Survey::of(&folder.open()?).await?;
     match &command {
         List { json, .. } => list(survey, *json).await,
-        Add { at, .. } => {
-            let group = survey.add_group(at).await?;
+        Add { at, weight, .. } => {
+            let group = survey.add_group(at, *weight).await?;
             see_offered(survey, &[group], folder).await
+        }
+        Weigh { weights, .. } => {
+            for group in survey.weigh(&weights.iter().copied().collect()).await? {
+                let now = || format!("weighs {}", group.weight);
+                say!("Group {} {}.", group.id, coming_weight(survey, &group).unwrap_or_else(now));
+            }
+            Ok(())
         }
         &Drain { group, wait, .. } => {
             let groups = [survey.group(GroupId(group))?];
@@ -99,16 +121,21 @@ pub async fn tell_drained(survey: &mut Survey, groups: &[Group], folder: &Folder
 
 async fn list(survey: &mut Survey, json: bool) -> Result<()> {
     let (mut rows, mut documents) = (Vec::new(), Vec::new());
-    for Group { id, machines, build } in survey.groups()? {
-        let ((state, note), replicas) = (describe(survey.phase(id).await?), machines.len());
-        documents.push(serde_json::json!({ "id": id, "state": state, "replicas": replicas, "build": build, "note": note }));
+    for group @ Group { id, build, .. } in &survey.groups()? {
+        let ((state, note), replicas) = (describe(survey.phase(*id).await?), group.machines.len());
+        let weight = survey.offered_weight(*id);
+        let note = weight.and(coming_weight(survey, group)).unwrap_or(note);
+        documents.push(serde_json::json!({
+            "id": id, "state": state, "replicas": replicas, "build": build, "weight": weight, "note": note,
+        }));
         let build = build.map(|build| build.short()).unwrap_or_default();
-        rows.push(vec![id.to_string(), state.to_owned(), replicas.to_string(), build, note]);
+        let weight = weight.map(|weight| weight.to_string()).unwrap_or_default();
+        rows.push(vec![id.to_string(), state.to_owned(), replicas.to_string(), build, weight, note]);
     }
     if json {
         return output::json(&documents);
     }
-    say!("{}", table(["GROUP", "STATE", "REPLICAS", "BUILD", "NOTE"], rows));
+    say!("{}", table(["GROUP", "STATE", "REPLICAS", "BUILD", "WEIGHT", "NOTE"], rows));
     Ok(())
 }
 
@@ -121,6 +148,17 @@ async fn remove(survey: &mut Survey, group: GroupId, folder: &Folder) -> Result<
         say!("  {}  data/{}", path.join("machine.toml").display(), Role::Aggregator);
     }
     Ok(())
+}
+
+fn coming_weight(survey: &Survey, group: &Group) -> Option<String> {
+    let day = survey.weighed_from(group)?;
+    Some(format!("will weigh {} from {} UTC", group.weight, date(day.slots().start.time())))
+}
+
+fn group_and_weight(text: &str) -> Result<(GroupId, Weight), &'static str> {
+    let parts = text.split_once('=').and_then(|(group, weight)| Some((group.parse().ok()?, weight)));
+    let (group, weight) = parts.ok_or("give a group's number and its weight, as in 0=50")?;
+    Ok((GroupId(group), weight.parse()?))
 }
 
 fn describe(phase: Phase) -> (&'static str, String) {

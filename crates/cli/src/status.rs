@@ -62,11 +62,18 @@ pub async fn run(args: Args) -> Result<()> {
             .map_err(|error| format!("{} cannot say which releases are overdue: {error}", node.name)),
         None => Err("No ledger replica can say which releases are overdue.".to_owned()),
     };
+    let weights = ledger.map(|(_, status)| &status.weights);
     if args.json {
-        output::json(&json!({ "deployment": name, "nodes": lines, "missing_releases": missing.ok() }))?;
+        output::json(
+            &json!({ "deployment": name, "nodes": lines, "weights": weights, "missing_releases": missing.ok() }),
+        )?;
     } else {
         let heading = ["NODE", "STATE", "LAG", "ENTRIES", "WITNESSED (UTC)", "BUILD", "NOTE"];
         say!("Deployment {name}\n\n{}", table(heading, lines.into_iter().map(row)));
+        if let Some(weights) = weights.filter(|weights| weights.len() > 1) {
+            let each: Vec<_> = weights.iter().map(|(group, weight)| format!("{group}={weight}")).collect();
+            say!("\nWeights of the groups on offer: {}", each.join(" "));
+        }
         match missing {
             Ok(missing) => show_missing(&missing),
             Err(why) => say!("\n{why}"),

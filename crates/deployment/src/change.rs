@@ -1,12 +1,12 @@
 //! Changing a running deployment. Each procedure works out what is left to do from the topology and the ledger,
 //! so one that was interrupted can simply be run again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use front::api;
-use ledger_client::{Directory, Shelf};
-use protocol::{GroupId, Hash};
+use ledger_client::{Directory, Shelf, Weighing};
+use protocol::{GroupId, Hash, Weight};
 use transport::Bytes;
 
 use crate::{
@@ -26,8 +26,8 @@ pub struct Upgrade {
 
 impl Survey {
     /// Makes a group of the build that phones are offered, with a replica at each of `at`, or if that is empty
-    /// beside those of a serving group. Its key is offered once someone has started it.
-    pub async fn add_group(&mut self, at: &[String]) -> Result<Group> {
+    /// beside those of a serving group. Its key is offered, under `weight`, once someone has started it.
+    pub async fn add_group(&mut self, at: &[String], weight: Weight) -> Result<Group> {
         let groups = self.undrained_groups()?;
         let unlisted = |group: &&Group| {
             group.machines[0].build.is_some() && !self.directory.added.contains_key(&group.id)
@@ -36,7 +36,7 @@ impl Survey {
             Some(interrupted) => interrupted.id,
             None => {
                 let (like, binary) = self.newest_serving_group().await?;
-                self.make_group(if at.is_empty() { like.addresses() } else { at.to_vec() }, &binary)?
+                self.make_group(if at.is_empty() { like.addresses() } else { at.to_vec() }, weight, &binary)?
             }
         };
         self.list_new_groups().await?;
@@ -52,7 +52,7 @@ impl Survey {
         Ok((group, binary.context("the ledger lacks the serving build's binary; publish it again")?))
     }
 
-    /// Logs `binary`, and makes a group of it beside each group of another build. Once they are
+    /// Logs `binary`, and makes a group of it beside each group of another build, with that group's weight. Once they are
     /// [offered](Self::wait_until_offered), the old ones can be [drained](Self::drain).
     pub async fn begin_upgrade(&mut self, binary: Bytes, commit: &str) -> Result<Upgrade> {
         let build = Hash::of(&binary);
@@ -67,7 +67,7 @@ impl Survey {
         persist(publish).await??;
         let Upgrade { new, old } = self.upgrade_to(build)?;
         for group in old.iter().skip(new.len()) {
-            self.make_group(group.addresses(), &binary)?;
+            self.make_group(group.addresses(), group.weight, &binary)?;
         }
         self.list_new_groups().await?;
         self.upgrade_to(build)
@@ -76,6 +76,27 @@ impl Survey {
     /// Waits for as long as it takes for phones to be offered each of `groups`.
     pub async fn wait_until_offered(&mut self, groups: &[Group]) -> Result<()> {
         self.wait_until(|survey| groups.iter().all(|group| survey.is_offered(group.id))).await
+    }
+
+    /// Gives groups new weights. Waits for an offer that has them, except those that are
+    /// [for a later day](Self::weighed_from), and returns the groups.
+    pub async fn weigh(&mut self, weights: &BTreeMap<GroupId, Weight>) -> Result<Vec<Group>> {
+        for &id in weights.keys() {
+            ensure!(!self.directory.drained.contains(&self.group(id)?.id), "group {id} is drained for good");
+        }
+        // The time as well, since a ledger that lost its disks may be given earlier weighings back after this one.
+        let next = self.directory.weights.values().map(|earlier| earlier.serial.saturating_add(1));
+        let serial = next.fold(host::real_ms(), u64::max);
+        let changes = weights.iter().map(|(&id, &weight)| (id, Weighing { serial, weight })).collect();
+        self.amend(Directory { weights: changes, ..Directory::default() }).await?;
+        loop {
+            let groups = weights.keys().map(|id| self.group(*id)).collect::<Result<Vec<_>>>()?;
+            let lags = |group: &Group| self.offered_weight(group.id).is_some_and(|now| now != group.weight);
+            if !groups.iter().any(|group| lags(group) && self.weighed_from(group).is_none()) {
+                return Ok(groups);
+            }
+            self.look_again().await?;
+        }
     }
 
     /// Has offers leave `groups` out for good, and waits for the first that does.
@@ -152,12 +173,12 @@ impl Survey {
     }
 
     /// Under a number that no group has ever had.
-    fn make_group(&self, at: Vec<String>, binary: &[u8]) -> Result<GroupId> {
+    fn make_group(&self, at: Vec<String>, weight: Weight, binary: &[u8]) -> Result<GroupId> {
         let mut editing = Editing::begin(&self.deployment)?;
         let listed = self.directory.added.keys().chain(&self.directory.drained).copied();
         let last = addresses(&editing.topology).into_keys().chain(listed).max().map_or(0, |last| last.0);
         let id = GroupId(last.checked_add(1).context("no number is left for another group")?);
-        editing.add_group(id, &at, binary).map(|()| id)
+        editing.add_group(id, weight, &at, binary).map(|()| id)
     }
 
     async fn list_new_groups(&mut self) -> Result<()> {
@@ -166,7 +187,9 @@ impl Survey {
         let came_later: BTreeSet<_> =
             came_later.filter_map(|machine| Some(machine.aggregator?.group)).collect();
         let added = addresses(&topology).into_iter().filter(|(id, _)| came_later.contains(id)).collect();
-        self.amend(Directory { added, ..Directory::default() }).await
+        let first = |id| (id, Weighing { serial: 0, weight: topology.weight(id) });
+        let weights = came_later.into_iter().map(first).collect();
+        self.amend(Directory { added, weights, ..Directory::default() }).await
     }
 
     async fn amend(&mut self, changes: Directory) -> Result<()> {

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use ledger_client::Addresses;
-use protocol::{GroupId, Hash};
+use protocol::{GroupId, Hash, Weight};
 use transport::MOVES_FILE;
 
 use crate::{
@@ -35,7 +35,13 @@ impl<'a> Editing<'a> {
 
     /// Makes a machine of `group` at each of `addresses`, on ports above any in use there. Each gets a new chip and
     /// its own copy of `binary`.
-    pub fn add_group(&mut self, group: GroupId, addresses: &[String], binary: &[u8]) -> Result<()> {
+    pub fn add_group(
+        &mut self,
+        group: GroupId,
+        weight: Weight,
+        addresses: &[String],
+        binary: &[u8],
+    ) -> Result<()> {
         let (before, build) = (self.topology.machines.len(), Some(Hash::of(binary)));
         let moves = Moves::read(self.deployment)?;
         for (number, address) in (1..).zip(addresses) {
@@ -56,6 +62,7 @@ impl<'a> Editing<'a> {
             }
             self.topology.machines.push(machine);
         }
+        self.topology.weights.insert(group, weight);
         self.topology.check()?;
         self.topology.machines[before..].iter().try_for_each(|machine| self.write_folder(machine, binary))?;
         // Commit point. Folders that the topology does not name have never run, and are made again.

@@ -1,10 +1,10 @@
 //! Asking nodes how they are, wherever they run.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
-use protocol::{Hash, PublicKey, service::STATUS_PATH};
+use protocol::{GroupId, Hash, PublicKey, Weight, service::STATUS_PATH};
 use serde::Deserialize;
 use transport::{Bytes, Client, Method};
 
@@ -30,6 +30,9 @@ pub struct NodeStatus {
     /// Those that a front can open.
     #[serde(default)]
     pub gateway_keys: Vec<PublicKey>,
+    /// The groups that a ledger replica has on offer now.
+    #[serde(default)]
+    pub weights: BTreeMap<GroupId, Weight>,
     /// What the deployment lacks, as this node sees it, though the node itself may be serving.
     #[serde(rename = "waiting_for")]
     pub note: Option<String>,

@@ -10,8 +10,8 @@ use std::{
 use anyhow::{Result, bail};
 use ledger_client::{Directory, Ledger, Shelf};
 use protocol::{
-    Catalog, CheckedKey, CheckedOffer, Entry, GRACE_SECONDS, GroupId, Hash, ReleaseEntry, Slot, Slots,
-    Standing, decode,
+    Catalog, CheckedKey, CheckedOffer, Day, Entry, GRACE_SECONDS, GroupId, Hash, ReleaseEntry, Slot, Slots,
+    Standing, Weight, decode,
     service::{UNPUBLISHED_PATH, Unpublished},
 };
 use tokio::time::sleep;
@@ -43,6 +43,8 @@ pub struct Group {
     pub machines: Vec<Machine>,
     /// The measurement of what they run. Unknown for one of the first groups until it has given a key.
     pub build: Option<Hash>,
+    /// The last that the operator gave it.
+    pub weight: Weight,
 }
 
 /// Where a group stands.
@@ -78,12 +80,17 @@ impl Survey {
 
     /// The groups of the topology, in order.
     pub fn groups(&self) -> Result<Vec<Group>> {
-        let mut groups = BTreeMap::new();
-        for machine in self.deployment.topology()?.machines {
+        let (topology, mut groups) = (self.deployment.topology()?, BTreeMap::new());
+        for machine in topology.machines.iter().cloned() {
             let Some(id) = machine.aggregator.map(|aggregator| aggregator.group) else { continue };
             let newest_key = || self.keys_of(id).max_by_key(|key| key.slots.start);
             let build = machine.build.or_else(|| newest_key().map(|key| key.build()));
-            groups.entry(id).or_insert(Group { id, machines: Vec::new(), build }).machines.push(machine);
+            let weight = self.directory.weights.get(&id).map_or(topology.weight(id), |newest| newest.weight);
+            groups
+                .entry(id)
+                .or_insert(Group { id, machines: Vec::new(), build, weight })
+                .machines
+                .push(machine);
         }
         Ok(groups.into_values().collect())
     }
@@ -118,6 +125,19 @@ impl Survey {
         }))
     }
 
+    /// The weight under which phones are offered `group` now, if they are.
+    pub fn offered_weight(&self, group: GroupId) -> Option<Weight> {
+        self.offer()?.weights().find_map(|(id, weight)| (id == group).then_some(weight))
+    }
+
+    /// The day for which the weight of `group` waits, if tokens have been offered another until then.
+    pub fn weighed_from(&self, group: &Group) -> Option<Day> {
+        let days = (Slot::at(self.catalog.position().time()).day().0..).map(Day);
+        let settled =
+            days.map_while(|day| Some((day, ledger::settled_weights(&self.catalog, day).remove(&group.id)?)));
+        settled.filter(|(_, weight)| *weight != group.weight).last().map(|(day, _)| Day(day.0 + 1))
+    }
+
     /// Waits a little for news.
     pub(crate) async fn refresh(&mut self) -> Result<()> {
         let (ledger, catalog) = (&self.ledger, &self.catalog);
@@ -146,7 +166,7 @@ impl Survey {
     }
 
     pub(crate) fn is_offered(&self, group: GroupId) -> bool {
-        self.offer().is_some_and(|offer| offer.keys().iter().any(|key| key.group == group))
+        self.offered_weight(group).is_some()
     }
 
     /// Whether `group` says that it no longer has the numbers of `entry`, which the blob store may have lost since.

@@ -77,3 +77,23 @@ impl Directory {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_newest_weight_holds_in_whatever_order_changes_come() {
+        let change = |&(serial, weight): &(u64, u8)| {
+            let weighing = Weighing { serial, weight: Weight::new(weight).unwrap() };
+            Directory { weights: [(GroupId(0), weighing)].into(), ..Directory::default() }
+        };
+        let mut changes = [(0, 200), (5, 9), (5, 8), (4, 100)];
+        for _ in 0..changes.len() {
+            changes.rotate_left(1);
+            let mut directory = Directory::default();
+            changes.iter().for_each(|each| directory.merge(change(each)));
+            assert_eq!(directory, change(&(5, 9)));
+        }
+    }
+}

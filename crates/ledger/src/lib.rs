@@ -29,4 +29,5 @@ mod status;
 pub use backlog::{Missing, Why};
 pub use config::{Config, Group};
 pub use node::run;
+pub use plan::settled_weights;
 pub use status::Status;

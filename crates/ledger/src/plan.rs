@@ -74,6 +74,13 @@ pub(crate) fn plan(
     plan
 }
 
+/// The weights under which `day`'s tokens have been offered. They must stay: an offer that was replaced still takes
+/// uploads, so under other weights a token could pick a second group, and count there too.
+pub fn settled_weights(catalog: &Catalog, day: Day) -> BTreeMap<GroupId, Weight> {
+    let offers = catalog.offers_during(day.slots());
+    offers.filter(|offer| offer.needs_token()).flat_map(|offer| offer.weights()).collect()
+}
+
 fn is_current(catalog: &Catalog, wanted: &Offer) -> bool {
     let same =
         |logged: &Offer| *wanted == Offer { serial: wanted.serial, slots: wanted.slots, ..logged.clone() };
@@ -162,7 +169,7 @@ impl<'a> DayPlanner<'a> {
         // A key that lacks a reader may stay until its successor comes, but may join no further release.
         let no_new_job =
             current.is_some_and(|offer| self.jobs.iter().all(|id| offer.offer().jobs.contains(id)));
-        let settled = self.settled_weights();
+        let settled = settled_weights(self.catalog, self.slots.start.day());
         let (mut chosen, mut readers) = (Vec::new(), self.readers.clone());
         for &(group, weight) in groups {
             let given = answers.get(&(self.slots.start.day(), group)).map(|key| &key.terms.public);
@@ -179,13 +186,6 @@ impl<'a> DayPlanner<'a> {
             }
         }
         chosen
-    }
-
-    /// The weights that the day's tokens have been offered. They must stay: an offer that was replaced still takes
-    /// uploads, so under other weights a token could pick a second group, and count there too.
-    fn settled_weights(&self) -> BTreeMap<GroupId, Weight> {
-        let offers = self.catalog.offers_during(self.slots.start.day().slots());
-        offers.filter(|offer| offer.needs_token()).flat_map(|offer| offer.weights()).collect()
     }
 
     /// Whether phones would accept `key`, its build is not retired, and its group has not given it up for the

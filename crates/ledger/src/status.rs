@@ -1,6 +1,8 @@
 //! What a replica tells its operator.
 
-use protocol::{GroupId, Slot};
+use std::collections::BTreeMap;
+
+use protocol::{GroupId, Slot, Weight};
 use replica::Role;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +17,8 @@ pub struct Status {
     pub log_size: Option<u64>,
     /// That checkpoint's time, in Unix seconds.
     pub witnessed_time: Option<u64>,
+    /// The groups that phones are offered now.
+    pub weights: BTreeMap<GroupId, Weight>,
     /// The first thing that stands between phones and a witnessed offer that names every group, in
     /// words. Only the leader knows of trouble with the witnesses.
     pub waiting_for: Option<String>,
@@ -34,7 +38,9 @@ impl Status {
         let (log_size, witnessed_time) = published.unzip();
         let waiting_for =
             replica.waiting_for.as_ref().map(|what| format!("waits for {what}")).or(waiting_for);
-        Self { waiting_for, replica, log_size, witnessed_time }
+        let offered = |state: &State| Some(state.catalog.current_offer(state.slot()?)?.weights().collect());
+        let weights = node.replica.read(offered).ok().flatten().unwrap_or_default();
+        Self { waiting_for, replica, log_size, witnessed_time, weights }
     }
 }
 

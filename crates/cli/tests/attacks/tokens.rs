@@ -208,6 +208,23 @@ fn a29_when_the_groups_change_a_token_counts_once_for_each_list_of_them() {
 }
 
 #[test]
+fn a29_other_weights_logged_by_hand_are_another_list_and_the_auditor_says_so() {
+    let operator = start(2);
+    let (even, mut offer) = (Stuffer::new(&operator), operator.offer());
+    offer.keys[0].weight = protocol::Weight::new(5).unwrap();
+    let uneven = even.under(offer);
+    let mut tokens = (0..).map(|account| even.buy(&format!("account {account}"), 0, DAY));
+    let token = tokens.find(|token| even.home(token) != uneven.home(token)).unwrap();
+    for stuffer in [&even, &uneven] {
+        let home = stuffer.home(&token);
+        operator.groups[1 - home].expect(&[stuffer.seal(1 - home, 0, 666, &token)], Refused);
+        operator.groups[home].save(&[stuffer.seal(home, 0, 1, &token)]);
+    }
+    assert_eq!(counted(&operator), [(1, 2)].into());
+    until("the auditor's note", || audit(&operator)["notes"].to_string().contains("their weights"));
+}
+
+#[test]
 fn a30_a_group_that_loses_its_disks_takes_a_token_once_more_and_reports_the_loss() {
     let operator = start(1);
     let before = Stuffer::new(&operator);

@@ -42,6 +42,10 @@ fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
     site.ok("job create unread.sql");
     wait_for_row(&site, "group list", &format!("0 serving 3 {old}"));
     site.fails(&format!("build retire {old}"), "no other group is serving");
+    site.fails("group weigh 0=0", "from 1 to 255");
+    site.fails("group weigh 7=1", "no group 7");
+    assert!(site.ok("group weigh 0=80").contains("Group 0 will weigh 80 from 2030-01-03 00:00"));
+    wait_for_row(&site, "group list", &format!("0 serving 3 {old} 50 will weigh 80"));
 
     let binary = fs::read(Binaries::beside(TALLY).aggregator).unwrap();
     fs::write(site.path("old"), &binary).unwrap();
@@ -49,6 +53,9 @@ fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
     let said = site.ok("upgrade new --commit two");
     assert!(said.contains("Group 1 is serving") && said.contains("Group 0 is no longer offered"), "{said}");
     assert!(!site.ok("upgrade new --commit two").contains("Group"), "nothing is left to do");
+    site.fails("group weigh 0=1", "drained");
+    wait_for_row(&site, "status --json", r#""1": 80"#);
+    site.ok("group weigh 1=30");
     site.ok(&format!("build retire {old}"));
     site.fails("upgrade old --commit one", "retired for good");
     site.ok("model retire 1");
@@ -87,11 +94,14 @@ fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
     eventually(|| site.processes("aggregator-0-").is_empty().then_some(()).ok_or("it still runs".to_owned()));
     site.fails("group add", "publish it again");
     site.ok("build publish new --commit two");
-    assert!(site.ok("group add").contains("Group 2 is serving"));
+    assert!(site.ok("group add --weight 120").contains("Group 2 is serving"));
     assert!(up.signal(Signal::INT).success());
     let _up = site.up();
     wait_for_row(&site, "group list", "2 serving");
     assert!(!eventually(|| site.run("status")).contains(&old));
+    // Group 1 was made with 80. A ledger that had forgotten its 30 would say that this is to come back.
+    assert!(!site.ok("group list").contains("will weigh"));
+    wait_for_row(&site, "status", "on offer: 1=30 2=120");
 }
 
 #[test]

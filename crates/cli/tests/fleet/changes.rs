@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use checker::history::{Event, Logged};
+use checker::history::{Event, Logged, Sealed};
 use deployment::{Binaries, Deployment, Loopback, Survey};
 use host::{ClockPlan, real_ms};
 
@@ -72,6 +72,80 @@ fn build_of(run: &Run, key: u32) -> &str {
         _ => None,
     });
     build.unwrap()
+}
+
+/// For each of the `wanted` uploads that was sealed under an offer of two keys: whether it went to the first.
+fn went_first(run: &Run, wanted: impl Fn(&Sealed) -> bool) -> Vec<bool> {
+    let (mut logged, mut offers, mut keys) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+    for event in &run.events {
+        match event {
+            Event::Entry(entry) => drop(logged.insert(&entry.id, &entry.logged)),
+            Event::Offer(offer) => drop(offers.insert(offer.offer, &offer.id)),
+            Event::Key(key) => drop(keys.insert(key.key, &key.public)),
+            _ => {}
+        }
+    }
+    let is_first = |sealed: &Sealed| {
+        let Logged::Offer { keys: offered, .. } = logged.get(offers[&sealed.offer])? else { return None };
+        let Logged::Key { public, .. } = logged[&offered[0]] else { return None };
+        (offered.len() == 2).then(|| public == keys[&sealed.key])
+    };
+    run.sealed().filter(|sealed| wanted(sealed)).filter_map(is_first).collect()
+}
+
+/// To within six standard deviations, of enough uploads that this rules out the other shares in these tests.
+#[track_caller]
+fn assert_share(went_first: &[bool], share: f64) {
+    let (first, all) = (went_first.iter().filter(|first| **first).count() as f64, went_first.len() as f64);
+    assert!(all >= 150.0, "only {all} uploads");
+    assert!((first - all * share).abs() <= 6.0 * (all * share * (1.0 - share)).sqrt(), "{first} of {all}");
+}
+
+#[test]
+fn shares_follow_the_weights_and_a_release_that_spans_a_change_of_them_is_exact() {
+    let faults = r#"fault = [
+        { at_s = 2, action = "kill", role = "ledger-leader", for_s = 2 },
+        { at_s = 5, action = "kill", role = "aggregator-leader", for_s = 2 },
+        { at_s = 29, action = "kill", role = "ledger-leader", for_s = 2 },
+        { at_s = 40, action = "kill-all", role = "all", for_s = 1 },
+    ]"#;
+    let mut weighed_in = 0;
+    let run = run_while(&workload(faults), "", |tally, folder| {
+        assert!(tally("group add --weight 200").unwrap().contains("Group 1 is serving"));
+        let clock = ClockPlan::read(folder.join("kept/clock.json")).unwrap();
+        let hour = || (clock.at(real_ms()) / 3600 % 24) as u32;
+        while hour() < 6 {
+            sleep(Duration::from_millis(100));
+        }
+        assert!(insist(tally, "group weigh 0=90 1=10").contains("Group 1 weighs 10"));
+        weighed_in = hour();
+    });
+    let hour = |sealed: &Sealed| sealed.slot % 24;
+    assert_share(&went_first(&run, |sealed| hour(sealed) < 6), 0.2);
+    assert_share(&went_first(&run, |sealed| hour(sealed) > weighed_in), 0.9);
+    assert_eq!(run.count("/releases/released"), run.sum("/releases"));
+}
+
+/// Attackers spend tokens again meanwhile, under whatever offer is current by then.
+#[test]
+fn with_tokens_a_change_of_weights_waits_for_a_day_not_yet_offered_and_no_token_counts_twice() {
+    let rest = r#"days = 4
+    drain_s = 15
+    phase = [{ duration_s = 60, rate = 30 }]
+    hostile = { rate = 20, kinds = ["replay"] }
+    fault = [
+        { at_s = 2, action = "kill", role = "ledger-leader", for_s = 2 },
+        { at_s = 34, action = "kill", role = "aggregator-leader", for_s = 2 },
+    ]"#;
+    let workload = format!("{}\n{rest}", SMALL.replace("2000", "500"));
+    let run = run_while(&workload, "--tokens on --groups 2", |tally, _| {
+        assert!(insist(tally, "group weigh 0=10 1=90").contains("Group 1 will weigh 90 from"));
+    });
+    let first = run.sealed().next().unwrap().slot / 24;
+    assert_share(&went_first(&run, |sealed| sealed.slot / 24 == first + 1), 0.5);
+    assert_share(&went_first(&run, |sealed| sealed.slot / 24 == first + 3), 0.1);
+    assert!(run.count("/hostile/spent-token/refused") > 0, "{}", run.report["hostile"]);
+    assert_eq!(run.count("/releases/released"), run.sum("/releases"));
 }
 
 #[test]

@@ -19,7 +19,7 @@ export async function health({ signal }) {
     const health = await get("health");
     const sets = [
       ["The ledger", health.ledger],
-      ...health.groups.map(({ id, replicas }) => [`Aggregator group ${id}`, replicas]),
+      ...health.groups.map(({ id, weight, replicas }) => [`Aggregator group ${id}`, replicas, share(weight, health)]),
     ];
     announce(...judge(health, sets));
     redraw(details, sets.map(replicaSet), witnesses(health));
@@ -35,6 +35,12 @@ export async function health({ signal }) {
   await look();
   setTimeout(keepLooking, REFRESH_MS);
   return page(heading("Health", "The cluster as this front sees it, refreshed every few seconds."), verdict, details);
+}
+
+/** What a group's weight means for it. */
+function share(weight, { groups }) {
+  const total = groups.reduce((sum, group) => sum + (group.weight ?? 0), 0);
+  return weight ? `weight ${weight}, for ${Math.round((100 * weight) / total)}% of uploads` : "not on offer";
 }
 
 const isServing = ({ state }) => TONES[state] === "good";
@@ -57,7 +63,7 @@ function judge(health, sets) {
   return ["good", "Every replica is serving, and phones can check in."];
 }
 
-function replicaSet([title, replicas]) {
+function replicaSet([title, replicas, ...facts]) {
   const row = (replica) => [
     h("code", {}, replica.address),
     badge(TONES[replica.state], replica.state.replace("_", " ")),
@@ -70,7 +76,8 @@ function replicaSet([title, replicas]) {
   ];
   const rows = table(["Replica", "State", "Entries", "Witnessed (UTC)", "Notes"], replicas.map(row));
   rows.className = "replicas";
-  return card(title, aside(`${replicas.filter(isServing).length} of ${replicas.length} serving`), rows);
+  const serving = `${replicas.filter(isServing).length} of ${replicas.length} serving`;
+  return card(title, aside([serving, ...facts].join("; ")), rows);
 }
 
 const witnesses = ({ witnesses }) =>

@@ -1,6 +1,6 @@
 //! The documents that only the console reads so far: plans, the public record, and the cluster's health.
 
-use protocol::{Build, GroupId, Hash, Job, Model};
+use protocol::{Build, GroupId, Hash, Job, Model, Weight};
 use query::{Fleet, Plan, Section, SqlError};
 use serde::{Deserialize, Serialize};
 
@@ -119,6 +119,8 @@ pub struct ClusterHealth {
 pub struct GroupHealth {
     /// As its keys name it.
     pub id: GroupId,
+    /// Under which phones are offered it now, if they are.
+    pub weight: Option<Weight>,
     /// Its members.
     pub replicas: Vec<ReplicaHealth>,
 }

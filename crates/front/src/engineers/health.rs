@@ -1,18 +1,21 @@
 //! Asks every replica how it is, on behalf of someone who has no operator's token.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::Result;
 use axum::{Json, extract::State};
 use bytes::Bytes;
 use futures_util::future::join_all;
-use protocol::{Hash, service::STATUS_PATH};
+use protocol::{GroupId, Hash, Slot, Weight, service::STATUS_PATH};
 use serde::Deserialize;
 use tokio::join;
 use transport::{Client, Method, Replicas};
 
 use super::{Shared, transparency::witnesses};
-use crate::api::{ClusterHealth, GroupHealth, ReplicaHealth, ReplicaState};
+use crate::{
+    api::{ClusterHealth, GroupHealth, ReplicaHealth, ReplicaState},
+    mirror::Log,
+};
 
 /// A paused replica never answers. All are asked at once.
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -36,12 +39,21 @@ struct Raft {
 
 /// Answers even when the front has no checkpoint, which is when it is wanted most.
 pub(super) async fn cluster(State(shared): State<Shared>) -> Json<ClusterHealth> {
+    let weights = &shared.mirror.look(weights).flatten().unwrap_or_default();
     let groups = shared.groups.all().into_iter();
-    let groups = groups.map(async |(id, route)| GroupHealth { id, replicas: each(&route.replicas).await });
+    let groups = groups.map(async |(id, route)| GroupHealth {
+        id,
+        weight: weights.get(&id).copied(),
+        replicas: each(&route.replicas).await,
+    });
     let (ledger, groups) = join!(each(shared.ledger.replicas()), join_all(groups));
     let (has_offer, witnesses) =
         shared.mirror.look(|log| (log.views.is_some(), witnesses(log))).unwrap_or_default();
     Json(ClusterHealth { has_offer, ledger, groups, witnesses })
+}
+
+fn weights(log: &Log) -> Option<BTreeMap<GroupId, Weight>> {
+    Some(log.catalog.current_offer(Slot::at(log.catalog.position().time()))?.weights().collect())
 }
 
 async fn each(replicas: &Replicas) -> Vec<ReplicaHealth> {

@@ -380,3 +380,43 @@ fn with_tokens_on_a_day_is_offered_only_with_its_issuer_key_and_names_those_that
     assert_eq!(world.offer(TOMORROW.slots().start).issuers, [1, 2, 3].map(key));
     assert_eq!(world.offer(hour(5)).gateway, world.gateway);
 }
+
+/// The weights that are current on each of `days`, counted from today.
+fn weights(world: &World, days: std::ops::Range<u32>) -> Vec<Vec<u8>> {
+    let of = |day| world.offer(hour(24 * day + 23)).keys.iter().map(|key| key.weight.get()).collect();
+    days.map(of).collect()
+}
+
+#[test]
+fn without_tokens_a_new_weight_is_offered_at_once() {
+    let mut world = World::new(&[OLD, OLD]);
+    world.settle();
+    world.groups[1].weight = Weight::new(7).unwrap();
+    assert_eq!(world.settle(), 2);
+    assert_eq!(weights(&world, 0..2), [[50, 7], [50, 7]]);
+}
+
+#[test]
+fn with_tokens_a_new_weight_waits_for_a_day_that_has_not_been_offered() {
+    let mut world = World::new(&[OLD, OLD]);
+    let key = IssuerKey::new(&[0x81; 256]).unwrap();
+    world.issuers = Some((0..9).map(|ahead| (Day(TODAY.0 + ahead), key.clone())).collect());
+    world.settle();
+    world.groups[1].weight = Weight::new(7).unwrap();
+    assert_eq!(world.settle(), 0);
+
+    // Nor does it slip into an offer that is made for another reason, though a new group brings its own.
+    world.add_group(OLD);
+    world.groups[2].weight = Weight::new(200).unwrap();
+    world.settle();
+    world.now = hour(24);
+    world.settle();
+    assert_eq!(weights(&world, 0..3), [[50, 50, 200], [50, 50, 200], [50, 7, 200]]);
+
+    // A group that drops out of a day's offers comes back with the weight that it had.
+    let away = world.groups.remove(1);
+    world.settle();
+    world.groups.insert(1, Group { weight: Weight::new(9).unwrap(), ..away });
+    world.settle();
+    assert_eq!(weights(&world, 1..3), [[50, 50, 200], [50, 7, 200]]);
+}
