@@ -11,6 +11,7 @@
 mod bookmarks;
 mod config;
 mod draft;
+mod effort;
 mod following;
 mod health;
 mod host_api;

@@ -17,6 +17,7 @@ mod mirror;
 mod phones;
 mod problems;
 mod public;
+mod relief;
 mod server;
 mod spares;
 mod views;
