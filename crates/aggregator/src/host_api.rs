@@ -13,8 +13,8 @@ use axum::{
 use protocol::{
     Key, Malformed, decode, encode,
     service::{
-        BOOKMARK_HEADER, BOOKMARKS_PATH, BUSY_HEADER, FOLLOWER_HEADER, KEYS_PATH, KeyRequest, LOG_PATH,
-        MAX_BATCH_BYTES, MAX_BATCH_UPLOADS, STATUS_PATH, UNPUBLISHED_PATH, UPLOADS_PATH, decode_batch,
+        BOOKMARK_HEADER, BOOKMARKS_PATH, FOLLOWER_HEADER, KEYS_PATH, KeyRequest, LOG_PATH, MAX_BATCH_BYTES,
+        MAX_BATCH_UPLOADS, STATUS_PATH, UNPUBLISHED_PATH, UPLOADS_PATH, decode_batch,
     },
 };
 use replica::Unavailable;
@@ -53,7 +53,7 @@ async fn uploads(State(node): State<Arc<Node>>, body: Body) -> Result<impl IntoR
     let (outcomes, bookmark) = node.rounds.take(batch).await.map_err(unavailable)?;
     let bookmark = bookmark.map(|bookmark| [(BOOKMARK_HEADER, hex::encode(encode(&bookmark)))]);
     let follows = (!node.replica.leads()).then_some([(FOLLOWER_HEADER, "1")]);
-    Ok((bookmark, follows, [(BUSY_HEADER, node.intake.busy().to_string())], encode(&outcomes)))
+    Ok((bookmark, follows, encode(&outcomes)))
 }
 
 async fn key(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Problem> {

@@ -1,25 +1,18 @@
 //! A batch of uploads, from ciphertext to receipts. Only the replica that takes the batch opens it and checks its
-//! tokens: Raft carries the ids and the records. Any replica can, and fronts prefer the leader until it is busy.
+//! tokens: Raft carries the ids and the records. Any replica can, and fronts prefer the leader.
 
-use std::{
-    collections::BTreeMap,
-    iter::zip,
-    sync::{Arc, Mutex},
-    thread::available_parallelism,
-    time::Instant,
-};
+use std::{collections::BTreeMap, iter::zip, sync::Arc, thread::available_parallelism};
 
 use bytes::Bytes;
 use protocol::{
     CheckedToken, Hash, Header, Opener, ReceiptKey, Upload, Verdict,
-    service::{Batch, Busy, Outcome},
+    service::{Batch, Outcome},
 };
 use replica::{Replica, Unavailable};
 use tokio::sync::Semaphore;
 use zeroize::Zeroizing;
 
 use crate::{
-    effort::Effort,
     rounds::Answer,
     state::{Command, Recipient, Records, State},
 };
@@ -29,7 +22,6 @@ pub(crate) struct Intake {
     replica: Replica<State>,
     trust: Hash,
     cores: Arc<Semaphore>,
-    effort: Arc<Mutex<Effort>>,
 }
 
 /// What is needed to answer a batch.
@@ -42,25 +34,18 @@ pub(crate) struct OpenedBatch {
 
 impl Intake {
     pub fn new(replica: Replica<State>, trust: Hash) -> Self {
-        let cores = available_parallelism().map_or(1, usize::from);
-        let effort = Arc::new(Mutex::new(Effort::new(cores, Instant::now())));
-        Self { replica, trust, cores: Arc::new(Semaphore::new(cores)), effort }
-    }
-
-    pub fn busy(&self) -> Busy {
-        self.effort.lock().expect("no holder panics").busy(Instant::now())
+        let cores = Arc::new(Semaphore::new(available_parallelism().map_or(1, usize::from)));
+        Self { replica, trust, cores }
     }
 
     /// After an error, the batch may still have been counted; sending it again does no harm.
     pub async fn take(self, batch: Batch) -> Answer {
         let core = self.cores.acquire_owned().await.expect("the semaphore is never closed");
-        let (replica, trust, began) = (self.replica.clone(), self.trust, Instant::now());
+        let (replica, trust) = (self.replica.clone(), self.trust);
         // Off the runtime's thread, which must go on answering.
         let opening = tokio::task::spawn_blocking(move || {
             let _core = core;
-            let opened = open(&batch, &trust, |header| replica.read(|state| state.recipient(header)));
-            self.effort.lock().expect("no holder panics").note(began, Instant::now());
-            opened
+            open(&batch, &trust, |header| replica.read(|state| state.recipient(header)))
         });
         let (records, opened) = opening.await.map_err(|_| Unavailable::Stopped)??;
         if records.is_empty() {

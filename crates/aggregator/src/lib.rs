@@ -11,7 +11,6 @@
 mod bookmarks;
 mod config;
 mod draft;
-mod effort;
 mod following;
 mod health;
 mod host_api;

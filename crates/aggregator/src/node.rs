@@ -40,7 +40,6 @@ pub(crate) struct Node {
     pub trust: Arc<Trust>,
     pub group: GroupId,
     pub replica: Replica<State>,
-    pub intake: Intake,
     pub rounds: Rounds,
     pub ledger: Ledger,
     /// Attests other groups, whatever their build.
@@ -84,7 +83,6 @@ pub async fn run() -> Result<(), Fatal> {
     let intake = Intake::new(replica.clone(), trust.digest());
     let node = Arc::new(Node {
         group: host.group,
-        intake: intake.clone(),
         rounds: Rounds::start(move |round| intake.clone().take(round)),
         ledger: Ledger::new(host.ledger, host.token.clone()),
         groups: Mutex::new(groups.collect()),

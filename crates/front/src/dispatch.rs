@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use protocol::{
     decode, encode,
-    service::{BUSY_HEADER, Batch, Busy, FOLLOWER_HEADER, Outcome, UPLOADS_PATH},
+    service::{Batch, FOLLOWER_HEADER, Outcome, UPLOADS_PATH},
 };
 use tokio::{
     task::JoinSet,
@@ -23,7 +23,7 @@ use tokio::{
 };
 use transport::{Client, Method};
 
-use crate::{bookmarks::Bookmarks, relief::Relief};
+use crate::bookmarks::Bookmarks;
 
 /// Long enough for an election. After it, phones are told to retry.
 const PATIENCE: Duration = Duration::from_millis(1500);
@@ -37,8 +37,6 @@ const OVERTAKEN_BY: Duration = Duration::from_millis(75);
 const REFUSAL_PAUSE: Duration = Duration::from_millis(25);
 /// How often a replica that was passed over is sent a spare copy of a batch, to see if it is back.
 const PROBE_EVERY: Duration = Duration::from_millis(500);
-/// A replica that has had no batch from us for this long may have become idle, whatever it last said.
-const BUSY_FADES_IN: Duration = Duration::from_secs(1);
 
 pub struct Dispatcher {
     replicas: Vec<Arc<Replica>>,
@@ -51,7 +49,6 @@ struct Replica {
     address: String,
     bookmarks: Bookmarks,
     health: Mutex<Health>,
-    relief: Mutex<Relief>,
 }
 
 #[derive(Clone, Copy)]
@@ -61,26 +58,16 @@ enum Health {
         asked: Instant,
         last: Instant,
         follows: bool,
-        busy: Busy,
     },
     PassedOver {
         probed: Instant,
     },
 }
 
-/// The order in which replicas are tried. One that has not answered yet is taken for the leader.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Rank {
-    Leader,
-    Follower,
-    PassedOver,
-}
-
 impl Dispatcher {
     pub fn new(client: Client, addresses: Vec<String>) -> Self {
         let now = Instant::now();
-        let health =
-            || Mutex::new(Health::Answering { asked: now, last: now, follows: false, busy: Busy::default() });
+        let health = || Mutex::new(Health::Answering { asked: now, last: now, follows: false });
         let bookmarks = Bookmarks::default();
         let replica = |address| {
             Arc::new(Replica {
@@ -88,7 +75,6 @@ impl Dispatcher {
                 address,
                 bookmarks: bookmarks.clone(),
                 health: health(),
-                relief: Mutex::default(),
             })
         };
         Self {
@@ -144,21 +130,15 @@ impl Dispatcher {
         None
     }
 
-    /// The leader, unless a follower relieves it; then followers, which take turns so that a new leader is soon found;
-    /// then the rest.
+    /// The leader; then followers, which take turns so that a new leader is soon found; then the rest.
     fn in_order(&self) -> Vec<&Replica> {
-        let mut ranked: Vec<_> = self.replicas.iter().map(|replica| (replica.rank(), &**replica)).collect();
-        ranked.sort_by_key(|(rank, _)| *rank);
-        let turn = self.turn.fetch_add(1, Relaxed);
-        for equals in ranked.chunk_by_mut(|a, b| a.0 == b.0) {
-            equals.rotate_left(turn % equals.len());
-        }
-        if let [(Rank::Leader, leader), (Rank::Follower, follower), ..] = ranked[..]
-            && follower.relieves(leader)
-        {
-            ranked.swap(0, 1);
-        }
-        ranked.into_iter().map(|(_, replica)| replica).collect()
+        let mut replicas: Vec<_> = self.replicas.iter().map(Arc::as_ref).collect();
+        replicas.rotate_left(self.turn.fetch_add(1, Relaxed).checked_rem(self.replicas.len()).unwrap_or(0));
+        replicas.sort_by_cached_key(|replica| match replica.health() {
+            Health::Answering { follows, .. } => u8::from(follows),
+            Health::PassedOver { .. } => 2,
+        });
+        replicas
     }
 }
 
@@ -168,14 +148,10 @@ impl Replica {
         let answer = self.client.call(Method::POST, &self.address, UPLOADS_PATH, body, PATIENCE).await;
         let answer = answer.inspect(|answer| self.bookmarks.hear(&answer.headers));
         let follows = answer.as_ref().is_ok_and(|answer| answer.headers.contains_key(FOLLOWER_HEADER));
-        let busy = answer
-            .as_ref()
-            .ok()
-            .and_then(|answer| answer.headers.get(BUSY_HEADER)?.to_str().ok()?.parse().ok());
         let outcomes = answer.ok().and_then(|answer| decode(&answer.ok().ok()?.body).ok());
         let now = Instant::now();
         self.set(if outcomes.is_some() {
-            Health::Answering { asked, last: now, follows, busy: busy.unwrap_or_default() }
+            Health::Answering { asked, last: now, follows }
         } else {
             Health::PassedOver { probed: now }
         });
@@ -193,26 +169,6 @@ impl Replica {
                 _ => return self.set(Health::PassedOver { probed: Instant::now() }),
             }
         }
-    }
-
-    fn rank(&self) -> Rank {
-        match self.health() {
-            Health::Answering { follows: false, .. } => Rank::Leader,
-            Health::Answering { follows: true, .. } => Rank::Follower,
-            Health::PassedOver { .. } => Rank::PassedOver,
-        }
-    }
-
-    /// Whether this replica, whose turn it is, should take a batch in `leader`'s place.
-    fn relieves(&self, leader: &Self) -> bool {
-        let (Some(leader), Some(follower)) = (leader.busy(), self.busy()) else { return false };
-        self.relief.lock().expect("no holder panics").takes_turn(leader, follower)
-    }
-
-    /// `None` if it has been passed over.
-    fn busy(&self) -> Option<f32> {
-        let Health::Answering { last, busy, .. } = self.health() else { return None };
-        Some(busy.share() * (1.0 - last.elapsed().div_duration_f32(BUSY_FADES_IN)).max(0.0))
     }
 
     fn is_due_a_probe(&self) -> bool {

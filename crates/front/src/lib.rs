@@ -17,7 +17,6 @@ mod mirror;
 mod phones;
 mod problems;
 mod public;
-mod relief;
 mod server;
 mod spares;
 mod views;

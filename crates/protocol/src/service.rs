@@ -13,8 +13,6 @@ use crate::{Malformed, Receipt, Slots};
 pub const UPLOADS_PATH: &str = "/v1/uploads";
 /// Marks an answer to a batch from a replica that had to pass it on. The leader can do it for less.
 pub const FOLLOWER_HEADER: &str = "tally-follower";
-/// In an answer to a batch: how [`Busy`] the replica is.
-pub const BUSY_HEADER: &str = "tally-busy";
 /// `POST` a [`KeyRequest`]; the answer is a [`Key`](crate::Key).
 pub const KEYS_PATH: &str = "/v1/keys";
 /// `POST` a list of [`Bookmark`]s; the answer is one that stands for them all.
@@ -88,34 +86,4 @@ pub struct KeyRequest {
     pub slots: Slots,
     /// Measurements of the builds that may read what is sent to it. The group adds its own.
     pub readers: BTreeSet<Hash>,
-}
-
-/// The share of a replica's cores that has lately been opening uploads. It is written as a percentage of three digits.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Busy(u8);
-
-impl Busy {
-    /// From 0 to 1.
-    pub fn of(share: f32) -> Self {
-        Self((100.0 * share.min(1.0)).round() as u8)
-    }
-
-    /// From 0 to 1.
-    pub fn share(self) -> f32 {
-        f32::from(self.0.min(100)) / 100.0
-    }
-}
-
-impl std::fmt::Display for Busy {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{:03}", self.0)
-    }
-}
-
-impl std::str::FromStr for Busy {
-    type Err = std::num::ParseIntError;
-
-    fn from_str(percent: &str) -> Result<Self, Self::Err> {
-        percent.parse().map(Self)
-    }
 }
