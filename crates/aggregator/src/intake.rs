@@ -1,5 +1,5 @@
 //! A batch of uploads, from ciphertext to receipts. Only the replica that takes the batch opens it and checks its
-//! tokens: Raft carries the ids and the records. Any replica can, and fronts prefer the leader.
+//! tokens: Raft carries the ids and the records. Any replica can, and fronts prefer the leader unless it is late.
 
 use std::{collections::BTreeMap, iter::zip, sync::Arc, thread::available_parallelism};
 

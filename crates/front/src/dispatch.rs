@@ -5,7 +5,7 @@
 
 use std::{
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, MutexGuard,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
@@ -23,7 +23,7 @@ use tokio::{
 };
 use transport::{Client, Method};
 
-use crate::bookmarks::Bookmarks;
+use crate::{bookmarks::Bookmarks, lateness::Timings};
 
 /// Long enough for an election. After it, phones are told to retry.
 const PATIENCE: Duration = Duration::from_millis(1500);
@@ -37,6 +37,8 @@ const OVERTAKEN_BY: Duration = Duration::from_millis(75);
 const REFUSAL_PAUSE: Duration = Duration::from_millis(25);
 /// How often a replica that was passed over is sent a spare copy of a batch, to see if it is back.
 const PROBE_EVERY: Duration = Duration::from_millis(500);
+/// Lateness is counted in steps of this, which is about how much answers vary anyway.
+const STEP: Duration = Duration::from_millis(10);
 
 pub struct Dispatcher {
     replicas: Vec<Arc<Replica>>,
@@ -49,6 +51,7 @@ struct Replica {
     address: String,
     bookmarks: Bookmarks,
     health: Mutex<Health>,
+    timings: Mutex<Timings>,
 }
 
 #[derive(Clone, Copy)]
@@ -64,6 +67,14 @@ enum Health {
     },
 }
 
+/// The order in which replicas are tried. A follower has to pass a batch on, so it must be two steps less late than
+/// the leader to go first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    Answering { steps: u128, follows: bool },
+    PassedOver,
+}
+
 impl Dispatcher {
     pub fn new(client: Client, addresses: Vec<String>) -> Self {
         let now = Instant::now();
@@ -75,6 +86,7 @@ impl Dispatcher {
                 address,
                 bookmarks: bookmarks.clone(),
                 health: health(),
+                timings: Mutex::default(),
             })
         };
         Self {
@@ -115,7 +127,7 @@ impl Dispatcher {
     /// Offers `body` to each replica at most once. `None` if they all refuse.
     async fn round(&self, body: &Bytes) -> Option<Vec<Outcome>> {
         let mut calls = FuturesUnordered::new();
-        for replica in self.in_order() {
+        for replica in self.in_order(Instant::now()) {
             calls.push(replica.call(body.clone()));
             tokio::select! {
                 answer = calls.next() => if let Some(Some(outcomes)) = answer { return Some(outcomes) },
@@ -130,27 +142,32 @@ impl Dispatcher {
         None
     }
 
-    /// The leader; then followers, which take turns so that a new leader is soon found; then the rest.
-    fn in_order(&self) -> Vec<&Replica> {
-        let mut replicas: Vec<_> = self.replicas.iter().map(Arc::as_ref).collect();
-        replicas.rotate_left(self.turn.fetch_add(1, Relaxed).checked_rem(self.replicas.len()).unwrap_or(0));
-        replicas.sort_by_cached_key(|replica| match replica.health() {
-            Health::Answering { follows, .. } => u8::from(follows),
-            Health::PassedOver { .. } => 2,
-        });
-        replicas
+    /// By rank. Equals take turns, so that they share the work and a new leader is soon found.
+    fn in_order(&self, now: Instant) -> Vec<&Replica> {
+        let turn = self.turn.fetch_add(1, Relaxed);
+        let usual = self.replicas.iter().filter_map(|replica| replica.timings().quickest(now)).min();
+        let usual = usual.unwrap_or_default();
+        let mut ranked: Vec<_> =
+            self.replicas.iter().map(|replica| (replica.rank(usual, now), &**replica)).collect();
+        ranked.sort_by_key(|(rank, _)| *rank);
+        for equals in ranked.chunk_by_mut(|a, b| a.0 == b.0) {
+            equals.rotate_left(turn % equals.len());
+        }
+        ranked.into_iter().map(|(_, replica)| replica).collect()
     }
 }
 
 impl Replica {
     async fn call(&self, body: Bytes) -> Option<Vec<Outcome>> {
         let asked = Instant::now();
+        let timed = self.timings().ask(asked);
         let answer = self.client.call(Method::POST, &self.address, UPLOADS_PATH, body, PATIENCE).await;
         let answer = answer.inspect(|answer| self.bookmarks.hear(&answer.headers));
         let follows = answer.as_ref().is_ok_and(|answer| answer.headers.contains_key(FOLLOWER_HEADER));
         let outcomes = answer.ok().and_then(|answer| decode(&answer.ok().ok()?.body).ok());
         let now = Instant::now();
         self.set(if outcomes.is_some() {
+            self.timings().answered(timed, now);
             Health::Answering { asked, last: now, follows }
         } else {
             Health::PassedOver { probed: now }
@@ -171,6 +188,12 @@ impl Replica {
         }
     }
 
+    fn rank(&self, usual: Duration, now: Instant) -> Rank {
+        let Health::Answering { follows, .. } = self.health() else { return Rank::PassedOver };
+        let steps_late = self.timings().late_by(usual, now).as_millis() / STEP.as_millis();
+        Rank::Answering { steps: steps_late + u128::from(follows), follows }
+    }
+
     fn is_due_a_probe(&self) -> bool {
         let due = matches!(self.health(), Health::PassedOver { probed } if probed.elapsed() >= PROBE_EVERY);
         if due {
@@ -181,6 +204,10 @@ impl Replica {
 
     fn health(&self) -> Health {
         *self.health.lock().expect("no holder panics")
+    }
+
+    fn timings(&self) -> MutexGuard<'_, Timings> {
+        self.timings.lock().expect("no holder panics")
     }
 
     fn set(&self, health: Health) {

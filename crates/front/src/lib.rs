@@ -13,6 +13,7 @@ mod dispatch;
 mod engineers;
 mod gateway;
 mod groups;
+mod lateness;
 mod mirror;
 mod phones;
 mod problems;

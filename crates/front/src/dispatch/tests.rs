@@ -78,7 +78,12 @@ async fn a_replica_that_was_passed_over_goes_last_until_a_probe_finds_it_back() 
         let dispatcher = dispatcher(&fakes);
         let comes_first = async || {
             dispatcher.send(vec![upload(1)]).await?;
-            Some([(); 2].iter().filter(|()| dispatcher.in_order()[0].address == fakes[0].address).count())
+            Some(
+                [(); 2]
+                    .iter()
+                    .filter(|()| dispatcher.in_order(Instant::now())[0].address == fakes[0].address)
+                    .count(),
+            )
         };
         eventually(async || comes_first().await.filter(|turns| *turns == 0)).await;
         fakes[0].mood.send_replace(Mood::Well);
@@ -100,6 +105,32 @@ async fn a_batch_that_later_ones_overtake_goes_to_another_replica() {
         tokio::select! { biased; outcomes = dispatcher.send(vec![upload(0)]) => outcomes, never = others => never }
     });
     assert_eq!(outcomes.await, [receipt(&upload(0))]);
+}
+
+#[test]
+fn followers_take_batches_only_while_the_leader_is_later_than_they_are() {
+    // How long each replica's answers have taken, the leader's first; and who gets the next two batches.
+    let cases: [([&[u64]; 3], _); 6] = [
+        ([&[5, 20], &[], &[]], ["a", "a"]),
+        ([&[5, 30], &[], &[]], ["b", "c"]),
+        ([&[5, 80], &[50], &[8]], ["c", "c"]),
+        ([&[5, 80], &[90], &[70]], ["a", "a"]),
+        // Far away, or with slow disks.
+        ([&[90, 95], &[], &[]], ["a", "a"]),
+        ([&[90, 95], &[120], &[]], ["a", "a"]),
+    ];
+    for (answers, expected) in cases {
+        let dispatcher = Dispatcher::new(Client::plain(), ["a", "b", "c"].map(String::from).into());
+        let now = Instant::now();
+        for (replica, took) in dispatcher.replicas.iter().zip(answers) {
+            replica.set(Health::Answering { asked: now, last: now, follows: replica.address != "a" });
+            for ms in took {
+                let asked = replica.timings().ask(now - Duration::from_millis(*ms));
+                replica.timings().answered(asked, now);
+            }
+        }
+        assert_eq!([(); 2].map(|()| &dispatcher.in_order(now)[0].address[..]), expected, "{answers:?}");
+    }
 }
 
 impl Fake {
