@@ -40,3 +40,29 @@ Seed 4011 with the ledger rolled back, which had left half its phones retrying, 
 
 **Not known:** whether one core can work off the simulated phones' retries when the simulator has the cores that it needs.
 Closing a connection is not free, and they open some 20,000 a second.
+
+## One generator had been enough, and then was not
+On separate machines, two plans that one generator had got through at `19c17c7` acknowledged 15% and 43% at `862ef49`, and over 99%
+from four. That looked like a regression, in the fleet or in the fronts' new way of turning phones away.
+
+We played the same topology and `steady.toml` on one Xeon, for 60 s at 2,500 a second, with three cores for the generator and three
+for all servers. Every aggregator was frozen from 5 to 18 s. The first three rows were run in turn; other cores were busy.
+
+| Build | Acknowledged, of 149,866 | Still waiting at the end | Attempts that found no front | Simulator's median lag |
+|---|---|---|---|---|
+| `19c17c7` | 88,179, 96,544, 85,634 | 37,647, 29,788, 39,228 | 437,562 to 463,276 | 2.0 s |
+| `c006a30` | 87,470, 101,465, 89,501 | 37,417, 25,992, 36,209 | 411,310 to 457,130 | 1.9 s |
+| **`c006a30`, with retries held back** | 126,378, 126,504, 126,042 | 0 | 0 | 4 to 36 ms |
+| `c006a30`, dialling addresses in place of names | 46,752 | 80,062 | 545,402 | 2.7 s |
+
+**It is the generator, and it is not new.** Both builds collapse alike once it lags by its phones' timeout, and with four cores at 2,000 a
+second `c006a30` recovers. The very same servers work off the whole backlog once the generator keeps up; the rest of those phones are told
+`closed`, since a slot lasts 5 s. So the likely difference between the two campaigns is the speed of the generator's machine: the later one
+had 830 phones waiting before any fault, against 99. We did not run both builds on those machines.
+
+- **A wrong guess:** each connection looks up its front's name, on a queue that outlives the attempt. Without names it was worse.
+- **Not built:** a cap on attempts in flight would also spare a slow server the storm that we want it to meet, and the SDK's long waits would
+  leave no retry inside a short run.
+- **Chosen:** a retry must first make one trip through the simulator's own queue of tasks, and only 16 for each thread may be doing so. An idle
+  simulator adds a millisecond or two, and a full one lets through what it can finish. First attempts never wait. The report's `retry_lag_ms` says how
+  much was held back: a median of about 4 s in these runs, so the servers met a smaller storm than real phones on that schedule would make.

@@ -182,6 +182,8 @@ async fn upload(world: &World, visit: &mut Visit<'_>, row: &[u64]) -> Result<Ver
             visit.injected += pause;
         }
         sleep(pause).await;
+        let held = world.retries.pass().await;
+        world.meter().retry_lag.add(held);
         backoff_ms = (2.0 * backoff_ms).min(retry.backoff_max_ms);
     }
 }

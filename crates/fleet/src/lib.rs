@@ -38,6 +38,7 @@ mod share;
 mod stuffing;
 mod test_cluster;
 mod timeline;
+mod turnstile;
 mod visit;
 pub mod workload;
 mod world;

@@ -28,6 +28,8 @@ pub struct Meter {
     pub attacks: BTreeMap<String, Counts>,
     /// From when a check-in was due until the simulator began it.
     pub lag: Times,
+    /// How long the simulator held each retry back.
+    pub retry_lag: Times,
     /// From the end of a window's grace until an analyst had its numbers.
     pub release_delay: Times,
     /// The longest that an attempt had been waiting when some receipt next came.

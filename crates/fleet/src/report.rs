@@ -54,6 +54,8 @@ pub struct Report {
     pub peak_rss_mb: BTreeMap<&'static str, f64>,
     /// How late the simulator began check-ins. It is part of their latency.
     pub simulator_lag_ms: Spread,
+    /// How long it held retries back, for want of cores. That is part of their latency too.
+    pub retry_lag_ms: Spread,
     /// Scheduled releases, by how they stood at the end.
     pub releases: Counts,
     /// The cohorts that they released and withheld, and the error in their numbers.
@@ -164,6 +166,7 @@ impl fmt::Display for Report {
         }
         line("not healed", self.unhealed.clone().unwrap_or_default())?;
         line("simulator lag", self.simulator_lag_ms.to_string())?;
+        line("  of retries", self.retry_lag_ms.to_string())?;
         if !self.releases.is_empty() {
             line("releases", list(&self.releases))?;
             line("release delay", self.release_delay_ms.to_string())?;

@@ -36,6 +36,7 @@ use crate::{
     recovery,
     report::Score,
     timeline::{self, Timeline, agreed_plan, midnight, moment, seconds},
+    turnstile::Turnstile,
     workload::{self, Action, Fault, PublishKind},
     world::World,
 };
@@ -175,6 +176,7 @@ async fn run_in(
         check_ins: Dialer::new(&tls),
         dialer: Dialer::new(&tls),
         pools: sizes.filter(|size| *size > 0).map(|size| (size, Pool::new(size as usize))).collect(),
+        retries: Turnstile::new(),
         detours: Mutex::default(),
         overheard: Mutex::default(),
         serials: 0.into(),
@@ -286,6 +288,7 @@ fn report(
             .collect(),
         peak_rss_mb,
         simulator_lag_ms: meter.lag.spread(),
+        retry_lag_ms: meter.retry_lag.spread(),
         releases: played.releases,
         accuracy: judgement.as_ref().map(|judgement| judgement.accuracy.clone()),
         polls: meter.polls.clone(),

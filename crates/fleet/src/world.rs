@@ -27,6 +27,7 @@ use crate::{
     recorder::Recorder,
     share::Share,
     timeline::{Timeline, seconds},
+    turnstile::Turnstile,
     workload::{Network, Workload},
 };
 
@@ -67,6 +68,8 @@ pub struct World {
     pub dialer: Dialer,
     /// One for each value of `network.connections` above 0.
     pub pools: BTreeMap<u32, Pool>,
+    /// Every retry of a check-in goes through it.
+    pub retries: Turnstile,
     /// Impostors' addresses, each with the share of attempts that it draws.
     pub detours: Mutex<Vec<(String, f64)>>,
     /// An even sample of all uploads so far.
