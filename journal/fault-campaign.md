@@ -77,6 +77,23 @@ Both failed once, in a development build on a machine with four to six times mor
   both voting, the open slots are (F12). Counting an absent machine as a lost disk would have met the old demand, but would
   give up acknowledged uploads whenever one machine is down and another loses its disk, which P1 forbids.
 
+## A drain that waits for the faults
+At a load average of 540, seed 2002 failed its demand for a receipt from every group after the last fault. Faults that wait for a release had
+come late, and the last was undone at 57 s, when the phones had been stopped at 55.
+
+| Option | Why not, or why |
+|---|---|
+| A longer `drain_s` | The clock runs on at an hour in 1.5 s, so a slow machine gets days more of closes and tokens. And if every phone has finished, no receipt comes however long we wait |
+| Stopping the clock | Servers' timers follow it, and no real clock stops |
+| **`overtime_s`: a slow clock, and new phones until each group has answered since the last fault** | A run whose faults end in time gets no extra phone. In any other, the 10 s limit on recovery now holds after the phases too |
+
+The seeds' tests also demand that every check-in has ended. The campaign has no overtime, so that a starved run still shows as one.
+
+## The issuer's fsync
+A build whose issuer never synced passed the fleet, even through real power loss. The aggregator's rig holds writes back until a sync, but the
+issuer reads its own unsynced pages, and that rig knows nothing of folders. So the test lets every write through, and a preloaded library copies
+each file or folder as it is synced. A cut puts the copies back. It caught all three planted bugs, each at the first try, in about 4 s.
+
 ## A release that was "not collected", and then came
 One run with no faults failed `same-answer`. Its load ends at a midnight, when the ledger logs another offer, and its clock
 then jumps by days. By the code, an offer logged while a checkpoint was being cosigned could be left out of that checkpoint,
