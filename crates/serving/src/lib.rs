@@ -15,6 +15,7 @@ mod memo;
 mod multiplexed;
 mod outcomes;
 mod permits;
+mod roaming;
 mod server;
 mod site;
 mod threads;
