@@ -61,10 +61,10 @@ impl RequestBody {
         Self { source: Source::Http1(body), is_first }
     }
 
-    /// Whether the calling thread is so far behind that this request should be refused, if it begins new work.
+    /// Whether the calling thread is so far behind that this request should be refused, if it begins new work. Ask once.
     /// Never for a connection's first: the time to refuse that was before the handshake, which is most of its cost.
     pub fn is_unwelcome(&self) -> bool {
-        !self.is_first && lag::is_behind()
+        !self.is_first && lag::refuses()
     }
 }
 

@@ -1,43 +1,183 @@
-//! How far behind the calling thread is. Under overload the queue is in sockets that have not been read, so it cannot
-//! be counted. It can be timed: by how long a task waits for its turn.
+//! How far behind the calling thread is, and what share of new work it should therefore refuse.
+//!
+//! Under overload the queue is in sockets that have not been read, so it cannot be counted. It can be timed, by a
+//! timer: the runtime finds one that is due when it looks at the sockets, and queues its task behind theirs.
+//!
+//! The share follows that wait smoothly, as in PIE (RFC 8033). To refuse all or nothing would swing, since most of a
+//! check-in's work comes some time after it was let in. See `journal/refusing-quickly.md`.
 
 use std::{
-    cell::Cell,
+    cell::RefCell,
     time::{Duration, Instant},
 };
 
-/// A thread that has had a break within this time is keeping up, whatever held it up for a moment.
-const NO_BREAK: Duration = Duration::from_millis(100);
-/// A check-in takes four turns or so, so at this wait for each it is already slow.
-const LONG_WAIT: Duration = Duration::from_millis(20);
+use rustix::time::{ClockId, clock_gettime};
+use tokio::time::sleep;
 
-thread_local! {
-    static LAST_BREAK: Cell<Option<Instant>> = const { Cell::new(None) };
-    /// When the task that is timing the queue joined it.
-    static QUEUED: Cell<Option<Instant>> = const { Cell::new(None) };
-    /// How long the one before it waited.
-    static WAITED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+/// The wait that a thread settles at under lasting overload. A check-in waits three times.
+const TARGET: Duration = Duration::from_millis(18);
+/// A thread that has been keeping up refuses nothing until the wait is this long.
+const TOLERATED: Duration = Duration::from_millis(30);
+/// It refuses everything when the wait is longer by this much. Less than a check-in takes, and the share would swing.
+const RAMP: Duration = Duration::from_millis(50);
+/// A wait that is off its target for this long moves the share by as much again.
+const SETTLING: Duration = Duration::from_millis(200);
+/// A wait counts for at most this many times the work that was done in it. Refusing is no cure for being held up.
+const WAIT_PER_WORK: u32 = 3;
+/// The timer's length, and how long a share stands.
+const TICK: Duration = Duration::from_millis(1);
+
+thread_local!(static LAG: RefCell<Lag> = RefCell::default());
+
+#[derive(Default)]
+struct Lag {
+    /// Set while the timer is out.
+    timing: Option<Stopwatch>,
+    /// The last timer's wait, and when it is too old to go by.
+    last: Option<(Duration, Instant)>,
+    looked: Option<Instant>,
+    valve: Valve,
 }
 
-/// Whether the calling thread, which is one of the [`Threads`](crate::Threads), should refuse new work.
-pub(crate) fn is_behind() -> bool {
-    if since_last_break() < NO_BREAK {
-        return false;
+#[derive(Clone, Copy)]
+struct Stopwatch {
+    started: Instant,
+    worked: Duration,
+}
+
+/// Turns waits into refusals.
+#[derive(Default)]
+struct Valve {
+    /// Seconds that are added to the wait, because it has been over its target.
+    bias: f64,
+    share: f64,
+    /// The fraction of a refusal that is carried over, so that they are evenly spaced.
+    owed: f64,
+}
+
+/// Whether the calling thread, which is one of the [`Threads`](crate::Threads), should refuse this piece of new work.
+/// Ask once for each.
+pub(crate) fn refuses() -> bool {
+    let now = Instant::now();
+    LAG.with_borrow_mut(|lag| {
+        let passed = now - *lag.looked.get_or_insert(now);
+        if passed >= TICK {
+            lag.looked = Some(now);
+            let wait = lag.wait(now);
+            lag.valve.adjust(wait, passed);
+        }
+        lag.valve.refuses()
+    })
+}
+
+impl Lag {
+    fn wait(&mut self, now: Instant) -> Duration {
+        let last = self.last.filter(|(_, stale)| now < *stale).map_or(Duration::ZERO, |(wait, _)| wait);
+        let timing = self.timing.get_or_insert_with(|| {
+            let (stopwatch, timer) = (Stopwatch::start(), sleep(TICK));
+            tokio::spawn(async move {
+                timer.await;
+                let wait = stopwatch.read();
+                LAG.with_borrow_mut(|lag| {
+                    (lag.timing, lag.last) = (None, Some((wait, Instant::now() + wait)))
+                });
+            });
+            stopwatch
+        });
+        timing.read().max(last)
     }
-    let queued = QUEUED.get().unwrap_or_else(|| {
-        tokio::spawn(async { WAITED.set(QUEUED.take().map_or(Duration::ZERO, |queued| queued.elapsed())) });
-        Instant::now()
-    });
-    QUEUED.set(Some(queued));
-    WAITED.get().max(queued.elapsed()) > LONG_WAIT
 }
 
-/// Notes that the calling thread is back from having nothing to do.
-pub(crate) fn break_ended() {
-    LAST_BREAK.set(Some(Instant::now()));
-    WAITED.set(Duration::ZERO);
+impl Stopwatch {
+    fn start() -> Self {
+        Self { started: Instant::now(), worked: cpu_time() }
+    }
+
+    fn read(self) -> Duration {
+        self.started.elapsed().min(cpu_time().saturating_sub(self.worked) * WAIT_PER_WORK)
+    }
 }
 
-fn since_last_break() -> Duration {
-    LAST_BREAK.get().map_or(Duration::ZERO, |ended| ended.elapsed())
+impl Valve {
+    /// Takes it that `wait` has held for the time that has `passed` since the last call.
+    fn adjust(&mut self, wait: Duration, passed: Duration) {
+        let [wait, target, tolerated, ramp] = [wait, TARGET, TOLERATED, RAMP].map(|it| it.as_secs_f64());
+        self.bias += (wait - target) * passed.div_duration_f64(SETTLING);
+        self.bias = self.bias.clamp(0.0, tolerated + ramp - target);
+        self.share = ((wait + self.bias - tolerated) / ramp).clamp(0.0, 1.0);
+    }
+
+    fn refuses(&mut self) -> bool {
+        let owed = self.owed + self.share;
+        self.owed = owed.fract();
+        owed >= 1.0
+    }
+}
+
+/// The calling thread's.
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    /// A thread on made-up time, whose views cost a fifth of a check-in. The rest comes 40 ms after each is answered.
+    #[derive(Default)]
+    struct Model {
+        valve: Valve,
+        queued: Duration,
+        uploads: VecDeque<u32>,
+    }
+
+    impl Model {
+        /// Offers `percent` of its capacity for `ms`. Returns the percentage refused, and the longest wait.
+        fn offer(&mut self, percent: u32, ms: u32) -> (u32, Duration) {
+            let (mut refused, mut longest) = (0, Duration::ZERO);
+            for _ in 0..ms {
+                self.valve.adjust(self.queued, TICK);
+                let admitted = (0..percent).filter(|_| !self.valve.refuses()).count() as u32;
+                let later = 40 + self.queued.as_millis() as usize;
+                self.uploads.resize(self.uploads.len().max(later + 1), 0);
+                self.uploads[later] += admitted;
+                let work = TICK * (percent + 4 * self.uploads.pop_front().unwrap()) / 500;
+                self.queued = (self.queued + work).saturating_sub(TICK);
+                (refused, longest) = (refused + percent - admitted, longest.max(self.queued));
+            }
+            (100 * refused / (percent * ms), longest)
+        }
+    }
+
+    #[test]
+    fn under_overload_the_wait_settles_and_only_the_excess_is_refused() {
+        let mut thread = Model::default();
+        assert_eq!(thread.offer(95, 1000).0, 0);
+        thread.offer(150, 2000);
+        let (refused, longest) = thread.offer(150, 2000);
+        assert!((40..=43).contains(&refused) && longest < TOLERATED, "{refused}%, {longest:?}");
+        thread.offer(70, 1000);
+        assert_eq!(thread.offer(70, 1000).0, 0);
+    }
+
+    #[test]
+    fn a_passing_queue_is_tolerated() {
+        let mut thread = Model { queued: TOLERATED - 2 * TICK, ..Model::default() };
+        thread.offer(70, 1000);
+        assert_eq!(thread.valve.owed, 0.0);
+    }
+
+    #[tokio::test]
+    async fn a_long_wait_counts_only_if_the_thread_was_working() {
+        assert!(!refuses());
+        for _ in 0..10 {
+            std::thread::sleep(RAMP);
+            assert!(!refuses());
+        }
+        let stopwatch = Stopwatch::start();
+        while stopwatch.read() < TOLERATED + RAMP {}
+        assert!(refuses());
+    }
 }

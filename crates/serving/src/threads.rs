@@ -101,7 +101,7 @@ impl Threads {
 /// One that is behind with only a few has been held up, and will catch up.
 pub(crate) fn is_swamped() -> bool {
     let is_crowded = Handle::current().metrics().num_alive_tasks() >= CROWDED_TASKS;
-    is_crowded && (lag::is_behind() || exchanges::are_backed_up())
+    is_crowded && (lag::refuses() || exchanges::are_backed_up())
 }
 
 impl Worker {
@@ -118,8 +118,7 @@ impl Worker {
                 thread::sleep(ROUND.saturating_sub(busy_for));
             })
             .on_thread_unpark(move || {
-                at_work.lock().expect("no holder panics").busy_since = Some(Instant::now());
-                lag::break_ended();
+                at_work.lock().expect("no holder panics").busy_since = Some(Instant::now())
             })
             .build()?;
         let handle = runtime.handle().clone();

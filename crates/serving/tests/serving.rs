@@ -15,6 +15,7 @@ use http::{
 use http_body_util::{BodyExt, Full};
 use hyper::client::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use rustix::time::{ClockId, clock_gettime};
 use rustls::{
     ClientConfig, ClientConnection, HandshakeKind, RootCertStore,
     crypto::{
@@ -106,13 +107,20 @@ async fn multiplex(stream: TlsStream<TcpStream>) -> (Sender, JoinHandle<hyper::R
     (sender, tokio::spawn(connection))
 }
 
+/// Uses that much of a core, however busy the machine.
+fn work(amount: Duration) {
+    let worked = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let enough = worked() + amount;
+    while worked() < enough {}
+}
+
 impl Site for Echo {
     async fn answer(&self, request: Request<RequestBody>) -> Response<Bytes> {
         let mut response = Response::builder();
         match request.uri().path() {
             "/close" => response = response.header(CONNECTION, "close"),
             "/work" if request.body().is_unwelcome() => return Response::new("behind".into()),
-            "/work" => std::thread::sleep(Duration::from_millis(5)),
+            "/work" => work(Duration::from_millis(5)),
             "/wait" => sleep(2 * IMPATIENT.idle_timeout).await,
             "/made" => return Response::new(vec![0; 4 << 20].into()),
             "/kept" => return Response::new(Bytes::from_static(&[0; 1 << 20])),
