@@ -42,14 +42,15 @@ pub struct Phones {
 
 impl Site for Phones {
     async fn answer(&self, request: Request<RequestBody>) -> Response {
+        if let Some(answer) = self.answer_at_once(&request) {
+            return answer;
+        }
         let drain = &self.vitals.drain;
         let Some(_in_hand) = drain.admit() else { return refusal(stopping()) };
         let (method, path) = (request.method(), request.uri().path());
         if method == Method::POST && path == "/v1/upload" {
             let upload = read_body(request.into_body(), MAX_UPLOAD_BYTES, UPLOAD_TIMEOUT).await;
             drain.last_if_begun(self.answer_upload(upload).await)
-        } else if let (&Method::GET, Some(since)) = (method, path.strip_prefix("/v1/view/")) {
-            self.welcome(request.body()).and_then(|()| self.view(since)).unwrap_or_else(refusal)
         } else if method == Method::POST && path == oblivious::PATH {
             drain.last_if_begun(Box::pin(self.gateway.answer(self, request)).await.unwrap_or_else(refusal))
         } else if method == Method::GET && path == oblivious::PATH {
@@ -57,6 +58,13 @@ impl Site for Phones {
         } else {
             Box::pin(self.elsewhere(request.map(Body::new))).await
         }
+    }
+
+    fn answer_at_once(&self, request: &Request<RequestBody>) -> Option<Response> {
+        let since =
+            request.uri().path().strip_prefix("/v1/view/").filter(|_| request.method() == Method::GET)?;
+        let Some(_in_hand) = self.vitals.drain.admit() else { return Some(refusal(stopping())) };
+        Some(self.welcome(request.body()).and_then(|()| self.view(since)).unwrap_or_else(refusal))
     }
 }
 

@@ -5,7 +5,10 @@ use std::{
     cell::RefCell,
     future::poll_fn,
     mem::replace,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     task::{Context, Poll},
     time::{SystemTime, UNIX_EPOCH},
 };
@@ -64,15 +67,27 @@ pub(crate) async fn converse(
         (AwaitedBodies::new(permits.clone()), [Budget::new(MAX_UNTAKEN_BYTES), untaken_in_all]);
     let mut in_hand = FuturesUnordered::new();
 
+    // Requests that the shortcut has answered in this turn. A quick client could otherwise make the turn endless.
+    let answered_at_once = AtomicU32::new(0);
+
     // Lets the connection read and write, and takes up its new requests. `None` once it has ended.
     let take_up = |connection: &mut Connection<_, _>, in_hand: &FuturesUnordered<_>, cx: &mut Context<'_>| {
         let before = in_hand.len();
         while let Poll::Ready(accepted) = connection.poll_accept(cx) {
             let (request, mut reply) = accepted?.ok()?;
             let is_first = reply.stream_id().as_u32() == 1;
+            let request = request.map(|body| bodies.open(body, is_first));
+            if answered_at_once.load(Relaxed) < MAX_STREAMS
+                && let Some(answer) = site.answer_at_once(&request)
+            {
+                answered_at_once.fetch_add(1, Relaxed);
+                if send(answer, request.method() == Method::HEAD, reply, &untaken) {
+                    connection.graceful_shutdown();
+                }
+                continue;
+            }
             match (!in_hand.is_empty()).then(|| permits.take()).transpose() {
                 Ok(permit) if in_hand.len() < MAX_IN_HAND => {
-                    let request = request.map(|body| bodies.open(body, is_first));
                     in_hand.push(answer(&*site, request, reply, &untaken, permit));
                 }
                 _ => reply.send_reset(Reason::REFUSED_STREAM),
@@ -83,10 +98,11 @@ pub(crate) async fn converse(
     let mut last_turn = Turn::Idle;
     poll_fn(|cx| {
         cork.set(true);
+        answered_at_once.store(0, Relaxed);
         if take_up(&mut connection, &in_hand, cx).is_none() {
             return Poll::Ready(());
         }
-        let mut has_answered = false;
+        let mut has_answered = answered_at_once.load(Relaxed) > 0;
         // There are few enough to need no other budget.
         while let Poll::Ready(Some(closes)) = unconstrained(in_hand.next()).poll_unpin(cx) {
             has_answered = true;
@@ -103,6 +119,8 @@ pub(crate) async fn converse(
         if replace(&mut last_turn, turn) != turn || has_answered || turn == Turn::Handler {
             activity.begin(turn);
         }
+        // From here on, new requests wait for the next turn, which is sure to write their answers.
+        answered_at_once.store(MAX_STREAMS, Relaxed);
         // First the answers are gathered, and then they are written.
         for is_corked in [true, false] {
             cork.set(is_corked);
@@ -117,17 +135,27 @@ pub(crate) async fn converse(
     .await;
 }
 
-/// Hands one request's answer to the connection, and says whether that should now close.
+/// Has `site` answer one request, and says whether the connection should now close.
 async fn answer(
     site: &impl Site,
     request: Request<RequestBody>,
-    mut reply: SendResponse<Bytes>,
+    reply: SendResponse<Bytes>,
     untaken: &[Budget; 2],
     _permit: Option<SemaphorePermit<'_>>,
 ) -> bool {
     let is_head = request.method() == Method::HEAD;
+    send(site.answer(request).await, is_head, reply, untaken)
+}
+
+/// Hands `answer` to the connection, and says whether that should now close.
+fn send(
+    answer: Response<Bytes>,
+    is_head: bool,
+    mut reply: SendResponse<Bytes>,
+    untaken: &[Budget; 2],
+) -> bool {
     let mut body = Bytes::new();
-    let mut head = counted(site.answer(request).await, untaken).map(|whole| body = whole);
+    let mut head = counted(answer, untaken).map(|whole| body = whole);
     let closes = head.headers_mut().remove(CONNECTION).is_some();
     // Caches reckon an answer's age from it.
     if head.headers().contains_key(CACHE_CONTROL) {

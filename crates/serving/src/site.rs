@@ -10,6 +10,12 @@ use crate::RequestBody;
 pub trait Site: Send + Sync + 'static {
     /// Must bound its own waits, and be safe to cancel. `Connection: close` ends the connection gently.
     fn answer(&self, request: Request<RequestBody>) -> impl Future<Output = Response<Bytes>> + Send;
+
+    /// A shortcut, for common requests that need no wait: what [`answer`](Self::answer) would say. It saves making and
+    /// keeping a future, and is not always tried.
+    fn answer_at_once(&self, _: &Request<RequestBody>) -> Option<Response<Bytes>> {
+        None
+    }
 }
 
 /// The answer that says `problem`, and when to come back if that may help.
