@@ -42,7 +42,7 @@ turn, on an otherwise idle 32-core AMD EPYC virtual machine without AVX-512. Eac
   acceptor on the busiest thread, everything stopped. The table is now grown at the start. At 4,500/s on two cores of
   our busy machine, in turn: p99 345, 98 and 184 ms before; 38, 40 and 47 ms after.
 - *HTTP/2 connections spread evenly over the threads* cost the front 112 µs a check-in at 3,000/s. They now move
-  every 100 ms, onto as few threads as the load needs: 52 µs (one run each, on the busy machine).
+  onto as few threads as the load needs: 52 µs (one run each, on the busy machine).
 - *The cheaper TLS settings at first gained nothing.* `strace` showed why: the front refused the client's
   post-quantum key share, and every handshake took an extra round trip. We believed that the front now accepted the client's first
   choice ([it did not](working-in-rounds.md)), and our own clients offer X25519. The price is that someone who records traffic today and has a quantum
@@ -78,7 +78,7 @@ in the first, saw no wait. That queue now gets every second turn.
 | `pooled`, 50,000/s, before | 117, 129% | 3.0, 2.4 s | 250, 264 MB | 2 s, 2 s |
 | `pooled`, after | 79, 114% | 606, 434 ms | 106, 96 MB | 1 s, 1 s |
 
-Refusals in `pooled` are still slow, with a p99 of 791 and 258 ms. With no overload, five pairs at 50,000/s cost about the
+Refusals in `pooled` were [still slow](refusing-quickly.md), with a p99 of 791 and 258 ms. With no overload, five pairs at 50,000/s cost about the
 same (32.3 to 36.5 µs before, 30.8 to 38.5 after), but the p99 was higher in each: 73, 85, 77, 63 and 60 ms became 101,
 187, 83, 81 and 72. Other changes lay between the two builds, and the machine was busy, so we do not know that this is why.
 

@@ -54,7 +54,7 @@ again a second after the load fell.
 
 ## The slowest refusals
 
-They miss our limit of 100 ms. We blamed the 100 ms without a break that a thread waits before it refuses, and tried 25.
+They missed our limit of 100 ms. We blamed the 100 ms without a break that a thread waits before it refuses, and tried 25.
 `72bd743` on the idle Xeon, `--mode pooled --overload --rate 55000 --seconds 5`, in turn:
 
 | | Refusals' p50, ms | Their p99 | Saved a second |
@@ -64,3 +64,4 @@ They miss our limit of 100 ms. We blamed the 100 ms without a break that a threa
 
 So that is not the cause, or not all of it, and we changed nothing. In a profile of the overloaded front, HTTP/2 had 39%,
 allocation 15%, the kernel 11% and copying 8%. A refused view pays for those too, but that does not explain the tail.
+[A trace later did](refusing-quickly.md), and the rule above was replaced.
