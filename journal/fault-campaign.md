@@ -89,6 +89,10 @@ come late, and the last was undone at 57 s, when the phones had been stopped at 
 
 The seeds' tests also demand that every check-in has ended. The campaign has no overtime, so that a starved run still shows as one.
 
+**The 10 s limit is still a bar on speed.** At two tests to a core, twice what `make test` runs, all twelve passed. At six to a core every one
+settled all its check-ins and broke no promise, but seven missed that limit, by gaps of 11 to 31 s, with the simulator itself 11 to 21 s behind.
+We left the limit as it is.
+
 ## The issuer's fsync
 A build whose issuer never synced passed the fleet, even through real power loss. The aggregator's rig holds writes back until a sync, but the
 issuer reads its own unsynced pages, and that rig knows nothing of folders. So the test lets every write through, and a preloaded library copies
