@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, path::PathBuf};
 use protocol::GroupId;
 use replica::Machine;
 use serde::{Deserialize, Serialize};
-use transport::Token;
+use transport::BearerToken;
 
 /// Where things are. It comes through the chip as JSON, is not measured, and can cost only time if it lies.
 #[derive(Clone, Serialize, Deserialize)]
@@ -30,7 +30,7 @@ pub struct HostConfig {
     /// The `listen_partials` ports of every group so far. Later ones are found in the ledger's directory.
     pub groups: BTreeMap<GroupId, Vec<String>>,
     /// Shown to the ledger, and demanded on `listen_host`.
-    pub token: Token,
+    pub token: BearerToken,
     /// How much log is written between checkpoints.
     pub checkpoint_every_bytes: u64,
 }

@@ -6,7 +6,7 @@ use front::api::{Role, TokenGrant};
 use ledger_client::{Directory, Grant};
 use protocol::Hash;
 use serde::Serialize;
-use transport::Token;
+use transport::BearerToken;
 
 use crate::{
     output::{self, say, table},
@@ -71,7 +71,7 @@ pub async fn run(command: Command) -> Result<()> {
             );
             let is_taken = tokens.iter().any(|it| it.name == name && !it.revoked);
             ensure!(!is_taken, "a token is named {name} already; revoke it, or choose another name");
-            let token = Token::generate();
+            let token = BearerToken::generate();
             let grant = (TokenGrant::new(role, &token).sha256, Grant { name, role: role.name().to_owned() });
             ledger.amend(&Directory { tokens: [grant].into(), ..Directory::default() }).await?;
             say!("{}", token.reveal());

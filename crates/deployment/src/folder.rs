@@ -13,7 +13,7 @@ use front::api;
 use host::Seed;
 use ledger_client::Ledger;
 use protocol::Trust;
-use transport::Token;
+use transport::BearerToken;
 
 use crate::{
     Machine, Node, Role, Service, Topology,
@@ -85,7 +85,7 @@ impl Deployment {
     }
 
     /// What `account` shows the issuer.
-    pub fn credential(&self, account: &str) -> Result<Token> {
+    pub fn credential(&self, account: &str) -> Result<BearerToken> {
         Ok(issuer::credential(&self.accounts_seed()?, account.as_bytes()))
     }
 
@@ -116,12 +116,12 @@ impl Deployment {
     }
 
     /// The token for the engineers' API that has `role`.
-    pub fn token(&self, role: api::Role) -> Result<Token> {
+    pub fn token(&self, role: api::Role) -> Result<BearerToken> {
         self.read_token(role.name())
     }
 
     /// The token that nodes show each other.
-    pub fn operator_token(&self) -> Result<Token> {
+    pub fn operator_token(&self) -> Result<BearerToken> {
         self.read_token(OPERATOR)
     }
 
@@ -158,7 +158,7 @@ impl Deployment {
         self.path.join(format!("admin/{holder}.token"))
     }
 
-    fn read_token(&self, holder: &str) -> Result<Token> {
+    fn read_token(&self, holder: &str) -> Result<BearerToken> {
         let path = self.token_path(holder);
         read(&path)?.trim().parse().with_context(|| format!("{} does not hold a token", path.display()))
     }

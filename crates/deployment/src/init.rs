@@ -12,7 +12,7 @@ use front::api::{self, TokenGrant};
 use host::Seed;
 use protocol::{GroupId, Trust, encode};
 use tlog::{Policy, Signer};
-use transport::Token;
+use transport::BearerToken;
 
 use crate::{
     Binaries, Deployment, Machine, MachineFolder, Node, Role, Service, Topology,
@@ -96,8 +96,8 @@ struct Secrets {
     /// By machine, which is also the witness's name in the policy. Other parties' are not here.
     witnesses: BTreeMap<String, Seed>,
     authority: Authority,
-    operator: Token,
-    tokens: [(api::Role, Token); 3],
+    operator: BearerToken,
+    tokens: [(api::Role, BearerToken); 3],
 }
 
 struct Writer<'a, 'o> {
@@ -136,8 +136,8 @@ impl Secrets {
             accounts: topology.machines.iter().any(|machine| machine.issuer.is_some()).then(Seed::generate),
             gateway: topology.gateway.then(Seed::generate),
             witnesses,
-            operator: Token::generate(),
-            tokens: api::Role::ALL.map(|role| (role, Token::generate())),
+            operator: BearerToken::generate(),
+            tokens: api::Role::ALL.map(|role| (role, BearerToken::generate())),
         })
     }
 

@@ -6,7 +6,7 @@ use host::Seed;
 use protocol::{GroupId, Trust};
 use serde::{Deserialize, Serialize};
 use serving::Certificate;
-use transport::Token;
+use transport::BearerToken;
 
 use crate::api::TokenGrant;
 
@@ -23,7 +23,7 @@ pub struct Config {
     /// The ledger's replicas.
     pub ledger: Vec<String>,
     /// Shown to the ledger and the aggregators, and demanded on `listen_status`.
-    pub token: Token,
+    pub token: BearerToken,
     /// A [`host::ClockPlan`], in simulations. Only the lifetimes of cached answers depend on it.
     pub clock_plan: Option<PathBuf>,
     /// The columns that jobs may use: the text of the deployment's `public/schema.toml`.

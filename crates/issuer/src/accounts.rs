@@ -12,7 +12,7 @@ use rustls::{
     pki_types::{CertificateDer, pem::PemObject},
 };
 use serde::{Deserialize, Serialize};
-use transport::{Bytes, Client, Problem, Token};
+use transport::{BearerToken, Bytes, Client, Problem};
 
 const ACCOUNT_PATH: &str = "/v1/account";
 const SERVICE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -45,7 +45,7 @@ pub(crate) enum Doorman {
 }
 
 /// The credential that [`Accounts::Signed`] takes for `account`: both it and its HMAC-SHA256 in hex, with a dot between.
-pub fn credential(seed: &Seed, account: &[u8]) -> Token {
+pub fn credential(seed: &Seed, account: &[u8]) -> BearerToken {
     let signature = hmac::sign(&signing_key(seed), account);
     format!("{}.{}", hex::encode(account), hex::encode(signature)).parse().expect("hex is printable")
 }

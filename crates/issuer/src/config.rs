@@ -6,7 +6,7 @@ use host::Seed;
 use protocol::Trust;
 use serde::{Deserialize, Serialize};
 use serving::Certificate;
-use transport::Token;
+use transport::BearerToken;
 
 use crate::Accounts;
 
@@ -23,7 +23,7 @@ pub struct Config {
     /// The ledger's replicas.
     pub ledger: Vec<String>,
     /// Shown to the ledger, and demanded on `listen_status`.
-    pub token: Token,
+    pub token: BearerToken,
     /// Each day's key follows from one of these. New days take the first; the others are for keys already published.
     pub seeds: Vec<Seed>,
     /// Who says whose a credential is.

@@ -20,7 +20,7 @@ use http::{Method, StatusCode};
 use protocol::{Advance, Entry, FollowError, LogPosition, LogUpdate, Malformed, decode, encode};
 use serde::{Deserialize, Serialize};
 use tlog::{Hash, Policy, Witnessed};
-use transport::{CallError, Client, Problem, Replicas, Token};
+use transport::{BearerToken, CallError, Client, Problem, Replicas};
 
 pub use crate::directory::{Addresses, Directory, Grant, Weighing};
 
@@ -71,7 +71,7 @@ pub enum LedgerError {
 
 impl Ledger {
     /// The ledger at `addresses`, each `host:port`.
-    pub fn new(addresses: Vec<String>, token: Token) -> Self {
+    pub fn new(addresses: Vec<String>, token: BearerToken) -> Self {
         Self(Replicas::new(Client::plain().with_token(token), addresses))
     }
 

@@ -11,7 +11,7 @@ use protocol::{GroupId, PublicKey, Trust, Weight};
 use replica::Machine;
 use serde::{Deserialize, Serialize};
 use tlog::Signer;
-use transport::{Client, Token};
+use transport::{BearerToken, Client};
 use witness::client::Witness;
 
 /// Everything that one ledger replica needs. Addresses are `host:port`.
@@ -38,7 +38,7 @@ pub struct Config {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gateway: Option<PublicKey>,
     /// The operator's token: demanded of callers, and shown to aggregators.
-    pub token: Token,
+    pub token: BearerToken,
     /// The secret of the log's key, `trust.ledger.log`.
     pub log_seed: Seed,
     /// A secret that the replicas share, by which they know each other and seal their files.

@@ -16,7 +16,7 @@ use rustls::ClientConfig;
 use tokio_rustls::TlsConnector;
 
 use crate::{
-    PeerCertificate, Problem, Token,
+    BearerToken, PeerCertificate, Problem,
     link::{Failure, Link},
 };
 
@@ -85,7 +85,7 @@ impl Client {
     }
 
     /// Sends `token` with every call.
-    pub fn with_token(self, token: Token) -> Self {
+    pub fn with_token(self, token: BearerToken) -> Self {
         Self { authorization: Some(token.header()), ..self }
     }
 

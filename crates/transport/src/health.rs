@@ -6,7 +6,7 @@ use axum::{Router, extract::State, http::header::CONTENT_TYPE, response::IntoRes
 use http::StatusCode;
 use tokio::task::spawn_blocking;
 
-use crate::Token;
+use crate::BearerToken;
 
 /// A node that can say how it is. Its methods may block. Nothing that they say may depend on a phone's counts (P7).
 pub trait Health: Send + Sync + 'static {
@@ -22,8 +22,8 @@ pub trait Health: Send + Sync + 'static {
 pub struct Metrics(String);
 
 /// The routes of `node`. The probes tell one bit, and are open. `/metrics` takes `token`'s
-/// [`for_metrics`](Token::for_metrics), unless the node has no token.
-pub fn health_routes(node: Arc<dyn Health>, token: Option<&Token>) -> Router {
+/// [`for_metrics`](BearerToken::for_metrics), unless the node has no token.
+pub fn health_routes(node: Arc<dyn Health>, token: Option<&BearerToken>) -> Router {
     let mut routes = Router::new().route("/metrics", get(metrics));
     if let Some(token) = token {
         routes = token.for_metrics().guard(routes);

@@ -7,6 +7,7 @@
 //! handler is dropped where it stands when its connection ends, so it must be safe to cancel.
 
 mod activity;
+mod bearer;
 mod body;
 mod client;
 mod connections;
@@ -17,9 +18,9 @@ mod moves;
 mod problem;
 mod replicas;
 mod server;
-mod token;
 
 pub use activity::{Activity, Turn, Watched};
+pub use bearer::{BearerToken, NotABearerToken};
 pub use body::{RequestBody, read_body};
 pub use bytes::Bytes;
 pub use client::{CallError, Client, Response};
@@ -31,7 +32,6 @@ pub use moves::{MOVES_FILE, connect, heed_moves, whereabouts};
 pub use problem::Problem;
 pub use replicas::Replicas;
 pub use server::{Handler, accept, converse, serve, serve_service, serve_tls, serve_tls_service};
-pub use token::{NotAToken, Token};
 
 /// What the other end of a TLS connection showed in the handshake, and proved that it holds the key of.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -21,7 +21,7 @@ use tokio::{
     task::JoinSet,
 };
 use transport::{
-    Bytes, CallError, Client, Method, PeerCertificate, Problem, Replicas, Response, StatusCode, Token,
+    BearerToken, Bytes, CallError, Client, Method, PeerCertificate, Problem, Replicas, Response, StatusCode,
     listen, serve, serve_tls,
 };
 
@@ -157,19 +157,19 @@ async fn a_caller_still_sending_a_large_body_hears_why_it_was_refused() {
 
 #[tokio::test]
 async fn a_guard_admits_only_its_token() {
-    let token = Token::generate();
+    let token = BearerToken::generate();
     let address = start(token.guard(router())).await;
     let refusal = async |client: Client| echo(&client, &address, "").await.unwrap().ok().unwrap_err();
     assert_eq!(refusal(Client::plain()).await.code, "no_token");
     let prefix = token.reveal()[..32].parse().unwrap();
-    for wrong in [Token::generate(), prefix] {
+    for wrong in [BearerToken::generate(), prefix] {
         let problem = refusal(Client::plain().with_token(wrong)).await;
         assert_eq!((problem.status, &*problem.code), (StatusCode::UNAUTHORIZED, "wrong_token"));
     }
-    let stored: Token = serde_json::from_str(&serde_json::to_string(&token).unwrap()).unwrap();
+    let stored: BearerToken = serde_json::from_str(&serde_json::to_string(&token).unwrap()).unwrap();
     assert!(echo(&Client::plain().with_token(stored), &address, "").await.unwrap().ok().is_ok());
-    assert_eq!(format!("{token:?}"), "Token(..)");
-    assert!("".parse::<Token>().is_err());
+    assert_eq!(format!("{token:?}"), "BearerToken(..)");
+    assert!("".parse::<BearerToken>().is_err());
 }
 
 #[tokio::test]

@@ -6,7 +6,7 @@ use attest::Identity;
 use deployment::{Role, Service, Shape, read_toml};
 use host::Seed;
 use protocol::{Cell, Header, Opener, PublicKey, SecretKey, Slot, Upload, encode};
-use transport::Token;
+use transport::BearerToken;
 
 use crate::toolkit::{jobs::*, *};
 
@@ -130,7 +130,7 @@ fn p7_secrets_and_counts_cannot_be_printed() {
                 && !Type::<phone::Columns>::IS_DEBUG
         );
     }
-    let (token, chip) = (Token::generate(), chip::Vendor::generate().make_chip());
+    let (token, chip) = (BearerToken::generate(), chip::Vendor::generate().make_chip());
     assert!(!format!("{token:?}").contains(token.reveal()));
     assert_eq!(format!("{chip:?}"), "Chip { .. }");
 }
@@ -149,7 +149,7 @@ fn p7_secrets_and_counts_are_zeroed_when_dropped() {
     assert!(lingers(record, |record| record[32..].as_ptr()), "the test can fail");
     assert!(!lingers(opened, |opened| opened.plaintext[32..].as_ptr()));
     assert!(!lingers(Cell { cohort: 1, counts: vec![3; 16] }, |cell| cell.counts[8..].as_ptr().cast()));
-    assert!(!lingers(Token::generate(), |token| token.reveal()[32..].as_ptr()));
+    assert!(!lingers(BearerToken::generate(), |token| token.reveal()[32..].as_ptr()));
     assert!(!lingers(Box::new(Seed::from(SECRET)), |seed| seed.bytes()[16..].as_ptr()));
     assert!(!lingers(Box::new(receipt_key), |key| (&raw const **key).cast::<u8>().wrapping_add(16)));
 }

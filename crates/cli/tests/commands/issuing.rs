@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use host::{ClockPlan, Seed};
 use protocol::{Day, IssuerKey, RSA_BYTES, TokenRequest};
 use tokio::time::{sleep, timeout};
-use transport::{Bytes, Client, Method, Token};
+use transport::{BearerToken, Bytes, Client, Method};
 
 use crate::{
     site::{PATIENCE, Site, TALLY},
@@ -44,7 +44,7 @@ impl Office {
     }
 
     /// The signature, or the status of a refusal, or 0 for no answer.
-    async fn post(&self, credential: Token, day: Day, request: Vec<u8>) -> Result<Bytes, u16> {
+    async fn post(&self, credential: BearerToken, day: Day, request: Vec<u8>) -> Result<Bytes, u16> {
         let (address, path) = (self.issuer().node().address(Service::Main), format!("/v1/tokens/{}", day.0));
         let client = self.https.clone().with_token(credential);
         let answer =
@@ -186,7 +186,7 @@ async fn a_bad_request_costs_no_token_and_days_follow_the_witnesses() {
     assert!(keys.keys().copied().eq((-1..=7).map(ahead)));
     let (good, zoe) = (request(&keys[&DAY], 0), office.cluster.deployment().credential("zoe").unwrap());
 
-    assert_eq!(office.post(Token::generate(), DAY, good.clone()).await, Err(401));
+    assert_eq!(office.post(BearerToken::generate(), DAY, good.clone()).await, Err(401));
     let [zero, too_large] = [0, 0xff].map(|byte| [&good[..3], &[byte; RSA_BYTES]].concat());
     let (other_type, other_key) = ([&[0, 1], &good[2..]].concat(), [&[0, 2, !good[2]], &good[3..]].concat());
     for bad in [zero, too_large, other_type, other_key, good[..100].to_vec()] {

@@ -23,7 +23,7 @@ pub enum Call {
         /// It names the day.
         path: String,
         /// The account's.
-        credential: transport::Token,
+        credential: transport::BearerToken,
         /// The bytes.
         body: Bytes,
     },

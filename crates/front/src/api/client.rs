@@ -10,7 +10,7 @@ use rustls::{
     pki_types::{CertificateDer, pem::PemObject},
 };
 use serde::{Serialize, de::DeserializeOwned};
-use transport::{CallError, Method, Problem, Replicas, Token};
+use transport::{BearerToken, CallError, Method, Problem, Replicas};
 
 use super::{
     Format, JobReport, JobSummary, Published, ReleaseReport, ReleaseSummary, Selection, Stored, Time,
@@ -78,7 +78,7 @@ pub fn tls_client(ca_pem: &str) -> anyhow::Result<Arc<ClientConfig>> {
 
 impl Client {
     /// A client of the fronts at these `host:port` addresses. See [`tls_client`].
-    pub fn new(fronts: Vec<String>, tls: Arc<ClientConfig>, token: Token) -> Self {
+    pub fn new(fronts: Vec<String>, tls: Arc<ClientConfig>, token: BearerToken) -> Self {
         let client = transport::Client::tls(tls).with_token(token).with_response_limit(MAX_ANSWER_BYTES);
         Self { fronts: Replicas::new(client, fronts), timeout: TIMEOUT }
     }

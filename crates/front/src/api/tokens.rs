@@ -4,7 +4,7 @@ use std::str::FromStr;
 
 use protocol::Hash;
 use serde::{Deserialize, Serialize};
-use transport::Token;
+use transport::BearerToken;
 
 /// What a token allows. Each role may do all that those before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -55,7 +55,7 @@ impl FromStr for Role {
 
 impl TokenGrant {
     /// Gives `role` to whoever holds `token`.
-    pub fn new(role: Role, token: &Token) -> Self {
+    pub fn new(role: Role, token: &BearerToken) -> Self {
         Self { role, sha256: Hash::of(token.reveal().as_bytes()) }
     }
 }

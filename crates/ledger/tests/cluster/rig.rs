@@ -17,7 +17,7 @@ use replica::{Machine, Role};
 use tempfile::TempDir;
 use tlog::{Policy, Signer, Witnessed};
 use tokio::{net::TcpSocket, runtime::Runtime, time::sleep};
-use transport::{Client, Method, Response, Token};
+use transport::{BearerToken, Client, Method, Response};
 use witness::client::Witness;
 
 /// Far longer than anything should take.
@@ -44,7 +44,7 @@ pub struct ReplicaProcess {
 pub struct Cluster {
     pub trust: Trust,
     pub vendor: Vendor,
-    pub token: Token,
+    pub token: BearerToken,
     pub groups: Vec<Group>,
     pub replicas: [Option<ReplicaProcess>; 3],
     pub witnesses: [Option<Process>; 4],
@@ -109,7 +109,7 @@ impl Cluster {
         let cluster = Self {
             trust: Trust { deployment: "test".into(), no_noise_jobs: true, vendor: vendor.key(), ledger },
             vendor,
-            token: Token::generate(),
+            token: BearerToken::generate(),
             groups: Vec::new(),
             replicas: Default::default(),
             witnesses: Default::default(),

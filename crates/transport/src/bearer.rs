@@ -23,14 +23,14 @@ const SCHEME: &str = "Bearer ";
 
 /// A bearer secret. It is serialised as its text, and `Debug` shows nothing of it.
 #[derive(Clone)]
-pub struct Token(Zeroizing<String>);
+pub struct BearerToken(Zeroizing<String>);
 
-/// The text was not a [`Token`].
+/// The text was not a [`BearerToken`].
 #[derive(Debug, thiserror::Error)]
 #[error("a token is at least {MIN_LENGTH} printable ASCII characters, with no spaces")]
-pub struct NotAToken;
+pub struct NotABearerToken;
 
-impl Token {
+impl BearerToken {
     /// A fresh secret: 256 bits in hex.
     pub fn generate() -> Self {
         let mut secret = Zeroizing::new([0; 32]);
@@ -84,28 +84,28 @@ impl Token {
     }
 }
 
-impl FromStr for Token {
-    type Err = NotAToken;
+impl FromStr for BearerToken {
+    type Err = NotABearerToken;
 
-    fn from_str(text: &str) -> Result<Self, NotAToken> {
+    fn from_str(text: &str) -> Result<Self, NotABearerToken> {
         let fit = text.len() >= MIN_LENGTH && text.bytes().all(|byte| byte.is_ascii_graphic());
-        fit.then(|| Self(Zeroizing::new(text.to_owned()))).ok_or(NotAToken)
+        fit.then(|| Self(Zeroizing::new(text.to_owned()))).ok_or(NotABearerToken)
     }
 }
 
-impl fmt::Debug for Token {
+impl fmt::Debug for BearerToken {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_tuple("Token").finish_non_exhaustive()
+        f.debug_tuple("BearerToken").finish_non_exhaustive()
     }
 }
 
-impl Serialize for Token {
+impl Serialize for BearerToken {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.serialize_str(&self.0)
     }
 }
 
-impl<'de> Deserialize<'de> for Token {
+impl<'de> Deserialize<'de> for BearerToken {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Zeroizing::new(String::deserialize(deserializer)?).parse().map_err(D::Error::custom)
     }
