@@ -1,10 +1,11 @@
-//! What every untrusted role needs from its machine: a [`Clock`], a [`DataFolder`], logs and signals.
+//! What untrusted roles need from their machines: a [`Clock`], a [`DataFolder`], secrets, logs and signals.
 //!
 //! No aggregator links this crate. They take their time from the witnesses, not from a host.
 
 mod clock;
 mod folder;
 mod logging;
+mod pinned;
 mod plan;
 mod process;
 mod seed;
@@ -12,6 +13,7 @@ mod seed;
 pub use clock::{Clock, real_ms};
 pub use folder::{DataFolder, replace_file};
 pub use logging::init_logging;
+pub use pinned::pinned_tls;
 pub use plan::{ClockPlan, Leg};
 pub use process::shutdown_signal;
 pub use seed::Seed;

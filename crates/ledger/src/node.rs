@@ -93,7 +93,7 @@ async fn free_abandoned_pieces(node: &Node) {
 
 fn replica_config(config: &Config) -> replica::Config {
     let derive = |purpose: &[u8]| Zeroizing::new(Hash::of_parts(&[purpose, config.peer_seed.bytes()]).0);
-    let (tls_client, tls_server) = replica::pinned_tls(&derive(b"tally ledger peers v1\n"));
+    let (tls_client, tls_server) = host::pinned_tls(&derive(b"tally ledger peers v1\n"));
     replica::Config {
         deployment: config.trust.deployment.clone(),
         group: "ledger".to_owned(),

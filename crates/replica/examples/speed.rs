@@ -9,7 +9,8 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use replica::{Config, Machine, Part, Replica, Role, StateMachine, pinned_tls};
+use host::pinned_tls;
+use replica::{Config, Machine, Part, Replica, Role, StateMachine};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;

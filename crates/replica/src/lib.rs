@@ -24,7 +24,6 @@ mod handle;
 mod ids;
 mod net;
 mod node;
-mod pinned;
 mod raft;
 pub mod roster;
 mod store;
@@ -35,4 +34,3 @@ pub use api::{
 #[cfg(fuzzing)]
 pub use disk::fuzzing;
 pub use handle::Replica;
-pub use pinned::pinned_tls;

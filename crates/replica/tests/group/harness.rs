@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use host::pinned_tls;
 use parking_lot::Mutex;
-use replica::{Config, Machine, Replica, Role, StartError, Status, Unavailable, pinned_tls};
+use replica::{Config, Machine, Replica, Role, StartError, Status, Unavailable};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio::sync::watch;

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use replica::{Config, MAX_COMMAND_BYTES, Role, StartError, Unavailable, pinned_tls};
+use host::pinned_tls;
+use replica::{Config, MAX_COMMAND_BYTES, Role, StartError, Unavailable};
 
 use crate::harness::{Group, RARELY};
 use crate::notebook::Command;
