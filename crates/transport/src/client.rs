@@ -21,7 +21,8 @@ use crate::{
 };
 
 const DEFAULT_RESPONSE_LIMIT: usize = 64 << 20;
-const DEFAULT_POOL_SIZE: usize = 1024;
+/// For each address.
+const MAX_IDLE_LINKS: usize = 1024;
 /// Half of a server's default idle timeout, so that we seldom pick a link that it is closing.
 const KEEP_IDLE: Duration = Duration::from_secs(30);
 
@@ -31,7 +32,6 @@ pub struct Client {
     tls: Option<TlsConnector>,
     authorization: Option<HeaderValue>,
     response_limit: usize,
-    pool_size: usize,
     pool: Arc<Mutex<Pool>>,
 }
 
@@ -70,13 +70,7 @@ pub enum CallError {
 impl Client {
     /// A client for plain HTTP.
     pub fn plain() -> Self {
-        Self {
-            tls: None,
-            authorization: None,
-            response_limit: DEFAULT_RESPONSE_LIMIT,
-            pool_size: DEFAULT_POOL_SIZE,
-            pool: Arc::default(),
-        }
+        Self { tls: None, authorization: None, response_limit: DEFAULT_RESPONSE_LIMIT, pool: Arc::default() }
     }
 
     /// A client for HTTPS. The server's name is the host in each call's address.
@@ -92,11 +86,6 @@ impl Client {
     /// Refuses answers longer than `bytes`, in place of the default 64 MiB.
     pub fn with_response_limit(self, bytes: usize) -> Self {
         Self { response_limit: bytes, ..self }
-    }
-
-    /// Keeps at most this many idle connections to each address, in place of the default 1,024.
-    pub fn with_pool_size(self, connections: usize) -> Self {
-        Self { pool_size: connections, ..self }
     }
 
     /// Calls `host:port`. The timeout covers everything from connecting to the answer's last byte.
@@ -157,7 +146,7 @@ impl Client {
         if link.is_open() {
             let mut pool = self.pool();
             let idle = pool.entry(address.to_owned()).or_default();
-            if idle.len() < self.pool_size {
+            if idle.len() < MAX_IDLE_LINKS {
                 idle.push((Instant::now(), link));
             }
         }

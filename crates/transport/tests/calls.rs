@@ -53,7 +53,7 @@ async fn answer(listener: &TcpListener, bytes: &[u8]) -> TcpStream {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn many_callers_sharing_a_client_each_get_their_own_answers() {
-    let (client, address) = (Client::plain().with_pool_size(8), start(router()).await);
+    let (client, address) = (Client::plain(), start(router()).await);
     let mut callers = JoinSet::new();
     for caller in 0..32 {
         let (client, address) = (client.clone(), address.clone());
