@@ -61,10 +61,10 @@ pub struct JobAccount {
 impl Report {
     /// All that needs only the entries.
     pub(crate) fn of(catalog: &Catalog, head: &Witnessed) -> Self {
-        let jobs = in_log_order(catalog, catalog.jobs());
+        let jobs: Vec<_> = catalog.in_log_order(catalog.jobs()).map(|(_, logged)| logged).collect();
         let checked: Vec<&CheckedJob> = jobs.iter().map(|logged| &*logged.job).collect();
-        let (builds, models) =
-            (in_log_order(catalog, catalog.builds()), in_log_order(catalog, catalog.models()));
+        let builds: Vec<_> = catalog.in_log_order(catalog.builds()).map(|(_, build)| build.clone()).collect();
+        let models: Vec<_> = catalog.in_log_order(catalog.models()).map(|(_, model)| model.clone()).collect();
         let admission = Admission::of(catalog);
         Self {
             deployment: catalog.trust().deployment.clone(),
@@ -74,7 +74,7 @@ impl Report {
             extends: None,
             blobs_checked: 0,
             keys_checked: catalog.keys().count(),
-            jobs: jobs.iter().map(JobAccount::of).collect(),
+            jobs: jobs.into_iter().map(JobAccount::of).collect(),
             loss_today: daily_loss(&checked, Slot::at(head.time()).day().slots()),
             loss_worst_day: daily_loss(&checked, Slots::starting(Slot(0), u32::MAX)),
             notes: notes(catalog, &builds, &models).into_iter().chain(admission.notes).collect(),
@@ -112,13 +112,4 @@ fn notes(catalog: &Catalog, builds: &[Build], models: &[Model]) -> Vec<String> {
         notes.insert(format!("several models claim version {}", model.version));
     }
     notes.into_iter().collect()
-}
-
-fn in_log_order<'a, T: Clone + 'a>(
-    catalog: &Catalog,
-    entries: impl IntoIterator<Item = (&'a Hash, &'a T)>,
-) -> Vec<T> {
-    let mut entries: Vec<_> = entries.into_iter().collect();
-    entries.sort_by_cached_key(|(id, _)| catalog.index_of(id));
-    entries.into_iter().map(|(_, entry)| entry.clone()).collect()
 }
