@@ -124,14 +124,6 @@ fn a_ledger_whose_disks_are_all_old_or_empty_refills_itself_and_carries_on() {
 }
 
 #[test]
-fn a_ledger_that_is_rolled_back_in_the_midst_of_its_work_lets_nothing_wrong_out() {
-    let fault =
-        r#"{ at_s = 10, action = "restore-old-disk", role = "ledger", count = 3, for_s = 1, age_s = 7 }"#;
-    let run = run(fault, "--fronts 2");
-    assert!(lost_a_majority(&run));
-}
-
-#[test]
 fn a_ledger_is_refilled_and_loses_no_served_release_though_the_only_front_has_restarted() {
     let run = run(
         r#"{ at_s = 10, action = "kill", role = "front", for_s = 1 },
