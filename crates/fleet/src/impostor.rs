@@ -126,8 +126,7 @@ impl Liar {
                 entries.into_iter().zip(first..).map(proven).collect::<Option<_>>()?
             }
         };
-        let Offer { builds, jobs, models, .. } = offer.offer();
-        let named = builds.iter().chain(offer.offer().key_ids()).chain(jobs).chain(models);
+        let named = offer.offer().named();
         let offer = forged.pop().unwrap_or(true_offer);
         let entries = named.filter_map(|id| mirror.proven(id, &tree, size)).chain(forged).collect();
         Some(View {

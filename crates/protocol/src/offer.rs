@@ -78,6 +78,11 @@ impl Offer {
         self.keys.iter().map(|key| &key.id)
     }
 
+    /// The ids of all the entries that it names: builds, keys, jobs and models.
+    pub fn named(&self) -> impl Iterator<Item = &Hash> + Clone {
+        self.builds.iter().chain(self.key_ids()).chain(&self.jobs).chain(&self.models)
+    }
+
     /// The issuer's keys, each with its day.
     pub fn issuer_keys(&self) -> impl Iterator<Item = (Day, &IssuerKey)> {
         (self.slots.start.day().0..).map(Day).zip(&self.issuers)
@@ -94,8 +99,7 @@ impl Offer {
         if self.slots.days_touched() != 1 {
             return Err(OfferError::Slots);
         }
-        let named = self.builds.iter().chain(self.key_ids()).chain(&self.jobs).chain(&self.models);
-        if !distinct(named) || !distinct(keys.iter().map(|key| key.public)) {
+        if !distinct(self.named()) || !distinct(keys.iter().map(|key| key.public)) {
             return Err(OfferError::Repeats);
         }
         if self.issuers.len() > MAX_ISSUER_KEYS {

@@ -149,12 +149,11 @@ async fn prove(stage: &Stage, offer: &Offer) -> Result<(View, Tree)> {
         let (index, entry) = (0..).zip(log.entries()).find(|(_, entry)| Hash::leaf(entry) == *id)?;
         Some(ProvenEntry { index, entry: entry.clone(), proof: tree.inclusion(index, tree.size())? })
     };
-    let named = offer.builds.iter().chain(offer.key_ids()).chain(&offer.jobs).chain(&offer.models);
     let view = View {
         checkpoint: witnessed.note().to_owned(),
         consistency: Vec::new(),
         offer: proven(&Entry::Offer(offer.clone()).id()).context("it is not witnessed yet")?,
-        entries: named.filter_map(proven).collect(),
+        entries: offer.named().filter_map(proven).collect(),
     };
     Ok((view, tree))
 }
