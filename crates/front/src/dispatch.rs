@@ -37,8 +37,8 @@ const OVERTAKEN_BY: Duration = Duration::from_millis(75);
 const REFUSAL_PAUSE: Duration = Duration::from_millis(25);
 /// How often a replica that was passed over is sent a spare copy of a batch, to see if it is back.
 const PROBE_EVERY: Duration = Duration::from_millis(500);
-/// Lateness is counted in steps of this, which is about how much answers vary anyway.
-const STEP: Duration = Duration::from_millis(10);
+/// About how much answers vary anyway.
+const LATENESS_STEP: Duration = Duration::from_millis(10);
 
 pub struct Dispatcher {
     replicas: Vec<Arc<Replica>>,
@@ -190,7 +190,7 @@ impl Replica {
 
     fn rank(&self, usual: Duration, now: Instant) -> Rank {
         let Health::Answering { follows, .. } = self.health() else { return Rank::PassedOver };
-        let steps_late = self.timings().late_by(usual, now).as_millis() / STEP.as_millis();
+        let steps_late = self.timings().late_by(usual, now).as_millis() / LATENESS_STEP.as_millis();
         Rank::Answering { steps: steps_late + u128::from(follows), follows }
     }
 

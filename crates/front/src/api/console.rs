@@ -1,4 +1,4 @@
-//! The documents that only the console reads so far: plans, the public record, and the cluster's health.
+//! The documents that the console reads: plans, the public record, and the cluster's health.
 
 use protocol::{Build, GroupId, Hash, Job, Model, Weight};
 use query::{Fleet, Plan, Section, SqlError};
@@ -119,7 +119,7 @@ pub struct ClusterHealth {
 pub struct GroupHealth {
     /// As its keys name it.
     pub id: GroupId,
-    /// Under which phones are offered it now, if they are.
+    /// Its weight in the current offer. `None` if it is not on offer.
     pub weight: Option<Weight>,
     /// Its members.
     pub replicas: Vec<ReplicaHealth>,

@@ -17,6 +17,7 @@ use parquet::{
 use protocol::{Domain, Job, Value};
 
 use super::ReleaseReport;
+use crate::engineers::report::column_names;
 
 /// How a [`Table`] is written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,8 +96,7 @@ impl Table {
             }
             table.add(&dimension.column, cells);
         }
-        let names = ["uploads"].into_iter().chain(job.counters.iter().map(|counter| counter.name.as_str()));
-        for (at, name) in names.enumerate() {
+        for (at, name) in column_names(job).enumerate() {
             let estimates: Vec<_> =
                 rows.iter().map(|(_, row)| row.estimates.get(at)).collect::<Option<_>>()?;
             table.add(name, Cells::Integers(estimates.iter().map(|it| it.value).collect()));

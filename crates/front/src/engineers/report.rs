@@ -1,6 +1,6 @@
 //! From what the ledger holds to what a person wants to read. No I/O.
 
-use protocol::{Catalog, CheckedJob, Domain, Hash, Release, Slot, Slots, Value};
+use protocol::{Catalog, CheckedJob, Domain, Hash, Job, Release, Slot, Slots, Value};
 
 use crate::api::{Column, Estimate, LabelledRow, ReleaseReport};
 
@@ -24,9 +24,8 @@ pub fn label(
     numbers: Hash,
     hours_missed: u32,
 ) -> Option<ReleaseReport> {
-    let scheduled = job.schedule().into_iter().find(|scheduled| scheduled.slots == release.slots)?;
-    let names = ["uploads"].into_iter().chain(job.counters.iter().map(|counter| counter.name.as_str()));
-    let columns: Vec<_> = (names.zip(&scheduled.calibration.variances))
+    let scheduled = job.scheduled(release.slots)?;
+    let columns: Vec<_> = (column_names(job).zip(&scheduled.calibration.variances))
         .map(|(name, &variance)| Column {
             name: name.to_owned(),
             standard_deviation: (variance as f64).sqrt(),
@@ -58,6 +57,11 @@ pub fn label(
     })
 }
 
+/// What each number of a released row is called.
+pub fn column_names(job: &Job) -> impl Iterator<Item = &str> {
+    ["uploads"].into_iter().chain(job.counters.iter().map(|counter| counter.name.as_str()))
+}
+
 fn value_at(domain: &Domain, position: u64) -> Option<Value> {
     match domain {
         Domain::Names(names) => names.get(usize::try_from(position).ok()?).cloned().map(Value::Name),
@@ -74,7 +78,7 @@ fn estimate(value: i64, column: &Column) -> Estimate {
 #[cfg(test)]
 mod tests {
     use privacy::{Budget, Fraction};
-    use protocol::{Job, ReleaseKind, Row, Rows, Slot, Slots};
+    use protocol::{ReleaseKind, Row, Rows};
 
     use super::*;
 
@@ -100,14 +104,8 @@ mod tests {
         let job = job();
         let fits = |rows| {
             let slots = Slots::starting(Slot(0), 6);
-            label(
-                &job,
-                &[],
-                &Release { salt: Hash::default(), job: job.id(), slots, rows },
-                Hash::default(),
-                0,
-            )
-            .is_some()
+            let release = Release { salt: Hash::default(), job: job.id(), slots, rows };
+            label(&job, &[], &release, Hash::default(), 0).is_some()
         };
         let row = |cohort, columns| Row { cohort, values: vec![i64::MAX; columns] };
         assert!(fits(vec![row(0, 1)]));
