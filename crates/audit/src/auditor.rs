@@ -11,7 +11,7 @@ use protocol::{Catalog, CheckedJob, Domain, Hash, Ignored, OfferError, Release, 
 use tlog::{Ed25519, Signed, Tree, Witnessed};
 use transport::Bytes;
 
-use crate::{Error, Fault, Finding, Memory, Report, Source, evidence, tiles};
+use crate::{Error, Fault, Finding, Memory, Report, Source, evidence, source::CHECKPOINT, tiles};
 
 /// One URL may stand for several fronts or caches, of which one is a moment behind. So a log that seems short, or
 /// to lack a file, is read again this many times before that is believed.
@@ -119,7 +119,7 @@ impl Auditor {
     /// Changes nothing unless every check on the log passes.
     async fn read(&mut self) -> Result<Witnessed, Error> {
         let policy = &self.catalog.trust().ledger;
-        let note = String::from_utf8_lossy(&self.source.get("log/checkpoint").await?).into_owned();
+        let note = String::from_utf8_lossy(&self.source.get(CHECKPOINT).await?).into_owned();
         if let Some(head) = self.head.as_ref().filter(|head| head.note() == note && self.tree.size() > 0) {
             return Ok(head.clone());
         }

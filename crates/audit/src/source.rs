@@ -12,6 +12,11 @@ use crate::{Error, Fault};
 
 /// Enough for the largest blob at a few megabits a second.
 const TIMEOUT: Duration = Duration::from_secs(180);
+const NO_LOG_HERE: &str =
+    "; a relay serves no log, so check that the URL is of a front or a copy of its files";
+
+/// The first file that an audit asks for.
+pub(crate) const CHECKPOINT: &str = "log/checkpoint";
 
 /// A web server with the log under `log/` and the blobs under `v1/blobs/`.
 pub struct Source {
@@ -65,7 +70,8 @@ impl Source {
         match answer.status {
             StatusCode::OK => Ok(answer.body),
             StatusCode::NOT_FOUND | StatusCode::GONE => {
-                Err(Fault::Missing.because(format!("{path} is not served")).into())
+                let advice = if file == CHECKPOINT { NO_LOG_HERE } else { "" };
+                Err(Fault::Missing.because(format!("{path} is not served{advice}")).into())
             }
             status => Err(Error::Unreachable(format!("{} answers {status} for {path}", self.address))),
         }

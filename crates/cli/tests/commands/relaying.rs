@@ -94,6 +94,10 @@ fn a_stranger_relays_from_public_facts_and_no_phone_is_stranded_by_a_new_key() {
     restart(Role::Front);
     send(&mut late);
 
+    let (said, status) = party.output(&format!("audit --url https://{address} --ca chain.pem"));
+    let said = String::from_utf8(said).unwrap();
+    assert!(status == 1 && said.contains("a relay serves no log"), "{said}");
+
     assert!(relay.signal(Signal::TERM).success());
     assert!(relay.output().contains(r#"unanswered="0""#), "{}", relay.output());
 }
