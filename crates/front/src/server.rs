@@ -21,8 +21,8 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
         .context("the front's certificate or key is unusable; run `tally init` for new ones")?;
     let schema = config.schema.parse().context("the schema in the front's configuration is unusable")?;
     let gateway = Gateway::new(&config.gateway_seeds)?;
-    let (threads, address) = (Arc::new(Threads::start()?), config.listen.clone());
-    let listener = threads.first().spawn(async move { listen(&address).await }).await??;
+    let threads = Arc::new(Threads::start()?);
+    let listener = threads.listen(&config.listen).await?;
     let status_listener = listen(&config.listen_status).await?;
     let spares = Spares::open(&config.folder, &config.trust.deployment)?;
     let clock = Clock::new(config.clock_plan.as_deref())?;

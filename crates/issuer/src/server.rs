@@ -19,8 +19,8 @@ pub async fn run(config: Config) -> Result<()> {
     let tls = Tls::new(&config.certificates).context("the issuer's certificate or key is unusable")?;
     let (clerk, desk) = Clerk::new(DataFolder::claim(&config.folder, &config.trust.deployment)?);
     let counter = Arc::new(Counter::new(Doorman::new(config.accounts)?, clerk.clone()));
-    let (threads, address) = (Arc::new(Threads::start()?), config.listen.clone());
-    let listener = threads.first().spawn(async move { listen(&address).await }).await??;
+    let threads = Arc::new(Threads::start()?);
+    let listener = threads.listen(&config.listen).await?;
     let status_listener = listen(&config.listen_status).await?;
 
     let (report, clerk_stopped) = oneshot::channel();

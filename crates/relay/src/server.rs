@@ -20,8 +20,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     config.policy.check()?;
     let tls = Tls::new(&config.certificates).context("the relay's certificate or key is unusable")?;
     let (to_fronts, threads) = (config.tls_to_fronts()?.into(), Arc::new(Threads::start()?));
-    let address = config.listen.clone();
-    let listener = threads.first().spawn(async move { listen(&address).await }).await??;
+    let listener = threads.listen(&config.listen).await?;
     let status_listener = listen(&config.listen_status).await?;
 
     let fronts = threads.first().spawn(async move { Fronts::start(config.fronts, &to_fronts) }).await?;

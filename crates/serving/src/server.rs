@@ -25,7 +25,7 @@ const MAX_UNTAKEN_IN_ALL: usize = 256 << 20;
 /// An HTTP/2 connection that is over this soon, as a phone's is, stays on its first thread.
 const SHORT_LIFE: Duration = Duration::from_millis(100);
 
-/// Serves HTTP/1.1 and HTTP/2 over TLS. Call it on [`Threads::first`], with a listener made there.
+/// Serves HTTP/1.1 and HTTP/2 over TLS. Call it on [`Threads::first`], with a listener from [`Threads::listen`].
 pub async fn serve(
     listener: TcpListener,
     tls: Tls,

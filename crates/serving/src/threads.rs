@@ -14,7 +14,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tokio::runtime::{Builder, Handle};
+use tokio::{
+    net::TcpListener,
+    runtime::{Builder, Handle},
+};
 
 use crate::{exchanges, lag};
 
@@ -63,6 +66,12 @@ impl Threads {
     /// The one that is awake whenever any is.
     pub fn first(&self) -> &Handle {
         &self.workers[0].handle
+    }
+
+    /// A listener that the [first](Self::first) thread watches.
+    pub async fn listen(&self, address: &str) -> anyhow::Result<TcpListener> {
+        let address = address.to_owned();
+        Ok(self.first().spawn(async move { transport::listen(&address).await }).await??)
     }
 
     /// How many threads the work of the last moments calls for.
