@@ -39,6 +39,14 @@ On separate machines of one core each, with fronts elsewhere. Two groups ran sid
 
 The aggregators spent 8 µs on a check-in either way. We did not find the new limit.
 
+## The quickest answer was the wrong one
+Found by reading, and shown with fake replicas. An answer that needs no commit comes at once, and we timed those too.
+
+- **A follower that was cut off from its leader, and so lacked the current offer, was never late.** It called every upload unknown, which also
+  made the quickest answer nearly nothing. Where a commit takes over 20 ms, the leader then looked late for good, and phones were told to
+  retry though two replicas were well. A follower that calls most of a batch unknown is now passed over, until a spare copy shows it back.
+- **One batch of junk made a distant group look late**, for a thousand times its usual answer. Only answers with a bookmark are timed now.
+
 ## Not built
 - **Handing the lead to a quicker machine.** It would also move the ordering, which is what is left of the 102 ms. But it stalls the group, needs a
   rule against passing the lead round for ever, and leaves two machines of three idle.

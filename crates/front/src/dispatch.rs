@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use protocol::{
     decode, encode,
-    service::{Batch, FOLLOWER_HEADER, Outcome, UPLOADS_PATH},
+    service::{BOOKMARK_HEADER, Batch, FOLLOWER_HEADER, Outcome, UPLOADS_PATH},
 };
 use tokio::{
     task::JoinSet,
@@ -163,14 +163,19 @@ impl Replica {
         let timed = self.timings().ask(asked);
         let answer = self.client.call(Method::POST, &self.address, UPLOADS_PATH, body, PATIENCE).await;
         let answer = answer.inspect(|answer| self.bookmarks.hear(&answer.headers));
-        let follows = answer.as_ref().is_ok_and(|answer| answer.headers.contains_key(FOLLOWER_HEADER));
-        let outcomes = answer.ok().and_then(|answer| decode(&answer.ok().ok()?.body).ok());
+        let says = |header| answer.as_ref().is_ok_and(|answer| answer.headers.contains_key(header));
+        let (follows, committed) = (says(FOLLOWER_HEADER), says(BOOKMARK_HEADER));
+        let outcomes: Option<Vec<_>> = answer.ok().and_then(|answer| decode(&answer.ok().ok()?.body).ok());
         let now = Instant::now();
-        self.set(if outcomes.is_some() {
+        // An answer that needed no commit, as to a batch of junk, says nothing of how long the others take.
+        if committed {
             self.timings().answered(timed, now);
-            Health::Answering { asked, last: now, follows }
-        } else {
-            Health::PassedOver { probed: now }
+        }
+        self.set(match &outcomes {
+            Some(outcomes) if !(follows && is_behind(outcomes)) => {
+                Health::Answering { asked, last: now, follows }
+            }
+            _ => Health::PassedOver { probed: now },
         });
         outcomes
     }
@@ -213,6 +218,12 @@ impl Replica {
     fn set(&self, health: Health) {
         *self.health.lock().expect("no holder panics") = health;
     }
+}
+
+/// Whether these are the answers of a replica that lacks the current offer. It gives them at once, so it would never
+/// be late. A few prove nothing: anyone can send an upload whose key has been erased.
+fn is_behind(outcomes: &[Outcome]) -> bool {
+    2 * outcomes.iter().filter(|outcome| **outcome == Outcome::Unknown).count() > outcomes.len()
 }
 
 #[cfg(test)]

@@ -1,13 +1,20 @@
 //! A busy machine can make any one call run out of patience, so these tests retry as a phone would.
 
-use axum::{Router, body::Body, extract::State, routing::post};
-use protocol::service::{MAX_BATCH_BYTES, MAX_BATCH_UPLOADS};
+use axum::{
+    Router,
+    body::Body,
+    extract::State,
+    response::{IntoResponse, Response},
+    routing::post,
+};
+use protocol::service::{Bookmark, MAX_BATCH_BYTES, MAX_BATCH_UPLOADS};
 use tokio::{sync::watch, task::JoinHandle};
 use transport::{Problem, listen, read_body, serve};
 
 use super::*;
 
 pub const DEADLINE: Duration = Duration::from_secs(60);
+const DISTANCE: Duration = Duration::from_millis(60);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Mood {
@@ -20,6 +27,10 @@ pub enum Mood {
     Garbling,
     /// Has not read the offer yet.
     Behind,
+    /// The same, in a follower that hears nothing from its leader.
+    CutOff,
+    /// Takes as long as a commit between sites.
+    Distant,
     /// Answers, but only after it has been passed over.
     Slow,
     /// Never answers a batch that begins with upload 0, as if its packets were lost.
@@ -133,6 +144,35 @@ fn followers_take_batches_only_while_the_leader_is_later_than_they_are() {
     }
 }
 
+#[tokio::test]
+async fn a_follower_that_lacks_the_offer_draws_no_batches_however_quickly_it_says_so() {
+    let fakes = Fake::group([Mood::Distant, Mood::CutOff]).await;
+    let dispatcher = dispatcher(&fakes);
+    let (leader, follower) = (&dispatcher.replicas[0], &dispatcher.replicas[1]);
+    let body = Bytes::from(encode(&vec![upload(1)]));
+    eventually(async || leader.call(body.clone()).await).await;
+    assert_eq!(eventually(async || follower.call(body.clone()).await).await, [Outcome::Unknown]);
+
+    let _unanswered = leader.timings().ask(Instant::now());
+    let first = || &dispatcher.in_order(Instant::now() + DEADLINE)[0].address;
+    assert_eq!(first(), &leader.address);
+    fakes[1].mood.send_replace(Mood::Well);
+    eventually(async || dispatcher.send(vec![upload(1)]).await.filter(|_| first() == &follower.address))
+        .await;
+}
+
+#[tokio::test]
+async fn an_answer_that_needed_no_commit_does_not_make_those_that_do_look_late() {
+    let fakes = Fake::group([Mood::Distant]).await;
+    let dispatcher = dispatcher(&fakes);
+    for mood in [Mood::Distant, Mood::Behind] {
+        fakes[0].mood.send_replace(mood);
+        eventually(async || dispatcher.send(vec![upload(1)]).await).await;
+    }
+    let usual = dispatcher.replicas[0].timings().quickest(Instant::now());
+    assert!(usual >= Some(DISTANCE), "{usual:?}");
+}
+
 impl Fake {
     pub async fn group<const N: usize>(moods: [Mood; N]) -> Vec<Self> {
         futures_util::future::join_all(moods.map(Self::start)).await
@@ -167,20 +207,24 @@ impl Drop for Fake {
 
 type FakeState = State<(watch::Receiver<Mood>, Arc<Mutex<Vec<usize>>>)>;
 
-async fn answer(State((mut mood, batches)): FakeState, body: Body) -> Result<Vec<u8>, Problem> {
+async fn answer(State((mut mood, batches)): FakeState, body: Body) -> Result<Response, Problem> {
     let batch: Batch = decode(&read_body(body, MAX_BATCH_BYTES, DEADLINE).await?).unwrap();
     assert!(batch.len() <= MAX_BATCH_UPLOADS);
     let mood = mood.wait_for(|mood| *mood != Mood::Frozen).await.map_or(Mood::Refusing, |mood| *mood);
     batches.lock().unwrap().push(batch.len());
+    let unknown = encode(&batch.iter().map(|_| Outcome::Unknown).collect::<Vec<_>>());
     match mood {
         Mood::Refusing => return Err(Problem::unavailable("unavailable", "there is no leader")),
-        Mood::Garbling => return Ok(b"\xff\xff".to_vec()),
-        Mood::Behind => return Ok(encode(&batch.iter().map(|_| Outcome::Unknown).collect::<Vec<_>>())),
+        Mood::Garbling => return Ok(b"\xff\xff".into_response()),
+        Mood::Behind => return Ok(unknown.into_response()),
+        Mood::CutOff => return Ok(([(FOLLOWER_HEADER, "1")], unknown).into_response()),
+        Mood::Distant => sleep(DISTANCE).await,
         Mood::Slow => sleep(3 * SILENCE).await,
         Mood::Losing if batch[0] == upload(0) => std::future::pending().await,
         _ => {}
     }
-    Ok(encode(&batch.iter().map(|upload| receipt(upload)).collect::<Vec<_>>()))
+    let bookmark = [(BOOKMARK_HEADER, hex::encode(encode(&Bookmark { generation: 1, batches: 1 })))];
+    Ok((bookmark, encode(&batch.iter().map(|upload| receipt(upload)).collect::<Vec<_>>())).into_response())
 }
 
 pub fn dispatcher(fakes: &[Fake]) -> Dispatcher {
