@@ -39,6 +39,9 @@ So a day has as many weighted lists as it has lists of groups, and the bound on 
 days. Aggregators do not enforce this rule: it protects against outsiders, and the operator, who can mint tokens, gains nothing by breaking it.
 The auditor notes a day on which he does.
 
+At first there was still a race, found by reading. A change of the directory restarts the planner, which could then plan a day's first
+offer again while its last proposal was on its way. Both were logged. Now a planned offer is dropped, as it is applied, if another has got ahead of it.
+
 The directory keeps each group's newest weight with a serial, and a merge keeps the greater, so order does not matter. The serial is the
 operator's clock, or one above the last if that is more. A plain counter would start again on a ledger that had lost its disks, and lose to
 the older weights that the fronts then give back.

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, error::Error, sync::Arc};
 
 use bytes::Bytes;
 use ledger_client::Directory;
-use protocol::{Catalog, Slot, Slots, Trust, decode, encode};
+use protocol::{Catalog, Entry, Slot, Slots, Trust, decode, encode};
 use replica::{Part, StateMachine};
 use serde::{Deserialize, Serialize};
 use tlog::{Checkpoint, Hash, Tree, Witnessed};
@@ -58,7 +58,8 @@ pub(crate) enum Gate {
 pub(crate) enum Command {
     /// Appends the entries that are not yet logged.
     Append(Vec<Bytes>),
-    /// Appends entries planned in the slot `now`, unless witnessed time has left it meanwhile.
+    /// Appends entries planned in the slot `now`, unless witnessed time has left it meanwhile, or another offer
+    /// has got ahead of theirs.
     AppendPlanned {
         now: Slot,
         entries: Vec<Bytes>,
@@ -122,6 +123,13 @@ impl State {
         }
     }
 
+    /// Whether any of `entries` is an offer that was planned without knowing of the newest. That one may have settled
+    /// its day's weights.
+    fn is_overtaken(&self, entries: &[Bytes]) -> bool {
+        let next = self.catalog.offer_count();
+        entries.iter().any(|entry| matches!(decode(entry), Ok(Entry::Offer(offer)) if offer.serial != next))
+    }
+
     /// Whether `new` makes a slot due, and leaves out an offer for it that was logged while it was being cosigned.
     /// Readers would take that slot's keys for final. The next round covers the offer.
     fn would_outrun_an_offer(&self, new: &Published) -> bool {
@@ -164,6 +172,7 @@ impl StateMachine for State {
         match command {
             Command::Append(_) | Command::AppendPlanned { .. } if self.gate != Gate::Open => return false,
             Command::AppendPlanned { now, .. } if self.slot() != Some(now) => return false,
+            Command::AppendPlanned { entries, .. } if self.is_overtaken(&entries) => return false,
             Command::Append(entries) | Command::AppendPlanned { entries, .. } => self.append(entries),
             Command::Refill { from, .. } if from != self.tree.size() => return false,
             Command::Refill { entries, .. } => {

@@ -420,3 +420,33 @@ fn with_tokens_a_new_weight_waits_for_a_day_that_has_not_been_offered() {
     world.settle();
     assert_eq!(weights(&world, 1..3), [[50, 50, 200], [50, 7, 200]]);
 }
+
+#[test]
+fn a_new_weight_that_overtakes_a_days_first_offer_does_not_give_its_tokens_a_second_list() {
+    let mut world = World::new(&[OLD, OLD]);
+    let key = IssuerKey::new(&[0x81; 256]).unwrap();
+    world.issuers = Some((0..9).map(|ahead| (Day(TODAY.0 + ahead), key.clone())).collect());
+    world.settle();
+    world.now = hour(24);
+    world.settle();
+    let mut entries = world.catalog.entries().to_vec();
+    let first = entries.pop().unwrap();
+    world.catalog = Catalog::new(world.catalog.trust().clone());
+    entries.iter().for_each(|entry| world.catalog.push(entry.clone()).unwrap());
+
+    // The planner starts again with the new weight, while its last proposal is still on its way.
+    world.groups[1].weight = Weight::new(7).unwrap();
+    let second = encode(&world.plan().entries[0]).into();
+    let context = Context { trust: world.catalog.trust().clone(), changes: watch::Sender::new(()) };
+    let mut state = State::new(&context);
+    state.apply(Command::SetGate(Gate::Open));
+    state.apply(Command::Append(entries));
+    let (size, root) = (state.head().size, state.head().root);
+    state.apply(Command::Publish(Published { note: String::new(), size, time: world.now.time(), root }));
+    for offer in [first, second] {
+        state.apply(Command::AppendPlanned { now: world.now, entries: vec![offer] });
+    }
+    let offers = state.catalog.offers_during(hour(48).day().slots());
+    let lists: Vec<Vec<_>> = offers.map(|offer| offer.weights().map(|(_, it)| it.get()).collect()).collect();
+    assert_eq!(lists, [[50, 50]]);
+}
