@@ -32,7 +32,23 @@ const BUSY: &str = r#"
 
 #[test]
 fn three_fleets_are_judged_as_one_though_the_aggregators_are_killed() {
-    let (folder, killed_ms) = play(&[0, 1, 2], 3, "on", |folder| {
+    judge_three_fleets("off");
+}
+
+#[test]
+fn three_fleets_with_tokens_are_judged_as_one_though_the_aggregators_are_killed() {
+    let (judgement, reports) = judge_three_fleets("on");
+    let checks = judgement["promises"][0]["checks"].as_array().unwrap();
+    for name in ["bad-tokens-refused", "good-tokens-accepted", "one-token-a-day"] {
+        assert!(checks.iter().any(|it| it["check"] == name && it["checked"].as_u64() > Some(0)), "{name}");
+    }
+    let answered = |attack| reports.iter().any(|report| report.pointer(attack).is_some());
+    assert!(answered("/hostile/spent-token/refused") && answered("/hostile/second-token/409"));
+}
+
+/// Returns the judgement, and each fleet's report.
+fn judge_three_fleets(tokens: &str) -> (Value, [Value; 3]) {
+    let (folder, killed_ms) = play(&[0, 1, 2], 3, tokens, |folder| {
         let group = (1..=3).map(|n| folder.join(format!("there/machines/aggregator-0-{n}")));
         let victims: Vec<_> = group.flat_map(|machine| processes_in(&machine)).collect();
         // An aggregator may have gone with its chip already.
@@ -57,12 +73,6 @@ fn three_fleets_are_judged_as_one_though_the_aggregators_are_killed() {
         counted["check"] == "acknowledged-counted"
             && counted["checked"].as_u64() >= Some(sum("acknowledged"))
     );
-    let checks = judgement["promises"][0]["checks"].as_array().unwrap();
-    for name in ["bad-tokens-refused", "good-tokens-accepted", "one-token-a-day"] {
-        assert!(checks.iter().any(|it| it["check"] == name && it["checked"].as_u64() > Some(0)), "{name}");
-    }
-    let answered = |attack| reports.iter().any(|report| report.pointer(attack).is_some());
-    assert!(answered("/hostile/spent-token/refused") && answered("/hostile/second-token/409"));
     for n in 0..3 {
         let is_new_receipt = |event| matches!(event, Event::Attempt(it) if it.sent_ms > killed_ms && it.answer == Answer::Saved);
         assert!(
@@ -86,6 +96,7 @@ fn three_fleets_are_judged_as_one_though_the_aggregators_are_killed() {
         let complaint = check(folder, files).unwrap_err();
         assert!(complaint.contains(reason), "{files}: {complaint}");
     }
+    (judgement, reports)
 }
 
 #[test]
