@@ -87,7 +87,8 @@ come late, and the last was undone at 57 s, when the phones had been stopped at 
 | Stopping the clock | Servers' timers follow it, and no real clock stops |
 | **`overtime_s`: a slow clock, and new phones until each group has answered since the last fault** | A run whose faults end in time gets no extra phone. In any other, the 10 s limit on recovery now holds after the phases too |
 
-The seeds' tests also demand that every check-in has ended. The campaign has no overtime, so that a starved run still shows as one.
+The seeds' tests also demand that every check-in has ended, and that after the phases no fault waits 10 s in calm for its release:
+overtime had let pass a stall of releases that the old drain would have failed. The campaign has no overtime, so that a starved run still shows as one.
 
 **The 10 s limit is still a bar on speed.** At two tests to a core, twice what `make test` runs, all twelve passed. At six to a core every one
 settled all its check-ins and broke no promise, but seven missed that limit, by gaps of 11 to 31 s, with the simulator itself 11 to 21 s behind.

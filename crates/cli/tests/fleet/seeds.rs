@@ -1,6 +1,7 @@
 //! A few random fault schedules, with every seed that has ever failed. `tools/fault-campaign` runs hundreds.
 
 use checker::history::{Event, Reply};
+use serde_json::Value;
 
 use crate::run::{Run, shipped};
 
@@ -17,7 +18,22 @@ fn run(options: &str) -> Run {
     let last_receipts = list("last_receipt_s");
     assert!(!last_receipts.is_empty());
     assert!(last_receipts.iter().all(|at_s| at_s.as_f64() > Some(calm_s)), "{last_receipts:?}, {calm_s}");
+    assert_no_release_stalled(list("faults"), fleet::Workload::parse(&workload).unwrap().duration_s());
     run
+}
+
+/// Overtime must not hide a stall of releases, in which receipts go on. So once the phases are over, a fault that waits
+/// for a release must have it within ten seconds of the faults before it.
+fn assert_no_release_stalled(faults: &[Value], end_s: f64) {
+    let held = || faults.iter().filter_map(|fault| fault["fired_s"].as_f64().zip(fault["undone_s"].as_f64()));
+    for (fired_s, _) in held() {
+        let calm_s =
+            held().filter(|earlier| earlier.0 < fired_s).map(|earlier| earlier.1).fold(end_s, f64::max);
+        assert!(
+            fired_s - calm_s <= 10.0,
+            "no fault held from {calm_s} s, and no release came until {fired_s} s"
+        );
+    }
 }
 
 fn loses_nothing(seed: u32, options: &str) -> Run {
