@@ -166,7 +166,7 @@ impl fmt::Display for Report {
         }
         line("not healed", self.unhealed.clone().unwrap_or_default())?;
         line("simulator lag", self.simulator_lag_ms.to_string())?;
-        line("  of retries", self.retry_lag_ms.to_string())?;
+        line("retries held", self.retry_lag_ms.to_string())?;
         if !self.releases.is_empty() {
             line("releases", list(&self.releases))?;
             line("release delay", self.release_delay_ms.to_string())?;
