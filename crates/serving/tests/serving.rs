@@ -45,7 +45,7 @@ type Sender = http2::SendRequest<Full<Bytes>>;
 
 /// Echoes each body. `/close` asks for the connection to end, `/work` keeps the thread busy unless it is behind,
 /// `/wait` takes a while, `/hang` takes for ever, and `/cached` may be kept. `/made` is a long answer made afresh, and
-/// `/kept` one that all share.
+/// `/kept` one that all share. `/thread` names the thread that answers.
 struct Echo;
 
 struct Server {
@@ -124,6 +124,7 @@ impl Site for Echo {
             "/wait" => sleep(2 * IMPATIENT.idle_timeout).await,
             "/made" => return Response::new(vec![0; 4 << 20].into()),
             "/kept" => return Response::new(Bytes::from_static(&[0; 1 << 20])),
+            "/thread" => return Response::new(format!("{:?}", std::thread::current().id()).into()),
             "/hang" => pending().await,
             "/cached" => response = response.header(CACHE_CONTROL, "max-age=1"),
             _ => {}
@@ -218,6 +219,38 @@ async fn a_thread_that_is_behind_says_so_until_it_has_caught_up() {
     assert!(answers.iter().any(|answer| answer == "behind"));
     let caught_up = async { while post(sender.clone(), "/work", "done").await != "done" {} };
     timeout(PATIENCE, caught_up).await.unwrap();
+}
+
+#[tokio::test]
+async fn connections_lose_nothing_as_a_load_that_comes_and_goes_moves_them_between_threads() {
+    let server = Server::start().await;
+    let senders = join_all([(); 4].map(|()| server.multiplexed())).await;
+    let moves_wanted = if std::thread::available_parallelism().unwrap().get() > 1 { 12 } else { 0 };
+    let (mut moves, mut threads, body) = (0, Vec::new(), Bytes::from(vec![7; 100_000]));
+    let come_and_go = async {
+        for is_busy in [true, false].into_iter().cycle() {
+            // Each has a body on its way while the number of threads changes.
+            let use_one = async |(sender, _): &(Sender, _)| {
+                for _ in 0..6 {
+                    let load = async {
+                        match is_busy {
+                            true => drop(post(sender.clone(), "/work", "").await),
+                            false => sleep(Duration::from_millis(60)).await,
+                        }
+                    };
+                    assert_eq!(tokio::join!(load, post(sender.clone(), "/", body.clone())).1, body);
+                }
+                post(sender.clone(), "/thread", "").await
+            };
+            let now = join_all(senders.iter().map(use_one)).await;
+            moves += threads.iter().zip(&now).filter(|(before, now)| before != now).count();
+            threads = now;
+            if moves >= moves_wanted {
+                return;
+            }
+        }
+    };
+    timeout(2 * PATIENCE, come_and_go).await.expect("they never moved");
 }
 
 #[tokio::test]
