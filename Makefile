@@ -39,9 +39,10 @@ faults: release
 	tools/fault-campaign 2001 2048 --tokens on
 	tools/fault-campaign 3001 3048 --tokens on --relay on
 
-# The check from outside, over 48 fault schedules. See outside/README.md.
+# The check from outside, over 73 fault schedules. See outside/README.md.
 outside: release
 	outside/run 0 47 --tally target/release/tally
+	outside/run 1000 1024 --tally target/release/tally
 
 # Every bar of docs/benchmarks.md, on 32 quiet cores. Try `make bars BARS="overload reads"`.
 bars: release

@@ -1,4 +1,4 @@
-"""Plays fault schedules against real deployments, and judges each record. Seed 0 is the fixed tour."""
+"""Plays fault schedules against real deployments, and judges each record. Seeds 0 and 1000 are the fixed tours."""
 
 import argparse
 import os
@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import judge  # noqa: F401
-from harness import schedules
+from harness import schedules, strains
 from harness.run import REPOSITORY, Run
 from judge.record import Record, read_events
 from judge.rules import RULES, judge_all
@@ -33,7 +33,7 @@ def options():
 def play(folder, seed, given):
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     shutil.rmtree(folder, ignore_errors=True)
-    schedule = schedules.drawn(seed) if seed else schedules.TOUR
+    schedule = (strains if seed >= strains.FIRST_SEED else schedules).drawn(seed) if seed else schedules.TOUR
     Run(folder, given.tally.absolute(), schedule, crowds=max(2, given.rate // 130), rate=given.rate).play()
 
 

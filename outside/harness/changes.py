@@ -41,10 +41,27 @@ def add_lighter(cluster):
     cluster.insist("group", "add", "--weight", "30")
 
 
-def weigh(cluster):
+def serving(cluster):
     groups = json.loads(cluster.insist("group", "list", "--json"))
-    serving = [group["id"] for group in groups if group["state"] in ("joining", "serving")]
-    cluster.insist("group", "weigh", *(f"{group}={150 // (1 + place)}" for place, group in enumerate(serving)))
+    return [group["id"] for group in groups if group["state"] in ("joining", "serving")]
+
+
+def insist_on_weights(cluster, weights, *words):
+    """Gives a command that should lead to these weights."""
+    began, began_slot = time.monotonic(), cluster.site.clock.slot()
+    cluster.insist(*words)
+    cluster.weights, slot = weights, cluster.site.clock.slot()
+    cluster.site.record("weighed", began=began, began_slot=began_slot, slot=slot, weights=list(weights.items()))
+
+
+def weigh(cluster, weight_at=lambda place: 150 // (1 + place)):
+    weights = {group: weight_at(place) for place, group in enumerate(serving(cluster))}
+    insist_on_weights(cluster, weights, "group", "weigh", *(f"{group}={weight}" for group, weight in weights.items()))
+
+
+def reweigh(cluster):
+    """Other weights each time, and none of them the first."""
+    weigh(cluster, lambda _: random.choice([*range(20, 50), *range(51, 256)]))
 
 
 def drain(cluster):
@@ -55,7 +72,9 @@ def upgrade(cluster):
     build = cluster.site.folder / "next-aggregator"
     build.write_bytes(cluster.tally.with_name("tally-aggregator").read_bytes() + b"the next build")
     build.chmod(0o755)
-    cluster.insist("upgrade", build, "--commit", "next")
+    # Each new group takes the next id, and the weight of the one that it replaces.
+    inherited = dict(enumerate(cluster.weights.values(), max(cluster.weights, default=0) + 1))
+    insist_on_weights(cluster, inherited, "upgrade", build, "--commit", "next")
 
 
-BY_NAME = {change.__name__: change for change in [job, retire, add, add_lighter, weigh, drain, upgrade]}
+BY_NAME = {change.__name__: change for change in [job, retire, add, add_lighter, weigh, reweigh, drain, upgrade]}

@@ -29,6 +29,8 @@ class Cluster:
     def __init__(self, site, tally, shape, secret):
         self.site, self.tally = site, tally
         self.machines, self.network = {}, Network(secret)
+        # What the groups were last told to weigh.
+        self.weights = {}
         # An address of its own leaves all of its ports free.
         address = f"127.{64 + secrets.randbelow(128)}.{secrets.randbelow(256)}.{1 + secrets.randbelow(254)}"
         options = [f"--{name}={value}" for name, value in shape.items()]

@@ -11,11 +11,12 @@ def choose_victims(cluster, blows, chance):
     unharmed, leaders = list(cluster.machines.values()), cluster.leaders()
     group = chance.choice(sorted({machine.group for machine in unharmed if machine.role == "aggregator"}))
     for action, victim in map(str.split, blows):
-        role = {"group": "aggregator", "ledgers": "ledger"}.get(victim, victim.removesuffix("-leader"))
+        role = {"group": "aggregator", "ledgers": "ledger"}.get(victim, victim.split("-")[0])
         machines = [machine for machine in unharmed if machine.role == role and machine.group in (None, group)]
         if victim == "everything":
             machines = unharmed
         elif victim not in ("group", "ledgers"):
+            machines = [m for m in machines if not (m.name in leaders and victim.endswith("-follower"))]
             leading = [machine for machine in machines if machine.name in leaders and victim.endswith("-leader")]
             machines = leading[:1] or chance.sample(machines, min(1, len(machines)))
         unharmed = [machine for machine in unharmed if machine not in machines]

@@ -29,9 +29,9 @@ class Machine:
             self.process = subprocess.Popen(command, stdout=log, stderr=log, process_group=0)
 
     def signal(self, number):
-        if self.process:
+        if process := self.process:
             with contextlib.suppress(ProcessLookupError):
-                os.killpg(self.process.pid, number)
+                os.killpg(process.pid, number)
 
     def kill(self):
         """Returns once the node, and the aggregator that its chip launched, can write nothing more."""

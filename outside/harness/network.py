@@ -1,4 +1,4 @@
-"""The links between servers, any of which can be cut.
+"""The links between servers, any of which can be cut or slowed.
 
 A machine's `moves.txt` sends each of its calls to a proxy of its own, so the harness knows both ends without
 privileges. A cut holds bytes back and closes nothing, so what was in flight arrives late, after the cut has healed.
@@ -17,6 +17,8 @@ class Network:
     def __init__(self, secret):
         self.secret, self.sightings = secret, 0
         self.carried, self.held = 0, Counter()
+        # By source and target: the bytes so far, and the seconds that each is delayed.
+        self.sent, self.delays = Counter(), {}
         self.silenced, self.deafened = set(), set()
         self.proxies, self.waiting, self.dials = {}, set(), set()
         self.loop = uvloop.new_event_loop()
@@ -68,7 +70,7 @@ class End(asyncio.Protocol):
 
     def __init__(self, network, source, target, dial=None, other=None):
         self.network, self.source, self.target, self.dial, self.other = network, source, target, dial, other
-        self.transport, self.queue, self.tail = None, deque(), b""
+        self.transport, self.on_the_way, self.queue, self.tail = None, deque(), deque(), b""
 
     def connection_made(self, transport):
         self.transport = transport
@@ -81,13 +83,22 @@ class End(asyncio.Protocol):
         network.carried += len(data)
         network.sightings += network.secret in self.tail + data
         self.tail = data[1 - len(network.secret) :]
-        self.queue.append(data)
-        self.pass_on()
+        network.sent[self.source, self.target] += len(data)
+        self.delay(data)
 
     def connection_lost(self, error):
         # A call that was given up before it was put through never arrives.
         self.dial = None
-        self.queue.append(None)
+        self.delay(None)
+
+    def delay(self, data):
+        """Each arrival is of the oldest, so nothing overtakes when a delay ends."""
+        delay_s = self.network.delays.get((self.source, self.target), 0)
+        self.on_the_way.append(data)
+        self.network.loop.call_later(delay_s, self.arrive) if delay_s else self.arrive()
+
+    def arrive(self):
+        self.queue.append(self.on_the_way.popleft())
         self.pass_on()
 
     def pass_on(self):

@@ -1,5 +1,6 @@
 """A phone's ways to the servers. They record every upload and token request, and lose some answers."""
 
+import json
 import time
 
 from phone import oblivious
@@ -38,19 +39,38 @@ class Route:
         began = time.monotonic()
         status, body = self.encapsulated(upload, gateway) if gateway else self.connection.ask("/v1/upload", upload)
         self.was_answered = status == 200
-        receipt = body if status == 200 else None
-        facts = dict(began=began, by=self.connection.address, status=status, receipt=receipt)
-        self.site.record("sent", upload=name_of(upload), encapsulated=bool(gateway), **facts)
-        return receipt
+        facts = dict(began=began, by=self.connection.address, encapsulated=bool(gateway), times=1)
+        record_sent(self.site, name_of(upload), status, body, **facts)
+        return body if status == 200 else None
 
     def encapsulated(self, upload, gateway):
         attempt = oblivious.Encapsulation(gateway, oblivious.inner_request(upload))
         status, body = self.connection.ask(oblivious.PATH, attempt.request, content_type=oblivious.CONTENT_TYPE)
-        try:
-            return oblivious.inner_answer(attempt.open(body)) if status == 200 else (status, body)
-        except Malformed:
-            # Recorded as a receipt, which the judge will find false.
-            return status, body
+        return opened(attempt, body) if status == 200 else (status, body)
+
+
+def opened(attempt, body):
+    try:
+        return oblivious.inner_answer(attempt.open(body))
+    except Malformed:
+        # Recorded as a receipt, which the judge will find false.
+        return 200, body
+
+
+def read_answer(attempt, body):
+    """The status and body of an answer whose headers were not read. `attempt` is None for a bare upload."""
+    if body.startswith(b'{"title"'):
+        return json.loads(body)["status"], body
+    return opened(attempt, body) if attempt else (200, body)
+
+
+def code_of(status, body):
+    return json.loads(body)["code"] if status != 200 and body.startswith(b"{") else None
+
+
+def record_sent(site, name, status, body, **facts):
+    receipt = body if status == 200 else None
+    site.record("sent", upload=name, status=status, receipt=receipt, code=code_of(status, body), **facts)
 
 
 def issuer(site, account, device="phone"):

@@ -1,5 +1,6 @@
 """One run, from `tally init` to the last release."""
 
+import contextlib
 import json
 import multiprocessing
 import random
@@ -10,9 +11,10 @@ from pathlib import Path
 
 from phone.messages import TRUST
 
-from . import accounts, auditor, changes, crowd, engineer, workload
+from . import accounts, auditor, changes, crowd, engineer, rush, workload
 from .cluster import Cluster, Stuck
 from .faults import Fault, choose_victims
+from .lateness import Lateness
 from .site import Site
 
 REPOSITORY = Path(__file__).parents[2]
@@ -30,6 +32,7 @@ class Run:
         self.cluster = Cluster(self.site, tally, schedule.shape, workload.SECRET[:14])
         self.processes = multiprocessing.get_context("spawn")
         self.stopping, self.progress, self.clients = self.processes.Event(), crowd.Progress(self.processes), []
+        self.rush = rush.Signals(self.processes)
 
     def play(self):
         self.site.record("run", schedule=self.schedule._asdict(), trust=TRUST.write(self.site.trust()))
@@ -80,6 +83,8 @@ class Run:
         seed, unwanted = self.schedule.seed, workload.late_job(self.site.clock.slot() + 1000)
         parts = [(crowd.play, self.progress, f"{seed} {n}", self.rate / self.crowds) for n in range(self.crowds)]
         parts += [(engineer.work, seed, self.revoked_token(), json.dumps(unwanted).encode()), (auditor.watch,)]
+        if any(episode.rush for episode in self.schedule.episodes):
+            parts.append((rush.play, self.rush, seed))
         for part, *arguments in parts:
             client = self.processes.Process(target=part, args=(self.site, self.stopping, *arguments))
             client.start()
@@ -92,7 +97,7 @@ class Run:
 
     def suffer(self, episode):
         faults = [Fault(self.cluster, *chosen) for chosen in choose_victims(self.cluster, episode.blows, self.chance)]
-        with ThreadPoolExecutor(1) as operator:
+        with self.strained(episode), ThreadPoolExecutor(1) as operator:
             change = episode.change and operator.submit(changes.BY_NAME[episode.change], self.cluster)
             for fault in faults:
                 fault.strike(self.chance)
@@ -110,6 +115,16 @@ class Run:
                 change.result()
                 self.site.record("changed", change=episode.change)
         self.recover()
+
+    @contextlib.contextmanager
+    def strained(self, episode):
+        with Lateness(self.cluster, episode.late) if episode.late else contextlib.nullcontext():
+            if episode.rush:
+                shed = self.rush.shed.value
+                self.rush.wanted.set()
+                self.cluster.wait_until("a front sheds a new upload", lambda: self.rush.shed.value > shed)
+            yield
+            self.rush.wanted.clear()
 
     def hold(self, seconds):
         end = time.monotonic() + seconds

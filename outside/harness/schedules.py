@@ -5,7 +5,8 @@ from collections import namedtuple
 
 # A blow is "ACTION VICTIM". Blows fall in order, `gap_s` apart. They are held together for `hold_s`, and the clock
 # jumps `hours` in the middle, so that slots close and releases fall due. `change` is begun just before the first.
-Episode = namedtuple("Episode", "blows hold_s hours gap_s change", defaults=(1, 1, 0, None))
+# All the while, the leaders may be made `late` in some way, and there may be a `rush` on the fronts.
+Episode = namedtuple("Episode", "blows hold_s hours gap_s change late rush", defaults=(1, 1, 0, None, None, False))
 Schedule = namedtuple("Schedule", "seed shape start_hour episodes")
 
 PROCESS_ACTIONS = ["kill", "stop", "pause", "cut", "mute"]

@@ -9,10 +9,19 @@ from harness.run import REPOSITORY
 from judge.record import read_events
 
 
+def played(seed):
+    """The events of a seed, played against the binaries in target/debug. RECORDS names a folder of earlier runs."""
+    if "RECORDS" in os.environ:
+        return read_events(Path(os.environ["RECORDS"]) / seed)
+    subprocess.run([sys.executable, REPOSITORY / "outside/campaign.py", seed, "--rate=200", "--play-only"], check=True)
+    return read_events(REPOSITORY / "target/outside-runs" / seed)
+
+
 @pytest.fixture(scope="session")
 def tour():
-    """The events of the fixed tour, played once against the binaries in target/debug. RECORD names an earlier run."""
-    if "RECORD" in os.environ:
-        return read_events(Path(os.environ["RECORD"]))
-    subprocess.run([sys.executable, REPOSITORY / "outside/campaign.py", "0", "--rate=200", "--play-only"], check=True)
-    return read_events(REPOSITORY / "target/outside-runs/0")
+    return played("0")
+
+
+@pytest.fixture(scope="session")
+def strained_tour():
+    return played("1000")

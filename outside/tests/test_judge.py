@@ -5,6 +5,7 @@ from fractions import Fraction
 
 import pytest
 from forgery import Forgery
+from test_strains import DOCTORS as STRAINS
 
 from judge import accidents, truth
 from judge.record import Record, window_of
@@ -27,7 +28,7 @@ def good(tour):
     return Record(tour)
 
 
-@pytest.mark.parametrize("rule", RULES)
+@pytest.mark.parametrize("rule", [rule for rule in RULES if rule not in STRAINS])
 def test_the_tour_exercises_and_keeps(good, rule):
     verdict = judge(good, rule)
     # The tour loses no majority, so that it has no excuse for anything.
@@ -44,7 +45,7 @@ def test_a_doctored_record_breaks(tour, good, rule, doctor):
 
 
 def test_every_rule_has_a_doctor():
-    assert {doctor.values[0] for doctor in DOCTORS} == RULES.keys()
+    assert {doctor.values[0] for doctor in DOCTORS} | STRAINS.keys() == RULES.keys()
 
 
 def test_a_run_that_shows_nothing_keeps_nothing(tour):

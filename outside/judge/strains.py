@@ -1,0 +1,57 @@
+"""The count is right while followers relieve a leader and while fronts shed load, and weights do as they were told."""
+
+from .accidents import sent_during
+from .counting import counted_once
+from .record import grouped
+from .rules import rule
+
+
+@rule("P1")
+def right_while_a_leader_is_late(record):
+    """A spell begins with a sample in which fronts sent more to the followers than to their leaders."""
+    return counted_once(record, sent_during(record, record.events["late"]))
+
+
+@rule("P1")
+def right_in_a_rush(record):
+    return counted_once(record, {sent.upload for sent in record.events["sent"] if sent.times > 1})
+
+
+@rule("P1")
+def overloaded_never_counts(record):
+    for name, sends in record.sends.items():
+        if record.counts.get(name) and all(sent.code == "overloaded" for sent in sends):
+            yield not any(record.counts[name]), f"upload {name} was only ever refused as overloaded, and counted"
+
+
+def weights(record, offer):
+    return {record.logged[key.hex()].value.terms.group: weight for key, weight in offer.keys.items()}
+
+
+@rule("changes")
+def weights_take_effect(record):
+    """From the next slot, or with tokens the day after tomorrow. A later weighing may have overtaken one."""
+    used = {(u.offer, u.slot): u for u in record.uploads.values() if u.kind == "honest" and u.offer in record.logged}
+    weighings = [weighed for weighed in record.events["weighed"] if weighed.weights]
+    for (name, slot), upload in used.items():
+        offer = record.logged[name].value
+        if offer.issuers:
+            due = [weighed for weighed in weighings if slot // 24 >= weighed.slot // 24 + 2]
+            begun = [weighed for weighed in weighings if slot // 24 > weighed.began_slot // 24]
+        else:
+            due = [weighed for weighed in weighings if slot > weighed.slot]
+            begun = [weighed for weighed in weighings if upload.at > weighed.began]
+        if due:
+            offered = weights(record, offer)
+            asked = [dict(weighed.weights) for weighed in begun[len(due) - 1 :]]
+            is_asked = any(all(its.get(group, weight) == weight for group, weight in offered.items()) for its in asked)
+            yield is_asked, f"slot {slot} was offered under {offered}, after {asked}"
+
+
+@rule("tokens")
+def a_weight_holds_all_day(record):
+    """Otherwise a token could pick a second group."""
+    offers = [entry.value for entry in record.entries("offer") if entry.value.issuers]
+    given = {(offer.slots.start // 24, *pair) for offer in offers for pair in weights(record, offer).items()}
+    for (day, group), its in grouped(given, lambda triple: triple[:2]).items():
+        yield len(its) == 1, f"group {group} had {len(its)} weights on day {day}"
