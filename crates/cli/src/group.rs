@@ -1,6 +1,8 @@
 //! `tally group`.
 
-use anyhow::Result;
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
 use deployment::{Group, Phase, Role, Survey};
 use protocol::{GroupId, Weight};
 
@@ -72,7 +74,9 @@ pub async fn run(command: Command) -> Result<()> {
             see_offered(survey, &[group], folder).await
         }
         Weigh { weights, .. } => {
-            for group in survey.weigh(&weights.iter().copied().collect()).await? {
+            let by_group = BTreeMap::from_iter(weights.iter().copied());
+            ensure!(by_group.len() == weights.len(), "a group is named twice; give each one weight");
+            for group in survey.weigh(&by_group).await? {
                 let now = || format!("weighs {}", group.weight);
                 say!("Group {} {}.", group.id, coming_weight(survey, &group).unwrap_or_else(now));
             }

@@ -81,7 +81,7 @@ enum Command {
     Credential(credential::Args),
     /// Check the public ledger, a release or a phone's evidence, trusting no server
     Audit(audit::Args),
-    /// Add, drain and remove groups of aggregators
+    /// Add, weigh, drain and remove groups of aggregators
     #[command(subcommand)]
     Group(group::Command),
     /// Move new uploads to another aggregator build, without stopping

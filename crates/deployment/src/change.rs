@@ -1,12 +1,16 @@
 //! Changing a running deployment. Each procedure works out what is left to do from the topology and the ledger,
 //! so one that was interrupted can simply be run again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use front::api;
 use ledger_client::{Directory, Shelf, Weighing};
 use protocol::{GroupId, Hash, Weight};
+use tokio::time::timeout;
 use transport::Bytes;
 
 use crate::{
@@ -14,6 +18,9 @@ use crate::{
     extend::{Editing, addresses},
     survey::persist,
 };
+
+/// Phones are offered the first build a moment after `tally build publish` has returned.
+const FIRST_OFFER_WITHIN: Duration = Duration::from_secs(5);
 
 /// An upgrade whose new groups have their folders, and are in the directory.
 #[derive(Debug)]
@@ -35,6 +42,8 @@ impl Survey {
         let id = match groups.iter().find(unlisted) {
             Some(interrupted) => interrupted.id,
             None => {
+                let one_serves = |survey: &Self| groups.iter().any(|group| survey.is_offered(group.id));
+                timeout(FIRST_OFFER_WITHIN, self.wait_until(one_serves)).await.unwrap_or(Ok(()))?;
                 let (like, binary) = self.newest_serving_group().await?;
                 self.make_group(if at.is_empty() { like.addresses() } else { at.to_vec() }, weight, &binary)?
             }
@@ -116,7 +125,7 @@ impl Survey {
     pub async fn remove_group(&mut self, group: GroupId) -> Result<Vec<Machine>> {
         ensure!(
             self.phase(self.group(group)?.id).await? == Phase::Finished,
-            "group {group} is still needed; drain it, and `tally group list` will say until when"
+            "group {group} is still needed; once it is drained, `tally group list` says until when"
         );
         self.amend(Directory { removed: [group].into(), ..Directory::default() }).await?;
         Editing::begin(&self.deployment)?.remove_group(group)

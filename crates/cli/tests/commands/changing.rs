@@ -43,6 +43,7 @@ fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
     wait_for_row(&site, "group list", &format!("0 serving 3 {old}"));
     site.fails(&format!("build retire {old}"), "no other group is serving");
     site.fails("group weigh 0=0", "from 1 to 255");
+    site.fails("group weigh 0=1 0=2", "named twice");
     site.fails("group weigh 7=1", "no group 7");
     assert!(site.ok("group weigh 0=80").contains("Group 0 will weigh 80 from 2030-01-03 00:00"));
     wait_for_row(&site, "group list", &format!("0 serving 3 {old} 50 will weigh 80"));
