@@ -62,6 +62,7 @@ pub async fn run(args: Args) -> Result<()> {
         Step::Check { folder, records } => {
             let records = records.iter().map(|path| read(path)).collect::<Result<Vec<_>>>()?;
             let merged = agreement.check(Deployment::open(folder.dir)?, &records).await?;
+            eprintln!("Every release agrees with the records.");
             say!("{}", serde_json::to_string(&merged)?);
             Ok(())
         }

@@ -53,7 +53,7 @@ impl Deployment {
         let path = absolute(folder)?;
         ensure!(
             path.join(TRUST).exists(),
-            "there is no deployment in {} (it has no {TRUST}); make one with `tally init`, or name one with --dir",
+            "there is no deployment in {} (it has no {TRUST}); give --dir the folder that has public/ in it, or make a new one with `tally init`",
             path.display()
         );
         Ok(Self { path })

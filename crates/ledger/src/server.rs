@@ -211,7 +211,7 @@ fn require_in_touch(node: &Node) -> Result<(), Problem> {
     if status.in_touch {
         return Ok(());
     }
-    let reason = status.waiting_for.unwrap_or_else(|| "try another".to_owned());
+    let reason = status.waiting_for.map_or("try another".to_owned(), |what| format!("it waits for {what}"));
     Err(Problem::unavailable(
         "out_of_touch",
         format!("this replica is out of touch with its group: {reason}"),
