@@ -60,6 +60,7 @@ class Phone:
 
     def fetch_tokens(self, front, issuer, now):
         verified = self.refresh(front, now)
+        self.blindings = {day: kept for day, kept in self.blindings.items() if day >= verified.slot // 24}
         for day, modulus in enumerate(verified.offer.issuers, verified.slot // 24):
             if day > self.last_day:
                 if day not in self.blindings:

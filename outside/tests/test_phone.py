@@ -82,6 +82,15 @@ def test_the_token_is_the_vectors():
     assert tokens.picked_key(blinding.token, offer.keys) == list(offer.keys)[expected["place"]]
 
 
+def test_a_request_for_a_day_that_is_over_is_not_sent_again():
+    phone, expected, asked = new_phone(), VECTORS["tokens"], []
+    front, long_ago = Front(expected["responses"]), expected["day"] - 5
+    phone.blindings[long_ago] = tokens.Blinding(phone.refresh(front, NOW).offer.issuers[0], phone.digest, long_ago)
+    with pytest.raises(Refusal):
+        phone.fetch_tokens(front, lambda day, _: asked.append(day), NOW)
+    assert asked == [NOW // 86_400]
+
+
 def test_the_encapsulation_is_the_pages_example():
     example = dict(re.findall(r"^([a-z' ]+?)  +([0-9a-f]+)$", (DOCS / "protocol.md").read_text(), re.MULTILINE))
     gateway = key_pair(example["gateway's secret"]).public_key.to_public_bytes()

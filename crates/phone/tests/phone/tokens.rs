@@ -59,6 +59,15 @@ fn tokens_fetched_ahead_last_through_two_days_without_the_issuer() {
 }
 
 #[test]
+fn a_request_for_a_day_that_is_over_is_not_sent_again() {
+    let (mut world, mut phone) = start();
+    assert_eq!(world.fetch_tokens_via(&mut phone, drop_tokens).unwrap_err().code(), "unissued");
+    world.pass(48);
+    world.requests.clear();
+    assert_eq!((fetch(&mut world, &mut phone), asked(&world).len()), (Outcome::Stocked { days: 3 }, 3));
+}
+
+#[test]
 fn an_answer_under_another_key_is_no_token_and_the_other_days_are_kept() {
     let (mut world, mut phone) = start();
     let today = format!("/v1/tokens/{}", FIRST_DAY.0);
