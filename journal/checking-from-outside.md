@@ -53,3 +53,29 @@ The last campaign's seed 4 failed at `862ef49`. Beside an aggregator's data, its
 a wrong binary is refused before it takes the folder for a corrupt one. One flipped bit made that note name another build,
 and the replica exited 1,543 times. Our own tests flip bits only in sealed files, which are authenticated. Since `7d2cc4a` the
 note holds the hash twice, and a damaged one counts as none.
+
+## Striking under strain
+
+Then followers began to take a late leader's batches, fronts shed load by a new rule, and groups got weights. The first 48 seeds aim at none
+of that: they slow no leader, their load is light, and with tokens a run ends before new weights begin. Seeds 1000 to 1024 were added, and the old schedules left alone.
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| How do we know that followers got batches? | The proxies count the bytes from fronts to each replica, and no blow falls until followers get more than leaders that still lead | A metric, which would be the system's word for it |
+| How can Python overload a front? | Copies of saved uploads, 20,480 at a time, over a page of hand-written HTTP/2 | New uploads, of which it seals too few; or a load tool, which would not check each receipt |
+| How is `overloaded` judged? | Some uploads of each wave are new, and sent only once | The phones' uploads, which are retried, and so count in the end |
+
+**It found two gaps in the documents, and no wrong number.** Nothing said that `overloaded` means "did not count", though `tally load` relies on it.
+And seed 1017 never recovered: 269 phones had each kept a token request for a day that was over, and got 404 for it at every fetch. The page said to
+send every request that has no token, and to delete old ones only at a check-in, for which they had no token. The Rust phone deletes them when it fetches.
+We mended the page and the Python phone, gave both phones a test, and left the seed as it was. It then passed.
+
+**Can it fail?** We planted three bugs in one build, and played seed 1000. A gateway that passed uploads on before refusing them broke `overloaded-never-counts`
+in 9 cases of 9. A ledger that changed weights at once broke `a-weight-holds-all-day`. Followers that reversed their answers broke `receipts-are-genuine` 506 times.
+
+**Do connections move?** No client can tell. So for 12 s of seed 1006 we read a front's epoll sets from `/proc`: over 70 sockets were seen in more than one thread's.
+
+Two mistakes of ours:
+- The first rush sealed its new uploads long before. After a jump of the clock their slots had closed, so they could not have counted, however they were refused.
+- Without a relay there is no gateway, and a bare upload is shed only when 16,384 wait. Seed 1015 passed, but its first rush took 48 s, and a quicker machine might never
+  have shed one. Rushes now always have a gateway. The figures in [reliability.md](../docs/reliability.md) are from before that.

@@ -36,9 +36,9 @@ def late_leaders(chance, shape):
 
 
 def rushes(chance, shape):
-    """With one group, so that its queue fills."""
+    """With one group, so that its queue can fill, and a gateway, which sheds even if the group keeps up."""
     ways = [None, "lag", "stutter"] * 2
-    return shape | {"groups": 1}, [episode(chance, shape)._replace(rush=True, late=how) for how in ways]
+    return shape | {"groups": 1, "relay": "on"}, [episode(chance, shape)._replace(rush=True, late=how) for how in ways]
 
 
 def new_weights(chance, shape):
