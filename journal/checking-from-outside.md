@@ -78,4 +78,4 @@ in 9 cases of 9. A ledger that changed weights at once broke `a-weight-holds-all
 Two mistakes of ours:
 - The first rush sealed its new uploads long before. After a jump of the clock their slots had closed, so they could not have counted, however they were refused.
 - Without a relay there is no gateway, and a bare upload is shed only when 16,384 wait. Seed 1015 passed, but its first rush took 48 s, and a quicker machine might never
-  have shed one. Rushes now always have a gateway. The figures in [reliability.md](../docs/reliability.md) are from before that.
+  have shed one. Rushes now always have a gateway. The seeds that these changes touched were played again, and passed.
