@@ -74,7 +74,7 @@ What is left is that every group and every front gets an equal share, however sl
 
 ## Unequal turns
 
-A group's share cannot move: offers have no weights, and their format is fixed. But fronts do over half the work, and that can.
+A group's share could not move, since offers had no weights yet. But fronts do over half the work, and that can.
 So a relay gave each front a run of requests, halved for every 6 ms by which it answered later than the median front, and the
 generators used the same code (`1e097cb`). The median, since a front that refuses at once inside the encapsulation would be the quickest.
 We then halved for every 3 ms and counted refused views too (`35230c0`), and also ran the fronts at a lower priority than the aggregators.
@@ -107,12 +107,37 @@ The bar is missed, and in this layout on these machines equal shares could not m
 groups held 91% of eight times that. We did not try weights on an offer's keys, handing the lead to a group's least busy
 machine, a longer wait in fronts that serve many groups, or fronts on their own machines again.
 
+## Relief and weights
+
+We then let [followers relieve a late leader](relieving-the-leader.md), and gave groups [weights](weights.md). Three more searches followed, each
+with its rules written first. [Their figures](../docs/benchmarks.md#from-1-to-8-groups) are in the benchmarks. **The bar is still missed.**
+
+1. **Machines of one core, a front beside each aggregator.** Eight groups missed four times, from 432,000/s down to 322,000, and we stopped two pairs short
+   of the six planned. The hosts took 3 to 3.8 cores from the 24 servers, against 0.6 to 1.4 when the same machines ran as single sets. We suppose that they
+   charge a machine for its packets, and 24 fronts times eight groups make many.
+2. **Fronts apart, aggregators of 0.4 cores.** This gave 86% after its twelve pairs, and we nearly stopped there. But eight trials of single sets had left check-ins
+   unanswered while their servers had room, which points at the generator. A weak generator lowers linear, and so flatters the result. With two fronts and two
+   generators each, the same sets held 24% more, and the 86% became 70. We had said beforehand that the larger linear would count.
+   The first trial of two groups was lost, because our script started it before the last trial had freed its ports.
+3. **Aggregators of 0.25 cores**, so that the generators had room in every row, with two fronts to a set and weights from five earlier trials: 71%.
+
+**We had blamed the slowest group, and that was only part of it.** With weights, eight groups held about what eight copies of the slowest set would have.
+But at the same rate for each group, a check-in cost the aggregators 12 µs in place of 9. Rounds had stopped Raft entries from growing with the fronts, and we had assumed that what was left
+of a batch, one HTTP exchange, was cheap. By difference it is about 0.2 ms on these machines. We have no profile of it, and that figure includes the further rounds
+that followers make. Making the groups smaller, to spare the generators, made this fixed cost loom larger: the cap that cured one bias brought in another.
+
+Weights gave 4% in the second search, from two trials that held, which is within its noise. So they work, but we have not shown what they gain.
+
+Not tried: a front that waits longer for each batch the more groups it serves, which halves the batches for 10 ms of mean latency; a few large fronts in place of many
+small ones; and eight groups of whole machines, which needs generators for over 1.3 million check-ins a second.
+
 ## Slow seconds
 
 - In the trials of 15 s, seconds 8 and 13 were often the slowest. That is when windows close and their releases are made, on the
   same one core. We take drawing noise, eight releases at once, to be the cause, and have not shown it. On a real clock it comes once in four hours.
 - Earlier runs with no fault often had a few check-ins of about a second. [One likely cause](rounds.md#the-slow-tail) is gone, but they
   are not: four of the trials that refused nothing had a slowest check-in of 1,050 to 1,100 ms. That is still TCP's wait for a lost SYN,
-  and generators now open connections under load, but we have not traced one.
+  and generators now open connections under load, but we have not traced one. In ten later trials each front and generator sent 12 to 23 SYNs
+  again, of 500 to 1,150 connections, and no listener's queue overflowed. So the network does lose some.
 - The earlier five-minute run lost a third of one second's receipts with no fault. In the later one, no second away from the fault fell
   more than 1% short. We never found the cause.

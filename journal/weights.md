@@ -55,3 +55,7 @@ We found no new way.
   if its first check-in fails before sealing. That was so before. The rarest key had 1 phone in 2,000, and can now have 1 in 500,000,
   in an offer of 2,000 keys that anyone can see in the log. It names no account, and the next day has another lot.
 - Someone who chooses his nonces can aim them all at the lightest group. He could always aim at one group, and needs no token to load it.
+
+## What they gained
+On separate machines, eight groups held 476,000 check-ins a second with weights and 457,000 without, which is within the noise of that search.
+[Something else](scaling.md#relief-and-weights) was limiting them too.
