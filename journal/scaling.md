@@ -123,8 +123,9 @@ with its rules written first. [Their figures](../docs/benchmarks.md#from-1-to-8-
 
 **We had blamed the slowest group, and that was only part of it.** With weights, eight groups held about what eight copies of the slowest set would have.
 But at the same rate for each group, a check-in cost the aggregators 12 µs in place of 9. Rounds had stopped Raft entries from growing with the fronts, and we had assumed that what was left
-of a batch, one HTTP exchange, was cheap. By difference it is about 0.2 ms on these machines. We have no profile of it, and that figure includes the further rounds
-that followers make. Making the groups smaller, to spare the generators, made this fixed cost loom larger: the cap that cured one bias brought in another.
+of a batch, one HTTP exchange, was cheap. By difference it is about 0.2 ms on these machines. That includes the further rounds that followers make.
+Over loopback on a very busy Xeon, one run each, a group at 12,000/s used 0.44 cores with two fronts and 0.52 with sixteen, or 0.1 ms a batch. Most of the rise was in
+the thread that talks to fronts, half of it in the kernel. Making the groups smaller, to spare the generators, made this fixed cost loom larger: the cap that cured one bias brought in another.
 
 Weights gave 4% in the second search, from two trials that held, which is within its noise. So they work, but we have not shown what they gain.
 
