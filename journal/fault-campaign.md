@@ -104,3 +104,27 @@ One run with no faults failed `same-answer`. Its load ends at a midnight, when t
 then jumps by days. By the code, an offer logged while a checkpoint was being cosigned could be left out of that checkpoint,
 though the checkpoint's time made the offer's slots due. The ledger now does not publish such a checkpoint, and signs again.
 We did not reproduce the race in a cluster. A test now stages it on the ledger's state, and fails without the rule.
+
+## The last check, on `0b57c9d`
+How many seeds of each set to play was fixed beforehand, by the time that there was. No promise was broken. One generator now gets 95% through the
+network's plan and over 99% through "together", against 15% and 43% before. Three things were not clean.
+
+**Slow disks.** With all three capped for 10 s, receipts stopped for 4.7 s; three runs of older builds had no gap over 1 s. One more run took the caps apart:
+
+| Cap on every server | Longest gap | A replica's log grew, in MB a second |
+|---|---|---|
+| None | none | 0.5 |
+| 2 MiB a second | 0.3 s | 0.5 |
+| 20 operations a second | 1.1 s | 1.1 |
+| Both, twice | 1.2 s, 7.7 s | 1.2, 1.6 |
+
+We first blamed the cap on bytes, but alone it does little. The log's growth fits this: when a commit takes over 100 ms, a front gives each batch to all three
+replicas, and each logs it. Larger writes take more operations, and once a commit takes over the front's 1.5 s, nobody hears the answers and retries add more. We did not trace
+batches, and the generator has changed too, so we cannot say which commit made it worse. We left it: it costs only time, and a change to the dispatcher would have come after every measurement.
+
+**Seed 1018 from outside was changed after it had passed**, to give its rush a gateway. We played its first form too, and it failed: in three minutes the front never had to shed, so no fault
+fell. The judge also said that P3 was broken, for 8 uploads sealed in the last 24 ms, under checkpoints that the aborted run's auditor had not yet read. We started the kept
+deployment again, and both were in its log. So that form tests the machine's speed, and changing it was right. The present seeds still had 48,243 bare attempts shed.
+
+**Two cores for a run are too few when a majority is lost.** Sixteen at once kept the machine about 85% busy, 14 of 32 runs held retries for over 5 s, and seed 1013 was starved.
+Alone, it held none for over 40 ms. The table keeps its first run.

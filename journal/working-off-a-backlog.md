@@ -58,7 +58,8 @@ for all servers. Every aggregator was frozen from 5 to 18 s. The first three row
 **It is the generator, and it is not new.** Both builds collapse alike once it lags by its phones' timeout, and with four cores at 2,000 a
 second `c006a30` recovers. The very same servers work off the whole backlog once the generator keeps up; the rest of those phones are told
 `closed`, since a slot lasts 5 s. So the likely difference between the two campaigns is the speed of the generator's machine: the later one
-had 830 phones waiting before any fault, against 99. We did not run both builds on those machines.
+had 830 phones waiting before any fault, against 99. We did not run both builds on those machines. With retries held back, one generator
+[got through both plans](fault-campaign.md#the-last-check-on-0b57c9d) there.
 
 - **A wrong guess:** each connection looks up its front's name, on a queue that outlives the attempt. Without names it was worse.
 - **Not built:** a cap on attempts in flight would also spare a slow server the storm that we want it to meet, and the SDK's long waits would
