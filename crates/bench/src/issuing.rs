@@ -36,11 +36,16 @@ pub(crate) async fn issuer_us(scenario: &Scenario) -> Result<f64> {
                 body: TokenRequest { key: key.short_id(), blinded }.bytes().into(),
             };
             let reply = route.call(&mut None, call).await?;
+            // These callers keep it full, so it may turn some away. What that costs is charged to the tokens.
+            if reply.status == StatusCode::SERVICE_UNAVAILABLE && reply.retry_after.is_some() {
+                continue;
+            }
             ensure!(reply.status == StatusCode::OK, "the issuer answered {}", reply.status);
             issued += 1;
         }
         Ok(issued)
     };
     let issued: u32 = try_join_all((0..CALLERS).map(caller)).await?.into_iter().sum();
+    ensure!(issued > 0, "the issuer refused every request");
     Ok((issuer.usage().cpu - before).as_secs_f64() * 1e6 / f64::from(issued))
 }
