@@ -18,8 +18,6 @@ use tokio::time::sleep;
 const TARGET: Duration = Duration::from_millis(18);
 /// A thread that has been keeping up refuses nothing until the wait is this long.
 const TOLERATED: Duration = Duration::from_millis(30);
-/// Nor does it until the wait has been over its target for this long. A burst, as after a pause, is over by then.
-const BURST: Duration = Duration::from_millis(100);
 /// It refuses everything when the wait is longer by this much. Less than a check-in takes, and the share would swing.
 const RAMP: Duration = Duration::from_millis(50);
 /// A wait that is off its target for this long moves the share by as much again.
@@ -52,8 +50,6 @@ struct Stopwatch {
 struct Valve {
     /// Seconds that are added to the wait, because it has been over its target.
     bias: f64,
-    /// How much of [`BURST`] has been used. It comes back only once nothing is being refused.
-    strained: Duration,
     share: f64,
     /// The fraction of a refusal that is carried over, so that they are evenly spaced.
     owed: f64,
@@ -105,16 +101,6 @@ impl Stopwatch {
 impl Valve {
     /// Takes it that `wait` has held for the time that has `passed` since the last call.
     fn adjust(&mut self, wait: Duration, passed: Duration) {
-        if wait > TARGET {
-            // Time that passed beyond the wait was not spent working.
-            self.strained = BURST.min(self.strained + passed.min(wait));
-        } else if self.bias == 0.0 {
-            self.strained = self.strained.saturating_sub(passed);
-        }
-        if self.strained < BURST {
-            self.share = 0.0;
-            return;
-        }
         let [wait, target, tolerated, ramp] = [wait, TARGET, TOLERATED, RAMP].map(|it| it.as_secs_f64());
         self.bias += (wait - target) * passed.div_duration_f64(SETTLING);
         self.bias = self.bias.clamp(0.0, tolerated + ramp - target);
@@ -183,16 +169,6 @@ mod tests {
         assert_eq!(thread.valve.owed, 0.0);
     }
 
-    #[test]
-    fn a_burst_that_is_soon_worked_off_is_not_refused() {
-        let mut thread = Model::default();
-        for _ in 0..3 {
-            thread.queued = 2 * TOLERATED;
-            thread.offer(30, 1000);
-        }
-        assert_eq!(thread.valve.owed, 0.0);
-    }
-
     #[tokio::test]
     async fn a_long_wait_counts_only_if_the_thread_was_working() {
         assert!(!refuses());
@@ -201,7 +177,7 @@ mod tests {
             assert!(!refuses());
         }
         let stopwatch = Stopwatch::start();
-        while stopwatch.read() < TOLERATED + RAMP + BURST {}
+        while stopwatch.read() < TOLERATED + RAMP {}
         assert!(refuses());
     }
 }
