@@ -100,3 +100,17 @@ Nothing was refused during an election at 3,000 a second, in either mode or with
 - Saved check-ins there still take over 200 ms at the p99. The rule for a backed-up group is still all or nothing, at 150 ms.
 - A thread now refuses after 30 ms of lag where it waited for 100 without a break. A steady 55,000 a second on the busy Xeon had 1% refused in
   one run of six, whose p99 was 127 ms. A build without the shortcut had 0.4% just before it. The old code had none in five, at other moments.
+
+## Refusals below capacity
+
+One EPYC run of the bars at `0b57c9d` left 22,936 check-ins unsaved with 100 jobs and 1,237 with a hot cohort, at 10,000 a second. We guessed that the
+new rule was refusing the burst that follows a pause, and let a thread be over its target for 100 ms first, as PIE does. That is `2619c96`, removed in the commit
+after it. On another EPYC, in turn:
+
+| | 100 jobs: CPU over 20 jobs | Not saved | Overload: refusals' p99, ms |
+|---|---|---|---|
+| `0b57c9d` | 1.13, 1.23, 1.08 | 0, 0, 0 | 55, 55, 53 |
+| With the allowance | 1.16, 1.14, 1.19 | 0, 0, 0 | 51, 69, 52 |
+
+The fault did not recur, so this says only that the allowance does little harm. Our script for pausing the front on the Xeon mostly missed the load, and showed nothing.
+The cause is still unknown. The bad run's pairs ranged from 0.76 to 2.07, so its machine may have been unsteady.
