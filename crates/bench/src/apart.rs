@@ -108,7 +108,7 @@ impl Agreement {
         let (phase, part) =
             (Phase { rate: self.rate.into(), seconds }, 1.0 / (self.shares as usize * cores.len()) as f64);
         let threads = cores.iter().zip(number * cores.len()..).map(|(core, thread)| {
-            let load = Load::new(&collection, &scenario, &workload, thread, yesterday);
+            let load = Load::new(&collection, &scenario, &workload, thread, yesterday, None);
             run_on(*core, async move || {
                 let ready = load?.connect().await?;
                 sleep_until(start.into()).await;
@@ -132,6 +132,7 @@ impl Agreement {
             results.absorb(record.results);
         }
         require_whole(&shares)?;
+        results.require_consistent_receipts()?;
 
         let scenario = self.scenario()?;
         let collection = Collection::watch(deployment, &scenario.workload(scenario.seconds)?, self.first())?;
@@ -153,6 +154,7 @@ impl Agreement {
         Ok(Scenario {
             relay: crate::Relay::Off,
             mode: self.mode,
+            tls: crate::Tls::Phone,
             cores: Cores::all_for_phones()?,
             rate: Some(self.rate.into()),
             seconds: self.seconds.into(),

@@ -59,23 +59,11 @@ pub(crate) fn run_on<T: Send + 'static>(
     core: usize,
     work: impl AsyncFnOnce() -> Result<T> + Send + 'static,
 ) -> impl Future<Output = Result<T>> {
-    run_napping_on(core, Duration::ZERO, work)
-}
-
-/// As [`run_on`], but the thread sleeps for `nap` whenever it runs out of work.
-pub(crate) fn run_napping_on<T: Send + 'static>(
-    core: usize,
-    nap: Duration,
-    work: impl AsyncFnOnce() -> Result<T> + Send + 'static,
-) -> impl Future<Output = Result<T>> {
     let (done, outcome) = tokio::sync::oneshot::channel();
     std::thread::spawn(move || {
         let run = || {
             pin(&[core])?;
-            let runtime = tokio::runtime::Builder::new_current_thread()
-                .enable_all()
-                .on_thread_park(move || std::thread::sleep(nap))
-                .build()?;
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             tokio::task::LocalSet::new().block_on(&runtime, work())
         };
         let _ = done.send(run());
@@ -86,7 +74,7 @@ pub(crate) fn run_napping_on<T: Send + 'static>(
 /// From now on the calling runtime looks at its sockets between short naps, and never sleeps on them.
 ///
 /// Over loopback, whoever writes to a socket pays to wake the core that sleeps on it, and in a virtual machine that
-/// can cost more than the request. A real server does not pay to wake its callers, so ours should not, nor the floor's.
+/// can cost more than the request. A real server does not pay to wake its callers, so ours should not.
 pub(crate) fn never_wait_to_be_woken() {
     tokio::task::spawn_local(async {
         loop {

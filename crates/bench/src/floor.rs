@@ -1,182 +1,172 @@
-//! The floor: what bare libraries spend on a check-in that is neither checked, saved nor counted.
+//! The floor: what a check-in would cost if the servers did only the work that no design can avoid.
 //!
-//! One thread on a server core serves a GET and a POST with hyper and rustls, using the front's certificate and
-//! the sizes of a real check-in, while the phones' cores keep it saturated. For each POST it does the least that
-//! an HPKE open can: one X25519, one HKDF and one AES-GCM. With tokens on it also checks one RSA-PSS signature,
-//! under a key that it has parsed beforehand.
+//! That work is the kernel's share of a connection, the public-key operations of its TLS handshake, opening the upload,
+//! checking its token, and a share of the issuer's signature and connection. Each part is timed alone on a server core,
+//! with the fastest code that we have for it. The floor leaves out HTTP, replication, disks and counting.
 
 use std::{
-    convert::Infallible,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::{Duration, Instant},
+    hint::black_box,
+    io::{Read, Write},
+    net::{TcpListener, TcpStream},
 };
 
 use anyhow::{Context, Result};
 use aws_lc_rs::{
-    aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey},
-    agreement::{PrivateKey, UnparsedPublicKey, X25519, agree},
-    hkdf::{HKDF_SHA256, Salt},
-    signature::{ParsedPublicKey, RSA_PSS_2048_8192_SHA384},
+    kem::{DecapsulationKey, ML_KEM_768},
+    rand::SystemRandom,
+    signature::{ECDSA_P256_SHA256_ASN1_SIGNING, EcdsaKeyPair, Ed25519KeyPair},
 };
-use bytes::Bytes;
-use deployment::{Role, read_toml};
-use fleet::https::{Call, Dialer};
-use futures_util::future::try_join_all;
-use http_body_util::{BodyExt, Full};
-use hyper::{
-    Request, Response,
-    body::Incoming,
-    server::conn::{http1, http2},
-    service::service_fn,
-};
-use hyper_util::rt::{TokioExecutor, TokioIo};
-use protocol::{RSA_BYTES, TOKEN_BYTES, TokenTerms};
-use rustls::crypto::{
-    CryptoProvider,
-    aws_lc_rs::{cipher_suite::TLS13_AES_128_GCM_SHA256, default_provider, kx_group},
-};
-use tokio::{net::TcpListener, time::sleep};
-use tokio_rustls::TlsAcceptor;
+use host::Seed;
+use issuer::DayKey;
+use protocol::{Day, Hash, Header, Opener, RSA_BYTES, SecretKey, Slot, TokenTerms, Upload, Verdict, seal};
+use serde::Serialize;
 
 use crate::{
-    Mode, Scenario,
-    cores::{never_wait_to_be_woken, run_napping_on, run_on, thread_cpu_us},
+    Mode, Scenario, Tls,
+    cores::{run_on, thread_cpu_us},
+    issuing::FETCHES_PER_CHECK_IN,
     mint::MINT,
     returning::Sizes,
-    route::Route,
-    stage::Stage,
 };
 
-const WARM_UP: Duration = Duration::from_millis(500);
-/// The floor is the lowest of these rounds.
-const ROUNDS: u32 = 5;
-const ROUND: Duration = Duration::from_millis(500);
-/// If the phones cannot keep the server busy, it lets their requests pile up. Waking for each would raise the floor.
-const NAP: Duration = Duration::from_millis(5);
-const DIRECT_CALLERS: usize = 256;
-/// Enough that each read and write carries many requests.
-const POOLED_CALLERS: usize = 1024;
+/// Each part is done for this many phones at a time, as on a busy server.
+const BATCH: usize = 64;
+/// The floor of a part is its fastest batch out of this many.
+const ROUNDS: usize = 20;
+/// What TLS and HTTP add to a request or a response, at the least.
+const FRAMING_BYTES: usize = 64;
 
-struct Bare {
-    key: PrivateKey,
-    view: Bytes,
-    /// The issuer's key and a good token, with tokens on.
-    token: Option<(ParsedPublicKey, Vec<u8>)>,
-    served: AtomicU64,
+/// CPU microseconds for each check-in. A part that the scenario does not need is 0.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Floor {
+    /// Accepting a connection, reading from and writing to it three times, and closing it.
+    pub kernel: f64,
+    /// The handshake's key exchange and signature.
+    pub handshake: f64,
+    /// Opening the upload and writing its receipt.
+    pub open: f64,
+    /// Checking its token.
+    pub token: f64,
+    /// This check-in's share of the signature and the connection that its token took.
+    pub issuer: f64,
 }
 
-/// CPU microseconds for each check-in.
-pub(crate) async fn floor_us(stage: &Stage, scenario: &Scenario, sizes: Sizes) -> Result<f64> {
-    let (deployment, Scenario { mode, tokens, .. }) = (stage.cluster.deployment(), scenario.clone());
-    let front = stage.cluster.with_role(Role::Front).next().context("the cluster has no front")?.node();
-    let config: front::Config = read_toml(&deployment.machine(&front.machine).config(Role::Front))?;
-    // The algorithms that the front and the phones agree on, as the library provides them.
-    let (cipher_suites, kx_groups) = (vec![TLS13_AES_128_GCM_SHA256], vec![kx_group::X25519]);
-    let provider = CryptoProvider { cipher_suites, kx_groups, ..default_provider() };
-    let mut tls = serving::server_config(&config.certificates, provider)?;
-    tls.alpn_protocols = vec![b"h2".to_vec()];
-    let tls = TlsAcceptor::from(Arc::new(tls));
-    let listener = transport::listen(&format!("{}:0", front.host)).await?.into_std()?;
-    let address = listener.local_addr()?.to_string();
-    let end = Instant::now() + WARM_UP + ROUND * (ROUNDS + 1);
-
-    let server = run_napping_on(scenario.cores.servers[0], NAP, async move || {
-        serve(TcpListener::from_std(listener)?, tls, sizes, tokens, end).await
-    });
-    let client_tls = deployment.tls()?;
-    let callers = scenario.cores.phones.iter().map(|core| {
-        let route = Route::new(mode, Dialer::new(&client_tls), vec![address.clone()]);
-        let count = if mode == Mode::Direct { DIRECT_CALLERS } else { POOLED_CALLERS }
-            .div_ceil(scenario.cores.phones.len());
-        run_on(*core, async move || {
-            never_wait_to_be_woken();
-            try_join_all((0..count).map(|_| call(&route, sizes, end))).await
+impl Floor {
+    pub(crate) async fn measure(scenario: &Scenario, sizes: Sizes) -> Result<Self> {
+        let Scenario { mode, tls, tokens, .. } = *scenario;
+        run_on(scenario.cores.servers[0], async move || {
+            let mut floor = Self { open: open_us(sizes)?, ..Self::default() };
+            if mode == Mode::Direct {
+                (floor.kernel, floor.handshake) = (kernel_us(tls, sizes)?, handshake_us(tls)?);
+            }
+            if tokens {
+                floor.token = token_us()?;
+                floor.issuer = (signature_us()? + floor.kernel + floor.handshake) * FETCHES_PER_CHECK_IN;
+            }
+            Ok(floor)
         })
-    });
-    Ok(tokio::try_join!(server, try_join_all(callers))?.0)
-}
-
-async fn call(route: &Route, sizes: Sizes, end: Instant) -> Result<()> {
-    let upload: Bytes = (0..sizes.upload).map(|_| rand::random::<u8>()).collect();
-    while Instant::now() < end {
-        let mut connection = None;
-        route.call(&mut connection, Call::Get("/v1/view/100".into())).await?;
-        route.call(&mut connection, Call::upload(upload.clone())).await?;
+        .await
     }
-    Ok(())
+
+    /// All the parts together.
+    pub fn total(&self) -> f64 {
+        self.kernel + self.handshake + self.open + self.token + self.issuer
+    }
 }
 
-async fn serve(
-    listener: TcpListener,
-    tls: TlsAcceptor,
-    sizes: Sizes,
-    tokens: bool,
-    end: Instant,
-) -> Result<f64> {
-    let issuer = ParsedPublicKey::new(&RSA_PSS_2048_8192_SHA384, MINT.key.pkcs1())?;
-    let token = MINT.token(&TokenTerms::new(b"floor", &MINT.key), &rand::random());
-    let bare = Arc::new(Bare {
-        key: PrivateKey::generate(&X25519)?,
-        view: vec![0; sizes.view].into(),
-        token: tokens.then_some((issuer, token)),
-        served: 0.into(),
-    });
-    let server = bare.clone();
-    tokio::spawn(async move {
-        while let Ok((socket, _)) = listener.accept().await {
-            let (tls, bare) = (tls.clone(), server.clone());
-            tokio::spawn(async move {
-                socket.set_nodelay(true).ok()?;
-                let stream = tls.accept(socket).await.ok()?;
-                let multiplexed = stream.get_ref().1.alpn_protocol().is_some();
-                let (stream, service) =
-                    (TokioIo::new(stream), service_fn(move |request| bare.clone().answer(request)));
-                if multiplexed {
-                    http2::Builder::new(TokioExecutor::new()).serve_connection(stream, service).await.ok()
-                } else {
-                    http1::Builder::new().serve_connection(stream, service).await.ok()
+/// One thread plays both ends over loopback, and only the server's calls are timed. So none of them ever waits.
+fn kernel_us(tls: Tls, sizes: Sizes) -> Result<f64> {
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let exchanges = [
+        tls.hello_bytes(),
+        (FRAMING_BYTES, FRAMING_BYTES + sizes.view),
+        (FRAMING_BYTES + sizes.upload, FRAMING_BYTES),
+    ];
+    let mut buffer = vec![0; exchanges.iter().map(|(asked, answered)| asked + answered).sum()];
+    lowest(|| {
+        let phones = (0..BATCH).map(|_| TcpStream::connect(listener.local_addr()?));
+        let (mut phones, mut accepted) = (phones.collect::<Result<Vec<_>, _>>()?, Vec::new());
+        let mut spent = timed(|| {
+            accepted = listener.incoming().take(BATCH).collect::<Result<_, _>>()?;
+            Ok(())
+        })?;
+        for (asked, answered) in exchanges {
+            phones.iter_mut().try_for_each(|phone| phone.write_all(&buffer[..asked]))?;
+            spent += timed(|| {
+                accepted.iter_mut().try_for_each(|socket| {
+                    socket.read_exact(&mut buffer[..asked])?;
+                    Ok(socket.write_all(&buffer[..answered])?)
+                })
+            })?;
+            phones.iter_mut().try_for_each(|phone| phone.read_exact(&mut buffer[..answered]))?;
+        }
+        drop(phones);
+        spent += timed(|| {
+            drop(accepted);
+            Ok(())
+        })?;
+        Ok(spent)
+    })
+}
+
+fn handshake_us(tls: Tls) -> Result<f64> {
+    let (secrets, peer): ([_; BATCH], _) = (rand::random(), SecretKey::new(&rand::random()).public().0);
+    let (p256, ed25519) =
+        (EcdsaKeyPair::generate(&ECDSA_P256_SHA256_ASN1_SIGNING)?, Ed25519KeyPair::generate()?);
+    let (ml_kem, transcript) = (DecapsulationKey::generate(&ML_KEM_768)?.encapsulation_key()?, [0; 130]);
+    fastest(|| {
+        black_box(x25519_batch::exchange_all(&secrets, &[peer; BATCH]));
+        for _ in 0..BATCH {
+            match tls {
+                Tls::Phone => {
+                    _ = black_box((ml_kem.encapsulate()?, p256.sign(&SystemRandom::new(), &transcript)?))
                 }
-            });
+                Tls::Light => _ = black_box(ed25519.sign(&transcript)),
+            }
         }
-    });
-    sleep(WARM_UP).await;
-    let mut lowest = f64::INFINITY;
-    for _ in 0..ROUNDS {
-        let (cpu, served) = (thread_cpu_us(), bare.served.load(Relaxed));
-        sleep(ROUND).await;
-        lowest = lowest.min((thread_cpu_us() - cpu) / (bare.served.load(Relaxed) - served) as f64);
-    }
-    // The callers finish what they have begun.
-    tokio::time::sleep_until((end + ROUND).into()).await;
-    Ok(lowest)
+        Ok(())
+    })
 }
 
-impl Bare {
-    async fn answer(
-        self: Arc<Self>,
-        request: Request<Incoming>,
-    ) -> Result<Response<Full<Bytes>>, Infallible> {
-        let mut body =
-            request.into_body().collect().await.map(|body| body.to_bytes().to_vec()).unwrap_or_default();
-        let Some((peer, sealed)) = body.split_first_chunk_mut::<32>() else {
-            return Ok(Response::new(self.view.clone().into()));
-        };
-        let _ = agree(&self.key, UnparsedPublicKey::new(&X25519, &*peer), (), |shared| {
-            let secret = Salt::new(HKDF_SHA256, &[]).extract(shared);
-            let key =
-                LessSafeKey::new(UnboundKey::from(secret.expand(&[b"key"], &AES_128_GCM).map_err(drop)?));
-            key.open_in_place(Nonce::assume_unique_for_key([0; 12]), Aad::empty(), sealed)
-                .map(drop)
-                .map_err(drop)
-        });
-        if let Some((issuer, token)) = &self.token {
-            let (message, signature) = token.split_at(TOKEN_BYTES - RSA_BYTES);
-            issuer.verify_sig(message, signature).expect("the mint's tokens are good");
+fn open_us(sizes: Sizes) -> Result<f64> {
+    let (key, trust) = (SecretKey::new(&rand::random()), Hash(rand::random()));
+    let header = Header { offer: Hash(rand::random()), key: key.public(), slot: Slot(1) };
+    let (sealed, _) =
+        seal(&trust, &header, &vec![0; sizes.upload], &rand::random()).expect("the key is honest");
+    let uploads = (0..BATCH).map(|_| Upload::parse(&sealed)).collect::<Result<Vec<_>, _>>()?;
+    let opener = Opener::new(&key, &trust, &header);
+    fastest(|| {
+        for opened in opener.open_all(&uploads) {
+            black_box(opened?.receipt_key.write(Verdict::Saved));
         }
-        self.served.fetch_add(1, Relaxed);
-        Ok(Response::new(Bytes::from_static(&[0; 17]).into()))
-    }
+        Ok(())
+    })
+}
+
+fn token_us() -> Result<f64> {
+    let terms = TokenTerms::new(b"floor", &MINT.key);
+    let token = MINT.token(&terms, &rand::random());
+    fastest(|| (0..BATCH).try_for_each(|_| terms.check(&token).map(drop).context("a good token was refused")))
+}
+
+fn signature_us() -> Result<f64> {
+    let key = DayKey::derive(&Seed::generate(), Day(0));
+    let sign = |_| key.blind_sign(&[0x55; RSA_BYTES]).map(drop).context("a good request was not signed");
+    fastest(|| (0..BATCH).try_for_each(sign))
+}
+
+/// The least that `batch` took for each phone.
+fn fastest(mut batch: impl FnMut() -> Result<()>) -> Result<f64> {
+    lowest(|| timed(&mut batch))
+}
+
+/// The same, for a batch that times itself.
+fn lowest(mut batch_us: impl FnMut() -> Result<f64>) -> Result<f64> {
+    (0..ROUNDS).try_fold(f64::INFINITY, |lowest, _| Ok(lowest.min(batch_us()? / BATCH as f64)))
+}
+
+fn timed(work: impl FnOnce() -> Result<()>) -> Result<f64> {
+    let before = thread_cpu_us();
+    work()?;
+    Ok(thread_cpu_us() - before)
 }

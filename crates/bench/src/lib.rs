@@ -2,9 +2,9 @@
 //!
 //! A `trial` starts a fresh cluster on the servers' cores, offers it open-loop `load` from the other cores, and
 //! checks its releases against the `tally` of what was acknowledged. [`measure`] searches for the highest rate
-//! that holds the p99, and compares its cost with the `floor` that bare libraries set.
+//! that holds the p99, and compares its cost with the `floor` of work that no design can avoid.
 //! [`overload()`] offers twice that rate, and [`pairs()`] compares the cost of two kinds of load.
-//! With tokens on, each upload carries one from the `mint`, and `issuing` measures the real issuer apart.
+//! With tokens on, each upload carries one from the `mint`, and the real issuer serves the fetches (`issuing`).
 //! [`reads()`] has phones read the ledger through nginx.
 //! An [`Agreement`] offers the same load from several machines, to a deployment on others.
 
@@ -29,15 +29,18 @@ mod scenario;
 mod search;
 mod stage;
 mod tally;
+mod tls;
 mod traffic;
 mod trial;
 
 pub use apart::{Agreement, Merged};
 pub use cores::Cores;
 pub use events::Event;
+pub use floor::Floor;
 pub use overload::{Overload, overload};
 pub use pairs::{Pairs, pairs};
 pub use reads::{Reads, reads};
 pub use report::{Measured, Trial};
 pub use scenario::{Fault, Keys, Mode, Relay, Scenario};
 pub use search::measure;
+pub use tls::Tls;

@@ -65,7 +65,7 @@ pub async fn pairs(
 }
 
 async fn turn(run: &Run<'_>, phase: Phase) -> Result<(Trial, Results)> {
-    let before = run.stage.cluster.cpu_by_role();
+    let before = run.stage.cpu_by_role();
     let (results, ()) = run.offer(&[phase], async |_| Ok(())).await?;
-    Ok((Trial::of(&results, phase.rate, phase.seconds, run.stage.cluster.cpu_since(&before)), results))
+    Ok((Trial::of(&results, phase.rate, phase.seconds, run.stage.cpu_since(&before)), results))
 }

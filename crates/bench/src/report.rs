@@ -2,9 +2,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use deployment::Role;
 use serde::Serialize;
 
-use crate::{Event, Relay, results::Results};
+use crate::{Event, Floor, Relay, Tls, results::Results};
 
 /// The result of one scenario.
 #[derive(Clone, Debug, Serialize)]
@@ -16,17 +17,18 @@ pub struct Measured {
     pub relay: bool,
     /// How they did.
     pub relay_variant: Relay,
+    /// What the phones asked for in their handshakes.
+    pub tls: Tls,
     /// The cores that all the servers shared.
     pub server_cores: usize,
     /// `checkins_per_s` over `server_cores`.
     pub checkins_per_s_per_core: f64,
-    /// What bare libraries spend on one GET, one POST, one HPKE open and, with tokens on, one RSA check.
+    /// The work that no design can avoid.
     pub floor_us: f64,
+    /// The same, in its parts.
+    pub floor_us_by_part: Floor,
     /// `cpu_us_per_checkin` over `floor_us`.
     pub ratio: f64,
-    /// With tokens on: the issuer's CPU for each, which is in no other figure.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub issuer_us_per_token: Option<f64>,
     /// What a real phone that was last seen a day ago spends.
     pub phone: PhoneCost,
     /// Every trial of the search, in order: the rate offered and its p99 in milliseconds.
@@ -71,8 +73,16 @@ pub struct Trial {
     pub refused: u64,
     /// Check-ins that got neither answer.
     pub unanswered: u64,
-    /// Of every server process, from the first arrival to the last release.
+    /// Uploads that were sent twice, and answered `saved` both times. The releases must count each once.
+    pub duplicates: u64,
+    /// Tokens that the issuer signed meanwhile.
+    pub fetches: u64,
+    /// The p99 of those fetches. One that got no signature counts as five seconds.
+    pub fetch_p99_ms: f64,
+    /// Of every server process, the issuer and the relay included, from the first arrival to the last release.
     pub cpu_us_per_checkin: f64,
+    /// The same without the relay, which another party runs.
+    pub operator_us_per_checkin: f64,
     /// The same, by role.
     pub cpu_us_by_role: BTreeMap<&'static str, f64>,
     /// Released numbers that had to match the tally exactly, and did. The rest were within their noise.
@@ -107,6 +117,7 @@ impl Trial {
         let all = results.during(0..usize::MAX);
         let saved = all.saved.count();
         let each = |used: Duration| used.as_secs_f64() * 1e6 / saved.max(1) as f64;
+        let operators = cpu.iter().filter(|(role, _)| **role != Role::Relay.name());
         Self {
             offered_per_s: rate,
             checkins_per_s: (saved as f64 / seconds.max(results.saved_by_ms.len() as f64 / 1e3)).round(),
@@ -123,7 +134,11 @@ impl Trial {
             saved,
             refused: all.refused.count(),
             unanswered: all.unanswered,
+            duplicates: results.duplicates,
+            fetches: results.fetches.saved.count(),
+            fetch_p99_ms: results.fetches.ms(0.99),
             cpu_us_per_checkin: each(cpu.values().sum()),
+            operator_us_per_checkin: each(operators.map(|(_, used)| used).sum()),
             cpu_us_by_role: cpu.into_iter().map(|(role, used)| (role, each(used))).collect(),
             phones_busy: results.busiest,
             ..Self::default()

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anyhow::{Result, ensure};
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +15,12 @@ pub(crate) struct Results {
     /// By the millisecond in which the receipts came.
     pub saved_by_ms: Vec<u32>,
     pub tally: Tally,
+    /// How the fetches of tokens ended. One that is `saved` got its signature.
+    pub fetches: Fates,
+    /// Second copies of uploads that were answered `saved`, as they should be.
+    pub duplicates: u64,
+    /// Receipts that said `refused`. Every upload has a token of its own, so none is ever due.
+    pub wrongly_refused: u64,
     /// The largest share of a core that any thread of the load used.
     pub busiest: f64,
 }
@@ -37,7 +44,19 @@ impl Results {
         other.by_second.iter().enumerate().for_each(|(second, fates)| self.due_in(second).absorb(fates));
         other.saved_by_ms.iter().enumerate().for_each(|(ms, saved)| *at(&mut self.saved_by_ms, ms) += saved);
         self.tally.absorb(other.tally);
+        self.fetches.absorb(&other.fetches);
+        self.duplicates += other.duplicates;
+        self.wrongly_refused += other.wrongly_refused;
         self.busiest = self.busiest.max(other.busiest);
+    }
+
+    pub fn require_consistent_receipts(&self) -> Result<()> {
+        let refused = self.wrongly_refused;
+        ensure!(
+            refused == 0,
+            "{refused} receipts said `refused` to an upload whose token no other had spent"
+        );
+        Ok(())
     }
 
     pub fn due_in(&mut self, second: usize) -> &mut Fates {

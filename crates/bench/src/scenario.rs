@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use fleet::workload::Workload;
 use serde::{Deserialize, Serialize};
 
-use crate::Cores;
+use crate::{Cores, Tls};
 
 /// The source of the jobs, and of how phones and warnings are distributed.
 const PEAK: &str = include_str!("../../../workloads/peak.toml");
@@ -18,6 +18,8 @@ pub struct Scenario {
     pub mode: Mode,
     /// Whether they go through a relay, and how.
     pub relay: Relay,
+    /// What phones ask for when they open a connection.
+    pub tls: Tls,
     /// Where servers and phones run.
     pub cores: Cores,
     /// Check-ins offered each second. `None` searches for the highest rate that holds the p99.
@@ -46,13 +48,13 @@ pub struct Scenario {
     pub tokens: bool,
 }
 
-/// How check-ins reach a front.
+/// How phones reach the relay and the issuer, or without a relay the fronts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum Mode {
-    /// Each on a new TCP and TLS connection.
+    /// Each check-in and each fetch of a token on a new TCP and TLS connection, as real phones must.
     Direct,
-    /// Over long-lived HTTP/2 connections, as from a relay or a CDN.
+    /// Over long-lived HTTP/2 connections, as from a CDN that ends the phones' own.
     Pooled,
 }
 

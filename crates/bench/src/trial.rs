@@ -47,7 +47,7 @@ pub(crate) async fn trial(
 ) -> Result<Trial> {
     let run = Run::prepare(scenario, seconds, progress).await?;
     let (stage, phases) = (&run.stage, [Phase { rate, seconds }]);
-    let (log_size, cpu_before) = (stage.log_size(), stage.cluster.cpu_by_role());
+    let (log_size, cpu_before) = (stage.log_size(), stage.cpu_by_role());
     let disturb = async |start| {
         let fault = async {
             sleep(Duration::from_secs_f64(seconds / 3.0)).await;
@@ -72,7 +72,7 @@ pub(crate) async fn trial(
         replica_peak_mb: stage.peak_mb(Role::Aggregator),
         spent_tokens,
         front_peak_mb: stage.peak_mb(Role::Front),
-        ..Trial::of(&results, rate, seconds, stage.cluster.cpu_since(&cpu_before))
+        ..Trial::of(&results, rate, seconds, stage.cpu_since(&cpu_before))
     })
 }
 
@@ -108,7 +108,7 @@ impl<'a> Run<'a> {
         // Every thread connects, and then all are told when to start.
         let (connected, start) = (Arc::new(Barrier::new(cores.len() + 1)), watch::Sender::new(None));
         let threads = cores.iter().enumerate().map(|(thread, core)| {
-            let load = Load::new(stage, scenario, workload, thread, stage.yesterday);
+            let load = Load::new(stage, scenario, workload, thread, stage.yesterday, stage.issuing.as_ref());
             let (connected, mut start) = (connected.clone(), start.subscribe());
             let (phases, share) = (phases.to_vec(), 1.0 / cores.len() as f64);
             run_on(*core, async move || {
@@ -131,6 +131,7 @@ impl<'a> Run<'a> {
         let (shares, outcome) = tokio::try_join!(try_join_all(threads), conduct)?;
         let mut results = Results::default();
         shares.into_iter().for_each(|share| results.absorb(share));
+        results.require_consistent_receipts()?;
         Ok((results, outcome))
     }
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, num::NonZeroU8, time::Duration};
 
 use anyhow::{Result, ensure};
-use bench::{Cores, Fault, Keys, Measured, Mode, Relay, Scenario, measure, overload, pairs, reads};
+use bench::{Cores, Fault, Keys, Measured, Mode, Relay, Scenario, Tls, measure, overload, pairs, reads};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::{
@@ -20,8 +20,11 @@ pub struct Args {
     #[arg(long)]
     mode: Option<Mode>,
     /// Send check-ins through a relay, which shares the servers' cores and is counted with them
-    #[arg(long, default_value = "off", conflicts_with = "reads")]
+    #[arg(long, default_value = "on", conflicts_with = "reads")]
     relay: Relay,
+    /// What phones ask for in a TLS handshake
+    #[arg(long, default_value = "phone")]
+    tls: Tls,
     /// Offer this many check-ins a second, rather than search for the most that hold a p99 of 100 ms
     #[arg(long)]
     rate: Option<f64>,
@@ -58,8 +61,8 @@ pub struct Args {
     /// Fronts
     #[arg(long, default_value_t = 1)]
     fronts: u8,
-    /// Whether each upload carries an anonymous token
-    #[arg(long, default_value = "off")]
+    /// Whether each upload carries an anonymous token. The issuer then shares the servers' cores too
+    #[arg(long, default_value = "on")]
     tokens: Switch,
     /// Offer twice the capacity and then 70% of it. The capacity is --rate, or else is searched for
     #[arg(long, group = "kind", conflicts_with = "fault")]
@@ -85,7 +88,7 @@ pub async fn run(args: Args) -> Result<()> {
     let cores = Cores::split(args.server_cores)?;
     cores.take_phones_side()?;
     if !args.reads.is_empty() {
-        let scenario = args.scenario(Mode::Pooled, cores);
+        let scenario = Scenario { relay: Relay::Off, tokens: false, ..args.scenario(Mode::Pooled, cores) };
         let read = async |progress: &_| reads(&scenario, &args.reads, args.history_days, progress).await;
         return print(&args, &BTreeMap::from([("reads", watched("reads".into(), read).await?)]));
     }
@@ -103,12 +106,6 @@ pub async fn run(args: Args) -> Result<()> {
     let heads =
         ["mode", "check-ins/s", "per core", "p99 ms", "CPU µs each", "floor µs", "ratio", "exact numbers"];
     say!("{}", table(heads, measured.iter().map(|(mode, measured)| row(*mode, measured))));
-    for (mode, issuer_us) in measured.iter().filter_map(|(mode, it)| Some((mode, it.issuer_us_per_token?))) {
-        say!(
-            "Tokens were on. Besides the above, the issuer spends {issuer_us:.0} µs on each ({}).",
-            name(*mode)
-        );
-    }
     for (mode, measured) in &measured {
         let roles = measured.trial.cpu_us_by_role.iter().filter(|(_, us)| **us > 0.0);
         let roles: Vec<_> = roles.map(|(role, us)| format!("{role} {us:.1}")).collect();
@@ -156,6 +153,7 @@ impl Args {
             job_copies: self.jobs / 20,
             tokens: self.tokens.is_on(),
             relay: self.relay,
+            tls: self.tls,
             rate: self.rate,
             seconds: self.seconds,
             hour_s: self.hour_s,

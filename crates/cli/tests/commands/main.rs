@@ -3,6 +3,7 @@
 mod api;
 mod auditing;
 mod bad_input;
+mod bench;
 mod changing;
 mod console;
 mod demo;

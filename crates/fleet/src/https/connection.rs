@@ -26,7 +26,7 @@ use tokio::{
     sync::Semaphore,
     task::JoinHandle,
 };
-use tokio_rustls::TlsConnector;
+use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use super::{Call, Reply, counted::Counted, ports};
 
@@ -84,6 +84,10 @@ impl Dialer {
         &self,
         address: &str,
     ) -> io::Result<impl AsyncRead + AsyncWrite + Send + Unpin + use<>> {
+        self.shake_hands(address).await
+    }
+
+    async fn shake_hands(&self, address: &str) -> io::Result<TlsStream<Counted>> {
         let _permit = SOCKETS.acquire().await.map_err(io::Error::other)?;
         let socket = ports::connect(address).await?;
         let (local, peer) = (socket.local_addr()?, socket.peer_addr()?);
@@ -103,8 +107,10 @@ impl Dialer {
 
     /// A connection to `address`, which is `host:port`.
     pub async fn open(&self, address: &str) -> io::Result<Connection> {
-        let stream = TokioIo::new(self.connect(address).await?);
-        let (sender, driver) = if self.tls.config().alpn_protocols.is_empty() {
+        let stream = self.shake_hands(address).await?;
+        let multiplexed = stream.get_ref().1.alpn_protocol() == Some(b"h2");
+        let stream = TokioIo::new(stream);
+        let (sender, driver) = if !multiplexed {
             let (sender, driver) = http1::handshake(stream).await.map_err(io::Error::other)?;
             (Sender::OneAtATime(sender), tokio::spawn(async { drop(driver.await) }))
         } else {

@@ -1,0 +1,19 @@
+//! `tally bench`. Its figures depend on the machine, so only what it covers is checked here.
+
+use serde_json::Value;
+
+use crate::site::Site;
+
+/// The run fails if a release counts any of its duplicates.
+#[test]
+fn the_benchmark_counts_every_server_of_the_default_deployment_and_sends_duplicates() {
+    let report = Site::empty().ok("bench --json --mode direct --rate 250 --seconds 8");
+    let report = &serde_json::from_str::<Value>(&report).unwrap()["direct"];
+    let above_zero = |value: &Value| value.as_f64().is_some_and(|number| number > 0.0);
+    for role in ["relay", "issuer", "front", "aggregator", "ledger"] {
+        assert!(above_zero(&report["cpu_us_by_role"][role]), "{role} is not counted in {report}");
+    }
+    for figure in ["saved", "duplicates", "fetches"] {
+        assert!(above_zero(&report[figure]), "there are no {figure} in {report}");
+    }
+}
