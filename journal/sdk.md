@@ -27,3 +27,13 @@ counts stay on it in the clear, until an opt-out. Simulated phones keep none of 
 **Not done.** Kotlin and Swift were generated and not compiled: no toolchain for either was at hand. For the same reason
 the size is of a stripped Linux build: 2,496,960 bytes, or 1,168,666 compressed, with the `phone` profile at a1058b2. The `dev`
 profile gave 4.6 MB and 1.8 MB, before tokens and the relay.
+
+**Checking columns.** The first SDK took any columns. Its own documented example left out `link_category`, so the README's job,
+which filters on that column, ignored it, while the check-in said `saved`. A misspelt column did the same. No server can notice
+this, because no server sees a phone's rows, so the SDK now takes the schema and refuses the row. Refusing only unknown columns and
+values would not have caught the example, whose fault was a missing column. So every column is required unless the schema marks it
+optional. The schema moved from `query` to `phone`, to keep the SQL parser out of apps.
+
+**How late warnings are.** The manual said "up to a day". With one check-in at a uniformly random moment of each UTC day, a warning
+waits for today's moment if that is still to come, and otherwise for tomorrow's. That gives a mean of 14 hours, and one warning in six
+waits more than a day. A test in `schedule.rs` measures the manual's figures from the SDK's own schedule.

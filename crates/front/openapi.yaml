@@ -590,6 +590,7 @@ components:
               values:
                 type: object
                 properties: { names: { type: array, items: { type: string } }, range: { type: object } }
+              optional: { type: boolean, description: Whether the app may leave it out }
               expect: { type: array, items: { type: number }, description: A guess at its first values' shares }
     Fleet:
       type: object

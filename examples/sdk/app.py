@@ -1,7 +1,8 @@
-"""The least that an app needs. It has two daily tasks, which it runs at times of their own:
+"""The least that an app needs. It has two daily tasks, which it runs at times of their own, and it shows warnings:
 
-    python app.py DEPLOYMENT/public FOLDER CREDENTIAL    fetches tokens
-    python app.py DEPLOYMENT/public FOLDER               records a warning, and checks in
+    python app.py DEPLOYMENT/public FOLDER fetch-tokens CREDENTIAL
+    python app.py DEPLOYMENT/public FOLDER check-in
+    python app.py DEPLOYMENT/public FOLDER warn       records a warning, and uses no network
 
 Put target/sdk/python in PYTHONPATH.
 """
@@ -39,25 +40,48 @@ class Issuer(Server):
 
 def open_tally(public, folder):
     """Through the relay, if the deployment has one. A real app decides that when it is built."""
-    trust = (public / "trust.toml").read_text()
+    trust, schema = (public / "trust.toml").read_text(), (public / "schema.toml").read_text()
     if (public / "relays.txt").read_text().split():
-        return Tally.through_relay(folder, trust, Server(public, "relays.txt", {}))
-    return Tally(folder, trust, Front(public))
+        return Tally.through_relay(folder, trust, schema, Server(public, "relays.txt", {}))
+    return Tally(folder, trust, schema, Front(public))
 
 
-def warn_and_check_in(tally):
-    tally.describe({"region": Value.NAME("PT")})
-    model = tally.update_model()
-    warning = tally.record_warning({"model_version": Value.INTEGER(model.version)})
-    tally.record_action(warning, Action.BLOCKED)
-    return tally.check_in()
+def describe(tally, model):
+    tally.describe(
+        {
+            "model_version": Value.INTEGER(model.version),
+            "app_version": Value.INTEGER(6),
+            "platform": Value.NAME("android"),
+            "language": Value.NAME("pt"),
+            "region": Value.NAME("PT"),
+        }
+    )
+
+
+def warn(tally):
+    """Nothing here touches the network: a request made now would tell the operator that there was a warning."""
+    columns = {"link_category": Value.NAME("download"), "sender": Value.NAME("contact"), "score": Value.INTEGER(9)}
+    tally.record_action(tally.record_warning(columns), Action.REPORTED)
+
+
+def daily(tally, task):
+    describe(tally, tally.update_model())
+    result = task()
+    pause = seconds_until_retry(1) if result.outcome == Outcome.RETRY else seconds_until_next_check_in()
+    print(f"{result.code}: {result.detail}. Run this again in {pause} s.")
 
 
 if __name__ == "__main__":
-    public, folder, credential = Path(sys.argv[1]), sys.argv[2], sys.argv[3:]
-    tally = open_tally(public, folder)
-    result = tally.fetch_tokens(Issuer(public, *credential)) if credential else warn_and_check_in(tally)
-    pause = seconds_until_retry(1) if result.outcome == Outcome.RETRY else seconds_until_next_check_in()
-    print(f"{result.code}: {result.detail}. Run this again in {pause} s.")
-    for upload in tally.history():
-        print(upload.text)
+    public = Path(sys.argv[1])
+    tally = open_tally(public, sys.argv[2])
+    match sys.argv[3:]:
+        case ["fetch-tokens", credential]:
+            daily(tally, lambda: tally.fetch_tokens(Issuer(public, credential)))
+        case ["check-in"]:
+            daily(tally, tally.check_in)
+            for upload in tally.history():
+                print(upload.text)
+        case ["warn"]:
+            warn(tally)
+        case _:
+            sys.exit(__doc__)

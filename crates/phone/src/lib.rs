@@ -42,10 +42,12 @@ mod reading;
 mod refusal;
 mod relayed;
 mod request;
+mod schema;
 mod state;
 mod storage;
 mod tokens;
 mod upload;
+mod validation;
 mod warning;
 
 pub use blinding::{Blinding, Token};
@@ -59,7 +61,9 @@ pub use phone::Phone;
 pub use protocol::{Value, Verdict};
 pub use refusal::{Advice, Refusal};
 pub use request::{Destination, Request, Response};
+pub use schema::{Column, Schema, SchemaError, Subject, UPLOADS, Values};
 pub use storage::{File, MemoryStorage, Storage, StorageError};
+pub use validation::ColumnError;
 pub use warning::{Action, Columns, MAX_COLUMNS_BYTES, MAX_WARNINGS, WARNINGS_SEEN, Warning, WarningId};
 
 fn random<const N: usize>() -> zeroize::Zeroizing<[u8; N]> {

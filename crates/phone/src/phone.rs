@@ -48,6 +48,11 @@ impl<S: Storage> Phone<S> {
         self.note(|state| state.columns = columns)
     }
 
+    /// The columns that describe the phone.
+    pub fn description(&self) -> &Columns {
+        &self.state.columns
+    }
+
     /// Keeps `warning` for the next upload.
     pub fn record(&mut self, warning: Warning) -> Result<WarningId, StorageError> {
         Ok(self.record_all(vec![warning])?[0])

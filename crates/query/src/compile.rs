@@ -1,5 +1,6 @@
 //! From clauses to a job.
 
+use phone::UPLOADS;
 use protocol::{Counter, Dimension, Domain, Job, Rows, Slot};
 use sqlparser::{
     ast::{Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, Spanned},
@@ -12,7 +13,6 @@ use crate::{
     filter::{Filter, Table},
     options::Options,
     parse::{self, Item, number, unsupported},
-    schema::UPLOADS,
 };
 
 const TABLES: [(&str, Rows); 2] = [("warnings", Rows::Warnings), ("check_ins", Rows::CheckIns)];

@@ -130,7 +130,7 @@ impl Filter<'_> {
     /// The declared values of `column` that pass.
     pub fn leaves(&self, column: &Column) -> Set {
         let tested = self.passing.iter().find(|(tested, _)| tested.name == column.name);
-        tested.map_or_else(|| column.values.all(), |(_, set)| set.and(&column.values.all()))
+        tested.map_or_else(|| Set::all(&column.values), |(_, set)| set.and(&Set::all(&column.values)))
     }
 }
 
@@ -173,7 +173,7 @@ fn wrong_type(column: &Column, value: &Expr, wanted: &str) -> SqlError {
 fn conditions(column: &Column, set: &Set, source: &Expr) -> Result<Vec<Condition>> {
     let refuse =
         |message: &str, hint| SqlError::new(source.span(), format!("{message} {}", column.name), hint);
-    let declared = column.values.all();
+    let declared = Set::all(&column.values);
     let Some(((low, high), _)) = set.ends().zip(set.and(&declared).ends()) else {
         return Err(refuse(
             "no row could pass the tests of",

@@ -23,13 +23,12 @@ mod forecast;
 mod options;
 mod parse;
 mod plan;
-mod schema;
 mod set;
 mod words;
 
 pub use compile::compile;
 pub use error::SqlError;
 pub use forecast::{Fleet, FleetError};
+pub use phone::{Column, Schema, SchemaError, Subject, Values};
 pub use plan::{ColumnNoise, PhoneCost, Plan, ReleasePlan, plan};
-pub use schema::{Column, Schema, SchemaError, Subject, Values};
 pub use words::Section;

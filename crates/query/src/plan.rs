@@ -2,7 +2,7 @@
 
 use std::f64::consts::SQRT_2;
 
-use phone::Limits;
+use phone::{Limits, UPLOADS};
 use privacy::Budget;
 use protocol::{GRACE_SECONDS, Job, ReleaseKind, Rows, Scheduled, Slot, Slots};
 use serde::{Deserialize, Serialize};
@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Fleet, FleetError, Schema,
     forecast::{Cohorts, Forecast, ratio},
-    schema::UPLOADS,
 };
 
 /// Standard deviations that the noise stays within, either way and one way, 19 times in 20.

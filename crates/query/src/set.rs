@@ -1,5 +1,7 @@
 //! Sets of integers, to which any mix of AND, OR and NOT on one column boils down.
 
+use crate::Values;
+
 /// Runs of integers with both ends included: in order, and never touching.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Set(Vec<(i64, i64)>);
@@ -7,6 +9,12 @@ pub(crate) struct Set(Vec<(i64, i64)>);
 impl Set {
     pub fn between(low: i64, high: i64) -> Self {
         Self::of([(low, high)])
+    }
+
+    /// The numbers of all that a column may hold.
+    pub fn all(values: &Values) -> Self {
+        let (first, last) = values.ends();
+        Self::between(first, last)
     }
 
     /// The union of any runs. One that runs backwards is empty.

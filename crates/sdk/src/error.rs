@@ -2,7 +2,7 @@
 
 use std::io;
 
-use phone::StorageError;
+use phone::{ColumnError, StorageError};
 
 /// Why a call failed. The message says what to do.
 #[derive(Debug, thiserror::Error, uniffi::Error)]
@@ -11,6 +11,12 @@ pub enum TallyError {
     /// The app was built with something other than a deployment's `trust.toml`.
     #[error("this is not a deployment's public/trust.toml: {0}")]
     Trust(String),
+    /// The app was built with something other than a deployment's `schema.toml`.
+    #[error("this is not a deployment's public/schema.toml: {0}")]
+    Schema(String),
+    /// The app tried to record something that the schema does not allow. Nothing was recorded.
+    #[error(transparent)]
+    Column(#[from] ColumnError),
     /// The folder is open already, here or in another process.
     #[error("Tally's folder is open already; open it once, in one process")]
     InUse,

@@ -11,7 +11,12 @@ const LONGEST_RETRY: u64 = 15 * 60;
 /// of tokens, so that the two have nothing in common.
 #[uniffi::export]
 pub fn seconds_until_next_check_in() -> u64 {
-    DAY - now() % DAY + random_below(DAY)
+    let now = now();
+    next_check_in(now) - now
+}
+
+fn next_check_in(now: u64) -> u64 {
+    (now / DAY + 1) * DAY + random_below(DAY)
 }
 
 /// How long to wait after this many check-ins in a row have said to retry. It is random, and doubles from about
@@ -45,6 +50,23 @@ mod tests {
         let times: Vec<_> = (0..2000).map(|_| seconds_until_next_check_in() + now()).collect();
         assert!(times.iter().all(|time| (today + 1..=now() / DAY + 2).contains(&(time / DAY))));
         assert_eq!(times.iter().map(|time| time % DAY / 3600).collect::<BTreeSet<_>>().len(), 24);
+    }
+
+    #[test]
+    fn warnings_wait_as_long_as_the_manual_says() {
+        let wait = |_| {
+            let shown = DAY + random_below(DAY);
+            let mut check_ins = std::iter::successors(Some(0), |last| Some(next_check_in(*last)));
+            (check_ins.find(|time| *time >= shown).unwrap() - shown) as f64 / 3600.0
+        };
+        let hours: Vec<f64> = (0..1_000_000).map(wait).collect();
+        let mean = hours.iter().sum::<f64>() / hours.len() as f64;
+        let one_in = hours.len() as f64 / hours.iter().filter(|hours| **hours > 24.0).count() as f64;
+        let longest = hours.iter().copied().fold(0.0, f64::max).ceil();
+        let claim = format!(
+            "{mean:.0} hours on average, over a day for 1 warning in {one_in:.0}, and up to {longest} hours"
+        );
+        assert!(include_str!("../../../docs/jobs.md").contains(&claim), "docs/jobs.md should say: {claim}");
     }
 
     #[test]

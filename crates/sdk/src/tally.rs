@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
-use phone::{Columns, Config, Limits, Phone, Warning, WarningId};
+use phone::{ColumnError, Columns, Config, Limits, Phone, Schema, Warning, WarningId};
 use protocol::Trust;
 
 use crate::{Https, TallyError, Upload, folder::Folder, history};
@@ -18,6 +18,7 @@ pub struct Tally {
     /// Held for a whole exchange with the front, since a phone has one at a time.
     https: Mutex<Arc<dyn Https>>,
     pub(crate) folder: Folder,
+    schema: Schema,
 }
 
 /// What one column holds.
@@ -48,28 +49,48 @@ pub enum Action {
 
 #[uniffi::export]
 impl Tally {
-    /// Opens `folder`, which must be private to the app and left out of backups. `trust` is the text of the
-    /// deployment's `public/trust.toml`: ship it in the app, and never download it.
+    /// Opens `folder`, which must be private to the app and left out of backups. `trust` and `schema` are
+    /// the texts of the deployment's `public/trust.toml` and `public/schema.toml`: ship them in the app, and never
+    /// download them.
     #[uniffi::constructor]
-    pub fn new(folder: String, trust: String, https: Arc<dyn Https>) -> Result<Self, TallyError> {
-        Self::open(folder, config(&trust)?, https)
+    pub fn new(
+        folder: String,
+        trust: String,
+        schema: String,
+        https: Arc<dyn Https>,
+    ) -> Result<Self, TallyError> {
+        Self::open(folder, config(&trust)?, &schema, https)
     }
 
     /// The same, where `https` goes to a relay, which hides the phone's address from the operator. Uploads leave
     /// only by Oblivious HTTP, under the key on the ledger. Never have `https` fall back to a front.
     #[uniffi::constructor]
-    pub fn through_relay(folder: String, trust: String, https: Arc<dyn Https>) -> Result<Self, TallyError> {
-        Self::open(folder, config(&trust)?.through_relay(), https)
+    pub fn through_relay(
+        folder: String,
+        trust: String,
+        schema: String,
+        https: Arc<dyn Https>,
+    ) -> Result<Self, TallyError> {
+        Self::open(folder, config(&trust)?.through_relay(), &schema, https)
     }
 
     /// Sets the columns that describe the phone, such as its region. Later warnings take any that they lack.
+    /// It throws, and changes nothing, if a column is unknown or missing, or holds what the schema does not allow.
     pub fn describe(&self, columns: HashMap<String, Value>) -> Result<(), TallyError> {
-        Ok(self.phone().describe(to_columns(columns))?)
+        let columns = self.schema.check_description(&to_pairs(columns))?;
+        Ok(self.phone().describe(columns)?)
     }
 
     /// Keeps a warning for the next upload, and returns a number for it that never leaves the phone.
+    /// It throws, and keeps nothing, if a column is unknown or missing, or holds what the schema does not allow.
     pub fn record_warning(&self, columns: HashMap<String, Value>) -> Result<u64, TallyError> {
-        Ok(self.phone().record(Warning::new(to_columns(columns)))?.0)
+        let mut phone = self.phone();
+        let columns = match self.schema.check_warning(&to_pairs(columns), phone.description()) {
+            // A phone that has opted out keeps no description, and records nothing.
+            Err(ColumnError::Undescribed(_)) if phone.is_opted_out() => Columns::default(),
+            checked => checked?,
+        };
+        Ok(phone.record(Warning::new(columns))?.0)
     }
 
     /// Sets what the user did about a warning. Returns false if the warning has been sent or dropped already.
@@ -114,14 +135,15 @@ impl Tally {
 }
 
 impl Tally {
-    fn open(folder: String, config: Config, https: Arc<dyn Https>) -> Result<Self, TallyError> {
+    fn open(folder: String, config: Config, schema: &str, https: Arc<dyn Https>) -> Result<Self, TallyError> {
+        let schema = schema.parse::<Schema>().map_err(|error| TallyError::Schema(error.to_string()))?;
         let folder = Folder::claim(folder.into())?;
         let phone = Phone::open(config, folder.clone())?;
         if phone.is_opted_out() {
             // The app may have been killed in the middle of opting out.
             history::wipe(&folder)?;
         }
-        Ok(Self { phone: phone.into(), https: https.into(), folder })
+        Ok(Self { phone: phone.into(), https: https.into(), folder, schema })
     }
 
     /// A phone believes only what it has written, so one that panicked is as good as one that crashed.
@@ -140,14 +162,10 @@ fn config(trust: &str) -> Result<Config, TallyError> {
     Ok(Config::disclosing(trust, Limits::default()))
 }
 
-fn to_columns(columns: HashMap<String, Value>) -> Columns {
-    let mut columns: Vec<_> = (columns.into_iter())
-        .map(|(column, value)| match value {
-            Value::Name { name } => (column, phone::Value::Name(name)),
-            Value::Integer { integer } => (column, phone::Value::Integer(integer)),
-        })
-        .collect();
-    // So that the same ones are left out each time, if they do not all fit.
-    columns.sort();
-    columns.into_iter().collect()
+fn to_pairs(columns: HashMap<String, Value>) -> Vec<(String, phone::Value)> {
+    let pair = |(column, value)| match value {
+        Value::Name { name } => (column, phone::Value::Name(name)),
+        Value::Integer { integer } => (column, phone::Value::Integer(integer)),
+    };
+    columns.into_iter().map(pair).collect()
 }

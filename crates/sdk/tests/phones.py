@@ -15,7 +15,9 @@ from app import Front
 from tally_sdk import Action, Delivery, Outcome, Response, Tally, TallyError, Value
 
 PUBLIC, CROWD = Path(sys.argv[1]), int(sys.argv[2])
-TRUST = (PUBLIC / "trust.toml").read_text()
+TRUST, SCHEMA = (PUBLIC / "trust.toml").read_text(), (PUBLIC / "schema.toml").read_text()
+PHONE = {"model_version": 2, "app_version": 6, "platform": "ios", "language": "pt", "region": "PT"}
+WARNING = {"link_category": "shortener", "sender": "stranger", "score": 7}
 
 
 class Meddler(Front):
@@ -37,9 +39,15 @@ def lose_receipts(request, response):
     return response
 
 
+def columns(values):
+    """Those that are `None` are left out."""
+    value = lambda it: Value.NAME(it) if isinstance(it, str) else Value.INTEGER(it)
+    return {name: value(it) for name, it in values.items() if it is not None}
+
+
 def warn(tally, region, times):
-    tally.describe({"region": Value.NAME(region)})
-    return [tally.record_warning({"model_version": Value.INTEGER(2)}) for _ in range(times)]
+    tally.describe(columns(PHONE | {"region": region}))
+    return [tally.record_warning(columns(WARNING)) for _ in range(times)]
 
 
 def persist(attempt, is_done):
@@ -62,11 +70,11 @@ class Phones(unittest.TestCase):
         """Each adds one upload, two warnings and one report to PT, which the release must show."""
         for _ in range(CROWD):
             folder, lossy, honest = tempfile.mkdtemp(), Meddler(lose_receipts), Meddler()
-            tally = Tally(folder, TRUST, lossy)
+            tally = Tally(folder, TRUST, SCHEMA, lossy)
             self.assertTrue(tally.record_action(warn(tally, "PT", 3)[0], Action.REPORTED))
             self.assertEqual(persist(tally.check_in, lambda _: lossy.uploads).code, "unanswered")
             del tally
-            self.assertEqual(check_in(Tally(folder, TRUST, honest)).code, "saved")
+            self.assertEqual(check_in(Tally(folder, TRUST, SCHEMA, honest)).code, "saved")
             self.assertEqual(set(honest.uploads), set(lossy.uploads))
 
     def test_a_process_killed_while_it_sends_has_the_upload_in_its_history(self):
@@ -75,19 +83,19 @@ class Phones(unittest.TestCase):
 
         if (child := os.fork()) == 0:
             try:
-                tally = Tally(self.folder, TRUST, Meddler(die))
+                tally = Tally(self.folder, TRUST, SCHEMA, Meddler(die))
                 warn(tally, "BR", 1)
                 check_in(tally)
             finally:
                 os._exit(1)
         self.assertEqual(os.waitpid(child, 0)[1], signal.SIGKILL)
-        tally = Tally(self.folder, TRUST, Meddler())
+        tally = Tally(self.folder, TRUST, SCHEMA, Meddler())
         self.assertEqual([upload.delivery for upload in tally.history()], [Delivery.UNCONFIRMED])
         self.assertEqual(check_in(tally).code, "saved")
         self.assertEqual([upload.delivery for upload in tally.history()], [Delivery.SAVED])
 
     def test_the_history_says_what_was_sent_to_whom_and_why(self):
-        tally = Tally(self.folder, TRUST, Meddler())
+        tally = Tally(self.folder, TRUST, SCHEMA, Meddler())
         warning = warn(tally, "BR", 3)[0]
         self.assertEqual(check_in(tally).code, "saved")
         self.assertFalse(tally.record_action(warning, Action.BLOCKED))
@@ -100,9 +108,33 @@ class Phones(unittest.TestCase):
         for words in [capped, "counted once", upload.builds[0].measurement[:8], "refused to answer", "50 phones"]:
             self.assertIn(words, upload.text)
 
+    def test_what_the_schema_does_not_allow_is_refused_and_not_kept(self):
+        tally = Tally(self.folder, TRUST, SCHEMA, Meddler())
+        self.assertRaisesRegex(TallyError.Column, "describe the phone first", tally.record_warning, columns(WARNING))
+        tally.describe(columns(PHONE))
+        for call, row, mistake, words in [
+            (tally.describe, PHONE, {"regoin": "PT"}, "regoin is not a column.*region"),
+            (tally.describe, PHONE, {"sender": "contact"}, "sender is not a column"),
+            (tally.describe, PHONE, {"region": "Portugal"}, "region must be one of the schema's 250 names"),
+            (tally.describe, PHONE, {"region": None}, "region is missing"),
+            (tally.record_warning, WARNING, {"action": "blocked"}, "action is not a column"),
+            (tally.record_warning, WARNING, {"model_version": 17}, "an integer from 1 to 16"),
+            (tally.record_warning, WARNING, {"model_version": "2"}, "an integer from 1 to 16"),
+            (tally.record_warning, WARNING, {"sender": 0}, "one of the names stranger, group"),
+            (tally.record_warning, WARNING, {"link_category": None}, "link_category is missing"),
+        ]:
+            self.assertRaisesRegex(TallyError.Column, words, call, columns(row | mistake))
+        self.assertEqual(check_in(tally).code, "saved")
+        self.assertEqual([job.counts for job in tally.history()[0].jobs], [[], []])
+
+        lenient = SCHEMA.replace('name = "sender"', 'name = "sender"\noptional = true')
+        tally = Tally(tempfile.mkdtemp(), TRUST, lenient, Meddler())
+        tally.record_warning(columns(PHONE | WARNING | {"sender": None}))
+        self.assertRaises(TallyError.Schema, Tally, tempfile.mkdtemp(), TRUST, "nonsense", Meddler())
+
     def test_opting_out_in_the_middle_of_a_check_in_sends_nothing(self):
         front = Meddler(lambda request, response: tally.opt_out() or response)
-        tally = Tally(self.folder, TRUST, front)
+        tally = Tally(self.folder, TRUST, SCHEMA, front)
         warn(tally, "BR", 1)
         self.assertEqual((check_in(tally).code, front.uploads), ("opted-out", []))
 
@@ -110,14 +142,15 @@ class Phones(unittest.TestCase):
         def holds_counts():
             return any(b"region" in file.read_bytes() for file in Path(self.folder).iterdir())
 
-        tally = Tally(self.folder, TRUST, Meddler())
+        tally = Tally(self.folder, TRUST, SCHEMA, Meddler())
         warn(tally, "BR", 1)
         check_in(tally)
         self.assertTrue(holds_counts())
         tally.opt_out()
+        tally.record_warning(columns(WARNING))
         self.assertFalse(holds_counts())
         del tally
-        tally = Tally(self.folder, TRUST, Meddler())
+        tally = Tally(self.folder, TRUST, SCHEMA, Meddler())
         self.assertEqual((tally.is_opted_out(), tally.history(), check_in(tally).code), (True, [], "opted-out"))
         tally.opt_in()
         self.assertEqual(check_in(tally).code, "day-used")
@@ -127,8 +160,8 @@ class Phones(unittest.TestCase):
             return Response(status=200, body=b"other") if "/blobs/" in request.path else response
 
         with self.assertRaisesRegex(TallyError.Model, "as it is logged"):
-            Tally(tempfile.mkdtemp(), TRUST, Meddler(swap)).update_model()
-        tally = Tally(self.folder, TRUST, Meddler())
+            Tally(tempfile.mkdtemp(), TRUST, SCHEMA, Meddler(swap)).update_model()
+        tally = Tally(self.folder, TRUST, SCHEMA, Meddler())
         self.assertRaises(TallyError.Model, tally.load_model)
         self.assertEqual(tally.update_model().files, {"weights": b"weights"})
         self.assertEqual((tally.load_model().version, tally.load_model(1).version), (2, 1))
@@ -140,16 +173,16 @@ class Phones(unittest.TestCase):
     def test_a_front_of_another_deployment_is_reported(self):
         front = Meddler()
         other = TRUST.replace("no_noise_jobs = false", "no_noise_jobs = true")
-        result = check_in(Tally(self.folder, other, front))
+        result = check_in(Tally(self.folder, other, SCHEMA, front))
         self.assertEqual((result.outcome, result.code, front.uploads), (Outcome.REPORT, "bad-key", []))
 
     def test_a_folder_that_cannot_be_trusted_is_refused(self):
-        self.assertRaises(TallyError.Trust, Tally, self.folder, "nonsense", Meddler())
-        tally = Tally(self.folder, TRUST, Meddler())
-        self.assertRaises(TallyError.InUse, Tally, self.folder, TRUST, Meddler())
+        self.assertRaises(TallyError.Trust, Tally, self.folder, "nonsense", SCHEMA, Meddler())
+        tally = Tally(self.folder, TRUST, SCHEMA, Meddler())
+        self.assertRaises(TallyError.InUse, Tally, self.folder, TRUST, SCHEMA, Meddler())
         del tally
         Path(self.folder, "state").write_bytes(b"damaged")
-        self.assertRaises(TallyError.Damaged, Tally, self.folder, TRUST, Meddler())
+        self.assertRaises(TallyError.Damaged, Tally, self.folder, TRUST, SCHEMA, Meddler())
 
 
 unittest.main(argv=sys.argv[:1])

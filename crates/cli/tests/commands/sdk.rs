@@ -1,10 +1,11 @@
 //! The SDK's Python binding against a real cluster, from warnings to a release.
 
-use std::{env::join_paths, fs, process::Command};
+use std::{env::join_paths, fs, path::PathBuf, process::Command};
 
 use deployment::{Binaries, Cluster, Options, Service, Shape, Topology, init};
 use front::api;
 use host::{Clock, ClockPlan};
+use phone::{Action, Schema};
 use privacy::{Budget, Fraction};
 use protocol::{
     Condition, Counter, Dimension, Domain, Entry, Job, ReleaseKind, Rows, Slot, Slots, Test, Value,
@@ -65,23 +66,20 @@ async fn python_phones_are_counted_once_and_can_say_what_they_sent() {
     wait_until_offered(&site, entries[1].id()).await;
 
     run(python(&site, "crates/sdk/tests/phones.py").arg(CROWD.to_string()));
-    let said = run(python(&site, "examples/sdk/app.py").arg("phone"));
-    println!("{said}");
-    assert!(said.contains("model_version 2, region PT: warnings 1, reported 0"), "{said}");
 
     ClockPlan::starting_now(slot.plus(2).time(), 10.0).write(&clock).unwrap();
     let api = site.deployment().api(api::Role::Reader).unwrap();
     let report = persist(async || api.release(entries[0].id(), modest.slots).await).await;
     let [row] = &report.rows[..] else { panic!("only the crowd's cohort is large enough: {report:?}") };
-    let truths = [CROWD + 1, 2 * CROWD + 1, CROWD];
+    let truths = [CROWD, 2 * CROWD, CROWD];
     for ((estimate, column), truth) in row.estimates.iter().zip(&report.columns).zip(truths) {
         assert!(((estimate.value - truth).abs() as f64) < 7.0 * column.standard_deviation, "{report:?}");
     }
-    the_example_app_keeps_its_warnings_until_it_has_fetched_a_token().await;
+    the_example_app_answers_the_example_jobs_once_it_has_a_token().await;
 }
 
 /// Part of the test above, which has built the bindings. This app goes through the relay.
-async fn the_example_app_keeps_its_warnings_until_it_has_fetched_a_token() {
+async fn the_example_app_answers_the_example_jobs_once_it_has_a_token() {
     let site = Site::empty();
     let (clock, slot) = (site.path("clock.json"), Slot::at(Clock::system().now()));
     ClockPlan::starting_now(slot.time(), 0.0).write(&clock).unwrap();
@@ -91,28 +89,52 @@ async fn the_example_app_keeps_its_warnings_until_it_has_fetched_a_token() {
     let deployment = init(&topology, site.path("tally-local"), options).unwrap();
     let cluster = Cluster::start(deployment, Binaries::beside(TALLY)).unwrap();
     open(&cluster).await;
-    grow(&site, 1..3).await;
-    let entry = [Entry::Job(job("modest", slot, 4.0).calibrated().unwrap())];
-    log(&site, &entry).await;
-    wait_until_offered(&site, entry[0].id()).await;
+    grow(&site, 1..5).await;
+    let jobs = example_jobs(slot.day().slots().start);
+    let entries: Vec<_> = jobs.iter().cloned().map(Entry::Job).collect();
+    log(&site, &entries).await;
+    wait_until_offered(&site, entries.last().unwrap().id()).await;
 
-    let app = |credential: &[&str]| run(python(&site, "examples/sdk/app.py").arg("phone").args(credential));
-    let until = async |credential: &[&str], words: &str| {
-        persist(async || Some(app(credential)).filter(|said| said.starts_with(words)).ok_or(words)).await
+    let app = |task: &[&str]| run(python(&site, "examples/sdk/app.py").arg("phone").args(task));
+    let until = async |task: &[&str], words: &str| {
+        persist(async || Some(app(task)).filter(|said| said.starts_with(words)).ok_or(words)).await
     };
-    assert!(app(&[]).starts_with("no-token"));
-    assert!(app(&["nonsense"]).starts_with("unissued"));
-    until(&[site.deployment().credential("zoe").unwrap().reveal()], "stocked: the phone holds 3 tokens")
-        .await;
-    let said = until(&[], "saved").await;
-    assert!(
-        said.contains("region PT: warnings 2") && said.matches("sent one encrypted").count() == 1,
-        "{said}"
-    );
+    assert!(app(&["fetch-tokens", "nonsense"]).starts_with("unissued"));
+    app(&["warn"]);
+    assert!(app(&["check-in"]).starts_with("no-token"));
+    app(&["warn"]);
+    until(&["fetch-tokens", site.deployment().credential("zoe").unwrap().reveal()], "stocked").await;
+    let said = until(&["check-in"], "saved").await;
+    assert_eq!(said.matches("sent one encrypted").count(), 1, "{said}");
+    assert!(said.contains("model_version 4, region PT: warnings 2, reported 2"), "{said}");
+    // The app's warning is about a download, so it cannot also be about one of the app's own links.
+    for Job { name, .. } in jobs.iter().filter(|job| job.name != "our-own-links") {
+        let answers = |line: &str| line.contains(&format!("{name:?}")) && line.ends_with("it said:");
+        assert!(said.lines().any(answers), "the example adds nothing to {name}: {said}");
+    }
     let status = site.node("relay-1").address(Service::Status);
     let metrics =
         Client::plain().call(Method::GET, &status, "/metrics", Bytes::new(), PATIENCE).await.unwrap();
     assert!(!String::from_utf8_lossy(&metrics.body).contains("outcome=\"answered\"} 0"));
+}
+
+/// The Kotlin in the manual cannot be run here, so it is held to the columns of the app that can.
+#[test]
+fn the_manuals_example_gives_every_column_that_the_schema_requires() {
+    let manual = fs::read_to_string(repository("docs/sdk.md")).unwrap();
+    let schema: Schema = Schema::EXAMPLE.parse().unwrap();
+    for column in schema.columns(Rows::Warnings).filter(|it| !it.optional && it.name != Action::COLUMN) {
+        assert!(manual.contains(&format!("{:?} to Value.", column.name)), "{}", column.name);
+    }
+}
+
+fn example_jobs(start: Slot) -> Vec<Job> {
+    let schema = Schema::EXAMPLE.parse().unwrap();
+    let compile = |path: PathBuf| {
+        let (name, sql) = (path.file_stem().unwrap().to_str().unwrap(), fs::read_to_string(&path).unwrap());
+        query::compile(name, &sql, &schema, start).unwrap()
+    };
+    fs::read_dir(repository("examples/jobs")).unwrap().map(|file| compile(file.unwrap().path())).collect()
 }
 
 fn python(site: &Site, program: &str) -> Command {

@@ -5,10 +5,10 @@ use std::{collections::HashSet, str::FromStr};
 use protocol::{Rows, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::set::Set;
+use crate::{MAX_WARNINGS, WARNINGS_SEEN};
 
 /// The column that every release has: how many uploads named the cohort.
-pub(crate) const UPLOADS: &str = "uploads";
+pub const UPLOADS: &str = "uploads";
 
 /// A checked schema. It is parsed from TOML.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -27,6 +27,8 @@ pub struct Column {
     pub of: Subject,
     /// What it may hold.
     pub values: Values,
+    /// Whether the app may leave it out. A row that lacks a column fails every test of it, and joins no group by it.
+    pub optional: bool,
     /// A guess, for plans alone, at how common its first values are; the rest are taken not to occur.
     /// If empty, plans go by the fleet's skew.
     pub expect: Vec<f64>,
@@ -88,6 +90,8 @@ struct Declared {
     from: Option<i64>,
     to: Option<i64>,
     #[serde(default)]
+    optional: bool,
+    #[serde(default)]
     expect: Vec<f64>,
 }
 
@@ -109,10 +113,11 @@ impl FromStr for Schema {
         let declared = toml::from_str::<File>(text)?.column.into_iter();
         let mut columns = declared.map(Declared::check).collect::<Result<Vec<_>, _>>()?;
         columns.push(Column {
-            name: phone::WARNINGS_SEEN.into(),
+            name: WARNINGS_SEEN.into(),
             about: "How many warnings the phone showed since its last upload".into(),
             of: Subject::CheckIn,
-            values: Values::Range { from: 0, to: phone::MAX_WARNINGS as i64 },
+            values: Values::Range { from: 0, to: MAX_WARNINGS as i64 },
+            optional: false,
             expect: Vec::new(),
         });
         let mut taken = HashSet::from([UPLOADS]);
@@ -125,7 +130,7 @@ impl FromStr for Schema {
 
 impl Declared {
     fn check(self) -> Result<Column, SchemaError> {
-        let Self { name, about, of, values, from, to, expect } = self;
+        let Self { name, about, of, values, from, to, optional, expect } = self;
         let refuse = |rule| Err(SchemaError::Column(name.clone(), rule));
         if !name.starts_with(|first: char| first.is_ascii_lowercase())
             || !name.chars().all(|each| matches!(each, 'a'..='z' | '0'..='9' | '_'))
@@ -149,7 +154,7 @@ impl Declared {
         if !expect.is_empty() && (!sound || expect.len() as u64 > values.size()) {
             return refuse("needs an `expect` of weights that are not negative, at most one for each value");
         }
-        Ok(Column { name, about, of, values, expect })
+        Ok(Column { name, about, of, values, optional, expect })
     }
 }
 
@@ -161,27 +166,24 @@ impl Values {
         last.abs_diff(first) + 1
     }
 
-    pub(crate) fn ends(&self) -> (i64, i64) {
+    /// The numbers of the first and the last.
+    pub fn ends(&self) -> (i64, i64) {
         match self {
             Self::Names(names) => (0, names.len() as i64 - 1),
             Self::Range { from, to } => (*from, *to),
         }
     }
 
-    pub(crate) fn all(&self) -> Set {
-        let (first, last) = self.ends();
-        Set::between(first, last)
-    }
-
-    /// `number` must lie within [`ends`](Self::ends).
-    pub(crate) fn value(&self, number: i64) -> Value {
+    /// The value that `number` stands for. It must lie within [`ends`](Self::ends).
+    pub fn value(&self, number: i64) -> Value {
         match self {
             Self::Names(names) => Value::Name(names[number as usize].clone()),
             Self::Range { .. } => Value::Integer(number),
         }
     }
 
-    pub(crate) fn number(&self, value: &Value) -> Option<i64> {
+    /// The number that stands for `value`, or `None` for an unknown name or a value of the other type.
+    pub fn number(&self, value: &Value) -> Option<i64> {
         match (self, value) {
             (Self::Names(names), Value::Name(name)) => {
                 names.iter().position(|each| each == name).map(|at| at as i64)

@@ -1,0 +1,87 @@
+//! Checking what the app records against the deployment's schema.
+//!
+//! Jobs leave out a row whose value they do not know, or that lacks a column that they use. Nobody can see that
+//! happen, since nobody sees a phone's counts. So a mistake has to be refused here, when the row is recorded.
+
+use protocol::{Rows, Value};
+
+use crate::{Action, Column, Columns, MAX_COLUMNS_BYTES, Schema, Subject, Values};
+
+/// Why the schema does not allow what the app tried to record. It names columns, and never repeats a value.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum ColumnError {
+    #[error("{column} is not a column that can be given here; the schema allows {}", allowed.join(", "))]
+    Unknown { column: String, allowed: Vec<String> },
+    #[error("{column} must be {allowed}")]
+    Value { column: String, allowed: String },
+    #[error("{0} is missing; give it, or mark it `optional = true` in the schema")]
+    Missing(String),
+    #[error("the phone's {0} is not known yet; describe the phone first")]
+    Undescribed(String),
+    #[error("{0} does not fit: one row's columns may take {MAX_COLUMNS_BYTES} bytes together")]
+    TooLarge(String),
+}
+
+impl Schema {
+    /// The columns that describe the phone, if `given` has all that are required and nothing that is not allowed.
+    pub fn check_description(&self, given: &[(String, Value)]) -> Result<Columns, ColumnError> {
+        let declared = self.columns(Rows::CheckIns).filter(|column| column.of == Subject::Phone);
+        check(declared, given, None)
+    }
+
+    /// The same for a warning, which takes from the phone's `description` any column that it is not given.
+    pub fn check_warning(
+        &self,
+        given: &[(String, Value)],
+        description: &Columns,
+    ) -> Result<Columns, ColumnError> {
+        // The library fills in the action.
+        let declared = self.columns(Rows::Warnings).filter(|column| column.name != Action::COLUMN);
+        check(declared, given, Some(description))
+    }
+}
+
+fn check<'a>(
+    declared: impl Iterator<Item = &'a Column> + Clone,
+    given: &[(String, Value)],
+    description: Option<&Columns>,
+) -> Result<Columns, ColumnError> {
+    if let Some((name, _)) = given.iter().find(|(name, _)| declared.clone().all(|it| it.name != *name)) {
+        let allowed = declared.map(|column| column.name.clone()).collect();
+        return Err(ColumnError::Unknown { column: name.clone(), allowed });
+    }
+    let mut row = Columns::default();
+    for column in declared {
+        let name = || column.name.clone();
+        let own = given.iter().find_map(|(name, value)| (*name == column.name).then_some(value));
+        let value = match own.or_else(|| description?.get(&column.name)) {
+            Some(value) => value,
+            None if column.optional => continue,
+            None if column.of == Subject::Phone && description.is_some() => {
+                return Err(ColumnError::Undescribed(name()));
+            }
+            None => return Err(ColumnError::Missing(name())),
+        };
+        if !allows(&column.values, value) {
+            return Err(ColumnError::Value { column: name(), allowed: in_words(&column.values) });
+        }
+        row = row.with(&column.name, value.clone());
+        row.get(&column.name).ok_or_else(|| ColumnError::TooLarge(name()))?;
+    }
+    Ok(row)
+}
+
+fn allows(values: &Values, value: &Value) -> bool {
+    let (first, last) = values.ends();
+    values.number(value).is_some_and(|number| (first..=last).contains(&number))
+}
+
+fn in_words(values: &Values) -> String {
+    const LISTED: usize = 16;
+    match values {
+        Values::Range { from, to } => format!("an integer from {from} to {to}"),
+        Values::Names(names) if names.len() <= LISTED => format!("one of the names {}", names.join(", ")),
+        Values::Names(names) => format!("one of the schema's {} names, such as {}", names.len(), names[0]),
+    }
+}
