@@ -23,6 +23,8 @@ no log space. The set belongs to the group and the day, not to the key: a change
   number of messages for one token, and the product is all that the test sees.
 
 ## When the groups change
+This choice was later reversed: see [one-lineup-a-day.md](one-lineup-a-day.md).
+
 `keys[nonce mod n]` moves most tokens when `n` changes, and old offers stay valid, so a token counts once for each list of groups in a day.
 Rendezvous hashing would move only `1/n` of them, but a phone would need every key's entry to learn its group, where now it reads one, and
 the bound for one token would be the same. Freezing the list for a day would keep a failed group on offer. We took the bound, test it (A29), and

@@ -25,6 +25,8 @@ to the bit, and "fewer" is no help against someone who chooses his nonce.
 **The default is 50.** With 1, no later group could be lighter; with 100, none could be three times as heavy.
 
 ## Changing them, with tokens
+This rule now covers the groups as well: see [one-lineup-a-day.md](one-lineup-a-day.md).
+
 Groups do not share the tokens that they have seen, so a token counts once in each group that some offer of the day sends it to.
 New weights send it elsewhere, just as a new list of groups does.
 

@@ -33,17 +33,22 @@ def retire(cluster):
     cluster.insist("job", "retire", "scores")
 
 
+def timing(cluster):
+    """At once, so that the change meets the faults. But `--now` would also hurry a weighing, which is meant to wait."""
+    return [] if cluster.weights else ["--now"]
+
+
 def add(cluster):
-    cluster.insist("group", "add")
+    cluster.insist("group", "add", *timing(cluster))
 
 
 def add_lighter(cluster):
-    cluster.insist("group", "add", "--weight", "30")
+    cluster.insist("group", "add", "--weight", "30", *timing(cluster))
 
 
 def serving(cluster):
     groups = json.loads(cluster.insist("group", "list", "--json"))
-    return [group["id"] for group in groups if group["state"] in ("joining", "serving")]
+    return [group["id"] for group in groups if group["state"] in ("joining", "ready", "serving")]
 
 
 def insist_on_weights(cluster, weights, *words):
@@ -65,7 +70,7 @@ def reweigh(cluster):
 
 
 def drain(cluster):
-    cluster.insist("group", "drain", "0")
+    cluster.insist("group", "drain", "0", *timing(cluster))
 
 
 def upgrade(cluster):
@@ -74,7 +79,7 @@ def upgrade(cluster):
     build.chmod(0o755)
     # Each new group takes the next id, and the weight of the one that it replaces.
     inherited = dict(enumerate(cluster.weights.values(), max(cluster.weights, default=0) + 1))
-    insist_on_weights(cluster, inherited, "upgrade", build, "--commit", "next")
+    insist_on_weights(cluster, inherited, "upgrade", build, "--commit", "next", *timing(cluster))
 
 
 BY_NAME = {change.__name__: change for change in [job, retire, add, add_lighter, weigh, reweigh, drain, upgrade]}

@@ -4,12 +4,20 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use deployment::{Group, Phase, Role, Survey};
-use protocol::{GroupId, Weight};
+use protocol::{Day, GroupId, Weight};
 
 use crate::{
     output::{self, date, say, table},
     target::Folder,
 };
+
+/// When a change of the groups takes effect.
+#[derive(clap::Args)]
+pub struct When {
+    /// With tokens: do not wait for the day after tomorrow, though a token can then count twice today and tomorrow
+    #[arg(long)]
+    now: bool,
+}
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -21,7 +29,7 @@ pub enum Command {
         #[command(flatten)]
         folder: Folder,
     },
-    /// Add a group of the build that is serving, and wait until phones are offered it
+    /// Add a group of the build that is serving, and wait until it is ready
     Add {
         /// Its 3 or 5 machines' addresses [default: beside the newest serving group, on other ports]
         #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',')]
@@ -30,6 +38,8 @@ pub enum Command {
         #[arg(long, default_value_t)]
         weight: Weight,
         #[command(flatten)]
+        when: When,
+        #[command(flatten)]
         folder: Folder,
     },
     /// Change groups' shares of the uploads: at once or, with tokens, from the day after tomorrow
@@ -37,6 +47,8 @@ pub enum Command {
         /// Groups take uploads in proportion to their weights, from 1 to 255
         #[arg(required = true, value_name = "GROUP=WEIGHT", value_parser = group_and_weight)]
         weights: Vec<(GroupId, Weight)>,
+        #[command(flatten)]
+        when: When,
         #[command(flatten)]
         folder: Folder,
     },
@@ -47,6 +59,8 @@ pub enum Command {
         /// Return only when it can be stopped
         #[arg(long)]
         wait: bool,
+        #[command(flatten)]
+        when: When,
         #[command(flatten)]
         folder: Folder,
     },
@@ -69,22 +83,27 @@ pub async fn run(command: Command) -> Result<()> {
     let survey = &mut Survey::of(&folder.open()?).await?;
     match &command {
         List { json, .. } => list(survey, *json).await,
-        Add { at, weight, .. } => {
-            let group = survey.add_group(at, *weight).await?;
-            see_offered(survey, &[group], folder).await
+        Add { at, weight, when, .. } => {
+            let groups = [survey.add_group(at, *weight).await?];
+            see_started(survey, &groups, folder).await?;
+            when.apply(survey).await?;
+            tell_added(survey, &groups).await
         }
-        Weigh { weights, .. } => {
+        Weigh { weights, when, .. } => {
             let by_group = BTreeMap::from_iter(weights.iter().copied());
             ensure!(by_group.len() == weights.len(), "a group is named twice; give each one weight");
-            for group in survey.weigh(&by_group).await? {
+            let groups = survey.weigh(&by_group).await?;
+            when.apply(survey).await?;
+            for group in groups {
                 let now = || format!("weighs {}", group.weight);
                 say!("Group {} {}.", group.id, coming_weight(survey, &group).unwrap_or_else(now));
             }
             Ok(())
         }
-        &Drain { group, wait, .. } => {
+        &Drain { group, wait, ref when, .. } => {
             let groups = [survey.group(GroupId(group))?];
             survey.drain(&groups).await?;
+            when.apply(survey).await?;
             tell_drained(survey, &groups, folder).await?;
             if wait && survey.phase(GroupId(group)).await? != Phase::Finished {
                 survey.wait_until_finished(GroupId(group)).await?;
@@ -96,8 +115,20 @@ pub async fn run(command: Command) -> Result<()> {
     }
 }
 
-/// Says what new groups need from the operator, and waits until phones are offered them.
-pub async fn see_offered(survey: &mut Survey, groups: &[Group], folder: &Folder) -> Result<()> {
+impl When {
+    /// With `--now`, applies every change that waits for a later day.
+    pub async fn apply(&self, survey: &mut Survey) -> Result<()> {
+        if self.now && survey.apply_now().await? {
+            say!(
+                "The groups on offer have changed, so until the end of tomorrow a token can count once more."
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Says what new groups need from the operator, and waits until they have given keys.
+pub async fn see_started(survey: &mut Survey, groups: &[Group], folder: &Folder) -> Result<()> {
     for group in groups {
         say!("Group {} runs from these folders:", group.id);
         for machine in &group.machines {
@@ -109,8 +140,17 @@ pub async fn see_offered(survey: &mut Survey, groups: &[Group], folder: &Folder)
     );
     say!("there run: tally up --dir FOLDER");
     say!("Waiting for them to give keys...");
-    survey.wait_until_offered(groups).await?;
-    groups.iter().for_each(|group| say!("Group {} is serving.", group.id));
+    survey.wait_until_ready(groups).await
+}
+
+/// Says from when phones are offered each of these new groups.
+pub async fn tell_added(survey: &mut Survey, groups: &[Group]) -> Result<()> {
+    for &Group { id, .. } in groups {
+        match survey.phase(id).await? {
+            Phase::Ready { from } => say!("Group {id} is ready, and will serve from {}.", midnight(from)),
+            _ => say!("Group {id} is serving."),
+        }
+    }
     Ok(())
 }
 
@@ -118,7 +158,9 @@ pub async fn see_offered(survey: &mut Survey, groups: &[Group], folder: &Folder)
 pub async fn tell_drained(survey: &mut Survey, groups: &[Group], folder: &Folder) -> Result<()> {
     for &Group { id, .. } in groups {
         let (_, advice) = describe(survey.phase(id).await?);
-        say!("Group {id} is no longer offered, and {advice}: tally group remove{} {id}", folder.option());
+        let until = survey.drained_from(id).map(|day| format!("offered until {}", midnight(day)));
+        let state = until.unwrap_or_else(|| "no longer offered".to_owned());
+        say!("Group {id} is {state}, and {advice}: tally group remove{} {id}", folder.option());
     }
     Ok(())
 }
@@ -128,7 +170,7 @@ async fn list(survey: &mut Survey, json: bool) -> Result<()> {
     for group @ Group { id, build, .. } in &survey.groups()? {
         let ((state, note), replicas) = (describe(survey.phase(*id).await?), group.machines.len());
         let weight = survey.offered_weight(*id);
-        let note = weight.and(coming_weight(survey, group)).unwrap_or(note);
+        let note = coming_weight(survey, group).filter(|_| state == "serving").unwrap_or(note);
         documents.push(serde_json::json!({
             "id": id, "state": state, "replicas": replicas, "build": build, "weight": weight, "note": note,
         }));
@@ -156,7 +198,11 @@ async fn remove(survey: &mut Survey, group: GroupId, folder: &Folder) -> Result<
 
 fn coming_weight(survey: &Survey, group: &Group) -> Option<String> {
     let day = survey.weighed_from(group)?;
-    Some(format!("will weigh {} from {} UTC", group.weight, date(day.slots().start.time())))
+    Some(format!("will weigh {} from {}", group.weight, midnight(day)))
+}
+
+fn midnight(day: Day) -> String {
+    format!("{} UTC", date(day.slots().start.time()))
 }
 
 fn group_and_weight(text: &str) -> Result<(GroupId, Weight), &'static str> {
@@ -168,6 +214,7 @@ fn group_and_weight(text: &str) -> Result<(GroupId, Weight), &'static str> {
 fn describe(phase: Phase) -> (&'static str, String) {
     match phase {
         Phase::Joining => ("joining", "has given no usable key; see `tally status`".to_owned()),
+        Phase::Ready { from } => ("ready", format!("will serve from {}", midnight(from))),
         Phase::Serving => ("serving", String::new()),
         Phase::Draining { releases, until } => {
             let (when, why) = (

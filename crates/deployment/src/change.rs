@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use front::api;
-use ledger_client::{Directory, Shelf, Weighing};
+use ledger_client::{Directory, Lineup, Replacement, Shelf, Weighing};
 use protocol::{GroupId, Hash, Weight};
 use tokio::time::timeout;
 use transport::Bytes;
@@ -33,7 +33,7 @@ pub struct Upgrade {
 
 impl Survey {
     /// Makes a group of the build that phones are offered, with a replica at each of `at`, or if that is empty
-    /// beside those of a serving group. Its key is offered, under `weight`, once someone has started it.
+    /// beside those of a serving group. It can be offered, under `weight`, once someone has started it.
     pub async fn add_group(&mut self, at: &[String], weight: Weight) -> Result<Group> {
         let groups = self.undrained_groups()?;
         let unlisted = |group: &&Group| {
@@ -42,7 +42,7 @@ impl Survey {
         let id = match groups.iter().find(unlisted) {
             Some(interrupted) => interrupted.id,
             None => {
-                let one_serves = |survey: &Self| groups.iter().any(|group| survey.is_offered(group.id));
+                let one_serves = |survey: &Self| groups.iter().any(|group| survey.is_ready(group.id));
                 timeout(FIRST_OFFER_WITHIN, self.wait_until(one_serves)).await.unwrap_or(Ok(()))?;
                 let (like, binary) = self.newest_serving_group().await?;
                 self.make_group(if at.is_empty() { like.addresses() } else { at.to_vec() }, weight, &binary)?
@@ -54,7 +54,7 @@ impl Survey {
 
     /// With the binary that it runs, from the ledger.
     pub async fn newest_serving_group(&self) -> Result<(Group, Bytes)> {
-        let group = self.undrained_groups()?.into_iter().rfind(|group| self.is_offered(group.id));
+        let group = self.undrained_groups()?.into_iter().rfind(|group| self.is_ready(group.id));
         let group = group.context("no group is serving yet; `tally status` says why")?;
         let build = group.build.expect("it has given a key");
         let binary = persist(|| self.ledger.blob(Shelf::Public, &build)).await?;
@@ -62,7 +62,7 @@ impl Survey {
     }
 
     /// Logs `binary`, and makes a group of it beside each group of another build, with that group's weight. Once they are
-    /// [offered](Self::wait_until_offered), the old ones can be [drained](Self::drain).
+    /// [ready](Self::wait_until_ready), the old ones can be [drained](Self::drain).
     pub async fn begin_upgrade(&mut self, binary: Bytes, commit: &str) -> Result<Upgrade> {
         let build = Hash::of(&binary);
         ensure!(!self.directory.retired.contains(&build), "build {} is retired for good", build.short());
@@ -82,9 +82,38 @@ impl Survey {
         self.upgrade_to(build)
     }
 
-    /// Waits for as long as it takes for phones to be offered each of `groups`.
-    pub async fn wait_until_offered(&mut self, groups: &[Group]) -> Result<()> {
-        self.wait_until(|survey| groups.iter().all(|group| survey.is_offered(group.id))).await
+    /// Waits for as long as it takes for each of `groups` to be [serving](Phase::Serving) or [ready](Phase::Ready).
+    pub async fn wait_until_ready(&mut self, groups: &[Group]) -> Result<()> {
+        self.wait_until(|survey| groups.iter().all(|group| survey.is_ready(group.id))).await
+    }
+
+    /// Applies the changes of groups and weights that wait for a later day to the days that are on offer already, and
+    /// waits until phones see them. On each day that this changes, a token can count in one more group. Returns whether
+    /// any did. Without tokens no change waits, and this does nothing.
+    pub async fn apply_now(&mut self) -> Result<bool> {
+        let mut has_changed = false;
+        loop {
+            let groups = self.undrained_groups()?;
+            let next = self.directory.lineups.values().map(|earlier| earlier.serial.saturating_add(1));
+            let (serial, mut lineups) = (next.fold(host::real_ms(), u64::max), BTreeMap::new());
+            let mut is_offered = true;
+            for (day, settled) in self.settled_days() {
+                let ready = groups.iter().filter(|group| self.has_key(group.id, day));
+                let lineup: Lineup = ready.map(|group| (group.id, group.weight)).collect();
+                let offer = self.catalog.offers_during(day.slots()).next_back();
+                is_offered &= offer.is_some_and(|offer| offer.weights().eq(lineup.iter().copied()));
+                if !lineup.is_empty() && lineup != settled {
+                    lineups.insert(day, Replacement { serial, lineup });
+                }
+            }
+            if !lineups.is_empty() {
+                has_changed = true;
+                self.amend(Directory { lineups, ..Directory::default() }).await?;
+            } else if is_offered {
+                return Ok(has_changed);
+            }
+            self.look_again().await?;
+        }
     }
 
     /// Gives groups new weights. Waits for an offer that has them, except those that are
@@ -108,7 +137,8 @@ impl Survey {
         }
     }
 
-    /// Has offers leave `groups` out for good, and waits for the first that does.
+    /// Has offers leave `groups` out for good. Waits for the first that does, unless that is
+    /// [for a later day](Self::drained_from).
     pub async fn drain(&mut self, groups: &[Group]) -> Result<()> {
         self.withdraw(groups, None).await
     }
@@ -132,14 +162,18 @@ impl Survey {
     }
 
     /// Drains the groups of the build whose measurement starts so, and keeps its keys from being offered again.
-    /// Returns those groups.
+    /// This cannot wait for a later day, so it is [applied now](Self::apply_now). Returns those groups.
     pub async fn retire_build(&mut self, start: &str) -> Result<Vec<Group>> {
         let builds = self.catalog.builds().values().map(|build| build.measurement);
         let builds: BTreeSet<_> = builds.filter(|build| build.to_string().starts_with(start)).collect();
         ensure!(builds.len() < 2, "several builds start with {start}; give more digits");
         let build = builds.first().with_context(|| format!("no logged build starts with {start}"))?;
         let groups = self.upgrade_to(*build)?.new;
-        self.withdraw(&groups, Some(*build)).await.map(|()| groups)
+        self.withdraw(&groups, Some(*build)).await?;
+        if groups.iter().any(|group| self.drained_from(group.id).is_some()) {
+            self.apply_now().await?;
+        }
+        Ok(groups)
     }
 
     /// Has offers leave a model out for good, and waits for the first that does.
@@ -162,14 +196,19 @@ impl Survey {
 
     async fn withdraw(&mut self, groups: &[Group], build: Option<Hash>) -> Result<()> {
         let drained: BTreeSet<_> = groups.iter().map(|group| group.id).collect();
-        let remains = |group: &Group| !drained.contains(&group.id) && self.is_offered(group.id);
+        let remains = |group: &Group| !drained.contains(&group.id) && self.is_ready(group.id);
         ensure!(
             drained.is_subset(&self.directory.drained) || self.undrained_groups()?.iter().any(remains),
             "no other group is serving, so phones would have nowhere to upload; add one, or upgrade, first"
         );
         self.amend(Directory { drained, retired: build.into_iter().collect(), ..Directory::default() })
             .await?;
-        self.wait_until(|survey| !groups.iter().any(|group| survey.is_offered(group.id))).await
+        let lags = |survey: &Self, group| survey.is_offered(group) && survey.drained_from(group).is_none();
+        self.wait_until(|survey| !groups.iter().any(|group| lags(survey, group.id))).await
+    }
+
+    fn is_ready(&self, group: GroupId) -> bool {
+        self.is_offered(group) || self.ready_from(group).is_some()
     }
 
     fn upgrade_to(&self, build: Hash) -> Result<Upgrade> {

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use ledger_client::{Directory, Ledger, Shelf};
+use ledger_client::{Directory, Ledger, Lineup, Shelf};
 use protocol::{
     Catalog, CheckedKey, CheckedOffer, Day, Entry, GRACE_SECONDS, GroupId, Hash, ReleaseEntry, Slot, Slots,
     Standing, Weight, decode,
@@ -50,8 +50,13 @@ pub struct Group {
 /// Where a group stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
-    /// It is not drained, but phones are not offered its key.
+    /// It is not drained, but has given no key that phones can be offered.
     Joining,
+    /// It has given a key, and waits for a day whose groups are not settled yet.
+    Ready {
+        /// That day.
+        from: Day,
+    },
     /// Phones are offered its key.
     Serving,
     /// It is drained, and must keep running: it has slots to close, or counts that releases need.
@@ -98,7 +103,8 @@ impl Survey {
     /// Where `group` stands.
     pub async fn phase(&mut self, group: GroupId) -> Result<Phase> {
         if !self.directory.drained.contains(&group) {
-            return Ok(if self.is_offered(group) { Phase::Serving } else { Phase::Joining });
+            let waiting = self.ready_from(group).map_or(Phase::Joining, |from| Phase::Ready { from });
+            return Ok(if self.is_offered(group) { Phase::Serving } else { waiting });
         }
         let catalog = &self.catalog;
         let is_open = |key: &&Arc<CheckedKey>| {
@@ -132,10 +138,38 @@ impl Survey {
 
     /// The day for which the weight of `group` waits, if tokens have been offered another until then.
     pub fn weighed_from(&self, group: &Group) -> Option<Day> {
-        let days = (Slot::at(self.catalog.position().time()).day().0..).map(Day);
-        let settled =
-            days.map_while(|day| Some((day, ledger::settled_weights(&self.catalog, day).remove(&group.id)?)));
-        settled.filter(|(_, weight)| *weight != group.weight).last().map(|(day, _)| Day(day.0 + 1))
+        let has_other_weight = |(id, weight): &(GroupId, Weight)| *id == group.id && *weight != group.weight;
+        self.day_after(|lineup| lineup.iter().any(has_other_weight))
+    }
+
+    /// The day from which the drained `group` is left out, if tokens have been offered it until then.
+    pub fn drained_from(&self, group: GroupId) -> Option<Day> {
+        self.day_after(|lineup| names(lineup, group))
+    }
+
+    /// The day for which `group` waits, if it has given a key and today's groups were settled without it.
+    pub(crate) fn ready_from(&self, group: GroupId) -> Option<Day> {
+        let without = self.settled_days().take_while(|(_, lineup)| !names(lineup, group));
+        without.last().map(|(day, _)| Day(day.0 + 1)).filter(|_| self.has_key(group, self.today()))
+    }
+
+    /// From today on, each day that tokens have been offered for, with the lineup that it keeps.
+    pub(crate) fn settled_days(&self) -> impl Iterator<Item = (Day, Lineup)> {
+        let days = (self.today().0..).map(Day);
+        days.map_while(|day| Some((day, ledger::settled_lineup(&self.catalog, &self.directory, day)?)))
+    }
+
+    pub(crate) fn has_key(&self, group: GroupId, day: Day) -> bool {
+        self.keys_of(group).any(|key| key.slots == day.slots())
+    }
+
+    /// The day after the last whose settled lineup `matches`.
+    fn day_after(&self, matches: impl Fn(&Lineup) -> bool) -> Option<Day> {
+        self.settled_days().filter(|(_, lineup)| matches(lineup)).last().map(|(day, _)| Day(day.0 + 1))
+    }
+
+    fn today(&self) -> Day {
+        Slot::at(self.catalog.position().time()).day()
     }
 
     /// Waits a little for news.
@@ -201,6 +235,10 @@ impl Survey {
         }
         releases
     }
+}
+
+fn names(lineup: &Lineup, group: GroupId) -> bool {
+    lineup.iter().any(|(id, _)| *id == group)
 }
 
 async fn is_stored(ledger: &Ledger, known: &mut BTreeSet<Hash>, numbers: Hash) -> Result<bool> {

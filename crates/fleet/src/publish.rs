@@ -84,8 +84,10 @@ async fn upgrade(world: &World, binary: &mut Option<Bytes>) -> Result<()> {
         None => binary.insert([&survey.newest_serving_group().await?.1[..], b"\n"].concat().into()),
     };
     let Upgrade { new, old } = survey.begin_upgrade(binary.clone(), TEST_COMMIT).await?;
-    survey.wait_until_offered(&new).await?;
-    survey.drain(&old).await
+    survey.wait_until_ready(&new).await?;
+    survey.drain(&old).await?;
+    // A run may be over before the day after tomorrow.
+    survey.apply_now().await.map(drop)
 }
 
 /// From `at_s`, has a build that was never logged answer some attempts.

@@ -16,7 +16,9 @@ pub struct Directory {
     pub added: BTreeMap<GroupId, Addresses>,
     /// The newest weight of each group that came later, or has been weighed again.
     pub weights: BTreeMap<GroupId, Weighing>,
-    /// Groups whose keys are no longer offered.
+    /// For days that were on offer already when the operator had his changes applied to them: their newest lineup.
+    pub lineups: BTreeMap<Day, Replacement>,
+    /// Groups that join no further day's lineup.
     pub drained: BTreeSet<GroupId>,
     /// Drained groups that have been stopped, and are not to be dialled.
     pub removed: BTreeSet<GroupId>,
@@ -37,6 +39,18 @@ pub struct Weighing {
     pub serial: u64,
     /// The weight.
     pub weight: Weight,
+}
+
+/// The groups that an offer names, in its order, each with its weight.
+pub type Lineup = Vec<(GroupId, Weight)>;
+
+/// A lineup that takes the place of a day's first. Of two, the greater holds.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Replacement {
+    /// Above that of every earlier one.
+    pub serial: u64,
+    /// The lineup.
+    pub lineup: Lineup,
 }
 
 /// Whose a token is, and what it allows.
@@ -66,6 +80,11 @@ impl Directory {
         for (group, weighing) in other.weights {
             let held = self.weights.entry(group).or_insert(weighing);
             *held = weighing.max(*held);
+        }
+        for (day, replacement) in other.lineups {
+            if self.lineups.get(&day) < Some(&replacement) {
+                self.lineups.insert(day, replacement);
+            }
         }
         self.drained.extend(other.drained);
         self.removed.extend(other.removed);

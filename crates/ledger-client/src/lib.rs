@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use tlog::{Hash, Policy, Witnessed};
 use transport::{BearerToken, CallError, Client, Problem, Replicas};
 
-pub use crate::directory::{Addresses, Directory, Grant, Weighing};
+pub use crate::directory::{Addresses, Directory, Grant, Lineup, Replacement, Weighing};
 
 /// How long a replica holds a follower's request when it has nothing new.
 pub const FOLLOW_WAIT: Duration = Duration::from_millis(500);

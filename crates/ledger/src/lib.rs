@@ -29,5 +29,5 @@ mod status;
 pub use backlog::{Missing, Why};
 pub use config::{Config, Group};
 pub use node::run;
-pub use plan::settled_weights;
+pub use plan::settled_lineup;
 pub use status::Status;

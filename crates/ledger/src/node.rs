@@ -108,8 +108,15 @@ fn replica_config(config: &Config) -> replica::Config {
 }
 
 impl Node {
-    /// The groups that every offer should name.
+    /// The groups that every day's first offer should name.
     pub fn groups(&self, state: &State) -> Vec<Group> {
+        let mut groups = self.running_groups(state);
+        groups.retain(|group| !state.directory.drained.contains(&group.id));
+        groups
+    }
+
+    /// The same, and the drained groups that have not been removed yet.
+    pub fn running_groups(&self, state: &State) -> Vec<Group> {
         let is_new = |id| self.first_groups.iter().all(|first| first.id != id);
         let added = state.directory.added.iter().filter(|(id, _)| is_new(**id));
         let added =
@@ -118,7 +125,7 @@ impl Node {
             weight: state.directory.weights.get(&group.id).map_or(group.weight, |newest| newest.weight),
             ..group
         });
-        all.filter(|group| !state.directory.drained.contains(&group.id)).collect()
+        all.filter(|group| !state.directory.removed.contains(&group.id)).collect()
     }
 
     /// Waits until `look` finds something in the committed state. It looks again after each change.

@@ -1,6 +1,10 @@
 //! The leader's second duty: asking the groups for keys, and logging whatever [`plan`] calls for.
 
-use std::{collections::BTreeSet, convert::Infallible, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -20,7 +24,7 @@ use transport::{Client, Method, Replicas};
 use crate::{
     Config, Group,
     node::Node,
-    plan::{Admission, Answers, plan},
+    plan::{Admission, Answers, Waits, plan},
     state::{Command, Gate, State},
 };
 
@@ -42,7 +46,7 @@ pub(crate) struct Offering {
 /// Where the planner and those who call the groups leave things for each other.
 #[derive(Default)]
 struct Desk {
-    requests: watch::Sender<Vec<KeyRequest>>,
+    requests: watch::Sender<Vec<(GroupId, KeyRequest)>>,
     answers: watch::Sender<Answers>,
 }
 
@@ -65,8 +69,10 @@ impl Offering {
 
     /// Asks and plans until the directory changes.
     async fn follow_directory(&self, node: &Node, desk: &Desk) -> Result<(), Unavailable> {
-        let (groups, directory) = node.replica.read(|state| (node.groups(state), state.directory.clone()))?;
-        let weighed: Vec<_> = groups.iter().map(|group| (group.id, group.weight)).collect();
+        let (groups, directory) =
+            node.replica.read(|state| (node.running_groups(state), state.directory.clone()))?;
+        let undrained = groups.iter().filter(|group| !directory.drained.contains(&group.id));
+        let weighed: Vec<_> = undrained.map(|group| (group.id, group.weight)).collect();
         let admission =
             Admission { gateway: self.gateway, issuers: self.tokens.then_some(&directory.issuers) };
         let asking = join_all(groups.into_iter().map(|group| self.keep_asking(group, desk)));
@@ -84,7 +90,8 @@ impl Offering {
         let (mut requests, mut failing) = (desk.requests.subscribe(), false);
         loop {
             let wanted = requests.borrow_and_update().clone();
-            let outcomes = join_all(wanted.iter().map(|request| self.ask(id, group, request, desk))).await;
+            let wanted = wanted.iter().filter(|(asked, _)| *asked == id);
+            let outcomes = join_all(wanted.map(|(_, request)| self.ask(id, group, request, desk))).await;
             let failure = outcomes.into_iter().find_map(Result::err);
             match &failure {
                 Some(error) if !failing => tracing::warn!("group {id} gives no key: {error}"),
@@ -110,7 +117,7 @@ impl Offering {
     }
 }
 
-/// Plans again whenever the log grows, a slot begins or a group gives a new key.
+/// Plans again whenever the log grows, a slot begins or a group gives a new key, and now and then while an offer waits.
 async fn keep_planning(
     node: &Node,
     groups: &[(GroupId, Weight)],
@@ -120,23 +127,28 @@ async fn keep_planning(
     let inputs =
         |state: &State| Some((state.slot()?, state.tree.size())).filter(|_| state.gate == Gate::Open);
     let (mut answers, mut left_out) = (desk.answers.subscribe(), BTreeSet::<Hash>::new());
-    let mut lacks_issuer = None;
+    let (mut lacks_issuer, mut waits, mut awaited) = (None, Waits::default(), BTreeMap::new());
     loop {
         let ((now, size), next) = node
             .wait_for(|state| {
                 let (now, size) = inputs(state)?;
-                let (retired, answers) = (&state.directory.retired, answers.borrow_and_update());
-                Some(((now, size), plan(&state.catalog, now, groups, retired, &answers, admission)))
+                let (answers, overdue) = (answers.borrow_and_update(), waits.overdue(Instant::now(), now));
+                let next = plan(&state.catalog, now, groups, &state.directory, &answers, admission, &overdue);
+                Some(((now, size), next))
             })
             .await?;
 
+        waits.note(next.awaited.keys().copied(), Instant::now(), now);
+        for (day, missing) in next.awaited.iter().filter(|(day, _)| !awaited.contains_key(*day)) {
+            tracing::info!("the next offer for day {} waits for keys from {missing:?}", day.0);
+        }
         for job in next.left_out.difference(&left_out) {
             tracing::warn!("job {} is not offered: uploads have no room until another job ends", job.short());
         }
         if let Some(day) = next.lacks_issuer.filter(|day| Some(*day) != lacks_issuer) {
             tracing::warn!("day {} is not offered until the issuer sends its key; is it running?", day.0);
         }
-        (left_out, lacks_issuer) = (next.left_out, next.lacks_issuer);
+        (left_out, lacks_issuer, awaited) = (next.left_out, next.lacks_issuer, next.awaited);
         if *desk.requests.borrow() != next.requests {
             desk.requests.send_replace(next.requests);
             desk.answers.send_modify(|answers| answers.retain(|(day, _), _| *day >= now.day()));
@@ -150,6 +162,7 @@ async fn keep_planning(
         tokio::select! {
             moved = node.wait_for(|state| (inputs(state) != Some((now, size))).then_some(())) => moved?,
             _ = answers.changed() => {}
+            () = sleep(ASK_EVERY), if !awaited.is_empty() => {}
         }
     }
 }

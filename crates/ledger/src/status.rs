@@ -6,7 +6,7 @@ use protocol::{GroupId, Slot, Weight};
 use replica::Role;
 use serde::{Deserialize, Serialize};
 
-use crate::{Group, node::Node, state::State};
+use crate::{Group, node::Node, settled_lineup, state::State};
 
 /// The answer to `GET /status`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,7 +51,10 @@ fn lacking(state: &State, groups: &[Group]) -> Option<String> {
     }
     let offer = state.catalog.current_offer(now);
     let offered = |group| offer.is_some_and(|offer| offer.keys().iter().any(|key| key.group == group));
-    if let Some(group) = groups.iter().map(|group| group.id).find(|&group| !offered(group)) {
+    let has_key = |group| state.catalog.keys().any(|key| key.group == group && key.slots.contains(now));
+    let missing = groups.iter().map(|group| group.id).filter(|&group| !offered(group));
+    // One that has given no key comes first, since it may be what holds the others up.
+    if let Some(group) = missing.min_by_key(|&group| has_key(group)) {
         return Some(why_not_offered(state, group, now));
     }
     (!state.is_witnessed(&offer?.id())).then(|| "the newest offer is not witnessed yet".to_owned())
@@ -60,11 +63,19 @@ fn lacking(state: &State, groups: &[Group]) -> Option<String> {
 fn why_not_offered(state: &State, group: GroupId, now: Slot) -> String {
     let keys = state.catalog.keys().filter(|key| key.group == group && key.slots.contains(now));
     let is_logged = |reader| state.catalog.builds().values().any(|build| build.measurement == reader);
+    let has_key = state.catalog.keys().any(|key| key.group == group && key.slots.contains(now));
+    let settled = settled_lineup(&state.catalog, &state.directory, now.day());
+    let is_left_out = settled.is_some_and(|lineup| lineup.iter().all(|(id, _)| *id != group));
     match keys.flat_map(|key| &key.readers).find(|&&reader| !is_logged(reader)) {
         Some(build) => {
             format!(
                 "group {group} needs build {}, which is not logged: run `tally build publish`",
                 build.short()
+            )
+        }
+        None if has_key && is_left_out => {
+            format!(
+                "group {group} is ready, and waits for a day that is not on offer yet: see `tally group list`"
             )
         }
         None => format!("group {group} has given no usable key for today: see that its aggregators are up"),

@@ -224,6 +224,56 @@ fn a29_other_weights_logged_by_hand_are_another_list_and_the_auditor_says_so() {
     until("the auditor's note", || audit(&operator)["notes"].to_string().contains("their weights"));
 }
 
+/// The lists of groups and weights that the offers of `day` name.
+fn lists(operator: &Operator, day: Day) -> BTreeSet<Vec<(u32, u8)>> {
+    let list = |offer: &CheckedOffer| offer.weights().map(|(id, weight)| (id.0, weight.get())).collect();
+    operator.catalog().offers_during(day.slots()).map(|offer| list(offer)).collect()
+}
+
+#[test]
+fn a29_a_group_that_is_late_at_midnight_gives_no_token_a_second_group() {
+    let operator = start(2);
+    let (day, both) = (Day(DAY.0 + 2), BTreeSet::from([vec![(0, 50), (1, 50)]]));
+    let has_key = |day: Day, group| {
+        operator.catalog().keys().any(|key| key.slots == day.slots() && key.group.0 == group)
+    };
+    operator.groups[1].kill();
+    operator.advance_to(24);
+    until("the punctual group's key", || has_key(day, 0));
+    operator.groups[1].start();
+    until("an offer of both groups", || lists(&operator, day).is_superset(&both));
+    assert_eq!(lists(&operator, day), both);
+
+    // A group that stays away holds the next day up for no more than two hours of the afternoon before. It is then
+    // left out for all of that day.
+    let day = Day(day.0 + 1);
+    operator.groups[1].kill();
+    operator.advance_to(48);
+    until("the punctual group's next key", || has_key(day, 0));
+    operator.advance_to(62);
+    until("an offer without the late group", || !lists(&operator, day).is_empty());
+    operator.groups[1].start();
+    until("the late group's key", || has_key(day, 1));
+    operator.advance_to(72);
+    until("the offer for the day after", || !lists(&operator, Day(day.0 + 1)).is_empty());
+    assert_eq!(lists(&operator, day), [vec![(0, 50)]].into());
+    assert_eq!(lists(&operator, Day(day.0 + 1)), both);
+}
+
+#[test]
+fn a29_a_group_that_is_drained_or_loses_its_disks_gives_no_token_a_second_group() {
+    let operator = start(2);
+    let (first_keys, both) = (operator.offer().keys, BTreeSet::from([vec![(0, 50), (1, 50)]]));
+    tally(&operator, &["group", "drain", "0"]);
+    operator.roll_back(&[(); 3].map(|()| files::Files::new()));
+    operator.group().start();
+    until("other keys", || operator.offer().keys != first_keys);
+    operator.advance_to(24);
+    until("the third day's offer", || !lists(&operator, Day(DAY.0 + 2)).is_empty());
+    let days = [0, 1, 2].map(|days| lists(&operator, Day(DAY.0 + days)));
+    assert_eq!(days, [both.clone(), both, [vec![(1, 50)]].into()]);
+}
+
 #[test]
 fn a30_a_group_that_loses_its_disks_takes_a_token_once_more_and_reports_the_loss() {
     let operator = start(1);
@@ -377,11 +427,10 @@ fn a33_two_days_without_the_issuer_stop_no_phone_that_fetched_ahead() {
 
 /// What `tally audit` says.
 fn audit(operator: &Operator) -> serde_json::Value {
-    let mut command = Command::new(TALLY);
-    let said = command
-        .args(["audit", "--json", "--dir"])
-        .arg(operator.cluster.deployment().path())
-        .output()
-        .unwrap();
-    serde_json::from_slice(&said.stdout).unwrap()
+    serde_json::from_slice(&tally(operator, &["audit", "--json"])).unwrap()
+}
+
+fn tally(operator: &Operator, arguments: &[&str]) -> Vec<u8> {
+    let folder = operator.cluster.deployment().path();
+    Command::new(TALLY).args(arguments).arg("--dir").arg(folder).output().unwrap().stdout
 }

@@ -52,7 +52,11 @@ fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
     fs::write(site.path("old"), &binary).unwrap();
     fs::write(site.path("new"), [&binary[..], b"!"].concat()).unwrap();
     let said = site.ok("upgrade new --commit two");
-    assert!(said.contains("Group 1 is serving") && said.contains("Group 0 is no longer offered"), "{said}");
+    assert!(said.contains("Group 1 is ready, and will serve from 2030-01-03 00:00"), "{said}");
+    assert!(said.contains("Group 0 is offered until 2030-01-03 00:00"), "{said}");
+    wait_for_row(&site, "group list", "1 ready");
+    assert!(site.ok("upgrade new --commit two --now").contains("New uploads go to"));
+    wait_for_row(&site, "group list", "1 serving");
     assert!(!site.ok("upgrade new --commit two").contains("Group"), "nothing is left to do");
     site.fails("group weigh 0=1", "drained");
     wait_for_row(&site, "status --json", r#""1": 80"#);
@@ -95,7 +99,7 @@ fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
     eventually(|| site.processes("aggregator-0-").is_empty().then_some(()).ok_or("it still runs".to_owned()));
     site.fails("group add", "publish it again");
     site.ok("build publish new --commit two");
-    assert!(site.ok("group add --weight 120").contains("Group 2 is serving"));
+    assert!(site.ok("group add --weight 120 --now").contains("Group 2 is serving"));
     assert!(up.signal(Signal::INT).success());
     let _up = site.up();
     wait_for_row(&site, "group list", "2 serving");

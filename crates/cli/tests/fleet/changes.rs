@@ -111,13 +111,13 @@ fn shares_follow_the_weights_and_a_release_that_spans_a_change_of_them_is_exact(
     ]"#;
     let mut weighed_in = 0;
     let run = run_while(&workload(faults), "", |tally, folder| {
-        assert!(tally("group add --weight 200").unwrap().contains("Group 1 is serving"));
+        assert!(tally("group add --weight 200 --now").unwrap().contains("Group 1 is serving"));
         let clock = ClockPlan::read(folder.join("kept/clock.json")).unwrap();
         let hour = || (clock.at(real_ms()) / 3600 % 24) as u32;
         while hour() < 6 {
             sleep(Duration::from_millis(100));
         }
-        assert!(insist(tally, "group weigh 0=90 1=10").contains("Group 1 weighs 10"));
+        assert!(insist(tally, "group weigh 0=90 1=10 --now").contains("Group 1 weighs 10"));
         weighed_in = hour();
     });
     let hour = |sealed: &Sealed| sealed.slot % 24;
@@ -157,8 +157,8 @@ fn a_release_that_spans_an_added_and_a_drained_group_is_exact() {
     ]"#;
     let run = run_while(&workload(faults), "--replicas 5", |tally, _| {
         assert!(tally("group drain 0").unwrap_err().contains("no other group is serving"));
-        assert!(tally("group add").unwrap().contains("Group 1 is serving"));
-        assert!(tally("group drain 0").unwrap().contains("it can be stopped soon after"));
+        assert!(tally("group add --now").unwrap().contains("Group 1 is serving"));
+        assert!(tally("group drain 0 --now").unwrap().contains("it can be stopped soon after"));
         assert!(tally("group remove 0").unwrap_err().contains("still needed"));
     });
     assert_eq!(run.victims()[2].len(), 8 + 2 * 5);
@@ -215,7 +215,7 @@ fn a_model_and_the_build_before_an_upgrade_are_retired_while_leaders_die() {
         let binary = fs::read(Binaries::beside(env!("CARGO_BIN_EXE_tally")).aggregator).unwrap();
         fs::write(folder.join("new"), [&binary[..], b"!"].concat()).unwrap();
         fs::write(folder.join("old"), binary).unwrap();
-        insist(tally, "upgrade new --commit two");
+        insist(tally, "upgrade new --commit two --now");
         insist(tally, &format!("build retire {}", groups[0]["build"].as_str().unwrap()));
         insist(tally, "model retire 2");
         // The upgrade alone moves phones off the old build. Only its retirement bars the way back.
@@ -253,7 +253,8 @@ fn a_build_that_is_still_serving_is_retired_while_the_ledgers_leaders_die() {
         tokio::runtime::Runtime::new().unwrap().block_on(async {
             let mut survey = Survey::of(&deployment).await.unwrap();
             let upgrade = survey.begin_upgrade([&binary[..], b"!"].concat().into(), "two").await.unwrap();
-            survey.wait_until_offered(&upgrade.new).await.unwrap();
+            survey.wait_until_ready(&upgrade.new).await.unwrap();
+            survey.apply_now().await.unwrap();
         });
         let groups: serde_json::Value = serde_json::from_str(&insist(tally, "group list --json")).unwrap();
         assert_eq!(groups[0]["state"], "serving");

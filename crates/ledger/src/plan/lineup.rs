@@ -1,0 +1,64 @@
+//! A day's lineup: the groups that its offers name, in order and with their weights.
+//!
+//! A token picks its group from the lineup, and groups do not share the tokens that they have seen. An offer that was
+//! replaced still takes uploads, so each further lineup on one day would let a token count in one more group. With
+//! tokens on, a day therefore keeps the lineup of its first offer, unless the operator replaces it on purpose.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::{Duration, Instant},
+};
+
+use ledger_client::{Directory, Lineup};
+use protocol::{Catalog, Day, Slot};
+
+/// How long a day's first offer waits for a group that has given no key.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// The same in witnessed time, which can run ahead of real time when the ledger comes back from an outage.
+const PATIENCE_SLOTS: u32 = 2;
+/// Until this many slots before a day begins, its first offer waits for as long as it takes.
+const LEAD_SLOTS: u32 = 12;
+
+/// The lineup that every further offer for `day` must have. `None` if no offer for that day needs tokens yet.
+pub fn settled_lineup(catalog: &Catalog, directory: &Directory, day: Day) -> Option<Lineup> {
+    let first = catalog.offers_during(day.slots()).find(|offer| offer.needs_token())?;
+    let replaced = directory.lineups.get(&day).map(|replacement| replacement.lineup.clone());
+    Some(replaced.unwrap_or_else(|| first.weights().collect()))
+}
+
+/// Since when each day's offer has been waiting for some group's key.
+#[derive(Default)]
+pub(crate) struct Waits(BTreeMap<Day, (Instant, Slot)>);
+
+impl Waits {
+    /// Notes that exactly `days` are waiting now.
+    pub fn note(&mut self, days: impl Iterator<Item = Day>, now: Instant, slot: Slot) {
+        self.0 = days.map(|day| (day, self.0.get(&day).copied().unwrap_or((now, slot)))).collect();
+    }
+
+    /// The days that have waited long enough, and should be offered without the groups that are missing.
+    pub fn overdue(&self, now: Instant, slot: Slot) -> BTreeSet<Day> {
+        let is_overdue = |(day, (began, first_slot)): &(&Day, &(Instant, Slot))| {
+            let has_waited = now - *began >= PATIENCE || slot >= first_slot.plus(PATIENCE_SLOTS);
+            has_waited && slot.plus(LEAD_SLOTS) >= day.slots().start
+        };
+        self.0.iter().filter(is_overdue).map(|(day, _)| *day).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn today_waits_for_a_minute_and_tomorrow_until_noon() {
+        let (today, tomorrow, began) = (Day(7), Day(8), Instant::now());
+        let (mut waits, hour) = (Waits::default(), |hour| today.slots().start.plus(hour));
+        waits.note([today, tomorrow].into_iter(), began, hour(5));
+        waits.note([today, tomorrow].into_iter(), began + PATIENCE / 2, hour(6));
+        assert_eq!(waits.overdue(began + PATIENCE / 2, hour(6)), [].into());
+        assert_eq!(waits.overdue(began + PATIENCE, hour(6)), [today].into());
+        assert_eq!(waits.overdue(began, hour(11)), [today].into());
+        assert_eq!(waits.overdue(began, hour(12)), [today, tomorrow].into());
+    }
+}
