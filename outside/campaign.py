@@ -56,6 +56,7 @@ def check(seed, given):
     )
     lines = [f"seed {seed}: {f'FAILED, see {folder}' if broken else 'passed'}; {told(sums, since='faults')}"]
     lines += [f"  {v.rule}, {len(v.violations)} of {v.cases}: {v.violations[0]}" for v in broken]
+    lines += [f"  excused by lost disks, {v.rule}: {case}" for v in verdicts for case in sorted(set(v.excused))]
     print("\n".join(lines), flush=True)
     for part in [] if broken else folder.iterdir():
         if part.name != "record":

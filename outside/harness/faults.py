@@ -26,7 +26,7 @@ def choose_victims(cluster, blows, chance):
 class Fault:
     def __init__(self, cluster, action, victim, machines):
         self.cluster, self.action, self.victim, self.machines = cluster, action, victim, machines
-        self.began = None
+        self.began = self.clock = None
 
     def strike(self, chance):
         self.began = time.monotonic()
@@ -47,6 +47,7 @@ class Fault:
                 machine.old_disk()
             elif self.action == "flip":
                 machine.flip_a_bit(chance)
+        self.clock = self.cluster.site.clock.now()
 
     def undo(self):
         for machine in self.machines:
@@ -58,6 +59,7 @@ class Fault:
             self.cluster.site.record(
                 "fault",
                 began=self.began,
+                clock=self.clock,
                 action=self.action,
                 victim=self.victim,
                 machine=machine.name,

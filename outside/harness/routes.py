@@ -70,7 +70,8 @@ def code_of(status, body):
 
 def record_sent(site, name, status, body, **facts):
     receipt = body if status == 200 else None
-    site.record("sent", upload=name, status=status, receipt=receipt, code=code_of(status, body), **facts)
+    facts |= dict(code=code_of(status, body), clock=site.clock.now())
+    site.record("sent", upload=name, status=status, receipt=receipt, **facts)
 
 
 def issuer(site, account, device="phone"):

@@ -2,8 +2,9 @@
 
 import math
 
-from . import truth
-from .rules import rule
+from . import losses, truth
+from .record import grouped
+from .rules import EXCUSED, rule
 
 # Honest noise goes beyond this less than once in 10^15 draws.
 SIGMAS = 8
@@ -52,6 +53,26 @@ def refused_never_counts(record):
 
 
 @rule("P1")
+def closed_is_true(record):
+    """A phone that is told `closed` gives up its day, so the slot must be past its grace or lost, and take no more."""
+    for (key, slot), uploads in grouped(record.uploads.values(), lambda upload: (upload.key, upload.slot)).items():
+        sends = [(upload, sent) for upload in uploads for sent in record.sends.get(upload.upload, [])]
+        told = [sent for upload, sent in sends if upload.receipts.get(sent.receipt) == "closed"]
+        if not told:
+            continue
+        first, terms = min(told, key=lambda sent: sent.at), record.logged[key].value.terms
+        yield bool(record.closes[terms.public, slot]), f"slot {slot} was called closed, and the log has no such close"
+        if first.clock < losses.due(slot + 1):
+            is_lost = losses.took_slot(record, terms.group, slot, first.at)
+            yield is_lost and EXCUSED, f"slot {slot} was called closed at {first.clock}, before it was due"
+        for upload in uploads:
+            saved = record.receipts[upload.upload].get("saved")
+            if saved and min(sent.began for sent in record.sends[upload.upload]) > first.at:
+                is_undone = any(d.group == terms.group and first.began < d.began < saved for d in record.disasters)
+                yield is_undone and EXCUSED, f"slot {slot} was called closed, and then took the new {upload.upload}"
+
+
+@rule("P1")
 def junk_changes_nothing(record):
     """A changed copy of an upload that counted would show as that upload counted twice."""
     for name, sends in record.sends.items():
@@ -97,14 +118,14 @@ def large_cohorts_appear(record):
 
 @rule("P1")
 def releases_arrive(record):
-    """Only a disaster excuses a loss: of a release that began before the recovery, and had not been served."""
+    """Only a disaster excuses a loss, and only of a release that its disks held and that had not been served."""
     for finished in record.events["finished"]:
         for window in record.schedule:
             if window.slots.stop <= finished.last:
                 answers = record.answers.get(window, [])
                 outcomes = {"served" if asked.status == 200 else asked.answer for asked in answers}
                 if outcomes == {"lost"}:
-                    is_right = any(window.slots.start <= d.slot and answers[0].at > d.began for d in record.disasters)
+                    is_right = losses.took_release(record, window, answers[0].at) and EXCUSED
                 elif outcomes == {"not_collected"}:
                     is_right = not any(told(record, window))
                 else:

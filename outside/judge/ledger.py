@@ -1,7 +1,7 @@
 """P3 and P4: there is one public history, and all that phones were led to is in it."""
 
 from .record import grouped
-from .rules import rule
+from .rules import EXCUSED, rule
 
 # What a phone may meet on an honest deployment that is in trouble. Any other code accuses the operator.
 BLAMELESS = {"unreachable", "unanswered", "unissued", "no-token", "day-used", "out-of-date"}
@@ -26,8 +26,9 @@ def logged_files_are_served(record):
     builds = {build.value.measurement.hex() for build in record.entries("build")}
     excused = builds if any(disaster.group is None for disaster in record.disasters) else set()
     for blob in record.events["blob"]:
-        if blob.status not in (0, 503) and not (blob.status == 404 and blob.wanted in excused):
-            yield blob.got == blob.wanted, f"{blob.by} answered {blob.status} for the blob {blob.wanted}"
+        if blob.status not in (0, 503):
+            is_right = blob.got == blob.wanted or blob.status == 404 and blob.wanted in excused and EXCUSED
+            yield is_right, f"{blob.by} answered {blob.status} for the blob {blob.wanted}"
 
 
 @rule("P3")

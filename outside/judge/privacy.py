@@ -8,9 +8,9 @@ from itertools import pairwise
 from phone import jobs
 from phone.refusal import Refusal
 
-from . import truth
+from . import losses, truth
 from .record import Window, grouped, window_of
-from .rules import rule
+from .rules import EXCUSED, rule
 
 # Each test of the noise allows this many standard errors. Honest noise fails one less than once in 10^8 runs.
 STANDARD_ERRORS = 7
@@ -48,8 +48,8 @@ def numbers_are_charged_once(record):
             served = {asked.answer for asked in answers if asked.status == 200 and asked.form == "raw"}
             logged, release = [entry.value.numbers.hex() for entry in charged[window]], record.releases[window]
             is_own = Window(release.job.hex(), release.slots) == window
-            is_only = len(logged) == 1 or bool(record.disasters)
-            yield is_own and is_only and served == set(logged[:1]), f"{window} served {served}, and logged {logged}"
+            is_only = len(logged) == 1 or losses.took_noise(record, window) and EXCUSED
+            yield is_own and served == set(logged[:1]) and is_only, f"{window} served {served}, and logged {logged}"
 
 
 @rule("P2")

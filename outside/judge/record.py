@@ -136,6 +136,15 @@ class Record:
         return self.logged[upload.key].value.terms.group
 
     @cached_property
+    def closes(self):
+        """For each public key and slot, every way in which the log says that it closed."""
+        closings = defaultdict(set)
+        for close in self.entries("close"):
+            for slot in close.value.slots:
+                closings[close.value.key, slot].add(close.value.closing.kind)
+        return closings
+
+    @cached_property
     def disasters(self):
         """Each time that all disks of a group or of the ledger were harmed: from then until the cluster recovered."""
         found = {}
@@ -143,5 +152,6 @@ class Record:
             if fault.victim in ("group", "ledgers"):
                 after = (recovered for recovered in self.events["recovered"] if recovered.at > fault.at)
                 end = next(after, SimpleNamespace(at=float("inf"), slot=2**32))
-                found[fault.began] = SimpleNamespace(began=fault.began, end=end.at, slot=end.slot, group=fault.group)
+                when = dict(began=fault.began, clock=fault.clock, end=end.at, slot=end.slot)
+                found[fault.began] = SimpleNamespace(group=fault.group, **when)
         return list(found.values())

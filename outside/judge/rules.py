@@ -3,9 +3,11 @@
 from collections import namedtuple
 
 RULES = {}
+# A rule yields this in place of True for a case that would have broken it, had no disks been lost.
+EXCUSED = "excused"
 
 
-class Verdict(namedtuple("Verdict", "promise rule cases violations")):
+class Verdict(namedtuple("Verdict", "promise rule cases violations excused")):
     @property
     def word(self):
         return "BROKEN" if self.violations else "held" if self.cases else "not exercised"
@@ -24,7 +26,8 @@ def rule(promise):
 def judge(record, name):
     promise, check = RULES[name]
     cases = list(check(record))
-    return Verdict(promise, name, len(cases), [case for held, case in cases if not held])
+    violations, excused = [c for held, c in cases if not held], [c for held, c in cases if held is EXCUSED]
+    return Verdict(promise, name, len(cases), violations, excused)
 
 
 def judge_all(record):

@@ -1,7 +1,7 @@
 """An account gets one token a day, and a token buys one upload."""
 
 from .record import grouped
-from .rules import rule
+from .rules import EXCUSED, rule
 
 
 @rule("tokens")
@@ -13,8 +13,9 @@ def a_token_counts_once(record):
             taken = [u for u in uploads if any(record.counts[u.upload]) or "saved" in record.receipts[u.upload]]
             groups = {record.group(upload) for upload in taken}
             lists = {tuple(groups_offered(record, upload)) for upload in taken}
-            excused = sum(disaster.group in groups and disaster.began > taken[0].at for disaster in record.disasters)
-            yield len(taken) <= min(len(groups), len(lists)) + excused, f"the token {token} counted {len(taken)} times"
+            forgotten = sum(disaster.group in groups and disaster.began > taken[0].at for disaster in record.disasters)
+            extra = len(taken) - min(len(groups), len(lists))
+            yield extra <= 0 or extra <= forgotten and EXCUSED, f"the token {token} counted {len(taken)} times"
 
 
 def groups_offered(record, upload):
@@ -27,8 +28,9 @@ def an_unspent_token_is_taken(record):
         if uploads[0].token and uploads[0].kind == "honest" and record.receipts[uploads[0].upload]:
             # Another upload with this token is sealed only after this one is saved, and a disaster may forget that.
             refused = record.receipts[uploads[0].upload].get("refused")
-            is_excused = refused and len(uploads) > 1 and any(d.began < refused for d in record.disasters)
-            yield not refused or bool(is_excused), f"upload {uploads[0].upload} was refused"
+            its_disasters = (d for d in record.disasters if d.group == record.group(uploads[0]))
+            is_excused = refused and len(uploads) > 1 and any(uploads[0].at < d.began < refused for d in its_disasters)
+            yield not refused or is_excused and EXCUSED, f"upload {uploads[0].upload} was refused"
 
 
 def by_account_and_day(record):
@@ -45,7 +47,8 @@ def one_token_for_each_account(record):
     for (account, day), issues in by_account_and_day(record):
         if len({issue.request for issue in issues}) > 1:
             signed = {issue.request for issue in issues if issue.status == 200}
-            yield len(signed) <= 1 + times_forgotten(record, issues), f"{account} got {len(signed)} for day {day}"
+            is_right = len(signed) <= 1 or len(signed) <= 1 + times_forgotten(record, issues) and EXCUSED
+            yield is_right, f"{account} got {len(signed)} for day {day}"
 
 
 @rule("tokens")

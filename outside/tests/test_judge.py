@@ -13,6 +13,7 @@ from judge.rules import RULES, judge
 from phone.postcard import Chosen
 
 DOCTORS = []
+LOST = Chosen("lost", None)
 
 
 def breaks(*rules):
@@ -114,6 +115,85 @@ def a_release_is_lost_for_no_reason(f):
 @breaks("releases-arrive", "answers-repeat")
 def a_served_release_is_later_lost(f):
     f.add(f.one("asked", status=200), status=410, answer="lost")
+
+
+def disaster(f, role, victim):
+    """Makes the tour's first old disk of `role` stand for all of its group's, and returns that disaster."""
+    f.one("fault", action="old", role=role).victim = victim
+    return f.record().disasters[0]
+
+
+def lose(f, wanted):
+    """Has every front report lost the first hour of the census for which `wanted` holds. Returns that window."""
+    hours = sorted((w for w in f.windows("census") if len(w.slots) == 1), key=lambda window: window.slots.start)
+    window = next(filter(wanted, hours))
+    for asked in f.all("asked", status=200):
+        if window_of(asked) == window:
+            asked.status, asked.answer = 410, "lost"
+    return window
+
+
+def log_as_lost(f, window):
+    upload = next(upload for upload in f.good.uploads.values() if upload.slot in window.slots)
+    close = copy.copy(f.good.entries("close")[0].value)
+    close.key, close.slots, close.closing = f.good.logged[upload.key].value.terms.public, window.slots, LOST
+    f.append_entry(Chosen("close", close))
+
+
+@breaks("releases-arrive")
+def the_ledgers_lost_disks_are_blamed_for_an_hour_that_was_still_open(f):
+    struck = disaster(f, "ledger", "ledgers")
+    lose(f, lambda window: window.slots.start >= struck.clock // 3600)
+
+
+@breaks("releases-arrive")
+def a_groups_lost_disks_are_blamed_for_an_hour_after_its_recovery(f):
+    struck = disaster(f, "aggregator", "group")
+    log_as_lost(f, lose(f, lambda window: window.slots.start > struck.slot))
+
+
+@breaks("releases-arrive")
+def an_hour_is_lost_though_its_group_never_said_so(f):
+    struck = disaster(f, "aggregator", "group")
+    lose(f, lambda window: window.slots.start >= struck.clock // 3600)
+
+
+def test_an_hour_that_lost_disks_held_is_excused_and_listed(tour, good):
+    f = Forgery(tour, good)
+    struck = disaster(f, "aggregator", "group")
+    window = lose(f, lambda window: window.slots.start >= struck.clock // 3600)
+    log_as_lost(f, window)
+    verdict = judge(f.record(), "releases-arrive")
+    assert verdict.word == "held" and [str(window) in case for case in verdict.excused] == [True]
+
+
+def tell_closed(f, sent):
+    sent.receipt = next(bytes for bytes, word in f.good.uploads[sent.upload].receipts.items() if word == "closed")
+
+
+def first_saved(f):
+    uploads = f.good.uploads
+    return next(
+        s for s in f.all("sent") if s.upload in uploads and uploads[s.upload].receipts.get(s.receipt) == "saved"
+    )
+
+
+@breaks("closed-is-true")
+def an_open_slot_is_called_closed(f):
+    saved = f.good.uploads[first_saved(f).upload]
+    same_slot = {
+        name for name, upload in f.good.uploads.items() if (upload.key, upload.slot) == (saved.key, saved.slot)
+    }
+    for sent in f.all("sent", status=200):
+        if sent.upload in same_slot:
+            tell_closed(f, sent)
+
+
+@breaks("closed-is-true")
+def a_closed_slot_takes_new_uploads(f):
+    sent = first_saved(f)
+    tell_closed(f, sent)
+    sent.clock += 2 * 3600
 
 
 def faults(f, **facts):

@@ -6,6 +6,7 @@ use crate::{
     evidence::Evidence,
     findings::{Check, Findings, Span},
     history::{Asked, Job, Numbers, Reply, Scheduled, Slots},
+    losses::Losses,
 };
 
 /// A release whose numbers an engineer saw.
@@ -25,7 +26,7 @@ impl std::fmt::Display for Released<'_> {
 }
 
 /// Returns every scheduled release that came, by job and then in the order of its schedule.
-pub fn judge<'a>(evidence: &'a Evidence, findings: &mut Findings) -> Vec<Released<'a>> {
+pub fn judge<'a>(evidence: &'a Evidence, losses: &Losses, findings: &mut Findings) -> Vec<Released<'a>> {
     let firsts = first_final_answers(evidence, findings);
     let mut released = Vec::new();
     for job in evidence.jobs.values() {
@@ -35,25 +36,35 @@ pub fn judge<'a>(evidence: &'a Evidence, findings: &mut Findings) -> Vec<Release
             let from = sealed.map(|(_, places)| evidence.uploads[places[0]].at_ms).min();
             let to = first.map_or(u64::MAX, |asked| asked.done_ms);
             let span = Span(from.unwrap_or(to), to);
+            let name = || format!("\"{}\", {}", job.name, terms.slots);
             let failure = match first.map(|asked| &asked.reply) {
                 Some(Reply::Released(numbers)) => {
                     released.push(Released { job, terms, numbers: &evidence.numbers[numbers], span });
                     None
                 }
-                Some(Reply::Lost) => (evidence.majority_lost_ms.is_none_or(|lost_ms| to < lost_ms))
-                    .then_some("was reported lost, though no majority of disks had been"),
+                Some(Reply::Lost) => match losses.of_release(job, terms.slots, to) {
+                    Some(loss) => {
+                        findings.excuse(format!("{} was reported lost, since {loss}", name()));
+                        None
+                    }
+                    None if evidence.all_lost_ms.is_some_and(|lost_ms| lost_ms <= to) => {
+                        findings.excuse_beyond_repair(format!("{} was reported lost", name()));
+                        None
+                    }
+                    None => Some("was reported lost, though no disks that held it had been"),
+                },
                 Some(Reply::NotCollected) => (evidence.uploads_to(job, terms.slots))
                     .any(|place| evidence.uploads[place].saved)
                     .then_some("was reported as not collected, though uploads to it were acknowledged"),
                 Some(Reply::Unaffordable) => Some("was reported unaffordable, though its job scheduled it"),
                 _ if evidence.all_lost_ms.is_some() => {
-                    findings.excuse(format!("\"{}\", {} never came", job.name, terms.slots));
+                    findings.excuse_beyond_repair(format!("{} never came", name()));
                     None
                 }
                 _ => Some("never came"),
             };
             findings.case_during(span, Check::ReleasesArrive, failure.is_none(), || {
-                format!("\"{}\", {} {}", job.name, terms.slots, failure.unwrap_or_default())
+                format!("{} {}", name(), failure.unwrap_or_default())
             });
         }
     }
@@ -94,9 +105,9 @@ fn first_final_answers<'a>(
             it.reply == Reply::Lost && evidence.all_lost_ms.is_some_and(|lost_ms| lost_ms <= it.done_ms)
         };
         if matches!(first.reply, Reply::Released(_)) && lost_with_every_disk(asked) {
-            findings.excuse(format!("{} was served, and later reported lost", name()));
+            findings.excuse_beyond_repair(format!("{} was served, and later reported lost", name()));
         } else if has_numbers && lost_with_every_disk(first) {
-            findings.excuse(format!("{} was reported lost, and later served", name()));
+            findings.excuse_beyond_repair(format!("{} was reported lost, and later served", name()));
             firsts.insert((asked.job, asked.slots), asked);
         } else {
             findings.case_during(span, Check::SameAnswer, asked.reply == first.reply, || {

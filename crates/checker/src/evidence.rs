@@ -44,8 +44,10 @@ pub struct Evidence {
     pub asked: Vec<Asked>,
     /// By starting time.
     pub faults: Vec<Fault>,
-    /// When a majority of some group's disks was first lost.
-    pub majority_lost_ms: Option<u64>,
+    /// By starting time.
+    pub clock: Vec<history::Clock>,
+    /// Each time that the ledger lost a majority of its disks.
+    pub ledger_lost_ms: Vec<u64>,
     /// Each group of aggregators that lost one, and when.
     pub groups_lost: Vec<(u32, u64)>,
     /// When every server's disk was first lost at once.
@@ -69,9 +71,13 @@ pub struct Upload {
     values: Range<usize>,
     is_cells: bool,
     pub attempts: u32,
+    /// When the first attempt began.
+    pub first_sent_ms: u64,
     /// When the last attempt ended.
     pub done_ms: u64,
     pub saved: bool,
+    /// When it first had an authentic receipt that its slot is closed.
+    pub closed_ms: Option<u64>,
     /// It had an authentic receipt that its token is no good.
     pub refused: bool,
     pub bad_token: Option<history::BadToken>,
@@ -114,6 +120,8 @@ pub struct Fault {
     pub at_ms: u64,
     pub undone_ms: u64,
     pub partitions: bool,
+    /// A front kept its memory, but the groups could not hear from it.
+    pub cuts_off_a_front: bool,
 }
 
 impl Evidence {
@@ -127,7 +135,16 @@ impl Evidence {
                 .map_err(|why| io::Error::new(io::ErrorKind::InvalidData, format!("line {line}: {why}")))?;
         }
         evidence.faults.sort_by_key(|fault| fault.at_ms);
+        evidence.clock.sort_by_key(|clock| clock.at_ms);
         Ok(evidence)
+    }
+
+    /// The protocol time at a moment of the history, in Unix seconds.
+    pub fn time_at(&self, at_ms: u64) -> u64 {
+        self.clock.iter().rfind(|clock| clock.at_ms <= at_ms).map_or(0, |clock| {
+            let passed = (at_ms - clock.at_ms) as f64 / 1000.0 * clock.speed;
+            clock.time.saturating_add(passed as u64)
+        })
     }
 
     pub fn inside(&self, upload: &Upload) -> Inside<'_> {
@@ -188,7 +205,13 @@ impl Evidence {
             }
             Event::Fault(fault) => {
                 let partitions = PARTITIONS.contains(&fault.action.as_str());
-                self.faults.push(Fault { at_ms: fault.at_ms, undone_ms: u64::MAX, partitions });
+                let cuts_off_a_front = partitions && fault.nodes.iter().any(|node| node.starts_with("front"));
+                self.faults.push(Fault {
+                    at_ms: fault.at_ms,
+                    undone_ms: u64::MAX,
+                    partitions,
+                    cuts_off_a_front,
+                });
                 let takes_disk = ["wipe-disk", "restore-old-disk"].contains(&fault.action.as_str());
                 if takes_disk && fault.nodes.iter().any(|node| node.starts_with("issuer")) {
                     self.issuer_lost_ms.push(fault.at_ms);
@@ -197,8 +220,8 @@ impl Evidence {
                 if fault.every_disk_lost {
                     self.all_lost_ms = Some(fault.at_ms.min(self.all_lost_ms.unwrap_or(u64::MAX)));
                 }
-                if fault.majority_of_disks_lost {
-                    self.majority_lost_ms = Some(fault.at_ms.min(self.majority_lost_ms.unwrap_or(u64::MAX)));
+                if fault.majority_of_disks_lost && (fault.groups_lost.is_empty() || fault.every_disk_lost) {
+                    self.ledger_lost_ms.push(fault.at_ms);
                 }
             }
             Event::Undone(undone) => {
@@ -208,6 +231,7 @@ impl Evidence {
                     .ok_or("no such fault is going")?
                     .undone_ms = undone.at_ms;
             }
+            Event::Clock(clock) => self.clock.push(clock),
             Event::Entry(entry) => {
                 require(entry.index == self.entries.len() as u64, "the ledger's entries are out of order")?;
                 self.entries.push(entry);
@@ -274,8 +298,10 @@ impl Evidence {
             values: start..self.values.len(),
             is_cells: matches!(contents, Contents::Cells(_)),
             attempts: 0,
+            first_sent_ms: u64::MAX,
             done_ms: at_ms,
             saved: false,
+            closed_ms: None,
             refused: false,
             bad_token: None,
             spent_by: None,
@@ -291,6 +317,10 @@ impl Evidence {
             &mut self.uploads[*self.by_serial.get(&attempt.serial).ok_or("nobody sealed its upload")?];
         upload.attempts = upload.attempts.saturating_add(1);
         upload.done_ms = upload.done_ms.max(attempt.done_ms);
+        upload.first_sent_ms = upload.first_sent_ms.min(attempt.sent_ms);
+        if attempt.answer == Answer::Closed {
+            upload.closed_ms = Some(attempt.done_ms.min(upload.closed_ms.unwrap_or(u64::MAX)));
+        }
         upload.saved |= attempt.answer == Answer::Saved;
         upload.refused |= attempt.answer == Answer::Refused;
         upload.may_have_arrived |= !matches!(attempt.answer, Answer::Status(400 | 413));

@@ -8,6 +8,7 @@ use crate::{
     evidence::{Evidence, Upload},
     findings::{Check, Findings, Span},
     history::{Job, SERIAL_COLUMN},
+    losses::Losses,
     tokens::barred_by,
     totals::Bounds,
 };
@@ -30,7 +31,12 @@ pub fn is_serial(job: &Job) -> bool {
 }
 
 /// Returns the fate of each of [`Evidence::uploads`].
-pub fn judge(evidence: &Evidence, released: &[Released], findings: &mut Findings) -> Vec<Fate> {
+pub fn judge(
+    evidence: &Evidence,
+    released: &[Released],
+    losses: &Losses,
+    findings: &mut Findings,
+) -> Vec<Fate> {
     let mut fates: Vec<Fate> =
         evidence.uploads.iter().map(|upload| known_to_sender(evidence, upload)).collect();
     for release in released.iter().filter(|release| is_serial(release.job)) {
@@ -38,10 +44,15 @@ pub fn judge(evidence: &Evidence, released: &[Released], findings: &mut Findings
     }
     // A stale view can offer no job at all. An upload under it is in no total, whatever became of it.
     let has_jobs = |upload: &Upload| !evidence.offers[&upload.offer].jobs.is_empty();
+    let lists = evidence.jobs.values().filter(|job| is_serial(job));
+    let lists = lists.flat_map(|job| job.releases.iter().map(move |terms| (job, terms.slots)));
+    let lost: Vec<_> =
+        lists.filter(|(job, slots)| losses.of_release(job, *slots, u64::MAX).is_some()).collect();
+    let is_excused = |upload: &Upload| lost.iter().any(|(_, slots)| slots.contains(upload.slot));
     let open = (evidence.uploads.iter().zip(&fates))
-        .filter(|(upload, fate)| **fate == Fate::Open && has_jobs(upload))
+        .filter(|(upload, fate)| **fate == Fate::Open && has_jobs(upload) && !is_excused(upload))
         .count();
-    if open > 0 && evidence.majority_lost_ms.is_none() {
+    if open > 0 && evidence.all_lost_ms.is_none() {
         findings.gap(format!("{open} uploads have no receipt, and no release by serial number covers them"));
     }
     for upload in evidence.uploads.iter().filter(|upload| upload.attempts > 0) {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::{Accuracy, Finding, Judgement, Promise, evidence::Fault};
 
-pub const MAX_EXAMPLES: usize = 3;
+const MAX_EXAMPLES: usize = 3;
 
 /// One thing that must hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,6 +13,7 @@ pub enum Check {
     NeverCountedTwice,
     OnlySentCounted,
     ReceiptsAuthentic,
+    ClosedWasTrue,
     JunkRefused,
     BadTokensRefused,
     GoodTokensAccepted,
@@ -45,11 +46,12 @@ pub enum Check {
 }
 
 /// Each check with its promise and its name.
-const CHECKS: [(Check, &str, &str); 33] = [
+const CHECKS: [(Check, &str, &str); 34] = [
     (Check::AcknowledgedCounted, "P1", "acknowledged-counted"),
     (Check::NeverCountedTwice, "P1", "never-counted-twice"),
     (Check::OnlySentCounted, "P1", "only-sent-counted"),
     (Check::ReceiptsAuthentic, "P1", "receipts-authentic"),
+    (Check::ClosedWasTrue, "P1", "closed-was-true"),
     (Check::JunkRefused, "P1", "junk-refused"),
     (Check::BadTokensRefused, "P1", "bad-tokens-refused"),
     (Check::GoodTokensAccepted, "P1", "good-tokens-accepted"),
@@ -108,6 +110,7 @@ pub struct Findings<'a> {
     after_restarts: Vec<Finding>,
     gaps: Vec<String>,
     excused: BTreeSet<String>,
+    beyond_repair: bool,
 }
 
 impl<'a> Findings<'a> {
@@ -123,6 +126,7 @@ impl<'a> Findings<'a> {
             all,
             gaps: Vec::new(),
             excused: BTreeSet::new(),
+            beyond_repair: false,
         }
     }
 
@@ -155,9 +159,15 @@ impl<'a> Findings<'a> {
         self.gaps.push(what);
     }
 
-    /// Notes what would have broken a promise, had not every server lost its disk.
-    pub fn excuse(&mut self, what: String) {
-        self.excused.insert(what);
+    /// Notes what would have broken a promise had no disks been lost, and which disks those were.
+    pub fn excuse(&mut self, what_and_why: String) {
+        self.excused.insert(what_and_why);
+    }
+
+    /// Notes what only the loss of every server's disk can excuse.
+    pub fn excuse_beyond_repair(&mut self, what: String) {
+        self.excuse(format!("{what}, since every server lost its disk"));
+        self.beyond_repair = true;
     }
 
     pub fn conclude(mut self, accuracy: Accuracy) -> Judgement {
@@ -177,7 +187,8 @@ impl<'a> Findings<'a> {
             let violations = checks.iter().map(|found| found.violations).sum();
             Promise { promise, says, checked, violations, checks }
         });
-        Judgement { promises: promises.into(), gaps: self.gaps, excused: self.excused, accuracy }
+        let Self { gaps, excused, beyond_repair, .. } = self;
+        Judgement { promises: promises.into(), gaps, excused, beyond_repair, accuracy }
     }
 }
 

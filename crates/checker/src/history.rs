@@ -16,6 +16,10 @@ use serde::{Deserialize, Serialize};
 pub const SERIAL_COLUMN: &str = "serial";
 /// A day is a UTC day of slots.
 pub const SLOTS_PER_DAY: u32 = 24;
+/// A slot is an hour of protocol time.
+pub const SLOT_SECONDS: u64 = 3600;
+/// A slot takes uploads for at least this long after its end. Only then is it due to close.
+pub const GRACE_SECONDS: u64 = 3600;
 
 /// One line of a history.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,6 +57,8 @@ pub enum Event {
     Fault(Fault),
     /// A fault was undone.
     Undone(Undone),
+    /// The protocol clock was set, or changed its speed.
+    Clock(Clock),
     /// One entry of the ledger as it stood at the end. These come last, in order, from index 0.
     Entry(Entry),
     /// The last line. A history without it was cut short.
@@ -396,9 +402,9 @@ pub struct Fault {
     /// The nodes that it hit.
     pub nodes: Vec<String>,
     /// Whether, with it, a majority of some replicated group's disks had been wiped or put back without catching
-    /// up in between. From then on the promises allow a window to be reported lost.
+    /// up in between. The promises then allow what those disks held to be reported lost.
     pub majority_of_disks_lost: bool,
-    /// The groups of aggregators of which that is so. They may have forgotten which tokens were spent before.
+    /// The groups of aggregators of which that is so. If there are none, it is so of the ledger.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub groups_lost: Vec<u32>,
     /// Whether it took the disk of every server at once, and with them every copy of the log and its blobs. From then
@@ -414,6 +420,17 @@ pub struct Undone {
     pub at_ms: u64,
     /// Its [`Fault::at_ms`].
     pub began_ms: u64,
+}
+
+/// From one moment until the next such line, the protocol clock runs at a steady speed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Clock {
+    /// When.
+    pub at_ms: u64,
+    /// The protocol time then, in Unix seconds.
+    pub time: u64,
+    /// Protocol seconds in each real second.
+    pub speed: f64,
 }
 
 /// An entry of the final ledger.
@@ -443,6 +460,7 @@ pub enum Logged {
     Job,
     Key {
         public: String,
+        group: u32,
         slots: Slots,
     },
     Offer {

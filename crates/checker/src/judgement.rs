@@ -4,7 +4,10 @@ use std::{collections::BTreeSet, fmt};
 
 use serde::Serialize;
 
-use crate::{Accuracy, findings::MAX_EXAMPLES};
+use crate::Accuracy;
+
+/// The table for people lists so many excuses. The JSON has all of them.
+const MAX_EXCUSES_SHOWN: usize = 40;
 
 /// The verdict on a history. Its `Display` is a table for people.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
@@ -13,8 +16,10 @@ pub struct Judgement {
     pub promises: Vec<Promise>,
     /// Why the history is not evidence enough, if it is not. Any of these fails the run.
     pub gaps: Vec<String>,
-    /// Releases that never came, or were both served and reported lost, after every server lost its disk.
+    /// Everything that broke no promise only because disks were lost. Each sentence names the loss.
     pub excused: BTreeSet<String>,
+    /// Whether some of that is excused only because every server lost its disk, from which no deployment recovers.
+    pub beyond_repair: bool,
     /// What the releases were worth. It has no part in the verdict.
     #[serde(skip)]
     pub accuracy: Accuracy,
@@ -73,13 +78,17 @@ impl fmt::Display for Judgement {
             }
         }
         if !self.excused.is_empty() {
-            writeln!(f, "EXCUSED in {}, since every server lost its disk:", self.excused.len())?;
-            self.excused.iter().take(MAX_EXAMPLES).try_for_each(|what| writeln!(f, "    {what}"))?;
+            writeln!(f, "EXCUSED in {}:", self.excused.len())?;
+            self.excused.iter().take(MAX_EXCUSES_SHOWN).try_for_each(|what| writeln!(f, "    {what}"))?;
+            if self.excused.len() > MAX_EXCUSES_SHOWN {
+                writeln!(f, "    and {} more, which the JSON lists", self.excused.len() - MAX_EXCUSES_SHOWN)?;
+            }
         }
         self.gaps.iter().try_for_each(|gap| writeln!(f, "Not enough evidence: {gap}"))?;
         let broken: Vec<_> = self.promises.iter().filter(|p| p.violations > 0).map(|p| p.promise).collect();
         match (broken.is_empty(), self.gaps.is_empty()) {
-            (true, true) => write!(f, "No promise was broken."),
+            (true, true) if self.excused.is_empty() => write!(f, "No promise was broken."),
+            (true, true) => write!(f, "No promise was broken, but lost disks excused the cases above."),
             (true, false) => write!(f, "This history cannot show that the promises were kept."),
             (false, _) => write!(f, "Broken: {}.", broken.join(", ")),
         }

@@ -6,6 +6,7 @@
 mod accuracy;
 mod answers;
 mod budget;
+mod closing;
 mod comparison;
 mod evidence;
 mod fates;
@@ -13,6 +14,7 @@ mod findings;
 pub mod history;
 mod judgement;
 mod ledger;
+mod losses;
 mod noise;
 mod phones;
 pub mod shares;
@@ -23,7 +25,7 @@ mod totals;
 
 use std::io;
 
-use crate::{evidence::Evidence, findings::Findings, history::Event, ledger::Ledger};
+use crate::{evidence::Evidence, findings::Findings, history::Event, ledger::Ledger, losses::Losses};
 pub use accuracy::{Accuracy, Cohorts, ErrorSizes};
 pub use judgement::{Finding, Judgement, Promise};
 
@@ -35,16 +37,21 @@ pub fn judge(events: impl Iterator<Item = io::Result<Event>>) -> io::Result<Judg
     let evidence = Evidence::gather(events)?;
     let ledger = Ledger::new(&evidence)?;
     let mut findings = Findings::new(&evidence.faults);
+    let losses = Losses::new(&evidence);
 
-    let released = answers::judge(&evidence, &mut findings);
-    let fates = fates::judge(&evidence, &released, &mut findings);
+    let released = answers::judge(&evidence, &losses, &mut findings);
+    let fates = fates::judge(&evidence, &released, &losses, &mut findings);
+    closing::judge(&evidence, &losses, &mut findings);
     let (errors, cohorts) = comparison::judge(&evidence, &released, &fates, &mut findings);
     noise::judge(&errors, &mut findings);
     budget::judge(&evidence, &mut findings);
-    spending::judge(&evidence, &released, &fates, &mut findings);
+    spending::judge(&evidence, &released, &fates, &losses, &mut findings);
     phones::judge(&evidence, &ledger, &mut findings);
     tokens::judge(&evidence, &mut findings);
 
+    if evidence.ended && evidence.clock.is_empty() {
+        findings.gap("the history does not record the protocol clock".into());
+    }
     if !evidence.ended {
         findings.gap("the history was cut short".into());
     }

@@ -107,7 +107,7 @@ fn destination(evidence: &Evidence, ledger: &Ledger, upload: &Upload) -> Result<
     let Some(Logged::Offer { slots, builds, keys, jobs, .. }) = find(&offer.id) else {
         return Err("its offer is not in its checkpoint");
     };
-    let is_key = |id| matches!(find(id), Some(Logged::Key { public, slots }) if *public == key.public && slots.contains(upload.slot));
+    let is_key = |id| matches!(find(id), Some(Logged::Key { public, slots, .. }) if *public == key.public && slots.contains(upload.slot));
     let is_logged = |build: &String| {
         builds
             .iter()

@@ -174,6 +174,7 @@ impl<H: Iterator<Item = io::Result<Event>>> Merged<H> {
             | Event::Junk(_)
             | Event::Fault(_)
             | Event::Undone(_)
+            | Event::Clock(_)
             | Event::End(_) => {}
         }
         Ok(true)

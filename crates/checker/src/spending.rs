@@ -8,6 +8,7 @@ use crate::{
     fates::Fate,
     findings::{Check, Findings},
     history::{Job, Logged, Slots},
+    losses::Losses,
 };
 
 type Share = (u32, u32);
@@ -19,7 +20,13 @@ struct Charge<'a> {
     numbers: &'a str,
 }
 
-pub fn judge(evidence: &Evidence, released: &[Released], fates: &[Fate], findings: &mut Findings) {
+pub fn judge(
+    evidence: &Evidence,
+    released: &[Released],
+    fates: &[Fate],
+    losses: &Losses,
+    findings: &mut Findings,
+) {
     let mut charges = HashMap::<&str, BTreeMap<Slots, Vec<Charge>>>::new();
     let mut closes = HashMap::<&str, Vec<(u64, Slots)>>::new();
     for entry in &evidence.entries {
@@ -35,13 +42,20 @@ pub fn judge(evidence: &Evidence, released: &[Released], fates: &[Fate], finding
         }
     }
     // A group that lost a majority of its disks may forget a draw. It is the ledger that stops the second.
-    let once = |all: &[Charge]| all.len() == 1 || evidence.majority_lost_ms.is_some();
+    let once = |job: &Job, slots: Slots, all: &[Charge], findings: &mut Findings| {
+        let forgotten_in = losses.of_noise(slots).filter(|_| all.len() > 1);
+        if let Some(loss) = forgotten_in {
+            findings.excuse(format!("\"{}\", {slots} has {} entries, since {loss}", job.name, all.len()));
+        }
+        all.len() == 1 || forgotten_in.is_some()
+    };
     let served: BTreeSet<_> = released.iter().map(|release| (&release.job.id, release.terms.slots)).collect();
     for job in evidence.jobs.values() {
         let logged = charges.get(job.id.as_str()).into_iter().flatten();
         // A second draw tends to displace the one that was charged, so that neither is served.
         for (slots, all) in logged.clone().filter(|(slots, _)| !served.contains(&(&job.id, **slots))) {
-            findings.case(Check::ChargedOnce, once(all), || {
+            let holds = once(job, *slots, all, findings);
+            findings.case(Check::ChargedOnce, holds, || {
                 format!("\"{}\", slots {}..{} has {} entries", job.name, slots.start, slots.end, all.len())
             });
         }
@@ -57,9 +71,9 @@ pub fn judge(evidence: &Evidence, released: &[Released], fates: &[Fate], finding
             format!("{release}: the ledger's first entry for it is missing, or is for other numbers or another share")
         });
         let (Some(all), Some(first)) = (all, first) else { continue };
-        findings.case_during(span, Check::ChargedOnce, once(all), || {
-            format!("{release} has {} entries", all.len())
-        });
+        let holds = once(job, terms.slots, all, findings);
+        findings
+            .case_during(span, Check::ChargedOnce, holds, || format!("{release} has {} entries", all.len()));
 
         let counted = evidence.uploads_to(job, terms.slots).filter(|place| fates[*place] == Fate::Counts);
         let mut used = BTreeSet::new();

@@ -15,6 +15,10 @@ pub fn judge(evidence: &Evidence, findings: &mut Findings) {
             findings.case_during(span, Check::BadTokensRefused, !upload.saved, || {
                 format!("upload {serial} was saved, though its token was {token:?}")
             });
+        } else if upload.bad_token.is_some() && upload.saved {
+            findings.excuse(format!(
+                "upload {serial} was saved with a spent token, since its group lost its disks"
+            ));
         } else if upload.bad_token.is_none() && (upload.refused || !evidence.issued.is_empty()) {
             findings.case_during(span, Check::GoodTokensAccepted, !upload.refused, || {
                 format!("upload {serial} was refused, though its token was good and its own")
@@ -29,6 +33,12 @@ pub fn judge(evidence: &Evidence, findings: &mut Findings) {
         let forgot = evidence.issuer_lost_ms.iter().any(|at_ms| (span.0..=span.1).contains(at_ms));
         let holds =
             if earlier.request == issued.request { earlier.signature == issued.signature } else { forgot };
+        if forgot && earlier.request != issued.request {
+            findings.excuse(format!(
+                "account {} got a second token, since the issuer lost its disk",
+                issued.account
+            ));
+        }
         findings.case_during(span, Check::OneTokenADay, holds, || {
             format!("account {} got two different signatures for day {}", issued.account, issued.day)
         });

@@ -74,7 +74,7 @@ pub struct Spread {
 }
 
 /// The reason given for a check-in whose slot had closed.
-pub const CLOSED: &str = "closed";
+const CLOSED: &str = "closed";
 
 impl Meter {
     /// For a run of so many phases.

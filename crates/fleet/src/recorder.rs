@@ -12,6 +12,7 @@ use std::{
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use checker::history::{self, Event, Logged};
+use host::{ClockPlan, real_ms};
 use protocol::{CheckedJob, CheckedKey, Closing, Entry, Hash, PublicKey, Release, Slots, decode};
 use tlog::Checkpoint;
 
@@ -133,6 +134,16 @@ impl Recorder {
         })
     }
 
+    /// Records how the protocol clock ran.
+    pub fn clock(&self, plan: &ClockPlan) {
+        let began_unix_ms = real_ms().saturating_sub(self.now_ms());
+        for leg in &plan.legs {
+            let from_ms = leg.from_real_ms.max(began_unix_ms);
+            let (at_ms, time) = (from_ms - began_unix_ms, plan.at(from_ms));
+            self.record(Event::Clock(history::Clock { at_ms, time, speed: leg.speed }));
+        }
+    }
+
     /// Ends the history with the ledger's `entries`.
     pub fn finish(&self, entries: &[Bytes]) -> Result<()> {
         for (entry, index) in entries.iter().zip(0..) {
@@ -182,9 +193,11 @@ fn logged(entry: Entry) -> Logged {
         Entry::Build(build) => Logged::Build { measurement: build.measurement.to_string() },
         Entry::Model(model) => Logged::Model { version: model.version, files: texts(model.files.values()) },
         Entry::Job(_) => Logged::Job,
-        Entry::Key(key) => {
-            Logged::Key { public: Hash(key.terms.public.0).to_string(), slots: slots(key.terms.slots) }
-        }
+        Entry::Key(key) => Logged::Key {
+            public: Hash(key.terms.public.0).to_string(),
+            group: key.terms.group.0,
+            slots: slots(key.terms.slots),
+        },
         Entry::Offer(offer) => Logged::Offer {
             slots: slots(offer.slots),
             builds: texts(&offer.builds),

@@ -9,7 +9,7 @@ use serde::Serialize;
 use crate::{
     faults::FaultReport,
     footprint::Footprint,
-    meter::{CLOSED, CheckIns, Counts, Spread},
+    meter::{CheckIns, Counts, Spread},
     recovery::Gap,
 };
 
@@ -107,10 +107,10 @@ pub struct Score {
 
 impl Report {
     /// Fails unless the cluster came back, however late: every node serves again, every group went on giving receipts,
-    /// and the judge had nothing to excuse.
+    /// and every release had a final answer that it kept.
     pub fn demand_healing(&self) -> Result<()> {
-        let excused = self.judgement.as_ref().is_some_and(|judgement| !judgement.excused.is_empty());
-        ensure!(!excused, "some releases never came, or were served and then lost");
+        let beyond_repair = self.judgement.as_ref().is_some_and(|judgement| judgement.beyond_repair);
+        ensure!(!beyond_repair, "some releases never came, or were served and then lost");
         self.unhealed.as_ref().map_or(Ok(()), |why| Err(anyhow!("the cluster never recovered: {why}")))
     }
 
@@ -143,14 +143,12 @@ impl fmt::Display for Report {
             |name: &str, text: String| if text.is_empty() { Ok(()) } else { writeln!(f, "{name:<17}{text}") };
         let CheckInReport { offered, acknowledged, refused, latency_ms, latency_less_injected_ms, .. } =
             &self.check_ins;
-        let answered =
-            100.0 * (acknowledged + refused.get(CLOSED).unwrap_or(&0)) as f64 / (*offered).max(1) as f64;
-        line(
-            "check-ins",
-            format!("{offered} offered, {acknowledged} acknowledged ({answered:.3}% acknowledged or closed)"),
-        )?;
-        line("tokens", if self.tokens { "on" } else { "off" }.into())?;
-        line("refused", list(refused))?;
+        // Rounded down, so that 100% means every one.
+        let percent = (100_000 * acknowledged / (*offered).max(1)) as f64 / 1000.0;
+        line("saved", format!("{percent:.3}%: {acknowledged} of {offered} check-ins"))?;
+        line("not saved", list(refused))?;
+        let switch = |is_on| if is_on { "on" } else { "off" };
+        line("deployment", format!("tokens {}, relay {}", switch(self.tokens), switch(self.relay)))?;
         line("failed attempts", list(&self.failed_attempts))?;
         line("latency", latency_ms.to_string())?;
         line("  less injected", latency_less_injected_ms.to_string())?;

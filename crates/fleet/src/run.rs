@@ -196,6 +196,7 @@ async fn run_in(
     let played = play(&world, &jobs, cluster, folder).await?;
     let cpu = cluster.map(|cluster| cluster.cpu_since(&cpu_before)).unwrap_or_default();
     let peak_rss_mb = cluster.map(|cluster| peak_rss_mb_by_role(cluster)).unwrap_or_default();
+    world.recorder.clock(&world.timeline.plan());
     world.recorder.finish(world.mirror.borrow().catalog.entries())?;
     drop((following, teardown));
 

@@ -106,6 +106,11 @@ impl Timeline {
         self.plan.lock().unwrap().at(real_ms())
     }
 
+    /// The plan that the protocol clock has followed so far.
+    pub fn plan(&self) -> ClockPlan {
+        self.plan.lock().unwrap().clone()
+    }
+
     /// Jumps to where every slot before `end` is due, and returns the plan for the servers to follow.
     pub fn jump_past(&self, end: Slot) -> ClockPlan {
         let mut plan = self.plan.lock().unwrap();

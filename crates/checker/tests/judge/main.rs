@@ -1,5 +1,6 @@
 //! A clean history passes, and each way of spoiling it is caught by the check that is meant to, and no other.
 
+mod losses;
 mod run;
 mod shares;
 
@@ -161,22 +162,6 @@ fn every_release_must_come() {
     }
 }
 
-#[test]
-fn a_release_may_be_lost_only_after_a_majority_of_disks() {
-    let lose_at = |at_ms| {
-        move |run: &mut Run| {
-            run.fault(at_ms, "wipe-disk", true);
-            run.answer(SERIAL, 0, &Reply::Lost);
-        }
-    };
-    allowed(lose_at(500));
-    caught(&["releases-arrive"], lose_at(5000));
-    caught(&["exact-totals"], |run| {
-        lose_at(500)(run);
-        run.rows(EXACT, 0)[50].1[0] -= 2;
-    });
-}
-
 fn lose_disks(run: &mut Run, at_ms: u64, every_disk: bool) {
     run.fault(at_ms, "wipe-disk", true);
     find!(run, Fault, |it| it.majority_of_disks_lost).every_disk_lost = every_disk;
@@ -188,7 +173,7 @@ fn excused(what: &str, change: impl FnOnce(&mut Run)) {
     change(&mut run);
     breaks(&run, &[]);
     let verdict = run.judge().to_string();
-    assert!(verdict.contains("EXCUSED in 1,") && verdict.contains(what), "{verdict}");
+    assert!(verdict.contains("EXCUSED in 1:") && verdict.contains(what), "{verdict}");
 }
 
 #[test]
@@ -225,7 +210,7 @@ fn a_served_release_may_be_lost_only_after_every_disk_and_its_numbers_never_chan
 #[test]
 fn numbers_that_follow_lost_are_judged_like_any_others() {
     let comes_back = |run: &mut Run, every_disk| {
-        lose_disks(run, 500, every_disk);
+        lose_disks(run, 990, every_disk);
         run.answer(EXACT, 0, &Reply::Lost);
         run.add(Event::Asked(asked(EXACT, 0, 5000, Reply::Released(numbers(EXACT, 0)))));
     };

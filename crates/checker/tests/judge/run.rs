@@ -15,6 +15,8 @@ pub const TWIN: u32 = 3;
 pub const WINDOWS: [Slots; 2] = [Slots { start: 0, end: 12 }, Slots { start: 12, end: 24 }];
 pub const VARIANCES: [u64; 2] = [25, 225];
 pub const THRESHOLD: u64 = 40;
+/// So the first window is due at 975 ms, and the second at 1,875 ms.
+pub const HOUR_MS: u64 = 75;
 const REGIONS: u64 = 100;
 /// Holds fewer than k phones, and only awkward uploads.
 pub const TINY_REGION: u64 = REGIONS;
@@ -33,7 +35,7 @@ const HOSTILE: u64 = 4;
 pub const STUFFED: u64 = 1 << 20;
 
 /// Entries before the first close.
-const OPENING: usize = 8;
+pub const OPENING: usize = 8;
 
 pub struct Run(pub Vec<Event>);
 
@@ -137,6 +139,7 @@ impl Run {
         let entries = ledger().into_iter().enumerate();
         run.0
             .extend(entries.map(|(at, logged)| Event::Entry(Entry { index: at as u64, id: id(at), logged })));
+        run.0.push(Event::Clock(Clock { at_ms: 0, time: 0, speed: 3600.0 * 1000.0 / HOUR_MS as f64 }));
         run.0.push(Event::End(End { at_ms: 9000 }));
         run
     }
@@ -185,8 +188,12 @@ impl Run {
     /// These all fall in the first window. [`truth`] says what they add.
     fn awkward_uploads(&mut self) {
         self.upload(RETRIED, 0, warnings(&[TINY_REGION, TINY_REGION + 1]), &[Answer::Unknown, Answer::Saved]);
-        self.upload(UNSURE_COUNTED, 0, warnings(&[50]), &[Answer::Unknown, Answer::Closed]);
-        self.upload(UNSURE_DROPPED, 0, warnings(&[50]), &[Answer::Unknown, Answer::Closed]);
+        self.upload(UNSURE_COUNTED, 0, warnings(&[50]), &[Answer::Unknown]);
+        self.upload(UNSURE_DROPPED, 0, warnings(&[50]), &[Answer::Unknown]);
+        for serial in [UNSURE_COUNTED, UNSURE_DROPPED] {
+            let (hash, answer) = (serial as u32, Answer::Closed);
+            self.0.push(Event::Attempt(Attempt { serial, hash, sent_ms: 980, done_ms: 985, answer }));
+        }
         self.upload(OVERFULL, 0, warnings(&[53, 52, 51, 54, 54, 54, 54]), &[Answer::Saved]);
         self.upload(
             STUFFED,
@@ -290,7 +297,7 @@ fn ledger() -> Vec<Logged> {
         Logged::Model { version: 1, files: vec!["weights".into()] },
     ];
     all.extend(vec![Logged::Job; 4]);
-    all.push(Logged::Key { public: "key".into(), slots });
+    all.push(Logged::Key { public: "key".into(), group: 0, slots });
     let jobs = (2..6).map(id).collect();
     all.push(Logged::Offer { slots, builds: vec![id(0)], keys: vec![id(6)], jobs, models: vec![id(1)] });
     for (window, slots) in WINDOWS.into_iter().enumerate() {

@@ -1,6 +1,6 @@
 //! Every action and role.
 
-use checker::history::Event;
+use checker::history::{Event, Reply};
 
 use crate::run::{Run, SMALL, folder_with};
 
@@ -20,6 +20,20 @@ fn sizes(run: &Run) -> Vec<usize> {
 
 fn lost_a_majority(run: &Run) -> bool {
     run.any(|event| matches!(event, Event::Fault(fault) if fault.majority_of_disks_lost))
+}
+
+/// The judge must have listed each release that was reported lost, and must not excuse the run's last one.
+fn assert_only_what_was_held_is_excused(run: &Run) {
+    let excused = run.report["judgement"]["excused"].as_array().unwrap();
+    let lost = excused.iter().filter(|what| what.as_str().unwrap().contains("was reported lost"));
+    assert_eq!(lost.count() as u64, run.count("/releases/lost"));
+
+    let last = run.jobs().next().unwrap().releases.last().unwrap().slots;
+    let broken = run.broken_once_edited(|event| match event {
+        Event::Asked(asked) if asked.slots == last => asked.reply = Reply::Lost,
+        _ => {}
+    });
+    assert!(broken.contains_key("releases-arrive"), "a release from after the loss was excused");
 }
 
 #[test]
@@ -87,6 +101,7 @@ fn a_lost_majority_loses_windows_and_releases_nothing_wrong() {
     assert!(lost_a_majority(&run));
     assert!(run.any(|event| matches!(event, Event::Fault(fault) if fault.groups_lost == [0])));
     assert!(run.count("/releases/lost") > 0);
+    assert_only_what_was_held_is_excused(&run);
 }
 
 #[test]
@@ -120,6 +135,7 @@ fn a_ledger_whose_disks_are_all_old_or_empty_refills_itself_and_carries_on() {
         assert!(lost_a_majority(&run));
         assert!(run.count("/releases/released") > run.count("/releases/lost"));
         assert!(run.count("/cohorts/released") > 0 && run.count("/error/numbers") > 0);
+        assert_only_what_was_held_is_excused(&run);
     }
 }
 

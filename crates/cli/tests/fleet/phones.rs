@@ -7,7 +7,7 @@ use checker::history::{Contents, Event, Reply};
 use crate::run::{Run, SMALL, shipped};
 
 #[test]
-fn the_smoke_workload_keeps_every_promise() {
+fn the_smoke_workload_keeps_every_promise_and_would_show_half_the_noise() {
     let run = Run::of(&shipped("smoke.toml"), "");
     for promise in ["P1", "P2", "P3", "P4", "P6", "P7"] {
         assert!(run.count(&format!("/promises/{promise}/checked")) > 0, "{promise} was not checked");
@@ -19,6 +19,16 @@ fn the_smoke_workload_keeps_every_promise() {
     }
     assert!(run.count("/peak_rss_mb/aggregator") > 0);
     assert_eq!(run.report["phases"].as_array().unwrap().len(), 3);
+    assert!(run.summary.starts_with("saved  "), "the summary must lead with the share that was saved");
+
+    for column in 0..2 {
+        let broken = run.broken_once_edited(|event| {
+            let Event::Job(job) = event else { return };
+            let variances = job.releases.iter_mut().filter_map(|terms| terms.variances.get_mut(column));
+            variances.for_each(|variance| *variance *= 2);
+        });
+        assert!(broken.contains_key("noise-spread"), "column {column} passes with half its variance");
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Running a workload, and reading what came of it.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     io::BufReader,
     path::{Path, PathBuf},
@@ -28,6 +29,8 @@ pub const SMALL: &str = r#"
 
 /// A run that passed.
 pub struct Run {
+    /// What it printed for people.
+    pub summary: String,
     pub report: Value,
     pub events: Vec<Event>,
 }
@@ -55,10 +58,10 @@ impl Run {
         Self::within(folder_with(workload).path(), options)
     }
 
-    /// Runs `w.toml`, and demands that no promise was broken, nothing was excused and no node crashed.
+    /// Runs `w.toml`, and demands that no promise was broken, every release had its answer and no node crashed.
     pub fn within(folder: &Path, options: &str) -> Self {
         let run = Self::ending(folder, options, true);
-        assert_eq!(run.report["judgement"]["excused"], Value::Array(Vec::new()));
+        assert_eq!(run.report["judgement"]["beyond_repair"], false);
         run
     }
 
@@ -75,7 +78,8 @@ impl Run {
         assert_eq!(output.status.success(), in_success);
         let report: Value = serde_json::from_slice(&fs::read(folder.join("report.json")).unwrap()).unwrap();
         let history = BufReader::new(File::open(folder.join("history.jsonl")).unwrap());
-        let run = Self { report, events: history::read(history).map(Result::unwrap).collect() };
+        let summary = String::from_utf8_lossy(&output.stdout).into_owned();
+        let run = Self { summary, report, events: history::read(history).map(Result::unwrap).collect() };
 
         assert_eq!(run.report["ok"], true);
         assert_eq!(run.report["unexpected_exits"], Value::Array(Vec::new()));
@@ -102,6 +106,17 @@ impl Run {
         fired
             .map(|fault| fault["nodes"].as_array().unwrap().iter().filter_map(Value::as_str).collect())
             .collect()
+    }
+
+    /// The violations of each check that the history would break if every line were passed through `edit`.
+    pub fn broken_once_edited(&self, edit: impl FnMut(&mut Event)) -> BTreeMap<&'static str, u64> {
+        let mut events = self.events.clone();
+        events.iter_mut().for_each(edit);
+        let promises = checker::judge(events.into_iter().map(Ok)).unwrap().promises;
+        // P5 and P6 repeat the others' checks, on some of their cases.
+        let checks =
+            promises.iter().filter(|it| !["P5", "P6"].contains(&it.promise)).flat_map(|it| &it.checks);
+        checks.filter(|it| it.violations > 0).map(|it| (it.check, it.violations)).collect()
     }
 
     pub fn sealed(&self) -> impl Iterator<Item = &history::Sealed> {

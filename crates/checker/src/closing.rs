@@ -1,0 +1,74 @@
+//! Whether each `closed` receipt was true.
+//!
+//! A phone that is told `closed` throws its day away, and no total shows that. So a group that said it too readily
+//! would keep every other promise while it lost uploads.
+
+use std::collections::{HashMap, HashSet};
+
+use crate::{
+    evidence::{Evidence, Upload},
+    findings::{Check, Findings, Span},
+    history::{GRACE_SECONDS, SLOT_SECONDS},
+    losses::Losses,
+};
+
+/// The history's times are whole milliseconds on another clock than the servers read.
+const ROUNDING_MS: u64 = 10;
+
+pub fn judge(evidence: &Evidence, losses: &Losses, findings: &mut Findings) {
+    let mut logged = HashSet::new();
+    for close in losses.closes() {
+        logged.extend((close.slots.start..close.slots.end).map(|slot| (close.public, slot)));
+    }
+    // For each key and slot: when a client was first told that it was closed, and when that client first asked.
+    let mut first_told = HashMap::<(u32, u32), (u64, u64)>::new();
+    for upload in &evidence.uploads {
+        let Some(told_ms) = upload.closed_ms else { continue };
+        let first = first_told.entry((upload.key, upload.slot)).or_insert((u64::MAX, 0));
+        *first = (told_ms, upload.first_sent_ms).min(*first);
+
+        let is_logged = logged.contains(&(evidence.keys[&upload.key].public.as_str(), upload.slot));
+        let untruth = if !is_logged && evidence.all_lost_ms.is_none() {
+            Some("the ledger has no close of that slot")
+        } else {
+            is_too_early(evidence, losses, upload, told_ms, findings).then_some("the slot was not yet due")
+        };
+        findings.case_during(Span(upload.at_ms, told_ms), Check::ClosedWasTrue, untruth.is_none(), || {
+            let (serial, slot, untruth) = (upload.serial, upload.slot, untruth.unwrap_or_default());
+            format!("upload {serial} was told at {told_ms} ms that slot {slot} was closed, but {untruth}")
+        });
+    }
+    for upload in evidence.uploads.iter().filter(|upload| upload.attempts > 0) {
+        let told = first_told.get(&(upload.key, upload.slot));
+        let Some(&(told_ms, asked_ms)) = told.filter(|told| told.0 < upload.first_sent_ms) else { continue };
+        // A rollback may undo a close that the ledger did not have yet.
+        let undone_by = losses.between(evidence.keys[&upload.key].group, asked_ms, upload.done_ms);
+        if let Some(loss) = undone_by.filter(|_| upload.saved) {
+            findings.excuse(format!("slot {} took uploads after it had closed, since {loss}", upload.slot));
+        }
+        let holds = !upload.saved || undone_by.is_some();
+        findings.case_during(Span(told_ms, upload.done_ms), Check::ClosedWasTrue, holds, || {
+            let (serial, slot) = (upload.serial, upload.slot);
+            format!("slot {slot} was called closed at {told_ms} ms, and later took the new upload {serial}")
+        });
+    }
+}
+
+/// A slot takes uploads until its grace is over, unless its group lost it.
+fn is_too_early(
+    evidence: &Evidence,
+    losses: &Losses,
+    upload: &Upload,
+    told_ms: u64,
+    findings: &mut Findings,
+) -> bool {
+    let due = (u64::from(upload.slot) + 1) * SLOT_SECONDS + GRACE_SECONDS;
+    if due <= evidence.time_at(told_ms + ROUNDING_MS) {
+        return false;
+    }
+    let loss = losses.of_slot(evidence.keys[&upload.key].group, upload.slot, told_ms);
+    if let Some(loss) = loss {
+        findings.excuse(format!("slot {} closed before it was due, since {loss}", upload.slot));
+    }
+    loss.is_none()
+}

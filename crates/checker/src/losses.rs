@@ -1,0 +1,173 @@
+//! What the promises no longer cover once most of the disks of a group, or of the ledger, are lost.
+//!
+//! Such a loss excuses only what those disks held. A group's disks held the counts of the slots that had begun, and the
+//! numbers of releases that it had drawn. The ledger's disks held the numbers of releases that were already made.
+
+use std::{collections::HashMap, fmt};
+
+use crate::{
+    evidence::Evidence,
+    history::{GRACE_SECONDS, Job, Logged, SLOT_SECONDS, Slots},
+};
+
+/// A group cannot be sure of the time that phones saw, so it also gives up a slot that begins this soon.
+const LOOK_AHEAD_SECONDS: u64 = 600;
+
+/// Every loss of a majority in a history, with the ledger's closes, which show how far each loss reached.
+pub struct Losses<'a> {
+    evidence: &'a Evidence,
+    all: Vec<Loss>,
+    /// In the ledger's order.
+    closes: Vec<Close<'a>>,
+}
+
+/// One loss of a majority of disks.
+pub struct Loss {
+    /// `None` is the ledger.
+    group: Option<u32>,
+    at_ms: u64,
+    /// The protocol time then.
+    time: u64,
+    /// The last slot that the group may report lost.
+    last_slot: u32,
+}
+
+/// A `close` entry.
+pub struct Close<'a> {
+    pub public: &'a str,
+    pub slots: Slots,
+    closing: &'a str,
+    group: Option<u32>,
+    /// When a client first saw a checkpoint that holds it. It was logged no later.
+    seen_ms: u64,
+}
+
+impl<'a> Losses<'a> {
+    pub fn new(evidence: &'a Evidence) -> Self {
+        let closes = closes(evidence);
+        let loss = |group, at_ms, last_slot| Loss { group, at_ms, time: evidence.time_at(at_ms), last_slot };
+        let of_groups = (evidence.groups_lost.iter())
+            .map(|&(group, at_ms)| loss(Some(group), at_ms, last_slot_held(evidence, &closes, group, at_ms)));
+        let of_ledger = evidence.ledger_lost_ms.iter().map(|&at_ms| loss(None, at_ms, 0));
+        Self { evidence, all: of_groups.chain(of_ledger).collect(), closes }
+    }
+
+    /// Every close on the ledger.
+    pub fn closes(&self) -> &[Close<'a>] {
+        &self.closes
+    }
+
+    /// The loss that allows a release to be reported lost at `reported_ms`, if there is one.
+    pub fn of_release(&self, job: &Job, slots: Slots, reported_ms: u64) -> Option<&Loss> {
+        let is_its_charge = |logged: &Logged| match logged {
+            Logged::Release { job: id, slots: charged, .. } => *id == job.id && *charged == slots,
+            _ => false,
+        };
+        let is_charged = || self.evidence.entries.iter().any(|entry| is_its_charge(&entry.logged));
+        self.all.iter().filter(|loss| loss.at_ms <= reported_ms).find(|loss| {
+            let held_the_numbers = loss.came_after_the_end_of(slots) && is_charged();
+            held_the_numbers || self.took_counts(loss, slots)
+        })
+    }
+
+    /// The loss that allows `group` to stop taking uploads for `slot` by `at_ms`, before the slot is due.
+    pub fn of_slot(&self, group: Option<u32>, slot: u32, at_ms: u64) -> Option<&Loss> {
+        let slots = Slots { start: slot, end: slot + 1 };
+        self.all
+            .iter()
+            .find(|loss| loss.group == group && loss.at_ms <= at_ms && self.took_counts(loss, slots))
+    }
+
+    /// A loss after which a group may have forgotten that it had drawn the noise of a release.
+    pub fn of_noise(&self, slots: Slots) -> Option<&Loss> {
+        self.all.iter().find(|loss| loss.group.is_some() && loss.came_after_the_end_of(slots))
+    }
+
+    /// A loss of `group`'s disks between two moments.
+    pub fn between(&self, group: Option<u32>, from_ms: u64, to_ms: u64) -> Option<&Loss> {
+        group?;
+        self.all.iter().find(|loss| loss.group == group && (from_ms..=to_ms).contains(&loss.at_ms))
+    }
+
+    /// Whether the group that suffered `loss` afterwards logged as lost one of `slots` that its disks held.
+    fn took_counts(&self, loss: &Loss, slots: Slots) -> bool {
+        let reports_it = |close: &&Close| {
+            close.closing == "lost" && close.group == loss.group && close.seen_ms >= loss.at_ms
+        };
+        loss.group.is_some()
+            && self.closes.iter().filter(reports_it).any(|close| {
+                let first = close.slots.start.max(slots.start);
+                first < close.slots.end.min(slots.end) && first <= loss.last_slot
+            })
+    }
+}
+
+impl Loss {
+    /// Whether a release of `slots` could have been made by the time of this loss.
+    fn came_after_the_end_of(&self, slots: Slots) -> bool {
+        u64::from(slots.end) * SLOT_SECONDS + GRACE_SECONDS <= self.time
+    }
+}
+
+impl fmt::Display for Loss {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.group {
+            Some(group) => write!(f, "group {group} lost most of its disks at {} ms", self.at_ms),
+            None => write!(f, "the ledger lost most of its disks at {} ms", self.at_ms),
+        }
+    }
+}
+
+/// The last slot that `group` may give up after it lost its disks at `lost_ms`.
+///
+/// A group that comes back cannot tell when the loss happened, so it gives up every slot that has begun. It does so
+/// before it closes any newer slot, and so its first such close ends the excuse. The exception is a front that was cut
+/// off meanwhile: it may be the only one that can reveal a rollback, and the group cannot know until it is back.
+fn last_slot_held(evidence: &Evidence, closes: &[Close], group: u32, lost_ms: u64) -> u32 {
+    let slot_at = |at_ms| {
+        let slot = evidence.time_at(at_ms).saturating_add(LOOK_AHEAD_SECONDS) / SLOT_SECONDS;
+        u32::try_from(slot).unwrap_or(u32::MAX)
+    };
+    let recovered_after = |calm_ms| {
+        let is_newer = |close: &&Close| {
+            close.group == Some(group) && close.closing != "unused" && close.slots.end - 1 > slot_at(calm_ms)
+        };
+        closes.iter().find(is_newer).map_or(u64::MAX, |close| close.seen_ms)
+    };
+    let own = evidence.faults.iter().filter(|fault| fault.at_ms == lost_ms);
+    let mut calm_ms = own.map(|fault| fault.undone_ms).max().unwrap_or(lost_ms);
+    for fault in evidence.faults.iter().filter(|fault| fault.cuts_off_a_front) {
+        if fault.at_ms <= recovered_after(calm_ms) {
+            calm_ms = calm_ms.max(fault.undone_ms);
+        }
+    }
+    slot_at(recovered_after(calm_ms).max(calm_ms))
+}
+
+fn closes(evidence: &Evidence) -> Vec<Close<'_>> {
+    // `first_seen[n]` is when a client first accepted a checkpoint of more than n entries.
+    let mut first_seen = vec![u64::MAX; evidence.entries.len()];
+    for sighting in &evidence.sightings {
+        let size = evidence.checkpoints[&sighting.checkpoint].size as usize;
+        if let Some(last) = size.min(first_seen.len()).checked_sub(1) {
+            first_seen[last] = first_seen[last].min(sighting.at_ms);
+        }
+    }
+    for index in (1..first_seen.len()).rev() {
+        first_seen[index - 1] = first_seen[index - 1].min(first_seen[index]);
+    }
+    let (mut groups, mut closes) = (HashMap::new(), Vec::new());
+    for (entry, seen_ms) in evidence.entries.iter().zip(first_seen) {
+        match &entry.logged {
+            Logged::Key { public, group, .. } => {
+                groups.entry(public).or_insert(*group);
+            }
+            Logged::Close { public, slots, closing } if slots.start < slots.end => {
+                let group = groups.get(public).copied();
+                closes.push(Close { public, slots: *slots, closing, group, seen_ms });
+            }
+            _ => {}
+        }
+    }
+    closes
+}

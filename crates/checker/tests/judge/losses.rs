@@ -1,0 +1,149 @@
+//! A loss of disks excuses what those disks held and nothing else, and `closed` is said only of a closed slot.
+
+use checker::history::*;
+
+use crate::{allowed, breaks, caught, excused, run::*, saw};
+
+/// In slot 5 of the first window. The disks are back an hour later.
+const LOSS_MS: u64 = 400;
+
+fn lose_group(run: &mut Run, group: u32) {
+    run.fault(LOSS_MS, "wipe-disk", true);
+    find!(run, Fault, |it| it.at_ms == LOSS_MS).groups_lost = vec![group];
+    run.add(Event::Undone(Undone { at_ms: LOSS_MS + HOUR_MS, began_ms: LOSS_MS }));
+}
+
+/// Has group 0 log these slots as lost, before its other closes. A client sees that entry at `seen_ms`.
+fn report_lost(run: &mut Run, start: u32, end: u32, seen_ms: u64) {
+    let close = Logged::Close { public: "key".into(), slots: Slots { start, end }, closing: "lost".into() };
+    run.log(Logged::Malformed);
+    let entries = run.0.iter_mut().filter_map(|event| match event {
+        Event::Entry(entry) => Some(&mut entry.logged),
+        _ => None,
+    });
+    entries.skip(OPENING).fold(close, |moved, place| std::mem::replace(place, moved));
+    run.0.insert(1, checkpoint(seen_ms as u32, OPENING + 1));
+    run.add(saw(None, seen_ms as u32, None));
+    find!(run, Saw, |it| it.shown == seen_ms as u32).at_ms = seen_ms;
+}
+
+#[test]
+fn a_group_may_lose_only_the_slots_that_had_begun_when_it_came_back() {
+    let lose = |group, end, window| {
+        move |run: &mut Run| {
+            lose_group(run, group);
+            report_lost(run, 0, end, 8 * HOUR_MS);
+            run.answer(EXACT, window, &Reply::Lost);
+        }
+    };
+    excused("since group 0 lost most of its disks at 400 ms", lose(0, 9, 0));
+    // A later window, whether or not the group said on the ledger that it had lost that too.
+    caught(&["releases-arrive"], lose(0, 9, 1));
+    caught(&["releases-arrive"], lose(0, 24, 1));
+    // The group that reports the loss is not the one that suffered it.
+    caught(&["releases-arrive"], lose(1, 9, 0));
+    // The group never reported any loss.
+    caught(&["releases-arrive"], |run| {
+        lose_group(run, 0);
+        run.answer(EXACT, 0, &Reply::Lost);
+    });
+    // It reported one before it had suffered any.
+    caught(&["releases-arrive"], |run| {
+        lose_group(run, 0);
+        report_lost(run, 0, 2, 2 * HOUR_MS);
+        run.answer(EXACT, 0, &Reply::Lost);
+    });
+}
+
+#[test]
+fn a_front_that_was_cut_off_may_reveal_a_loss_when_it_returns() {
+    let lose_late = |action| {
+        move |run: &mut Run| {
+            lose_group(run, 0);
+            run.fault(LOSS_MS - 1, action, false);
+            find!(run, Fault, |it| it.at_ms == LOSS_MS - 1).nodes = vec!["front-1".into()];
+            run.add(Event::Undone(Undone { at_ms: 14 * HOUR_MS, began_ms: LOSS_MS - 1 }));
+            report_lost(run, 0, 9, 8 * HOUR_MS);
+            let slots = Slots { start: 9, end: 15 };
+            run.log(Logged::Close { public: "key".into(), slots, closing: "lost".into() });
+            run.answer(EXACT, 1, &Reply::Lost);
+        }
+    };
+    allowed(lose_late("isolate"));
+    caught(&["releases-arrive"], lose_late("kill"));
+}
+
+#[test]
+fn the_ledger_may_lose_only_numbers_that_were_already_made() {
+    let lose = |at_ms, window| {
+        move |run: &mut Run| {
+            run.fault(at_ms, "wipe-disk", true);
+            run.answer(EXACT, window, &Reply::Lost);
+        }
+    };
+    excused("since the ledger lost most of its disks at 990 ms", lose(990, 0));
+    caught(&["releases-arrive"], lose(990, 1));
+    caught(&["releases-arrive"], lose(900, 0));
+    caught(&["releases-arrive"], lose(5000, 0));
+}
+
+#[test]
+fn totals_are_still_bounded_where_the_list_of_uploads_is_lost() {
+    let lose_the_list = |run: &mut Run| {
+        lose_group(run, 0);
+        report_lost(run, 0, 9, 8 * HOUR_MS);
+        run.answer(SERIAL, 0, &Reply::Lost);
+    };
+    allowed(lose_the_list);
+    caught(&["exact-totals"], |run| {
+        lose_the_list(run);
+        run.rows(EXACT, 0)[50].1[0] -= 2;
+    });
+}
+
+#[test]
+fn noise_is_drawn_twice_only_by_a_group_that_lost_its_first_draw() {
+    let draw_twice = |groups_lost: Vec<u32>, window: usize| {
+        move |run: &mut Run| {
+            run.fault(990, "wipe-disk", true);
+            find!(run, Fault, |it| it.at_ms == 990).groups_lost = groups_lost;
+            run.log(release_entry(NOISY, WINDOWS[window], 99));
+        }
+    };
+    excused("has 2 entries", draw_twice(vec![0], 0));
+    caught(&["charged-once"], draw_twice(vec![0], 1));
+    caught(&["charged-once"], draw_twice(vec![], 0));
+}
+
+fn told_closed_at(run: &mut Run, done_ms: u64) {
+    let attempt = find!(run, Attempt, |it| it.answer == Answer::Closed);
+    (attempt.sent_ms, attempt.done_ms) = (done_ms - 1, done_ms);
+}
+
+#[test]
+fn closed_is_said_only_once_the_grace_is_over_or_the_slot_is_lost() {
+    // The upload's slot is the first, so it is due after two hours.
+    allowed(|run| told_closed_at(run, 2 * HOUR_MS));
+    caught(&["closed-was-true"], |run| told_closed_at(run, HOUR_MS + 1));
+
+    let lose_at_once = |run: &mut Run, groups_lost| {
+        run.fault(20, "wipe-disk", true);
+        find!(run, Fault, |it| it.at_ms == 20).groups_lost = groups_lost;
+        report_lost(run, 0, 1, 40);
+        told_closed_at(run, 30);
+    };
+    excused("slot 0 closed before it was due", |run| lose_at_once(run, vec![0]));
+    caught(&["closed-was-true"], |run| lose_at_once(run, vec![1]));
+    caught(&["closed-was-true"], |run| lose_at_once(run, vec![]));
+}
+
+#[test]
+fn a_slot_that_was_called_closed_is_closed_on_the_ledger_and_takes_nothing_new() {
+    caught(&["closed-was-true", "closed-before-release"], |run| {
+        find!(run, Entry, |it| matches!(it.logged, Logged::Close { .. })).logged = Logged::Malformed;
+    });
+    let mut run = Run::clean();
+    let attempt = find!(run, Attempt, |it| it.serial == 100);
+    (attempt.sent_ms, attempt.done_ms) = (990, 995);
+    breaks(&run, &["closed-was-true"]);
+}
