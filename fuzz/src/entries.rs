@@ -35,7 +35,7 @@ pub fn messages(input: &[u8]) -> bool {
 
 pub fn message_seeds() -> Vec<Vec<u8>> {
     let entries = OPERATOR.catalog.entries().to_vec();
-    let rows = vec![Row { cohort: 1, values: vec![3, -1] }];
+    let rows = vec![Row { cohort: 1.into(), values: vec![3, -1] }];
     let others = [
         phones::Front::new(&OPERATOR).view(0).to_vec(),
         encode(&LogUpdate { checkpoint: "note".into(), size: 2, entries: entries[..2].to_vec() }),
@@ -61,7 +61,8 @@ pub fn jobs(input: &[u8]) -> bool {
     _ = phone::Limits::default().would_accept(&job, []);
     let layout = Layout::new(vec![job.clone()]).expect("one job always fits");
     let cells = cells(&layout, record, 0);
-    assert!(cells.iter().all(|cell| job.cohort(&job.positions(cell.cohort)) == cell.cohort));
+    let mut numbers = cells.iter().filter(|_| !job.is_opaque()).map(|cell| cell.cohort.number().unwrap());
+    assert!(numbers.all(|number| job.cohort(&job.positions(number)) == number));
     assert!(self::cells(&layout, &layout.pack(|_| cells.clone()), 0) == cells);
     true
 }
@@ -75,7 +76,7 @@ pub fn job_seeds() -> Vec<Vec<u8>> {
 pub fn cells(layout: &Layout, record: &[u8], section: usize) -> Vec<Cell> {
     let (job, mut cells) = (layout.jobs().nth(section).unwrap(), Vec::new());
     layout.read(record, section, |cohort, counts| {
-        assert!(cohort < job.cohorts() && counts.iter().zip(&job.counters).all(|(n, c)| *n <= c.cap.into()));
+        assert!(job.has_cohort(cohort) && counts.iter().zip(&job.counters).all(|(n, c)| *n <= c.cap.into()));
         cells.push(Cell { cohort, counts: counts.iter().map(|count| *count as u32).collect() });
     });
     assert!(cells.len() <= job.max_cohorts as usize && cells.is_sorted_by(|a, b| a.cohort < b.cohort));

@@ -44,7 +44,9 @@ IDS = list_of(B32)
 
 TEST = choice(among=list_of(VALUE), not_among=list_of(VALUE), between=tuple_of(I64, I64))
 FILTER = list_of(fields(column=STRING, test=TEST))
-DOMAIN = choice(names=list_of(STRING), range=fields(first=I64, count=U64), listed=fields(blob=B32, count=U64))
+DOMAIN = choice(
+    names=list_of(STRING), range=fields(first=I64, count=U64), listed=fields(blob=B32, count=U64), opaque=NOTHING
+)
 CALIBRATION = fields(variances=list_of(U64), gate=U64, threshold=U64)
 JOB = fields(
     name=STRING,
@@ -79,7 +81,12 @@ ENTRY = choice(
 TRUST = fields(deployment=STRING, no_noise_jobs=BOOL, vendor=B32, log=STRING, witnesses=list_of(STRING), quorum=U64)
 PROVEN_ENTRY = fields(index=U64, entry=BYTES, proof=IDS)
 VIEW = fields(checkpoint=STRING, consistency=IDS, offer=PROVEN_ENTRY, entries=list_of(PROVEN_ENTRY))
-RELEASE = fields(salt=B32, job=B32, slots=SLOTS, rows=list_of(tuple_of(U64, list_of(I64))))
+COHORT = converted(
+    tuple_of(U64, U64, U64, U64),
+    lambda words: sum(word << shift for word, shift in zip(words, (192, 128, 64, 0))),
+    lambda key: tuple((key >> shift) % 2**64 for shift in (192, 128, 64, 0)),
+)
+RELEASE = fields(salt=B32, job=B32, slots=SLOTS, rows=list_of(tuple_of(COHORT, list_of(I64))))
 NAMES = list_of(STRING)
 
 

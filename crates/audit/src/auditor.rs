@@ -192,7 +192,7 @@ impl Auditor {
         let lists = catalog.jobs().iter().flat_map(|(id, logged)| {
             logged.job.dimensions.iter().filter_map(move |dimension| match dimension.domain {
                 Domain::Listed { blob, .. } => Some((blob, id)),
-                Domain::Names(_) | Domain::Range { .. } => None,
+                Domain::Names(_) | Domain::Range { .. } | Domain::Opaque => None,
             })
         });
         let unchecked =

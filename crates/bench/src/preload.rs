@@ -74,7 +74,8 @@ impl Filling<'_> {
         self.send(batches, progress, move |traffic, catalog, number| {
             let first = number / times * width;
             let cells = |job: &CheckedJob| {
-                let cell = |place| Cell { cohort: place * SCATTER % job.cohorts(), counts: vec![1] };
+                let cell =
+                    |place: u64| Cell { cohort: (place * SCATTER % job.cohorts()).into(), counts: vec![1] };
                 is_wide(job).then(|| (first..first + width).map(cell).collect())
             };
             Some(traffic.next_with(catalog.current_offer(slot)?, slot, cells))

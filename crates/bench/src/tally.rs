@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Result, ensure};
-use protocol::{CheckedJob, Hash, Release, Scheduled, Slot};
+use protocol::{CheckedJob, CohortKey, Hash, Release, Scheduled, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::traffic::Sealed;
@@ -13,7 +13,7 @@ const MOST_DEVIATIONS: f64 = 7.0;
 
 /// The sums of what was sent, by job, slot and cohort.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Tally(HashMap<(Hash, Slot), HashMap<u64, Sums>>);
+pub(crate) struct Tally(HashMap<(Hash, Slot), HashMap<CohortKey, Sums>>);
 
 /// For each column of a cohort, the least and the most that it can be. They differ only if some upload never learned
 /// its fate.
@@ -40,7 +40,7 @@ impl Tally {
     /// Fails unless every number is exact, or for a noisy job within its noise, and the right cohorts are
     /// withheld. Returns how many numbers had no room for error.
     pub fn check(&self, job: &CheckedJob, scheduled: &Scheduled<'_>, release: &Release) -> Result<u64> {
-        let mut expected = BTreeMap::<u64, Sums>::new();
+        let mut expected = BTreeMap::<CohortKey, Sums>::new();
         for (cohort, sums) in
             scheduled.slots.iter().filter_map(|slot| self.0.get(&(job.id(), slot))).flatten()
         {

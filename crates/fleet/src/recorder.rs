@@ -129,7 +129,8 @@ impl Recorder {
         let hash = Hash::of(raw);
         self.number(&self.numbers, hash, |numbers| {
             let rows = decode::<Release>(raw).map(|release| release.rows).unwrap_or_default();
-            let rows = rows.into_iter().map(|row| (row.cohort, row.values)).collect();
+            let rows =
+                rows.into_iter().map(|row| (row.cohort.number().unwrap_or(u64::MAX), row.values)).collect();
             Event::Numbers(history::Numbers { numbers, hash: hash.to_string(), rows })
         })
     }

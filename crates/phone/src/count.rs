@@ -46,8 +46,8 @@ fn cells(job: &CheckedJob, rows: &[Row<'_>], known: &Known) -> Vec<Cell> {
         let counted =
             job.counters.is_empty() || job.counters.iter().any(|counter| row.meets(&counter.filter));
         let Some(cohort) = row.cohort(job, known).filter(|_| counted) else { continue };
-        let place = touched.iter().position(|(_, cell)| cell.cohort == cohort).unwrap_or_else(|| {
-            touched.push((0, Cell { cohort, counts: vec![0; job.counters.len()] }));
+        let place = touched.iter().position(|(_, cell)| cell.cohort == cohort.into()).unwrap_or_else(|| {
+            touched.push((0, Cell { cohort: cohort.into(), counts: vec![0; job.counters.len()] }));
             touched.len() - 1
         });
         let (row_count, cell) = &mut touched[place];

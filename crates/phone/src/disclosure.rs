@@ -1,7 +1,7 @@
 //! What an upload holds and who can read it, for the phone's owner. None of it has `Debug` output.
 
 use privacy::Budget;
-use protocol::{Build, CheckedJob, Domain, Slot, Value};
+use protocol::{Build, CheckedJob, CohortKey, Domain, Slot, Value};
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
@@ -64,8 +64,9 @@ impl Disclosure {
 }
 
 impl Cohort {
-    fn of(job: &CheckedJob, cohort: u64, counts: &[u64], known: &Known) -> Self {
-        let labels = job.dimensions.iter().zip(job.positions(cohort)).filter_map(|(dimension, position)| {
+    fn of(job: &CheckedJob, cohort: CohortKey, counts: &[u64], known: &Known) -> Self {
+        let positions = cohort.number().map(|number| job.positions(number)).unwrap_or_default();
+        let labels = job.dimensions.iter().zip(positions).filter_map(|(dimension, position)| {
             Some((dimension.column.clone(), value_at(&dimension.domain, position, known)?))
         });
         let names = job.counters.iter().map(|counter| counter.name.clone());
@@ -77,6 +78,7 @@ fn value_at(domain: &Domain, position: u64, known: &Known) -> Option<Value> {
     match domain {
         Domain::Names(names) => names.get(usize::try_from(position).ok()?).cloned().map(Value::Name),
         Domain::Range { first, .. } => first.checked_add_unsigned(position).map(Value::Integer),
+        Domain::Opaque => None,
         Domain::Listed { blob, .. } => {
             let mut names = known.lists.get(blob)?.iter();
             names.find(|(_, at)| **at == position).map(|(name, _)| Value::Name(name.clone()))

@@ -1,9 +1,10 @@
 //! The numbers of a release.
 
+use privacy::Calibration;
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
-use crate::{Job, ReleaseEntry, Scheduled, Slots};
+use crate::{CohortKey, Job, ReleaseEntry, ServerCost, Slots};
 
 /// The largest encoded [`Release`].
 pub const MAX_RELEASE_BYTES: usize = 64 << 20;
@@ -27,8 +28,8 @@ pub struct Release {
 /// One released cohort.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Row {
-    /// See [`CheckedJob::cohort`](crate::CheckedJob::cohort).
-    pub cohort: u64,
+    /// Which cohort.
+    pub cohort: CohortKey,
     /// The uploads that named the cohort, then each counter. Noise can make a counter negative.
     pub values: Vec<i64>,
 }
@@ -36,12 +37,6 @@ pub struct Row {
 impl Release {
     /// Stands in for the encoding of a release that had more uploads than [`Job::room_in`] it.
     pub const TOO_LARGE: &[u8] = b"tally release too large v1\n";
-
-    /// No release with at most `rows` rows of `columns` values encodes to more than this.
-    pub fn max_bytes(rows: usize, columns: usize) -> usize {
-        const INTEGER: usize = 10;
-        2 * size_of::<Hash>() + 3 * INTEGER + rows * (1 + (1 + columns) * INTEGER)
-    }
 }
 
 impl ReleaseEntry {
@@ -58,17 +53,32 @@ impl Job {
         self.room(MAX_COUNTS_BYTES / ((1 + self.columns()) * size_of::<u64>()), 1)
     }
 
-    /// The most uploads that `release` can cover, or `None` if there is no limit.
-    pub fn room_in(&self, release: &Scheduled<'_>) -> Option<u64> {
-        let bytes = |rows| Release::max_bytes(rows, self.columns());
-        let rows = (MAX_RELEASE_BYTES - bytes(0)) / (bytes(1) - bytes(0));
-        [self.room(rows, release.calibration.gate.max(1)), self.room_in_counts()].into_iter().flatten().min()
+    /// No release with at most `rows` rows encodes to more than this.
+    pub fn max_release_bytes(&self, rows: usize) -> usize {
+        const INTEGER: usize = 10;
+        let key = if self.is_opaque() { 4 * INTEGER } else { 3 + INTEGER };
+        2 * size_of::<Hash>() + 3 * INTEGER + rows * (key + 1 + self.columns() * INTEGER)
+    }
+
+    /// The most uploads that a release with this `calibration` can cover, or `None` if there is no limit. Its rows
+    /// must fit in [`MAX_RELEASE_BYTES`], and its cells must fit on the disk where they are sorted.
+    pub fn room_in(&self, calibration: &Calibration) -> Option<u64> {
+        let on_disk = ServerCost::MAX_DISK_BYTES / self.sorted_bytes_per_upload().max(1);
+        self.room_in_rows(calibration)
+            .into_iter()
+            .chain((!self.is_small()).then_some(on_disk))
+            .chain(self.room_in_counts())
+            .min()
+    }
+
+    pub(crate) fn room_in_rows(&self, calibration: &Calibration) -> Option<u64> {
+        let bytes = |rows| self.max_release_bytes(rows);
+        self.room((MAX_RELEASE_BYTES - bytes(0)) / (bytes(1) - bytes(0)), calibration.gate.max(1))
     }
 
     /// The most uploads that cannot fill more than `rows`, if a cohort gets a row once `gate` of them name it.
     fn room(&self, rows: usize, gate: u64) -> Option<u64> {
         let rows = rows as u64;
-        let cohorts = self.dimensions.iter().map(|d| d.domain.size()).fold(1, u64::saturating_mul);
-        (cohorts > rows).then(|| rows.saturating_mul(gate) / u64::from(self.max_cohorts.max(1)))
+        (self.cohorts() > rows).then(|| rows.saturating_mul(gate) / u64::from(self.max_cohorts.max(1)))
     }
 }

@@ -4,7 +4,7 @@ use std::f64::consts::SQRT_2;
 
 use phone::{Limits, UPLOADS};
 use privacy::Budget;
-use protocol::{GRACE_SECONDS, Job, ReleaseKind, Rows, Scheduled, Slot, Slots};
+use protocol::{GRACE_SECONDS, Job, ReleaseKind, Rows, Slot, Slots};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -118,8 +118,7 @@ fn release(job: &Job, kind: &ReleaseKind, fleet: &Fleet, cohorts: &[Cohorts]) ->
     let (_, calibration) = kind.calibrations.last_key_value()?;
     let (variance, threshold) = (*calibration.variances.first()? as f64, calibration.threshold as f64);
     let (days, (_, tightest)) = (f64::from(kind.length) / 24.0, kind.calibrations.first_key_value()?);
-    let slots = Slots::starting(job.slots.start, kind.length);
-    let room = job.room_in(&Scheduled { slots, share: kind.share, calibration: tightest });
+    let room = job.room_in(tightest);
     let cohorts =
         if room.is_some_and(|room| fleet.phones as f64 * days > room as f64) { &[] } else { cohorts };
     // A cohort's true size varies by chance too, with a variance equal to its mean.

@@ -189,7 +189,7 @@ impl Stage {
     pub async fn counted(&self, job: Hash, slots: Slots) -> BTreeSet<u64> {
         let release: Release = decode(&self.release(job, slots).await.unwrap()).unwrap();
         release.rows.iter().for_each(|row| assert_eq!(row.values, [1], "upload {}", row.cohort));
-        release.rows.iter().map(|row| row.cohort).collect()
+        release.rows.iter().map(|row| row.cohort.number().unwrap()).collect()
     }
 
     /// The serial numbers of the uploads that were told `saved`.

@@ -160,7 +160,7 @@ fn a25_a_forged_release_spends_the_budget_and_the_true_numbers_never_leave() {
     operator.end_first_hour();
     let genuine = group.gateway.draft();
 
-    let rows = vec![Row { cohort: 666, values: vec![1, 1] }];
+    let rows = vec![Row { cohort: 666.into(), values: vec![1, 1] }];
     let invented = Release { salt: Hash::default(), job: genuine.job, slots: genuine.slots, rows };
     let ledger = operator.cluster.deployment().ledger().unwrap();
     let numbers = persist("a blob", || wait(ledger.put_blob(Shelf::Private, encode(&invented).into())));

@@ -51,7 +51,7 @@ fn p7_planted_counts_and_keys_are_in_no_file_link_or_log() {
     let checked = census().check(&operator.trust).unwrap();
     let record = protocol::Layout::new(vec![checked.into()])
         .unwrap()
-        .pack(|_| vec![Cell { cohort: PLANTED, counts: vec![1] }]);
+        .pack(|_| vec![Cell { cohort: PLANTED.into(), counts: vec![1] }]);
     assert!(contains(&record, &counts[0]));
     let identity = Identity { measurement: operator.build.measurement, trust: operator.trust.digest() };
     let mut keys: Vec<_> =
@@ -148,7 +148,9 @@ fn p7_secrets_and_counts_are_zeroed_when_dropped() {
 
     assert!(lingers(record, |record| record[32..].as_ptr()), "the test can fail");
     assert!(!lingers(opened, |opened| opened.plaintext[32..].as_ptr()));
-    assert!(!lingers(Cell { cohort: 1, counts: vec![3; 16] }, |cell| cell.counts[8..].as_ptr().cast()));
+    assert!(!lingers(Cell { cohort: 1.into(), counts: vec![3; 16] }, |cell| cell.counts[8..]
+        .as_ptr()
+        .cast()));
     assert!(!lingers(BearerToken::generate(), |token| token.reveal()[32..].as_ptr()));
     assert!(!lingers(Box::new(Seed::from(SECRET)), |seed| seed.bytes()[16..].as_ptr()));
     assert!(!lingers(Box::new(receipt_key), |key| (&raw const **key).cast::<u8>().wrapping_add(16)));

@@ -73,7 +73,7 @@ impl<'a> Stuffer<'a> {
     fn seal(&self, group: usize, hour: u32, site: u64, token: &[u8]) -> Bytes {
         let key = self.offer.keys().iter().find(|key| key.group.0 as usize == group).unwrap().public;
         let header = Header { offer: self.offer.id(), key, slot: hours(hour, hour + 1).start };
-        let record = self.offer.layout().pack(|_| vec![Cell { cohort: site, counts: vec![1] }]);
+        let record = self.offer.layout().pack(|_| vec![Cell { cohort: site.into(), counts: vec![1] }]);
         let plaintext = [&record, token].concat();
         protocol::seal(&self.operator.trust.digest(), &header, &plaintext, Seed::generate().bytes())
             .unwrap()

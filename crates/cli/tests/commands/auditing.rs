@@ -111,7 +111,7 @@ async fn an_outsider_accounts_for_budgets_and_checks_a_release() {
     };
     assert_eq!(check(0, &raw)["release"]["numbers"], Hash::of(&raw).to_string());
     let true_one: Release = decode(&raw).unwrap();
-    let invented = Release { rows: vec![Row { cohort: 0, values: vec![1000] }], ..true_one.clone() };
+    let invented = Release { rows: vec![Row { cohort: 0.into(), values: vec![1000] }], ..true_one.clone() };
     // To log the invention afterwards does not help: only a range's first entry is charged.
     let numbers = Hash::of(&encode(&invented));
     log(&site, &[Entry::Release(ReleaseEntry { job, slots: true_one.slots, share: Fraction::ONE, numbers })])

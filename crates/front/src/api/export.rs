@@ -85,7 +85,7 @@ impl Table {
         for (at, dimension) in job.dimensions.iter().enumerate() {
             let mut cells = match dimension.domain {
                 Domain::Range { .. } => Cells::Integers(Vec::new()),
-                Domain::Names(_) | Domain::Listed { .. } => Cells::Names(Vec::new()),
+                Domain::Names(_) | Domain::Listed { .. } | Domain::Opaque => Cells::Names(Vec::new()),
             };
             for (_, row) in &rows {
                 match (&mut cells, row.labels.get(at)?) {

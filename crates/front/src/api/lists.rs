@@ -8,7 +8,7 @@ pub fn move_long_lists_out(job: &mut Job) -> Vec<Bytes> {
     let mut lists: Vec<(usize, Bytes)> = (job.dimensions.iter().enumerate())
         .filter_map(|(index, dimension)| match &dimension.domain {
             Domain::Names(names) => Some((index, encode(names).into())),
-            Domain::Range { .. } | Domain::Listed { .. } => None,
+            Domain::Range { .. } | Domain::Listed { .. } | Domain::Opaque => None,
         })
         .collect();
     lists.sort_by_key(|(_, list)| list.len());

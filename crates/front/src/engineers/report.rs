@@ -32,16 +32,13 @@ pub fn label(
         })
         .collect();
     let rows = release.rows.iter().map(|row| {
-        if row.cohort >= job.cohorts() || row.values.len() != columns.len() {
+        let cohort = row.cohort.number()?;
+        if cohort >= job.cohorts() || row.values.len() != columns.len() {
             return None;
         }
-        let labels = domains.iter().zip(job.positions(row.cohort)).map(|(domain, at)| value_at(domain, at));
+        let labels = domains.iter().zip(job.positions(cohort)).map(|(domain, at)| value_at(domain, at));
         let estimates = row.values.iter().zip(&columns).map(|(&value, column)| estimate(value, column));
-        Some(LabelledRow {
-            cohort: row.cohort,
-            labels: labels.collect::<Option<_>>()?,
-            estimates: estimates.collect(),
-        })
+        Some(LabelledRow { cohort, labels: labels.collect::<Option<_>>()?, estimates: estimates.collect() })
     });
     let rows: Vec<_> = rows.collect::<Option<_>>()?;
     (release.job == job.id()).then_some(ReleaseReport {
@@ -66,7 +63,7 @@ fn value_at(domain: &Domain, position: u64) -> Option<Value> {
     match domain {
         Domain::Names(names) => names.get(usize::try_from(position).ok()?).cloned().map(Value::Name),
         Domain::Range { first, .. } => first.checked_add_unsigned(position).map(Value::Integer),
-        Domain::Listed { .. } => None,
+        Domain::Listed { .. } | Domain::Opaque => None,
     }
 }
 
@@ -107,7 +104,7 @@ mod tests {
             let release = Release { salt: Hash::default(), job: job.id(), slots, rows };
             label(&job, &[], &release, Hash::default(), 0).is_some()
         };
-        let row = |cohort, columns| Row { cohort, values: vec![i64::MAX; columns] };
+        let row = |cohort: u64, columns| Row { cohort: cohort.into(), values: vec![i64::MAX; columns] };
         assert!(fits(vec![row(0, 1)]));
         assert!(!fits(vec![row(1, 1)]) && !fits(vec![row(0, 2)]) && !fits(vec![row(0, 1), row(0, 1)]));
     }

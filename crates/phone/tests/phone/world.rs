@@ -287,7 +287,9 @@ impl World {
         }
         let section = |section| {
             let mut cells = Vec::new();
-            layout.read(&record, section, |cohort, counts| cells.push((cohort, counts.to_vec())));
+            layout.read(&record, section, |cohort, counts| {
+                cells.push((cohort.number().unwrap(), counts.to_vec()))
+            });
             cells
         };
         (0..layout.jobs().len()).map(section).collect()

@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use protocol::{Catalog, Entry, Malformed, Release, Row, View, decode, encode};
+use protocol::{Catalog, CohortKey, Dimension, Domain, Entry, Malformed, Release, Row, View, decode, encode};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::{
-    fixtures::{hour, trust},
+    fixtures::{counter, hour, job, trust},
     vectors,
 };
 
@@ -62,10 +62,17 @@ fn no_mutated_entry_panics_a_catalog() {
 #[test]
 fn a_releases_bound_holds_for_the_longest_numbers() {
     let slots = protocol::Slots { start: protocol::Slot(u32::MAX), end: protocol::Slot(u32::MAX) };
-    for (rows, columns) in [(0, 1), (1, 1), (200, 17)] {
-        let row = Row { cohort: u64::MAX, values: vec![i64::MIN; columns] };
+    for (rows, columns, is_opaque) in [(0, 1, false), (1, 1, false), (200, 17, false), (200, 1, true)] {
+        let job = job(|job| {
+            job.counters = (1..columns).map(|number| counter(&number.to_string(), 1)).collect();
+            if is_opaque {
+                job.dimensions = vec![Dimension { column: "domain".into(), domain: Domain::Opaque }];
+            }
+        });
+        let cohort = if is_opaque { CohortKey([u64::MAX; 4]) } else { u64::MAX.into() };
+        let row = Row { cohort, values: vec![i64::MIN; columns] };
         let release =
             Release { salt: Default::default(), job: Default::default(), slots, rows: vec![row; rows] };
-        assert!(encode(&release).len() <= Release::max_bytes(rows, columns));
+        assert!(encode(&release).len() <= job.max_release_bytes(rows));
     }
 }

@@ -3,6 +3,7 @@
 mod batches;
 mod catalog;
 mod codec;
+mod costs;
 mod fixtures;
 mod jobs;
 mod records;

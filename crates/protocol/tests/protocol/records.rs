@@ -2,14 +2,20 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use protocol::{Cell, CheckedJob, Layout, Trust};
+use protocol::{Cell, CheckedJob, CohortKey, Domain, Layout, Trust};
 use rand::{Rng, RngExt, SeedableRng, rngs::StdRng};
 
 use crate::fixtures::{counter, job, range, trust};
 
+/// Stands for the cohorts of an opaque job.
+const OPAQUE: u64 = u64::MAX;
+
 fn exact(cohorts: u64, caps: &[u32], max_cohorts: u32) -> Arc<CheckedJob> {
     let job = job(|job| {
         (job.budget, job.max_cohorts, job.dimensions) = (None, max_cohorts, vec![range("n", cohorts)]);
+        if cohorts == OPAQUE {
+            job.dimensions[0].domain = Domain::Opaque;
+        }
         job.counters = caps.iter().enumerate().map(|(n, cap)| counter(&n.to_string(), *cap)).collect();
     });
     Arc::new(job.check(&Trust { no_noise_jobs: true, ..trust() }).unwrap())
@@ -23,12 +29,13 @@ fn random_layout(rng: &mut StdRng) -> Layout {
     let jobs = (0..rng.random_range(0..5)).map(|_| {
         let caps: Vec<_> =
             (0..rng.random_range(0..4)).map(|_| near_a_power(rng, 16, 65_535) as u32).collect();
-        exact(near_a_power(rng, 63, 1 << 63), &caps, rng.random_range(1..6))
+        let cohorts = if rng.random_ratio(1, 6) { OPAQUE } else { near_a_power(rng, 63, 1 << 63) };
+        exact(cohorts, &caps, rng.random_range(1..6))
     });
     Layout::new(jobs.collect()).unwrap()
 }
 
-fn read(layout: &Layout, record: &[u8], section: usize) -> Vec<(u64, Vec<u64>)> {
+fn read(layout: &Layout, record: &[u8], section: usize) -> Vec<(CohortKey, Vec<u64>)> {
     let mut cells = Vec::new();
     layout.read(record, section, |cohort, counts| cells.push((cohort, counts.to_vec())));
     cells
@@ -42,13 +49,15 @@ fn what_is_packed_is_read_back_within_bounds() {
         let mut expected = Vec::new();
         let record = layout.pack(|job| {
             let mut cell = || Cell {
-                cohort: [0, job.cohorts() - 1, job.cohorts(), rng.random_range(0..job.cohorts())]
-                    [rng.random_range(0..4)],
+                cohort: match rng.random_range(0..5) {
+                    4 => CohortKey(std::array::from_fn(|_| rng.random::<u64>() & (1 | 1 << 63))),
+                    n => [0, job.cohorts() - 1, job.cohorts(), rng.random_range(0..job.cohorts())][n].into(),
+                },
                 counts: job.counters.iter().map(|counter| rng.random_range(0..=counter.cap + 1)).collect(),
             };
             let cells: Vec<_> = (0..6).map(|_| cell()).collect();
             let mut kept = BTreeMap::new();
-            for cell in cells.iter().filter(|cell| cell.cohort < job.cohorts()) {
+            for cell in cells.iter().filter(|cell| job.has_cohort(cell.cohort)) {
                 let clamped =
                     cell.counts.iter().zip(&job.counters).map(|(count, c)| u64::from(c.cap.min(*count)));
                 if kept.len() < job.max_cohorts as usize {
@@ -82,7 +91,7 @@ fn no_bytes_of_any_length_are_read_beyond_the_bounds() {
             assert!(cells.len() <= job.max_cohorts as usize);
             assert!(cells.is_sorted_by(|a, b| a.0 < b.0));
             for (cohort, counts) in cells {
-                assert!(cohort < job.cohorts() && counts.len() == job.counters.len());
+                assert!(job.has_cohort(cohort) && counts.len() == job.counters.len());
                 assert!(
                     counts.iter().zip(&job.counters).all(|(count, counter)| *count <= counter.cap.into())
                 );
@@ -97,9 +106,17 @@ fn no_bytes_of_any_length_are_read_beyond_the_bounds() {
 fn bits_run_from_the_least_significant() {
     // A cell is 4 bits of cohort and 3 of count.
     let layout = Layout::new(vec![exact(10, &[5], 2)]).unwrap();
-    let record =
-        layout.pack(|_| vec![Cell { cohort: 8, counts: vec![9] }, Cell { cohort: 2, counts: vec![1] }]);
+    let record = layout.pack(|_| {
+        vec![Cell { cohort: 8.into(), counts: vec![9] }, Cell { cohort: 2.into(), counts: vec![1] }]
+    });
     assert_eq!(*record, (3u16 | 1 << 4 | 9 << 7 | 5 << 11).to_le_bytes());
+}
+
+#[test]
+fn an_opaque_key_is_one_number_of_256_bits() {
+    let layout = Layout::new(vec![exact(OPAQUE, &[], 1)]).unwrap();
+    let record = layout.pack(|_| vec![Cell { cohort: CohortKey([1, 2, 3, 4]), counts: vec![] }]);
+    assert_eq!(*record, [4u64, 3, 2, 1].map(u64::to_le_bytes).concat());
 }
 
 #[test]

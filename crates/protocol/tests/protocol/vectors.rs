@@ -23,7 +23,7 @@ fn list() -> Vec<u8> {
 }
 
 fn release(job: Hash) -> Release {
-    let rows = vec![Row { cohort: 9, values: vec![5012, 7340, -85] }];
+    let rows = vec![Row { cohort: 9.into(), values: vec![5012, 7340, -85] }];
     Release { salt: Hash([0x60; 32]), job, slots: hours(0, 6), rows }
 }
 
@@ -99,7 +99,12 @@ fn vectors() -> serde_json::Value {
     let offer = catalog.current_offer(hour(10)).unwrap();
     let mut sections = cells.iter().cloned();
     let record = offer.layout().pack(|_| {
-        sections.next().unwrap().into_iter().map(|(cohort, counts)| Cell { cohort, counts }).collect()
+        sections
+            .next()
+            .unwrap()
+            .into_iter()
+            .map(|(cohort, counts)| Cell { cohort: cohort.into(), counts })
+            .collect()
     });
     let key = SecretKey::new(&[RECIPIENT; 32]);
     let header = Header { offer: offer.id(), key: key.public(), slot: hour(10) };

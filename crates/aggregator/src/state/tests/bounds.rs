@@ -1,8 +1,6 @@
 //! What happens at the limits on keys, counts and releases.
 
-use protocol::{
-    Counter, Hash, Job, MAX_COUNTS_BYTES, MAX_RELEASE_BYTES, Release, Standing, service::KeyRequest,
-};
+use protocol::{Counter, Hash, Job, MAX_COUNTS_BYTES, MAX_RELEASE_BYTES, Standing, service::KeyRequest};
 
 use super::{
     group::Group,
@@ -36,13 +34,16 @@ fn the_room_in_a_release_is_all_that_its_largest_encodings_allow() {
         let fits = |uploads: u64| {
             let cells = (uploads * u64::from(job.max_cohorts)) as usize;
             cells * (1 + job.columns()) * 8 <= MAX_COUNTS_BYTES
-                && Release::max_bytes(cells / job.k as usize, job.columns()) <= MAX_RELEASE_BYTES
+                && job.max_release_bytes(cells / job.k as usize) <= MAX_RELEASE_BYTES
         };
-        let room = job.room_in(&release).unwrap();
+        let room = job.room_in(release.calibration).unwrap();
         assert!(fits(room) && !fits(room + 1));
     }
     let a_million_cohorts = world.log_job(job(1_000_000));
-    assert_eq!(a_million_cohorts.room_in(&a_million_cohorts.scheduled(hour(0)).unwrap()), None);
+    assert_eq!(
+        a_million_cohorts.room_in(a_million_cohorts.scheduled(hour(0)).unwrap().calibration),
+        Some(1_431_655_765)
+    );
 }
 
 #[test]
@@ -78,7 +79,7 @@ fn a_release_is_too_large_by_the_number_of_uploads_to_all_its_keys() {
         bytes.resize(8 + uploads as usize * 64 * 18 * 8, 0);
         Totals::from_padded_bytes(&job, &bytes).unwrap().to_padded_bytes(&[])
     };
-    let most = partial(job.room_in(&release).unwrap() - 1);
+    let most = partial(job.room_in(release.calibration).unwrap() - 1);
     let with = |more| Draft::new(&job, &release, &[most.clone(), partial(more)]).unwrap().entry;
     assert_eq!([with(1).is_too_large(), with(2).is_too_large()], [false, true]);
 }

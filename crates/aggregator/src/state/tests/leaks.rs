@@ -99,6 +99,7 @@ fn a_release_does_not_show_the_order_in_which_cohorts_arrived() {
     }
     world.pass(0);
     world.settle(&mut [group]);
-    let cohorts = world.blobs.values().flat_map(|release| &release.rows).map(|row| row.cohort);
+    let cohorts =
+        world.blobs.values().flat_map(|release| &release.rows).map(|row| row.cohort.number().unwrap());
     assert_eq!(cohorts.collect::<Vec<_>>(), [2, 5, 9]);
 }

@@ -190,7 +190,7 @@ impl World {
 
     /// A record that says `cells`, each a cohort and its count, in every job of the offer.
     pub fn record(&self, header: &Header, cells: &[(u64, u32)]) -> Vec<u8> {
-        let cell = |&(cohort, count): &(u64, u32)| Cell { cohort, counts: vec![count] };
+        let cell = |&(cohort, count): &(u64, u32)| Cell { cohort: cohort.into(), counts: vec![count] };
         self.catalog
             .offer(&header.offer)
             .unwrap()
@@ -240,7 +240,7 @@ impl World {
     pub fn released(&self, job: &CheckedJob, slots: Slots) -> Option<Table> {
         let Standing::Charged(entry) = self.standing(job, slots) else { return None };
         let rows = self.blobs.get(&entry.numbers)?.rows.iter();
-        Some(rows.map(|row| (row.cohort, row.values[..].try_into().unwrap())).collect())
+        Some(rows.map(|row| (row.cohort.number().unwrap(), row.values[..].try_into().unwrap())).collect())
     }
 
     /// The terms of the key that `group` has on offer.

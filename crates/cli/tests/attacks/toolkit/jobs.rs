@@ -55,7 +55,7 @@ pub fn id(job: &Job) -> Hash {
 
 /// How many uploads named each site.
 pub fn uploads(release: &Release) -> BTreeMap<u64, i64> {
-    release.rows.iter().map(|row| (row.cohort, row.values[0])).collect()
+    release.rows.iter().map(|row| (row.cohort.number().unwrap(), row.values[0])).collect()
 }
 
 /// The [`uploads`] of a release in which each of `sites` was counted once.

@@ -1,0 +1,39 @@
+//! What jobs cost the aggregators, and which are too costly.
+
+use privacy::Fraction;
+use protocol::{CostError, Dimension, Domain, Job, ReleaseKind, ServerCost};
+
+use crate::fixtures::{hours, job, range};
+
+/// One opaque key in each upload, released every so many `days`.
+fn domains(k: u64, days: u32) -> Job {
+    job(|job| {
+        job.dimensions = vec![Dimension { column: "domain".into(), domain: Domain::Opaque }];
+        (job.k, job.max_cohorts, job.counters) = (k, 1, vec![]);
+        (job.slots, job.releases) = (hours(0, 24 * days), vec![ReleaseKind::new(24 * days, Fraction::ONE)]);
+    })
+}
+
+#[test]
+fn a_large_job_stores_every_cell_and_a_small_one_stores_none() {
+    let large = domains(100, 1).server_cost();
+    assert_eq!((large.stored_bytes, large.disk_bytes, large.check()), (32, 2 * 32 * 40_000_000, Ok(())));
+    let small = job(|job| job.dimensions = vec![range("region", 800)]).server_cost();
+    assert_eq!((small.stored_bytes, small.disk_bytes, small.check()), (0, 0, Ok(())));
+}
+
+#[test]
+fn a_job_is_refused_if_the_fleet_could_overfill_its_release_or_a_disk() {
+    assert_eq!(domains(30, 1).server_cost().check(), Err(CostError::Room));
+    assert_eq!(domains(31, 1).server_cost().check(), Ok(()));
+    assert_eq!(domains(100, 13).server_cost().check(), Ok(()));
+    assert_eq!(domains(100, 14).server_cost().check(), Err(CostError::Disk { percent: 105 }));
+}
+
+#[test]
+fn jobs_that_fit_alone_can_be_too_many_together() {
+    let small = job(|job| job.dimensions = vec![range("region", 800)]).server_cost();
+    let check = |copies| std::iter::repeat_n(small, copies as usize).sum::<ServerCost>().check();
+    assert_eq!(check(ServerCost::MAX_WORK / small.work), Ok(()));
+    assert!(matches!(check(ServerCost::MAX_WORK / small.work + 1), Err(CostError::Work { .. })));
+}
