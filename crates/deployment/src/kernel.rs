@@ -19,6 +19,8 @@ pub(crate) struct Stat {
     pid: i32,
     /// Its own, and that of the children it has reaped.
     ticks: u64,
+    /// The page faults that needed no disk, as when it first touches new memory.
+    pub page_faults: u64,
     /// Whether it has let go of its sockets, locks and memory.
     pub ended: bool,
 }
@@ -32,6 +34,7 @@ impl Stat {
         Some(Self {
             pid,
             ticks: (14..=17).map(number).sum::<Option<u64>>()?,
+            page_faults: number(10)?,
             // The first thread can be a zombie while others are still on their way out.
             ended: matches!(fields[0], "Z" | "X") && number(20)? <= 1,
         })

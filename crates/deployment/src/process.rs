@@ -191,6 +191,12 @@ impl Process {
         members.iter().flatten().filter_map(Stat::resident_bytes).sum()
     }
 
+    /// How often it has touched new memory in this start, the chip's child included.
+    pub fn page_faults(&self) -> u64 {
+        let members = self.state().running.as_ref().map(|running| Stat::of_group(running.group()));
+        members.iter().flatten().map(|stat| stat.page_faults).sum()
+    }
+
     /// The last lines of its log, indented for quoting in an error.
     pub fn log_tail(&self) -> String {
         let tail = read_tail(&self.log_path()).unwrap_or_default();
