@@ -83,7 +83,7 @@ PROVEN_ENTRY = fields(index=U64, entry=BYTES, proof=IDS)
 VIEW = fields(checkpoint=STRING, consistency=IDS, offer=PROVEN_ENTRY, entries=list_of(PROVEN_ENTRY))
 COHORT = converted(
     tuple_of(U64, U64, U64, U64),
-    lambda words: sum(word << shift for word, shift in zip(words, (192, 128, 64, 0))),
+    lambda words: words[0] << 192 | words[1] << 128 | words[2] << 64 | words[3],
     lambda key: tuple((key >> shift) % 2**64 for shift in (192, 128, 64, 0)),
 )
 RELEASE = fields(salt=B32, job=B32, slots=SLOTS, rows=list_of(tuple_of(COHORT, list_of(I64))))
