@@ -33,7 +33,7 @@ pub async fn run(Args { folder, listen, listen_status, certificate, key }: Args)
         listen_status,
         fronts: deployment.fronts()?,
         fronts_ca_pem: read_text(&deployment.ca_path())?,
-        policy: deployment.trust()?.ledger,
+        trust: deployment.trust()?,
         certificates: vec![Certificate::from_pem(&read_text(&certificate)?, &read_text(&key)?)?],
     };
     host::init_logging();

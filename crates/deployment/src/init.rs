@@ -283,7 +283,7 @@ impl<'a> Writer<'a, '_> {
             listen_status: listen(Service::Status),
             fronts: fronts.into_iter().map(|(_, address)| address).collect(),
             fronts_ca_pem: self.secrets.authority.certificate_pem(),
-            policy: self.secrets.trust.ledger.clone(),
+            trust: self.secrets.trust.clone(),
             certificates: self.secrets.authority.issue(&node.host)?,
         })
     }

@@ -11,6 +11,7 @@ mod config;
 mod console;
 mod dispatch;
 mod engineers;
+mod entry_bundles;
 mod gateway;
 mod groups;
 mod lateness;
@@ -20,7 +21,6 @@ mod problems;
 mod public;
 mod server;
 mod spares;
-mod views;
 mod vitals;
 
 pub use config::{Config, Group};

@@ -1,17 +1,18 @@
 //! The front's copy of the ledger. Phones read from here, so the ledger's load does not grow with their number.
 
 use std::{
+    ops::Deref,
     sync::{Arc, RwLock},
     time::{Duration, Instant},
 };
 
 use host::Clock;
 use ledger_client::{Ledger, LedgerError};
-use protocol::{Catalog, Hash, ProvenEntry, Trust};
-use tlog::{Tree, Witnessed};
+use log_copy::{LogCopy, Views};
+use protocol::{Catalog, Trust};
 use tokio::sync::{Notify, watch};
 
-use crate::views::Views;
+use crate::entry_bundles::EntryBundles;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// How long, in protocol time, a cache may keep a view or the checkpoint.
@@ -29,10 +30,8 @@ struct Shared {
 
 /// One consistent state of the log.
 pub struct Log {
-    pub catalog: Catalog,
-    pub tree: Tree,
-    /// The signed checkpoint; empty before the first.
-    pub note: String,
+    copy: LogCopy,
+    pub bundles: EntryBundles,
     /// `None` if no offer is current.
     pub views: Option<Views>,
     /// The `Cache-Control` of whatever changes with the checkpoint.
@@ -43,9 +42,8 @@ impl Mirror {
     /// Starts a task that follows `ledger` for good.
     pub fn follow(ledger: Ledger, trust: Arc<Trust>, clock: Clock) -> Self {
         let log = Log {
-            catalog: Catalog::new(trust.clone()),
-            tree: Tree::default(),
-            note: String::new(),
+            copy: LogCopy::new(trust.clone()),
+            bundles: EntryBundles::default(),
             views: None,
             cache_control: cache_control(&clock),
         };
@@ -97,12 +95,10 @@ impl Mirror {
 
     async fn catch_up(&self, ledger: &Ledger, trust: &Trust, clock: &Clock) -> Result<(), LedgerError> {
         let position = self.read(|catalog| catalog.position().clone()).unwrap_or_default();
-        let (advance, witnessed) = ledger.follow(position.clone(), &trust.ledger).await?;
-        if advance.time() > position.time() || !advance.entries().is_empty() {
-            let mut log = self.0.log.write().expect("no writer panics");
-            advance.entries().iter().for_each(|entry| log.tree.push(Hash::leaf(entry)));
-            log.catalog.advance(advance);
-            log.publish(&witnessed, clock);
+        let (advance, witnessed) = ledger.follow(position, &trust.ledger).await?;
+        let mut log = self.0.log.write().expect("no writer panics");
+        if log.copy.advance(advance, &witnessed) {
+            log.publish(clock);
             drop(log);
             self.0.changed.notify_waiters();
         }
@@ -111,17 +107,18 @@ impl Mirror {
 }
 
 impl Log {
-    /// The entry `id`, with its proof in the tree of `size` entries.
-    pub fn prove(&self, id: &Hash, size: u64) -> Option<ProvenEntry> {
-        let index = self.catalog.index_of(id)?;
-        let proof = self.tree.inclusion(index, size)?;
-        Some(ProvenEntry { index, entry: self.catalog.entries()[index as usize].clone(), proof })
-    }
-
-    fn publish(&mut self, witnessed: &Witnessed, clock: &Clock) {
-        self.note = witnessed.note().to_owned();
+    fn publish(&mut self, clock: &Clock) {
+        self.bundles.extend_to(self.copy.catalog.entries());
         self.cache_control = cache_control(clock);
-        self.views = Views::at(self, witnessed.time());
+        self.views = self.current_offer().and_then(|offer| Views::of(self, offer));
+    }
+}
+
+impl Deref for Log {
+    type Target = LogCopy;
+
+    fn deref(&self) -> &LogCopy {
+        &self.copy
     }
 }
 

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use ledger_client::Shelf;
 use protocol::{Hash, encode};
-use tlog::{TilePath, encode_bundle};
+use tlog::TilePath;
 use tokio::{sync::Semaphore, time::timeout};
 use transport::Problem;
 
@@ -54,11 +54,8 @@ async fn tile(State(shared): State<Shared>, Path(path): Path<String>) -> Result<
         || Problem::not_found("no_such_tile", "the log has no such tile; read its checkpoint again");
     let path: TilePath = path.parse().map_err(|_| missing())?;
     let read = |log: &Log| match path {
-        TilePath::Hashes(id) => log.tree.tile(id),
-        TilePath::Entries(id) => {
-            let range = usize::try_from(id.range().start).ok()?..usize::try_from(id.range().end).ok()?;
-            encode_bundle(log.catalog.entries().get(range)?).ok()
-        }
+        TilePath::Hashes(id) => log.tree.tile(id).map(Bytes::from),
+        TilePath::Entries(id) => log.bundles.get(id, log.catalog.entries()),
     };
     shared.look(|log| read(log).ok_or_else(missing)).map(immutable)
 }

@@ -27,6 +27,8 @@ pub const KEYS_TYPE: &str = "application/ohttp-keys";
 pub const OVERHEAD_BYTES: usize = 2048;
 /// The longest encapsulated request.
 pub const MAX_REQUEST_BYTES: usize = protocol::MAX_UPLOAD_BYTES + OVERHEAD_BYTES;
+/// The longest encapsulated response. That is a view, with the longest note, the longest offer and 64 KiB of entries.
+pub const MAX_RESPONSE_BYTES: usize = 256 << 10;
 
 fn random<const N: usize>() -> zeroize::Zeroizing<[u8; N]> {
     let mut bytes = zeroize::Zeroizing::new([0; N]);

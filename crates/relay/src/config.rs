@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use protocol::Trust;
 use rustls::{
     ClientConfig, RootCertStore,
     crypto::aws_lc_rs::default_provider,
@@ -10,7 +11,6 @@ use rustls::{
 };
 use serde::{Deserialize, Serialize};
 use serving::Certificate;
-use tlog::Policy;
 
 /// Everything that a relay needs to know. All of it is public, but for the keys of its own certificates.
 #[derive(Clone, Serialize, Deserialize)]
@@ -24,8 +24,8 @@ pub struct Config {
     pub fronts: Vec<String>,
     /// The certificate of the authority that vouches for them.
     pub fronts_ca_pem: String,
-    /// What checkpoints are checked against, so that no front can fill the relay's memory with a false log.
-    pub policy: Policy,
+    /// What the log is checked against, as on phones.
+    pub trust: Trust,
     /// Its own, in order of preference.
     pub certificates: Vec<Certificate>,
 }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use h2::{Ping, PingPong, Reason, RecvStream, client::SendRequest};
 use http::{
     HeaderValue, Method, Request, Uri,
-    header::{CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER},
+    header::CONTENT_TYPE,
     uri::{Authority, PathAndQuery, Scheme},
 };
 use rustls::pki_types::ServerName;
@@ -115,7 +115,7 @@ impl Link {
 }
 
 impl Stream {
-    /// The answer keeps only the headers that a phone needs. It waits for as long as the caller does.
+    /// The answer keeps none of its headers. It waits for as long as the caller does.
     pub async fn send(self, errand: &Errand, budget: &Budget) -> Result<Response, Failure> {
         let link = &*self.0;
         let uri = Uri::builder().scheme(Scheme::HTTPS).authority(link.authority.clone());
@@ -134,11 +134,6 @@ impl Stream {
         let (head, body) = answer.await.map_err(|error| link.fail(&error, Failure::Lost))?.into_parts();
         let mut response = Response::new(read(body, budget).await.ok_or(Failure::Lost)?);
         *response.status_mut() = head.status;
-        for name in [CONTENT_TYPE, CACHE_CONTROL, RETRY_AFTER] {
-            if let Some(value) = head.headers.get(&name) {
-                response.headers_mut().insert(name, value.clone());
-            }
-        }
         Ok(response)
     }
 }

@@ -201,6 +201,12 @@ impl Operator {
         find("the entries", || Some(self.log()).filter(|log| entries.iter().all(|entry| log.has(entry))))
     }
 
+    /// Puts `blob` on the ledger's public shelf, and returns its name.
+    pub fn store_blob(&self, blob: impl Into<Bytes>) -> Hash {
+        let (ledger, blob) = (self.cluster.deployment().ledger().unwrap(), blob.into());
+        persist("a blob", || wait(ledger.put_blob(ledger_client::Shelf::Public, blob.clone())))
+    }
+
     /// `log` under a checkpoint of all its entries, signed by the log's key and by one corrupt witness.
     pub fn sign(&self, log: Log) -> Log {
         let machine = |name| self.cluster.deployment().machine(name);

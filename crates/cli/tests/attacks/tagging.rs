@@ -1,0 +1,138 @@
+//! Tagging phones through an honest relay: the front treats one phone differently, and later recognises it.
+
+use std::{collections::BTreeSet, thread, time::Instant};
+
+use hyper::{Request as Http, Response, StatusCode};
+use phone::Request;
+use protocol::{Domain, Entry, Hash, Model, Offer, View, decode, encode};
+use transport::Bytes;
+
+use crate::{
+    relayed::{careless, relay, relayed_phone, watched},
+    toolkit::{jobs::*, *},
+};
+
+fn read(operator: &Operator, path: String) -> Option<Bytes> {
+    careless(operator, &relay(operator), 0, &Request::get(path, 0))
+}
+
+/// The offer that the relay shows, once its checkpoint has at least `size` entries.
+fn shown(operator: &Operator, size: u64) -> Offer {
+    find("the relay to catch up", || {
+        let view: View = decode(&read(operator, format!("/v1/view/{size}"))?).unwrap();
+        let Ok(Entry::Offer(offer)) = decode(&view.offer.entry) else { panic!("it is no offer") };
+        Some(offer)
+    })
+}
+
+/// Logs `entry`, and waits for the ledger to offer it. Returns the size of the log.
+fn have_offered(operator: &Operator, entry: &Entry) -> u64 {
+    operator.append(std::slice::from_ref(entry));
+    until("an offer that names it", || operator.offer().named().any(|id| *id == entry.id()));
+    operator.log().checkpoint.size
+}
+
+/// What the front was asked to read, besides the log, which the relay follows whoever is calling.
+fn reads(peephole: &Peephole) -> Vec<String> {
+    let reads = peephole.take().into_iter().filter(|seen| seen.body.is_empty());
+    reads.map(|seen| seen.head.uri.path().to_owned()).filter(|path| !path.starts_with("/log/")).collect()
+}
+
+/// Each phone is shown an offer with its own set of models. The entries that it lacks later would be its tag.
+#[test]
+fn a_front_cannot_choose_a_phones_offer_or_learn_which_entries_it_lacks() {
+    let (operator, peephole) = watched();
+    let marks = [1, 2].map(|version| Entry::Model(Model { version, files: Default::default() }));
+    marks.iter().for_each(|mark| _ = have_offered(&operator, mark));
+    let honest = operator.offer();
+    let tagged = |tag: u64| {
+        let models = (0..2).filter(|bit| tag >> bit & 1 == 1).map(|bit| marks[bit].id()).collect();
+        Entry::Offer(Offer { serial: honest.serial + tag, models, ..honest.clone() })
+    };
+    let log = operator.append(&Vec::from_iter((0..4).map(tagged)));
+    let push = |tag| {
+        let view = log.answer(tagged(tag).id(), "/v1/view/0").unwrap();
+        peephole.lie(move |head| (head.uri.path() == "/v1/view/0").then(|| Response::new(view.clone())));
+    };
+
+    let (relay, mut phones) = (relay(&operator), [0, 1, 2, 3].map(|site| relayed_phone(&operator, site)));
+    for (phone, tag) in phones.iter_mut().zip(0..) {
+        push(tag);
+        persist("a refresh", || phone.refresh_with(operator.now(), |it| careless(&operator, &relay, 0, it)));
+    }
+    for phone in &mut phones {
+        persist("a receipt", || phone.check_in_with(operator.now(), |it| careless(&operator, &relay, 0, it)));
+    }
+    assert_eq!(reads(&peephole), [""; 0]);
+}
+
+/// An upload names its offer. If each phone had its own, the front would know when that phone had read its view.
+#[test]
+fn offers_that_are_logged_between_phones_reach_them_once_a_minute() {
+    let (operator, _peephole) = watched();
+    let (began, mut serials) = (Instant::now(), BTreeSet::new());
+    for version in 1..=5 {
+        let size = have_offered(&operator, &Entry::Model(Model { version, files: Default::default() }));
+        serials.insert(shown(&operator, size).serial);
+    }
+    assert!(serials.len() as u64 <= 2 + began.elapsed().as_secs() / 60, "{serials:?}");
+    operator.run_clocks(61.0);
+    until("the last offer", || shown(&operator, 0).models.len() == 5);
+}
+
+/// If the front could withhold a list, only the phones that hold it already would upload.
+#[test]
+fn an_offer_is_shown_only_with_its_blobs_and_a_crowd_that_wants_them_costs_the_front_nothing() {
+    let (operator, peephole) = watched();
+    shown(&operator, 0);
+    let (list, weights) = (Bytes::from(encode(&["a", "b"].as_slice())), Bytes::from(vec![7; 3 << 20]));
+    let listed = Entry::Job(edited(|job| {
+        job.name = "listed".into();
+        job.dimensions[0].domain = Domain::Listed { blob: Hash::of(&list), count: 2 };
+    }));
+    have_offered(&operator, &listed);
+    // Nobody has the second model's file. That must not keep phones from uploading.
+    for (version, file) in [(1, operator.store_blob(weights.clone())), (2, Hash::of(b"lost"))] {
+        have_offered(&operator, &Entry::Model(Model { version, files: [("weights".into(), file)].into() }));
+    }
+    operator.run_clocks(61.0);
+    assert!(!shown(&operator, operator.log().checkpoint.size).jobs.contains(&listed.id()));
+
+    operator.store_blob(list.clone());
+    let is_held =
+        |blob: &Bytes| read(&operator, format!("/v1/blobs/{}", Hash::of(blob))).as_ref() == Some(blob);
+    until("the job to be shown", || shown(&operator, 0).jobs.contains(&listed.id()));
+    peephole.take();
+    thread::scope(|scope| {
+        for _ in 0..16 {
+            scope.spawn(|| assert!(is_held(&list) && is_held(&weights)));
+        }
+    });
+    let lost = format!("/v1/blobs/{}", Hash::of(b"lost"));
+    assert_eq!(Vec::from_iter(reads(&peephole).into_iter().filter(|path| *path != lost)), [""; 0]);
+}
+
+/// A pause or a length of the front's choosing would show, on the network, whose upload it was answering.
+#[test]
+fn a_phone_hears_the_relays_refusal_and_never_the_fronts() {
+    let (operator, peephole) = watched();
+    shown(&operator, 0);
+    let upload = operator.uploads([1]).remove(0);
+    for (path, media_type) in
+        [("/v1/upload", "application/octet-stream"), (oblivious::PATH, oblivious::REQUEST_TYPE)]
+    {
+        for (status, bytes) in [(503, 10), (429, 10), (307, 10), (200, 1 << 20)] {
+            peephole.lie(move |head| {
+                let answer = Response::builder().status(status).header("retry-after", "4242");
+                let answer =
+                    answer.header("cache-control", "max-age=4242").header("content-type", "tag/4242");
+                (head.method == "POST").then(|| answer.body("4242".repeat(bytes).into()).unwrap())
+            });
+            let request = Http::post(path).header("content-type", media_type).body(upload.clone()).unwrap();
+            let from = [127, 0, 0, 1].into();
+            let answer = https_from(operator.cluster.deployment(), from, &relay(&operator), request).unwrap();
+            assert_eq!(answer.status(), StatusCode::SERVICE_UNAVAILABLE, "for a {status} at {path}");
+            assert!(!format!("{answer:?}").contains("4242"), "{answer:?}");
+        }
+    }
+}
