@@ -23,7 +23,7 @@ for bundles of entries and for the blobs that the current offer names, on a time
 
 | It could | Now |
 |---|---|
-| Log a new offer between any two phones. An upload names its offer, so the front would know when the phone had read it, and from the delay how much it had to download | An offer is shown for at least a minute. The checkpoint stays fresh, so that two relays seldom disagree |
+| Log a new offer between any two phones. An upload names its offer, so the front would know when the phone had read it, and from the delay how much it had to download | Once read, an offer is shown for at least a minute. The checkpoint stays fresh, so that two relays seldom disagree |
 | Withhold a list, so that only phones which hold it already go on to upload | An offer is not shown until its lists are here |
 | Make the view of a phone that was last seen long ago exceed the phone's limit | A view includes at most 64 KiB of entries. That also bounds an encapsulated read |
 | See that some phone wanted a model | Models are fetched with the offer |

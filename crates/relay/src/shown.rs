@@ -6,7 +6,7 @@
 
 use std::{
     collections::{BTreeSet, HashMap},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -15,7 +15,7 @@ use log_copy::{LogCopy, Views};
 use protocol::{Advance, CheckedOffer, Domain, Hash, Slot, Trust};
 use tlog::Witnessed;
 
-/// An offer is shown for at least this long. An upload names its offer, so an offer that was shown to few phones
+/// An offer is shown for at least this long after a phone first reads it. An upload names its offer, so an offer that was shown to few phones
 /// would tell the front when they had read it.
 const HOLD: Duration = Duration::from_secs(60);
 /// With no word from any front for this long, views are refused. A phone would seal its counts for a stale slot.
@@ -27,8 +27,9 @@ pub(crate) struct Shown {
     pub log: LogCopy,
     /// When a front last sent a witnessed checkpoint.
     heard: Option<Instant>,
-    /// The offer that is shown, and since when.
-    offer: Option<(Arc<CheckedOffer>, Moment)>,
+    offer: Option<Arc<CheckedOffer>>,
+    /// When a phone first read it.
+    first_read: OnceLock<Moment>,
     /// The offer before it. Phones that read it may still be fetching its blobs.
     earlier: Option<Arc<CheckedOffer>>,
     views: Option<Views>,
@@ -47,14 +48,16 @@ struct Moment {
 
 impl Shown {
     pub fn new(trust: Arc<Trust>) -> Self {
-        let (heard, offer, earlier, views, blobs, missing) = Default::default();
-        Self { log: LogCopy::new(trust), heard, offer, earlier, views, blobs, missing }
+        let (heard, offer, first_read, earlier, views, blobs, missing) = Default::default();
+        Self { log: LogCopy::new(trust), heard, offer, first_read, earlier, views, blobs, missing }
     }
 
     /// The offer and its views, if phones may have them now.
     pub fn views(&self, now: Instant) -> Option<(&CheckedOffer, &Views)> {
         self.heard.filter(|heard| now < *heard + SILENCE)?;
-        Some((&self.offer.as_ref()?.0, self.views.as_ref()?))
+        let shown = self.offer.as_deref().zip(self.views.as_ref())?;
+        self.first_read.get_or_init(|| self.moment(now));
+        Some(shown)
     }
 
     pub fn blob(&self, hash: &Hash) -> Option<Bytes> {
@@ -99,9 +102,9 @@ impl Shown {
     /// Moves to the log's current offer, if all that it names is here and the last has had its time.
     fn change_offer(&mut self, now: Instant) -> bool {
         let Some(current) = self.log.current_offer() else { return false };
-        let stays = |(shown, since): &(Arc<CheckedOffer>, Moment)| {
-            shown.id() == current.id() || self.applies(shown) && !self.has_held(*since, now)
-        };
+        let is_on_hold = self.first_read.get().is_some_and(|read| !self.has_held(*read, now));
+        let stays =
+            |shown: &Arc<CheckedOffer>| shown.id() == current.id() || self.applies(shown) && is_on_hold;
         let is_settled = |file| self.blobs.contains_key(&file) || self.missing.contains_key(&file);
         // Without its lists, only the phones that hold them already would upload.
         if self.offer.as_ref().is_some_and(stays)
@@ -110,19 +113,20 @@ impl Shown {
         {
             return false;
         }
-        self.earlier = self.offer.replace((current.clone(), self.moment(now))).map(|(offer, _)| offer);
+        self.earlier = self.offer.replace(current.clone());
+        self.first_read.take();
         self.forget_unnamed_blobs();
         true
     }
 
     fn make_views(&mut self) {
-        let offer = self.offer.as_ref().filter(|(offer, _)| self.applies(offer));
-        self.views = offer.and_then(|(offer, _)| Views::of(&self.log, offer));
+        let offer = self.offer.as_ref().filter(|offer| self.applies(offer));
+        self.views = offer.and_then(|offer| Views::of(&self.log, offer));
     }
 
     fn forget_unnamed_blobs(&mut self) {
-        let shown = self.offer.as_ref().map(|(offer, _)| offer);
-        let offers = [self.earlier.as_ref(), shown, self.log.current_offer()].into_iter().flatten();
+        let offers =
+            [self.earlier.as_ref(), self.offer.as_ref(), self.log.current_offer()].into_iter().flatten();
         let named: BTreeSet<_> =
             offers.flat_map(|offer| lists(offer).chain(self.model_files(offer))).collect();
         self.blobs.retain(|hash, _| named.contains(hash));
