@@ -93,20 +93,25 @@ impl Reading {
     }
 
     pub fn take(&mut self, want: Want, body: Bytes) -> Result<(), Refusal> {
-        self.fetched_bytes += body.len();
-        if self.fetched_bytes > MAX_OFFER_BYTES {
-            return Err(OfferError::TooLarge.into());
-        }
         match want {
             Want::Entry(id) => {
                 let proven: ProvenEntry = decode(&body).map_err(|_| Refusal::Malformed)?;
                 if self.head.includes(&proven)? != id {
                     return Err(Refusal::NotLogged(id));
                 }
+                self.fetched_bytes += if id == self.key { 0 } else { proven.entry.len() };
                 self.new.entries.insert(id, proven.entry);
             }
-            Want::List(blob) if Hash::of(&body) == blob => drop(self.new.lists.insert(blob, body)),
+            Want::List(blob) if Hash::of(&body) == blob => {
+                self.fetched_bytes += body.len();
+                self.new.lists.insert(blob, body);
+            }
             Want::List(blob) => return Err(Refusal::NotLogged(blob)),
+        }
+        // Only bytes that the phone would keep are counted. If proofs were too, an offer could pass on the phones
+        // that hold its entries already and fail on the others, and so tell them apart.
+        if self.fetched_bytes > MAX_OFFER_BYTES {
+            return Err(OfferError::TooLarge.into());
         }
         Ok(())
     }

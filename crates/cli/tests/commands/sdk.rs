@@ -14,7 +14,7 @@ use transport::{Bytes, Client, Method};
 
 use crate::{
     outsiders::{install, python_program, run},
-    running::{grow, log, open, persist, start, wait_until_offered},
+    running::{fetch, grow, log, open, persist, start, wait_until_offered},
     site::{PATIENCE, Site, TALLY, repository},
 };
 
@@ -94,6 +94,17 @@ async fn the_example_app_answers_the_example_jobs_once_it_has_a_token() {
     let entries: Vec<_> = jobs.iter().cloned().map(Entry::Job).collect();
     log(&site, &entries).await;
     wait_until_offered(&site, entries.last().unwrap().id()).await;
+    // A view would start the minute for which the relay keeps its offer, so its status is asked.
+    let checkpoint = String::from_utf8(fetch(&site, "/log/checkpoint").await.unwrap().into()).unwrap();
+    let size: u64 = checkpoint.lines().nth(1).unwrap().parse().unwrap();
+    let status = site.node("relay-1").address(Service::Status);
+    persist(async || {
+        let answer = Client::plain().call(Method::GET, &status, "/status", Bytes::new(), PATIENCE).await?;
+        let report: serde_json::Value = serde_json::from_slice(&answer.body)?;
+        anyhow::ensure!(report["log_size"].as_u64() >= Some(size), "the relay is behind");
+        Ok(())
+    })
+    .await;
 
     let app = |task: &[&str]| run(python(&site, "examples/sdk/app.py").arg("phone").args(task));
     let until = async |task: &[&str], words: &str| {
@@ -112,7 +123,6 @@ async fn the_example_app_answers_the_example_jobs_once_it_has_a_token() {
         let answers = |line: &str| line.contains(&format!("{name:?}")) && line.ends_with("it said:");
         assert!(said.lines().any(answers), "the example adds nothing to {name}: {said}");
     }
-    let status = site.node("relay-1").address(Service::Status);
     let metrics =
         Client::plain().call(Method::GET, &status, "/metrics", Bytes::new(), PATIENCE).await.unwrap();
     assert!(!String::from_utf8_lossy(&metrics.body).contains("outcome=\"answered\"} 0"));
