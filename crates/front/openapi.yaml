@@ -111,16 +111,16 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "409":
-          description: "`starts_in_past`, or `upload_too_large` beside the jobs already logged"
+          description: "`starts_in_past`; or `name_taken`, `phones_would_refuse` or `offer_too_large`, beside the jobs already logged"
           content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
         "413": { $ref: "#/components/responses/TooLarge" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
-  /api/jobs/{id}:
-    parameters: [{ $ref: "#/components/parameters/id" }]
+  /api/jobs/{job}:
+    parameters: [{ $ref: "#/components/parameters/job" }]
     get:
       operationId: getJob
-      summary: One job
+      summary: One job. Of a name's jobs, the one that runs now, or else the next, or else the newest
       responses:
         "200": { $ref: "#/components/responses/JobReport" }
         "400": { $ref: "#/components/responses/BadRequest" }
@@ -128,11 +128,11 @@ paths:
         "404": { $ref: "#/components/responses/NotFound" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
-  /api/jobs/{id}/retire:
-    parameters: [{ $ref: "#/components/parameters/id" }]
+  /api/jobs/{job}/retire:
+    parameters: [{ $ref: "#/components/parameters/job" }]
     post:
       operationId: retireJob
-      summary: Stop offering a job to phones, for good
+      summary: Stop offering a job, or every job with a name, to phones, for good
       description: Needs an engineer. What it has collected is still released.
       responses:
         "200":
@@ -144,11 +144,11 @@ paths:
         "404": { $ref: "#/components/responses/NotFound" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
-  /api/jobs/{id}/releases:
-    parameters: [{ $ref: "#/components/parameters/id" }]
+  /api/jobs/{job}/releases:
+    parameters: [{ $ref: "#/components/parameters/job" }]
     get:
       operationId: listReleases
-      summary: A job's whole schedule, by first slot and then by length
+      summary: The whole schedule of a job, or of every job with a name, by first slot and then by length
       responses:
         "200":
           description: Past and to come
@@ -159,9 +159,9 @@ paths:
         "404": { $ref: "#/components/responses/NotFound" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
-  /api/jobs/{id}/releases/{start}/{end}:
+  /api/jobs/{job}/releases/{start}/{end}:
     parameters:
-      - $ref: "#/components/parameters/id"
+      - $ref: "#/components/parameters/job"
       - $ref: "#/components/parameters/start"
       - $ref: "#/components/parameters/end"
     get:
@@ -179,9 +179,9 @@ paths:
         "502": { $ref: "#/components/responses/Unfit" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
-  /api/jobs/{id}/releases/{start}/{end}/raw:
+  /api/jobs/{job}/releases/{start}/{end}/raw:
     parameters:
-      - $ref: "#/components/parameters/id"
+      - $ref: "#/components/parameters/job"
       - $ref: "#/components/parameters/start"
       - $ref: "#/components/parameters/end"
     get:
@@ -196,9 +196,9 @@ paths:
         "410": { $ref: "#/components/responses/Never" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
-  /api/jobs/{id}/export/{format}:
+  /api/jobs/{job}/export/{format}:
     parameters:
-      - $ref: "#/components/parameters/id"
+      - $ref: "#/components/parameters/job"
       - { name: format, in: path, required: true, schema: { type: string, enum: [csv, jsonl, parquet] } }
     get:
       operationId: exportReleases
@@ -206,6 +206,7 @@ paths:
       description: |
         The columns are `release_start`, `release_end` and `hours_missed`; each dimension; then `uploads` and each
         counter, each followed by its `_low` and `_high`. Withheld cohorts and releases that are not out have no rows.
+        A name's table has the columns of all its jobs, and a row is empty in those that its own job lacks.
       parameters:
         - name: hours
           in: query
@@ -252,7 +253,7 @@ paths:
         "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "409":
-          description: "`name_taken`"
+          description: "`name_taken`, `starts_in_past` or `offer_too_large`"
           content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
         "413": { $ref: "#/components/responses/TooLarge" }
         "503": { $ref: "#/components/responses/Unavailable" }
@@ -269,7 +270,7 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "409":
-          description: "`name_taken`, `phones_would_refuse`, `starts_in_past` or `upload_too_large`"
+          description: "`name_taken`, `phones_would_refuse`, `starts_in_past` or `offer_too_large`"
           content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
         "413": { $ref: "#/components/responses/TooLarge" }
         "503": { $ref: "#/components/responses/Unavailable" }
@@ -302,7 +303,12 @@ components:
     token: { type: http, scheme: bearer, description: From `tally token create` }
 
   parameters:
-    id: { name: id, in: path, required: true, description: A job's id, schema: { $ref: "#/components/schemas/Hash" } }
+    job:
+      name: job
+      in: path
+      required: true
+      description: One job's id, or a name, which covers every job that has had it
+      schema: { type: string, minLength: 1 }
     start:
       { name: start, in: path, required: true, description: The first slot, schema: { $ref: "#/components/schemas/Slot" } }
     end:
@@ -414,7 +420,7 @@ components:
         name: { type: string }
         rows: { type: string, enum: [warnings, check_ins] }
         filter: { $ref: "#/components/schemas/Filter" }
-        dimensions: { type: array, items: { $ref: "#/components/schemas/Dimension" } }
+        dimensions: { type: array, maxItems: 16, items: { $ref: "#/components/schemas/Dimension" } }
         counters: { type: array, maxItems: 16, items: { $ref: "#/components/schemas/Counter" } }
         max_cohorts: { type: integer, minimum: 1, maximum: 64, description: The most that one upload may name }
         k: { type: integer, minimum: 1, description: A cohort with fewer phones is withheld }
@@ -469,8 +475,11 @@ components:
             listed:
               type: object
               description: What a front turns a long list of names into
-              required: [blob, count]
-              properties: { blob: { $ref: "#/components/schemas/Hash" }, count: { $ref: "#/components/schemas/U64" } }
+              required: [blob, count, bytes]
+              properties:
+                blob: { $ref: "#/components/schemas/Hash" }
+                count: { $ref: "#/components/schemas/U64" }
+                bytes: { $ref: "#/components/schemas/U64", description: The length of the blob }
     Counter:
       type: object
       required: [name, filter, cap]
@@ -509,7 +518,7 @@ components:
       required: [id, name, slots, state, releases_scheduled, releases_charged, spending]
       properties:
         id: { $ref: "#/components/schemas/Hash" }
-        name: { type: string, description: Not unique }
+        name: { type: string, description: "It covers every job that has had it, one after another" }
         slots: { $ref: "#/components/schemas/Slots" }
         state: { type: string, enum: [scheduled, running, ended, retired] }
         releases_scheduled: { $ref: "#/components/schemas/U64" }
@@ -531,19 +540,20 @@ components:
 
     ReleaseSummary:
       type: object
-      required: [slots, share, standing, hours_missed]
+      required: [job, slots, share, standing, hours_missed]
       properties:
+        job: { $ref: "#/components/schemas/Hash" }
         slots: { $ref: "#/components/schemas/Slots" }
         share: { $ref: "#/components/schemas/Fraction" }
         standing: { type: string, enum: [open, pending, released, lost, not_collected, unaffordable, too_large] }
-        hours_missed: { $ref: "#/components/schemas/U32", description: In which phones were not offered the job }
+        hours_missed: { $ref: "#/components/schemas/U32", description: In which phones were not offered the job or declined it }
     ReleaseReport:
       type: object
       required: [job, slots, hours_missed, numbers, dimensions, columns, threshold, withheld, rows]
       properties:
         job: { $ref: "#/components/schemas/Hash" }
         slots: { $ref: "#/components/schemas/Slots" }
-        hours_missed: { $ref: "#/components/schemas/U32", description: In which phones were not offered the job }
+        hours_missed: { $ref: "#/components/schemas/U32", description: In which phones were not offered the job or declined it }
         numbers: { $ref: "#/components/schemas/Hash", description: Of the raw release }
         dimensions: { type: array, items: { type: string } }
         columns:

@@ -214,7 +214,7 @@ pub fn jobs() -> [Job; 3] {
         ],
         budget: Some(Budget { epsilon: 4.0, delta: 1e-9 }),
         ..job(vec![
-            by("r", Domain::Listed { blob: Hash::of(&LIST), count: 2 }),
+            by("r", Domain::Listed { blob: Hash::of(&LIST), count: 2, bytes: LIST.len() as u64 }),
             by("action", Domain::Names(vec!["none".into()])),
         ])
     };

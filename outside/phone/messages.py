@@ -44,9 +44,8 @@ IDS = list_of(B32)
 
 TEST = choice(among=list_of(VALUE), not_among=list_of(VALUE), between=tuple_of(I64, I64))
 FILTER = list_of(fields(column=STRING, test=TEST))
-DOMAIN = choice(
-    names=list_of(STRING), range=fields(first=I64, count=U64), listed=fields(blob=B32, count=U64), opaque=NOTHING
-)
+LISTED = fields(blob=B32, count=U64, bytes=U64)
+DOMAIN = choice(names=list_of(STRING), range=fields(first=I64, count=U64), listed=LISTED, opaque=NOTHING)
 CALIBRATION = fields(variances=list_of(U64), gate=U64, threshold=U64)
 JOB = fields(
     name=STRING,

@@ -73,7 +73,9 @@ class Shelf:
         return self.blobs[digest]
 
     def names(self, domain, front):
-        return checked_names(self.blob(domain.blob, front), domain.count)
+        blob = self.blob(domain.blob, front)
+        require(len(blob) == domain.bytes, "bad-job", "not the length that the job gives")
+        return checked_names(blob, domain.count)
 
 
 @lru_cache

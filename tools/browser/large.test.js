@@ -19,6 +19,7 @@ const job = {
   releases: [{ length: 6 }],
 };
 const releases = Array.from({ length: HOURS / 6 }, (_, n) => ({
+  job: "large",
   slots: { start: START + 6 * n, end: START + 6 * n + 6 },
   standing: { 90: "lost", 100: "not_collected", 111: "pending" }[n] ?? "released",
 }));

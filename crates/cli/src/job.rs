@@ -2,11 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, bail};
-use front::api::{Client, JobReport, JobState, JobSummary, Role, move_long_lists_out};
+use anyhow::{Result, anyhow, bail};
+use front::api::{Client, JobReport, JobState, JobSummary, Role};
 use host::Clock;
-use phone::Limits;
-use protocol::{Condition, Domain, Entry, Job, ReleaseKind, Rows, Slot, Test, Value};
+use protocol::{Condition, Domain, Job, ReleaseKind, Rows, Slot, Test, Value};
 use query::{Fleet, ReleasePlan};
 use serde::Serialize;
 
@@ -60,7 +59,7 @@ pub enum Command {
         #[command(flatten)]
         target: Target,
     },
-    /// Stop collecting for a job, for good. What was collected is still released on its schedule
+    /// Stop collecting for a job, or for all with a name, for good. What was collected is still released
     Retire {
         /// Its name, or the start of its id
         job: String,
@@ -96,7 +95,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::List { json, target } => print(&target.client(Role::Reader)?.jobs().await?[..], json, list),
         Command::Retire { job, target } => {
             let client = target.client(Role::Engineer)?;
-            let name = client.retire_job(find(&client, &job).await?.id).await?.name;
+            let name = client.retire_job(find(&client, &job).await?).await?.name;
             say!("{name} is retired: phones stop answering it with the next offer.");
             say!(
                 "`tally release list{} {job}` shows how much of each release was collected.",
@@ -106,19 +105,20 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Show { job, json, target } => {
             let client = target.client(Role::Reader)?;
-            print(&client.job(find(&client, &job).await?.id).await?, json, show)
+            print(&client.job(find(&client, &job).await?).await?, json, show)
         }
     }
 }
 
-/// The newest job with this name, or else the only one whose id starts so.
-pub async fn find(client: &Client, wanted: &str) -> Result<JobSummary> {
+/// What the API calls `wanted`: itself if it is a name, which covers every job that has had it, or else the only
+/// id that starts so.
+pub async fn find(client: &Client, wanted: &str) -> Result<String> {
     let jobs = client.jobs().await?;
-    if let Some(job) = jobs.iter().rfind(|job| job.name == wanted) {
-        return Ok(job.clone());
+    if jobs.iter().any(|job| job.name == wanted) {
+        return Ok(wanted.to_owned());
     }
     match jobs.iter().filter(|job| job.id.to_string().starts_with(wanted)).collect::<Vec<_>>()[..] {
-        [job] => Ok(job.clone()),
+        [job] => Ok(job.id.to_string()),
         [] => bail!("no job is named {wanted} or has such an id; `tally job list` shows them"),
         _ => bail!("several jobs' ids start with {wanted}; give more digits"),
     }
@@ -151,21 +151,16 @@ async fn plan(path: &Path, schema: Option<&Path>, fleet: &Fleet, json: bool, tar
 async fn create(path: &Path, target: &Target) -> Result<()> {
     let file = JobFile::read(path, &target.folder.open()?.schema_path())?;
     let client = target.client(Role::Engineer)?;
-    let (job, others) = among_others(&file, &client).await?;
-
-    // Giving the command twice must not spend phones' privacy twice, even if the day has turned in between.
-    if let Some(twin) = others.iter().rfind(|other| other.name == job.name) {
-        let mut same = file.compile(twin.slots.start)?;
-        move_long_lists_out(&mut same);
-        if same != *twin {
-            bail!("another job named {} runs {}; give the file another name", job.name, period(twin.slots));
-        }
+    // The front compiles it too, but only here can a mistake be shown in its file.
+    let job = file.compile(Slot::at(client.time().await?.witnessed_time).plus(1))?;
+    let before = client.jobs().await?;
+    let report = client.create_sql_job(&file.query()).await?;
+    if before.iter().any(|logged| logged.id == report.summary.id) {
         say!("This job is logged already.\n");
-        show(&client.job(Entry::Job(same).id()).await?);
+        show(&report);
         return Ok(());
     }
-    Limits::default().would_accept(&job, &others).context(REFUSED)?;
-    show(&client.create_job(&job).await?);
+    show(&report);
     let plan = query::plan(&job, &file.schema, &Fleet::default())?;
     plan.releases.iter().filter_map(ReleasePlan::about_room).for_each(|warning| say!("\n{warning}"));
     say!("\nLogged. Follow it with: tally release list{} {}", target.folder.option(), job.name);

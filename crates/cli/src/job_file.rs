@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
+use front::api::Query;
 use protocol::{Job, Slot};
 use query::Schema;
 
@@ -19,10 +20,15 @@ impl JobFile {
         Ok(Self { path: path.into(), sql: read_text(path)?, schema: read_schema(schema)?.1 })
     }
 
+    /// As a front takes it.
+    pub fn query(&self) -> Query {
+        let name = self.path.file_stem().unwrap_or_default().to_string_lossy().into();
+        Query { name, sql: self.sql.clone(), fleet: query::Fleet::default() }
+    }
+
     /// The calibrated job. It starts no sooner than `earliest`, unless the file says when.
     pub fn compile(&self, earliest: Slot) -> Result<Job> {
-        let name = self.path.file_stem().unwrap_or_default().to_string_lossy();
-        query::compile(&name, &self.sql, &self.schema, earliest)
+        query::compile(&self.query().name, &self.sql, &self.schema, earliest)
             .map_err(|error| anyhow!(error.render(&self.path.to_string_lossy(), &self.sql)))
     }
 }

@@ -31,7 +31,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct List {
-    /// The job's name, or the start of its id
+    /// A name, which covers every job that has had it, or the start of one job's id
     job: String,
     /// Print JSON
     #[arg(long)]
@@ -42,7 +42,7 @@ pub struct List {
 
 #[derive(clap::Args)]
 pub struct Get {
-    /// The job's name, or the start of its id
+    /// A name, which covers every job that has had it, or the start of one job's id
     job: String,
     /// The release's number in `tally release list` [default: the latest that is out]
     number: Option<usize>,
@@ -61,7 +61,7 @@ pub struct Get {
 
 #[derive(clap::Args)]
 pub struct Export {
-    /// The job's name, or the start of its id
+    /// A name, which covers every job that has had it, or the start of one job's id
     job: String,
     /// csv, jsonl or parquet
     #[arg(long, default_value = "csv")]
@@ -100,7 +100,7 @@ pub async fn run(command: Command) -> Result<()> {
 
 async fn list(List { job, json, target }: List) -> Result<()> {
     let client = target.client(Role::Reader)?;
-    let releases = client.releases(job::find(&client, &job).await?.id).await?;
+    let releases = client.releases(job::find(&client, &job).await?).await?;
     if json {
         return output::json(&releases);
     }
@@ -112,32 +112,40 @@ async fn get(Get { job, number, format, wait, target, .. }: Get) -> Result<()> {
     let client = target.client(Role::Reader)?;
     let job = job::find(&client, &job).await?;
     let releases =
-        if wait { wait::until_out(&client, &job, number).await? } else { client.releases(job.id).await? };
-    let slots = choose(&releases, number)?.slots;
+        if wait { wait::until_out(&client, &job, number).await? } else { client.releases(&job).await? };
+    let &ReleaseSummary { job: id, slots, .. } = choose(&releases, number)?;
+    let job = client.job(id).await?.job;
     let title = format!("{}, {}", job.name, period(slots));
-    let report = client.release(job.id, slots).await.with_context(|| format!("no numbers for {title}"))?;
+    let report = client.release(id, slots).await.with_context(|| format!("no numbers for {title}"))?;
     let format = match format {
         Format::Table => return print(format!("{title}\n\n{}\n", as_table(&report)).as_bytes()),
         Format::Json => return output::json(&report),
-        Format::Raw => return print_binary(&client.raw_release(job.id, slots).await?),
+        Format::Raw => return print_binary(&client.raw_release(id, slots).await?),
         Format::Csv => api::Format::Csv,
         Format::Jsonl => api::Format::JsonLines,
         Format::Parquet => api::Format::Parquet,
     };
     notes(&report).for_each(|note| eprintln!("{note}"));
-    let table = Table::new(&client.job(job.id).await?.job, &[report]);
-    print_file(&table.context("the front's release does not fit its job")?.write(format), format)
+    let mut table = Table::default();
+    table.add_rows(&job, &report).context("the front's release does not fit its job")?;
+    print_file(&table.write(format), format)
 }
 
 async fn export(Export { job, format, hours, from, to, target }: Export) -> Result<()> {
-    let (client, selection) = (target.client(Role::Reader)?, Selection { hours, from, to });
-    let id = job::find(&client, &job).await?.id;
-    print_file(&client.export(id, selection, format).await?, format)?;
+    let client = target.client(Role::Reader)?;
+    let series = job::find(&client, &job).await?;
+    let mut job = client.job(&series).await?;
+    let hours = hours.or(job.job.releases.first().map(|kind| kind.length));
+    let selection = Selection { hours, from, to };
+    print_file(&client.export(&series, selection, format).await?, format)?;
     // A gap in a chart must not pass for a quiet hour.
-    let selected = selection.of(&client.job(id).await?.job).unwrap_or_default();
-    for ReleaseSummary { slots, standing, .. } in client.releases(id).await? {
-        if selected.contains(&slots) && !matches!(standing, ReleaseStanding::Released | ReleaseStanding::Open)
-        {
+    let mut gaps = client.releases(&series).await?;
+    gaps.retain(|it| !matches!(it.standing, ReleaseStanding::Released | ReleaseStanding::Open));
+    for ReleaseSummary { job: id, slots, standing, .. } in gaps {
+        if job.summary.id != id {
+            job = client.job(id).await?;
+        }
+        if selection.includes(&job.job, slots) {
             eprintln!("{} is left out: {}.", period(slots), standing.explanation());
         }
     }
@@ -171,7 +179,7 @@ fn listing(releases: &[ReleaseSummary]) -> String {
         let missed = if *hours_missed > 0 { format!("{hours_missed}h") } else { String::new() };
         vec![number.to_string(), from, to, length(slots.len()), standing.code().replace('_', " "), missed]
     };
-    table(["NUMBER", "FROM (UTC)", "TO", "LENGTH", "STANDING", "NOT OFFERED"], (1..).zip(releases).map(row))
+    table(["NUMBER", "FROM (UTC)", "TO", "LENGTH", "STANDING", "MISSED"], (1..).zip(releases).map(row))
 }
 
 fn choose(releases: &[ReleaseSummary], number: Option<usize>) -> Result<&ReleaseSummary> {
@@ -198,7 +206,9 @@ pub fn as_table(report: &ReleaseReport) -> String {
 
 fn notes(report: &ReleaseReport) -> impl Iterator<Item = String> {
     let (missed, hours) = (report.hours_missed, report.slots.len());
-    let partial = format!("Partial: for {missed} of these {hours} hours, phones were not offered the job.");
+    let partial = format!(
+        "Partial: for {missed} of these {hours} hours, phones were not offered the job, or declined it."
+    );
     withheld(report).into_iter().chain((missed > 0).then_some(partial))
 }
 

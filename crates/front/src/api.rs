@@ -14,7 +14,8 @@ use privacy::Fraction;
 use protocol::{Hash, Job, Slots, Value};
 use serde::{Deserialize, Serialize};
 
-pub use crate::engineers::report::{hours_missed, label};
+pub use crate::engineers::report::label;
+pub use admission::hours_missed;
 pub use client::{Client, Error, tls_client};
 pub use console::*;
 pub use export::{Format, Table};
@@ -53,7 +54,7 @@ pub struct Published {
 pub struct JobSummary {
     /// The id of its entry.
     pub id: Hash,
-    /// For people. Not unique.
+    /// It covers every job that has had it, one after another.
     pub name: String,
     /// When it collects.
     pub slots: Slots,
@@ -93,6 +94,8 @@ pub struct JobReport {
 /// One line about a scheduled release.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReleaseSummary {
+    /// The id of its job, which matters when a name covers several.
+    pub job: Hash,
     /// What it covers.
     pub slots: Slots,
     /// What it spends of the budget for those slots.
@@ -169,8 +172,8 @@ pub struct ReleaseReport {
     pub job: Hash,
     /// What it covers.
     pub slots: Slots,
-    /// In how many of those hours the job was not on offer, or was taken off it: it came late or was retired. The
-    /// totals are of the uploads that phones made for it, and are not scaled up.
+    /// In how many of those hours phones did not answer the job: it was not on offer, or phones with the default
+    /// limits declined it. The totals are of the uploads that phones made for it, and are not scaled up.
     pub hours_missed: u32,
     /// The hash that the ledger's entry gives for the raw release.
     pub numbers: Hash,

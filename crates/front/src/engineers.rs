@@ -1,12 +1,14 @@
 //! The server of the engineers' [`api`](crate::api). It answers from the mirror, and writes to the ledger.
 
 mod auth;
+mod create;
 mod export;
 mod health;
 mod jobs;
 mod publish;
 mod releases;
 pub(crate) mod report;
+mod series;
 mod sql;
 mod transparency;
 
@@ -25,11 +27,13 @@ use axum::{
 };
 use http::header::CONTENT_TYPE;
 use ledger_client::{Ledger, LedgerError};
-use protocol::{Catalog, Hash, LoggedJob};
+use protocol::{Catalog, Hash};
 use query::Schema;
 use serde::de::DeserializeOwned;
+use tokio::{sync::Semaphore, task::spawn_blocking};
 use transport::{Problem, read_body};
 
+use self::series::Series;
 use crate::{
     api::{Role, Time, TokenGrant},
     blobs::Blobs,
@@ -38,9 +42,11 @@ use crate::{
 };
 
 const DESCRIPTION: &str = include_str!("../openapi.yaml");
-/// Room for a job with a million names.
-const MAX_DOCUMENT_BYTES: usize = 32 << 20;
+/// Room for any document but a job with long lists.
+const MAX_DOCUMENT_BYTES: usize = 1 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+/// How many threads engineers' requests may keep busy. Phones need the processor more.
+static COMPUTING: Semaphore = Semaphore::const_new(2);
 
 /// What the handlers share.
 #[derive(Clone)]
@@ -72,19 +78,19 @@ pub fn router(
         .route("/api/builds", post(publish::build))
         .route("/api/models", post(publish::model));
     let creating = Router::new()
-        .route("/api/jobs", post(jobs::create))
+        .route("/api/jobs", post(create::from_json))
         .route("/api/sql/jobs", post(sql::create))
-        .route("/api/jobs/{id}/retire", post(jobs::retire));
+        .route("/api/jobs/{job}/retire", post(jobs::retire));
     let reading = Router::new()
         .route("/api/time", get(time))
         .route("/api/schema", get(sql::schema))
         .route("/api/sql/plan", post(sql::plan))
         .route("/api/jobs", get(jobs::list))
-        .route("/api/jobs/{id}", get(jobs::show))
-        .route("/api/jobs/{id}/export/{format}", get(export::export))
-        .route("/api/jobs/{id}/releases", get(releases::list))
-        .route("/api/jobs/{id}/releases/{start}/{end}", get(releases::labelled))
-        .route("/api/jobs/{id}/releases/{start}/{end}/raw", get(releases::raw));
+        .route("/api/jobs/{job}", get(jobs::show))
+        .route("/api/jobs/{job}/export/{format}", get(export::export))
+        .route("/api/jobs/{job}/releases", get(releases::list))
+        .route("/api/jobs/{job}/releases/{start}/{end}", get(releases::labelled))
+        .route("/api/jobs/{job}/releases/{start}/{end}/raw", get(releases::raw));
     publishing
         .route_layer(only(Role::Publisher))
         .merge(creating.route_layer(only(Role::Engineer)))
@@ -114,22 +120,43 @@ impl Shared {
         self.mirror.read(look).ok_or_else(starting)?
     }
 
-    /// Looks at the job that a path names.
-    fn read_job<T>(
+    /// Looks at the job or jobs that a path names.
+    fn read_series<T>(
         &self,
-        id: &str,
-        look: impl FnOnce(&Catalog, &LoggedJob) -> Result<T, Problem>,
+        job: &str,
+        look: impl FnOnce(&Catalog, &Series<'_>) -> Result<T, Problem>,
     ) -> Result<T, Problem> {
-        let id: Hash =
-            id.parse().map_err(|_| Problem::bad_request("bad_id", "a job's id is 64 hex digits"))?;
         let unknown =
-            || Problem::not_found("unknown_job", format!("there is no job {id}; see `tally job list`"));
-        self.read(|catalog| look(catalog, catalog.jobs().get(&id).ok_or_else(unknown)?))
+            || Problem::not_found("unknown_job", "no job has that name or id; see `tally job list`");
+        self.read(|catalog| {
+            look(
+                catalog,
+                &Series::find(catalog, job, |job| self.groups.is_retired(&job.id())).ok_or_else(unknown)?,
+            )
+        })
     }
 }
 
+/// Runs `work` on a thread of its own. Any work that grows with a request or a release goes through here, because
+/// the threads that run handlers also pass on phones' uploads.
+async fn compute<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Problem> + Send + 'static,
+) -> Result<T, Problem> {
+    let turn = COMPUTING.acquire().await;
+    // The turn goes with the work, which carries on if the client hangs up.
+    let working = spawn_blocking(move || {
+        let _turn = turn;
+        work()
+    });
+    working.await.map_err(|error| Problem::unavailable("interrupted", error))?
+}
+
 async fn read_document<T: DeserializeOwned>(body: Body) -> Result<T, Problem> {
-    serde_json::from_slice(&read_body(body, MAX_DOCUMENT_BYTES, BODY_TIMEOUT).await?).map_err(|error| {
+    parse_document(&read_body(body, MAX_DOCUMENT_BYTES, BODY_TIMEOUT).await?)
+}
+
+fn parse_document<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
+    serde_json::from_slice(body).map_err(|error| {
         Problem::bad_request("bad_json", format!("the body is not the JSON expected: {error}"))
     })
 }

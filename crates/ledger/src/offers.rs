@@ -1,7 +1,7 @@
 //! The leader's second duty: asking the groups for keys, and logging whatever [`plan`] calls for.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     convert::Infallible,
     time::{Duration, Instant},
 };
@@ -126,7 +126,7 @@ async fn keep_planning(
 ) -> Result<Infallible, Unavailable> {
     let inputs =
         |state: &State| Some((state.slot()?, state.tree.size())).filter(|_| state.gate == Gate::Open);
-    let (mut answers, mut left_out) = (desk.answers.subscribe(), BTreeSet::<Hash>::new());
+    let (mut answers, mut left_out) = (desk.answers.subscribe(), BTreeMap::<Hash, _>::new());
     let (mut lacks_issuer, mut waits, mut awaited) = (None, Waits::default(), BTreeMap::new());
     loop {
         let ((now, size), next) = node
@@ -142,8 +142,8 @@ async fn keep_planning(
         for (day, missing) in next.awaited.iter().filter(|(day, _)| !awaited.contains_key(*day)) {
             tracing::info!("the next offer for day {} waits for keys from {missing:?}", day.0);
         }
-        for job in next.left_out.difference(&left_out) {
-            tracing::warn!("job {} is not offered: uploads have no room until another job ends", job.short());
+        for (job, why) in next.left_out.iter().filter(|(job, _)| !left_out.contains_key(job)) {
+            tracing::warn!("job {} is not offered: {why}", job.short());
         }
         if let Some(day) = next.lacks_issuer.filter(|day| Some(*day) != lacks_issuer) {
             tracing::warn!("day {} is not offered until the issuer sends its key; is it running?", day.0);

@@ -46,6 +46,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
     Router::new()
         .route("/v1/follow/{size}/{time}", get(follow))
         .route("/v1/entries", post(append))
+        .route("/v1/jobs/{count}", post(append_job))
         .route("/v1/blobs/{shelf}", put(put_blob))
         .route("/v1/blobs/{shelf}/{hash}", get(get_blob).head(head_blob))
         .route("/v1/directory", get(directory).post(amend))
@@ -99,8 +100,21 @@ async fn append(node: Shared, body: Body) -> Result<(), Problem> {
         let detail = format!("an entry must have 1 to {MAX_ENTRY_BYTES} bytes, and one has {}", entry.len());
         return Err(Problem::bad_request("entry_size", detail));
     }
-    require_in_touch(&node)?;
-    let ids: Vec<_> = entries.iter().map(|entry| Hash::leaf(entry)).collect();
+    let ids = entries.iter().map(|entry| Hash::leaf(entry)).collect();
+    commit(&node, ids, Command::Append(entries)).await
+}
+
+async fn append_job(node: Shared, Path(jobs): Path<u64>, body: Body) -> Result<(), Problem> {
+    let entry = read_body(body, MAX_ENTRY_BYTES, APPEND_BODY_TIMEOUT).await?;
+    if !matches!(decode(&entry), Ok(protocol::Entry::Job(_))) {
+        return Err(Problem::bad_request("malformed", "the body must be a job's entry"));
+    }
+    commit(&node, vec![Hash::leaf(&entry)], Command::AppendJob { jobs, entry }).await
+}
+
+/// Proposes `command`, and waits until the entries `ids` are witnessed.
+async fn commit(node: &Node, ids: Vec<Hash>, command: Command) -> Result<(), Problem> {
+    require_in_touch(node)?;
     let all_witnessed = |state: &State| ids.iter().all(|id| state.is_witnessed(id));
     let commit_and_wait = async {
         let settled = |state: &State| (state.gate != Gate::Unchecked).then(|| all_witnessed(state));
@@ -108,7 +122,7 @@ async fn append(node: Shared, body: Body) -> Result<(), Problem> {
             return Ok(true);
         }
         // Commit point. Whatever happens next, some leader will have the entries witnessed.
-        let taken = node.replica.propose(Command::Append(entries)).await?;
+        let taken = node.replica.propose(command).await?;
         if taken {
             node.wait_for(|state| all_witnessed(state).then_some(())).await?;
         }

@@ -58,6 +58,11 @@ pub(crate) enum Gate {
 pub(crate) enum Command {
     /// Appends the entries that are not yet logged.
     Append(Vec<Bytes>),
+    /// Appends a job that was admitted beside `jobs` others, unless another has been logged meanwhile.
+    AppendJob {
+        jobs: u64,
+        entry: Bytes,
+    },
     /// Appends entries planned in the slot `now`, unless witnessed time has left it meanwhile, or another offer
     /// has got ahead of theirs.
     AppendPlanned {
@@ -171,6 +176,12 @@ impl StateMachine for State {
     fn apply(&mut self, command: Command) -> bool {
         match command {
             Command::Append(_) | Command::AppendPlanned { .. } if self.gate != Gate::Open => return false,
+            Command::AppendJob { jobs, .. }
+                if self.gate != Gate::Open || jobs != self.catalog.jobs().len() as u64 =>
+            {
+                return false;
+            }
+            Command::AppendJob { entry, .. } => self.append(vec![entry]),
             Command::AppendPlanned { now, .. } if self.slot() != Some(now) => return false,
             Command::AppendPlanned { entries, .. } if self.is_overtaken(&entries) => return false,
             Command::Append(entries) | Command::AppendPlanned { entries, .. } => self.append(entries),

@@ -43,13 +43,13 @@ impl Known {
                 known.lists.insert(*blob, positions(list)?);
             }
             for (id, entry) in &sources.entries {
-                known.add(*id, entry, config)?;
+                known.add(*id, entry, &sources, config)?;
             }
             Ok(Arc::new(Self { sources, ..known }))
         })
     }
 
-    fn add(&mut self, id: Hash, entry: &[u8], config: &Config) -> Result<(), Refusal> {
+    fn add(&mut self, id: Hash, entry: &[u8], sources: &Sources, config: &Config) -> Result<(), Refusal> {
         // The file's checksum says only that it is as it was written.
         if Hash::leaf(entry) != id {
             return Err(Refusal::NotLogged(id));
@@ -59,10 +59,12 @@ impl Known {
             Ok(Entry::Model(model)) => drop(self.models.insert(id, model)),
             _ => {
                 let job = check_job(id, entry, config)?;
-                let whole =
-                    |(blob, count)| self.lists.get(&blob).is_some_and(|list| list.len() as u64 == count);
+                let whole = |(blob, count, bytes)| {
+                    self.lists.get(&blob).is_some_and(|list| list.len() as u64 == count)
+                        && sources.lists[&blob].len() as u64 == bytes
+                };
                 if !lists_of(&job).all(whole) {
-                    return Err(JobError::Shape("a list does not hold as many names as its job says").into());
+                    return Err(JobError::Shape("a list is not as long as its job says").into());
                 }
                 self.jobs.insert(id, (job.clone(), Cost::of(&job)));
             }
@@ -78,10 +80,10 @@ pub(crate) fn check_job(id: Hash, entry: &[u8], config: &Config) -> Result<Arc<C
     })
 }
 
-/// The blob and the number of names of each list that `job` uses.
-pub(crate) fn lists_of(job: &CheckedJob) -> impl Iterator<Item = (Hash, u64)> {
+/// The blob, the number of names and the length in bytes of each list that `job` uses.
+pub(crate) fn lists_of(job: &CheckedJob) -> impl Iterator<Item = (Hash, u64, u64)> {
     job.dimensions.iter().filter_map(|dimension| match dimension.domain {
-        Domain::Listed { blob, count } => Some((blob, count)),
+        Domain::Listed { blob, count, bytes } => Some((blob, count, bytes)),
         _ => None,
     })
 }

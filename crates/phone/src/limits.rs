@@ -1,6 +1,8 @@
 //! The phone's own limits. The operator can log any job; these decide which get an answer.
 
-use protocol::{Job, Slot};
+use std::sync::Arc;
+
+use protocol::{CheckedJob, Hash, Job, Slot};
 
 /// What a phone will agree to. A job that exceeds them gets an empty section, which looks like any other.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -111,6 +113,13 @@ impl Limits {
             let running = all.iter().filter(|(slots, _)| slots.contains(slot));
             self.check_daily(running.fold(Cost::default(), |sum, (_, cost)| sum.plus(*cost)))
         })
+    }
+
+    /// Which of an offer's `jobs` run in `slot`, and yet get an empty section from every phone with these limits.
+    pub fn declined(&self, jobs: &[Arc<CheckedJob>], slot: Slot) -> Vec<Hash> {
+        let mut allowance = self.allowance();
+        let running = jobs.iter().filter(|job| job.slots.contains(slot));
+        running.filter(|job| allowance.spend(job, Cost::of(job)).is_err()).map(|job| job.id()).collect()
     }
 
     /// The share of a day's allowance that `job` takes: of its ρ or its delta, whichever is the greater.

@@ -21,7 +21,7 @@ use crate::{
 /// The most requests in one step.
 const MAX_REQUESTS: usize = 32;
 /// The most that one offer may make a phone download, besides the view, and the most that it may make it keep.
-const MAX_OFFER_BYTES: usize = 32 << 20;
+pub const MAX_OFFER_BYTES: usize = 32 << 20;
 
 /// An offer that is proven to be in the ledger, and as much of what it names as the phone has so far.
 pub(crate) struct Reading {
@@ -161,7 +161,7 @@ impl Reading {
                 Some((job, _)) => job.clone(),
                 None => check_job(*id, self.entry(id).ok_or(OfferError::Missing(*id))?, config)?,
             };
-            lists.extend(lists_of(&job).map(|(blob, _)| blob));
+            lists.extend(lists_of(&job).map(|(blob, ..)| blob));
         }
         Ok(lists)
     }

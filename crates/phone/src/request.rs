@@ -4,10 +4,12 @@ use bytes::Bytes;
 use protocol::{Day, MAX_ENTRY_BYTES, RSA_BYTES, Receipt, TOKENS_PATH};
 use tlog::Hash;
 
-const MAX_VIEW_BYTES: usize = 4 << 20;
+/// The longest view that a phone downloads.
+pub const MAX_VIEW_BYTES: usize = 4 << 20;
 /// An entry, its index and the longest proof.
 const MAX_PROVEN_ENTRY_BYTES: usize = MAX_ENTRY_BYTES + 4096;
-const MAX_LIST_BYTES: usize = 16 << 20;
+/// The longest list of names that a phone downloads.
+pub const MAX_LIST_BYTES: usize = 16 << 20;
 
 /// Who a [`Request`] is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

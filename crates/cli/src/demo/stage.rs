@@ -1,4 +1,4 @@
-//! The demo's cluster. Its trust configuration is a production one; only its clock is ours.
+//! The demo's cluster. It is a test deployment, because its jobs are too small for real phones, and its clock is ours.
 
 use std::{
     path::{Path, PathBuf},
@@ -49,7 +49,12 @@ impl Stage {
         let midnight = day.slots().start;
         ClockPlan::starting_now(midnight.time(), 0.0).write(&plan)?;
         let topology = Topology { name: "demo".into(), ..Topology::local(shape, &loopback.address()) };
-        let options = Options { schema: SCHEMA.into(), clock_plan: Some(plan.clone()), ..Options::default() };
+        let options = Options {
+            no_noise_jobs: true,
+            schema: SCHEMA.into(),
+            clock_plan: Some(plan.clone()),
+            ..Options::default()
+        };
         let deployment = init(&topology, folder.join("cluster"), options)?;
         let schema = SCHEMA.parse()?;
         let compile = |(name, sql)| query::compile(name, sql, &schema, midnight);

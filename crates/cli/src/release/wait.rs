@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use front::api::{self, Client, JobSummary, ReleaseStanding, ReleaseSummary};
+use front::api::{self, Client, ReleaseStanding, ReleaseSummary};
 use indicatif::{ProgressBar, ProgressFinish};
 use protocol::GRACE_SECONDS;
 use tokio::time::sleep;
@@ -15,16 +15,12 @@ const ASK_EVERY: Duration = Duration::from_secs(1);
 
 /// Returns the job's schedule once release `number`, or else any release, is out or will never be. It waits
 /// through outages, and says on standard error what it waits for.
-pub async fn until_out(
-    client: &Client,
-    job: &JobSummary,
-    number: Option<usize>,
-) -> Result<Vec<ReleaseSummary>> {
+pub async fn until_out(client: &Client, job: &str, number: Option<usize>) -> Result<Vec<ReleaseSummary>> {
     let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
     spinner.enable_steady_tick(Duration::from_millis(120));
     let mut said = String::new();
     loop {
-        let news = async { Ok::<_, api::Error>((client.releases(job.id).await?, client.time().await?)) };
+        let news = async { Ok::<_, api::Error>((client.releases(job).await?, client.time().await?)) };
         let (what, countdown) = match news.await {
             Ok((releases, time)) => match awaited(&releases, number)? {
                 Some(release) => describe(release, time.witnessed_time),

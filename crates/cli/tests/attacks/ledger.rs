@@ -186,7 +186,8 @@ fn a7_a_job_with_too_little_noise_is_refused_by_phones_and_aggregators() {
 fn a7_of_many_fresh_one_day_jobs_phones_answer_only_what_the_daily_cap_allows() {
     let jobs: Vec<_> = (0..8).map(|number| headcount(&format!("job {number}"))).collect();
     let operator = Setup { jobs: jobs.clone(), ..Setup::default() }.start();
-    let offer = Entry::Offer(operator.offer());
+    // The ledger's planner offers only what phones will answer, so he writes the offer himself.
+    let offer = Entry::Offer(Offer { jobs: jobs.iter().map(jobs::id).collect(), ..operator.offer() });
     let log = operator.append(std::slice::from_ref(&offer));
     let upload =
         |_| operator.show(&mut operator.phone_with(Limits::default(), &[]), &log, offer.id()).unwrap();

@@ -88,7 +88,8 @@ fn an_offer_is_shown_only_with_its_blobs_and_a_crowd_that_wants_them_costs_the_f
     let (list, weights) = (Bytes::from(encode(&["a", "b"].as_slice())), Bytes::from(vec![7; 3 << 20]));
     let listed = Entry::Job(edited(|job| {
         job.name = "listed".into();
-        job.dimensions[0].domain = Domain::Listed { blob: Hash::of(&list), count: 2 };
+        job.dimensions[0].domain =
+            Domain::Listed { blob: Hash::of(&list), count: 2, bytes: list.len() as u64 };
     }));
     have_offered(&operator, &listed);
     // Nobody has the second model's file. That must not keep phones from uploading.

@@ -109,7 +109,7 @@ async fn schemathesis_finds_the_api_as_it_is_described() {
     schemathesis("", "all");
     // It cannot guess a release that is out, and told of one it can no longer send a bad path.
     let (start, end) = (START.0, START.0 + 1);
-    schemathesis(&format!("[parameters]\nid = '{job}'\nstart = {start}\nend = {end}\n"), "positive");
+    schemathesis(&format!("[parameters]\njob = '{job}'\nstart = {start}\nend = {end}\n"), "positive");
     cluster.check_alive().unwrap();
 }
 

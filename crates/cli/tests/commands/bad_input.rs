@@ -163,7 +163,7 @@ async fn bad_tokens_and_bad_requests() {
         (&stranger, Method::GET, format!("/api/jobs/{nothing}/releases/0/1/raw"), "", "no_token"),
         (&publisher, Method::POST, "/api/jobs".to_owned(), r#"{"name": "#, "bad_json"),
         (&publisher, Method::POST, "/api/builds".to_owned(), &unstored, "missing_file"),
-        (&publisher, Method::GET, "/api/jobs/xyz".to_owned(), "", "bad_id"),
+        (&publisher, Method::GET, "/api/jobs/xyz".to_owned(), "", "unknown_job"),
         (&publisher, Method::GET, format!("/api/jobs/{nothing}"), "", "unknown_job"),
     ];
     for (client, method, path, body, code) in requests {

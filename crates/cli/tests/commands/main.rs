@@ -1,5 +1,6 @@
 //! The real binaries, driven as their users drive them.
 
+mod admission;
 mod api;
 mod auditing;
 mod bad_input;
@@ -9,6 +10,7 @@ mod console;
 mod demo;
 mod issuing;
 mod monitoring;
+mod names;
 mod operating;
 mod outsiders;
 mod relaying;

@@ -44,7 +44,7 @@ export async function jobs({ query }) {
 function row(report, now) {
   const [{ summary, job }, next] = [report, nextRelease(report, now)];
   return [
-    [h("a", { href: `#/results/${summary.id}` }, job.name), aside(question(job))],
+    [h("a", { href: `#/results/${encodeURIComponent(job.name)}` }, job.name), aside(question(job))],
     [stateBadge(summary), aside(span(job.slots))],
     budget(summary),
     [

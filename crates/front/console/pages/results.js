@@ -20,13 +20,15 @@ export async function results({ id, query, signal }) {
       h("a", { class: "button primary", href: "#/new" }, "New job"),
     );
   }
-  id ||= (jobs.find((job) => job.releases_charged > 0) ?? jobs[0]).id;
-  const [report, reports] = [await get(`jobs/${encodeURIComponent(id)}`), new Map()];
+  // The address holds a name, which covers every job that has had it, or one job's id.
+  id ||= encodeURIComponent((jobs.find((job) => job.releases_charged > 0) ?? jobs[0]).name);
+  id = encodeURIComponent(decodeURIComponent(id));
+  const [report, fetched] = [await get(`jobs/${id}`), new Map()];
   const [body, trouble] = [h("div", { class: "page" }), h("div")];
   let latest;
 
   async function draw() {
-    const mine = (latest = load(report, query, reports));
+    const mine = (latest = load(id, report, query, fetched));
     const view = await mine;
     if (mine === latest) redraw(body, controls(view, choose, save), overTime(view, choose), inOneRelease(view, choose));
   }
@@ -43,15 +45,20 @@ export async function results({ id, query, signal }) {
   const save = (view) => download(id, view).catch((error) => redraw(trouble, complaint(error.message)));
 
   await draw();
-  const link = (job) =>
-    h("li", {}, h("a", { href: `#/results/${job.id}`, "aria-current": job.id === id && "true" }, job.name));
+  const names = [...new Set(jobs.map(({ name }) => name))];
+  const link = (name) =>
+    h(
+      "li",
+      {},
+      h("a", { href: `#/results/${encodeURIComponent(name)}`, "aria-current": name === report.job.name && "true" }, name),
+    );
   const others = h(
     "details",
     { class: "menu" },
     h("summary", { class: "button" }, "Other jobs"),
-    h("ul", {}, jobs.map(link)),
+    h("ul", {}, names.map(link)),
   );
-  return page(heading(report.job.name, question(report.job), jobs.length > 1 && others), trouble, body);
+  return page(heading(report.job.name, question(report.job), names.length > 1 && others), trouble, body);
 }
 
 const measure = ({ columns, column }) => (column === 0 ? "phones" : spaced(columns[column]));
@@ -139,7 +146,7 @@ function overTime(view, choose) {
         h("li", {}, h("i", { class: "hollow" }), "A hollow point, or a +, leaves out withheld cohorts."),
       [...missing.values()].map((state) => h("li", {}, chip(state), describe(state).meaning)),
       missed.length > 0 &&
-        h("li", {}, `In ${count(missed.length, "release")}, phones were offered the job for only part of the time.`),
+        h("li", {}, `In ${count(missed.length, "release")}, phones answered the job for only part of the time.`),
     ),
     h("details", {}, h("summary", {}, "As a table"), byRelease(releases, series)),
   );

@@ -14,6 +14,7 @@ const STATES = {
     "Some of its uploads, or its numbers, were lost. It will never be released, rather than released short.",
   ],
   not_collected: ["absent", "not collected", "Phones were not offered the job in these hours."],
+  other_columns: ["absent", "other columns", "Another job had this name then, with other columns. The CSV has it."],
   unaffordable: ["lost", "unaffordable", "Entries outside the job’s schedule have used up its share of the budget."],
   too_large: ["lost", "too large", "It had more uploads than a job with so many cohorts has room for."],
 };

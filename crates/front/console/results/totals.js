@@ -9,11 +9,16 @@ const MAX_SPELLED_OUT = 300;
 
 export const size = ({ domain }) => domain.names?.length ?? (domain.range ?? domain.listed).count;
 
-/** The job's releases of one length, oldest first. The last may be cut short. */
-export function releasesOfLength({ slots: life }, releases, length) {
-  return releases.filter(
-    ({ slots: { start, end } }) => (start - life.start) % length === 0 && end === Math.min(start + length, life.end),
-  );
+/** Whether this release of the job is one of those of `length` hours. The last of them may be cut short. */
+export const isOfLength = ({ slots: life, releases }, { slots: { start, end } }, length) =>
+  releases.some((kind) => kind.length === length) &&
+  (start - life.start) % length === 0 &&
+  end === Math.min(start + length, life.end);
+
+/** Whether two jobs of one name have the same columns, so that their releases can share a chart. */
+export function isComparable(first, second) {
+  const columns = (job) => String([job.dimensions.map(({ column }) => column), "", job.counters.map(({ name }) => name)]);
+  return columns(first) === columns(second);
 }
 
 /** The values of the job's dimension number `at` that are worth naming. */

@@ -2,26 +2,31 @@
 
 import { get } from "../api.js";
 import { HOUR } from "../words.js";
-import { releasedValues, releasesOfLength, total, valuesOf } from "./totals.js";
+import { isComparable, isOfLength, releasedValues, total, valuesOf } from "./totals.js";
 
 const RELEASES_ON_A_PAGE = 48;
 const COLOURS = ["var(--newer)", "var(--older)"];
 
-/** A release never changes, so `reports` keeps those that have been fetched. */
-export async function load({ summary, job }, query, reports) {
-  const [{ witnessed_time: now }, schedule] = await Promise.all([get("time"), get(`jobs/${summary.id}/releases`)]);
+/** `series` is a name or an id, as in a path. Jobs and releases never change, so `fetched` keeps them. */
+export async function load(series, { summary, job }, query, fetched) {
+  const once = async (path) => fetched.get(path) ?? fetched.set(path, await get(path)).get(path);
+  const [{ witnessed_time: now }, schedule] = await Promise.all([get("time"), get(`jobs/${series}/releases`)]);
+  const jobs = new Map([[summary.id, job]]);
+  for (const id of new Set(schedule.map((release) => release.job))) {
+    if (!jobs.has(id)) jobs.set(id, (await once(`jobs/${id}`)).job);
+  }
   const lengths = job.releases.map(({ length }) => length);
   const length = lengths.find((length) => String(length) === query.get("every")) ?? lengths[0];
-  const begun = releasesOfLength(job, schedule, length).filter(
-    ({ slots }, at) => at === 0 || slots.start * HOUR <= now,
-  );
+  const begun = schedule
+    .filter((release) => isOfLength(jobs.get(release.job), release, length))
+    .filter(({ slots }, at) => at === 0 || slots.start * HOUR <= now);
   const pages = Math.ceil(begun.length / RELEASES_ON_A_PAGE);
   const back = Math.max(0, Math.min(pages - 1, Number.parseInt(query.get("back")) || 0));
   const end = begun.length - back * RELEASES_ON_A_PAGE;
   const withReport = async (release) => {
-    const path = `jobs/${summary.id}/releases/${release.slots.start}/${release.slots.end}`;
-    if (release.standing === "released" && !reports.has(path)) reports.set(path, await get(path));
-    return { ...release, report: reports.get(path) };
+    if (release.standing !== "released") return release;
+    if (!isComparable(jobs.get(release.job), job)) return { ...release, standing: "other_columns" };
+    return { ...release, report: await once(`jobs/${release.job}/releases/${release.slots.start}/${release.slots.end}`) };
   };
   const releases = await Promise.all(begun.slice(Math.max(0, end - RELEASES_ON_A_PAGE), end).map(withReport));
   return { job, now, length, back, pages, releases, ...choices(job, releases, query) };

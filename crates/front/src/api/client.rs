@@ -1,8 +1,9 @@
 //! Calling the engineers' API.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, fmt::Display, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use protocol::{Build, Hash, Job, Model, Slots};
 use rustls::{
     ClientConfig, RootCertStore,
@@ -13,7 +14,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use transport::{BearerToken, CallError, Method, Problem, Replicas};
 
 use super::{
-    Format, JobReport, JobSummary, Published, ReleaseReport, ReleaseSummary, Selection, Stored, Time,
+    Format, JobReport, JobSummary, Published, Query, ReleaseReport, ReleaseSummary, Selection, Stored, Time,
 };
 
 /// Longer than a front waits for the ledger, so that its reason arrives.
@@ -117,9 +118,14 @@ impl Client {
         self.post("/api/jobs", job).await
     }
 
-    /// Has offers leave a job out, for good.
-    pub async fn retire_job(&self, id: Hash) -> Result<JobSummary, Error> {
-        self.post(&format!("/api/jobs/{id}/retire"), &()).await
+    /// Logs a job in SQL, unless it is logged already.
+    pub async fn create_sql_job(&self, query: &Query) -> Result<JobReport, Error> {
+        self.post("/api/sql/jobs", query).await
+    }
+
+    /// Has offers leave out the job with this id, or every job with this name, for good.
+    pub async fn retire_job(&self, job: impl Display) -> Result<JobSummary, Error> {
+        self.post(&format!("{}/retire", job_path(job)), &()).await
     }
 
     /// Every job, oldest first.
@@ -127,14 +133,14 @@ impl Client {
         self.get("/api/jobs").await
     }
 
-    /// One job.
-    pub async fn job(&self, id: Hash) -> Result<JobReport, Error> {
-        self.get(&format!("/api/jobs/{id}")).await
+    /// The job with this id. Of those with this name, the one that runs now, or else the next, or else the newest.
+    pub async fn job(&self, job: impl Display) -> Result<JobReport, Error> {
+        self.get(&job_path(job)).await
     }
 
-    /// A job's whole schedule, by first slot and then by length.
-    pub async fn releases(&self, job: Hash) -> Result<Vec<ReleaseSummary>, Error> {
-        self.get(&format!("/api/jobs/{job}/releases")).await
+    /// The whole schedule of the job with this id, or of every job with this name, by first slot and then by length.
+    pub async fn releases(&self, job: impl Display) -> Result<Vec<ReleaseSummary>, Error> {
+        self.get(&format!("{}/releases", job_path(job))).await
     }
 
     /// One release's numbers.
@@ -148,8 +154,13 @@ impl Client {
     }
 
     /// The selected releases that are out, as one [`Table`](super::Table).
-    pub async fn export(&self, job: Hash, selection: Selection, format: Format) -> Result<Bytes, Error> {
-        let path = format!("/api/jobs/{job}/export/{}?{}", format.name(), selection.query());
+    pub async fn export(
+        &self,
+        job: impl Display,
+        selection: Selection,
+        format: Format,
+    ) -> Result<Bytes, Error> {
+        let path = format!("{}/export/{}?{}", job_path(job), format.name(), selection.query());
         self.call(Method::GET, &path, Bytes::new()).await
     }
 
@@ -169,6 +180,10 @@ impl Client {
     async fn call(&self, method: Method, path: &str, body: Bytes) -> Result<Bytes, Error> {
         Ok(self.fronts.call(method, path, body, self.timeout).await?.ok()?.body)
     }
+}
+
+fn job_path(id_or_name: impl Display) -> String {
+    format!("/api/jobs/{}", utf8_percent_encode(&id_or_name.to_string(), NON_ALPHANUMERIC))
 }
 
 fn release_path(job: Hash, slots: Slots) -> String {

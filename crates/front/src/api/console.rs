@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::JobReport;
 
 /// A job in SQL.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Query {
     /// The job's name.

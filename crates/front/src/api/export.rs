@@ -2,16 +2,17 @@
 //!
 //! The columns depend on the job alone, and are the same in every format: `release_start`, `release_end` and
 //! `hours_missed`; each dimension; then `uploads` and each counter, each followed by its `_low` and `_high`.
-//! A name that is taken gains underscores until it is not.
+//! A name that is taken gains underscores until it is not. A table of several jobs has the columns of them all, and
+//! a row is empty in those that its own job lacks.
 
 use std::{str::FromStr, sync::Arc};
 
 use jiff::Timestamp;
 use parquet::{
     basic::{LogicalType, Repetition, TimeUnit, Type as Physical},
-    data_type::{ByteArray, ByteArrayType, Int64Type},
+    data_type::{ByteArray, ByteArrayType, DataType, Int64Type},
     errors::ParquetError,
-    file::writer::SerializedFileWriter,
+    file::writer::{SerializedColumnWriter, SerializedFileWriter},
     schema::types::Type,
 };
 use protocol::{Domain, Job, Value};
@@ -31,16 +32,50 @@ pub enum Format {
 }
 
 /// One row for each cohort of each release. A withheld cohort has no row.
+#[derive(Default)]
 pub struct Table {
-    columns: Vec<(String, Cells)>,
+    columns: Vec<Column>,
     rows: usize,
 }
 
-enum Cells {
+struct Column {
+    name: String,
+    source: Source,
+    /// Rows past the end are empty.
+    cells: Vec<Option<Value>>,
+}
+
+/// What a column holds. Jobs whose columns have the same source share a column of the table.
+#[derive(Clone, PartialEq)]
+enum Source {
+    Start,
+    End,
+    HoursMissed,
+    Dimension {
+        name: String,
+        kind: Kind,
+    },
+    /// A counter may be named `uploads`, so that column is told apart by `is_counter`.
+    Count {
+        name: String,
+        is_counter: bool,
+        part: Part,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
     /// In Unix seconds.
-    Times(Vec<i64>),
-    Integers(Vec<i64>),
-    Names(Vec<String>),
+    Time,
+    Integer,
+    Text,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Part {
+    Value,
+    Low,
+    High,
 }
 
 impl Format {
@@ -73,37 +108,38 @@ impl FromStr for Format {
 }
 
 impl Table {
-    /// The table of these releases of `job`. `None` if one of them does not fit it.
-    pub fn new(job: &Job, releases: &[ReleaseReport]) -> Option<Self> {
-        let rows: Vec<_> =
-            releases.iter().flat_map(|release| release.rows.iter().map(move |row| (release, row))).collect();
-        let mut table = Self { columns: Vec::new(), rows: rows.len() };
-        let each = |number: fn(&ReleaseReport) -> u64| rows.iter().map(|(it, _)| number(it) as i64).collect();
-        table.add("release_start", Cells::Times(each(|release| release.slots.start.time())));
-        table.add("release_end", Cells::Times(each(|release| release.slots.end.time())));
-        table.add("hours_missed", Cells::Integers(each(|release| release.hours_missed.into())));
-        for (at, dimension) in job.dimensions.iter().enumerate() {
-            let mut cells = match dimension.domain {
-                Domain::Range { .. } => Cells::Integers(Vec::new()),
-                Domain::Names(_) | Domain::Listed { .. } | Domain::Opaque => Cells::Names(Vec::new()),
-            };
-            for (_, row) in &rows {
-                match (&mut cells, row.labels.get(at)?) {
-                    (Cells::Integers(integers), Value::Integer(integer)) => integers.push(*integer),
-                    (Cells::Names(names), Value::Name(name)) => names.push(name.clone()),
-                    _ => return None,
-                }
+    /// How many rows it has.
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    /// Adds those of the job's columns that the table lacks.
+    pub fn add_columns(&mut self, job: &Job) {
+        sources(job).into_iter().for_each(|source| _ = self.place_of(source));
+    }
+
+    /// Adds the rows of a release of `job`. `None` if the release does not fit the job.
+    pub fn add_rows(&mut self, job: &Job, release: &ReleaseReport) -> Option<()> {
+        let places: Vec<_> = sources(job).into_iter().map(|source| self.place_of(source)).collect();
+        let when = [release.slots.start.time(), release.slots.end.time(), release.hours_missed.into()];
+        for row in &release.rows {
+            let mut cells: Vec<_> = when.iter().map(|number| Value::Integer(*number as i64)).collect();
+            cells.extend(row.labels.iter().cloned());
+            cells.extend(row.estimates.iter().flat_map(|it| [it.value, it.low, it.high]).map(Value::Integer));
+            if cells.len() != places.len() {
+                return None;
             }
-            table.add(&dimension.column, cells);
+            for (place, cell) in places.iter().zip(cells) {
+                let column = &mut self.columns[*place];
+                if matches!(cell, Value::Name(_)) != (column.source.kind() == Kind::Text) {
+                    return None;
+                }
+                column.cells.resize(self.rows, None);
+                column.cells.push(Some(cell));
+            }
+            self.rows += 1;
         }
-        for (at, name) in column_names(job).enumerate() {
-            let estimates: Vec<_> =
-                rows.iter().map(|(_, row)| row.estimates.get(at)).collect::<Option<_>>()?;
-            table.add(name, Cells::Integers(estimates.iter().map(|it| it.value).collect()));
-            table.add(&format!("{name}_low"), Cells::Integers(estimates.iter().map(|it| it.low).collect()));
-            table.add(&format!("{name}_high"), Cells::Integers(estimates.iter().map(|it| it.high).collect()));
-        }
-        Some(table)
+        Some(())
     }
 
     /// The whole file.
@@ -116,20 +152,23 @@ impl Table {
         }
     }
 
-    fn add(&mut self, name: &str, cells: Cells) {
-        let mut name = name.to_owned();
-        // SQL engines ignore case.
-        while name.is_empty() || self.columns.iter().any(|(taken, _)| taken.eq_ignore_ascii_case(&name)) {
-            name.push('_');
-        }
-        self.columns.push((name, cells));
+    fn place_of(&mut self, source: Source) -> usize {
+        self.columns.iter().position(|column| column.source == source).unwrap_or_else(|| {
+            let mut name = source.name();
+            // SQL engines ignore case.
+            while name.is_empty() || self.columns.iter().any(|taken| taken.name.eq_ignore_ascii_case(&name)) {
+                name.push('_');
+            }
+            self.columns.push(Column { name, source, cells: Vec::new() });
+            self.columns.len() - 1
+        })
     }
 
     fn csv(&self) -> csv::Result<Vec<u8>> {
         let mut csv = csv::Writer::from_writer(Vec::new());
-        csv.write_record(self.columns.iter().map(|(name, _)| name))?;
+        csv.write_record(self.columns.iter().map(|column| &column.name))?;
         for row in 0..self.rows {
-            csv.write_record(self.columns.iter().map(|(_, cells)| cells.text(row)))?;
+            csv.write_record(self.columns.iter().map(|column| column.text(row).unwrap_or_default()))?;
         }
         csv.into_inner().map_err(|error| error.into_error().into())
     }
@@ -137,9 +176,13 @@ impl Table {
     fn json_lines(&self) -> Vec<u8> {
         let quote = |text: &str| serde_json::Value::from(text).to_string();
         let line = |row| {
-            let member = |(name, cells): &(String, Cells)| match cells {
-                Cells::Integers(_) => format!("{}:{}", quote(name), cells.text(row)),
-                Cells::Times(_) | Cells::Names(_) => format!("{}:{}", quote(name), quote(&cells.text(row))),
+            let member = |column: &Column| {
+                let value = match (column.text(row), column.source.kind()) {
+                    (None, _) => "null".into(),
+                    (Some(text), Kind::Time | Kind::Text) => quote(&text),
+                    (Some(number), _) => number,
+                };
+                format!("{}:{value}", quote(&column.name))
             };
             format!("{{{}}}\n", self.columns.iter().map(member).collect::<Vec<_>>().join(","))
         };
@@ -147,47 +190,96 @@ impl Table {
     }
 
     fn parquet(&self) -> Result<Vec<u8>, ParquetError> {
-        let fields = self.columns.iter().map(|(name, cells)| {
-            let (physical, logical) = match cells {
-                Cells::Times(_) => (Physical::INT64, Some(LogicalType::timestamp(true, TimeUnit::MILLIS))),
-                Cells::Integers(_) => (Physical::INT64, None),
-                Cells::Names(_) => (Physical::BYTE_ARRAY, Some(LogicalType::String)),
+        let fields = self.columns.iter().map(|column| {
+            let (physical, logical) = match column.source.kind() {
+                Kind::Time => (Physical::INT64, Some(LogicalType::timestamp(true, TimeUnit::MILLIS))),
+                Kind::Integer => (Physical::INT64, None),
+                Kind::Text => (Physical::BYTE_ARRAY, Some(LogicalType::String)),
             };
-            let field = Type::primitive_type_builder(name, physical).with_logical_type(logical);
-            field.with_repetition(Repetition::REQUIRED).build().map(Arc::new)
+            let field = Type::primitive_type_builder(&column.name, physical).with_logical_type(logical);
+            field.with_repetition(Repetition::OPTIONAL).build().map(Arc::new)
         });
         let schema =
             Type::group_type_builder("release").with_fields(fields.collect::<Result<_, _>>()?).build()?;
         let mut file = SerializedFileWriter::new(Vec::new(), schema.into(), Arc::default())?;
         let mut group = file.next_row_group()?;
-        for (_, cells) in &self.columns {
-            let mut column = group.next_column()?.expect("the schema has a field for each column");
-            match cells {
-                Cells::Times(seconds) => {
-                    let milliseconds: Vec<_> = seconds.iter().map(|seconds| seconds * 1000).collect();
-                    column.typed::<Int64Type>().write_batch(&milliseconds, None, None)?
+        for column in &self.columns {
+            let writer = group.next_column()?.expect("the schema has a field for each column");
+            let rows = 0..self.rows;
+            match column.source.kind() {
+                Kind::Time => write::<Int64Type>(writer, rows.map(|row| Some(column.integer(row)? * 1000)))?,
+                Kind::Integer => write::<Int64Type>(writer, rows.map(|row| column.integer(row)))?,
+                Kind::Text => {
+                    let bytes = |row| column.text(row).map(|text| ByteArray::from(text.into_bytes()));
+                    write::<ByteArrayType>(writer, rows.map(bytes))?;
                 }
-                Cells::Integers(integers) => column.typed::<Int64Type>().write_batch(integers, None, None)?,
-                Cells::Names(names) => {
-                    let names: Vec<_> = names.iter().map(|name| ByteArray::from(name.as_str())).collect();
-                    column.typed::<ByteArrayType>().write_batch(&names, None, None)?
-                }
-            };
-            column.close()?;
+            }
         }
         group.close()?;
         file.into_inner()
     }
 }
 
-impl Cells {
-    fn text(&self, row: usize) -> String {
+/// The job's columns, in the order of a row's cells.
+fn sources(job: &Job) -> Vec<Source> {
+    let mut sources = vec![Source::Start, Source::End, Source::HoursMissed];
+    sources.extend(job.dimensions.iter().map(|dimension| {
+        let kind = if matches!(dimension.domain, Domain::Range { .. }) { Kind::Integer } else { Kind::Text };
+        Source::Dimension { name: dimension.column.clone(), kind }
+    }));
+    for (at, name) in column_names(job).enumerate() {
+        let count = |part| Source::Count { name: name.into(), is_counter: at > 0, part };
+        sources.extend([Part::Value, Part::Low, Part::High].map(count));
+    }
+    sources
+}
+
+fn write<T: DataType>(
+    mut writer: SerializedColumnWriter<'_>,
+    cells: impl Iterator<Item = Option<T::T>>,
+) -> Result<(), ParquetError> {
+    let (present, values): (Vec<_>, Vec<_>) = cells.map(|cell| (i16::from(cell.is_some()), cell)).unzip();
+    let values: Vec<_> = values.into_iter().flatten().collect();
+    writer.typed::<T>().write_batch(&values, Some(&present), None)?;
+    writer.close()
+}
+
+impl Source {
+    fn name(&self) -> String {
         match self {
-            Self::Times(seconds) => {
-                Timestamp::from_second(seconds[row]).unwrap_or(Timestamp::MAX).to_string()
-            }
-            Self::Integers(integers) => integers[row].to_string(),
-            Self::Names(names) => names[row].clone(),
+            Self::Start => "release_start".into(),
+            Self::End => "release_end".into(),
+            Self::HoursMissed => "hours_missed".into(),
+            Self::Dimension { name, .. } | Self::Count { name, part: Part::Value, .. } => name.clone(),
+            Self::Count { name, part: Part::Low, .. } => format!("{name}_low"),
+            Self::Count { name, part: Part::High, .. } => format!("{name}_high"),
         }
+    }
+
+    fn kind(&self) -> Kind {
+        match self {
+            Self::Start | Self::End => Kind::Time,
+            Self::HoursMissed | Self::Count { .. } => Kind::Integer,
+            Self::Dimension { kind, .. } => *kind,
+        }
+    }
+}
+
+impl Column {
+    fn integer(&self, row: usize) -> Option<i64> {
+        match self.cells.get(row)?.as_ref()? {
+            Value::Integer(integer) => Some(*integer),
+            Value::Name(_) => None,
+        }
+    }
+
+    fn text(&self, row: usize) -> Option<String> {
+        Some(match (self.cells.get(row)?.as_ref()?, self.source.kind()) {
+            (Value::Integer(seconds), Kind::Time) => {
+                Timestamp::from_second(*seconds).unwrap_or(Timestamp::MAX).to_string()
+            }
+            (Value::Integer(integer), _) => integer.to_string(),
+            (Value::Name(name), _) => name.clone(),
+        })
     }
 }

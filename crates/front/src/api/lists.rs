@@ -17,7 +17,7 @@ pub fn move_long_lists_out(job: &mut Job) -> Vec<Bytes> {
         && let Some((index, list)) = lists.pop()
     {
         let domain = &mut job.dimensions[index].domain;
-        *domain = Domain::Listed { blob: Hash::of(&list), count: domain.size() };
+        *domain = Domain::Listed { blob: Hash::of(&list), count: domain.size(), bytes: list.len() as u64 };
         blobs.push(list);
     }
     blobs

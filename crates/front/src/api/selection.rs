@@ -1,8 +1,6 @@
 //! Which of a job's releases an export holds.
 
-use std::collections::HashSet;
-
-use protocol::{Job, Slot, Slots};
+use protocol::{Job, Slots};
 
 /// Releases of one length. They never overlap, so an export's rows can be summed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -16,13 +14,14 @@ pub struct Selection {
 }
 
 impl Selection {
-    /// What the chosen releases of a logged job cover. `None` if it has none of that length.
-    pub fn of(self, job: &Job) -> Option<HashSet<Slots>> {
-        let kind = job.releases.iter().find(|kind| self.hours.is_none_or(|hours| hours == kind.length))?;
-        let wanted = self.from.unwrap_or(0)..self.to.unwrap_or(u32::MAX);
-        let starts = (job.slots.start.0..job.slots.end.0).step_by(kind.length.max(1) as usize);
-        let starts = starts.filter(|start| wanted.contains(start));
-        Some(starts.map(|start| Slots::starting(Slot(start), kind.length).within(job.slots)).collect())
+    /// Whether the release of `job` that covers `slots` is chosen.
+    pub fn includes(self, job: &Job, slots: Slots) -> bool {
+        let kind = job.releases.iter().find(|kind| self.hours.is_none_or(|hours| hours == kind.length));
+        let is_of_kind = kind.is_some_and(|kind| {
+            slots.start.0.wrapping_sub(job.slots.start.0).is_multiple_of(kind.length)
+                && slots == Slots::starting(slots.start, kind.length).within(job.slots)
+        });
+        is_of_kind && (self.from.unwrap_or(0)..self.to.unwrap_or(u32::MAX)).contains(&slots.start.0)
     }
 
     pub(super) fn query(self) -> String {

@@ -1,57 +1,71 @@
-//! Serving many releases of one job as one file.
+//! Serving many releases, of one job or of all that share a name, as one file.
 
-use std::collections::HashSet;
+use std::{collections::HashMap, sync::Arc};
 
 use axum::{
     extract::{Path, RawQuery, State},
     response::{IntoResponse, Response},
 };
 use http::header::CONTENT_TYPE;
-use protocol::{Job, Slots};
-use tokio::task::spawn_blocking;
+use protocol::{CheckedJob, Job};
 use transport::Problem;
 
 use super::{
-    Shared,
-    releases::{charged, unfit},
+    Shared, compute,
+    releases::{charged, report, unfit},
+    series::{Listed, Series},
 };
-use crate::{
-    api::{Format, Selection, Table},
-    phones::stopping,
-};
+use crate::api::{Format, Selection, Table};
 
 /// The file is made in memory. A single release may have more.
 const MAX_ROWS: usize = 1_000_000;
 
 pub(super) async fn export(
     State(shared): State<Shared>,
-    Path((id, format)): Path<(String, String)>,
+    Path((job, format)): Path<(String, String)>,
     RawQuery(query): RawQuery,
 ) -> Result<Response, Problem> {
     let format: Format = format.parse().map_err(|why| Problem::not_found("unknown_format", why))?;
-    let selection = parse(&query.unwrap_or_default())?;
-    let (job, entries): (_, Vec<_>) = shared.read_job(&id, |catalog, logged| {
-        let wanted = select(&logged.job, selection)?;
-        let schedule = logged.job.schedule().into_iter().filter(|release| wanted.contains(&release.slots));
-        let entries = schedule.filter_map(|release| charged(catalog.standing(logged, &release)).ok());
-        Ok((logged.job.clone(), entries.collect()))
-    })?;
-    let (domains, mut releases, mut rows) = (shared.domains(&job).await?, Vec::new(), 0);
-    for entry in entries {
+    let (selection, reader) = (parse(&query.unwrap_or_default())?, shared.clone());
+    let (jobs, releases) =
+        compute(move || reader.read_series(&job, |_, series| select(series, selection))).await?;
+    let (mut table, mut domains_of) = (Table::default(), HashMap::new());
+    jobs.iter().for_each(|job| table.add_columns(job));
+    for release in releases {
+        let Ok(entry) = charged(release.standing.clone()) else { continue };
         let Ok(blob) = shared.numbers(&entry).await? else { continue };
-        let release = shared.report(&job, &domains, entry.slots, &blob)?;
-        rows += release.rows.len();
-        if rows > MAX_ROWS && !releases.is_empty() {
-            let detail =
-                format!("that is over {MAX_ROWS} rows; ask for fewer releases, with `from` and `to`");
-            return Err(Problem::bad_request("too_many_rows", detail));
-        }
-        releases.push(release);
+        let domains = match domains_of.get(&entry.job) {
+            Some(domains) => Arc::clone(domains),
+            None => Arc::new(shared.domains(&release.job).await?),
+        };
+        domains_of = HashMap::from([(entry.job, domains.clone())]);
+        table = compute(move || {
+            let report = report(&release, &domains, &blob)?;
+            if table.rows() > 0 && table.rows() + report.rows.len() > MAX_ROWS {
+                let detail =
+                    format!("that is over {MAX_ROWS} rows; ask for fewer releases, with `from` and `to`");
+                return Err(Problem::bad_request("too_many_rows", detail));
+            }
+            table.add_rows(&release.job, &report).ok_or_else(unfit)?;
+            Ok(table)
+        })
+        .await?;
     }
-    // Batches of uploads are sent from this runtime too.
-    let file = spawn_blocking(move || Some(Table::new(&job, &releases)?.write(format))).await;
-    let file = file.map_err(|_| stopping())?;
-    Ok(([(CONTENT_TYPE, format.media_type())], file.ok_or_else(unfit)?).into_response())
+    let file = compute(move || Ok(table.write(format))).await?;
+    Ok(([(CONTENT_TYPE, format.media_type())], file).into_response())
+}
+
+/// The series' jobs that have releases of the chosen length, and the chosen releases.
+fn select(series: &Series<'_>, selection: Selection) -> Result<(Vec<Arc<CheckedJob>>, Vec<Listed>), Problem> {
+    let current = &series.current().job;
+    let hours = selection.hours.unwrap_or(current.window());
+    let selection = Selection { hours: Some(hours), ..selection };
+    let jobs = series.jobs.iter().map(|logged| logged.job.clone());
+    let jobs: Vec<_> = jobs.filter(|job| job.releases.iter().any(|kind| kind.length == hours)).collect();
+    if jobs.is_empty() {
+        return Err(no_such_length(current));
+    }
+    Ok((jobs, series.releases(|job, slots| selection.includes(job, slots))))
 }
 
 fn parse(query: &str) -> Result<Selection, Problem> {
@@ -72,12 +86,10 @@ fn parse(query: &str) -> Result<Selection, Problem> {
     Ok(selection)
 }
 
-fn select(job: &Job, selection: Selection) -> Result<HashSet<Slots>, Problem> {
-    selection.of(job).ok_or_else(|| {
-        let lengths: Vec<_> = job.releases.iter().map(|kind| kind.length.to_string()).collect();
-        Problem::not_found(
-            "unknown_release",
-            format!("this job's releases are {} hours long", lengths.join(" or ")),
-        )
-    })
+fn no_such_length(job: &Job) -> Problem {
+    let lengths: Vec<_> = job.releases.iter().map(|kind| kind.length.to_string()).collect();
+    Problem::not_found(
+        "unknown_release",
+        format!("this job's releases are {} hours long", lengths.join(" or ")),
+    )
 }

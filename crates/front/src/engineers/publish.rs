@@ -13,7 +13,7 @@ use super::{BODY_TIMEOUT, Shared, ledger_down, read_document};
 use crate::api::{Published, Stored};
 
 /// Long enough to outlast an election in the ledger.
-const LOG_TIMEOUT: Duration = Duration::from_secs(20);
+pub(super) const LOG_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 pub(super) async fn file(State(shared): State<Shared>, body: Body) -> Result<Json<Stored>, Problem> {
@@ -63,14 +63,14 @@ impl Shared {
     }
 
     /// Logs `entry`, and returns once this front's own answers show it.
-    pub(super) async fn log(&self, entry: Entry) -> Result<Published, Problem> {
+    async fn log(&self, entry: Entry) -> Result<Published, Problem> {
         if encode(&entry).len() > MAX_ENTRY_BYTES {
             let detail =
                 format!("an entry may take at most {MAX_ENTRY_BYTES} bytes; shorten its lists and names");
             return Err(Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", detail));
         }
         let id = entry.id();
-        let mut obstacle = Problem::unavailable("not_witnessed", "the entry is not witnessed yet; try again");
+        let mut obstacle = not_witnessed();
         let logging = async {
             while let Err(error) = self.ledger.append(slice::from_ref(&entry)).await {
                 obstacle = ledger_down(error);
@@ -86,4 +86,8 @@ impl Shared {
         };
         timeout(LOG_TIMEOUT, logging).await.map_err(|_| obstacle)
     }
+}
+
+pub(super) fn not_witnessed() -> Problem {
+    Problem::unavailable("not_witnessed", "the entry is not witnessed yet; try again")
 }

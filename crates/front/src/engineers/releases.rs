@@ -2,13 +2,14 @@
 
 use std::{
     collections::HashSet,
-    sync::{Arc, MutexGuard, PoisonError},
+    sync::{MutexGuard, PoisonError},
     time::Duration,
 };
 
 use axum::{
     Json,
     extract::{Path, State},
+    response::{IntoResponse, Response},
 };
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -19,10 +20,7 @@ use protocol::{
 };
 use transport::{Method, Problem, StatusCode};
 
-use super::{
-    Shared, ledger_down,
-    report::{hours_missed, label},
-};
+use super::{Shared, compute, ledger_down, report::label, series::Listed};
 use crate::api::{ReleaseReport, ReleaseStanding, ReleaseSummary};
 
 /// How many releases one listing looks for in the blob store at once.
@@ -32,47 +30,41 @@ const GIVE_BACK_WITHIN: Duration = Duration::from_secs(5);
 /// For each of a group's replicas.
 const ASK_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// A job's id, a first slot and the slot after the last.
+/// A job's id or name, a first slot and the slot after the last.
 type ReleasePath = Path<(String, String, String)>;
 
 pub(super) async fn list(
     State(shared): State<Shared>,
-    Path(id): Path<String>,
+    Path(job): Path<String>,
 ) -> Result<Json<Vec<ReleaseSummary>>, Problem> {
-    let schedule: Vec<_> = shared.read_job(&id, |catalog, logged| {
-        let schedule = logged.job.schedule().into_iter();
-        Ok(schedule
-            .map(|release| {
-                (
-                    release.slots,
-                    release.share,
-                    hours_missed(catalog, &logged.job.id(), release.slots),
-                    charged(catalog.standing(logged, &release)),
-                )
-            })
-            .collect())
-    })?;
+    let reader = shared.clone();
+    let schedule = compute(move || reader.read_series(&job, |_, series| Ok(series.releases(|_, _| true))));
     let shared = &shared;
-    let summaries = stream::iter(schedule).map(|(slots, share, hours_missed, entry)| async move {
-        let standing = match entry {
+    let summarise = |Listed { job, slots, share, hours_missed, standing }| async move {
+        let standing = match charged(standing) {
             Ok(entry) => shared.standing_of(&entry).await?,
             Err(standing) => standing,
         };
-        Ok(ReleaseSummary { slots, share, standing, hours_missed })
-    });
-    summaries.buffered(PARALLEL_LOOKUPS).try_collect().await.map(Json)
+        Ok(ReleaseSummary { job: job.id(), slots, share, standing, hours_missed })
+    };
+    stream::iter(schedule.await?).map(summarise).buffered(PARALLEL_LOOKUPS).try_collect().await.map(Json)
 }
 
 pub(super) async fn raw(State(shared): State<Shared>, path: ReleasePath) -> Result<Bytes, Problem> {
-    shared.release(path).await.map(|(_, _, blob)| blob)
+    shared.release(path).await.map(|(_, blob)| blob)
 }
 
-pub(super) async fn labelled(
-    State(shared): State<Shared>,
-    path: ReleasePath,
-) -> Result<Json<ReleaseReport>, Problem> {
-    let (job, slots, blob) = shared.release(path).await?;
-    shared.report(&job, &shared.domains(&job).await?, slots, &blob).map(Json)
+pub(super) async fn labelled(State(shared): State<Shared>, path: ReleasePath) -> Result<Response, Problem> {
+    let (release, blob) = shared.release(path).await?;
+    let domains = shared.domains(&release.job).await?;
+    compute(move || Ok(Json(report(&release, &domains, &blob)?).into_response())).await
+}
+
+/// `domains` are the job's, with any lists fetched.
+pub(super) fn report(release: &Listed, domains: &[Domain], blob: &[u8]) -> Result<ReleaseReport, Problem> {
+    let numbers: Release = decode(blob).map_err(|_| unfit())?;
+    let report = label(&release.job, domains, &numbers, Hash::of(blob), release.hours_missed);
+    report.filter(|report| report.slots == release.slots).ok_or_else(unfit)
 }
 
 impl Shared {
@@ -82,7 +74,8 @@ impl Shared {
         for dimension in &job.dimensions {
             domains.push(match &dimension.domain {
                 Domain::Listed { blob, .. } => {
-                    Domain::Names(decode(&self.stored_file(blob).await?).map_err(|_| unfit())?)
+                    let list = self.stored_file(blob).await?;
+                    Domain::Names(compute(move || decode(&list).map_err(|_| unfit())).await?)
                 }
                 domain => domain.clone(),
             });
@@ -90,31 +83,17 @@ impl Shared {
         Ok(domains)
     }
 
-    pub(super) fn report(
-        &self,
-        job: &CheckedJob,
-        domains: &[Domain],
-        slots: Slots,
-        blob: &[u8],
-    ) -> Result<ReleaseReport, Problem> {
-        let release: Release = decode(blob).map_err(|_| unfit())?;
-        let missed = self.read(|catalog| Ok(hours_missed(catalog, &job.id(), slots)))?;
-        let report = label(job, domains, &release, Hash::of(blob), missed);
-        report.filter(|report| report.slots == slots).ok_or_else(unfit)
-    }
-
-    async fn release(&self, path: ReleasePath) -> Result<(Arc<CheckedJob>, Slots, Bytes), Problem> {
-        let Path((id, start, end)) = path;
+    async fn release(&self, path: ReleasePath) -> Result<(Listed, Bytes), Problem> {
+        let Path((job, start, end)) = path;
         let slots = start.parse().ok().zip(end.parse().ok());
         let slots = slots.map(|(start, end)| Slots { start: Slot(start), end: Slot(end) });
-        let (job, slots, entry) = self.read_job(&id, |catalog, logged| {
-            let release = logged.job.schedule().into_iter().find(|release| Some(release.slots) == slots);
+        let release = self.read_series(&job, |_, series| {
             let detail = "the job has no release of those slots; see `tally release list`";
-            let release = release.ok_or_else(|| Problem::not_found("unknown_release", detail))?;
-            let entry = charged(catalog.standing(logged, &release)).map_err(not_out)?;
-            Ok((logged.job.clone(), release.slots, entry))
+            let release = slots.and_then(|slots| series.release(slots));
+            release.ok_or_else(|| Problem::not_found("unknown_release", detail))
         })?;
-        Ok((job, slots, self.numbers(&entry).await?.map_err(not_out)?))
+        let entry = charged(release.standing.clone()).map_err(not_out)?;
+        Ok((release, self.numbers(&entry).await?.map_err(not_out)?))
     }
 
     async fn standing_of(&self, entry: &ReleaseEntry) -> Result<ReleaseStanding, Problem> {

@@ -1,19 +1,11 @@
 //! From what the ledger holds to what a person wants to read. No I/O.
 
-use protocol::{Catalog, CheckedJob, Domain, Hash, Job, Release, Slot, Slots, Value};
+use protocol::{CheckedJob, Domain, Hash, Job, Release, Value};
 
 use crate::api::{Column, Estimate, LabelledRow, ReleaseReport};
 
 /// A normal variable is within this many standard deviations of its mean 95 times in 100.
 const Z_95: f64 = 1.959_964;
-
-/// See [`ReleaseReport::hours_missed`]. An hour is missed if its last offer lacks the job.
-pub fn hours_missed(catalog: &Catalog, job: &Hash, slots: Slots) -> u32 {
-    let now = Slot::at(catalog.position().time());
-    let missed =
-        |slot: &Slot| catalog.current_offer(*slot).is_none_or(|last| !last.offer().jobs.contains(job));
-    slots.iter().filter(|slot| *slot <= now).filter(missed).count() as u32
-}
 
 /// Names the release's cohorts from `domains`, which are the job's with any lists fetched. `None` if the
 /// release does not fit the job.
@@ -75,7 +67,7 @@ fn estimate(value: i64, column: &Column) -> Estimate {
 #[cfg(test)]
 mod tests {
     use privacy::{Budget, Fraction};
-    use protocol::{ReleaseKind, Row, Rows};
+    use protocol::{ReleaseKind, Row, Rows, Slot, Slots};
 
     use super::*;
 

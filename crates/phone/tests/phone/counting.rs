@@ -102,20 +102,22 @@ fn a_job_that_is_not_running_gets_nothing() {
 
 #[test]
 fn a_list_must_match_its_hash_and_its_count() {
-    let offer = |names: &[&str], count| {
+    let offer = |names: &[&str], count, bytes| {
         let mut world = World::new([]);
         let blob = world.blob(&encode(&names));
-        let listed = job_with("a", |job| job.dimensions[0].domain = Domain::Listed { blob, count });
+        let listed = job_with("a", |job| job.dimensions[0].domain = Domain::Listed { blob, count, bytes });
         world.offer.jobs = vec![world.log(Entry::Job(listed))];
         world.publish();
         (world.phone(), world)
     };
-    for (names, count) in [(&["x", "y"][..], 3), (&["x", "y", "z"], 2), (&["x", "x", "y"], 2)] {
-        let (mut phone, mut world) = offer(names, count);
+    for (names, count, bytes) in
+        [(&["x", "y"][..], 3, 5), (&["x", "y", "z"], 2, 7), (&["x", "x", "y"], 2, 7), (&["x", "y"], 2, 4)]
+    {
+        let (mut phone, mut world) = offer(names, count, bytes);
         assert_eq!(world.refusal(&mut phone), "bad-job");
     }
 
-    let (mut phone, mut world) = offer(&["x", "y"], 2);
+    let (mut phone, mut world) = offer(&["x", "y"], 2, 5);
     let swap = |request: &Request, response: Response| match request.path.contains("blobs") {
         true => Some(encode(&vec!["y", "x"]).into()),
         false => response,
@@ -138,8 +140,10 @@ fn lists_cannot_fill_a_phone_at_once_or_little_by_little() {
     let mut world = World::new([]);
     let mut phone = world.phone();
     for (letter, outcome) in [("a", None), ("b", None), ("c", Some("bad-offer"))] {
-        let blob = world.blob(&encode(&vec![letter.repeat(12 << 20)]));
-        let listed = job_with(letter, |job| job.dimensions[0].domain = Domain::Listed { blob, count: 1 });
+        let list = encode(&vec![letter.repeat(12 << 20)]);
+        let (blob, bytes) = (world.blob(&list), list.len() as u64);
+        let listed =
+            job_with(letter, |job| job.dimensions[0].domain = Domain::Listed { blob, count: 1, bytes });
         let listed = world.log(Entry::Job(listed));
         world.offer.jobs.push(listed);
         world.publish();

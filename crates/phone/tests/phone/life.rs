@@ -151,8 +151,9 @@ fn opting_out_wipes_all_but_the_checkpoint_and_the_day() {
 fn p7_requests_and_sizes_do_not_depend_on_what_was_counted() {
     let mut world = World::new([job("a"), job_with("refused", |job| job.k = 1)]);
     let blob = world.blob(&protocol::encode(&["x", "y"].to_vec()));
-    let listed =
-        job_with("listed", |job| job.dimensions[0].domain = protocol::Domain::Listed { blob, count: 2 });
+    let listed = job_with("listed", |job| {
+        job.dimensions[0].domain = protocol::Domain::Listed { blob, count: 2, bytes: 5 }
+    });
     let listed = world.log(Entry::Job(listed));
     world.offer.jobs.push(listed);
     world.publish();

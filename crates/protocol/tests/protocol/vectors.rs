@@ -32,7 +32,7 @@ pub fn entries() -> Vec<Entry> {
     let when = |column: &str, test| vec![Condition { column: column.into(), test }];
     let name = |name: &str| Value::Name(name.into());
     let region = Dimension { column: "region".into(), domain: Domain::Names(vec!["BR".into(), "PT".into()]) };
-    let category = Domain::Listed { blob: Hash::of(&list()), count: 3 };
+    let category = Domain::Listed { blob: Hash::of(&list()), count: 3, bytes: list().len() as u64 };
     let warnings = Entry::Job(job(|job| {
         job.filter = when("score", Test::Between(-1, 100));
         job.dimensions[0].domain = Domain::Range { first: 1, count: 4 };

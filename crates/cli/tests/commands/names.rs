@@ -1,0 +1,101 @@
+//! A name covers all the jobs that have had it.
+
+use std::fs;
+
+use deployment::Options;
+use phone::{Config, Limits};
+use protocol::Slot;
+
+use crate::{
+    admission::{START, Stage},
+    releases::Phones,
+    running::{persist, to_front, wait_until_offered},
+    site::{eventually, has_row},
+};
+
+const SCHEMA: &str = "column = [{ name = 'model_version', of = 'warning', from = 1, to = 2 }, \
+                                { name = 'site', of = 'warning', values = ['a', 'b'] }]";
+
+/// Logs a day of a job named `sites`. It has no noise, so that two phones are enough to give a row.
+async fn create(stage: &Stage, start: Slot, counter: &str) -> protocol::Hash {
+    let sql = format!(
+        "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, threshold = 1, days = 1, releases = '12h') \
+         site, COUNT(*, contribution_bounds_per_group => (0, 2)) AS {counter} FROM warnings GROUP BY site"
+    );
+    let job = query::compile("sites", &sql, &SCHEMA.parse().unwrap(), start).unwrap();
+    let exact = protocol::Job { budget: None, ..job }.calibrated().unwrap();
+    persist(async || stage.api.create_job(&exact).await).await.summary.id
+}
+
+async fn check_in(stage: &Stage, job: protocol::Hash, slot: Slot) {
+    stage.advance_to(slot).await;
+    wait_until_offered(&stage.site, job).await;
+    let (https, front) = to_front(&stage.site);
+    let config = Config::shared(stage.site.deployment().trust().unwrap(), Limits::for_tests());
+    Phones { config, https, front }.check_in("a", slot.time()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_successor_hides_nothing_and_one_export_covers_both() {
+    let stage =
+        Stage::start(Options { no_noise_jobs: true, schema: SCHEMA.into(), ..Options::default() }).await;
+    let site = &stage.site;
+    let first = create(&stage, START, "warnings").await;
+    check_in(&stage, first, START).await;
+    stage.advance_to(START.plus(13)).await;
+    site.ok("release get sites --wait");
+    let row = "2030-01-01T00:00:00Z,2030-01-01T12:00:00Z,0,a,1,1,1,2,2,2";
+    eventually(|| {
+        site.run("release export sites").and_then(|csv| csv.contains(row).then_some(()).ok_or(csv))
+    });
+
+    let second = create(&stage, START.plus(24), "shown").await;
+    stage.advance_to(START.plus(14)).await;
+    assert!(site.ok("release export sites").contains(row));
+    assert!(has_row(&site.ok("release get sites"), "a 1 ± 0 2 ± 0"));
+    assert!(site.ok("job show sites").contains(&first.to_string()), "the one that is running");
+    let list = site.ok("release list sites");
+    assert!(has_row(&list, "1 2030-01-01 00:00") && has_row(&list, "4 2030-01-02 12:00"), "{list}");
+
+    check_in(&stage, second, START.plus(24)).await;
+    stage.advance_to(START.plus(37)).await;
+    site.ok("release get sites 3 --wait");
+    // A column that only one of the jobs has is empty in the other's rows.
+    assert_eq!(
+        site.ok("release export sites"),
+        format!(
+            "release_start,release_end,hours_missed,site,uploads,uploads_low,uploads_high,\
+             warnings,warnings_low,warnings_high,shown,shown_low,shown_high\n\
+             {row},,,\n2030-01-02T00:00:00Z,2030-01-02T12:00:00Z,0,a,1,1,1,,,,2,2,2\n"
+        )
+    );
+    assert_eq!(site.ok(&format!("release export {}", second.short())).lines().count(), 2, "an id is one job");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_name_has_one_job_at_a_time_and_retiring_it_retires_them_all() {
+    let stage = Stage::start(Options::default()).await;
+    let site = &stage.site;
+    let write = |options: &str| {
+        let sql = "platform FROM check_ins GROUP BY platform";
+        let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (days = 7, {options}) {sql}");
+        fs::write(site.path("phones.sql"), sql).unwrap();
+    };
+    write("epsilon = 0.1");
+    eventually(|| site.run("job create phones.sql"));
+    write("epsilon = 0.2, start = '2030-01-07'");
+    site.fails("job create phones.sql", "another job named phones");
+    write("epsilon = 0.2, start = '2030-01-08'");
+    site.ok("job create phones.sql");
+    assert_eq!(site.ok("release list phones").matches("open").count(), 14);
+
+    site.ok("job retire phones");
+    assert_eq!(site.ok("job list").matches("retired").count(), 2);
+    // The job that takes their place is not mixed up with releases of theirs that will hold nothing.
+    write("epsilon = 0.3");
+    site.ok("job create phones.sql");
+    let releases: Vec<serde_json::Value> =
+        serde_json::from_str(&site.ok("release list phones --json")).unwrap();
+    let newest = stage.api.jobs().await.unwrap()[2].id.to_string();
+    assert!(releases.len() == 7 && releases.iter().all(|release| release["job"] == newest), "{releases:?}");
+}

@@ -1,0 +1,169 @@
+//! Logging a job. Every route comes through [`log`], and so through one admission check.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use admission::Refusal;
+use axum::{Json, body::Body, extract::State};
+use bytes::Bytes;
+use ledger_client::Shelf;
+use protocol::{Catalog, CheckedJob, Domain, Entry, Hash, Job, Slot, Trust, decode};
+use tokio::{
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
+use transport::{Problem, StatusCode, read_body};
+
+use super::{
+    BODY_TIMEOUT, Shared, compute, ledger_down, parse_document,
+    publish::{LOG_TIMEOUT, not_witnessed},
+};
+use crate::api::{JobReport, move_long_lists_out};
+
+/// Room for the longest lists that phones accept.
+const MAX_JOB_BYTES: usize = 40 << 20;
+const MAX_NAME_BYTES: usize = 100;
+/// Of one name. It bounds the schedule that a name's list of releases holds.
+const MAX_UNFINISHED_JOBS: usize = 4;
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// Bounds the memory that jobs on their way in can take.
+static ARRIVING: Semaphore = Semaphore::const_new(4);
+
+/// What a job would join: the jobs that still count, as of one state of the log.
+pub(super) struct Neighbours {
+    trust: Arc<Trust>,
+    pub now: Slot,
+    /// Those that are not retired and did not end before today, oldest first.
+    pub jobs: Vec<Arc<CheckedJob>>,
+    /// How many jobs the log held, of any kind.
+    logged: usize,
+}
+
+pub(super) async fn from_json(State(shared): State<Shared>, body: Body) -> Result<Json<JobReport>, Problem> {
+    let _turn = ARRIVING.acquire().await;
+    let body = read_body(body, MAX_JOB_BYTES, BODY_TIMEOUT).await?;
+    log(&shared, compute(move || parse_document(&body)).await?).await
+}
+
+/// Checks `job`, and logs it unless it is logged already.
+pub(super) async fn log(shared: &Shared, job: Job) -> Result<Json<JobReport>, Problem> {
+    let trust = shared.read(|catalog| Ok(catalog.trust().clone()))?;
+    let (job, lists) = compute(move || prepare(job, &trust)).await?;
+    if let Ok(report) = shared.describe(&job.id().to_string()) {
+        return Ok(report);
+    }
+    shared.check_lists(&job, &lists).await?;
+    // Blobs are kept for good, so none is stored for a job that plainly has no room.
+    shared.admit(&job).await?;
+    for list in lists {
+        shared.ledger.put_blob(Shelf::Public, list).await.map_err(ledger_down)?;
+    }
+    let mut obstacle = not_witnessed();
+    let logging = async {
+        let entry = Entry::Job(Job::clone(&job));
+        // Optimistic concurrency: the ledger refuses the job if another was logged since the check. So of two
+        // fronts that race for the last room, one wins, and the other checks again and finds none.
+        while let Some(logged) = shared.admit(&job).await? {
+            if let Err(error) = shared.ledger.append_job(&entry, logged).await {
+                obstacle = ledger_down(error);
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        shared.describe(&job.id().to_string())
+    };
+    timeout(LOG_TIMEOUT, logging).await.unwrap_or(Err(obstacle))
+}
+
+/// The job as it would be logged, and the lists that were moved out of it. Sizes are checked first.
+pub(super) fn prepare(mut job: Job, trust: &Trust) -> Result<(Arc<CheckedJob>, Vec<Bytes>), Problem> {
+    check_name(&job.name)?;
+    admission::check_size(&job).map_err(|why| Problem::bad_request("job_too_large", why))?;
+    let lists = move_long_lists_out(&mut job);
+    Ok((Arc::new(job.check(trust).map_err(|why| Problem::bad_request("bad_job", why))?), lists))
+}
+
+pub(super) fn check_name(name: &str) -> Result<(), Problem> {
+    // A name goes into paths, where dots alone mean something else.
+    if name.trim_matches([' ', '.']).is_empty() || name.len() > MAX_NAME_BYTES {
+        let detail = format!("give the job a name of 1 to {MAX_NAME_BYTES} bytes");
+        return Err(Problem::bad_request("bad_name", detail));
+    }
+    Ok(())
+}
+
+impl Shared {
+    pub(super) fn neighbours(&self, catalog: &Catalog) -> Neighbours {
+        let now = Slot::at(catalog.position().time());
+        let jobs = catalog.in_log_order(catalog.jobs()).map(|(_, logged)| &logged.job);
+        let counts = |job: &&Arc<CheckedJob>| {
+            job.slots.end > now.day().slots().start && !self.groups.is_retired(&job.id())
+        };
+        let jobs = jobs.filter(counts).cloned().collect();
+        Neighbours { trust: catalog.trust().clone(), now, jobs, logged: catalog.jobs().len() }
+    }
+
+    /// Checks `job` against the log as it is now, and returns how many jobs that holds. `None` if it holds this one.
+    async fn admit(&self, job: &Arc<CheckedJob>) -> Result<Option<usize>, Problem> {
+        let look =
+            |catalog: &Catalog| catalog.index_of(&job.id()).is_none().then(|| self.neighbours(catalog));
+        let (Some(neighbours), job) = (self.read(|catalog| Ok(look(catalog)))?, job.clone()) else {
+            return Ok(None);
+        };
+        compute(move || neighbours.admit(&job).map(|()| Some(neighbours.logged))).await
+    }
+
+    /// The job's own check cannot see names that are in a blob, whether stored already or still `at_hand`.
+    async fn check_lists(&self, job: &Job, at_hand: &[Bytes]) -> Result<(), Problem> {
+        for dimension in &job.dimensions {
+            let Domain::Listed { blob, count, bytes } = dimension.domain else { continue };
+            let at_hand = at_hand.to_vec();
+            let list = match compute(move || Ok(at_hand.into_iter().find(|it| Hash::of(it) == blob))).await? {
+                Some(list) => list,
+                None => self.stored_file(&blob).await?,
+            };
+            if list.len() as u64 != bytes || !compute(move || Ok(holds_names(&list, count))).await? {
+                let column = &dimension.column;
+                let detail =
+                    format!("dimension {column} is not a list of {count} different names in {bytes} bytes");
+                return Err(Problem::bad_request("bad_job", detail));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Neighbours {
+    pub fn trust(&self) -> &Trust {
+        &self.trust
+    }
+
+    /// Refuses a job that phones would not answer from start to end, or whose name is in use then.
+    pub fn admit(&self, job: &Arc<CheckedJob>) -> Result<(), Problem> {
+        let conflict = |code, detail: String| Problem::new(StatusCode::CONFLICT, code, detail);
+        // Phones that have checked in this hour were not asked. A test deployment's phones wait for their jobs.
+        let earliest = self.now.plus(u32::from(!self.trust.no_noise_jobs));
+        if job.slots.start < earliest {
+            return Err(conflict(
+                "starts_in_past",
+                "the job's start is in the past; start it with the next hour or later".into(),
+            ));
+        }
+        let others: Vec<_> = self.jobs.iter().filter(|other| other.id() != job.id()).cloned().collect();
+        let namesakes: Vec<_> = others.iter().filter(|other| other.name == job.name).collect();
+        if namesakes.len() >= MAX_UNFINISHED_JOBS || namesakes.iter().any(|it| it.slots.overlaps(job.slots)) {
+            let detail = format!(
+                "another job named {} has not ended; start after it ends, retire it, or choose another name",
+                job.name
+            );
+            return Err(conflict("name_taken", detail));
+        }
+        admission::check(&self.trust, job, &others).map_err(|refusal| match refusal {
+            Refusal::Declined(_) => conflict("phones_would_refuse", refusal.to_string()),
+            Refusal::OfferTooLarge(_) => conflict("offer_too_large", refusal.to_string()),
+        })
+    }
+}
+
+fn holds_names(list: &[u8], count: u64) -> bool {
+    let names: Vec<String> = decode(list).unwrap_or_default();
+    names.len() as u64 == count && names.iter().collect::<BTreeSet<_>>().len() == names.len()
+}
