@@ -688,7 +688,7 @@ components:
       properties: { offered: { type: boolean, description: Whether phones are offered it now } }
     PublicRecord:
       type: object
-      required: [deployment, no_noise_jobs, checkpoint, witnesses, quorum, builds, models, jobs]
+      required: [deployment, no_noise_jobs, checkpoint, witnesses, quorum, builds, models, jobs, readers, notes, findings]
       properties:
         deployment: { type: string }
         no_noise_jobs: { type: boolean, description: Whether it is a test deployment }
@@ -709,6 +709,28 @@ components:
           type: array
           items: { allOf: [{ $ref: "#/components/schemas/Model" }, { $ref: "#/components/schemas/Offered" }] }
         jobs: { type: array, items: { $ref: "#/components/schemas/JobReport" } }
+        readers:
+          description: Every build that any logged key names as a reader, whether or not an offer names the key
+          type: array
+          items:
+            type: object
+            required: [measurement, published, keys, slots]
+            properties:
+              measurement: { $ref: "#/components/schemas/Hash" }
+              published: { type: boolean, description: Phones refuse a key that names an unpublished build }
+              keys: { type: integer, description: How many keys name it }
+              slots: { $ref: "#/components/schemas/Slots" }
+        notes: { type: array, items: { type: string }, description: What is odd but harmless }
+        findings:
+          description: The entries on which `tally audit` fails
+          type: array
+          items:
+            type: object
+            required: [fault, entry, detail]
+            properties:
+              fault: { type: string, description: One of the codes in docs/auditing.md }
+              entry: { type: integer, description: Its index in the log }
+              detail: { type: string }
     ClusterHealth:
       type: object
       required: [has_offer, ledger, groups, witnesses]

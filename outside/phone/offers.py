@@ -16,6 +16,7 @@ class Shelf:
 
     def __init__(self, trust):
         self.trust, self.entries, self.blobs, self.good_jobs = trust, {}, {}, set()
+        self.indexes = {}
 
     def verify(self, view, checkpoint, front, pick_key):
         slot, offer_id = checkpoint.time // 3600, entry_id(view.offer.entry)
@@ -31,6 +32,8 @@ class Shelf:
             if wanted not in self.entries:
                 path = f"/v1/entry/{wanted.hex()}/{checkpoint.size}"
                 self.prove(wanted, at_hand.get(wanted) or fetch(front, path, PROVEN_ENTRY), checkpoint)
+        in_order = all(self.indexes[wanted] < view.offer.index for wanted in named)
+        require(in_order, "bad-offer", "it names a later entry")
         key = self.read(key_id, "key")
         builds = [self.read(build, "build") for build in offer.builds]
         for model in offer.models:
@@ -48,7 +51,7 @@ class Shelf:
     def prove(self, wanted, proven, checkpoint):
         is_it = entry_id(proven.entry) == wanted
         require(is_it and merkle.is_included(wanted, proven.index, proven.proof, checkpoint), "not-logged")
-        self.entries[wanted] = proven.entry
+        self.entries[wanted], self.indexes[wanted] = proven.entry, proven.index
 
     def read(self, wanted, kind):
         try:

@@ -7,7 +7,7 @@ use std::{
 };
 
 use phone::Limits;
-use protocol::{Catalog, CheckedJob, Domain, Hash, Ignored, OfferError, Release, Trust, decode};
+use protocol::{Catalog, CheckedJob, Domain, Hash, Release, Trust, decode};
 use tlog::{Ed25519, Signed, Tree, Witnessed};
 use transport::Bytes;
 
@@ -28,9 +28,6 @@ pub struct Auditor {
     tree: Tree,
     catalog: Catalog,
     checked_blobs: BTreeSet<Hash>,
-    /// About entries, and so for good.
-    findings: Vec<Finding>,
-    notes: Vec<String>,
 }
 
 impl Auditor {
@@ -41,8 +38,6 @@ impl Auditor {
             tree: Tree::default(),
             catalog: Catalog::new(Arc::new(trust)),
             checked_blobs: BTreeSet::new(),
-            findings: Vec::new(),
-            notes: Vec::new(),
             source,
             memory,
         })
@@ -63,8 +58,6 @@ impl Auditor {
         let extends = self.head.as_ref().map(|head| head.checkpoint().size);
         let head = self.catch_up().await?;
         let mut report = Report { extends, ..Report::of(&self.catalog, &head) };
-        report.findings.extend(self.findings.iter().cloned());
-        report.notes.extend(self.notes.iter().cloned());
         // Or else the operator could show an auditor a past in which he had done nothing yet.
         if now.saturating_sub(head.time()) > Limits::default().max_staleness_seconds {
             report
@@ -131,7 +124,7 @@ impl Auditor {
 
         self.memory.remember(&head)?;
         (self.head, self.tree) = (Some(head.clone()), tree);
-        gained.into_iter().for_each(|entry| self.replay(entry));
+        gained.into_iter().for_each(|entry| drop(self.catalog.push(entry)));
         Ok(head)
     }
 
@@ -168,19 +161,6 @@ impl Auditor {
         Err(Fault::Fork
             .because(format!("the log has signed two histories of its first {size} entries; {kept}"))
             .into())
-    }
-
-    fn replay(&mut self, entry: Bytes) {
-        let index = self.catalog.position().size();
-        let Err(why) = self.catalog.push(entry) else { return };
-        let fault = match why {
-            // Races and restarts cause these, as when two leaders each log a release.
-            Ignored::Conflict(_) => return self.notes.push(format!("entry {index} has no effect: {why}")),
-            Ignored::Offer(OfferError::UnloggedReader(_)) => Fault::UnloggedBuild,
-            Ignored::Key(_) => Fault::BadKey,
-            Ignored::Malformed(_) | Ignored::Job(_) | Ignored::Offer(_) => Fault::BadEntry,
-        };
-        self.findings.push(fault.because(why).at(index));
     }
 
     /// Builds, models' files and jobs' lists of names, each with an entry that names it.

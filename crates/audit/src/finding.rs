@@ -35,6 +35,8 @@ pub enum Fault {
     SwappedBlob,
     /// An offer sends uploads to a build that is not published.
     UnloggedBuild,
+    /// Phones accept an offer that has no effect for those who replay the log.
+    HiddenOffer,
     /// A key's quote or terms are false.
     BadKey,
     /// Offers name two issuer keys for one day.
@@ -73,6 +75,7 @@ impl Fault {
             Self::Rollback => "rollback",
             Self::SwappedBlob => "swapped-blob",
             Self::UnloggedBuild => "unlogged-build",
+            Self::HiddenOffer => "hidden-offer",
             Self::BadKey => "bad-key",
             Self::IssuerKeyChanged => "issuer-key-changed",
             Self::GatewayKeys => "gateway-keys",

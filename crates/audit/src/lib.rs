@@ -7,16 +7,20 @@
 mod admission;
 mod auditor;
 mod evidence;
+mod exposure;
 mod finding;
 mod memory;
 mod report;
+mod review;
 mod source;
 mod tiles;
 
 pub use auditor::Auditor;
 pub use evidence::proves_fork;
+pub use exposure::Reader;
 pub use finding::{Error, Fault, Finding};
 pub use memory::Memory;
 pub use report::{JobAccount, Report};
+pub use review::Review;
 pub use source::Source;
 pub use spending::{DailyLoss, Spending};

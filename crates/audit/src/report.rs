@@ -1,14 +1,12 @@
 //! What the log adds up to. No I/O.
 
-use std::collections::BTreeSet;
-
 use protocol::{Build, Catalog, CheckedJob, Hash, LoggedJob, Model, Slot, Slots};
 use serde::Serialize;
 use tlog::Witnessed;
 
 use spending::{DailyLoss, Spending, daily_loss, spending};
 
-use crate::{Finding, admission::Admission};
+use crate::{Finding, Reader, Review};
 
 /// The result of auditing a log that is whole, witnessed and consistent with the last one seen.
 #[derive(Clone, Debug, Serialize)]
@@ -25,6 +23,8 @@ pub struct Report {
     pub extends: Option<u64>,
     /// Every build, oldest first.
     pub builds: Vec<Build>,
+    /// Every build that any logged key names as a reader.
+    pub readers: Vec<Reader>,
     /// Every model, oldest first.
     pub models: Vec<Model>,
     /// How many blobs were found to have their hashes.
@@ -65,7 +65,7 @@ impl Report {
         let checked: Vec<&CheckedJob> = jobs.iter().map(|logged| &*logged.job).collect();
         let builds: Vec<_> = catalog.in_log_order(catalog.builds()).map(|(_, build)| build.clone()).collect();
         let models: Vec<_> = catalog.in_log_order(catalog.models()).map(|(_, model)| model.clone()).collect();
-        let admission = Admission::of(catalog);
+        let Review { readers, notes, findings } = Review::of(catalog);
         Self {
             deployment: catalog.trust().deployment.clone(),
             size: head.checkpoint().size,
@@ -77,8 +77,9 @@ impl Report {
             jobs: jobs.into_iter().map(JobAccount::of).collect(),
             loss_today: daily_loss(&checked, Slot::at(head.time()).day().slots()),
             loss_worst_day: daily_loss(&checked, Slots::starting(Slot(0), u32::MAX)),
-            notes: notes(catalog, &builds, &models).into_iter().chain(admission.notes).collect(),
-            findings: admission.findings,
+            readers,
+            notes,
+            findings,
             builds,
             models,
         }
@@ -95,21 +96,4 @@ impl JobAccount {
             spending: spending(job, releases.values().map(|entry| (entry.slots, entry.share))),
         }
     }
-}
-
-fn notes(catalog: &Catalog, builds: &[Build], models: &[Model]) -> Vec<String> {
-    let mut notes = BTreeSet::new();
-    if catalog.trust().no_noise_jobs {
-        notes.insert("this is a test deployment: it allows jobs without noise".to_owned());
-    }
-    // A group's first keys are logged before its build is published. Only an offer of them is a fault.
-    let published: BTreeSet<_> = builds.iter().map(|build| build.measurement).collect();
-    for reader in catalog.keys().flat_map(|key| &key.readers).filter(|reader| !published.contains(reader)) {
-        notes.insert(format!("a key may be read by build {}, which is not published", reader.short()));
-    }
-    let mut versions = BTreeSet::new();
-    for model in models.iter().filter(|model| !versions.insert(model.version)) {
-        notes.insert(format!("several models claim version {}", model.version));
-    }
-    notes.into_iter().collect()
 }

@@ -21,6 +21,9 @@ export const spaced = (name) => name.replaceAll("_", " ");
 
 export const short = (hash) => hash.slice(0, 12);
 
+/** Anything can be logged, and `Date` throws on a time beyond its calendar. */
+export const isDated = (seconds) => !Number.isNaN(new Date(1000 * seconds).getTime());
+
 export function day(seconds) {
   const date = new Date(1000 * seconds);
   return `${date.getUTCDate()} ${MONTHS[date.getUTCMonth()]}`;
@@ -44,6 +47,7 @@ export function wait(seconds) {
 
 export function span({ start, end }) {
   const [from, to] = [start * HOUR, end * HOUR];
+  if (!isDated(from) || !isDated(to)) return "in the far future";
   if (start % 24 === 0 && end % 24 === 0) return end - start === 24 ? day(from) : `${day(from)} to ${day(to - 1)}`;
   return day(from) === day(to - 1)
     ? `${time(from)}–${clock(to).replace("00:00", "24:00")}`

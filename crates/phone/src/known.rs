@@ -19,6 +19,8 @@ use crate::{Config, File, Refusal, limits::Cost};
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Sources {
     pub entries: BTreeMap<Hash, Bytes>,
+    /// Where in the log each of the entries was proven to be.
+    pub indexes: BTreeMap<Hash, u64>,
     pub lists: BTreeMap<Hash, Bytes>,
 }
 

@@ -27,6 +27,8 @@ pub const MAX_OFFER_BYTES: usize = 32 << 20;
 pub(crate) struct Reading {
     head: Arc<Head>,
     offer: Offer,
+    /// Where the offer is in the log.
+    index: u64,
     key: Hash,
     known: Arc<Known>,
     new: Sources,
@@ -65,11 +67,12 @@ impl Reading {
         // Before looking at what the view holds, so that a front cannot steer the phone by what it leaves out.
         let lot = lot(&offer).unwrap_or_else(|| u64::from_le_bytes(*random()));
         let key = offer.keys[pick(&offer.keys, lot).ok_or(OfferError::Keys)?].id;
-        let mut reading = Self { head, offer, key, known, new: Sources::default(), fetched_bytes: 0 };
+        let index = view.offer.index;
+        let mut reading = Self { head, offer, index, key, known, new: Sources::default(), fetched_bytes: 0 };
         let mut lacking: BTreeSet<_> = reading.lacking_entries().collect();
         for inlined in view.entries {
             if lacking.remove(&Hash::leaf(&inlined.entry)) {
-                reading.new.entries.insert(reading.head.includes(&inlined)?, inlined.entry);
+                reading.keep(reading.head.includes(&inlined)?, inlined);
             }
         }
         Ok(reading)
@@ -100,7 +103,7 @@ impl Reading {
                     return Err(Refusal::NotLogged(id));
                 }
                 self.fetched_bytes += if id == self.key { 0 } else { proven.entry.len() };
-                self.new.entries.insert(id, proven.entry);
+                self.keep(id, proven);
             }
             Want::List(blob) if Hash::of(&body) == blob => {
                 self.fetched_bytes += body.len();
@@ -118,6 +121,7 @@ impl Reading {
 
     /// Checks the offer, once the reading wants nothing more.
     pub fn finish(self, config: &Config) -> Result<Verified, Refusal> {
+        self.check_order()?;
         let Some(Ok(Entry::Key(key))) = self.entry(&self.key).map(|entry| decode(entry)) else {
             return Err(OfferError::Missing(self.key).into());
         };
@@ -131,18 +135,33 @@ impl Reading {
         Ok(Verified { slot: Slot::at(self.head.time), offer, known })
     }
 
+    /// Whoever replays the log ignores an offer that names an entry logged after it, so a phone must refuse it too.
+    fn check_order(&self) -> Result<(), OfferError> {
+        let is_earlier = |id: &Hash| self.index_of(id).is_some_and(|index| index < self.index);
+        match self.lasting().chain([self.key]).find(|id| !is_earlier(id)) {
+            Some(id) => Err(OfferError::Missing(id)),
+            None => Ok(()),
+        }
+    }
+
+    fn keep(&mut self, id: Hash, proven: ProvenEntry) {
+        self.new.indexes.insert(id, proven.index);
+        self.new.entries.insert(id, proven.entry);
+    }
+
     /// Exactly what this offer names. Whatever it leaves out is retired.
     fn known_now(&self, config: &Config) -> Result<Arc<Known>, Refusal> {
         let named: BTreeSet<_> = self.lasting().collect();
         if named.iter().eq(self.known.sources.entries.keys()) {
             return Ok(self.known.clone());
         }
+        let indexes = named.iter().filter_map(|id| Some((*id, self.index_of(id)?))).collect();
         let entries = gather(named, |id| self.entry(id));
         let lists = gather(self.lists(config)?, |blob| self.list(blob));
         if entries.values().chain(lists.values()).map(Bytes::len).sum::<usize>() > MAX_OFFER_BYTES {
             return Err(OfferError::TooLarge.into());
         }
-        Known::load(File::Entries.frame(&Sources { entries, lists }), config)
+        Known::load(File::Entries.frame(&Sources { entries, indexes, lists }), config)
     }
 
     /// The entries worth keeping. A key lasts only a day.
@@ -168,6 +187,10 @@ impl Reading {
 
     fn entry(&self, id: &Hash) -> Option<&Bytes> {
         self.known.sources.entries.get(id).or_else(|| self.new.entries.get(id))
+    }
+
+    fn index_of(&self, id: &Hash) -> Option<u64> {
+        self.known.sources.indexes.get(id).or_else(|| self.new.indexes.get(id)).copied()
     }
 
     fn list(&self, blob: &Hash) -> Option<&Bytes> {

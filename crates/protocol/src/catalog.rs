@@ -22,6 +22,7 @@ pub struct Catalog {
     position: LogPosition,
     entries: Vec<Bytes>,
     indexes: HashMap<Hash, u64>,
+    ignored: BTreeMap<u64, Ignored>,
     builds: BTreeMap<Hash, Build>,
     models: BTreeMap<Hash, Model>,
     jobs: BTreeMap<Hash, LoggedJob>,
@@ -51,7 +52,7 @@ struct LoggedKey {
 }
 
 /// Why an entry has no effect.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum Ignored {
     /// It does not decode.
     #[error(transparent)]
@@ -78,6 +79,7 @@ impl Catalog {
             position: LogPosition::default(),
             entries: Vec::new(),
             indexes: HashMap::new(),
+            ignored: BTreeMap::new(),
             builds: BTreeMap::new(),
             models: BTreeMap::new(),
             jobs: BTreeMap::new(),
@@ -100,7 +102,12 @@ impl Catalog {
 
     /// Appends the log's next entry, on the caller's word, and says if it has no effect.
     pub fn push(&mut self, entry: Bytes) -> Result<(), Ignored> {
-        let (id, index) = (Hash::leaf(&entry), self.position.size());
+        let index = self.position.size();
+        self.apply(index, entry).inspect_err(|why| _ = self.ignored.insert(index, why.clone()))
+    }
+
+    fn apply(&mut self, index: u64, entry: Bytes) -> Result<(), Ignored> {
+        let id = Hash::leaf(&entry);
         self.position.frontier.push(id);
         self.entries.push(entry.clone());
         if *self.indexes.entry(id).or_insert(index) != index {
@@ -136,6 +143,11 @@ impl Catalog {
     /// Every entry, as logged.
     pub fn entries(&self) -> &[Bytes] {
         &self.entries
+    }
+
+    /// The index of each entry that has no effect, and the reason.
+    pub fn ignored(&self) -> &BTreeMap<u64, Ignored> {
+        &self.ignored
     }
 
     /// Where the entry `id` is in the log.

@@ -42,7 +42,7 @@ pub struct CheckedKey {
 }
 
 /// Why a key is refused.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum KeyError {
     /// The quote is not genuine, or is for something else.
     #[error("the key's quote is refused: {0}")]

@@ -1,12 +1,12 @@
 //! An audit's results, for people or as JSON.
 
-use audit::{DailyLoss, Error, Finding, JobAccount, Report};
+use audit::{DailyLoss, Error, Finding, JobAccount, Reader, Report};
 use indicatif::{ProgressBar, ProgressFinish};
 use phone::Limits;
 use serde_json::{Value, json};
 
 use super::Verdict;
-use crate::output::{date, length, say, table};
+use crate::output::{date, length, period, say, table};
 
 /// Of builds and of models, in text. JSON has them all.
 const NEWEST_SHOWN: usize = 8;
@@ -79,6 +79,9 @@ impl Printer {
         lines.extend(
             report.jobs.iter().skip(last.jobs.len()).map(|job| format!("  new job {}", harmless(&job.name))),
         );
+        let is_new = |reader: &&Reader| last.readers.iter().all(|old| old.measurement != reader.measurement);
+        let new_readers = report.readers.iter().filter(is_new);
+        lines.extend(new_readers.map(|reader| format!("  new reader {}", reader.measurement.short())));
         if report.loss_worst_day != last.loss_worst_day {
             lines.push(format!("  a phone's worst day now costs {}", loss(&report.loss_worst_day)));
         }
@@ -110,6 +113,10 @@ fn whole(report: &Report) -> String {
         ),
         format!("checked    the hashes of {blobs_checked} blobs, and the quotes of {keys_checked} keys\n"),
     ];
+    if !report.readers.is_empty() {
+        let heading = ["READER", "PUBLISHED", "KEYS", "CAN READ WHAT IS SENT TO THEM"];
+        lines.push(table(heading, report.readers.iter().map(reader)) + "\n");
+    }
     if !report.jobs.is_empty() {
         let heading = ["JOB", "FROM (UTC)", "FOR", "RELEASES", "DELTA", "EPSILON", "SPENT", "LEFT"];
         lines.push(table(heading, report.jobs.iter().map(job)) + "\n");
@@ -125,6 +132,11 @@ fn whole(report: &Report) -> String {
     lines.extend(report.findings.iter().map(finding));
     lines.extend(report.findings.is_empty().then(|| "Passed.".to_owned()));
     lines.join("\n")
+}
+
+fn reader(Reader { measurement, published, keys, slots }: &Reader) -> Vec<String> {
+    let published = if *published { "yes" } else { "no" };
+    vec![measurement.short(), published.to_owned(), keys.to_string(), period(*slots)]
 }
 
 fn job(JobAccount { name, slots, releases, spending, .. }: &JobAccount) -> Vec<String> {

@@ -16,13 +16,13 @@ use crate::{
 };
 
 /// The link that signs in, once `program` has printed it.
-fn link(program: &mut Up) -> String {
+pub fn link(program: &mut Up) -> String {
     program.wait_for("Ctrl-C");
     program.wait_for("#token=");
     program.output().split_whitespace().find(|word| word.contains("#token=")).unwrap().to_owned()
 }
 
-fn in_a_browser(steps: &str, settings: &[(&str, &str)]) {
+pub fn in_a_browser(steps: &str, settings: &[(&str, &str)]) {
     assert!(Command::new(repository("tools/install")).arg("browser").status().unwrap().success());
     let mut node = Command::new("node");
     node.arg(repository("tools/browser").join(steps)).envs(settings.iter().copied());

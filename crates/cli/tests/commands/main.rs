@@ -20,3 +20,4 @@ mod sdk;
 mod site;
 mod slow_clients;
 mod synced;
+mod transparency;

@@ -3,7 +3,7 @@
 import { get } from "../api.js";
 import { aside, badge, card, fact, facts, h, heading, page, table } from "../dom.js";
 import { budget, stateBadge } from "../job.js";
-import { HOUR, number, question, short, span, terms, time, year } from "../words.js";
+import { count, HOUR, isDated, number, question, short, span, terms, time, year } from "../words.js";
 
 export async function transparency() {
   const record = await get("transparency", null);
@@ -12,8 +12,9 @@ export async function transparency() {
   return page(
     heading(
       "Transparency",
-      "Phones send their counts only to programs, and for questions, that are listed in a public ledger. This is all of it.",
+      "Phones send their counts only to programs, and for questions, that are listed in a public ledger.",
     ),
+    record.findings.length > 0 && failures(record.findings),
     record.no_noise_jobs &&
       h("p", { class: "banner bad" }, "This is a test deployment: it allows jobs that add no noise."),
     card(
@@ -47,6 +48,12 @@ export async function transparency() {
         ),
     ),
     section(
+      "Readers",
+      "Every build that any key in the ledger names. It can read what phones send to those keys, whether or not it is in the current offer.",
+      record.readers,
+      (readers) => table(["Program", "Named by", "Can read uploads of"], readers.map(reader)),
+    ),
+    section(
       "Models",
       "The scam classifiers that phones may run. A phone checks each file’s hash first.",
       record.models,
@@ -72,6 +79,7 @@ export async function transparency() {
           witnesses.map((witness) => [witness.name, h("code", {}, witness.key), cosigning(witness)]),
         ),
     ),
+    record.notes.length > 0 && notes(record.notes),
     howToAudit(),
   );
 }
@@ -89,7 +97,40 @@ const section = (title, purpose, entries, show) =>
       : h("p", { class: "none" }, `No ${title.toLowerCase()} have been published.`),
   );
 
-const inUse = ({ offered }) => (offered ? badge("good", "in use") : badge("plain", "not in use"));
+const failures = (findings) =>
+  card(
+    "Entries that fail the audit",
+    h(
+      "p",
+      { class: "banner bad", role: "alert" },
+      `This ledger fails its audit: ${count(findings.length, "fault")} in its entries. An honest operator logs none of these.`,
+    ),
+    table(
+      ["Entry", "Fault", "Why"],
+      findings.toReversed().map(({ entry, fault, detail }) => [number(entry), h("code", {}, fault), detail]),
+    ),
+  );
+
+const notes = (all) =>
+  card(
+    "Notes",
+    aside("These are odd, but they harm nobody or have an innocent cause."),
+    h(
+      "ul",
+      {},
+      all.map((note) => h("li", {}, note)),
+    ),
+  );
+
+const reader = ({ measurement, published, keys, slots }) => [
+  h("code", { title: measurement }, short(measurement)),
+  count(keys, "key"),
+  [dates(slots), " ", !published && badge("waiting", "not published, so phones refuse")],
+];
+
+const dates = (slots) => (isDated(slots.end * HOUR) ? `${span(slots)} ${year(slots.end * HOUR - 1)}` : span(slots));
+
+const inUse = ({ offered }) => (offered ? badge("good", "in use") : badge("plain", "not in the current offer"));
 
 const download = (hash, name, words) => h("a", { href: `/v1/blobs/${hash}`, download: name, title: hash }, words);
 
@@ -107,7 +148,7 @@ const job = ({ summary, job }) =>
     h(
       "div",
       {},
-      h("p", {}, `${span(job.slots)} ${year(job.slots.end * HOUR - 1)}`),
+      h("p", {}, dates(job.slots)),
       budget(summary),
       h("code", { class: "aside", title: summary.id }, short(summary.id)),
     ),

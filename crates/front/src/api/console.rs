@@ -1,5 +1,6 @@
 //! The documents that the console reads: plans, the public record, and the cluster's health.
 
+use audit::Review;
 use protocol::{Build, GroupId, Hash, Job, Model, Weight};
 use query::{Fleet, Plan, Section, SqlError};
 use serde::{Deserialize, Serialize};
@@ -55,6 +56,9 @@ pub struct PublicRecord {
     pub models: Vec<PublishedModel>,
     /// Every job.
     pub jobs: Vec<JobReport>,
+    /// What `tally audit` says of the entries, including those that are left out above for having no effect.
+    #[serde(flatten)]
+    pub review: Review,
 }
 
 /// A witnessed checkpoint.

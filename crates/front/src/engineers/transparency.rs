@@ -5,6 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use audit::Review;
 use axum::{
     extract::State,
     response::{IntoResponse, Response},
@@ -29,15 +30,19 @@ pub(super) struct Kept {
     note: String,
     made: Instant,
     json: Bytes,
+    /// It depends on the entries alone, and can be slow to work out, so it lasts as long as the checkpoint.
+    review: Review,
 }
 
 pub(super) async fn record(State(shared): State<Shared>) -> Result<Response, Problem> {
     let json = shared.mirror.look(|log| {
         let mut last = shared.last_record.lock().unwrap_or_else(PoisonError::into_inner);
-        last.take_if(|kept| kept.note != log.note || kept.made.elapsed() > KEEP);
+        last.take_if(|kept| kept.note != log.note);
+        let review = last.take_if(|kept| kept.made.elapsed() > KEEP).map(|kept| kept.review);
         let work_out = || {
-            let json = serde_json::to_vec(&shared.record(log)).expect("the record has only plain values");
-            Kept { note: log.note.clone(), made: Instant::now(), json: json.into() }
+            let record = shared.record(log, review.unwrap_or_else(|| Review::of(&log.catalog)));
+            let json = serde_json::to_vec(&record).expect("the record has only plain values");
+            Kept { note: log.note.clone(), made: Instant::now(), json: json.into(), review: record.review }
         };
         last.get_or_insert_with(work_out).json.clone()
     });
@@ -60,7 +65,7 @@ pub(super) fn witnesses(log: &Log) -> Vec<Witness> {
 }
 
 impl Shared {
-    fn record(&self, log: &Log) -> PublicRecord {
+    fn record(&self, log: &Log, review: Review) -> PublicRecord {
         let (catalog, trust) = (&log.catalog, log.catalog.trust());
         let (size, witnessed_time) = (catalog.position().size(), catalog.position().time());
         let offer = catalog.current_offer(Slot::at(witnessed_time)).map(|offer| offer.offer());
@@ -71,6 +76,7 @@ impl Shared {
             no_noise_jobs: trust.no_noise_jobs,
             checkpoint: SignedCheckpoint { size, root, witnessed_time, note: log.note.clone() },
             witnesses: witnesses(log),
+            review,
             quorum: trust.ledger.quorum,
             builds: catalog
                 .in_log_order(catalog.builds())

@@ -1,0 +1,83 @@
+//! Which builds can get a phone's upload. No I/O.
+//!
+//! A phone sees only an offer and what it names, and checks only the key that it picks. So it can accept an offer
+//! that has no effect in the [`Catalog`], and nothing here may rely on an entry having had an effect.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use protocol::{Catalog, Entry, Hash, KeyTerms, PublicKey, Slots, decode};
+use serde::Serialize;
+use tlog::Ed25519;
+
+/// A build that logged keys name as a reader. It can read whatever phones send to those keys.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Reader {
+    /// The hash of its binary.
+    pub measurement: Hash,
+    /// Whether it has a `build` entry. Until then, phones refuse every key that names it.
+    pub published: bool,
+    /// How many distinct keys name it.
+    pub keys: usize,
+    /// From the first slot of any of those keys to the last.
+    pub slots: Slots,
+}
+
+/// The readers of every `key` entry, including those that have no effect, in the order of their first slots.
+pub(crate) fn readers(catalog: &Catalog) -> Vec<Reader> {
+    let ignored = catalog.ignored().keys().filter_map(|&index| match entry_at(catalog, index)? {
+        Entry::Key(key) => Some(key.terms),
+        _ => None,
+    });
+    let mut named = BTreeMap::<Hash, (BTreeSet<PublicKey>, Slots)>::new();
+    for key in catalog.keys().map(|key| KeyTerms::clone(key)).chain(ignored) {
+        for reader in &key.readers {
+            let (keys, slots) = named.entry(*reader).or_insert((BTreeSet::new(), key.slots));
+            keys.insert(key.public);
+            *slots = Slots { start: slots.start.min(key.slots.start), end: slots.end.max(key.slots.end) };
+        }
+    }
+    let published: BTreeSet<_> = catalog.builds().values().map(|build| build.measurement).collect();
+    let reader = |(measurement, (keys, slots)): (Hash, (BTreeSet<_>, _))| Reader {
+        measurement,
+        published: published.contains(&measurement),
+        keys: keys.len(),
+        slots,
+    };
+    let mut readers: Vec<_> = named.into_iter().map(reader).collect();
+    readers.sort_by_key(|reader| reader.slots.start);
+    readers
+}
+
+/// The builds to which phones can send uploads under the entry at `index`, if that is an offer with no effect.
+///
+/// It makes a phone's checks once for each of the offer's keys.
+pub(crate) fn readers_under_ignored_offer(catalog: &Catalog, index: u64) -> BTreeSet<Hash> {
+    let offer = match entry_at(catalog, index) {
+        Some(Entry::Offer(offer)) if catalog.offer(&Entry::Offer(offer.clone()).id()).is_none() => offer,
+        _ => return BTreeSet::new(),
+    };
+    let earlier = |id: &Hash| entry_at(catalog, catalog.index_of(id).filter(|at| *at < index)?);
+    if !offer.models.iter().all(|id| matches!(earlier(id), Some(Entry::Model(_)))) {
+        return BTreeSet::new();
+    }
+    let build = |id: &Hash| if let Entry::Build(build) = earlier(id)? { Some(build) } else { None };
+    let job = |id: &Hash| match earlier(id)? {
+        Entry::Job(job) => Some((*id, Arc::new(job.check(catalog.trust()).ok()?))),
+        _ => None,
+    };
+    let jobs: BTreeMap<_, _> = offer.jobs.iter().filter_map(job).collect();
+    let readers_if_picked = |id: &Hash| {
+        let Entry::Key(key) = earlier(id)? else { return None };
+        let key = Arc::new(key.check(catalog.trust(), &Ed25519).ok()?);
+        offer.clone().check(vec![key.clone()], build, |id| jobs.get(id).cloned()).ok()?;
+        Some(key.readers.clone())
+    };
+    offer.key_ids().filter_map(readers_if_picked).flatten().collect()
+}
+
+fn entry_at(catalog: &Catalog, index: u64) -> Option<Entry> {
+    decode(&catalog.entries()[index as usize]).ok()
+}

@@ -1,0 +1,72 @@
+//! All that the log's entries show by themselves. No I/O.
+//!
+//! The auditor and the console's Transparency page both report a [`Review`], so they cannot disagree about an entry.
+
+use std::collections::BTreeSet;
+
+use protocol::{Catalog, Ignored, OfferError};
+use serde::Serialize;
+
+use crate::{Fault, Finding, Reader, admission::Admission, exposure};
+
+/// The verdict on a log's entries.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Review {
+    /// Every build that any logged key names as a reader.
+    pub readers: Vec<Reader>,
+    /// What is odd but harms nobody, or has an innocent cause.
+    pub notes: Vec<String>,
+    /// Empty if the audit passed.
+    pub findings: Vec<Finding>,
+}
+
+impl Review {
+    /// Judges every entry of `catalog`.
+    pub fn of(catalog: &Catalog) -> Self {
+        let (admission, readers) = (Admission::of(catalog), exposure::readers(catalog));
+        let notes = oddities(catalog, &readers).into_iter().chain(admission.notes).collect();
+        let mut review = Self { readers, notes, findings: admission.findings };
+        for (&index, why) in catalog.ignored() {
+            review.add_ignored(catalog, index, why);
+        }
+        review.findings.sort_by_key(|finding| finding.entry);
+        review
+    }
+
+    fn add_ignored(&mut self, catalog: &Catalog, index: u64, why: &Ignored) {
+        let readers = exposure::readers_under_ignored_offer(catalog, index);
+        if !readers.is_empty() {
+            let readers: Vec<_> = readers.iter().map(|reader| reader.short()).collect();
+            let detail = format!(
+                "phones can send uploads under this offer to build {}, although it has no effect: {why}",
+                readers.join(" and build ")
+            );
+            return self.findings.push(Fault::HiddenOffer.because(detail).at(index));
+        }
+        let fault = match why {
+            // Races and restarts cause these, as when two leaders each log a release.
+            Ignored::Conflict(_) => return self.notes.push(format!("entry {index} has no effect: {why}")),
+            Ignored::Offer(OfferError::UnloggedReader(_)) => Fault::UnloggedBuild,
+            Ignored::Key(_) => Fault::BadKey,
+            Ignored::Malformed(_) | Ignored::Job(_) | Ignored::Offer(_) => Fault::BadEntry,
+        };
+        self.findings.push(fault.because(why).at(index));
+    }
+}
+
+fn oddities(catalog: &Catalog, readers: &[Reader]) -> BTreeSet<String> {
+    let mut notes = BTreeSet::new();
+    if catalog.trust().no_noise_jobs {
+        notes.insert("this is a test deployment: it allows jobs without noise".to_owned());
+    }
+    // A group's first keys are logged before its build is published. Only an offer of them is a fault.
+    for reader in readers.iter().filter(|reader| !reader.published) {
+        let build = reader.measurement.short();
+        notes.insert(format!("a key may be read by build {build}, which is not published"));
+    }
+    let mut versions = BTreeSet::new();
+    for model in catalog.models().values().filter(|model| !versions.insert(model.version)) {
+        notes.insert(format!("several models claim version {}", model.version));
+    }
+    notes
+}
