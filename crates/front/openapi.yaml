@@ -204,7 +204,8 @@ paths:
       operationId: exportReleases
       summary: A job's releases of one length, as one table
       description: |
-        The columns are `release_start`, `release_end` and `hours_missed`; each dimension; then `uploads` and each
+        The columns are `release_start`, `release_end`, `hours_missed` and `hours_unconfirmed`; each dimension;
+        then `uploads` and each
         counter, each followed by its `_low` and `_high`. Withheld cohorts and releases that are not out have no rows.
         A name's table has the columns of all its jobs, and a row is empty in those that its own job lacks.
       parameters:
@@ -540,20 +541,22 @@ components:
 
     ReleaseSummary:
       type: object
-      required: [job, slots, share, standing, hours_missed]
+      required: [job, slots, share, standing, hours_missed, hours_unconfirmed]
       properties:
         job: { $ref: "#/components/schemas/Hash" }
         slots: { $ref: "#/components/schemas/Slots" }
         share: { $ref: "#/components/schemas/Fraction" }
         standing: { type: string, enum: [open, pending, released, lost, not_collected, unaffordable, too_large] }
         hours_missed: { $ref: "#/components/schemas/U32", description: In which phones were not offered the job or declined it }
+        hours_unconfirmed: { $ref: "#/components/schemas/U32", description: Which would be short had a backup been restored }
     ReleaseReport:
       type: object
-      required: [job, slots, hours_missed, numbers, dimensions, columns, threshold, withheld, rows]
+      required: [job, slots, hours_missed, hours_unconfirmed, numbers, dimensions, columns, threshold, withheld, rows]
       properties:
         job: { $ref: "#/components/schemas/Hash" }
         slots: { $ref: "#/components/schemas/Slots" }
         hours_missed: { $ref: "#/components/schemas/U32", description: In which phones were not offered the job or declined it }
+        hours_unconfirmed: { $ref: "#/components/schemas/U32", description: Which would be short had a backup been restored }
         numbers: { $ref: "#/components/schemas/Hash", description: Of the raw release }
         dimensions: { type: array, items: { type: string } }
         columns:

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use protocol::{
     Catalog, CheckedJob, Entry, GroupId, Hash, Header, Layout, PublicKey, Release, ReleaseEntry, Slot, Slots,
-    Trust, Verdict, decode, encode,
-    service::{Bookmark, KeyRequest, Outcome},
+    Trust, Verdict, Watermark, decode, encode,
+    service::{KeyRequest, Outcome, Reminder},
 };
 use replica::StateMachine;
 
@@ -50,8 +50,12 @@ impl Order {
         Self(Command::Count(vec![Records { header, bytes: bytes.into() }]))
     }
 
-    pub fn compare(shown: Bookmark) -> Self {
-        Self(Command::Compare(vec![shown]))
+    pub fn hear_front(front: u8, shown: Watermark) -> Self {
+        Self(Command::HearFront(Reminder { front: [front; 8], watermarks: vec![shown] }))
+    }
+
+    pub fn service(running: bool) -> Self {
+        Self(if running { Command::ResumeService } else { Command::InterruptService })
     }
 
     pub fn give_up() -> Self {
@@ -62,14 +66,14 @@ impl Order {
 impl Group {
     pub fn new(catalog: Catalog) -> Self {
         let (trust, empty) =
-            (catalog.trust().digest(), State::new(&Context { trust: catalog.trust().clone() }));
+            (catalog.trust().digest(), State::new(&Context { trust: catalog.trust().clone(), group: GROUP }));
         Self { state: State { catalog, ..empty }, trust }
     }
 
     pub fn restore(trust: Arc<Trust>, parts: Vec<Bytes>) -> Option<Self> {
         let parts = parts.into_iter().map(|bytes| (String::new(), bytes)).collect();
         Some(Self {
-            state: State::restore(&Context { trust: trust.clone() }, parts).ok()?,
+            state: State::restore(&Context { trust: trust.clone(), group: GROUP }, parts).ok()?,
             trust: trust.digest(),
         })
     }
@@ -115,6 +119,10 @@ impl Group {
 
     pub fn unlogged_closes(&self) -> Vec<Entry> {
         self.state.unlogged_closes(GROUP).into_iter().map(Entry::Close).collect()
+    }
+
+    pub fn unlogged_watermark(&self) -> Vec<Entry> {
+        self.state.watermark_to_log().into_iter().map(Entry::Watermark).collect()
     }
 
     pub fn unlogged_releases(&self) -> Vec<Entry> {

@@ -117,8 +117,11 @@ impl Operator {
                 models: named(&self.logged.models, &models).collect(),
             }),
             Move::Close { key, slots, closing } => {
-                let closings =
-                    [Closing::Frozen { mark: Hash([closing; 32]) }, Closing::Lost, Closing::Unused];
+                let closings = [
+                    Closing::Frozen { mark: Hash([closing; 32]), confirmed: closing < 128 },
+                    Closing::Lost,
+                    Closing::Unused,
+                ];
                 let (key, closing) =
                     (pick(&self.logged.keys, key).unwrap().1, *pick(&closings, closing).unwrap());
                 Entry::Close(Close { key, slots, closing })
@@ -144,7 +147,7 @@ impl Operator {
             Entry::Job(_) => self.logged.jobs.push(id),
             Entry::Key(key) => self.logged.keys.push((id, key.terms.public)),
             Entry::Offer(_) => self.logged.offers.push(id),
-            Entry::Close(_) | Entry::Release(_) => {}
+            Entry::Close(_) | Entry::Release(_) | Entry::Watermark(_) => {}
         }
         self.catalog.push(bytes.into()).is_ok()
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use aggregator::fuzzing::{Drafted, Group, Order};
 use bytes::Bytes;
-use protocol::{CheckedJob, Entry, Hash, Header, Slot, Slots, Verdict, service::Bookmark};
+use protocol::{CheckedJob, Entry, Hash, Header, Slot, Slots, Verdict, Watermark};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -34,7 +34,9 @@ enum Step {
     },
     Follow,
     Close,
-    Compare(Bookmark),
+    HearFront(u8, Watermark),
+    Service(bool),
+    LogWatermark,
     GiveUp,
     LogCloses,
     /// Only the first pieces of each draft are committed.
@@ -103,7 +105,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         story(vec![upload(0), Step::Restart, upload(0)], vec![upload(2)]),
         story(
             vec![Step::BackUp, upload(0)],
-            vec![Step::RollBack { noticed: false }, Step::Follow, Step::GiveUp],
+            vec![Step::RollBack { noticed: false }, Step::LogWatermark, Step::Follow, Step::GiveUp],
         ),
         story(second_key, vec![]),
     ]
@@ -126,7 +128,9 @@ impl Run {
             Step::Mint { .. } => {}
             Step::Follow => self.apply(self.group.follow(&self.operator.catalog)),
             Step::Close => self.apply(self.group.close(Hash([self.applied.len() as u8; 32]))),
-            Step::Compare(shown) => self.apply(Order::compare(shown)),
+            Step::HearFront(front, shown) => self.apply(Order::hear_front(front, shown)),
+            Step::Service(running) => self.apply(Order::service(running)),
+            Step::LogWatermark => self.log(self.group.unlogged_watermark()),
             Step::GiveUp => self.apply(Order::give_up()),
             Step::LogCloses => self.log(self.group.unlogged_closes()),
             Step::Draft { pieces } => {

@@ -6,7 +6,7 @@ from functools import lru_cache
 
 from . import postcard
 from .postcard import B32, B64, BOOL, BYTES, F64, I64, NOTHING, STRING, U8, U32, U64
-from .postcard import choice, converted, fields, list_of, map_of, optional, set_of, tuple_of
+from .postcard import choice, converted, fields, fixed, list_of, map_of, optional, set_of, tuple_of
 
 
 def sha256(data):
@@ -67,14 +67,16 @@ KEYS = converted(list_of(tuple_of(B32, U8)), weights_by_id, dict.items)
 OFFER = fields(
     serial=U64, slots=SLOTS, builds=IDS, keys=KEYS, jobs=IDS, models=IDS, gateway=optional(B32), issuers=list_of(BYTES)
 )
+CLOSING = choice(frozen=fields(mark=B32, confirmed=BOOL), lost=NOTHING, unused=NOTHING)
 ENTRY = choice(
     build=fields(measurement=B32, commit=STRING),
     model=fields(version=U32, files=map_of(STRING, B32)),
     job=JOB,
     key=fields(terms=KEY_TERMS, quote=QUOTE),
     offer=OFFER,
-    close=fields(key=B32, slots=SLOTS, closing=choice(frozen=B32, lost=NOTHING, unused=NOTHING)),
+    close=fields(key=B32, slots=SLOTS, closing=CLOSING),
     release=fields(job=B32, slots=SLOTS, share=FRACTION, numbers=B32),
+    watermark=fields(group=U32, generation=fixed(8), batches=fixed(8)),
 )
 
 TRUST = fields(deployment=STRING, no_noise_jobs=BOOL, vendor=B32, log=STRING, witnesses=list_of(STRING), quorum=U64)

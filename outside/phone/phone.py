@@ -27,13 +27,13 @@ class Phone:
 
     def check_in(self, front, now):
         """Returns the receipt's meaning, or raises a Refusal."""
-        self.discard_expired()
         if self.pending:
             try:
                 return self.send(front)
             except Refusal:
                 pass
         view = self.advance(front)
+        self.discard_expired()
         require(not self.pending, "unanswered")
         day = self.checkpoint.time // 86_400
         blinding = self.blindings.get(day)
@@ -82,7 +82,6 @@ class Phone:
             require(merkle.extends(new, old, view.consistency), "inconsistent")
             require(new.time >= old.time, "older", "time")
         self.note, self.checkpoint = view.checkpoint, new
-        self.discard_expired()
         return view
 
     def verify(self, view, front, now, pick_key):

@@ -36,4 +36,4 @@ def seal(trust_digest, offer_id, public, slot, message, ephemeral=None):
 
 
 def has_expired(upload, now):
-    return now // 86_400 > upload.slot // 24 and now >= (upload.slot + 2) * 3600
+    return now >= (upload.slot + 25) * 3600

@@ -5,16 +5,16 @@ use std::{
     time::{Duration, Instant},
 };
 
-use protocol::{Entry, Hash, MAX_ENTRY_BYTES, Slot};
+use protocol::{Entry, Hash, MAX_ENTRY_BYTES, Slot, Watermark};
 
 use crate::{
+    contact::{Contact, LONGEST_SILENCE},
     node::{Node, Setback, random},
-    state::Command,
+    state::{Command, Service},
 };
 
-/// How long the group must have been able to commit before it closes a slot that is due. After an outage this
-/// lets the phones that were retrying get in. It also outlasts a ledger replica that has lost touch, so by its
-/// end the time that we hold is no older than our own recovery.
+/// How long a slot must have been due before it is closed. When witnessed time leaps, as it does after an outage of
+/// the ledger, this lets in the uploads that were on their way.
 const STEADY_FOR: Duration = Duration::from_secs(2);
 /// A longer silence than this, such as a pause of the process, starts that wait again.
 const LONGEST_GAP: Duration = Duration::from_millis(1500);
@@ -22,18 +22,26 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A new group reads the whole log, which need not fit in one command.
 const ENTRIES_PER_COMMAND: usize = replica::MAX_COMMAND_BYTES / 2 / MAX_ENTRY_BYTES;
 
-/// The witnessed times seen during an unbroken run of contact with the ledger and with a quorum.
+/// The first slot that was not due, at each moment of an unbroken run of contact with the ledger and with a quorum.
 #[derive(Default)]
 struct Steadiness {
-    seen: VecDeque<(Instant, u64)>,
+    seen: VecDeque<(Instant, Slot)>,
+}
+
+/// When the leader last looked for an outage, and where the group's history stood then.
+struct LastLook {
+    at: Instant,
+    watermark: Option<Watermark>,
 }
 
 /// Runs until dropped, which is when this replica stops leading.
 pub(crate) async fn follow(node: &Node) {
     let mut steadiness = Steadiness::default();
+    // An outage that has only just ended may be why this replica leads.
+    let mut last_look = LastLook { at: Instant::now() - LONGEST_SILENCE, watermark: None };
     let mut complained = false;
     loop {
-        match step(node, &mut steadiness).await {
+        match step(node, &mut steadiness, &mut last_look).await {
             Ok(()) => complained = false,
             Err(why) => {
                 if !std::mem::replace(&mut complained, true) {
@@ -46,13 +54,18 @@ pub(crate) async fn follow(node: &Node) {
     }
 }
 
-async fn step(node: &Node, steadiness: &mut Steadiness) -> Result<(), Setback> {
+async fn step(node: &Node, steadiness: &mut Steadiness, last_look: &mut LastLook) -> Result<(), Setback> {
     let position = node.replica.read(|state| state.catalog().position().clone())?;
-    let (advance, _) = node.ledger.follow(position.clone(), &node.trust.ledger).await?;
+    let news = node.ledger.follow(position.clone(), &node.trust.ledger).await;
+    // Before the state learns the time, so that an outage is never taken for time in service.
+    note_service(node, last_look).await?;
+    let (advance, _) = news?;
     let (time, has_entries) = (advance.time(), !advance.entries().is_empty());
     if has_entries || time > position.time() {
         for page in advance.pages(ENTRIES_PER_COMMAND) {
-            node.replica.propose(Command::Follow(page)).await?;
+            // If this cannot be committed, neither can uploads.
+            let followed = node.replica.propose(Command::Follow(page)).await;
+            followed.inspect_err(|_| node.contact().note_outage(Instant::now()))?;
         }
     }
     if has_entries {
@@ -61,14 +74,17 @@ async fn step(node: &Node, steadiness: &mut Steadiness) -> Result<(), Setback> {
     if !node.replica.status().in_touch {
         return Err(replica::Unavailable::NoQuorum.into());
     }
-    let Some(settled_time) = steadiness.note(Instant::now(), time) else { return Ok(()) };
-
+    if node.replica.read(|state| state.awaits_ledger())? {
+        return Ok(());
+    }
     if node.replica.read(|state| state.is_in_doubt())? {
         tracing::warn!("acknowledged uploads may have been lost; the slots that were open are marked lost");
         node.replica.propose(Command::GiveUpDoubtfulSlots).await?;
     }
-    let before = Slot::first_not_due(settled_time);
-    if node.replica.read(|state| state.has_open_slot_before(before))? {
+    let first_not_due = node.replica.read(|state| state.first_not_due())?;
+    if let Some(before) = steadiness.note(Instant::now(), first_not_due)
+        && node.replica.read(|state| state.has_open_slot_before(before))?
+    {
         node.replica.propose(Command::Close { before, mark: Hash(*random()) }).await?;
     }
     let closes = node.replica.read(|state| state.unlogged_closes(node.group))?;
@@ -78,13 +94,41 @@ async fn step(node: &Node, steadiness: &mut Steadiness) -> Result<(), Setback> {
     Ok(())
 }
 
+/// Tells the state when fronts stop being able to commit, and when they can again.
+async fn note_service(node: &Node, last_look: &mut LastLook) -> Result<(), Setback> {
+    let (service, awaits_ledger, watermark) =
+        node.replica.read(|state| (state.service(), state.awaits_ledger(), state.watermark()))?;
+    let now = Instant::now();
+    if awaits_ledger {
+        // The cold start has stopped the count of time in service already.
+        *node.contact() = Contact::new(now);
+    } else if last_look.watermark.is_some_and(|last| last != watermark) {
+        // Fronts that cannot reach the leader may still commit through its followers.
+        node.contact().note(now);
+    }
+    let (is_lost, was_lost) = {
+        let contact = node.contact();
+        (contact.is_lost(now), contact.was_lost_since(last_look.at, now))
+    };
+    if was_lost && service != Service::Interrupted {
+        tracing::warn!("no front could commit for a while; open slots will stay open that much longer");
+        node.replica.propose(Command::InterruptService).await?;
+    }
+    if !is_lost && (was_lost || service == Service::Interrupted) {
+        node.replica.propose(Command::ResumeService).await?;
+    }
+    let watermark = Some(node.replica.read(|state| state.watermark())?);
+    *last_look = LastLook { at: now, watermark };
+    Ok(())
+}
+
 impl Steadiness {
-    /// Notes that it is `time` at `now`. Returns the latest time that was seen [`STEADY_FOR`] ago in this run.
-    fn note(&mut self, now: Instant, time: u64) -> Option<u64> {
+    /// Notes that `slot` is the first that is not due at `now`. Returns which was, [`STEADY_FOR`] ago in this run.
+    fn note(&mut self, now: Instant, slot: Slot) -> Option<Slot> {
         if self.seen.back().is_some_and(|(last, _)| now - *last > LONGEST_GAP) {
             self.seen.clear();
         }
-        self.seen.push_back((now, time));
+        self.seen.push_back((now, slot));
         let settled = self.seen.partition_point(|(at, _)| now - *at >= STEADY_FOR).checked_sub(1)?;
         self.seen.drain(..settled);
         Some(self.seen[0].1)
@@ -96,9 +140,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_time_settles_only_after_two_unbroken_seconds() {
+    fn a_slot_is_closed_only_after_two_unbroken_seconds() {
         let (start, mut steadiness) = (Instant::now(), Steadiness::default());
-        let mut note = |second, time| steadiness.note(start + Duration::from_secs(second), time);
+        let mut note = |second, slot| {
+            steadiness.note(start + Duration::from_secs(second), Slot(slot)).map(|slot| slot.0)
+        };
         assert_eq!([note(0, 10), note(1, 20), note(2, 30), note(3, 40)], [None, None, Some(10), Some(20)]);
         assert_eq!([note(9, 50), note(10, 60), note(11, 70)], [None, None, Some(50)]);
     }

@@ -13,8 +13,8 @@ use axum::{
 use protocol::{
     Key, Malformed, decode, encode,
     service::{
-        BOOKMARK_HEADER, BOOKMARKS_PATH, FOLLOWER_HEADER, KEYS_PATH, KeyRequest, LOG_PATH, MAX_BATCH_BYTES,
-        MAX_BATCH_UPLOADS, STATUS_PATH, UNPUBLISHED_PATH, UPLOADS_PATH, decode_batch,
+        FOLLOWER_HEADER, KEYS_PATH, KeyRequest, LOG_PATH, MAX_BATCH_BYTES, MAX_BATCH_UPLOADS, STATUS_PATH,
+        UNPUBLISHED_PATH, UPLOADS_PATH, WATERMARK_HEADER, WATERMARKS_PATH, decode_batch,
     },
 };
 use replica::Unavailable;
@@ -22,9 +22,10 @@ use serde::{Serialize, de::DeserializeOwned};
 use transport::{Problem, StatusCode, read_body};
 
 use crate::{
-    bookmarks, ledger_copy,
+    ledger_copy,
     node::{Node, random},
-    state::{Command, MAX_MINTS_PER_DAY, Secret},
+    state::{Command, MAX_MINTS_PER_DAY, Secret, Service},
+    watermarks,
 };
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -33,7 +34,7 @@ const MAX_KEY_REQUEST_BYTES: usize = 4096;
 pub(crate) fn router(node: Arc<Node>) -> Router {
     Router::new()
         .route(UPLOADS_PATH, post(uploads))
-        .route(BOOKMARKS_PATH, post(bookmarks::compare))
+        .route(WATERMARKS_PATH, post(watermarks::hear_front))
         .route(KEYS_PATH, post(key))
         .route(&format!("{LOG_PATH}/{{from}}"), get(ledger_copy::entries))
         .route(UNPUBLISHED_PATH, get(ledger_copy::unpublished))
@@ -50,10 +51,10 @@ async fn uploads(State(node): State<Arc<Node>>, body: Body) -> Result<impl IntoR
             format!("a batch holds at most {MAX_BATCH_UPLOADS} uploads"),
         ));
     }
-    let (outcomes, bookmark) = node.rounds.take(batch).await.map_err(unavailable)?;
-    let bookmark = bookmark.map(|bookmark| [(BOOKMARK_HEADER, hex::encode(encode(&bookmark)))]);
+    let (outcomes, watermark) = node.rounds.take(batch).await.map_err(unavailable)?;
+    let watermark = watermark.map(|watermark| [(WATERMARK_HEADER, hex::encode(encode(&watermark)))]);
     let follows = (!node.replica.leads()).then_some([(FOLLOWER_HEADER, "1")]);
-    Ok((bookmark, follows, encode(&outcomes)))
+    Ok((watermark, follows, encode(&outcomes)))
 }
 
 async fn key(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Problem> {
@@ -88,6 +89,8 @@ async fn status(State(node): State<Arc<Node>>) -> impl IntoResponse {
         "measurement": node.measurement(),
         "log_size": position.as_ref().map(|position| position.size()),
         "witnessed_time": position.as_ref().map(|position| position.time()),
+        "lacks": node.lacks(),
+        "in_service": node.replica.read(|state| state.service() == Service::Running).ok(),
         "open_ids": node.replica.read(|state| state.open_ids()).ok(),
     });
     ([(CONTENT_TYPE, "application/json")], status.to_string())

@@ -470,7 +470,7 @@ pub enum Logged {
         jobs: Vec<String>,
         models: Vec<String>,
     },
-    /// `closing` is "frozen", "lost" or "unused".
+    /// `closing` is "frozen", "unconfirmed", "lost" or "unused".
     Close {
         public: String,
         slots: Slots,
@@ -482,6 +482,7 @@ pub enum Logged {
         share: (u32, u32),
         numbers: String,
     },
+    Watermark,
     Malformed,
 }
 

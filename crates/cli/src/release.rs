@@ -174,10 +174,15 @@ fn print(bytes: &[u8]) -> Result<()> {
 }
 
 fn listing(releases: &[ReleaseSummary]) -> String {
-    let row = |(number, ReleaseSummary { slots, standing, hours_missed, .. }): (usize, &ReleaseSummary)| {
+    let row = |(number, ReleaseSummary { slots, standing, hours_missed, hours_unconfirmed, .. }): (
+        usize,
+        &ReleaseSummary,
+    )| {
         let (from, to) = (date(slots.start.time()), date(slots.end.time()));
         let missed = if *hours_missed > 0 { format!("{hours_missed}h") } else { String::new() };
-        vec![number.to_string(), from, to, length(slots.len()), standing.code().replace('_', " "), missed]
+        let unconfirmed = *hours_unconfirmed > 0 && *standing == ReleaseStanding::Released;
+        let standing = standing.code().replace('_', " ") + if unconfirmed { ", unconfirmed" } else { "" };
+        vec![number.to_string(), from, to, length(slots.len()), standing, missed]
     };
     table(["NUMBER", "FROM (UTC)", "TO", "LENGTH", "STANDING", "MISSED"], (1..).zip(releases).map(row))
 }
@@ -209,7 +214,14 @@ fn notes(report: &ReleaseReport) -> impl Iterator<Item = String> {
     let partial = format!(
         "Partial: for {missed} of these {hours} hours, phones were not offered the job, or declined it."
     );
-    withheld(report).into_iter().chain((missed > 0).then_some(partial))
+    let unconfirmed = (report.hours_unconfirmed > 0).then(|| {
+        format!(
+            "Unconfirmed: a whole group restarted during {} of these {hours} hours, and not every front vouched for \
+             it. The totals are whole, unless its disks were restored from a backup.",
+            report.hours_unconfirmed
+        )
+    });
+    withheld(report).into_iter().chain((missed > 0).then_some(partial)).chain(unconfirmed)
 }
 
 fn withheld(ReleaseReport { withheld, threshold, rows, .. }: &ReleaseReport) -> Option<String> {

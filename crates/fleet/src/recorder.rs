@@ -208,7 +208,8 @@ fn logged(entry: Entry) -> Logged {
         },
         Entry::Close(close) => {
             let closing = match close.closing {
-                Closing::Frozen { .. } => "frozen",
+                Closing::Frozen { confirmed: true, .. } => "frozen",
+                Closing::Frozen { confirmed: false, .. } => "unconfirmed",
                 Closing::Lost => "lost",
                 Closing::Unused => "unused",
             };
@@ -218,6 +219,7 @@ fn logged(entry: Entry) -> Logged {
                 closing: closing.into(),
             }
         }
+        Entry::Watermark(_) => Logged::Watermark,
         Entry::Release(release) => Logged::Release {
             job: release.job.to_string(),
             slots: slots(release.slots),

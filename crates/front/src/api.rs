@@ -14,7 +14,7 @@ use privacy::Fraction;
 use protocol::{Hash, Job, Slots, Value};
 use serde::{Deserialize, Serialize};
 
-pub use crate::engineers::report::label;
+pub use crate::engineers::report::{hours_unconfirmed, label};
 pub use admission::hours_missed;
 pub use client::{Client, Error, tls_client};
 pub use console::*;
@@ -104,6 +104,8 @@ pub struct ReleaseSummary {
     pub standing: ReleaseStanding,
     /// See [`ReleaseReport::hours_missed`]. Only hours that have begun count.
     pub hours_missed: u32,
+    /// See [`ReleaseReport::hours_unconfirmed`].
+    pub hours_unconfirmed: u32,
 }
 
 /// Whether a scheduled release can be read, and if not, why.
@@ -175,6 +177,9 @@ pub struct ReleaseReport {
     /// In how many of those hours phones did not answer the job: it was not on offer, or phones with the default
     /// limits declined it. The totals are of the uploads that phones made for it, and are not scaled up.
     pub hours_missed: u32,
+    /// How many of those hours were open when a whole group restarted, and closed without every front's word that
+    /// nothing was missing. They are whole, unless that group's disks were restored from a backup.
+    pub hours_unconfirmed: u32,
     /// The hash that the ledger's entry gives for the raw release.
     pub numbers: Hash,
     /// What each row's labels are.

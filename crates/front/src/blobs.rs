@@ -161,6 +161,11 @@ fn blobs_named_by(entry: Entry) -> Vec<Name> {
             )
             .collect(),
         Entry::Release(release) if !release.is_too_large() => vec![(Shelf::Private, release.numbers)],
-        Entry::Build(_) | Entry::Release(_) | Entry::Key(_) | Entry::Offer(_) | Entry::Close(_) => Vec::new(),
+        Entry::Build(_)
+        | Entry::Release(_)
+        | Entry::Key(_)
+        | Entry::Offer(_)
+        | Entry::Close(_)
+        | Entry::Watermark(_) => Vec::new(),
     }
 }

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use protocol::{
     decode, encode,
-    service::{BOOKMARK_HEADER, Batch, FOLLOWER_HEADER, Outcome, UPLOADS_PATH},
+    service::{Batch, FOLLOWER_HEADER, Outcome, UPLOADS_PATH, WATERMARK_HEADER},
 };
 use tokio::{
     task::JoinSet,
@@ -23,7 +23,7 @@ use tokio::{
 };
 use transport::{Client, Method};
 
-use crate::{bookmarks::Bookmarks, lateness::Timings};
+use crate::{lateness::Timings, watermarks::Watermarks};
 
 /// Long enough for an election. After it, phones are told to retry.
 const PATIENCE: Duration = Duration::from_millis(1500);
@@ -49,7 +49,7 @@ pub struct Dispatcher {
 struct Replica {
     client: Client,
     address: String,
-    bookmarks: Bookmarks,
+    watermarks: Watermarks,
     health: Mutex<Health>,
     timings: Mutex<Timings>,
 }
@@ -79,12 +79,12 @@ impl Dispatcher {
     pub fn new(client: Client, addresses: Vec<String>) -> Self {
         let now = Instant::now();
         let health = || Mutex::new(Health::Answering { asked: now, last: now, follows: false });
-        let bookmarks = Bookmarks::default();
+        let watermarks = Watermarks::default();
         let replica = |address| {
             Arc::new(Replica {
                 client: client.clone(),
                 address,
-                bookmarks: bookmarks.clone(),
+                watermarks: watermarks.clone(),
                 health: health(),
                 timings: Mutex::default(),
             })
@@ -100,7 +100,7 @@ impl Dispatcher {
     pub fn with_reminders(mut self) -> Self {
         for replica in &self.replicas {
             self.reminders
-                .spawn(replica.bookmarks.clone().remind(replica.client.clone(), replica.address.clone()));
+                .spawn(replica.watermarks.clone().remind(replica.client.clone(), replica.address.clone()));
         }
         self
     }
@@ -162,9 +162,9 @@ impl Replica {
         let asked = Instant::now();
         let timed = self.timings().ask(asked);
         let answer = self.client.call(Method::POST, &self.address, UPLOADS_PATH, body, PATIENCE).await;
-        let answer = answer.inspect(|answer| self.bookmarks.hear(&answer.headers));
+        let answer = answer.inspect(|answer| self.watermarks.hear(&answer.headers));
         let says = |header| answer.as_ref().is_ok_and(|answer| answer.headers.contains_key(header));
-        let (follows, committed) = (says(FOLLOWER_HEADER), says(BOOKMARK_HEADER));
+        let (follows, committed) = (says(FOLLOWER_HEADER), says(WATERMARK_HEADER));
         let outcomes: Option<Vec<_>> = answer.ok().and_then(|answer| decode(&answer.ok().ok()?.body).ok());
         let now = Instant::now();
         // An answer that needed no commit, as to a batch of junk, says nothing of how long the others take.

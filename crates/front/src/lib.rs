@@ -6,7 +6,6 @@
 pub mod api;
 mod batcher;
 mod blobs;
-mod bookmarks;
 mod config;
 mod console;
 mod dispatch;
@@ -22,6 +21,7 @@ mod public;
 mod server;
 mod spares;
 mod vitals;
+mod watermarks;
 
 pub use config::{Config, Group};
 pub use server::run;

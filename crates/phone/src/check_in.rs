@@ -80,7 +80,6 @@ impl<S: Storage> Phone<S> {
         if self.state.opted_out {
             return Err(Refusal::OptedOut);
         }
-        self.discard_expired()?;
         // One that cannot be encapsulated waits, like one that gets no answer, for a view that lets it go.
         let resend =
             self.state.pending.as_ref().and_then(|pending| relayed::wrap(&self.config, pending).ok());
@@ -198,7 +197,10 @@ impl<S: Storage> Phone<S> {
         let body = response.ok_or(if blocked(self) { Refusal::Unanswered } else { Refusal::Unreachable })?;
         let view: View = decode(&body).map_err(|_| Refusal::Malformed)?;
         let head = self.advance(&view)?;
-        self.discard_expired()?;
+        if goal == Goal::Upload {
+            // Only now, when it has just been sent once more in vain.
+            self.discard_expired()?;
+        }
         if blocked(self) {
             return Err(Refusal::Unanswered);
         }

@@ -23,9 +23,9 @@ pub(crate) struct Pending {
 }
 
 impl Pending {
-    /// Whether, at this witnessed time, it is past its grace and in the way of a later day's upload.
+    /// Whether, at this witnessed time, its slot is closed however long an outage there has been.
     fn has_expired(&self, time: u64) -> bool {
-        self.slot.day() < Slot::at(time).day() && self.slot < Slot::first_not_due(time)
+        self.slot < Slot::first_not_overdue(time)
     }
 }
 

@@ -1,7 +1,7 @@
 //! What the ledger's entries add up to. Everyone who replays the same log gets the same catalog.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
 };
 
@@ -49,6 +49,8 @@ struct LoggedKey {
     entry: Hash,
     key: Arc<CheckedKey>,
     closings: BTreeMap<Slot, Closing>,
+    /// Kept apart from `closings`, where a later loss would hide it from releases that are already out.
+    unconfirmed: BTreeSet<Slot>,
 }
 
 /// Why an entry has no effect.
@@ -121,6 +123,7 @@ impl Catalog {
             Entry::Offer(offer) => self.add_offer(offer)?,
             Entry::Close(close) => self.add_close(close)?,
             Entry::Release(release) => self.add_release(release)?,
+            Entry::Watermark(_) => {}
         }
         Ok(())
     }
@@ -195,6 +198,11 @@ impl Catalog {
         self.keys.get(key)?.closings.get(&slot).copied()
     }
 
+    /// Whether `key` froze `slot` without every front's word that nothing was missing.
+    pub fn is_unconfirmed(&self, key: &PublicKey, slot: Slot) -> bool {
+        self.keys.get(key).is_some_and(|logged| logged.unconfirmed.contains(&slot))
+    }
+
     /// The offer `id`.
     pub fn offer(&self, id: &Hash) -> Option<&Arc<CheckedOffer>> {
         self.offers.get(id)
@@ -218,7 +226,12 @@ impl Catalog {
 
     fn add_key(&mut self, id: Hash, key: Key) -> Result<(), Ignored> {
         let key = Arc::new(key.check(&self.trust, &Ed25519)?);
-        let first = LoggedKey { entry: id, key: key.clone(), closings: BTreeMap::new() };
+        let first = LoggedKey {
+            entry: id,
+            key: key.clone(),
+            closings: BTreeMap::new(),
+            unconfirmed: BTreeSet::new(),
+        };
         // Each replica's chip quotes a key differently, so one key can have several entries. It is still one key.
         if self.keys.entry(key.public).or_insert(first).key != key {
             return Err(Ignored::Conflict("the key was logged before with other terms"));
@@ -244,6 +257,9 @@ impl Catalog {
             let closing = logged.closings.entry(slot).or_insert(close.closing);
             if close.closing == Closing::Lost {
                 *closing = Closing::Lost;
+            }
+            if matches!(closing, Closing::Frozen { confirmed: false, .. }) {
+                logged.unconfirmed.insert(slot);
             }
         }
         Ok(())

@@ -6,7 +6,7 @@ use privacy::Fraction;
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
-use crate::{Job, Key, Offer, PublicKey, Slots, encode};
+use crate::{GroupId, Job, Key, Offer, PublicKey, Slots, encode};
 
 /// One statement in the ledger. The operator can log anything, so an entry is a claim until it is checked.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,6 +26,8 @@ pub enum Entry {
     Close(Close),
     /// A charge to a job's budget.
     Release(ReleaseEntry),
+    /// How far a group has got.
+    Watermark(WatermarkEntry),
 }
 
 impl Entry {
@@ -68,11 +70,14 @@ pub struct Close {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Closing {
-    /// They are whole, and will never change.
+    /// They will never change.
     Frozen {
         /// Drawn at random by the command that froze them. A group that finds a mark in the ledger which it
         /// does not remember has been rolled back.
         mark: Hash,
+        /// False if the group cold-started while they were open, and some front that had passed on its receipts
+        /// never spoke again. Had the disks been restored from a recent backup, the counts would be short.
+        confirmed: bool,
     },
     /// Acknowledged uploads may be missing, so nothing that covers the slot is released. This overrides any
     /// other closing.
@@ -92,4 +97,26 @@ pub struct ReleaseEntry {
     pub share: Fraction,
     /// The hash of the encoded [`Release`](crate::Release), whose salt keeps this from saying anything.
     pub numbers: Hash,
+}
+
+/// A position in a group's history. A group that is shown one which it lacks was rolled back.
+///
+/// Its size is fixed, so that a checkpoint which holds one has the same size in every run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Watermark {
+    /// Drawn at random by each cold start.
+    #[serde(with = "postcard::fixint::le")]
+    pub generation: u64,
+    /// Rises whenever that generation commits a batch of uploads, and a few times besides.
+    #[serde(with = "postcard::fixint::le")]
+    pub batches: u64,
+}
+
+/// Keeps a group's watermark where a rollback of its disks cannot reach it. Only that group reads it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WatermarkEntry {
+    /// Whose it is.
+    pub group: GroupId,
+    /// How far it had got.
+    pub watermark: Watermark,
 }

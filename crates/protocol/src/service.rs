@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
-use crate::{Malformed, Receipt, Slots};
+use crate::{Malformed, Receipt, Slots, Watermark};
 
 /// `POST` a [`Batch`]; the answer is one [`Outcome`] for each upload, in order.
 pub const UPLOADS_PATH: &str = "/v1/uploads";
@@ -15,10 +15,10 @@ pub const UPLOADS_PATH: &str = "/v1/uploads";
 pub const FOLLOWER_HEADER: &str = "tally-follower";
 /// `POST` a [`KeyRequest`]; the answer is a [`Key`](crate::Key).
 pub const KEYS_PATH: &str = "/v1/keys";
-/// `POST` a list of [`Bookmark`]s; the answer is one that stands for them all.
-pub const BOOKMARKS_PATH: &str = "/v1/bookmarks";
-/// Comes with the answer to a batch that was committed: its [`Bookmark`], encoded, in hex.
-pub const BOOKMARK_HEADER: &str = "tally-bookmark";
+/// `POST` a [`Reminder`]; the answer is one [`Watermark`] that stands for all those in it.
+pub const WATERMARKS_PATH: &str = "/v1/watermarks";
+/// Comes with the answer to a batch that was committed: its [`Watermark`], encoded, in hex.
+pub const WATERMARK_HEADER: &str = "tally-watermark";
 /// `GET` this, a slash and an index: the next entries of the group's copy of the log, as a list.
 pub const LOG_PATH: &str = "/v1/log";
 /// `GET` the group's [`Unpublished`] releases.
@@ -30,8 +30,8 @@ pub const STATUS_PATH: &str = "/status";
 pub const MAX_BATCH_UPLOADS: usize = 4096;
 /// The largest encoded batch.
 pub const MAX_BATCH_BYTES: usize = 2 << 20;
-/// The most bookmarks that are shown at once.
-pub const MAX_BOOKMARKS: usize = 16;
+/// The most watermarks that are shown at once.
+pub const MAX_WATERMARKS: usize = 16;
 
 /// Uploads, as phones sent them. Sending a batch twice, or to two replicas at once, is harmless.
 pub type Batch = Vec<Bytes>;
@@ -57,17 +57,16 @@ pub enum Outcome {
     Retry,
 }
 
-/// A place in a group's history. A group that is shown one which it has lost reports its open slots lost.
-///
-/// Its size is fixed, so that a checkpoint which holds one has the same size in every run.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Bookmark {
-    /// Drawn at random by each cold start.
-    #[serde(with = "postcard::fixint::le")]
-    pub generation: u64,
-    /// How many times that generation had committed uploads, or doubted them.
-    #[serde(with = "postcard::fixint::le")]
-    pub batches: u64,
+/// Names one run of a front's process.
+pub type FrontId = [u8; 8];
+
+/// What a front tells every replica several times a second, so that a group which was rolled back finds out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reminder {
+    /// Drawn at random when the front's process starts.
+    pub front: FrontId,
+    /// How far the group had got in its answers to this front.
+    pub watermarks: Vec<Watermark>,
 }
 
 /// The charged releases whose numbers a group has yet to hand to the blob store.

@@ -7,8 +7,10 @@ use serde::{Deserialize, Serialize};
 const SLOT_SECONDS: u64 = 3600;
 const DAY_SLOTS: u32 = 24;
 
-/// How long after its end a slot still takes uploads.
+/// How long after its end a slot still takes uploads. Only time in which its group is in service counts.
 pub const GRACE_SECONDS: u64 = 3600;
+/// This long after its end a slot closes, however little of that time its group was in service.
+pub const LONGEST_GRACE_SECONDS: u64 = 24 * 3600;
 
 /// An hour.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -33,9 +35,14 @@ impl Slot {
         Self(u32::try_from(time / SLOT_SECONDS).unwrap_or(u32::MAX))
     }
 
-    /// At `time`, every slot before this one is past its grace.
+    /// At `time`, every slot before this one is past its grace, unless there has been an outage.
     pub fn first_not_due(time: u64) -> Self {
         Self::at(time.saturating_sub(GRACE_SECONDS))
+    }
+
+    /// At `time`, every slot before this one is past its grace, whatever outages there have been.
+    pub fn first_not_overdue(time: u64) -> Self {
+        Self::at(time.saturating_sub(LONGEST_GRACE_SECONDS))
     }
 
     /// When the slot begins, in Unix seconds.

@@ -4,7 +4,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 const DAY: u64 = 24 * 3600;
 const FIRST_RETRY: u64 = 30;
-/// An upload is good for an hour at least, which leaves room for several retries.
+/// A slot stays open for an hour after it ends, or after an outage does, which leaves room for several retries.
 const LONGEST_RETRY: u64 = 15 * 60;
 
 /// How long to wait for the next check-in: until a random moment of the next UTC day. Ask again for the next fetch

@@ -1,53 +1,108 @@
-//! Finding out from those who heard a group's answers that it has been rolled back.
+//! Rollback detection. A watermark is a position that this group once acknowledged. If the state lacks one that a
+//! front or the ledger holds, the group was rolled back.
 //!
 //! Within one generation Raft loses nothing. So it is enough to remember how far each earlier one had got when a
 //! cold start inherited it.
+//!
+//! A generation's first watermark is also its nonce. The generation is named at random, so a witnessed checkpoint
+//! that holds this watermark is newer than the cold start, and holds all that was closed or released before it.
 
 use std::collections::VecDeque;
 
-use protocol::service::Bookmark;
+use protocol::{Entry, Watermark, WatermarkEntry};
 use serde::{Deserialize, Serialize};
 
-use super::State;
+use super::{Doubt, Service, State};
 
-/// A bookmark that was not shown for this many cold starts is taken for a loss.
+/// A watermark that was not shown for this many cold starts is taken for a loss.
 const MAX_PAST_GENERATIONS: usize = 256;
+/// While uploads arrive, the watermark is logged this often, in witnessed time.
+const LOG_EVERY_SECONDS: u64 = 600;
 
 /// It always encodes to the same size, so that two checkpoints of the same uploads can be seen to be alike.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct History {
-    now: Bookmark,
-    /// The last bookmark of each earlier generation that is no cause for doubt, oldest first.
-    past: VecDeque<Bookmark>,
+    now: Watermark,
+    /// The last watermark of each earlier generation that is no cause for doubt, oldest first.
+    past: VecDeque<Watermark>,
+    /// The witnessed time at which this generation's first watermark was read back from the ledger.
+    pub started_at: Option<u64>,
+    /// The last of this generation's watermarks that the ledger holds, and the witnessed time when it was read.
+    logged: (Watermark, u64),
 }
 
 impl State {
     /// Where the group's history has got to.
-    pub fn bookmark(&self) -> Bookmark {
+    pub fn watermark(&self) -> Watermark {
         self.history.now
     }
 
+    /// Whether the state has yet to be compared with a view of the ledger that is newer than the last cold start.
+    /// Until then its slots may be closed and released without its knowing, so it counts nothing.
+    pub fn awaits_ledger(&self) -> bool {
+        self.history.started_at.is_none()
+    }
+
+    /// The watermark that the ledger should hold and does not.
+    pub fn watermark_to_log(&self) -> Option<WatermarkEntry> {
+        let (logged, logged_at) = self.history.logged;
+        let is_time = self.catalog.position().time() >= logged_at.saturating_add(LOG_EVERY_SECONDS);
+        let watermark = match self.service() {
+            Service::Resuming(awaited) => awaited,
+            _ if self.awaits_ledger() => self.history.first(),
+            _ if is_time && logged != self.history.now => self.history.now,
+            _ => return None,
+        };
+        Some(WatermarkEntry { group: self.group, watermark })
+    }
+
     /// Whether all that was acknowledged up to `shown` is still counted, or has been doubted already.
-    pub fn accounts_for(&self, shown: Bookmark) -> bool {
-        let covers = |end: &Bookmark| end.generation == shown.generation && end.batches >= shown.batches;
+    pub(super) fn accounts_for(&self, shown: Watermark) -> bool {
+        let covers = |end: &Watermark| end.generation == shown.generation && end.batches >= shown.batches;
         shown.generation == self.history.now.generation || self.history.past.iter().any(covers)
     }
 
-    /// A generation causes doubt once, however many of its bookmarks are shown. A forged one causes doubt too,
+    /// A generation causes doubt once, however many of its watermarks are shown. A forged one causes doubt too,
     /// which gives the operator nothing: he can already log that any slot is lost.
-    pub(super) fn compare_with_bookmark(&mut self, shown: Bookmark) {
+    pub(super) fn check_watermark(&mut self, shown: Watermark) {
         if !self.accounts_for(shown) {
-            self.history.remember(Bookmark { batches: u64::MAX, ..shown });
+            self.history.remember(Watermark { batches: u64::MAX, ..shown });
             // So that a rollback to before this doubt is noticed in its turn.
             self.history.step();
-            self.doubt_keys();
+            self.doubt(Doubt::SlotsBeforeStart);
+        }
+    }
+
+    /// Takes in one of this group's watermarks from the ledger.
+    pub(super) fn read_watermark(&mut self, logged: Watermark) {
+        if logged.generation == self.history.now.generation {
+            self.history.logged = (logged, self.catalog.position().time());
+        } else if logged.batches > 0 {
+            // A first watermark is only a nonce, and acknowledges nothing.
+            self.check_watermark(logged);
+        }
+    }
+
+    /// To be called when the catalog has reached a witnessed checkpoint, and holds that checkpoint's time.
+    pub(super) fn note_fresh_checkpoint(&mut self) {
+        let is_logged = |state: &Self, watermark| {
+            let entry = Entry::Watermark(WatermarkEntry { group: state.group, watermark });
+            state.catalog.index_of(&entry.id()).is_some()
+        };
+        if self.awaits_ledger() && is_logged(self, self.history.first()) {
+            self.history.started_at = Some(self.catalog.position().time());
+            self.fronts.note_start(self.last_slot_in_use());
+        }
+        if matches!(self.service(), Service::Resuming(awaited) if is_logged(self, awaited)) {
+            self.grace.service = Service::Running;
         }
     }
 }
 
 impl Default for History {
     fn default() -> Self {
-        Self { now: Bookmark::default(), past: [Bookmark::default(); MAX_PAST_GENERATIONS].into() }
+        let none = Watermark::default();
+        Self { now: none, past: [none; MAX_PAST_GENERATIONS].into(), started_at: Some(0), logged: (none, 0) }
     }
 }
 
@@ -57,11 +112,16 @@ impl History {
     }
 
     pub fn begin(&mut self, generation: u64) {
-        let ended = std::mem::replace(&mut self.now, Bookmark { generation, batches: 0 });
+        let ended = std::mem::replace(&mut self.now, Watermark { generation, batches: 0 });
         self.remember(ended);
+        self.started_at = None;
     }
 
-    fn remember(&mut self, end: Bookmark) {
+    fn first(&self) -> Watermark {
+        Watermark { batches: 0, ..self.now }
+    }
+
+    fn remember(&mut self, end: Watermark) {
         self.past.pop_front();
         self.past.push_back(end);
     }

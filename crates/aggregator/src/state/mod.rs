@@ -3,9 +3,11 @@
 mod checkpoint;
 mod closing;
 mod counts;
+mod fronts;
 #[cfg(fuzzing)]
 #[path = "../../../../fuzz/inside/aggregator.rs"]
 pub mod fuzzing;
+mod grace;
 mod history;
 mod ids;
 mod keys;
@@ -19,21 +21,27 @@ use std::{collections::BTreeMap, error::Error, sync::Arc};
 
 use bytes::Bytes;
 use protocol::{
-    Advance, Catalog, Entry, GroupId, Hash, PublicKey, ReleaseEntry, Slot, Slots, Trust, Verdict, decode,
-    service::{Bookmark, KeyRequest},
+    Advance, Catalog, Entry, GroupId, Hash, PublicKey, ReleaseEntry, Slot, Slots, Trust, Verdict, Watermark,
+    decode,
+    service::{KeyRequest, Reminder},
 };
 use replica::{Part, StateMachine};
 use serde::{Deserialize, Serialize};
 
+use self::{
+    closing::Doubt, fronts::Fronts, grace::Grace, history::History, keys::HeldKey, releases::HeldDraft,
+    spent::Spent,
+};
 pub(crate) use self::{
     counts::{Counts, Totals},
+    grace::Service,
     keys::{MAX_MINTS_PER_DAY, Secret},
     releases::{Charged, Due, PartialName, Piece, Withheld},
     uploads::{Recipient, Records},
 };
-use self::{history::History, keys::HeldKey, releases::HeldDraft, spent::Spent};
 
 pub(crate) struct State {
+    group: GroupId,
     catalog: Catalog,
     keys: BTreeMap<PublicKey, HeldKey>,
     spent: Spent,
@@ -42,13 +50,16 @@ pub(crate) struct State {
     /// By job and range.
     drafts: BTreeMap<(Hash, Slots), HeldDraft>,
     /// Acknowledged uploads may be missing, and the slots that they were in have not been marked yet.
-    in_doubt: bool,
+    doubt: Doubt,
     history: History,
+    fronts: Fronts,
+    grace: Grace,
 }
 
 #[derive(Clone)]
 pub(crate) struct Context {
     pub trust: Arc<Trust>,
+    pub group: GroupId,
 }
 
 /// Each is harmless when applied a second time.
@@ -62,8 +73,13 @@ pub(crate) enum Command {
     Mint { group: GroupId, request: KeyRequest, secret: Secret },
     /// Freezes every open slot before `before`, and drops its ids, and the spent tokens of days that are over.
     Close { before: Slot, mark: Hash },
-    /// Begins a doubt if any of these bookmarks is from a history that was lost.
-    Compare(Vec<Bookmark>),
+    /// Rollback detection. If the state lacks one of this front's watermarks, the group was rolled back, and it
+    /// stops counting until the slots that may be short are marked lost.
+    HearFront(Reminder),
+    /// Says that fronts cannot commit, so that the time which passes does not count towards slots' grace.
+    InterruptService,
+    /// Says that they can again.
+    ResumeService,
     /// Ends a doubt, by marking every slot that it touches as lost.
     GiveUpDoubtfulSlots,
     /// Stores part of a release that has not been charged.
@@ -77,7 +93,7 @@ pub(crate) struct Reply {
     /// To [`Command::Count`]: for each [`Records`], a verdict for each of its uploads, or none for "retry".
     pub verdicts: Vec<Vec<Verdict>>,
     /// Where the history stands with this command in it.
-    pub bookmark: Bookmark,
+    pub watermark: Watermark,
 }
 
 impl State {
@@ -85,13 +101,10 @@ impl State {
         &self.catalog
     }
 
-    fn doubt_keys(&mut self) {
-        // Keys that were lost whole need no flag: the ledger names them.
-        self.in_doubt |= !self.keys.is_empty();
-    }
-
     fn follow(&mut self, advance: Advance) {
         let entries = advance.entries().to_vec();
+        // Only the last page of a long update has a time.
+        let (time_before, reaches_checkpoint) = (self.catalog.position().time(), advance.time() > 0);
         let today = |catalog: &Catalog| Slot::at(catalog.position().time()).day();
         let (before, taken) = (today(&self.catalog), self.catalog.advance(advance));
         if today(&self.catalog) > before {
@@ -100,11 +113,19 @@ impl State {
         if taken && !entries.is_empty() {
             self.compare_closes_with_ledger();
             for entry in entries {
-                if let Ok(Entry::Release(entry)) = decode(&entry) {
-                    self.compare_charge_with_drafts(&entry);
+                match decode(&entry) {
+                    Ok(Entry::Release(entry)) => self.compare_charge_with_drafts(&entry),
+                    Ok(Entry::Watermark(entry)) if entry.group == self.group => {
+                        self.read_watermark(entry.watermark)
+                    }
+                    _ => {}
                 }
             }
             self.forget_what_no_release_needs();
+        }
+        if taken && reaches_checkpoint {
+            self.grace.pass(time_before, self.catalog.position().time());
+            self.note_fresh_checkpoint();
         }
     }
 }
@@ -117,13 +138,16 @@ impl StateMachine for State {
     fn new(context: &Context) -> Self {
         let catalog = Catalog::new(context.trust.clone());
         Self {
+            group: context.group,
             catalog,
             keys: BTreeMap::new(),
             spent: Spent::default(),
             minted_today: 0,
             drafts: BTreeMap::new(),
-            in_doubt: false,
+            doubt: Doubt::None,
             history: History::default(),
+            fronts: Fronts::default(),
+            grace: Grace::default(),
         }
     }
 
@@ -132,23 +156,29 @@ impl StateMachine for State {
         match command {
             Command::Count(records) => {
                 verdicts.extend(records.iter().map(|records| self.count(records).unwrap_or_default()));
-                self.history.step();
+                if verdicts.iter().any(|verdicts| !verdicts.is_empty()) {
+                    self.history.step();
+                }
             }
             Command::Follow(advance) => self.follow(advance),
             Command::Mint { group, request, secret } => self.mint(group, request, secret),
             Command::Close { before, mark } => self.close(before, mark),
-            Command::Compare(shown) => shown.into_iter().for_each(|shown| self.compare_with_bookmark(shown)),
+            Command::HearFront(reminder) => self.hear_front(reminder),
+            Command::InterruptService => self.grace.service = Service::Interrupted,
+            Command::ResumeService => self.resume_service(),
             Command::GiveUpDoubtfulSlots => self.give_up_doubtful_slots(),
             Command::Draft(piece) => self.store_draft(piece),
             Command::Published(entry) => self.forget_draft(&entry),
         }
-        Reply { verdicts, bookmark: self.bookmark() }
+        Reply { verdicts, watermark: self.watermark() }
     }
 
     fn cold_started(&mut self, generation: u64, may_have_lost: bool) {
         self.history.begin(generation);
+        self.fronts.await_all();
+        self.grace.service = Service::Resuming(self.watermark());
         if may_have_lost {
-            self.doubt_keys();
+            self.doubt(Doubt::SlotsBeforeStart);
         }
     }
 

@@ -137,7 +137,8 @@ async fn check_release(args: &Args, file: &Path, printer: &Printer) -> Result<Ve
         });
     }
     let missed = api::hours_missed(auditor.catalog(), &job.id(), release.slots);
-    let Some(report) = api::label(&job, &domains, &release, Hash::of(&bytes), missed) else {
+    let unconfirmed = api::hours_unconfirmed(auditor.catalog(), &job.id(), release.slots);
+    let Some(report) = api::label(&job, &domains, &release, Hash::of(&bytes), missed, unconfirmed) else {
         return Ok(printer.conclude(
             Verdict::Failed,
             "The release is logged, but does not fit its job.",

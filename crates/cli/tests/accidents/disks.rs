@@ -44,9 +44,13 @@ async fn f10_a_ledger_restored_from_a_backup_signs_nothing_until_its_newest_disk
         refusal.to_string().contains("rolled back").then_some(()).ok_or(refusal)
     })
     .await;
-    stage.save_some().await;
+    // The group has cold-started too, and cannot tell that its own disks are the newest.
+    let waiting = stage.seal().await;
+    assert_eq!(stage.send(&waiting).await, None);
 
     restore(&stage, Role::Ledger, "newest");
+    assert_eq!(stage.deliver(&waiting).await, Verdict::Saved);
+    stage.save_some().await;
     stage.go_to(2).await;
     stage.save_some().await;
     stage.go_to(5).await;
@@ -188,7 +192,7 @@ async fn f11_an_aggregator_whose_last_write_is_torn_keeps_the_rest_of_its_log() 
 #[tokio::test(flavor = "multi_thread")]
 async fn f12_disks_restored_to_before_a_close_lose_the_open_slots_and_count_the_later_ones() {
     lose_disks_in_hour_3(async |stage| {
-        // The front forgets its bookmarks, so only the ledger's closes can show the rollback.
+        // The front forgets its watermarks, so only the ledger's closes can show the rollback.
         cut_power(stage.all(Role::Front));
         restore(stage, Role::Aggregator, "hour 1");
     })
@@ -286,7 +290,7 @@ async fn lose_disks_in_hour_3(accident: impl AsyncFnOnce(&Stage)) {
 }
 
 /// Stops every node of `role` for as long as it takes to copy its disk.
-async fn back_up(stage: &Stage, role: Role, backup: &str) {
+pub async fn back_up(stage: &Stage, role: Role, backup: &str) {
     stop_and_copy(stage, role, backup);
     stage.recover().await;
 }
@@ -296,7 +300,7 @@ fn stop_and_copy(stage: &Stage, role: Role, backup: &str) {
     stage.all(role).iter().for_each(|process| copy(&process.data_folder(), &copy_of(process, backup)));
 }
 
-fn restore(stage: &Stage, role: Role, backup: &str) {
+pub fn restore(stage: &Stage, role: Role, backup: &str) {
     cut_power(stage.all(role));
     for process in stage.all(role) {
         fs::remove_dir_all(process.data_folder()).unwrap();

@@ -2,12 +2,13 @@
 
 use std::{cell::Cell, fs, time::Duration};
 
+use anyhow::ensure;
 use deployment::{Process, Role};
 use futures_util::future::join_all;
 use phone::Verdict;
 use tokio::time::sleep;
 
-use crate::stage::{Stage, cut_power, eventually, hours};
+use crate::stage::{Stage, cut_power, eventually, hours, slot};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn f7_power_cuts_under_load_and_during_recovery_lose_nothing() {
@@ -40,6 +41,15 @@ async fn f7_power_cuts_under_load_and_during_recovery_lose_nothing() {
     let released = stage.release(stage.hourly, hours(1, 1)).await;
     stage.save_some().await;
     stage.set_clock(5);
+    cut_again_and_again().await;
+    // Hours that pass in an outage are no part of a slot's grace. So these cuts are the ones that meet its release.
+    stage.set_clock(7);
+    eventually("a close", async || {
+        let log = stage.log().await?;
+        ensure!(log.keys().any(|key| log.closing(&key.public, slot(3)).is_some()));
+        Ok(())
+    })
+    .await;
     cut_again_and_again().await;
     stage.assert_whole(3).await;
     assert_eq!(stage.release(stage.hourly, hours(1, 1)).await, released);

@@ -4,6 +4,7 @@ mod disks;
 mod machines;
 mod planted;
 mod releases;
+mod rollbacks;
 mod slots;
 mod stage;
 mod tap;

@@ -109,7 +109,12 @@ impl Stage {
 
     /// Sets every machine's clock. It then runs at real speed, so no test sees an hour end unless it asks to.
     pub fn set_clock(&self, hour: u32) {
-        ClockPlan::starting_now(slot(hour).time(), 1.0).write(self.folder.path().join("clock.json")).unwrap();
+        self.set_time(slot(hour).time());
+    }
+
+    /// The same, in Unix seconds.
+    pub fn set_time(&self, time: u64) {
+        ClockPlan::starting_now(time, 1.0).write(self.folder.path().join("clock.json")).unwrap();
     }
 
     /// From now on new phones seal for `hour`. Slots close two hours after they begin.

@@ -112,7 +112,8 @@ impl Tap {
                         numbers.insert((release.slots.start, release.numbers));
                         steps.push((Step::LogRelease, release.slots.start));
                     }
-                    _ => panic!("aggregators log only closes and releases"),
+                    Entry::Watermark(_) => {}
+                    _ => panic!("aggregators log only closes, releases and watermarks"),
                 }
             }
         }

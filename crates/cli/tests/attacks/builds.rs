@@ -135,7 +135,7 @@ fn run_impostors(operator: &Operator, corrupt: impl Fn(&Replica), repair: impl F
     let impostors = group.duplicate();
     impostors.gateway.hold(Held::Everything);
     impostors.replicas.iter().for_each(&corrupt);
-    impostors.start();
+    impostors.start_voting();
     assert!(impostors.replicas.iter().all(|replica| replica.disks_refused() == 1));
     let key = impostors.replicas[0].key(&KeyRequest { slots: DAY.slots(), readers: [].into() });
     assert_ne!(key.terms.public, operator.key().terms.public);

@@ -31,12 +31,13 @@ fn a11_a_group_rolled_back_to_before_a_release_gives_no_second_set_of_numbers() 
     group.gateway.show(None);
     group.gateway.lost_close();
 
-    // Further back, it even takes another upload.
+    // Further back its slot is open, but it takes no upload on the word of a ledger from before its start.
     operator.roll_back(&while_open);
     group.gateway.forget_entries();
     group.gateway.show(Some(morning));
     group.start();
-    group.save(&sealed[1..]);
+    until("the old ledger to be read", || group.gateway.times_shown() > 1);
+    assert!(group.replicas.iter().all(|replica| replica.try_deliver(&sealed[1..]).is_err()));
     group.gateway.show(None);
     group.gateway.hold(Held::Nothing);
     operator.append(&[Entry::Close(group.gateway.lost_close())]);

@@ -68,21 +68,26 @@ fn a17_a_checkpoint_after_one_upload_has_the_same_files_whatever_it_held() {
     group.kill();
 
     // Nothing at all; a cohort that was there already; and four that were not.
-    let change = |target: &transport::Bytes| {
-        let clone = group.duplicate();
-        clone.start();
-        let before = parts(&clone);
+    // Each clone's start adds an entry to the log, which is part of a checkpoint. So all of them start first.
+    let clones = [(); 3].map(|()| group.duplicate());
+    clones.iter().for_each(Group::start);
+    clones.iter().for_each(|clone| clone.follow(&operator.log()));
+    let change = |(clone, target): (&Group, &transport::Bytes)| {
+        // A retry changes nothing, and is followed by a checkpoint that holds the whole log.
+        let earlier = parts(clone);
+        clone.save(&sealed[..1]);
+        let before = find("a checkpoint", || Some(parts(clone)).filter(|parts| *parts != earlier));
         clone.save(std::slice::from_ref(target));
         let total = |parts: &std::collections::BTreeMap<_, usize>| parts.values().sum::<usize>();
         let after =
-            find("the next checkpoint", || Some(parts(&clone)).filter(|after| total(after) > total(&before)));
+            find("the next checkpoint", || Some(parts(clone)).filter(|after| total(after) > total(&before)));
         let kept: BTreeSet<_> =
             after.iter().filter(|(path, _)| before.contains_key(*path)).map(|(_, size)| *size).collect();
         let mut sizes: Vec<_> = after.into_values().collect();
         sizes.sort();
         (sizes, kept)
     };
-    let changes: Vec<_> = sealed[1..].iter().map(change).collect();
+    let changes: Vec<_> = clones.iter().zip(&sealed[1..]).map(change).collect();
     assert!(changes.iter().all(|change| *change == changes[0]), "{changes:?}");
 }
 

@@ -207,7 +207,7 @@ fn a20_racing_the_witnesses_clocks_does_not_get_a_day_s_answers_over_and_over() 
     let mut sealed = Vec::new();
     // He gives no receipt, so the phone goes on retrying. By its own clock, not a second passes.
     for day in 0..5 {
-        operator.advance_to(24 * day);
+        operator.advance_to(25 * day);
         let offer = |log: &Log| Some(log.catalog(&operator.trust).current_offer(Slot::at(log.time))?.id());
         let (offer, log) =
             find("the day's offer", || Some(operator.log()).and_then(|log| Some((offer(&log)?, log))));

@@ -40,7 +40,7 @@ fn a15_a_key_logged_many_times_or_reached_by_many_routes_is_summed_once() {
             replica.edit_host(|host| host.groups.values_mut().for_each(|route| route.clone_from(&own)));
         }
         group.kill();
-        group.launch();
+        group.start();
     }
     operator.end_first_hour();
     let replicas = || operator.groups.iter().flat_map(|group| &group.replicas);
@@ -141,7 +141,7 @@ fn a24_a_forged_close_loses_the_slot_and_releases_nothing() {
     let operator = Operator::start();
     let (group, sealed) = (operator.group(), operator.uploads([1, 2]));
     group.save(&sealed[..1]);
-    let closing = Closing::Frozen { mark: Hash::of(b"a guess") };
+    let closing = Closing::Frozen { mark: Hash::of(b"a guess"), confirmed: true };
     operator.append(&[Entry::Close(Close { key: operator.key().terms.public, slots: hours(0, 1), closing })]);
     group.gateway.lost_close();
     group.expect(&sealed[1..], Verdict::Closed);

@@ -126,6 +126,9 @@ fn a10_an_upload_replayed_after_the_clocks_have_expired_its_id_is_not_counted_ag
 
     group.gateway.show(None);
     operator.advance_to(3);
+    // The window's last slot has its grace only once the group is in service again.
+    group.start();
+    operator.advance_to(5);
     assert_eq!(uploads(&operator.release(&dense(), dense().slots).unwrap()), once_each([1]));
 }
 

@@ -154,6 +154,9 @@ async fn a_release_is_overdue_while_its_group_is_down_and_no_longer_once_it_is_b
     .await;
 
     cluster.with_role(Role::Aggregator).for_each(|process| process.start().unwrap());
+    // Phones first get the hour of grace that the outage took from them.
+    cluster.wait_until_ready(std::time::Duration::from_secs(120)).await.unwrap();
+    ClockPlan::starting_now(midnight + 29 * 3600, 1.0).write(&clock).unwrap();
     until_status(&|status| status.contains("Overdue releases: 0") && !status.contains("lost")).await;
 }
 

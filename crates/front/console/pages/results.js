@@ -118,6 +118,7 @@ function overTime(view, choose) {
     totals.filter(({ state }) => state !== "released").map(({ state }) => [describe(state).name, state]),
   );
   const missed = releases.filter((release) => release.report?.hours_missed > 0);
+  const unconfirmed = releases.filter((release) => release.report?.hours_unconfirmed > 0);
   const turn = (words, to) =>
     h(
       "button",
@@ -147,6 +148,8 @@ function overTime(view, choose) {
       [...missing.values()].map((state) => h("li", {}, chip(state), describe(state).meaning)),
       missed.length > 0 &&
         h("li", {}, `In ${count(missed.length, "release")}, phones answered the job for only part of the time.`),
+      unconfirmed.length > 0 &&
+        h("li", {}, `Unconfirmed: ${count(unconfirmed.length, "release")} would be short if a backup was restored.`),
     ),
     h("details", {}, h("summary", {}, "As a table"), byRelease(releases, series)),
   );

@@ -1,7 +1,7 @@
 //! Releases as one flat table, in CSV, JSON lines or Parquet. No I/O.
 //!
-//! The columns depend on the job alone, and are the same in every format: `release_start`, `release_end` and
-//! `hours_missed`; each dimension; then `uploads` and each counter, each followed by its `_low` and `_high`.
+//! The columns depend on the job alone, and are the same in every format: `release_start`, `release_end`,
+//! `hours_missed` and `hours_unconfirmed`; each dimension; then `uploads` and each counter, each with `_low` and `_high`.
 //! A name that is taken gains underscores until it is not. A table of several jobs has the columns of them all, and
 //! a row is empty in those that its own job lacks.
 
@@ -51,6 +51,7 @@ enum Source {
     Start,
     End,
     HoursMissed,
+    HoursUnconfirmed,
     Dimension {
         name: String,
         kind: Kind,
@@ -121,7 +122,12 @@ impl Table {
     /// Adds the rows of a release of `job`. `None` if the release does not fit the job.
     pub fn add_rows(&mut self, job: &Job, release: &ReleaseReport) -> Option<()> {
         let places: Vec<_> = sources(job).into_iter().map(|source| self.place_of(source)).collect();
-        let when = [release.slots.start.time(), release.slots.end.time(), release.hours_missed.into()];
+        let when = [
+            release.slots.start.time(),
+            release.slots.end.time(),
+            release.hours_missed.into(),
+            release.hours_unconfirmed.into(),
+        ];
         for row in &release.rows {
             let mut cells: Vec<_> = when.iter().map(|number| Value::Integer(*number as i64)).collect();
             cells.extend(row.labels.iter().cloned());
@@ -222,7 +228,7 @@ impl Table {
 
 /// The job's columns, in the order of a row's cells.
 fn sources(job: &Job) -> Vec<Source> {
-    let mut sources = vec![Source::Start, Source::End, Source::HoursMissed];
+    let mut sources = vec![Source::Start, Source::End, Source::HoursMissed, Source::HoursUnconfirmed];
     sources.extend(job.dimensions.iter().map(|dimension| {
         let kind = if matches!(dimension.domain, Domain::Range { .. }) { Kind::Integer } else { Kind::Text };
         Source::Dimension { name: dimension.column.clone(), kind }
@@ -250,6 +256,7 @@ impl Source {
             Self::Start => "release_start".into(),
             Self::End => "release_end".into(),
             Self::HoursMissed => "hours_missed".into(),
+            Self::HoursUnconfirmed => "hours_unconfirmed".into(),
             Self::Dimension { name, .. } | Self::Count { name, part: Part::Value, .. } => name.clone(),
             Self::Count { name, part: Part::Low, .. } => format!("{name}_low"),
             Self::Count { name, part: Part::High, .. } => format!("{name}_high"),
@@ -259,7 +266,7 @@ impl Source {
     fn kind(&self) -> Kind {
         match self {
             Self::Start | Self::End => Kind::Time,
-            Self::HoursMissed | Self::Count { .. } => Kind::Integer,
+            Self::HoursMissed | Self::HoursUnconfirmed | Self::Count { .. } => Kind::Integer,
             Self::Dimension { kind, .. } => *kind,
         }
     }

@@ -7,7 +7,10 @@ use axum::{
     response::{IntoResponse, Response},
     routing::post,
 };
-use protocol::service::{Bookmark, MAX_BATCH_BYTES, MAX_BATCH_UPLOADS};
+use protocol::{
+    Watermark,
+    service::{MAX_BATCH_BYTES, MAX_BATCH_UPLOADS},
+};
 use tokio::{sync::watch, task::JoinHandle};
 use transport::{Problem, listen, read_body, serve};
 
@@ -223,8 +226,8 @@ async fn answer(State((mut mood, batches)): FakeState, body: Body) -> Result<Res
         Mood::Losing if batch[0] == upload(0) => std::future::pending().await,
         _ => {}
     }
-    let bookmark = [(BOOKMARK_HEADER, hex::encode(encode(&Bookmark { generation: 1, batches: 1 })))];
-    Ok((bookmark, encode(&batch.iter().map(|upload| receipt(upload)).collect::<Vec<_>>())).into_response())
+    let watermark = [(WATERMARK_HEADER, hex::encode(encode(&Watermark { generation: 1, batches: 1 })))];
+    Ok((watermark, encode(&batch.iter().map(|upload| receipt(upload)).collect::<Vec<_>>())).into_response())
 }
 
 pub fn dispatcher(fakes: &[Fake]) -> Dispatcher {

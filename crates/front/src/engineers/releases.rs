@@ -40,12 +40,12 @@ pub(super) async fn list(
     let reader = shared.clone();
     let schedule = compute(move || reader.read_series(&job, |_, series| Ok(series.releases(|_, _| true))));
     let shared = &shared;
-    let summarise = |Listed { job, slots, share, hours_missed, standing }| async move {
+    let summarise = |Listed { job, slots, share, hours_missed, hours_unconfirmed, standing }| async move {
         let standing = match charged(standing) {
             Ok(entry) => shared.standing_of(&entry).await?,
             Err(standing) => standing,
         };
-        Ok(ReleaseSummary { job: job.id(), slots, share, standing, hours_missed })
+        Ok(ReleaseSummary { job: job.id(), slots, share, standing, hours_missed, hours_unconfirmed })
     };
     stream::iter(schedule.await?).map(summarise).buffered(PARALLEL_LOOKUPS).try_collect().await.map(Json)
 }
@@ -63,7 +63,14 @@ pub(super) async fn labelled(State(shared): State<Shared>, path: ReleasePath) ->
 /// `domains` are the job's, with any lists fetched.
 pub(super) fn report(release: &Listed, domains: &[Domain], blob: &[u8]) -> Result<ReleaseReport, Problem> {
     let numbers: Release = decode(blob).map_err(|_| unfit())?;
-    let report = label(&release.job, domains, &numbers, Hash::of(blob), release.hours_missed);
+    let report = label(
+        &release.job,
+        domains,
+        &numbers,
+        Hash::of(blob),
+        release.hours_missed,
+        release.hours_unconfirmed,
+    );
     report.filter(|report| report.slots == release.slots).ok_or_else(unfit)
 }
 

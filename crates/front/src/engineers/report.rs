@@ -1,11 +1,20 @@
 //! From what the ledger holds to what a person wants to read. No I/O.
 
-use protocol::{CheckedJob, Domain, Hash, Job, Release, Value};
+use std::collections::BTreeSet;
+
+use protocol::{Catalog, CheckedJob, Domain, Hash, Job, Release, Slots, Value};
 
 use crate::api::{Column, Estimate, LabelledRow, ReleaseReport};
 
 /// A normal variable is within this many standard deviations of its mean 95 times in 100.
 const Z_95: f64 = 1.959_964;
+
+/// See [`ReleaseReport::hours_unconfirmed`].
+pub fn hours_unconfirmed(catalog: &Catalog, job: &Hash, slots: Slots) -> u32 {
+    let offers = catalog.offers_during(slots).filter(|offer| offer.offer().jobs.contains(job));
+    let keys: BTreeSet<_> = offers.flat_map(|offer| offer.keys()).map(|key| key.public).collect();
+    slots.iter().filter(|slot| keys.iter().any(|key| catalog.is_unconfirmed(key, *slot))).count() as u32
+}
 
 /// Names the release's cohorts from `domains`, which are the job's with any lists fetched. `None` if the
 /// release does not fit the job.
@@ -15,6 +24,7 @@ pub fn label(
     release: &Release,
     numbers: Hash,
     hours_missed: u32,
+    hours_unconfirmed: u32,
 ) -> Option<ReleaseReport> {
     let scheduled = job.scheduled(release.slots)?;
     let columns: Vec<_> = (column_names(job).zip(&scheduled.calibration.variances))
@@ -37,6 +47,7 @@ pub fn label(
         job: release.job,
         slots: release.slots,
         hours_missed,
+        hours_unconfirmed,
         numbers,
         dimensions: job.dimensions.iter().map(|dimension| dimension.column.clone()).collect(),
         columns,
@@ -67,7 +78,7 @@ fn estimate(value: i64, column: &Column) -> Estimate {
 #[cfg(test)]
 mod tests {
     use privacy::{Budget, Fraction};
-    use protocol::{ReleaseKind, Row, Rows, Slot, Slots};
+    use protocol::{ReleaseKind, Row, Rows, Slot};
 
     use super::*;
 
@@ -94,7 +105,7 @@ mod tests {
         let fits = |rows| {
             let slots = Slots::starting(Slot(0), 6);
             let release = Release { salt: Hash::default(), job: job.id(), slots, rows };
-            label(&job, &[], &release, Hash::default(), 0).is_some()
+            label(&job, &[], &release, Hash::default(), 0, 0).is_some()
         };
         let row = |cohort: u64, columns| Row { cohort: cohort.into(), values: vec![i64::MAX; columns] };
         assert!(fits(vec![row(0, 1)]));

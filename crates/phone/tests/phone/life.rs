@@ -84,24 +84,31 @@ fn closed_counts_are_never_sealed_again() {
 }
 
 #[test]
-fn a_pending_upload_blocks_the_next_day_until_its_grace_is_over_by_witnessed_time() {
+fn a_pending_upload_is_kept_for_a_day_of_witnessed_time_and_is_resent_before_it_is_discarded() {
     let mut world = World::new([job("a")]);
     let mut phone = world.phone();
     world.pass(13);
     world.check_in_via(&mut phone, drop_receipts).unwrap_err();
     let at_23 = phone.pending().unwrap().clone();
 
-    world.pass(1);
+    world.pass(24);
     world.time += 3599;
     let far_future = u64::MAX;
     phone.check_in_with(far_future, |request| drop_receipts(request, world.serve(request))).unwrap_err();
     assert_eq!(phone.pending(), Some(&at_23));
 
-    // A clock that is still in the day before does not keep the phone from moving on.
     world.time += 1;
+    world.pass(0);
+    phone.refresh_with(world.time, |request| world.serve(request)).unwrap();
+    assert_eq!(phone.pending(), Some(&at_23));
+
+    // A clock that is still in the day before does not keep the phone from moving on.
+    let mut resent = false;
     let outcome = phone.check_in_with(world.time - 36 * 3600, |request| {
+        resent |= request.body == Some(at_23.clone());
         world.serve(request).filter(|_| request.body != Some(at_23.clone()))
     });
+    assert!(resent);
     assert_eq!(outcome.unwrap(), Outcome::Answered { verdict: Verdict::Saved, slot: Slot::at(world.time) });
 }
 

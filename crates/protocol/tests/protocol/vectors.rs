@@ -60,7 +60,7 @@ pub fn entries() -> Vec<Entry> {
         gateway: None,
         issuers: vec![],
     });
-    let closing = Closing::Frozen { mark: Hash([0x70; 32]) };
+    let closing = Closing::Frozen { mark: Hash([0x70; 32]), confirmed: true };
     let close = Entry::Close(Close { key: terms(RECIPIENT).public, slots: hours(0, 6), closing });
     let (job, share) = (warnings.id(), "1/2".parse().unwrap());
     let release = ReleaseEntry { job, slots: hours(0, 6), share, numbers: Hash::of(&encode(&release(job))) };

@@ -140,23 +140,24 @@ fn f12_disks_restored_to_before_the_last_close_report_those_slots_lost() {
 }
 
 #[test]
-fn f12_disks_restored_to_after_the_last_close_are_found_out_by_a_bookmark_once() {
+fn f12_disks_restored_to_after_the_last_close_are_found_out_by_a_watermark_once() {
     for backup_predates_the_generation in [false, true] {
         let (mut world, [mut group], job) = World::collecting(job(DENSE));
         let mut restored = [group.copy()];
         if backup_predates_the_generation {
             group.cold_start(false);
+            group.catch_up(&mut world);
         }
         let earlier = group.save(&world, 0, &[(0, 1)]);
-        let first = group.state.bookmark();
+        let first = group.state.watermark();
         group.send(&earlier);
 
         restored[0].cold_start(false);
-        restored[0].apply(Command::Compare(vec![first]));
+        restored[0].hear(0, vec![first]);
         world.settle(&mut restored);
         restored[0].save(&world, 1, &[(0, 2)]);
         restored[0] = restored[0].copy();
-        restored[0].apply(Command::Compare(vec![first, group.state.bookmark()]));
+        restored[0].hear(0, vec![first, group.state.watermark()]);
         world.pass(1);
         world.settle(&mut restored);
         assert!(matches!(world.standing(&job, hour(0)), Standing::Lost));
@@ -165,16 +166,17 @@ fn f12_disks_restored_to_after_the_last_close_are_found_out_by_a_bookmark_once()
 }
 
 #[test]
-fn bookmarks_cause_no_doubt_after_cold_starts_that_lost_nothing() {
-    let (world, [mut group], _) = World::collecting(job(DENSE));
-    let mut bookmarks = Vec::new();
+fn watermarks_cause_no_doubt_after_cold_starts_that_lost_nothing() {
+    let (mut world, [mut group], _) = World::collecting(job(DENSE));
+    let mut watermarks = Vec::new();
     for _ in 0..3 {
         group.save(&world, 0, &[(0, 1)]);
-        bookmarks.push(group.state.bookmark());
+        watermarks.push(group.state.watermark());
         group.cold_start(false);
+        group.catch_up(&mut world);
         group = group.copy();
     }
-    group.apply(Command::Compare(bookmarks));
+    group.hear(0, watermarks);
     assert!(!group.state.is_in_doubt());
 }
 
@@ -294,7 +296,7 @@ fn a_checkpoint_with_a_huge_number_anywhere_in_its_outline_cannot_stop_the_proce
     group.save(&world, 0, &[(0, 1)]);
     let parts: Vec<_> = group.checkpoint().into_iter().map(|(role, _, bytes)| (role, bytes)).collect();
     let (outline, huge) = (&parts[0].1, protocol::encode(&(1u64 << 60)));
-    let context = crate::state::Context { trust: world.catalog.trust().clone() };
+    let context = crate::state::Context { trust: world.catalog.trust().clone(), group: group.id };
     for at in 0..outline.len() {
         let mut parts = parts.clone();
         parts[0].1 = [&outline[..at], &huge, &outline[at + 1..]].concat().into();

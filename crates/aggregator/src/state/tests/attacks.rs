@@ -175,7 +175,11 @@ fn a18_a_build_logged_later_gets_nothing_that_was_sent_to_earlier_keys() {
     let rogue_s_own = world.log_key(ROGUE, terms);
     world.log_offer(&[naming_rogue, rogue_s_own], &[&job]);
     let new = world.terms(&group).public;
-    world.log(Entry::Close(Close { key: public, slots: hour(0), closing: Closing::Frozen { mark: ROGUE } }));
+    world.log(Entry::Close(Close {
+        key: public,
+        slots: hour(0),
+        closing: Closing::Frozen { mark: ROGUE, confirmed: true },
+    }));
     world.pass(0);
     group.close(&mut world);
 

@@ -1,7 +1,10 @@
 //! One group's state, driven a step at a time as its leader would drive it.
 
 use bytes::Bytes;
-use protocol::{Entry, GroupId, Hash, Slot, Verdict, decode, encode, service::Outcome};
+use protocol::{
+    Entry, GroupId, Hash, Verdict, Watermark, decode, encode,
+    service::{Outcome, Reminder},
+};
 use replica::StateMachine;
 
 use super::world::{GENUINE, Sealed, World};
@@ -97,13 +100,23 @@ impl Group {
 
     /// The command that closes what is due by the group's witnessed time.
     pub fn closing(&self) -> Command {
-        let before = Slot::first_not_due(self.state.catalog().position().time());
-        Command::Close { before, mark: Hash(*random()) }
+        Command::Close { before: self.state.first_not_due(), mark: Hash(*random()) }
+    }
+
+    /// Takes a reminder from the front numbered `front`.
+    pub fn hear(&mut self, front: u8, watermarks: Vec<Watermark>) {
+        self.apply(Command::HearFront(Reminder { front: [front; 8], watermarks }));
+    }
+
+    /// Logs the watermark if that is due, and follows the ledger.
+    pub fn catch_up(&mut self, world: &mut World) {
+        self.state.watermark_to_log().map(|entry| world.log(Entry::Watermark(entry)));
+        self.follow(world);
     }
 
     /// Follows the ledger, closes what is due, logs that, and follows again.
     pub fn close(&mut self, world: &mut World) {
-        self.follow(world);
+        self.catch_up(world);
         self.apply(Command::GiveUpDoubtfulSlots);
         self.apply(self.closing());
         self.log_closes(world);

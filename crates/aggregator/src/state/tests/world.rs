@@ -114,7 +114,7 @@ impl World {
 
     /// A group of the genuine build, with empty disks.
     pub fn group(&self, id: u32) -> Group {
-        Group::new(GroupId(id), Context { trust: self.catalog.trust().clone() })
+        Group::new(GroupId(id), Context { trust: self.catalog.trust().clone(), group: GroupId(id) })
     }
 
     /// Appends `entry` unless it is there already, as the ledger does.

@@ -25,6 +25,7 @@ pub enum Held {
     #[default]
     Nothing,
     Releases,
+    /// All but the first watermark of a cold start, without which a group takes no uploads.
     Everything,
 }
 
@@ -58,6 +59,11 @@ impl Gateway {
     pub fn show(&self, log: Option<Log>) {
         let mut state = self.state();
         (state.shown, state.times_shown) = (log, 0);
+    }
+
+    /// Whether the group is being shown the real ledger.
+    pub fn is_honest(&self) -> bool {
+        self.state().shown.is_none()
     }
 
     /// How often the group has fetched what it is being shown.
@@ -123,7 +129,7 @@ impl State {
         match self.held {
             Held::Nothing => true,
             Held::Releases => !entries.iter().any(|entry| matches!(entry, Entry::Release(_))),
-            Held::Everything => entries.is_empty(),
+            Held::Everything => entries.iter().all(is_nonce),
         }
     }
 
@@ -133,6 +139,10 @@ impl State {
         self.times_shown += 1;
         Some(encode(&update).into())
     }
+}
+
+fn is_nonce(entry: &Entry) -> bool {
+    matches!(entry, Entry::Watermark(entry) if entry.watermark.batches == 0)
 }
 
 async fn pass(

@@ -73,8 +73,16 @@ impl Group {
         self.replicas.iter().for_each(|replica| replica.process.start().unwrap());
     }
 
-    /// Launches it, and waits until all three vote.
+    /// Launches it, and waits until all three vote and, unless it is being lied to, have read the ledger.
     pub fn start(&self) {
+        self.start_voting();
+        for replica in self.replicas.iter().filter(|_| self.gateway.is_honest()) {
+            replica.wait_for("it to read the ledger", |status| status["lacks"].is_null());
+        }
+    }
+
+    /// Launches it, and waits until all three vote.
+    pub fn start_voting(&self) {
         self.launch();
         self.replicas.iter().for_each(|replica| {
             replica.wait_for("three voters", |status| {

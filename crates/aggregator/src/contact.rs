@@ -1,0 +1,57 @@
+//! Whether fronts have been able to commit through this replica without a break. It is measured on the host's
+//! clock, which is safe because closing a slot early or late never harms privacy.
+
+use std::time::{Duration, Instant};
+
+/// A shorter silence, such as an election, is no outage. Fronts speak four times a second.
+pub(crate) const LONGEST_SILENCE: Duration = Duration::from_secs(3);
+
+pub(crate) struct Contact {
+    last_heard: Instant,
+    /// When the last outage ended.
+    resumed: Option<Instant>,
+}
+
+impl Contact {
+    pub fn new(now: Instant) -> Self {
+        Self { last_heard: now, resumed: None }
+    }
+
+    /// Notes that a front could commit at `now`.
+    pub fn note(&mut self, now: Instant) {
+        if self.is_lost(now) {
+            self.resumed = Some(now);
+        }
+        self.last_heard = now;
+    }
+
+    /// Notes an outage that lasted until `now`, although fronts may have been heard during it.
+    pub fn note_outage(&mut self, now: Instant) {
+        self.resumed = Some(now);
+    }
+
+    pub fn is_lost(&self, now: Instant) -> bool {
+        now - self.last_heard > LONGEST_SILENCE
+    }
+
+    /// Whether any moment from `then` until `now` was in an outage.
+    pub fn was_lost_since(&self, then: Instant, now: Instant) -> bool {
+        self.is_lost(now) || self.resumed > Some(then)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_silence_is_an_outage_even_if_it_is_over_before_anyone_asks() {
+        let start = Instant::now();
+        let (at, mut contact) = (|second| start + Duration::from_secs(second), Contact::new(start));
+        contact.note(at(2));
+        assert!(!contact.was_lost_since(at(0), at(4)) && contact.was_lost_since(at(0), at(6)));
+        contact.note(at(60));
+        assert!(!contact.is_lost(at(60)) && contact.was_lost_since(at(2), at(60)));
+        assert!(!contact.was_lost_since(at(61), at(62)));
+    }
+}

@@ -1,0 +1,119 @@
+//! Every disk goes back, and the ledger or a front shows it.
+
+use protocol::{Entry, Standing};
+
+use super::{
+    group::{
+        Answer::{Closed, Retry, Saved},
+        Group,
+    },
+    world::*,
+};
+
+#[test]
+fn f13_no_receipt_is_given_and_nothing_is_closed_on_a_view_that_may_be_older_than_the_cold_start() {
+    let (mut world, [mut group], job) = World::collecting(job(DENSE));
+    group.save(&world, 0, &[(0, 1)]);
+    world.pass(0);
+    group.follow(&world);
+    let (mut restored, late) = (group.copy(), world.upload(&group, 0, &[(0, 1)]));
+    restored.cold_start(false);
+
+    // The ledger that it is shown is genuine, and could be any age.
+    restored.follow(&world);
+    restored.apply(restored.closing());
+    assert_eq!(restored.copy().send(&late), Retry);
+    assert!(
+        restored.state.has_open_slot_before(slot(1)) && restored.state.unlogged_closes(group.id).is_empty()
+    );
+
+    world.settle(&mut [group]);
+    restored.close(&mut world);
+    assert_eq!(restored.send(&late), Closed);
+    assert_eq!(world.released(&job, hour(0)).unwrap(), [(0, [1, 1])].into());
+}
+
+#[test]
+fn f13_the_nonce_of_another_start_from_the_same_backup_lets_nothing_through() {
+    let (mut world, [group], _) = World::collecting(job(DENSE));
+    let [mut first, mut second] = [group.copy(), group.copy()];
+    first.cold_start(false);
+    first.catch_up(&mut world);
+    second.cold_start(false);
+    second.follow(&world);
+    let upload = world.upload(&group, 0, &[(0, 1)]);
+    assert_eq!([first.send(&upload), second.send(&upload)], [Saved, Retry]);
+}
+
+#[test]
+fn f13_a_watermark_is_logged_every_ten_minutes_of_uploads_and_shows_a_rollback_past_it() {
+    let (mut world, mut groups, job) = World::collecting::<2>(job(DENSE));
+    let backup = groups[0].copy();
+    let logged = |world: &World| {
+        let entries = world.catalog.entries().iter();
+        entries.filter(|entry| matches!(protocol::decode(entry), Ok(Entry::Watermark(_)))).count()
+    };
+    for (minute, uploads, expected) in [(0, 1, 1), (9, 1, 1), (10, 0, 2), (30, 0, 2)] {
+        world.catalog.witness(slot(0).time() + 60 * minute);
+        (0..uploads).for_each(|_| _ = groups[0].save(&world, 0, &[(0, 1)]));
+        (0..2).for_each(|_| groups.iter_mut().for_each(|group| group.catch_up(&mut world)));
+        assert_eq!(logged(&world), expected, "at minute {minute}");
+    }
+    assert!(groups.iter().all(|group| group.state.is_current()));
+
+    groups[0] = backup;
+    groups[0].cold_start(false);
+    world.pass(0);
+    world.settle(&mut groups);
+    assert!(matches!(world.standing(&job, hour(0)), Standing::Lost));
+}
+
+#[test]
+fn f13_slots_wait_for_every_front_and_are_unconfirmed_if_one_stays_silent_for_an_hour() {
+    for second_front_speaks in [true, false] {
+        let (mut world, mut group) = restarted_with_a_slot_about_to_be_due();
+        let key = world.terms(&group).public;
+        group.hear(1, vec![]);
+        world.pass(0);
+        group.close(&mut world);
+        assert_eq!(world.catalog.closing(&key, slot(0)), None);
+
+        if second_front_speaks {
+            group.hear(2, vec![]);
+        }
+        world.pass(3);
+        group.close(&mut world);
+        assert!((0..=3).all(|number| world.catalog.closing(&key, slot(number)).is_some()));
+        let unconfirmed = [0, 1, 2, 3].map(|number| world.catalog.is_unconfirmed(&key, slot(number)));
+        let doubted = !second_front_speaks;
+        assert_eq!(unconfirmed, [doubted, doubted, false, false], "later slots began after the cold start");
+    }
+}
+
+#[test]
+fn f13_a_front_that_speaks_hours_late_costs_only_slots_that_were_open_at_the_cold_start() {
+    let (mut world, [mut group], job) = World::collecting(job(DENSE));
+    let mut restored = [group.copy()];
+    group.save(&world, 0, &[(0, 1)]);
+    restored[0].cold_start(false);
+    restored[0].catch_up(&mut world);
+    world.catalog.witness(slot(1).time());
+    restored[0].follow(&world);
+    restored[0].save(&world, 1, &[(0, 2)]);
+    restored[0].hear(1, vec![group.state.watermark()]);
+    world.pass(1);
+    world.settle(&mut restored);
+    assert!(matches!(world.standing(&job, hour(0)), Standing::Lost));
+    assert_eq!(world.released(&job, hour(1)).unwrap(), [(0, [1, 2])].into());
+}
+
+/// It has two fronts, and lost power twenty minutes before its first slot was due.
+fn restarted_with_a_slot_about_to_be_due() -> (World, Group) {
+    let (mut world, [mut group], _) = World::collecting(job(DENSE));
+    [1, 2].into_iter().for_each(|front| group.hear(front, vec![]));
+    world.catalog.witness(slot(1).time() + 40 * 60);
+    group.follow(&world);
+    group.cold_start(false);
+    group.catch_up(&mut world);
+    (world, group.copy())
+}

@@ -1,0 +1,29 @@
+# A slot's grace counts only time in service
+
+**Problem.** During an outage of the aggregators, phones still get a view from the fronts, seal their upload and use up their day.
+They retry every 15 minutes at the slowest. A group that came back closed every overdue slot two seconds later, so nearly all of those
+phones were told `closed`. Phones also discarded an upload an hour after midnight, without trying again.
+
+**Choice.** A slot closes once its group has been in service for an hour since the slot ended, or 24 hours after it ended. A phone
+keeps its upload for those 24 hours, and always sends it once more before discarding it. Closing late never harms privacy.
+
+Counting a late upload in a later slot was ruled out: clones could each count it in a different hour, and all be released.
+
+Phones need nothing from the aggregators in order to seal. Keys and offers are logged a day ahead, fronts and relays make views from
+the ledger, and tokens come from the issuer. So an outage of up to a day, across midnight too, stops only the receipts.
+
+## What "in service" means
+
+A front has reached the group, and the group had a quorum, within the last three seconds. Fronts already speak four times a second.
+The leader watches this on its host's clock, and tells the state when it changes. The state adds up *witnessed* time.
+
+| Option | Why not, or why |
+|---|---|
+| Restart the hour at each outage | One number, but a group that falters every 50 minutes would hold its releases for a day |
+| Have the leader flag each `Follow` as in service or not | My first design. After a pause of everything, the first checkpoint that the ledger serves is the old one. The six hours arrive with the second, and pass for service |
+| **Keep the state of service in the state machine, and resume only on a checkpoint that holds a new watermark** | It is the same proof of freshness as after a cold start, and survives a change of leader |
+
+An outage of the ledger alone counts as service, since uploads are saved throughout.
+
+**Not covered.** A phone that is offline until its slot has closed still loses that upload. And if a group loses its key for good, its
+phones hold their dead upload for 24 hours, which can cost them the next day's check-in as well.
