@@ -152,6 +152,26 @@ fn lists_cannot_fill_a_phone_at_once_or_little_by_little() {
     assert_eq!(world.refusal(&mut world.phone()), "bad-offer");
 }
 
+/// Otherwise whether a phone uploads would tell the operator which lists it had been given before.
+#[test]
+fn an_offer_at_the_limit_passes_whatever_the_phone_holds_already() {
+    let mut world = World::new([]);
+    let mut regular = world.phone();
+    for letter in ["a", "b"] {
+        let list = encode(&vec![letter.repeat(phone::MAX_OFFER_BYTES / 2 - 200)]);
+        let (blob, bytes) = (world.blob(&list), list.len() as u64);
+        let listed =
+            job_with(letter, |job| job.dimensions[0].domain = Domain::Listed { blob, count: 1, bytes });
+        let listed = world.log(Entry::Job(listed));
+        world.offer.jobs.push(listed);
+        world.pad(letter, 100);
+        world.publish();
+        world.refresh(&mut regular).unwrap();
+    }
+    let mut newcomer = world.phone();
+    world.refresh(&mut newcomer).unwrap();
+}
+
 #[test]
 fn stored_warnings_are_bounded() {
     let rows = [warning(1), warning(1)].into_iter().chain(vec![warning(2); MAX_WARNINGS - 1]);
