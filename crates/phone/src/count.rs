@@ -1,11 +1,13 @@
 //! From warnings to a record.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::HashMap};
 
 use protocol::{Cell, CheckedJob, Condition, Domain, Rows, Value};
 use zeroize::Zeroizing;
 
-use crate::{Action, Columns, Limits, WARNINGS_SEEN, known::Known, reading::Verified, state::State};
+use crate::{
+    Action, Columns, Cutoff, WARNINGS_SEEN, agenda::Agenda, known::Known, reading::Verified, state::State,
+};
 
 /// One thing that a job may count.
 struct Row<'a> {
@@ -14,9 +16,14 @@ struct Row<'a> {
     own: (&'static str, Value),
 }
 
-/// The record for all the offer's jobs. Those that run in the slot draw on the day's allowance in the offer's
-/// order, whether or not the phone has anything to tell them; the rest get empty sections.
-pub(crate) fn record(verified: &Verified, state: &State, limits: &Limits) -> Zeroizing<Vec<u8>> {
+/// The record for all the offer's jobs. Those that the phone does not answer get empty sections. If counting is not done
+/// by the cutoff, every section is empty: the upload must leave on time, and part of a count would be a wrong count.
+pub(crate) fn record(
+    verified: &Verified,
+    agenda: &Agenda<'_>,
+    state: &State,
+    cutoff: &Cutoff<'_>,
+) -> Zeroizing<Vec<u8>> {
     let seen = Value::Integer(state.warnings.len() as i64);
     let check_in = [Row { columns: &state.columns, own: (WARNINGS_SEEN, seen) }];
     let warnings: Vec<_> = (state.warnings.iter())
@@ -25,24 +32,26 @@ pub(crate) fn record(verified: &Verified, state: &State, limits: &Limits) -> Zer
             own: (Action::COLUMN, Value::Name(warning.action.name().into())),
         })
         .collect();
-    let mut allowance = limits.allowance();
-    verified.offer.layout().pack(|job| {
-        let (_, cost) = verified.known.jobs[&job.id()];
-        if !job.slots.contains(verified.slot) || allowance.spend(job, cost).is_err() {
-            return Vec::new();
-        }
-        match job.rows {
-            Rows::Warnings => cells(job, &warnings, &verified.known),
-            Rows::CheckIns => cells(job, &check_in, &verified.known),
-        }
-    })
+    let mut sections = HashMap::new();
+    for job in agenda.answered().map(|item| item.job) {
+        let rows = match job.rows {
+            Rows::Warnings => &warnings[..],
+            Rows::CheckIns => &check_in,
+        };
+        let in_time = rows.iter().take_while(|_| !cutoff.has_passed());
+        sections.insert(job.id(), cells(job, in_time, &verified.known));
+    }
+    if cutoff.has_passed() {
+        sections.clear();
+    }
+    verified.offer.layout().pack(|job| sections.remove(&job.id()).unwrap_or_default())
 }
 
 /// The cohorts that `rows` touch: those with the most rows first, and among equals the one seen first. A row
 /// that adds to none of the job's counters is not a reason to name its cohort.
-fn cells(job: &CheckedJob, rows: &[Row<'_>], known: &Known) -> Vec<Cell> {
+fn cells<'a>(job: &CheckedJob, rows: impl Iterator<Item = &'a Row<'a>>, known: &Known) -> Vec<Cell> {
     let mut touched: Vec<(usize, Cell)> = Vec::new();
-    for row in rows.iter().filter(|row| row.meets(&job.filter)) {
+    for row in rows.filter(|row| row.meets(&job.filter)) {
         let counted =
             job.counters.is_empty() || job.counters.iter().any(|counter| row.meets(&counter.filter));
         let Some(cohort) = row.cohort(job, known).filter(|_| counted) else { continue };
@@ -57,7 +66,7 @@ fn cells(job: &CheckedJob, rows: &[Row<'_>], known: &Known) -> Vec<Cell> {
         }
     }
     touched.sort_by_key(|(row_count, _)| Reverse(*row_count));
-    touched.into_iter().map(|(_, cell)| cell).collect()
+    touched.into_iter().take(job.max_cohorts as usize).map(|(_, cell)| cell).collect()
 }
 
 impl Row<'_> {
@@ -81,7 +90,9 @@ fn position(domain: &Domain, value: &Value, known: &Known) -> Option<u64> {
         (Domain::Names(names), Value::Name(name)) => {
             names.iter().position(|each| each == name).map(|at| at as u64)
         }
-        (Domain::Listed { blob, .. }, Value::Name(name)) => known.lists.get(blob)?.get(name).copied(),
+        (Domain::Listed { blob, .. }, Value::Name(name)) => {
+            known.lists.get(blob)?.get_index_of(name).map(|at| at as u64)
+        }
         (Domain::Range { first, count }, Value::Integer(integer)) => {
             Some(integer.abs_diff(*first)).filter(|offset| integer >= first && offset < count)
         }

@@ -1,11 +1,30 @@
 //! What an upload holds and who can read it, for the phone's owner. None of it has `Debug` output.
 
+use bytes::Bytes;
 use privacy::Budget;
 use protocol::{Build, CheckedJob, CohortKey, Domain, Slot, Value};
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
-use crate::{Limits, known::Known, reading::Verified};
+use crate::{
+    agenda::{Agenda, Item},
+    known::Known,
+    padding::{encoded_len, pad, unpad},
+    reading::Verified,
+};
+
+/// The operator chooses every name, so names are cut to this many bytes, which bounds the size of a disclosure.
+const MAX_NAME_BYTES: usize = 64;
+/// At least the encoding of one label or count of a [`Cohort`], with its share of the cohort's own framing.
+const FIELD_BYTES: usize = 2 * (MAX_NAME_BYTES + 4);
+
+/// A [`Disclosure`] as it is stored. Its size follows from the offer alone, so it can be copied and written without
+/// showing what it holds.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PaddedDisclosure {
+    slot: Slot,
+    bytes: Bytes,
+}
 
 /// One upload, in the clear. It is read back from the record that was sealed, so it cannot differ from it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -45,21 +64,50 @@ pub struct Cohort {
 }
 
 impl Disclosure {
-    pub(crate) fn of(record: &[u8], verified: &Verified, limits: &Limits) -> Self {
+    pub(crate) fn of(record: &[u8], verified: &Verified, agenda: &Agenda<'_>) -> PaddedDisclosure {
         let (key, known, layout) = (&verified.offer.keys()[0], &verified.known, verified.offer.layout());
-        let mut readers: Vec<_> =
-            known.builds.values().filter(|build| key.readers.contains(&build.measurement)).cloned().collect();
+        let readers = known.builds.values().filter(|build| key.readers.contains(&build.measurement));
+        let mut readers: Vec<_> = readers
+            .map(|build| Build { measurement: build.measurement, commit: cut(&build.commit) })
+            .collect();
         readers.sort_by_key(|build| build.measurement != key.build());
-        let mut allowance = limits.allowance();
-        let running = layout.jobs().enumerate().filter(|(_, job)| job.slots.contains(verified.slot));
-        let answers = running.map(|(section, job)| {
-            let mut cohorts = Vec::new();
-            layout
-                .read(record, section, |cohort, counts| cohorts.push(Cohort::of(job, cohort, counts, known)));
-            let declined = allowance.spend(job, known.jobs[&job.id()].1).err().map(|why| why.to_string());
-            Answer { job: job.id(), name: job.name.clone(), budget: job.budget, k: job.k, declined, cohorts }
-        });
-        Self { slot: verified.slot, readers, answers: answers.collect() }
+        let unfilled = |Item { job, declined, .. }: &Item<'_>| Answer {
+            job: job.id(),
+            name: cut(&job.name),
+            budget: job.budget,
+            k: job.k,
+            declined: declined.as_ref().map(ToString::to_string),
+            cohorts: Vec::new(),
+        };
+        let mut disclosure =
+            Self { slot: verified.slot, readers, answers: agenda.items.iter().map(unfilled).collect() };
+        let fields = |item: &Item<'_>| {
+            item.job.max_cohorts as usize * (item.job.dimensions.len() + item.job.columns())
+        };
+        let room = encoded_len(&disclosure) + FIELD_BYTES * agenda.answered().map(fields).sum::<usize>();
+        for (answer, Item { section, job, .. }) in disclosure.answers.iter_mut().zip(&agenda.items) {
+            layout.read(record, *section, |cohort, counts| {
+                answer.cohorts.push(Cohort::of(job, cohort, counts, known))
+            });
+        }
+        disclosure.padded(room)
+    }
+
+    /// In at least `room` bytes.
+    pub fn padded(&self, room: usize) -> PaddedDisclosure {
+        PaddedDisclosure { slot: self.slot, bytes: pad(self, room) }
+    }
+}
+
+impl PaddedDisclosure {
+    /// When the upload was sealed.
+    pub fn slot(&self) -> Slot {
+        self.slot
+    }
+
+    /// `None` if it is damaged. How long this takes depends on what it holds, so never call it during a check-in.
+    pub fn read(&self) -> Option<Disclosure> {
+        unpad(&self.bytes)
     }
 }
 
@@ -67,21 +115,26 @@ impl Cohort {
     fn of(job: &CheckedJob, cohort: CohortKey, counts: &[u64], known: &Known) -> Self {
         let positions = cohort.number().map(|number| job.positions(number)).unwrap_or_default();
         let labels = job.dimensions.iter().zip(positions).filter_map(|(dimension, position)| {
-            Some((dimension.column.clone(), value_at(&dimension.domain, position, known)?))
+            Some((cut(&dimension.column), value_at(&dimension.domain, position, known)?))
         });
-        let names = job.counters.iter().map(|counter| counter.name.clone());
+        let names = job.counters.iter().map(|counter| cut(&counter.name));
         Self { labels: labels.collect(), counts: names.zip(counts.iter().copied()).collect() }
     }
 }
 
 fn value_at(domain: &Domain, position: u64, known: &Known) -> Option<Value> {
     match domain {
-        Domain::Names(names) => names.get(usize::try_from(position).ok()?).cloned().map(Value::Name),
+        Domain::Names(names) => names.get(usize::try_from(position).ok()?).map(|name| Value::Name(cut(name))),
         Domain::Range { first, .. } => first.checked_add_unsigned(position).map(Value::Integer),
         Domain::Opaque => None,
-        Domain::Listed { blob, .. } => {
-            let mut names = known.lists.get(blob)?.iter();
-            names.find(|(_, at)| **at == position).map(|(name, _)| Value::Name(name.clone()))
-        }
+        Domain::Listed { blob, .. } => known
+            .lists
+            .get(blob)?
+            .get_index(usize::try_from(position).ok()?)
+            .map(|name| Value::Name(cut(name))),
     }
+}
+
+fn cut(name: &str) -> String {
+    name[..name.floor_char_boundary(MAX_NAME_BYTES)].to_owned()
 }

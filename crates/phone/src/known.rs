@@ -3,12 +3,10 @@
 //! Each was proven to be in a checkpoint that had already been stored. Every later checkpoint extends that one,
 //! so none needs proving again.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
+use indexmap::IndexSet;
 use protocol::{Build, CheckedJob, Domain, Entry, JobError, Model, OfferError, decode};
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
@@ -32,8 +30,8 @@ pub(crate) struct Known {
     pub builds: BTreeMap<Hash, Build>,
     pub jobs: BTreeMap<Hash, (Arc<CheckedJob>, Cost)>,
     pub models: BTreeMap<Hash, Model>,
-    /// The position of each name, by list.
-    pub lists: BTreeMap<Hash, HashMap<String, u64>>,
+    /// The names of each list. Finding a name, or its position, takes as long in a long list as in a short one.
+    pub lists: BTreeMap<Hash, IndexSet<String>>,
 }
 
 impl Known {
@@ -90,9 +88,9 @@ pub(crate) fn lists_of(job: &CheckedJob) -> impl Iterator<Item = (Hash, u64, u64
     })
 }
 
-fn positions(list: &[u8]) -> Result<HashMap<String, u64>, JobError> {
+fn positions(list: &[u8]) -> Result<IndexSet<String>, JobError> {
     let names: Vec<String> = decode(list).map_err(|_| JobError::Shape("a list is malformed"))?;
     let count = names.len();
-    let positions: HashMap<_, _> = names.into_iter().zip(0..).collect();
+    let positions: IndexSet<_> = names.into_iter().collect();
     (positions.len() == count).then_some(positions).ok_or(JobError::Shape("a list repeats a name"))
 }

@@ -25,7 +25,9 @@
 //!
 //! The app must check in on a schedule that does not depend on what it recorded, and also when it recorded
 //! nothing: the operator sees who uploads when. At another time of day it calls [`Phone::fetch_tokens`].
+//! For the same reason, a real phone's steps take fixed times, so they may block for a few seconds.
 
+mod agenda;
 mod blinding;
 mod cache;
 mod check_in;
@@ -37,6 +39,8 @@ mod head;
 mod known;
 mod limits;
 mod model;
+mod pace;
+mod padding;
 mod phone;
 mod reading;
 mod refusal;
@@ -53,10 +57,11 @@ mod warning;
 pub use blinding::{Blinding, Token};
 pub use check_in::{Outcome, Step};
 pub use config::Config;
-pub use disclosure::{Answer, Cohort, Disclosure};
+pub use disclosure::{Answer, Cohort, Disclosure, PaddedDisclosure};
 pub use evidence::{Evidence, Finding};
-pub use limits::{Excess, Limits};
+pub use limits::{Excess, Limits, work};
 pub use model::{CheckedModel, ModelError};
+pub use pace::{Clock, Cutoff};
 pub use phone::Phone;
 pub use protocol::{Value, Verdict};
 pub use reading::MAX_OFFER_BYTES;
@@ -65,7 +70,9 @@ pub use request::{Destination, MAX_LIST_BYTES, MAX_VIEW_BYTES, Request, Response
 pub use schema::{Column, Schema, SchemaError, Subject, UPLOADS, Values};
 pub use storage::{File, MemoryStorage, Storage, StorageError};
 pub use validation::ColumnError;
-pub use warning::{Action, Columns, MAX_COLUMNS_BYTES, MAX_WARNINGS, WARNINGS_SEEN, Warning, WarningId};
+pub use warning::{
+    Action, Columns, MAX_COLUMNS_BYTES, MAX_WARNINGS, MAX_WARNINGS_BYTES, WARNINGS_SEEN, Warning, WarningId,
+};
 
 fn random<const N: usize>() -> zeroize::Zeroizing<[u8; N]> {
     let mut bytes = zeroize::Zeroizing::new([0; N]);

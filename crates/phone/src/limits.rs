@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use protocol::{CheckedJob, Hash, Job, Slot};
+use protocol::{CheckedJob, Hash, Job, Slot, encode};
 
 /// What a phone will agree to. A job that exceeds them gets an empty section, which looks like any other.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -17,6 +17,8 @@ pub struct Limits {
     pub max_daily_rho: f64,
     /// The same for delta.
     pub max_daily_delta: f64,
+    /// The most counting that one upload may call for: the sum of each job's [`work`].
+    pub max_work: u64,
     /// How far witnessed time may be behind the phone's clock, in seconds.
     pub max_staleness_seconds: u64,
     /// How far it may be ahead. Whoever could race the witnesses' clocks would otherwise get a fresh day's
@@ -47,6 +49,11 @@ pub enum Excess {
         "the jobs together would cost a phone delta = {total:e} a day, and it allows {limit:e}; lower delta"
     )]
     DailyDelta { total: f64, limit: f64 },
+    #[error(
+        "the jobs together would give a phone {total} units of counting to do, and it allows {limit}; \
+         shorten filters and lists of names, lower max_groups_contributed, or wait for another job to end"
+    )]
+    Work { total: u64, limit: u64 },
 }
 
 /// What one upload costs the phone.
@@ -54,6 +61,7 @@ pub enum Excess {
 pub(crate) struct Cost {
     rho: f64,
     delta: f64,
+    work: u64,
 }
 
 /// What is left of one upload's allowance.
@@ -71,6 +79,7 @@ impl Default for Limits {
             min_k: 50,
             max_daily_rho: 0.25,
             max_daily_delta: 1e-8,
+            max_work: 128 << 10,
             max_staleness_seconds: 36 * 3600,
             max_lead_seconds: 36 * 3600,
             no_noise_jobs: false,
@@ -87,6 +96,7 @@ impl Limits {
             min_k: 1,
             max_daily_rho: f64::INFINITY,
             max_daily_delta: f64::INFINITY,
+            max_work: u64::MAX,
             max_lead_seconds: u64::MAX,
             no_noise_jobs: true,
             ..Self::default()
@@ -124,7 +134,7 @@ impl Limits {
 
     /// The share of a day's allowance that `job` takes: of its ρ or its delta, whichever is the greater.
     pub fn share_of_day(&self, job: &Job) -> f64 {
-        let Cost { rho, delta } = Cost::of(job);
+        let Cost { rho, delta, .. } = Cost::of(job);
         (rho / self.max_daily_rho).max(delta / self.max_daily_delta)
     }
 
@@ -139,7 +149,8 @@ impl Limits {
         require(budget.delta <= self.max_delta, Excess::Delta(self.max_delta))
     }
 
-    fn check_daily(&self, Cost { rho, delta }: Cost) -> Result<(), Excess> {
+    fn check_daily(&self, Cost { rho, delta, work }: Cost) -> Result<(), Excess> {
+        require(work <= self.max_work, Excess::Work { total: work, limit: self.max_work })?;
         require(rho <= self.max_daily_rho, Excess::DailyRho { total: rho, limit: self.max_daily_rho })?;
         require(
             delta <= self.max_daily_delta,
@@ -157,19 +168,31 @@ impl Allowance<'_> {
         self.spent = total;
         Ok(())
     }
+
+    /// The work of the jobs that it has paid for.
+    pub fn work(&self) -> u64 {
+        self.spent.work
+    }
 }
 
 impl Cost {
     /// A job's noise is calibrated so that each of its days costs an equal part of its budget.
     pub fn of(job: &Job) -> Self {
         let days = f64::from(job.slots.days_touched());
-        job.budget
-            .map_or(Self::default(), |budget| Self { rho: budget.rho() / days, delta: budget.delta / days })
+        let (rho, delta) = job.budget.map_or((0.0, 0.0), |budget| (budget.rho(), budget.delta));
+        Self { rho: rho / days, delta: delta / days, work: work(job) }
     }
 
     fn plus(self, other: Self) -> Self {
-        Self { rho: self.rho + other.rho, delta: self.delta + other.delta }
+        Self { rho: self.rho + other.rho, delta: self.delta + other.delta, work: self.work + other.work }
     }
+}
+
+/// A bound on what `job` makes a phone do, whatever the phone has recorded. The tests that each row goes through are all
+/// spelt out in the job, so its length in bytes bounds them. The rest is for the job itself and for each field of its section.
+pub fn work(job: &Job) -> u64 {
+    let fields = u64::from(job.max_cohorts) * (job.dimensions.len() + job.columns()) as u64;
+    encode(job).len() as u64 + 1024 + 64 * fields
 }
 
 /// Tests are written as what must hold, so that a NaN fails them.

@@ -4,19 +4,20 @@
 //! every write replaces a whole file. A write that failed may have landed, but the phone acted on neither
 //! version, so a restart may find either.
 
-use std::sync::Arc;
+use std::{mem, sync::Arc};
 
 use bytes::Bytes;
 use protocol::Day;
 use tlog::Checkpoint;
 
 use crate::{
-    Action, Columns, Config, Disclosure, Evidence, File, MAX_WARNINGS, MemoryStorage, Storage, StorageError,
-    Warning, WarningId,
+    Action, Columns, Config, Evidence, File, MemoryStorage, PaddedDisclosure, Storage, StorageError, Warning,
+    WarningId,
     check_in::Waiting,
     evidence,
     head::Head,
     known::{Known, Sources},
+    pace::{STATE_TIME, WIPE_TIME},
     random,
     state::State,
 };
@@ -34,7 +35,9 @@ pub struct Phone<S> {
 impl<S: Storage> Phone<S> {
     /// Carries on from `storage`, which is empty on a new phone.
     pub fn open(config: Config, mut storage: S) -> Result<Self, StorageError> {
-        let state = File::State.read(&mut storage)?.map(|file| File::State.unframe(&file)).transpose()?;
+        let state = File::State.read(&mut storage)?;
+        let state =
+            state.map(|file| config.in_fixed_time(STATE_TIME, |_| State::from_file(&file))).transpose()?;
         let head = File::Checkpoint.read(&mut storage)?.map(|file| Head::load(file, &config)).transpose()?;
         // Entries can be fetched again, and are worth nothing without the checkpoint that they were proven in.
         let entries = File::Entries.read(&mut storage)?.filter(|_| head.is_some());
@@ -65,7 +68,7 @@ impl<S: Storage> Phone<S> {
             for (id, Warning { columns, action }) in ids.iter().zip(warnings) {
                 state.warnings.push((*id, Warning { columns: columns.or(&state.columns), action }));
             }
-            state.warnings.drain(..state.warnings.len().saturating_sub(MAX_WARNINGS));
+            state.make_way();
         })?;
         Ok(ids)
     }
@@ -110,8 +113,8 @@ impl<S: Storage> Phone<S> {
     }
 
     /// What the pending upload holds, if the phone was [told to keep that](Config::disclosing).
-    pub fn disclosure(&self) -> Option<&Disclosure> {
-        self.state.pending.as_ref()?.disclosure.as_deref()
+    pub fn disclosure(&self) -> Option<&PaddedDisclosure> {
+        self.state.pending.as_ref()?.disclosure.as_ref()
     }
 
     /// The witnessed day on which the phone last sealed an upload.
@@ -134,16 +137,33 @@ impl<S: Storage> Phone<S> {
         self.storage
     }
 
+    /// Writes a change, in a time that does not depend on the warnings. Every write of a check-in, a refresh or a fetch
+    /// of tokens goes through here, since the operator sees how long those take.
     pub(crate) fn commit(&mut self, change: impl FnOnce(&mut State)) -> Result<(), StorageError> {
-        let mut state = self.state.clone();
-        change(&mut state);
-        File::State.write(&mut self.storage, File::State.frame(&state))?;
-        self.state = state;
+        let (mut state, file) = self.config.in_fixed_time(STATE_TIME, |_| self.changed(change));
+        let written = File::State.write(&mut self.storage, file);
+        if written.is_ok() {
+            mem::swap(&mut self.state, &mut state);
+        }
+        self.config.in_fixed_time(WIPE_TIME, |_| drop(state));
+        written
+    }
+
+    /// Writes what the app recorded. No request follows from that, so it need not wait.
+    fn note(&mut self, change: impl FnOnce(&mut State)) -> Result<(), StorageError> {
+        if !self.state.opted_out {
+            let (state, file) = self.changed(change);
+            File::State.write(&mut self.storage, file)?;
+            self.state = state;
+        }
         Ok(())
     }
 
-    fn note(&mut self, change: impl FnOnce(&mut State)) -> Result<(), StorageError> {
-        if self.state.opted_out { Ok(()) } else { self.commit(change) }
+    fn changed(&self, change: impl FnOnce(&mut State)) -> (State, Bytes) {
+        let mut state = self.state.clone();
+        change(&mut state);
+        let file = state.to_file(&self.config);
+        (state, file)
     }
 }
 

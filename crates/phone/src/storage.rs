@@ -23,7 +23,7 @@ pub trait Storage {
 /// One of a phone's files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum File {
-    /// Warnings, tokens, the pending upload and the last day used. Small, private and often rewritten.
+    /// Warnings, tokens, the pending upload and the last day used. Private, often rewritten, and padded to half a megabyte.
     State,
     /// The latest checkpoint and its time.
     Checkpoint,

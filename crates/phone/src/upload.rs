@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::{
-    Disclosure, Outcome, Phone, Refusal, Request, Response, Storage, StorageError, count, random,
-    reading::Verified, relayed,
+    Disclosure, Outcome, PaddedDisclosure, Phone, Refusal, Request, Response, Storage, StorageError,
+    agenda::Agenda, count, random, reading::Verified, relayed,
 };
 
 /// An upload that has no receipt yet.
@@ -19,7 +19,7 @@ pub(crate) struct Pending {
     pub receipt_key: ReceiptKey,
     /// From the offer that it was sealed under.
     pub gateway: Option<PublicKey>,
-    pub disclosure: Option<Box<Disclosure>>,
+    pub disclosure: Option<PaddedDisclosure>,
 }
 
 impl Pending {
@@ -39,12 +39,15 @@ impl<S: Storage> Phone<S> {
         let token = self.token_for(verified.offer.offer())?.map_or(&[][..], |(token, _)| token.bytes());
         let gateway = verified.offer.offer().gateway;
         let header = Header { offer: verified.offer.id(), key: verified.offer.keys()[0].public, slot };
-        let record = count::record(verified, &self.state, self.config.limits());
+        let agenda = Agenda::of(verified, self.config.limits());
+        let (record, disclosure) = self.config.in_fixed_time(agenda.time, |cutoff| {
+            let record = count::record(verified, &agenda, &self.state, cutoff);
+            let disclosure = self.config.discloses().then(|| Disclosure::of(&record, verified, &agenda));
+            (record, disclosure)
+        });
         let plaintext = Zeroizing::new([&record, token].concat());
         let sealed = protocol::seal(self.config.digest(), &header, &plaintext, &random());
         let (upload, receipt_key) = sealed.ok_or(OfferError::Keys)?;
-        let disclose = || Box::new(Disclosure::of(&record, verified, self.config.limits()));
-        let disclosure = self.config.discloses().then(disclose);
         let pending = Pending { slot, upload: upload.into(), receipt_key, gateway, disclosure };
         let first_try = relayed::wrap(&self.config, &pending)?;
         // Commit point. Crash earlier: these bytes never left, and the warnings and the token are still there.

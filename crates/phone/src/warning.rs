@@ -6,6 +6,8 @@ use zeroize::Zeroize;
 
 /// The most warnings kept between uploads. Beyond it the oldest make way.
 pub const MAX_WARNINGS: usize = 1000;
+/// The most that those warnings take up in the state file. Beyond this too the oldest make way.
+pub const MAX_WARNINGS_BYTES: usize = 256 << 10;
 /// The most that one set of columns takes up. A column that would exceed it is left out.
 pub const MAX_COLUMNS_BYTES: usize = 1024;
 

@@ -39,7 +39,7 @@ impl Tally {
     /// day, whether or not there was a warning. The app may be killed at any point in it.
     pub fn check_in(&self) -> CheckIn {
         let https = self.https();
-        let was_pending = self.phone().pending().is_some();
+        let was_pending = self.phone_in_fixed_time().pending().is_some();
         let result = self.exchange(&**https, None, Phone::check_in);
         let Ok(phone::Outcome::Answered { slot, .. }) = result else { return result.into() };
         if was_pending && slot.day() < Slot::at(now()).day() {
@@ -86,7 +86,7 @@ impl Tally {
 
     /// Takes one step, and brings the history up to date under the same lock, so that no opt-out comes between.
     fn step(&self, take: impl FnOnce(&mut Phone<Folder>) -> Result<Step, Refusal>) -> Result<Step, Refusal> {
-        let mut phone = self.phone();
+        let mut phone = self.phone_in_fixed_time();
         let step = match take(&mut phone) {
             Err(Refusal::OutOfStep) if phone.is_opted_out() => return Err(Refusal::OptedOut),
             step => step?,

@@ -3,7 +3,7 @@
 use std::io;
 
 use jiff::Timestamp;
-use phone::{Answer, Cohort, Disclosure, Value, Verdict};
+use phone::{Answer, Cohort, Disclosure, PaddedDisclosure, Value, Verdict};
 use protocol::{Slot, decode, encode};
 use zeroize::Zeroizing;
 
@@ -62,17 +62,20 @@ pub struct Job {
     pub counts: Vec<String>,
 }
 
-/// Newest first.
-type Kept = Vec<(Disclosure, Option<Verdict>)>;
+/// Newest first. A check-in moves the disclosures about unread, so neither its time nor this file's size shows what they hold.
+type Kept = Vec<(PaddedDisclosure, Option<Verdict>)>;
 
 pub(crate) fn read(folder: &Folder) -> io::Result<Vec<Upload>> {
-    Ok(load(folder)?.iter().map(|(disclosure, verdict)| Upload::of(disclosure, *verdict)).collect())
+    Ok(load(folder)?
+        .iter()
+        .filter_map(|(disclosure, verdict)| Some(Upload::of(&disclosure.read()?, *verdict)))
+        .collect())
 }
 
 /// Does nothing if the upload is there already. A phone seals one upload a day, so its slot names it.
-pub(crate) fn add(folder: &Folder, disclosure: &Disclosure) -> io::Result<()> {
+pub(crate) fn add(folder: &Folder, disclosure: &PaddedDisclosure) -> io::Result<()> {
     let mut kept = load(folder)?;
-    if kept.iter().all(|(earlier, _)| earlier.slot != disclosure.slot) {
+    if kept.iter().all(|(earlier, _)| earlier.slot() != disclosure.slot()) {
         kept.insert(0, (disclosure.clone(), None));
         kept.truncate(MAX_KEPT);
     }
@@ -81,7 +84,7 @@ pub(crate) fn add(folder: &Folder, disclosure: &Disclosure) -> io::Result<()> {
 
 pub(crate) fn confirm(folder: &Folder, slot: Slot, verdict: Verdict) -> io::Result<()> {
     let mut kept = load(folder)?;
-    kept.iter_mut().filter(|(upload, _)| upload.slot == slot).for_each(|(_, fate)| *fate = Some(verdict));
+    kept.iter_mut().filter(|(upload, _)| upload.slot() == slot).for_each(|(_, fate)| *fate = Some(verdict));
     store(folder, &kept)
 }
 
@@ -200,7 +203,7 @@ mod tests {
         let parent = tempfile::tempdir().unwrap();
         let folder = Folder::claim(parent.path().join("tally")).unwrap();
         for slot in (0..=MAX_KEPT as u32).flat_map(|day| [day * 24; 2]) {
-            add(&folder, &disclosure(slot, Vec::new())).unwrap();
+            add(&folder, &disclosure(slot, Vec::new()).padded(0)).unwrap();
         }
         let days: Vec<_> = read(&folder).unwrap().iter().map(|upload| upload.time / 86_400).collect();
         assert_eq!(days, (1..=MAX_KEPT as u64).rev().collect::<Vec<_>>());

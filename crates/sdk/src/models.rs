@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use phone::{Phone, Request};
 use protocol::Hash;
 
-use crate::{Https, Tally, TallyError, https::fetch};
+use crate::{Https, Tally, TallyError, folder::Folder, https::fetch};
 
 const PREFIX: &str = "model-";
 /// The largest blob that a ledger stores.
@@ -28,7 +28,7 @@ impl Tally {
     pub fn update_model(&self, version: Option<u32>) -> Result<Model, TallyError> {
         let https = self.https();
         self.exchange(&**https, None, Phone::refresh).map_err(|why| TallyError::Model(why.to_string()))?;
-        let offered: Vec<_> = self.phone().models().into_iter().cloned().collect();
+        let offered: Vec<_> = self.phone_in_fixed_time().models().into_iter().cloned().collect();
         let wanted = offered.iter().rfind(|model| version.is_none_or(|version| version == model.version));
         let wanted = wanted.ok_or_else(|| TallyError::Model("the ledger offers no such model".into()))?;
         for (name, hash) in &wanted.files {
@@ -37,13 +37,18 @@ impl Tally {
         let kept: BTreeSet<_> =
             offered.iter().flat_map(|model| model.files.values()).map(file_name).collect();
         self.folder.remove(|name| name.starts_with(PREFIX) && !kept.contains(name))?;
-        self.load_model(Some(wanted.version))
+        self.load(&self.phone_in_fixed_time(), Some(wanted.version))
     }
 
     /// Loads a model without the network: the given version, or else the newest that is downloaded and whole.
     #[uniffi::method(default(version = None))]
     pub fn load_model(&self, version: Option<u32>) -> Result<Model, TallyError> {
-        let phone = self.phone();
+        self.load(&self.phone(), version)
+    }
+}
+
+impl Tally {
+    fn load(&self, phone: &Phone<Folder>, version: Option<u32>) -> Result<Model, TallyError> {
         let newest_first = || phone.models().iter().rev().map(|model| model.version).collect();
         let mut obstacle = "no model is known yet; update the model first".to_owned();
         for version in version.map_or_else(newest_first, |version| vec![version]) {
@@ -56,9 +61,7 @@ impl Tally {
         }
         Err(TallyError::Model(obstacle))
     }
-}
 
-impl Tally {
     fn download(&self, https: &dyn Https, name: &str, hash: &Hash) -> Result<(), TallyError> {
         if self.folder.read(&file_name(hash))?.is_some_and(|held| Hash::of(&held) == *hash) {
             return Ok(());

@@ -3,6 +3,7 @@
 use std::{
     collections::HashMap,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
 };
 
 use phone::{ColumnError, Columns, Config, Limits, Phone, Schema, Warning, WarningId};
@@ -10,11 +11,17 @@ use protocol::Trust;
 
 use crate::{Https, TallyError, Upload, folder::Folder, history};
 
+/// How long a step of a check-in waits for the phone, which another thread may be using to record a warning.
+const HANDOVER_TIME: Duration = Duration::from_millis(150);
+
 /// Tally on one phone. Any thread may call it. Every call may wait for the disk, so keep them off the main thread.
 #[derive(uniffi::Object)]
 pub struct Tally {
     /// Never held while the network is awaited, so that warnings and opt-outs do not wait for it.
     phone: Mutex<Phone<Folder>>,
+    /// Held while waiting for `phone`, so that a thread which records many warnings cannot keep a check-in waiting.
+    turn: Mutex<()>,
+    config: Config,
     /// Held for a whole exchange with the front, since a phone has one at a time.
     https: Mutex<Arc<dyn Https>>,
     pub(crate) folder: Folder,
@@ -138,17 +145,24 @@ impl Tally {
     fn open(folder: String, config: Config, schema: &str, https: Arc<dyn Https>) -> Result<Self, TallyError> {
         let schema = schema.parse::<Schema>().map_err(|error| TallyError::Schema(error.to_string()))?;
         let folder = Folder::claim(folder.into())?;
-        let phone = Phone::open(config, folder.clone())?;
+        let phone = Phone::open(config.clone(), folder.clone())?;
         if phone.is_opted_out() {
             // The app may have been killed in the middle of opting out.
             history::wipe(&folder)?;
         }
-        Ok(Self { phone: phone.into(), https: https.into(), folder, schema })
+        Ok(Self { phone: phone.into(), turn: Mutex::new(()), config, https: https.into(), folder, schema })
     }
 
     /// A phone believes only what it has written, so one that panicked is as good as one that crashed.
     pub(crate) fn phone(&self) -> MutexGuard<'_, Phone<Folder>> {
+        let _turn = self.turn.lock().unwrap_or_else(PoisonError::into_inner);
         self.phone.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The same, for a caller whose timing the operator can see. He can also send the user a link during a check-in, so a
+    /// pause for the lock must not tell him whether that link was recorded as a warning.
+    pub(crate) fn phone_in_fixed_time(&self) -> MutexGuard<'_, Phone<Folder>> {
+        self.config.in_fixed_time(HANDOVER_TIME, |_| self.phone())
     }
 
     pub(crate) fn https(&self) -> MutexGuard<'_, Arc<dyn Https>> {

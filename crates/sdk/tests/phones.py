@@ -9,6 +9,7 @@ import sys
 import tempfile
 import time
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from app import Front
@@ -68,7 +69,8 @@ class Phones(unittest.TestCase):
 
     def test_a_crowd_that_loses_receipts_and_restarts(self):
         """Each adds one upload, two warnings and one report to PT, which the release must show."""
-        for _ in range(CROWD):
+
+        def live(_):
             folder, lossy, honest = tempfile.mkdtemp(), Meddler(lose_receipts), Meddler()
             tally = Tally(folder, TRUST, SCHEMA, lossy)
             self.assertTrue(tally.record_action(warn(tally, "PT", 3)[0], Action.REPORTED))
@@ -76,6 +78,10 @@ class Phones(unittest.TestCase):
             del tally
             self.assertEqual(check_in(Tally(folder, TRUST, SCHEMA, honest)).code, "saved")
             self.assertEqual(set(honest.uploads), set(lossy.uploads))
+
+        # A check-in spends most of its time waiting.
+        with ThreadPoolExecutor(20) as pool:
+            list(pool.map(live, range(CROWD)))
 
     def test_a_process_killed_while_it_sends_has_the_upload_in_its_history(self):
         def die(request, response):
@@ -132,6 +138,15 @@ class Phones(unittest.TestCase):
         tally.record_warning(columns(PHONE | WARNING | {"sender": None}))
         self.assertRaises(TallyError.Schema, Tally, tempfile.mkdtemp(), TRUST, "nonsense", Meddler())
 
+    def test_a_warning_that_is_being_recorded_does_not_delay_a_check_in(self):
+        """The lock is waited for in a fixed time, so each request comes at least that long after the last response."""
+        times = []
+        tally = Tally(self.folder, TRUST, SCHEMA, Meddler(lambda _, response: times.append(time.monotonic()) or response))
+        began = time.monotonic()
+        tally.update_model()
+        self.assertGreater(times[0] - began, 0.15)
+        self.assertGreater(time.monotonic() - times[-1], 0.15)
+
     def test_opting_out_in_the_middle_of_a_check_in_sends_nothing(self):
         front = Meddler(lambda request, response: tally.opt_out() or response)
         tally = Tally(self.folder, TRUST, SCHEMA, front)
@@ -172,7 +187,7 @@ class Phones(unittest.TestCase):
 
     def test_a_front_of_another_deployment_is_reported(self):
         front = Meddler()
-        other = TRUST.replace("no_noise_jobs = false", "no_noise_jobs = true")
+        other = TRUST.replace("no_noise_jobs = true", "no_noise_jobs = false")
         result = check_in(Tally(self.folder, other, SCHEMA, front))
         self.assertEqual((result.outcome, result.code, front.uploads), (Outcome.REPORT, "bad-key", []))
 

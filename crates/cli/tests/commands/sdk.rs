@@ -1,11 +1,12 @@
 //! The SDK's Python binding against a real cluster, from warnings to a release.
 
-use std::{env::join_paths, fs, path::PathBuf, process::Command};
+use std::{env::join_paths, fs, path::PathBuf, process::Command, sync::Once};
 
 use deployment::{Binaries, Cluster, Options, Service, Shape, Topology, init};
 use front::api;
 use host::{Clock, ClockPlan};
-use phone::{Action, Schema};
+use ledger_client::Shelf;
+use phone::{Action, Limits, Schema};
 use privacy::{Budget, Fraction};
 use protocol::{
     Condition, Counter, Dimension, Domain, Entry, Job, ReleaseKind, Rows, Slot, Slots, Test, Value,
@@ -46,8 +47,7 @@ pub fn job(name: &str, slot: Slot, epsilon: f64) -> Job {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn python_phones_are_counted_once_and_can_say_what_they_sent() {
-    install();
-    run(Command::new(repository("tools/build-sdk")).arg("dev"));
+    build_bindings();
     for generated in ["kotlin/tally/sdk/tally_sdk.kt", "swift/TallySdk.swift"] {
         let source = fs::read_to_string(repository("target/sdk").join(generated)).unwrap();
         assert!(source.contains("recordWarning"), "{generated}");
@@ -57,7 +57,9 @@ async fn python_phones_are_counted_once_and_can_say_what_they_sent() {
     let site = Site::empty();
     let (clock, slot) = (site.path("clock.json"), Slot::at(Clock::system().now()));
     ClockPlan::starting_now(slot.time(), 0.0).write(&clock).unwrap();
-    let _cluster = start(&site, Options { clock_plan: Some(clock.clone()), ..Options::default() }).await;
+    // Only a test deployment offers a job that phones will decline.
+    let options = Options { clock_plan: Some(clock.clone()), no_noise_jobs: true, ..Options::default() };
+    let _cluster = start(&site, options).await;
     grow(&site, 1..3).await;
     let [modest, greedy] =
         [job("modest", slot, 4.0), job("greedy", slot, 9.0)].map(|it| it.calibrated().unwrap());
@@ -75,20 +77,11 @@ async fn python_phones_are_counted_once_and_can_say_what_they_sent() {
     for ((estimate, column), truth) in row.estimates.iter().zip(&report.columns).zip(truths) {
         assert!(((estimate.value - truth).abs() as f64) < 7.0 * column.standard_deviation, "{report:?}");
     }
-    the_example_app_answers_the_example_jobs_once_it_has_a_token().await;
 }
 
-/// Part of the test above, which has built the bindings. This app goes through the relay.
+#[tokio::test(flavor = "multi_thread")]
 async fn the_example_app_answers_the_example_jobs_once_it_has_a_token() {
-    let site = Site::empty();
-    let (clock, slot) = (site.path("clock.json"), Slot::at(Clock::system().now()));
-    ClockPlan::starting_now(slot.time(), 0.0).write(&clock).unwrap();
-    let topology =
-        Topology::local(Shape { tokens: true, relays: 1, ..Shape::default() }, &site.loopback.address());
-    let options = Options { clock_plan: Some(clock), ..Options::default() };
-    let deployment = init(&topology, site.path("tally-local"), options).unwrap();
-    let cluster = Cluster::start(deployment, Binaries::beside(TALLY)).unwrap();
-    open(&cluster).await;
+    let (site, _cluster, slot) = with_relay_and_tokens().await;
     grow(&site, 1..5).await;
     let jobs = example_jobs(slot.day().slots().start);
     let entries: Vec<_> = jobs.iter().cloned().map(Entry::Job).collect();
@@ -128,6 +121,46 @@ async fn the_example_app_answers_the_example_jobs_once_it_has_a_token() {
     assert!(!String::from_utf8_lossy(&metrics.body).contains("outcome=\"answered\"} 0"));
 }
 
+/// `STOPWATCH_PHONES=400` and `--nocapture` give the figures in `journal/phone-timing.md`.
+#[tokio::test(flavor = "multi_thread")]
+async fn p7_a_stopwatch_cannot_tell_a_phone_with_no_warnings_from_one_with_a_thousand() {
+    let (site, _cluster, slot) = with_relay_and_tokens().await;
+    grow(&site, 1..2).await;
+    let names: Vec<_> = (0..200_000).map(|n| format!("{n:x}")).chain(["contact".into()]).collect();
+    let (ledger, list) = (site.deployment().ledger().unwrap(), Bytes::from(protocol::encode(&names)));
+    let blob = persist(async || ledger.put_blob(Shelf::Public, list.clone()).await).await;
+    let cheap =
+        |name: String| Job { budget: Some(Budget { epsilon: 0.1, delta: 1e-13 }), ..job(&name, slot, 0.1) };
+    let listed = |number| {
+        let domain = Domain::Listed { blob, count: names.len() as u64, bytes: list.len() as u64 };
+        Job {
+            dimensions: vec![Dimension { column: "sender".into(), domain }],
+            ..cheap(format!("list {number}"))
+        }
+    };
+    // Each test is of the row's last column and passes, so every byte of the filter costs the most that it can.
+    let slow = |number| Job {
+        filter: vec![Condition { column: "score".into(), test: Test::NotIn(Vec::new()) }; 7000],
+        ..cheap(format!("filter {number}"))
+    };
+    // As many as a phone takes on, so that it does the most work that it ever does.
+    let mut jobs = Vec::new();
+    for job in (0..4).map(slow).chain((0..20).map(listed)).map(|job| job.calibrated().unwrap()) {
+        if Limits::default().would_accept(&job, &jobs).is_ok() {
+            jobs.push(job);
+        }
+    }
+    assert!(jobs.iter().map(phone::work).sum::<u64>() > Limits::default().max_work * 98 / 100);
+    let entries: Vec<_> = jobs.into_iter().map(Entry::Job).collect();
+    log(&site, &entries).await;
+    wait_until_offered(&site, entries.last().unwrap().id()).await;
+
+    let phones = std::env::var("STOPWATCH_PHONES").map_or(48, |phones| phones.parse().unwrap());
+    let credential =
+        |number| site.deployment().credential(&format!("p{number}")).unwrap().reveal().to_owned();
+    println!("{}", run(python(&site, "crates/sdk/tests/stopwatch.py").args((0..phones).map(credential))));
+}
+
 /// The Kotlin in the manual cannot be run here, so it is held to the columns of the app that can.
 #[test]
 fn the_manuals_example_gives_every_column_that_the_schema_requires() {
@@ -136,6 +169,29 @@ fn the_manuals_example_gives_every_column_that_the_schema_requires() {
     for column in schema.columns(Rows::Warnings).filter(|it| !it.optional && it.name != Action::COLUMN) {
         assert!(manual.contains(&format!("{:?} to Value.", column.name)), "{}", column.name);
     }
+}
+
+fn build_bindings() {
+    static BUILT: Once = Once::new();
+    BUILT.call_once(|| {
+        install();
+        run(Command::new(repository("tools/build-sdk")).arg("dev"));
+    });
+}
+
+/// The default deployment, whose clock stands still in the present slot.
+async fn with_relay_and_tokens() -> (Site, Cluster, Slot) {
+    build_bindings();
+    let site = Site::empty();
+    let (clock, slot) = (site.path("clock.json"), Slot::at(Clock::system().now()));
+    ClockPlan::starting_now(slot.time(), 0.0).write(&clock).unwrap();
+    let topology =
+        Topology::local(Shape { tokens: true, relays: 1, ..Shape::default() }, &site.loopback.address());
+    let options = Options { clock_plan: Some(clock), ..Options::default() };
+    let deployment = init(&topology, site.path("tally-local"), options).unwrap();
+    let cluster = Cluster::start(deployment, Binaries::beside(TALLY)).unwrap();
+    open(&cluster).await;
+    (site, cluster, slot)
 }
 
 fn example_jobs(start: Slot) -> Vec<Job> {

@@ -97,7 +97,7 @@ impl World {
     }
 
     pub fn config(&self) -> Config {
-        Config::new(self.trust.clone(), Limits::default())
+        Config::new(self.trust.clone(), Limits::default()).unhidden()
     }
 
     pub fn phone(&self) -> Phone<MemoryStorage> {
@@ -105,7 +105,7 @@ impl World {
     }
 
     pub fn phone_with(&self, limits: Limits) -> Phone<MemoryStorage> {
-        Phone::open(Config::new(self.trust.clone(), limits), MemoryStorage::default()).unwrap()
+        Phone::open(Config::new(self.trust.clone(), limits).unhidden(), MemoryStorage::default()).unwrap()
     }
 
     /// Logs `entry`, valid or not.

@@ -268,7 +268,7 @@ impl Operator {
     }
 
     pub fn phone_with(&self, limits: Limits, sites: &[u64]) -> Phone {
-        let config = phone::Config::new(self.trust.clone(), limits);
+        let config = phone::Config::new(self.trust.clone(), limits).unhidden();
         let mut phone = Phone::open(config, MemoryStorage::default()).unwrap();
         let warning = |site: &u64| Warning::new(Columns::default().integer("site", site.cast_signed()));
         phone.record_all(sites.iter().map(warning).collect()).unwrap();

@@ -1,0 +1,126 @@
+"""The operator with a stopwatch, against the real SDK and relay. `crates/cli/tests/commands/sdk.rs` runs it.
+
+Half of the phones have no warnings, and half have 1,000. Each fetches tokens, checks in, loses its receipt, sends the
+upload again and updates its model. Every pause that the phone makes, before a request or before it returns to the app, is
+compared between the two halves. Network time is left out, since it could only hide a difference.
+
+Arguments: the deployment's public folder, and one credential for each phone.
+"""
+
+import math
+import random
+import shutil
+import statistics
+import sys
+import tempfile
+import time
+from collections import defaultdict
+from multiprocessing import get_context
+from pathlib import Path
+
+from app import Issuer, Server, describe, warn
+from tally_sdk import Https, Outcome, Tally
+
+PUBLIC, CREDENTIALS = Path(sys.argv[1]), sys.argv[2:]
+TRUST, SCHEMA = (PUBLIC / "trust.toml").read_text(), (PUBLIC / "schema.toml").read_text()
+# Standard deviations of the rank-sum statistic. Equal distributions pass it in one comparison in three million.
+TOO_FAR = 5.1
+
+
+class Stopwatch:
+    """Notes how long the phone was silent before each event, and what the event was."""
+
+    def __init__(self):
+        self.pauses, self.task, self.since = {}, "open", time.perf_counter()
+
+    def note(self, event):
+        self.pauses.setdefault(f"{self.task}: {event}", time.perf_counter() - self.since)
+        self.since = time.perf_counter()
+
+    def run(self, task, call):
+        self.task, self.since = task, time.perf_counter()
+        result = call()
+        self.note("returns")
+        return result
+
+
+class Watched(Https):
+    def __init__(self, server, stopwatch):
+        self.server, self.stopwatch, self.loses_receipts = server, stopwatch, False
+
+    def send(self, request):
+        self.stopwatch.note(f"posts {len(request.body)} bytes" if request.body else request.path.split("/")[2])
+        try:
+            if request.body and self.loses_receipts:
+                raise ConnectionResetError
+            return self.server.send(request)
+        finally:
+            self.stopwatch.since = time.perf_counter()
+
+
+def until_done(call):
+    deadline = time.monotonic() + 120
+    while (result := call()).outcome == Outcome.RETRY:
+        assert time.monotonic() < deadline, result
+    return result.code
+
+
+def prepared(warnings):
+    folder = tempfile.mkdtemp()
+    tally = Tally.through_relay(folder, TRUST, SCHEMA, Server(PUBLIC, "relays.txt", {}))
+    describe(tally, tally.update_model())
+    for _ in range(warnings):
+        warn(tally)
+    return folder
+
+
+def live_a_day(template, credential):
+    """Returns the phone's pauses, the sizes of its files, and whether its upload told a job anything."""
+    with tempfile.TemporaryDirectory() as folder:
+        shutil.copytree(template, folder, dirs_exist_ok=True)
+        watch = Stopwatch()
+        relay, issuer = Watched(Server(PUBLIC, "relays.txt", {}), watch), Watched(Issuer(PUBLIC, credential), watch)
+        tally = watch.run("open", lambda: Tally.through_relay(folder, TRUST, SCHEMA, relay))
+        assert until_done(lambda: watch.run("tokens", lambda: tally.fetch_tokens(issuer))) == "stocked"
+        relay.loses_receipts = True
+        while watch.run("check-in", tally.check_in).code != "unanswered":
+            pass
+        sizes = {file.name: file.stat().st_size for file in Path(folder).iterdir() if file.name != "checkpoint"}
+        relay.loses_receipts = False
+        assert until_done(lambda: watch.run("retry", tally.check_in)) == "saved"
+        watch.run("model", tally.update_model)
+        return watch.pauses, sizes, any(job.counts for job in tally.history()[0].jobs)
+
+
+def rank_sum(quiet, warned):
+    """The Mann-Whitney statistic, in standard deviations from what equal distributions give."""
+    pairs = len(quiet) * len(warned)
+    wins = sum((a < b) + (a == b) / 2 for a in quiet for b in warned)
+    return (wins - pairs / 2) / math.sqrt(pairs * (len(quiet) + len(warned) + 1) / 12)
+
+
+def main():
+    templates = [prepared(0), prepared(1000)]
+    kinds = [number % 2 for number in range(len(CREDENTIALS))]
+    random.shuffle(kinds)
+    with get_context("spawn").Pool(12) as pool:
+        days = pool.starmap(live_a_day, [(templates[kind], it) for kind, it in zip(kinds, CREDENTIALS)], chunksize=1)
+    pauses = defaultdict(lambda: ([], []))
+    for kind, (day, _, _) in zip(kinds, days):
+        for event, pause in day.items():
+            pauses[event][kind].append(pause)
+    table, leaks = [], []
+    for event, (quiet, warned) in pauses.items():
+        z = rank_sum(quiet, warned)
+        medians = " and ".join(f"{1000 * statistics.median(half):8.2f}" for half in (quiet, warned))
+        table.append(f"{event:32} medians {medians} ms, z = {z:5.2f}")
+        if abs(z) > TOO_FAR:
+            leaks.append(event)
+    table = "\n".join([*table, f"{sum(told for _, _, told in days)} of {sum(kinds)} warned phones counted in time"])
+    print(table)
+    assert not leaks, f"the phone's warnings show in {leaks}:\n{table}"
+    assert all(sizes == days[0][1] for _, sizes, _ in days), "the sizes of the phone's files show its warnings"
+
+
+if __name__ == "__main__":
+    main()
