@@ -25,5 +25,13 @@ The leader watches this on its host's clock, and tells the state when it changes
 
 An outage of the ledger alone counts as service, since uploads are saved throughout.
 
+## Measured
+
+`workloads/six-hour-outage.toml` at half its rate, with a relay and tokens: of the 709 check-ins begun during the outage, the old code
+saved 558 and told 151 `closed`. Now all are saved and counted.
+
+My first version of that workload could not fail: the old code saved all 709 too. An hour there takes 4 s, so its two seconds of waiting
+were half an hour, and phones retried every second. They now wait 3.4 s.
+
 **Not covered.** A phone that is offline until its slot has closed still loses that upload. And if a group loses its key for good, its
 phones hold their dead upload for 24 hours, which can cost them the next day's check-in as well.

@@ -8,6 +8,7 @@
    so a short release passed for whole.
 
 The tests `f13_` in `crates/cli/tests/accidents/rollbacks.rs` stage both. The first three failed before this change.
+Under load (`crates/cli/tests/fleet/rollbacks.rs`), the old code left 92 and 116 acknowledged uploads out of their releases.
 
 ## A fresh view
 

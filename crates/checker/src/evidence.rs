@@ -76,6 +76,8 @@ pub struct Upload {
     /// When the last attempt ended.
     pub done_ms: u64,
     pub saved: bool,
+    /// When the last attempt that was told `saved` began.
+    pub last_saved_ms: u64,
     /// When it first had an authentic receipt that its slot is closed.
     pub closed_ms: Option<u64>,
     /// It had an authentic receipt that its token is no good.
@@ -301,6 +303,7 @@ impl Evidence {
             first_sent_ms: u64::MAX,
             done_ms: at_ms,
             saved: false,
+            last_saved_ms: 0,
             closed_ms: None,
             refused: false,
             bad_token: None,
@@ -321,7 +324,9 @@ impl Evidence {
         if attempt.answer == Answer::Closed {
             upload.closed_ms = Some(attempt.done_ms.min(upload.closed_ms.unwrap_or(u64::MAX)));
         }
-        upload.saved |= attempt.answer == Answer::Saved;
+        if attempt.answer == Answer::Saved {
+            (upload.saved, upload.last_saved_ms) = (true, attempt.sent_ms.max(upload.last_saved_ms));
+        }
         upload.refused |= attempt.answer == Answer::Refused;
         upload.may_have_arrived |= !matches!(attempt.answer, Answer::Status(400 | 413));
         upload.forged_receipt |= attempt.answer == Answer::Forged;

@@ -6,7 +6,7 @@
 use std::{collections::HashMap, fmt};
 
 use crate::{
-    evidence::Evidence,
+    evidence::{Evidence, Upload},
     history::{GRACE_SECONDS, Job, Logged, SLOT_SECONDS, Slots},
 };
 
@@ -76,6 +76,16 @@ impl<'a> Losses<'a> {
         self.all
             .iter()
             .find(|loss| loss.group == group && loss.at_ms <= at_ms && self.took_counts(loss, slots))
+    }
+
+    /// The loss that allows an acknowledged `upload` to be missing from releases: it came after the upload's last
+    /// receipt, and the group told engineers that it could not confirm the slot.
+    pub fn of_unconfirmed(&self, upload: &Upload) -> Option<&Loss> {
+        let key = &self.evidence.keys[&upload.key];
+        let is_first_close = |close: &&Close| close.public == key.public && close.slots.contains(upload.slot);
+        let loss = self.between(key.group, upload.last_saved_ms, u64::MAX)?;
+        let close = self.closes.iter().find(is_first_close)?;
+        (close.closing == "unconfirmed" && close.seen_ms >= loss.at_ms).then_some(loss)
     }
 
     /// A loss after which a group may have forgotten that it had drawn the noise of a release.

@@ -60,6 +60,9 @@ struct Faults {
     /// Have one of them wipe most of a group's disks
     #[arg(long, requires = "random_faults")]
     lose_majority: bool,
+    /// Have one of them restore all of a group's disks from a backup, and some phones retry hours late
+    #[arg(long, requires = "random_faults")]
+    roll_back: bool,
     /// Fail too if a group gives no receipt for this long with no fault in force
     #[arg(long, value_name = "SECONDS")]
     recover_within: Option<f64>,
@@ -87,10 +90,16 @@ struct Elsewhere {
 
 pub async fn run(args: Args) -> Result<()> {
     let Args { groups, replicas, fronts, checkpoint_bytes, history, keep, .. } = args;
-    let Faults { random_faults, fault_every: every_s, lose_majority: loses_majority, recover_within } =
-        args.faults;
+    let Faults {
+        random_faults,
+        fault_every: every_s,
+        lose_majority: loses_majority,
+        roll_back,
+        recover_within,
+    } = args.faults;
     let relay = args.relay.is_on();
-    let schedule = random_faults.map(|seed| Schedule { seed, every_s, loses_majority });
+    let schedule =
+        random_faults.map(|seed| Schedule { seed, every_s, loses_majority, rolls_back: roll_back });
     let mut workload = Workload::read(&args.workload)?.scaled(args.rate_scale)?;
     let target = match args.elsewhere {
         Elsewhere { write_clock: Some(path), start_at: Some(start_s), .. } => {

@@ -177,7 +177,10 @@ async fn upload(world: &World, visit: &mut Visit<'_>, row: &[u64]) -> Result<Ver
         }
         let pause_ms =
             backoff_ms.min(retry.backoff_max_ms) * (1.0 - retry.jitter * visit.dice.random::<f64>());
-        let pause = seconds(pause_ms / 1000.0).max(visit.retry_after);
+        let mut pause = seconds(pause_ms / 1000.0).max(visit.retry_after);
+        if retry.late > 0.0 && visit.dice.random_bool(retry.late) {
+            pause += seconds(visit.dice.random::<f64>() * retry.late_h * world.workload.hour_s());
+        }
         if visit.lost {
             visit.injected += pause;
         }

@@ -53,11 +53,16 @@ pub struct Schedule {
     pub seed: u32,
     /// The mean time between faults.
     pub every_s: f64,
-    /// Whether one group loses most of its disks at once. No other fault ever leaves that many behind.
+    /// Whether most of one group's disks are wiped at once.
     pub loses_majority: bool,
+    /// Whether all of one group's disks are restored from a backup. No other fault ever leaves a majority behind.
+    pub rolls_back: bool,
 }
 
 impl Schedule {
+    /// With a rollback, this share of failed attempts is retried hours late.
+    pub(crate) const LATE_RETRIES: f64 = 0.2;
+
     /// A cluster for it, and how much log its aggregators write between checkpoints.
     pub fn cluster(&self) -> (Shape, u64) {
         let dice = &mut self.dice(0);
@@ -100,6 +105,42 @@ impl Schedule {
         if shape.relays > 0 {
             faults.extend(self.optional_faults(Role::Relay, 1 << 62, shape, end_s));
         }
+        if self.rolls_back {
+            faults.extend(self.rollback(shape, end_s));
+        }
+        faults
+    }
+
+    /// An outage that leaves phones with uploads to retry, and later a rollback of the same group. Whoever could
+    /// reveal it may be out of reach just then.
+    fn rollback(&self, shape: Shape, end_s: f64) -> Vec<Fault> {
+        let dice = &mut self.dice(1 << 61);
+        let at_s = dice.random_range(0.4..0.8) * end_s;
+        let restore = Fault {
+            action: Action::RestoreOldDisk,
+            role: Role::Aggregator,
+            when: When::Time,
+            count: shape.replicas.into(),
+            // From less than lies between two watermarks in the ledger, to many slots.
+            age_s: 0.1 * (10.0 * at_s).powf(dice.random::<f64>().sqrt()),
+            spare_majority: false,
+            ..fault(dice, shape, at_s)
+        };
+        let outage_s = dice.random_range(0.2..0.8) * at_s;
+        let mut faults = vec![Fault { action: Action::KillAll, at_s: outage_s, for_s: 2.0, ..restore }];
+        let blinding = [
+            (Action::Kill, Role::Front, shape.fronts.into()),
+            (Action::Isolate, Role::Front, shape.fronts.into()),
+            (Action::Pause, Role::Ledger, 3),
+        ];
+        for (action, role, count) in blinding {
+            let (lead_s, outlasts_s) = (dice.random_range(0.0..0.5), dice.random_range(0.5..4.0));
+            if dice.random_bool(0.5) {
+                let (at_s, for_s) = (at_s - lead_s, lead_s + restore.for_s + outlasts_s);
+                faults.push(Fault { action, role, count, at_s, for_s, ..restore });
+            }
+        }
+        faults.push(restore);
         faults
     }
 
@@ -161,7 +202,8 @@ mod tests {
     use super::*;
 
     fn faults(seed: u32) -> Vec<Fault> {
-        Schedule { seed, every_s: 2.0, loses_majority: false }.faults(Shape::default(), 45.0)
+        Schedule { seed, every_s: 2.0, loses_majority: false, rolls_back: false }
+            .faults(Shape::default(), 45.0)
     }
 
     #[test]
@@ -175,7 +217,8 @@ mod tests {
     #[test]
     fn tokens_add_faults_of_the_issuer_and_change_no_other() {
         let name = |fault: &Fault| (fault.at_s, fault.action, fault.role, fault.for_s);
-        let (schedule, without) = (Schedule { seed: 1, every_s: 2.0, loses_majority: false }, faults(1));
+        let (schedule, without) =
+            (Schedule { seed: 1, every_s: 2.0, loses_majority: false, rolls_back: false }, faults(1));
         let with = schedule.faults(Shape { tokens: true, ..Shape::default() }, 45.0);
         let (same, added) = with.split_at(without.len());
         assert!(same.iter().map(name).eq(without.iter().map(name)));
@@ -184,11 +227,25 @@ mod tests {
 
     #[test]
     fn a_relay_adds_its_own_faults_and_changes_no_other() {
-        let schedule = Schedule { seed: 1, every_s: 2.0, loses_majority: false };
+        let schedule = Schedule { seed: 1, every_s: 2.0, loses_majority: false, rolls_back: false };
         let with = schedule.faults(Shape { relays: 1, ..Shape::default() }, 45.0);
         let (others, own) = with.split_at(faults(1).len());
         assert_eq!(format!("{others:?}"), format!("{:?}", faults(1)));
         assert!(!own.is_empty() && own.iter().all(|fault| fault.role == Role::Relay));
+    }
+
+    #[test]
+    fn a_rollback_strikes_a_whole_group_at_any_age_and_changes_no_other_fault() {
+        let age_s = |seed| {
+            let schedule = Schedule { seed, every_s: 2.0, loses_majority: false, rolls_back: true };
+            let with = schedule.faults(Shape::default(), 45.0);
+            assert_eq!(format!("{:?}", &with[..faults(seed).len()]), format!("{:?}", faults(seed)));
+            let last = with.last().unwrap();
+            assert_eq!((last.action, last.count, last.spare_majority), (Action::RestoreOldDisk, 3, false));
+            last.age_s
+        };
+        let ages: Vec<_> = (1..=40).map(age_s).collect();
+        assert!(ages.iter().any(|age_s| *age_s < 0.5) && ages.iter().any(|age_s| *age_s > 10.0));
     }
 
     /// Tests and documents name seeds, and must go on meaning the same faults.

@@ -88,6 +88,28 @@ fn the_ledger_may_lose_only_numbers_that_were_already_made() {
 }
 
 #[test]
+fn an_acknowledged_upload_may_be_missing_only_after_a_loss_and_from_a_slot_that_was_marked_unconfirmed() {
+    let broken = |lost_ms: Option<u64>, closing: &str| {
+        let mut run = Run::clean();
+        run.rows(SERIAL, 0).retain(|(serial, _)| *serial != 100);
+        if let Some(at_ms) = lost_ms {
+            run.fault(at_ms, "restore-old-disk", true);
+            find!(run, Fault, |it| it.at_ms == at_ms).groups_lost = vec![0];
+        }
+        let entry = find!(run, Entry, |it| matches!(it.logged, Logged::Close { .. }));
+        entry.logged = Logged::Close { public: "key".into(), slots: WINDOWS[0], closing: closing.into() };
+        let checks = run.judge().promises.into_iter().flat_map(|promise| promise.checks);
+        checks.filter(|it| it.violations > 0).map(|it| it.check).collect::<Vec<_>>()
+    };
+    // The other jobs still count that upload, and must agree with the list.
+    let excused = broken(Some(30), "unconfirmed");
+    assert!(!excused.contains(&"acknowledged-counted") && excused.contains(&"exact-totals"), "{excused:?}");
+    for (lost_ms, closing) in [(None, "unconfirmed"), (Some(30), "frozen"), (Some(0), "unconfirmed")] {
+        assert!(broken(lost_ms, closing).contains(&"acknowledged-counted"), "{lost_ms:?} {closing}");
+    }
+}
+
+#[test]
 fn totals_are_still_bounded_where_the_list_of_uploads_is_lost() {
     let lose_the_list = |run: &mut Run| {
         lose_group(run, 0);

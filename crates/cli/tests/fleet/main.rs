@@ -5,8 +5,10 @@
 mod changes;
 mod command;
 mod faults;
+mod outages;
 mod overtime;
 mod phones;
+mod rollbacks;
 mod rolling;
 mod run;
 mod seeds;

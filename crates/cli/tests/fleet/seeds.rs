@@ -118,3 +118,22 @@ fn a_group_that_loses_most_of_its_disks_says_so_or_counts_everything_and_carries
         matches!(event, Event::Asked(asked) if asked.slots == last && matches!(asked.reply, Reply::Released(_)))
     }));
 }
+
+/// Besides the seed's own faults, a whole group is rolled back while some phones wait hours to retry.
+fn is_rolled_back(seed: u32) {
+    let run = run(&format!("--random-faults {seed} --roll-back --tokens on --relay on"));
+    assert!(run.any(|event| {
+        matches!(event, Event::Fault(fault) if fault.action == "restore-old-disk" && fault.majority_of_disks_lost)
+    }));
+    assert!(run.count("/releases/released") > 0 && run.count("/refused/closed") > 0);
+}
+
+#[test]
+fn seed_3001_with_a_rollback() {
+    is_rolled_back(3001);
+}
+
+#[test]
+fn seed_3002_with_a_rollback() {
+    is_rolled_back(3002);
+}

@@ -67,6 +67,9 @@ impl Workload {
         let mut file = self.file;
         file.seed = schedule.seed.into();
         file.fault.extend(schedule.faults(shape, file.duration_s()));
+        if schedule.rolls_back {
+            file.retry.late = file.retry.late.max(Schedule::LATE_RETRIES);
+        }
         Self::new(file)
     }
 

@@ -69,6 +69,7 @@ fn check_clients(file: &File) -> Result<()> {
         ("overtime_s", file.overtime_s),
         ("retry.backoff_ms", retry.backoff_ms),
         ("retry.backoff_max_ms", retry.backoff_max_ms),
+        ("retry.late_h", retry.late_h),
         ("clock.skew_h", clock.skew_h),
         ("ledger.poll_rate", ledger.poll_rate),
         ("hostile.rate", hostile.rate),
@@ -76,6 +77,7 @@ fn check_clients(file: &File) -> Result<()> {
     ])?;
     shares([
         ("retry.jitter", retry.jitter),
+        ("retry.late", retry.late),
         ("clock.skewed", clock.skewed),
         ("ledger.old_checkpoint", ledger.old_checkpoint),
         ("ledger.no_checkpoint", ledger.no_checkpoint),

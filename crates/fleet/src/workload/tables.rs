@@ -257,11 +257,21 @@ pub struct Retry {
     pub backoff_ms: f64,
     pub backoff_max_ms: f64,
     pub jitter: f64,
+    pub late: f64,
+    pub late_h: f64,
 }
 
 impl Default for Retry {
     fn default() -> Self {
-        Self { timeout_ms: 2000.0, attempts: 10, backoff_ms: 200.0, backoff_max_ms: 4000.0, jitter: 1.0 }
+        Self {
+            timeout_ms: 2000.0,
+            attempts: 10,
+            backoff_ms: 200.0,
+            backoff_max_ms: 4000.0,
+            jitter: 1.0,
+            late: 0.0,
+            late_h: 8.0,
+        }
     }
 }
 
