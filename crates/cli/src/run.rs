@@ -66,7 +66,7 @@ fn refuse_another_builds_data(binary: &Path, host: &Path) -> Result<()> {
             binary.display(),
         ),
         _ => {
-            fs::create_dir_all(note.with_file_name(""))?;
+            host::create_folder(&note.with_file_name(""))?;
             host::replace_file(&note, note_of(build).as_bytes())
         }
     }

@@ -82,7 +82,7 @@ impl<'a> Editing<'a> {
         self.topology.check()?;
         for machine in &changed {
             let folder = self.deployment.machine(&machine.name);
-            fs::create_dir_all(folder.path())?;
+            host::create_folder(folder.path())?;
             host::replace_file(folder.description(), toml::to_string_pretty(machine)?.as_bytes())?;
         }
         self.save().map(|()| changed)

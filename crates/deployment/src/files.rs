@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use host::replace_file;
+use host::{create_folder, replace_file};
 use serde::{Serialize, de::DeserializeOwned};
 
 pub(crate) const SECRET: u32 = 0o600;
@@ -36,11 +36,13 @@ pub(crate) fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
 pub(crate) fn write(path: &Path, mode: u32, contents: impl AsRef<[u8]>) -> Result<()> {
     let write = || {
         let folder = path.parent().expect("the path is absolute");
-        fs::create_dir_all(folder.parent().unwrap_or(folder))?;
+        let above = folder.parent().unwrap_or(folder);
+        create_folder(above)?;
         DirBuilder::new().recursive(true).mode(if mode == PUBLIC { 0o755 } else { 0o700 }).create(folder)?;
         let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
         file.write_all(contents.as_ref())?;
-        file.sync_all()
+        // The file, its name, and the name of its folder, which may be new too.
+        [file, File::open(folder)?, File::open(above)?].iter().try_for_each(File::sync_all)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }

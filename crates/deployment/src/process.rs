@@ -7,7 +7,7 @@ use std::{
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
-    sync::{Mutex, MutexGuard, PoisonError, mpsc},
+    sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -44,9 +44,13 @@ pub struct Process {
     state: Mutex<State>,
 }
 
+/// Runs on the thread that is about to launch a node, which inherits that thread's settings.
+type Preparation = Arc<dyn Fn() -> io::Result<()> + Send + Sync>;
+
 struct State {
     binaries: Binaries,
     cpus: Option<CpuSet>,
+    preparation: Option<Preparation>,
     running: Option<Running>,
     dismissed: bool,
     /// By starts that are over.
@@ -76,7 +80,14 @@ impl Binaries {
 impl Process {
     /// Not yet started.
     pub fn new(node: Node, folder: MachineFolder, binaries: Binaries) -> Self {
-        let state = State { binaries, cpus: None, running: None, dismissed: false, used: Usage::default() };
+        let state = State {
+            binaries,
+            cpus: None,
+            preparation: None,
+            running: None,
+            dismissed: false,
+            used: Usage::default(),
+        };
         Self { node, folder, state: Mutex::new(state) }
     }
 
@@ -104,6 +115,11 @@ impl Process {
         Ok(())
     }
 
+    /// From its next start, the thread that launches it first calls `prepare`. Tests give it another disk this way.
+    pub fn prepare_with(&self, prepare: impl Fn() -> io::Result<()> + Send + Sync + 'static) {
+        self.state().preparation = Some(Arc::new(prepare));
+    }
+
     /// From its next start, it runs these programs.
     pub fn set_binaries(&self, binaries: Binaries) {
         self.state().binaries = binaries;
@@ -114,7 +130,9 @@ impl Process {
         let mut state = self.state();
         if !state.dismissed && state.running.as_ref().is_none_or(|running| running.ending().is_some()) {
             state.kill();
-            let running = self.command(&state.binaries).and_then(|command| spawn(command, state.cpus));
+            let running = self
+                .command(&state.binaries)
+                .and_then(|command| spawn(command, state.cpus, state.preparation.clone()));
             state.running = Some(running.with_context(|| format!("cannot start {}", self.node.name))?);
         }
         Ok(())
@@ -272,7 +290,7 @@ impl Running {
 
 /// The kernel sends the parent-death signal when the parent *thread* ends, and a child inherits that thread's
 /// CPUs. So each child gets a thread of its own, which lasts as long as its [`Running`].
-fn spawn(mut command: Command, cpus: Option<CpuSet>) -> Result<Running> {
+fn spawn(mut command: Command, cpus: Option<CpuSet>, preparation: Option<Preparation>) -> Result<Running> {
     let parent = getpid();
     let die_with_parent = move || {
         rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
@@ -288,7 +306,8 @@ fn spawn(mut command: Command, cpus: Option<CpuSet>) -> Result<Running> {
         let pinned =
             cpus.map_or(Ok(()), |cpus| sched_setaffinity(None, &cpus)).context("cannot use those CPUs");
         let program = command.get_program().display().to_string();
-        report.send(pinned.and_then(|()| command.spawn().context(program))).ok();
+        let prepared = pinned.and_then(|()| Ok(preparation.map_or(Ok(()), |prepare| prepare())?));
+        report.send(prepared.and_then(|()| command.spawn().context(program))).ok();
         dropped.recv().ok();
     })?;
     Ok(Running { child: spawned.recv()??, used: Usage::default(), _parent_thread: parent_thread })

@@ -28,6 +28,16 @@ fn holders(root: &Path, text: &str) -> Vec<String> {
 }
 
 #[test]
+fn a_power_cut_just_after_init_loses_no_key() {
+    let folder = tempdir().unwrap();
+    let path = folder.path().join("new/deployment");
+    let disk = power_cut::Disk::holding(&path).unwrap();
+    let shape = Shape { tokens: true, relays: 1, ..Shape::default() };
+    disk.run(|| init(&local(shape), &path, Options::default()).map(drop)).unwrap().unwrap();
+    assert_eq!(disk.unsynced().unwrap(), Vec::<PathBuf>::new());
+}
+
+#[test]
 fn each_secret_is_only_where_it_is_needed() {
     let folder = tempdir().unwrap();
     let root = folder.path();

@@ -10,6 +10,7 @@ use std::{
 use anyhow::{Context, Result};
 use checker::history::{self, Event};
 use deployment::{Process, Role as Kind};
+use power_cut::{Disk, Survivors};
 use protocol::{Catalog, GroupId, Standing};
 use rand::seq::SliceRandom;
 use serde::Serialize;
@@ -289,11 +290,21 @@ impl Faults {
                 victims.pop();
             }
         }
+        let volatile = &cluster.volatile_disks;
+        let cuts_power = matches!(action, Action::Kill | Action::KillAll);
+        if cuts_power {
+            volatile.hang(victims.iter().copied());
+        }
         // Killing takes a moment each. Frozen first, they all stop at once.
         if action != Action::Isolate {
             victims.iter().for_each(|victim| victim.pause());
         }
         victims.iter().try_for_each(|victim| self.change(cluster, victim, action, 1))?;
+        if cuts_power {
+            // A workload's faults take each way of losing writes in turn.
+            let survivors = Survivors::ALL[number % Survivors::ALL.len()];
+            victims.iter().try_for_each(|victim| volatile.lose_unsynced(victim, survivors))?;
+        }
         for victim in &*victims {
             match action {
                 Action::WipeDisk => disks::wipe(&victim.data_folder()),
@@ -301,6 +312,7 @@ impl Faults {
                 _ => return Ok(Lost::new()),
             }
             .with_context(|| format!("cannot replace the disk of {}", victim.node().name))?;
+            volatile.of_node(victim).map_or(Ok(()), Disk::sync_everything)?;
         }
         disks::wipe(&self.old_disks.join(number.to_string()))?;
         let replicas = victims.iter().filter(|victim| victim.node().role.is_replicated());

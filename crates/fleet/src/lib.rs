@@ -40,6 +40,7 @@ mod test_cluster;
 mod timeline;
 mod turnstile;
 mod visit;
+mod volatile;
 pub mod workload;
 mod world;
 
@@ -50,4 +51,5 @@ pub use schedule::Schedule;
 pub use share::Share;
 pub use test_cluster::{ClusterOptions, TestCluster};
 pub use timeline::{agreed_plan, midnight, plan_until};
+pub use volatile::VolatileDisks;
 pub use workload::Workload;

@@ -139,7 +139,8 @@ async fn run_in(
             check_victims(&workload, shape)?;
             eprintln!("starting a cluster");
             let proxied = workload.fault.iter().any(|fault| fault.action == Action::Isolate);
-            let kind = ClusterOptions { shape, cpus: None, proxied, checkpoint_bytes };
+            let volatile_disks = workload.kills_lose_unsynced;
+            let kind = ClusterOptions { shape, cpus: None, proxied, volatile_disks, checkpoint_bytes };
             let cluster =
                 TestCluster::start(folder, options.binaries.clone(), &timeline::stopped(first), kind).await?;
             (cluster.deployment().clone(), Teardown(Some(Arc::new(cluster))))

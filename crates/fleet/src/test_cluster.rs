@@ -10,7 +10,7 @@ use anyhow::Result;
 use deployment::{Binaries, Cluster, Link, Loopback, Options, Role, Shape, Topology, init};
 use host::ClockPlan;
 
-use crate::links::Links;
+use crate::{VolatileDisks, links::Links};
 
 /// Ample for a few loaded cores.
 const START_WAIT: Duration = Duration::from_secs(180);
@@ -21,6 +21,7 @@ pub struct TestCluster {
     cluster: Cluster,
     clock: PathBuf,
     pub(crate) links: Links,
+    pub(crate) volatile_disks: VolatileDisks,
     _loopback: Loopback,
 }
 
@@ -33,6 +34,8 @@ pub struct ClusterOptions<'a> {
     pub cpus: Option<&'a [usize]>,
     /// Whether every link between servers runs through this process, so that nodes can be isolated.
     pub proxied: bool,
+    /// Whether nodes get disks that can lose their unsynced writes.
+    pub volatile_disks: bool,
     /// How much log aggregators write between checkpoints, if not the usual amount.
     pub checkpoint_bytes: Option<u64>,
 }
@@ -45,7 +48,7 @@ impl TestCluster {
         plan: &ClockPlan,
         options: ClusterOptions<'_>,
     ) -> Result<Self> {
-        let ClusterOptions { shape, cpus, proxied, checkpoint_bytes } = options;
+        let ClusterOptions { shape, cpus, proxied, volatile_disks, checkpoint_bytes } = options;
         let (loopback, clock) = (Loopback::reserve()?, folder.join("clock.json"));
         plan.write(&clock)?;
         let (mut links, mut failure) = (Links::default(), Ok(()));
@@ -70,12 +73,13 @@ impl TestCluster {
         if let Some(cpus) = cpus {
             cluster.processes().iter().try_for_each(|process| process.pin(cpus))?;
         }
+        let volatile_disks = VolatileDisks::of(cluster.present().filter(|_| volatile_disks))?;
         cluster.start_all()?;
         cluster.wait_until_ready(START_WAIT).await?;
         let log_build = || cluster.publish_build(crate::prepare::TEST_COMMIT);
         crate::prepare::persist("log the aggregators' build", log_build).await?;
         cluster.wait_for_offer(START_WAIT).await?;
-        Ok(Self { cluster, clock, links, _loopback: loopback })
+        Ok(Self { cluster, clock, links, volatile_disks, _loopback: loopback })
     }
 
     /// Has every server follow `plan`, within some 20 ms.

@@ -47,7 +47,7 @@ impl DataFolder {
     pub fn claim(path: impl AsRef<Path>, deployment: &str) -> Result<Self> {
         let path = path.as_ref();
         let claim = || {
-            create_durably(path)?;
+            create_folder(path)?;
             let folder = Self { path: path.to_owned(), _lock: lock(path)? };
             match folder.load(OWNER_FILE)? {
                 None => folder.store(OWNER_FILE, deployment.as_bytes())?,
@@ -118,8 +118,9 @@ fn lock(path: &Path) -> Result<File> {
     }
 }
 
-/// A synced file is lost all the same if the folders above it were not.
-fn create_durably(path: &Path) -> std::io::Result<()> {
+/// Creates a folder and any that are missing above it, and syncs their names. A power cut would otherwise lose even
+/// the synced files in them.
+pub fn create_folder(path: &Path) -> std::io::Result<()> {
     let missing = path.ancestors().take_while(|folder| !folder.as_os_str().is_empty() && !folder.exists());
     let missing: Vec<_> = missing.collect();
     fs::create_dir_all(path)?;

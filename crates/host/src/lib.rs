@@ -11,7 +11,7 @@ mod process;
 mod seed;
 
 pub use clock::{Clock, real_ms};
-pub use folder::{DataFolder, replace_file};
+pub use folder::{DataFolder, create_folder, replace_file};
 pub use logging::init_logging;
 pub use pinned::pinned_tls;
 pub use plan::{ClockPlan, Leg};

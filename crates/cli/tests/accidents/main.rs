@@ -3,6 +3,7 @@
 mod disks;
 mod machines;
 mod planted;
+mod power;
 mod releases;
 mod rollbacks;
 mod slots;

@@ -16,8 +16,6 @@ fn every_planted_bug_still_applies_and_names_what_catches_it() {
         let applies = git.env("GIT_CEILING_DIRECTORIES", root.parent().unwrap()).status().unwrap().success();
         assert!(applies, "move {} to where the code now is, and run `make planted-bugs`", patch.display());
     };
-    assert_applies(&folder.join("rig/rig.patch"));
-
     let files = fs::read_dir(&folder).unwrap().map(|file| file.unwrap().path());
     let patches: Vec<_> = files.filter(|file| file.extension().is_some_and(|it| it == "patch")).collect();
     assert!(!patches.is_empty());

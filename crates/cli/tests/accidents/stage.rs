@@ -13,6 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use deployment::{Binaries, Cluster, Loopback, Options, Process, Role, Shape, Topology, init};
+use fleet::VolatileDisks;
 use front::api;
 use host::ClockPlan;
 use phone::{Columns, Config, Limits, MemoryStorage, Outcome, Phone, Step, Verdict};
@@ -35,6 +36,8 @@ const CHECKPOINT_EVERY_BYTES: u64 = 2 << 10;
 
 pub struct Stage {
     pub cluster: Cluster,
+    /// Empty unless the stage was started [on volatile disks](Stage::on_volatile_disks).
+    pub disks: VolatileDisks,
     pub tap: Arc<Tap>,
     pub api: api::Client,
     /// A job with a release for every hour.
@@ -66,6 +69,15 @@ impl Stage {
     }
 
     pub async fn with_checkpoints_every(checkpoint_every_bytes: u64) -> Self {
+        Self::new(checkpoint_every_bytes, false).await
+    }
+
+    /// The same, with disks that can lose what was not synced.
+    pub async fn on_volatile_disks() -> Self {
+        Self::new(CHECKPOINT_EVERY_BYTES, true).await
+    }
+
+    async fn new(checkpoint_every_bytes: u64, are_disks_volatile: bool) -> Self {
         let (folder, loopback) = (TempDir::new().unwrap(), Loopback::reserve().unwrap());
         let (clock, tap) = (folder.path().join("clock.json"), Arc::new(Tap::default()));
         ClockPlan::starting_now(slot(0).time(), 1.0).write(&clock).unwrap();
@@ -82,8 +94,10 @@ impl Stage {
         };
         let topology = Topology::local(Shape::default(), &loopback.address());
         let deployment = init(&topology, folder.path().join("tally-local"), options).unwrap();
+        let cluster = Cluster::new(deployment.clone(), Binaries::beside(TALLY)).unwrap();
         let mut stage = Self {
-            cluster: Cluster::start(deployment.clone(), Binaries::beside(TALLY)).unwrap(),
+            disks: VolatileDisks::of(cluster.present().filter(|_| are_disks_volatile)).unwrap(),
+            cluster,
             tap,
             api: deployment.api(api::Role::Engineer).unwrap(),
             hourly: Hash([0; 32]),
@@ -311,7 +325,7 @@ impl Drop for Stage {
     }
 }
 
-/// Kills them all at the same instant. What they had written stays: `planted-bugs/` has the disk that forgets.
+/// Kills them all at the same instant. What they had written stays: the tests of `power` lose it.
 pub fn cut_power<'a>(processes: impl IntoIterator<Item = &'a Process> + Clone) {
     processes.clone().into_iter().for_each(Process::pause);
     processes.into_iter().for_each(Process::kill);

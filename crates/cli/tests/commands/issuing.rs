@@ -3,16 +3,15 @@
 use std::{collections::BTreeMap, fs, sync::Mutex, time::Duration};
 
 use deployment::{Binaries, Cluster, Options, Process, Role, Service, Shape, Topology, init, read_toml};
+use fleet::VolatileDisks;
 use futures_util::future::join_all;
 use host::{ClockPlan, Seed};
+use power_cut::{Survivors, Syncs};
 use protocol::{Day, IssuerKey, RSA_BYTES, TokenRequest};
 use tokio::time::{sleep, timeout};
 use transport::{BearerToken, Bytes, Client, Method};
 
-use crate::{
-    site::{PATIENCE, Site, TALLY},
-    synced::Watched,
-};
+use crate::site::{PATIENCE, Site, TALLY};
 
 const DAY: Day = Day(21_000);
 
@@ -146,12 +145,16 @@ async fn racing_requests_get_one_token_for_each_account_while_the_issuer_crashes
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_power_cut_just_after_a_signature_gives_no_account_a_second_token() {
-    const CUTS: usize = 4;
     const AT_ONCE: usize = 8;
     let office = Office::open().await;
-    let (keys, issuer) = (office.keys().await, Watched::start(office.issuer(), &office.site.path("watched")));
+    let (keys, issuer) = (office.keys().await, office.issuer());
+    issuer.kill();
+    fs::remove_dir_all(issuer.data_folder()).unwrap();
+    let disks = VolatileDisks::of([issuer]).unwrap();
+    let cut_power = |survivors| disks.lose_unsynced(issuer, survivors).and_then(|()| issuer.start()).unwrap();
+    issuer.start().unwrap();
     let mut signed = Vec::new();
-    for cut in 0..CUTS {
+    for (cut, survivors) in Survivors::ALL.into_iter().enumerate() {
         // Every other cut follows the first lines of a new register.
         let day = ahead(cut as i32 / 2);
         let first = request(&keys[&day], 0);
@@ -160,13 +163,20 @@ async fn a_power_cut_just_after_a_signature_gives_no_account_a_second_token() {
             let signature = office.ask(&account, day, &first).await.unwrap();
             // The others are left anywhere between asking and being answered.
             if number == 0 {
-                issuer.cut_power();
+                cut_power(survivors);
             }
             (account, day, signature)
         };
         signed.extend(join_all((0..AT_ONCE).map(apply)).await);
     }
-    issuer.cut_power();
+    for syncs in [Syncs::Hang, Syncs::Fail] {
+        let (account, first) = (format!("account-{syncs:?}"), request(&keys[&DAY], 0));
+        office.ask(&format!("{account}-before"), DAY, &first).await.unwrap();
+        disks.of_node(issuer).unwrap().set_syncs(syncs);
+        let answer = timeout(Duration::from_secs(1), office.ask(&account, DAY, &first)).await;
+        assert!(!matches!(answer, Ok(Ok(_))), "it signed, though syncs {syncs:?}");
+        cut_power(Survivors::Nothing);
+    }
     let ask_again = async |(account, day, signature): (String, Day, Bytes)| {
         let [first, second] = [0, 1].map(|which| request(&keys[&day], which));
         assert_eq!(office.ask(&account, day, &second).await.err(), Some(409), "{account} got a second token");

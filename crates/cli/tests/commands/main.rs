@@ -19,5 +19,4 @@ mod running;
 mod sdk;
 mod site;
 mod slow_clients;
-mod synced;
 mod transparency;

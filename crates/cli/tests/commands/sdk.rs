@@ -7,6 +7,7 @@ use front::api;
 use host::{Clock, ClockPlan};
 use ledger_client::Shelf;
 use phone::{Action, Limits, Schema};
+use power_cut::{Disk, Survivors};
 use privacy::{Budget, Fraction};
 use protocol::{
     Condition, Counter, Dimension, Domain, Entry, Job, ReleaseKind, Rows, Slot, Slots, Test, Value,
@@ -99,7 +100,14 @@ async fn the_example_app_answers_the_example_jobs_once_it_has_a_token() {
     })
     .await;
 
-    let app = |task: &[&str]| run(python(&site, "examples/sdk/app.py").arg("phone").args(task));
+    // The phone loses power after each task, so only what the SDK has synced carries over to the next.
+    let disk = Disk::holding(&site.path("phone")).unwrap();
+    let app = |task: &[&str]| {
+        let said = disk.run(|| run(python(&site, "examples/sdk/app.py").arg("phone").args(task))).unwrap();
+        assert_eq!(disk.unsynced().unwrap(), Vec::<PathBuf>::new(), "after {task:?}");
+        disk.lose_unsynced(Survivors::Nothing).unwrap();
+        said
+    };
     let until = async |task: &[&str], words: &str| {
         persist(async || Some(app(task)).filter(|said| said.starts_with(words)).ok_or(words)).await
     };

@@ -96,6 +96,19 @@ fn everything_is_killed_at_once() {
 }
 
 #[test]
+fn power_cuts_under_load_lose_every_unsynced_write_and_no_upload() {
+    let faults = r#"{ at_s = 2, action = "kill-all", role = "all", for_s = 0.1 },
+        { at_s = 6, action = "kill-all", role = "aggregator", for_s = 0.1 },
+        { at_s = 9, action = "kill-all", role = "all", for_s = 0.1 },
+        { at_s = 12, action = "kill-all", role = "ledger", for_s = 0.1 },
+        { at_s = 15, action = "kill-all", role = "all", for_s = 0.1 },"#;
+    let workload = format!("kills_lose_unsynced = true\n{}", workload(faults));
+    let run = Run::of(&workload, "--tokens on --relay on --checkpoint-bytes 8192 --rate-scale 2");
+    assert_eq!(sizes(&run), [13, 3, 13, 3, 13]);
+    assert_eq!(run.count("/releases/released"), run.sum("/releases"));
+}
+
+#[test]
 fn a_lost_majority_loses_windows_and_releases_nothing_wrong() {
     let run = run(r#"{ at_s = 8, action = "wipe-disk", role = "aggregator", count = 3, for_s = 1 }"#, "");
     assert!(lost_a_majority(&run));

@@ -18,6 +18,8 @@ pub struct File {
     pub drain_s: f64,
     #[serde(default)]
     pub overtime_s: f64,
+    #[serde(default)]
+    pub kills_lose_unsynced: bool,
     pub phase: Vec<Phase>,
     pub dimension: Vec<Dimension>,
     pub job: Vec<Job>,

@@ -1,0 +1,101 @@
+//! Having the kernel hand us a program's syncs, with a seccomp filter (see `man 2 seccomp_unotify`).
+//!
+//! A filter needs no privilege, and outlives `exec`. So it also reaches an aggregator, whose chip starts it with an
+//! empty environment precisely so that no library can be preloaded into it.
+#![allow(unsafe_code)]
+
+use std::{
+    fs::File,
+    io,
+    mem::{offset_of, zeroed},
+    os::fd::{AsRawFd, FromRawFd, OwnedFd},
+    sync::mpsc,
+    thread,
+};
+
+use libc::{seccomp_data, seccomp_notif, seccomp_notif_resp, sock_filter, sock_fprog};
+
+/// What the program that asked for a sync is told.
+pub enum Reply {
+    Success,
+    Failure,
+    Never,
+}
+
+/// From now on `sync` is called in place of each `fsync` and `fdatasync` of this thread and of all that it starts.
+pub fn syncs_of_this_thread(sync: impl Fn(File) -> io::Result<Reply> + Send + 'static) -> io::Result<()> {
+    // The server is started first. If it inherited the filter, the filter would never be out of use.
+    let (hand_over, listener) = mpsc::channel();
+    thread::Builder::new().name("disk".into()).spawn(move || {
+        let Ok(listener) = listener.recv() else { return };
+        while let Some(request) = next_request(&listener) {
+            let [descriptor, ..] = request.data.args;
+            // This fails if the program has just been killed, and then nobody reads the reply.
+            let file = File::open(format!("/proc/{}/fd/{descriptor}", request.pid));
+            reply(&listener, &request, file.and_then(&sync).unwrap_or(Reply::Failure));
+        }
+    })?;
+    hand_over.send(install_filter()?).map_err(io::Error::other)
+}
+
+fn install_filter() -> io::Result<OwnedFd> {
+    let step = |code: u32, k: u32, jt: u8, jf: u8| sock_filter { code: code as u16, jt, jf, k };
+    let load = |offset: usize| step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, offset as u32, 0, 0);
+    let skip = |k: i64, if_equal, if_not| step(libc::BPF_JMP | libc::BPF_JEQ, k as u32, if_equal, if_not);
+    let decide = |action: u32| step(libc::BPF_RET, action, 0, 0);
+    let mut steps = [
+        load(offset_of!(seccomp_data, nr)),
+        skip(libc::SYS_fsync, 1, 0),
+        skip(libc::SYS_fdatasync, 0, 1),
+        decide(libc::SECCOMP_RET_USER_NOTIF),
+        // An aggregator makes itself undumpable, which would hide its files from any user but root. Skip that call.
+        skip(libc::SYS_prctl, 0, 3),
+        load(offset_of!(seccomp_data, args)),
+        skip(libc::PR_SET_DUMPABLE.into(), 0, 1),
+        decide(libc::SECCOMP_RET_ERRNO),
+        decide(libc::SECCOMP_RET_ALLOW),
+    ];
+    let program = sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
+    let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
+    // SAFETY: `program` and its steps outlive the calls, and the descriptor that comes back is new and ours alone.
+    unsafe {
+        if libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 {
+            let listener = libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &program);
+            if listener >= 0 {
+                return Ok(OwnedFd::from_raw_fd(listener as i32));
+            }
+        }
+    }
+    let cause = io::Error::last_os_error();
+    Err(io::Error::new(cause.kind(), format!("cannot intercept syncs, which takes Linux 5.11: {cause}")))
+}
+
+/// Waits for a sync. `None` means that every thread which had the filter has ended.
+fn next_request(listener: &OwnedFd) -> Option<seccomp_notif> {
+    loop {
+        let mut waiting = libc::pollfd { fd: listener.as_raw_fd(), events: libc::POLLIN, revents: 0 };
+        // SAFETY: each call writes only to the structure that it is given. The kernel wants the request zeroed.
+        unsafe {
+            let mut request: seccomp_notif = zeroed();
+            libc::poll(&mut waiting, 1, -1);
+            if waiting.revents & libc::POLLHUP != 0 {
+                return None;
+            }
+            let is_ready = waiting.revents & libc::POLLIN != 0;
+            if is_ready && libc::ioctl(waiting.fd, libc::SECCOMP_IOCTL_NOTIF_RECV, &mut request) == 0 {
+                return Some(request);
+            }
+        }
+    }
+}
+
+fn reply(listener: &OwnedFd, request: &seccomp_notif, reply: Reply) {
+    let error = match reply {
+        Reply::Success => 0,
+        Reply::Failure => -libc::EIO,
+        Reply::Never => return,
+    };
+    let response = seccomp_notif_resp { id: request.id, val: 0, error, flags: 0 };
+    // SAFETY: the call only reads `response`. It fails if a signal interrupted the sync, which is then asked again.
+    unsafe { libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &response) };
+}
