@@ -42,12 +42,14 @@ class Cluster:
 
     def insist(self, *words):
         """Gives a command until it works, as an operator would. Returns what it printed."""
-        deadline = time.monotonic() + DEADLINE_S
+        deadline, began_slot = time.monotonic() + DEADLINE_S, self.site.clock.slot()
         while (result := self.command(*words)).returncode:
             self.site.record("command-failed", words=list(map(str, words)), error=result.stderr[-500:])
             if time.monotonic() > deadline:
                 raise Stuck(f"tally {words[0]} {words[1]}: {result.stderr}")
             time.sleep(0.5)
+        if "--now" in words:
+            self.site.record("hurried", began_slot=began_slot, slot=self.site.clock.slot())
         return result.stdout
 
     def tend(self):

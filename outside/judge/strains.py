@@ -55,3 +55,14 @@ def a_weight_holds_all_day(record):
     given = {(offer.slots.start // 24, *pair) for offer in offers for pair in weights(record, offer).items()}
     for (day, group), its in grouped(given, lambda triple: triple[:2]).items():
         yield len(its) == 1, f"group {group} had {len(its)} weights on day {day}"
+
+
+@rule("tokens")
+def a_lineup_holds_all_day(record):
+    """Each command with `--now` may give its own day and the next one more lineup. Nothing else may."""
+    offers = [entry.value for entry in record.entries("offer") if entry.value.issuers]
+    for day, its_offers in grouped(offers, lambda offer: offer.slots.start // 24).items():
+        lineups = {tuple(weights(record, offer).items()) for offer in its_offers}
+        # Witnessed time may still be in the slot before the harness's.
+        forced = sum((it.began_slot - 1) // 24 <= day <= it.slot // 24 + 1 for it in record.events["hurried"])
+        yield len(lineups) <= 1 + forced, f"day {day} had the lineups {lineups}"

@@ -34,12 +34,19 @@ def weights_change_within_a_day(f):
     f.append_entry(Chosen("offer", offer))
 
 
+def a_group_drops_out_within_a_day(f):
+    offer = copy.copy(f.good.entries("offer")[-1].value)
+    offer.keys = dict(list(offer.keys.items())[1:])
+    f.append_entry(Chosen("offer", offer))
+
+
 DOCTORS = {
     "right-while-a-leader-is-late": a_followers_upload_is_dropped,
     "right-in-a-rush": a_copy_counts,
     "overloaded-never-counts": a_shed_upload_counts,
     "weights-take-effect": a_weighing_is_forgotten,
     "a-weight-holds-all-day": weights_change_within_a_day,
+    "a-lineup-holds-all-day": a_group_drops_out_within_a_day,
 }
 
 

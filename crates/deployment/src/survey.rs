@@ -147,10 +147,12 @@ impl Survey {
         self.day_after(|lineup| names(lineup, group))
     }
 
-    /// The day for which `group` waits, if it has given a key and today's groups were settled without it.
+    /// The day for which `group` waits, if it has given its keys and today's groups were settled without it.
     pub(crate) fn ready_from(&self, group: GroupId) -> Option<Day> {
         let without = self.settled_days().take_while(|(_, lineup)| !names(lineup, group));
-        without.last().map(|(day, _)| Day(day.0 + 1)).filter(|_| self.has_key(group, self.today()))
+        // Every day's key, or applying the change now could give one of those days two more lineups.
+        let has_keys = self.settled_days().all(|(day, _)| self.has_key(group, day));
+        without.last().map(|(day, _)| Day(day.0 + 1)).filter(|_| has_keys)
     }
 
     /// From today on, each day that tokens have been offered for, with the lineup that it keeps.
