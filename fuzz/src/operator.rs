@@ -29,7 +29,13 @@ pub static TRUST: LazyLock<Arc<Trust>> = LazyLock::new(|| {
     let ledger =
         Policy { log: LOG.vkey(), witnesses: WITNESSES.iter().map(Signer::vkey).collect(), quorum: 3 };
     let vendor = VendorKey(public(&VENDOR));
-    Arc::new(Trust { deployment: "fuzz".into(), no_noise_jobs: true, vendor, ledger })
+    Arc::new(Trust {
+        deployment: "fuzz".into(),
+        no_noise_jobs: true,
+        days_per_token: protocol::RunLength::ONE_DAY,
+        vendor,
+        ledger,
+    })
 });
 pub static DIGEST: LazyLock<Hash> = LazyLock::new(|| TRUST.digest());
 /// The one list of names that the blob store holds.

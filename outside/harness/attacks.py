@@ -18,7 +18,8 @@ def refreshed(phone, new_route, token, place=0):
 
     def pick_key(offer):
         keys = list(offer.keys)
-        picked = keys.index(tokens.picked_key(token or bytes(34), offer.keys))
+        lot = tokens.lot(token or bytes(34), offer.slots.start // 24)
+        picked = keys.index(tokens.picked_key(lot, offer.keys))
         return keys[(picked + place) % len(keys)]
 
     with new_route() as route:
@@ -28,10 +29,12 @@ def refreshed(phone, new_route, token, place=0):
 def fresh_token(phone, new_route):
     """A new account's token for today, which is empty if none is needed, and the offer to spend it under."""
     other = type(phone)(phone.site, phone.trust, phone.shelf, phone.chance)
+    # An attacker does not wait for the next run's token to fall due.
+    other.due_day = lambda run, today: today
     with new_route() as route:
         other.fetch_tokens(route, routes.issuer(phone.site, other.account), phone.site.clock.now())
     day = other.checkpoint.time // 86_400
-    token = other.blindings[day].token if other.blindings else b""
+    token = other.blindings[other.run_of(day)].token if other.blindings else b""
     verified = refreshed(other, new_route, token)
     require(verified.slot // 24 == day, "no-token")
     return other, verified, token
@@ -78,8 +81,12 @@ def out_of_bounds(phone, new_route):
 
 def spent_token(phone, new_route):
     verified = refreshed(phone, new_route, phone.sealed.token)
-    is_todays = verified.slot // 24 == phone.sealed.verified.slot // 24
-    seal_and_send(phone, new_route, verified, phone.sealed.token, "spent-token" if is_todays else "bad-token")
+    day, first_day = verified.slot // 24, phone.sealed.verified.slot // 24
+    # On another day of its run, the token is as good as new.
+    if day == first_day or phone.run_of(day) != phone.run_of(first_day):
+        seal_and_send(
+            phone, new_route, verified, phone.sealed.token, "spent-token" if day == first_day else "bad-token"
+        )
 
 
 def racing_token(phone, new_route):
@@ -96,8 +103,8 @@ def bad_token(phone, new_route):
     other, verified, token = fresh_token(phone, new_route)
     at = phone.chance.randrange(len(token))
     forged = token[:at] + bytes([token[at] ^ 1]) + token[at + 1 :]
-    tomorrows = other.blindings[verified.slot // 24 + 1].token if len(other.blindings) > 1 else forged
-    bad = phone.chance.choice([b"", bytes(len(token)), forged, tomorrows])
+    next_runs = other.blindings[max(other.blindings)].token if len(other.blindings) > 1 else forged
+    bad = phone.chance.choice([b"", bytes(len(token)), forged, next_runs])
     seal_and_send(other, new_route, refreshed(other, new_route, bad)._replace(slot=verified.slot), bad, "bad-token")
 
 
@@ -109,7 +116,7 @@ def wrong_key(phone, new_route):
 
 
 def second_token(phone, new_route):
-    """Another device of the same account asks for a day that it has had, and the first asks again."""
+    """Another device of the same account asks for a run that it has had, and the first asks again."""
     for day, first in list(phone.blindings.items())[:1]:
         second = tokens.Blinding(first.modulus, phone.digest, day)
         routes.issuer(phone.site, phone.account, "tablet")(day, second.request)

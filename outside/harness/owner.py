@@ -43,7 +43,7 @@ class OwnedPhone(Phone):
             return refusal.code
 
     def prepare(self, route, now):
-        today = self.blindings.get(now // 86_400)
+        today = self.blindings.get(self.run_of(now // 86_400))
         if self.site.addresses("issuer") and not (today and today.token):
             self.fetch_tokens(route, routes.issuer(self.site, self.account), now)
         if not self.warnings:

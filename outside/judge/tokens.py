@@ -1,4 +1,6 @@
-"""An account gets one token a day, and a token buys one upload."""
+"""An account gets one token for each run of days, and a token buys one upload a day."""
+
+from phone.tokens import runs_offered
 
 from .record import grouped
 from .rules import EXCUSED, rule
@@ -8,7 +10,7 @@ from .rules import EXCUSED, rule
 def a_token_counts_once(record):
     """The threat model allows once for each list of groups, never twice in a group, and once more for a disaster."""
     spending = (upload for upload in record.uploads.values() if upload.token and upload.offer in record.logged)
-    for token, uploads in grouped(spending, lambda upload: upload.token).items():
+    for (token, _), uploads in grouped(spending, token_and_day).items():
         if len(uploads) > 1:
             taken = [u for u in uploads if any(record.counts[u.upload]) or "saved" in record.receipts[u.upload]]
             groups = {record.group(upload) for upload in taken}
@@ -18,13 +20,17 @@ def a_token_counts_once(record):
             yield extra <= 0 or extra <= forgotten and EXCUSED, f"the token {token} counted {len(taken)} times"
 
 
+def token_and_day(upload):
+    return upload.token, upload.slot // 24
+
+
 def groups_offered(record, upload):
     return (record.logged[key.hex()].value.terms.group for key in record.logged[upload.offer].value.keys)
 
 
 @rule("tokens")
 def an_unspent_token_is_taken(record):
-    for uploads in grouped(record.uploads.values(), lambda upload: upload.token).values():
+    for uploads in grouped(record.uploads.values(), token_and_day).values():
         if uploads[0].token and uploads[0].kind == "honest" and record.receipts[uploads[0].upload]:
             # Another upload with this token is sealed only after this one is saved, and a disaster may forget that.
             refused = record.receipts[uploads[0].upload].get("refused")
@@ -64,6 +70,7 @@ def the_issuer_repeats_itself(record):
 @rule("tokens")
 def one_issuer_key_a_day(record):
     offers = [entry.value for entry in record.entries("offer")]
-    keys = {(day, key) for offer in offers for day, key in enumerate(offer.issuers, offer.slots.start // 24)}
+    length = record.trust.days_per_token
+    keys = {pair for it in offers for pair in zip(runs_offered(it.slots.start // 24, length), it.issuers, strict=False)}
     for day, its_keys in grouped(keys, lambda pair: pair[0]).items():
         yield len(its_keys) == 1, f"day {day} has {len(its_keys)} keys"

@@ -79,7 +79,15 @@ ENTRY = choice(
     watermark=fields(group=U32, generation=fixed(8), batches=fixed(8)),
 )
 
-TRUST = fields(deployment=STRING, no_noise_jobs=BOOL, vendor=B32, log=STRING, witnesses=list_of(STRING), quorum=U64)
+TRUST = fields(
+    deployment=STRING,
+    no_noise_jobs=BOOL,
+    days_per_token=U8,
+    vendor=B32,
+    log=STRING,
+    witnesses=list_of(STRING),
+    quorum=U64,
+)
 PROVEN_ENTRY = fields(index=U64, entry=BYTES, proof=IDS)
 VIEW = fields(checkpoint=STRING, consistency=IDS, offer=PROVEN_ENTRY, entries=list_of(PROVEN_ENTRY))
 COHORT = converted(

@@ -1,8 +1,8 @@
 """A check-in (section 4) and the fetching of tokens (section 8).
 
 The state is in memory, so "store" is an assignment. A `front` has `get(path)` and `upload(body, gateway)`, which
-encapsulates if it is given a key. An `issuer` is a function of a day and a request. Each returns the body of a 200, and
-otherwise None.
+encapsulates if it is given a key. An `issuer` is a function of a run's first day and a request. Each returns
+the body of a 200, and otherwise None.
 """
 
 from . import checkpoints, counting, merkle, sealing, tokens
@@ -20,7 +20,8 @@ class Phone:
         self.shelf = Shelf(trust)
         self.note = self.checkpoint = self.pending = self.gateway = None
         self.last_day = -1
-        self.warnings, self.blindings = [], {}
+        # By run: the key and the day on which to ask under it, and later the request that was made.
+        self.warnings, self.plans, self.blindings = [], {}, {}
 
     def warn(self, warning):
         self.warnings.append(self.columns | {"action": "none"} | warning)
@@ -36,41 +37,62 @@ class Phone:
         self.discard_expired()
         require(not self.pending, "unanswered")
         day = self.checkpoint.time // 86_400
-        blinding = self.blindings.get(day)
+        blinding = self.blindings.get(self.run_of(day))
         token = blinding and blinding.token
 
         def pick_key(offer):
-            return tokens.picked_key(token if offer.issuers else None, offer.keys)
+            return tokens.picked_key(tokens.lot(token if offer.issuers else None, day), offer.keys)
 
         verified = self.verify(view, front, now, pick_key)
         require(day > self.last_day, "day-used")
         if verified.offer.issuers:
+            require(not blinding or blinding.modulus == verified.offer.issuers[0], "issuer-key-changed")
             require(token, "no-token")
-            require(blinding.modulus == verified.offer.issuers[0], "issuer-key-changed")
         if self.is_relayed:
             require(verified.offer.gateway and not sealing.has_low_order(verified.offer.gateway), "no-gateway")
             self.gateway = verified.offer.gateway
         self.pending = self.seal(verified, self.count(verified), token if verified.offer.issuers else b"")
         self.last_day, self.warnings = day, []
-        self.blindings = {later: kept for later, kept in self.blindings.items() if later > day}
+        self.forget_runs_before(day + 1)
         return self.send(front)
 
     def refresh(self, front, now):
-        return self.verify(self.advance(front), front, now, lambda offer: tokens.picked_key(None, offer.keys))
+        return self.verify(
+            self.advance(front), front, now, lambda offer: tokens.picked_key(tokens.lot(None, 0), offer.keys)
+        )
 
     def fetch_tokens(self, front, issuer, now):
-        verified = self.refresh(front, now)
-        self.blindings = {day: kept for day, kept in self.blindings.items() if day >= verified.slot // 24}
-        for day, modulus in enumerate(verified.offer.issuers, verified.slot // 24):
-            if day > self.last_day:
-                if day not in self.blindings:
-                    self.blindings[day] = tokens.Blinding(modulus, self.digest, day)
-                require(self.blindings[day].modulus == modulus, "issuer-key-changed")
-        for day, blinding in self.blindings.items():
+        today = max(now, self.checkpoint.time if self.checkpoint else 0) // 86_400
+        current = self.run_of(max(today, self.last_day + 1))
+        lacking = [*self.plans, *(run for run, blinding in self.blindings.items() if not blinding.token)]
+        if current not in self.plans | self.blindings or any(run < current for run in lacking):
+            today = self.refresh(front, now).slot // 24
+        for run, (modulus, due) in list(self.plans.items()):
+            if due <= today:
+                self.blindings[run] = tokens.Blinding(modulus, self.digest, run)
+                del self.plans[run]
+        for run, blinding in sorted(self.blindings.items()):
             if not blinding.token:
-                response = issuer(day, blinding.request)
+                response = issuer(run, blinding.request)
                 require(response is not None, "unissued")
                 blinding.finish(response)
+
+    def note_issuer_keys(self, offer):
+        today, length = offer.slots.start // 24, self.trust.days_per_token
+        for run, modulus in zip(tokens.runs_offered(today, length), offer.issuers, strict=False):
+            if run not in self.blindings and self.plans.get(run, [None])[0] != modulus:
+                self.plans[run] = modulus, self.due_day(run, today)
+        self.forget_runs_before(max(today, self.last_day + 1))
+
+    def due_day(self, run, today):
+        return tokens.draw_due_day(run, self.trust.days_per_token, today)
+
+    def forget_runs_before(self, day):
+        self.plans = {run: kept for run, kept in self.plans.items() if run >= self.run_of(day)}
+        self.blindings = {run: kept for run, kept in self.blindings.items() if run >= self.run_of(day)}
+
+    def run_of(self, day):
+        return day - day % self.trust.days_per_token
 
     def advance(self, front):
         """Steps 2 to 4."""
@@ -88,7 +110,9 @@ class Phone:
         """Steps 5 to 10."""
         require(now - self.checkpoint.time <= CLOCK_SKEW_S, "stale")
         require(self.checkpoint.time - now <= CLOCK_SKEW_S, "early")
-        return self.shelf.verify(view, self.checkpoint, front, pick_key)
+        verified = self.shelf.verify(view, self.checkpoint, front, pick_key)
+        self.note_issuer_keys(verified.offer)
+        return verified
 
     def count(self, verified):
         answers = zip(verified.jobs, counting.answered(verified.jobs, verified.slot, self.limits), strict=True)

@@ -21,9 +21,25 @@ def is_modulus(modulus):
     return len(modulus) == 256 and modulus[0] >= 0x80 and modulus[-1] % 2 == 1
 
 
-def picked_key(token, keys):
-    """By the token's lot or, with none, by a random one. `keys` gives each id's weight."""
-    lot = int.from_bytes(token[26:34], "little") if token else secrets.randbits(64)
+def runs_offered(day, length):
+    """The first days of the runs whose keys an offer for `day` names."""
+    return range(day - day % length, day + max(length, 2) + 1, length)
+
+
+def draw_due_day(run, length, today):
+    days = range(max(today, run - length + 1), run - 2)
+    return secrets.choice(days) if days else today
+
+
+def lot(token, day):
+    """The token's lot on `day` or, with no token, a random one."""
+    if not token:
+        return secrets.randbits(64)
+    return int.from_bytes(sha256(b"tally lot\n" + token[2:34] + day.to_bytes(4, "little"))[:8], "little")
+
+
+def picked_key(lot, keys):
+    """`keys` gives each id's weight."""
     r = lot % sum(keys.values())
     return next(key for key, so_far in zip(keys, accumulate(keys.values()), strict=True) if so_far > r)
 
@@ -36,12 +52,12 @@ def padded(message, salt):
 
 
 class Blinding:
-    """One day's request, and then its token."""
+    """One run's request, and then its token."""
 
-    def __init__(self, modulus, trust_digest, day, nonce=None, salt=None, r=0):
+    def __init__(self, modulus, trust_digest, run, nonce=None, salt=None, r=0):
         self.modulus, self.token = modulus, None
         n, key_id = int.from_bytes(modulus), sha256(SPKI_BEFORE + modulus + SPKI_AFTER)
-        context = sha256(b"tally token\n" + trust_digest + day.to_bytes(4, "little"))
+        context = sha256(b"tally token\n" + trust_digest + run.to_bytes(4, "little"))
         challenge = b"\0\2\0\5tally\x20" + context + b"\0\0"
         self.message = b"\0\2" + (nonce or secrets.token_bytes(32)) + sha256(challenge) + key_id
         self.m = padded(self.message, salt or secrets.token_bytes(48))

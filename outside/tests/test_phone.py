@@ -75,20 +75,22 @@ def test_the_token_is_the_vectors():
     phone, expected = new_phone(), VECTORS["tokens"]
     offer = phone.refresh(Front(expected["responses"]), NOW).offer
     secrets = unhex(expected["nonce"]), unhex(expected["salt"]), int(expected["blind"], 16)
-    blinding = tokens.Blinding(offer.issuers[0], phone.digest, expected["day"], *secrets)
+    blinding = tokens.Blinding(offer.issuers[0], phone.digest, expected["run"], *secrets)
     assert blinding.request.hex() == expected["request"]
     blinding.finish(unhex(expected["response"]))
     assert blinding.token.hex() == expected["token"]
-    assert tokens.picked_key(blinding.token, offer.keys) == list(offer.keys)[expected["place"]]
+    lot = tokens.lot(blinding.token, expected["day"])
+    assert lot.to_bytes(8, "little").hex() == expected["lot"]
+    assert tokens.picked_key(lot, offer.keys) == list(offer.keys)[expected["place"]]
 
 
-def test_a_request_for_a_day_that_is_over_is_not_sent_again():
+def test_a_request_for_a_run_that_is_over_is_not_sent_again():
     phone, expected, asked = new_phone(), VECTORS["tokens"], []
-    front, long_ago = Front(expected["responses"]), expected["day"] - 5
+    front, long_ago = Front(expected["responses"]), expected["run"] - 32
     phone.blindings[long_ago] = tokens.Blinding(phone.refresh(front, NOW).offer.issuers[0], phone.digest, long_ago)
     with pytest.raises(Refusal):
         phone.fetch_tokens(front, lambda day, _: asked.append(day), NOW)
-    assert asked == [NOW // 86_400]
+    assert asked == [expected["run"]]
 
 
 def test_the_encapsulation_is_the_pages_example():
@@ -120,5 +122,5 @@ def test_nothing_is_sent_after_a_changed_bit_in_the_offer_or_its_proof():
 
 
 def test_lots_pick_keys_as_the_protocol_says():
-    picked = (tokens.picked_key(bytes(26) + lot.to_bytes(8, "little"), {"a": 2, "b": 1, "c": 3}) for lot in range(7))
+    picked = (tokens.picked_key(lot, {"a": 2, "b": 1, "c": 3}) for lot in range(7))
     assert "".join(picked) == "aabccca"

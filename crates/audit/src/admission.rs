@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::Timestamp;
-use protocol::{Catalog, Day, GroupId, IssuerKey, Offer, PublicKey, Slot, Slots, Weight};
+use protocol::{Catalog, Day, GroupId, IssuerKey, Offer, PublicKey, RunLength, Slot, Slots, Weight};
 
 use crate::{Fault, Finding};
 
@@ -35,16 +35,16 @@ impl Admission {
             offers.filter_map(|offer| Some((catalog.index_of(&offer.id())?, offer))).collect();
         let mut admission = Self::default();
         for (index, offer) in offers {
-            admission.add(index, offer.offer(), offer.weights().collect());
+            admission.add(index, offer.offer(), offer.weights().collect(), catalog.trust().days_per_token);
         }
         admission
     }
 
-    fn add(&mut self, index: u64, offer: &Offer, groups: Vec<(GroupId, Weight)>) {
-        for (day, key) in offer.issuer_keys() {
-            let keys = &mut self.days.entry(day).or_default().issuers;
+    fn add(&mut self, index: u64, offer: &Offer, groups: Vec<(GroupId, Weight)>, length: RunLength) {
+        for (run, key) in offer.issuer_keys(length) {
+            let keys = &mut self.days.entry(run).or_default().issuers;
             if keys.insert(key.clone()) && keys.len() > 1 {
-                let why = format!("{} has been given another issuer key", date(day));
+                let why = format!("the tokens from {} on have been given another issuer key", date(run));
                 self.findings.push(Fault::IssuerKeyChanged.because(why).at(index));
             }
         }
@@ -97,7 +97,12 @@ mod tests {
                 gateway: Some(PublicKey([*gateway; 32])),
                 issuers: issuers.iter().map(|key| IssuerKey::new(&[0x81 + 2 * key; 256]).unwrap()).collect(),
             };
-            admission.add(index, &offer, groups.iter().map(|id| (GroupId(*id), Weight::default())).collect());
+            admission.add(
+                index,
+                &offer,
+                groups.iter().map(|id| (GroupId(*id), Weight::default())).collect(),
+                RunLength::ONE_DAY,
+            );
         }
         let findings = admission.findings.iter().map(|finding| (finding.fault, finding.entry.unwrap()));
         (findings.collect(), admission.notes.into_iter().collect())

@@ -17,7 +17,7 @@ use aws_lc_rs::{
     signature::{ECDSA_P256_SHA256_ASN1_SIGNING, EcdsaKeyPair, Ed25519KeyPair},
 };
 use host::Seed;
-use issuer::DayKey;
+use issuer::RunKey;
 use protocol::{Day, Hash, Header, Opener, RSA_BYTES, SecretKey, Slot, TokenTerms, Upload, Verdict, seal};
 use serde::Serialize;
 
@@ -150,7 +150,7 @@ fn token_us() -> Result<f64> {
 }
 
 fn signature_us() -> Result<f64> {
-    let key = DayKey::derive(&Seed::generate(), Day(0));
+    let key = RunKey::derive(&Seed::generate(), Day(0));
     let sign = |_| key.blind_sign(&[0x55; RSA_BYTES]).map(drop).context("a good request was not signed");
     fastest(|| (0..BATCH).try_for_each(sign))
 }

@@ -116,7 +116,7 @@ impl Filling<'_> {
     ) -> Result<()> {
         let Self { stage, scenario, workload, .. } = *self;
         ensure!(batches == 0 || scenario.groups == 1, "slots can be filled beforehand only with one group");
-        let (trust, token) = (stage.deployment.trust()?.digest(), stage.deployment.operator_token()?);
+        let (trust, token) = (stage.deployment.trust()?, stage.deployment.operator_token()?);
         let mut addresses: Vec<_> =
             stage.cluster.with_role(Role::Aggregator).map(|p| p.node().address(Service::Main)).collect();
         // Two senders share each core, so that one seals while the other waits for its receipts.
@@ -125,6 +125,7 @@ impl Filling<'_> {
             addresses.rotate_left(1);
             let group = Replicas::new(Client::plain().with_token(token.clone()), addresses.clone());
             let (workload, catalog, progress) = (workload.clone(), stage.catalog.clone(), progress.clone());
+            let trust = trust.clone();
             let ours = (first..batches).step_by(cores.len());
             run_on(*core, async move || {
                 let (mut traffic, mut tally) = (Traffic::new(workload, trust, keys)?, Tally::default());

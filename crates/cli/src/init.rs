@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use deployment::{Options, Shape, Topology, read_toml};
+use protocol::RunLength;
 
 use crate::{job_file::read_schema, output::say, switch::Switch, target::Folder};
 
@@ -29,9 +30,13 @@ pub struct Args {
     /// Whether there is a relay, and the fronts take Oblivious HTTP
     #[arg(long, default_value = "on")]
     relay: Switch,
-    /// Whether there is an issuer, and an upload counts only with its account's token for the day
+    /// Whether there is an issuer, and an upload counts only with its account's token
     #[arg(long, default_value = "on")]
     tokens: Switch,
+    /// For how many days a token is good, at one upload a day. Fewer days cost the issuer more; more let a broken
+    /// enclave link more of a phone's uploads, and keep a reinstalled phone waiting longer
+    #[arg(long, value_name = "DAYS", default_value_t = RunLength::DEFAULT)]
+    days_per_token: RunLength,
     /// Where they all listen. A second deployment can use 127.0.0.2
     #[arg(long, default_value = "127.0.0.1")]
     address: String,
@@ -42,7 +47,19 @@ pub struct Args {
 }
 
 pub fn run(
-    Args { folder, topology, schema, groups, replicas, fronts, relay, tokens, address, test_clock }: Args,
+    Args {
+        folder,
+        topology,
+        schema,
+        groups,
+        replicas,
+        fronts,
+        relay,
+        tokens,
+        days_per_token,
+        address,
+        test_clock,
+    }: Args,
 ) -> Result<()> {
     let (topology, next) = match topology {
         Some(path) => {
@@ -55,8 +72,12 @@ pub fn run(
             (Topology::local(shape, &address), next)
         }
     };
-    let mut options =
-        Options { no_noise_jobs: test_clock.is_some(), clock_plan: test_clock, ..Options::default() };
+    let mut options = Options {
+        no_noise_jobs: test_clock.is_some(),
+        clock_plan: test_clock,
+        days_per_token,
+        ..Options::default()
+    };
     if let Some(path) = schema {
         (options.schema, _) = read_schema(&path)?;
     }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use chip::Vendor;
 use front::api::{self, TokenGrant};
 use host::Seed;
-use protocol::{GroupId, Trust, encode};
+use protocol::{GroupId, RunLength, Trust, encode};
 use tlog::{Policy, Signer};
 use transport::BearerToken;
 
@@ -29,6 +29,8 @@ pub struct Options<'a> {
     pub schema: String,
     /// See [`Trust::no_noise_jobs`].
     pub no_noise_jobs: bool,
+    /// See [`Trust::days_per_token`].
+    pub days_per_token: RunLength,
     /// A [`host::ClockPlan`] for every node to follow. It must exist before they start.
     pub clock_plan: Option<PathBuf>,
     /// How much log an aggregator writes between checkpoints. A ledger replica writes an eighth of that.
@@ -56,6 +58,7 @@ impl Default for Options<'_> {
         Self {
             schema: query::Schema::EXAMPLE.into(),
             no_noise_jobs: false,
+            days_per_token: RunLength::DEFAULT,
             clock_plan: None,
             checkpoint_every_bytes: 64 << 20,
             dial: None,
@@ -73,7 +76,7 @@ pub fn init(topology: &Topology, folder: impl AsRef<Path>, options: Options<'_>)
         deployment.path().display()
     );
     let nodes = topology.nodes();
-    let secrets = Secrets::generate(topology, options.no_noise_jobs)?;
+    let secrets = Secrets::generate(topology, &options)?;
     let mut writer = Writer { topology, secrets: &secrets, nodes: &nodes, options };
     for machine in topology.machines.iter().filter(|machine| machine.witness_key.is_none()) {
         writer.write_machine(machine, &deployment.machine(&machine.name))?;
@@ -108,7 +111,7 @@ struct Writer<'a, 'o> {
 }
 
 impl Secrets {
-    fn generate(topology: &Topology, no_noise_jobs: bool) -> Result<Self> {
+    fn generate(topology: &Topology, options: &Options<'_>) -> Result<Self> {
         // Data folders remember this name, so no two deployments may share it.
         let deployment = format!("{}-{:08x}", topology.name, rand::random::<u32>());
         let witnesses = topology.own_nodes().into_iter().filter(|node| node.role == Role::Witness);
@@ -126,7 +129,8 @@ impl Secrets {
             authority: Authority::generate(&deployment)?,
             trust: Trust {
                 deployment,
-                no_noise_jobs,
+                no_noise_jobs: options.no_noise_jobs,
+                days_per_token: options.days_per_token,
                 vendor: Vendor::from_seed(vendor.bytes()).key(),
                 ledger,
             },

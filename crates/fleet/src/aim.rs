@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use checker::history::{Contents, Event, Sealed};
-use protocol::{CheckedJob, CheckedKey, CheckedOffer, GroupId, Header, Slot};
+use protocol::{CheckedJob, CheckedKey, CheckedOffer, Day, GroupId, Header, Slot};
 use rand::RngExt;
 use tlog::Checkpoint;
 
@@ -42,9 +42,14 @@ impl Aim {
 
     /// Turns to the key that takes `token`, if it is good.
     pub fn follow(&mut self, world: &World, token: &[u8]) -> Option<()> {
-        let token = self.offer.token_terms(&world.trust.digest())?.check(token)?;
-        self.key = self.offer.picked(token.lot())?.clone();
+        let token = self.offer.token_terms(&world.trust)?.check(token)?;
+        self.key = self.offer.picked(token.lot(self.day()))?.clone();
         Some(())
+    }
+
+    /// The day for which it seals.
+    pub fn day(&self) -> Day {
+        self.slot.day()
     }
 
     /// Those on offer, in order.

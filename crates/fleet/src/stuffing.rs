@@ -38,7 +38,7 @@ const TRICKS: [(&str, Trick); 4] = [
     ("second-token", Trick::SecondToken),
 ];
 
-/// A new account, which wants a token for one day.
+/// A new account, which wants a token for the run that begins on `day`.
 struct Applicant<'a> {
     world: &'a World,
     account: u64,
@@ -82,7 +82,7 @@ async fn cheat(world: &World, flaw: BadToken, dice: &mut Dice) -> Option<Answer>
             let mut token = buy_token(world, &mut aim).await?;
             match dice.random_range(0..3) {
                 0 => dice.fill_bytes(&mut token[TOKEN_BYTES - RSA_BYTES + 1..]),
-                // A new nonce under a real signature. The part that picks the group stays.
+                // A new nonce under a real signature.
                 1 => dice.fill_bytes(&mut token[2..18]),
                 _ => token[dice.random_range(0..TOKEN_BYTES)] ^= 1 << dice.random_range(0..8),
             }
@@ -110,8 +110,13 @@ async fn spend_token(world: &World, aim: &mut Aim, dice: &mut Dice) -> Option<(V
     sleep(seconds(dice.random::<f64>() * WAIT_S)).await;
     // Each list of groups that is offered on a day may take the token once.
     let mut later = Aim::now(world, dice).filter(|later| later.groups() == aim.groups())?;
+    // On another day of its run, the token is as good as new.
+    let run_of = |aim: &Aim| world.trust.days_per_token.run_of(aim.day());
+    if later.day() != aim.day() && run_of(&later) == run_of(aim) {
+        return None;
+    }
     if dice.random() {
-        // On the next day it is nobody's token, and any key will do.
+        // In the next run it is nobody's token, and any key will do.
         _ = later.follow(world, &token);
     }
     *aim = later;
@@ -135,7 +140,7 @@ async fn send(world: &World, sent: &Sent, dice: &mut Dice) -> Answer {
 
 impl<'a> Applicant<'a> {
     fn new(world: &'a World, aim: &Aim) -> Option<Self> {
-        let (day, key) = aim.offer.offer().issuer_keys().next()?;
+        let (day, key) = aim.offer.offer().issuer_keys(world.trust.days_per_token).next()?;
         Some(Self { world, account: FIRST_ACCOUNT + world.serial(), day, key: key.clone() })
     }
 

@@ -1,4 +1,4 @@
-//! Which day it is, by the witnesses, and which key each day has, by the ledger's directory.
+//! Which day it is, by the witnesses, and which key each run has, by the ledger's directory.
 
 use std::{collections::BTreeMap, convert::Infallible, ops::RangeInclusive, sync::Arc, time::Duration};
 
@@ -6,39 +6,44 @@ use anyhow::Result;
 use futures_util::future::try_join_all;
 use host::Seed;
 use ledger_client::{Directory, Ledger};
-use protocol::{Day, LogPosition, Slot, Trust};
+use protocol::{Day, LogPosition, RunLength, Slot, Trust};
 use tokio::{
     sync::watch,
     task::spawn_blocking,
     time::{sleep, timeout},
 };
 
-use crate::{DayKey, clerk::Clerk};
+use crate::{RunKey, clerk::Clerk};
 
-/// Tokens are given for yesterday, today and this many more days.
-const ISSUE_AHEAD: u32 = 3;
-/// The ledger is given keys for this many days after today, so offers outlast an outage of the issuer.
-pub const PUBLISH_AHEAD: u32 = 7;
 /// A ledger that has lost its directory says so in no way.
 const CHECK_EVERY: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// What the issuer has learnt from the ledger. While that is out of reach, the last of it holds.
-#[derive(Default)]
 pub struct Calendar {
+    pub length: RunLength,
     position: watch::Sender<LogPosition>,
     keys: watch::Sender<BTreeMap<Day, Published>>,
 }
 
-/// A day whose key the ledger has.
+/// A run whose key the ledger has.
 #[derive(Clone)]
 enum Published {
-    Ours(Arc<DayKey>),
+    Ours(Arc<RunKey>),
     /// It follows from none of the seeds. A second key would let the issuer tell phones apart, so there is none.
     Foreign,
 }
 
+/// The ledger is given the keys for this many days after today, so that offers outlast an outage of the issuer.
+pub fn days_published_ahead(length: RunLength) -> u32 {
+    length.days_offered_ahead() + 5
+}
+
 impl Calendar {
+    pub fn new(length: RunLength) -> Self {
+        Self { length, position: watch::Sender::default(), keys: watch::Sender::default() }
+    }
+
     /// The size and time of the newest witnessed checkpoint, once there is one.
     pub fn witnessed(&self) -> Option<(u64, u64)> {
         let position = self.position.borrow();
@@ -49,26 +54,27 @@ impl Calendar {
         self.witnessed().map(|(_, time)| day_at(time))
     }
 
-    /// The numbers of the days for which tokens are given now.
-    pub fn open_days(&self) -> Option<RangeInclusive<u32>> {
-        self.today().map(|today| days_around(today, ISSUE_AHEAD))
+    /// The runs for which tokens are given now: those that today's and tomorrow's offers name, and yesterday's.
+    pub fn open_runs(&self) -> Option<Vec<Day>> {
+        let ahead = self.length.days_offered_ahead() + 1;
+        self.today().map(|today| self.length.runs(days_around(today, ahead)).collect())
     }
 
-    pub fn key(&self, day: Day) -> Option<Arc<DayKey>> {
-        match self.keys.borrow().get(&day)? {
+    pub fn key(&self, run: Day) -> Option<Arc<RunKey>> {
+        match self.keys.borrow().get(&run)? {
             Published::Ours(key) => Some(key.clone()),
             Published::Foreign => None,
         }
     }
 
-    /// How many days have a key on the ledger that this issuer cannot sign with.
-    pub fn foreign_days(&self) -> usize {
+    /// How many runs have a key on the ledger that this issuer cannot sign with.
+    pub fn foreign_runs(&self) -> usize {
         self.keys.borrow().values().filter(|key| matches!(key, Published::Foreign)).count()
     }
 
-    /// Whether it can sign for every open day.
+    /// Whether it can sign for every open run.
     pub fn is_complete(&self) -> bool {
-        self.open_days().is_some_and(|mut days| days.all(|day| self.key(Day(day)).is_some()))
+        self.open_runs().is_some_and(|runs| runs.into_iter().all(|run| self.key(run).is_some()))
     }
 
     pub async fn follow(&self, ledger: &Ledger, trust: &Trust) -> Infallible {
@@ -84,7 +90,7 @@ impl Calendar {
         }
     }
 
-    /// Publishes keys and forgets old days, whenever a day begins.
+    /// Publishes keys and forgets old runs, whenever a day begins.
     pub async fn turn_pages(&self, ledger: &Ledger, seeds: &[Seed], clerk: &Clerk) -> Infallible {
         let (mut positions, mut complained) = (self.position.subscribe(), false);
         let mut ring = KeyRing { seeds, derived: BTreeMap::new() };
@@ -93,9 +99,10 @@ impl Calendar {
                 _ = positions.changed().await;
                 continue;
             };
-            let days = days_around(today, PUBLISH_AHEAD);
-            clerk.forget_before(Day(*days.start())).await;
-            let outcome = self.publish(ledger, &mut ring, days).await;
+            let runs: Vec<_> =
+                self.length.runs(days_around(today, days_published_ahead(self.length))).collect();
+            clerk.forget_before(runs[0]).await;
+            let outcome = self.publish(ledger, &mut ring, &runs).await;
             if let (Err(why), false) = (&outcome, complained) {
                 tracing::warn!("keys cannot be published just now: {why}");
             }
@@ -105,19 +112,14 @@ impl Calendar {
         }
     }
 
-    async fn publish(
-        &self,
-        ledger: &Ledger,
-        ring: &mut KeyRing<'_>,
-        days: RangeInclusive<u32>,
-    ) -> Result<()> {
-        let own = ring.keys(days).await?;
+    async fn publish(&self, ledger: &Ledger, ring: &mut KeyRing<'_>, runs: &[Day]) -> Result<()> {
+        let own = ring.keys(runs).await?;
         let mut known = ledger.directory().await?.issuers;
         let missing = own.iter().filter(|(day, _)| !known.contains_key(day));
         let issuers: BTreeMap<_, _> = missing.map(|(day, keys)| (*day, keys[0].public().clone())).collect();
         if !issuers.is_empty() {
             ledger.amend(&Directory { issuers, ..Directory::default() }).await?;
-            // The first key for a day holds, and it may not be ours.
+            // The first key for a run holds, and it may not be ours.
             known = ledger.directory().await?.issuers;
         }
         let mut keys = BTreeMap::new();
@@ -126,9 +128,9 @@ impl Calendar {
             let ours = own.iter().find(|key| *key.public() == public).cloned();
             keys.insert(*day, ours.map_or(Published::Foreign, Published::Ours));
         }
-        let (complete, foreign_before) = (keys.len() == own.len(), self.foreign_days());
+        let (complete, foreign_before) = (keys.len() == own.len(), self.foreign_runs());
         self.keys.send_replace(keys);
-        if self.foreign_days() > foreign_before {
+        if self.foreign_runs() > foreign_before {
             tracing::error!(
                 "the ledger has keys that follow from none of `seeds`; put back the seed that made them"
             );
@@ -138,21 +140,21 @@ impl Calendar {
     }
 }
 
-/// Every seed's key for some days. Deriving is slow, so they are kept.
+/// Every seed's key for some runs. Deriving is slow, so they are kept.
 struct KeyRing<'a> {
     seeds: &'a [Seed],
-    derived: BTreeMap<Day, Vec<Arc<DayKey>>>,
+    derived: BTreeMap<Day, Vec<Arc<RunKey>>>,
 }
 
 impl KeyRing<'_> {
-    /// For just these `days`, and in the order of the seeds.
-    async fn keys(&mut self, days: RangeInclusive<u32>) -> Result<&BTreeMap<Day, Vec<Arc<DayKey>>>> {
-        self.derived.retain(|day, _| days.contains(&day.0));
+    /// For just these `runs`, and in the order of the seeds.
+    async fn keys(&mut self, runs: &[Day]) -> Result<&BTreeMap<Day, Vec<Arc<RunKey>>>> {
+        self.derived.retain(|run, _| runs.contains(run));
         let derive = |day| {
             let seeds = self.seeds.to_vec();
-            spawn_blocking(move || (day, seeds.iter().map(|seed| DayKey::derive(seed, day).into()).collect()))
+            spawn_blocking(move || (day, seeds.iter().map(|seed| RunKey::derive(seed, day).into()).collect()))
         };
-        let missing = days.map(Day).filter(|day| !self.derived.contains_key(day));
+        let missing = runs.iter().copied().filter(|run| !self.derived.contains_key(run));
         let new = try_join_all(missing.map(derive)).await?;
         self.derived.extend(new);
         Ok(&self.derived)

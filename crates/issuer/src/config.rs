@@ -24,7 +24,7 @@ pub struct Config {
     pub ledger: Vec<String>,
     /// Shown to the ledger, and demanded on `listen_status`.
     pub token: BearerToken,
-    /// Each day's key follows from one of these. New days take the first; the others are for keys already published.
+    /// Each run's key follows from one of these. New runs take the first; the others are for keys already published.
     pub seeds: Vec<Seed>,
     /// Who says whose a credential is.
     pub accounts: Accounts,

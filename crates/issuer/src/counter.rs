@@ -7,13 +7,13 @@ use http::{
     HeaderValue, Method, Request, Response, StatusCode,
     header::{CACHE_CONTROL, CONTENT_TYPE},
 };
-use protocol::{Day, RSA_BYTES, TOKENS_PATH, TokenRequest};
+use protocol::{Day, RSA_BYTES, RunLength, TOKENS_PATH, TokenRequest};
 use serde_json::json;
 use serving::{Drain, Outcomes, RequestBody, Site, refusal};
 use tokio::{sync::Semaphore, time::timeout};
 use transport::{Bytes, Health, Metrics, Problem, read_body};
 
-use crate::{DayKey, accounts::Doorman, calendar::Calendar, clerk::Clerk, register::Before};
+use crate::{RunKey, accounts::Doorman, calendar::Calendar, clerk::Clerk, register::Before};
 
 const DIRECTORY_PATH: &str = "/.well-known/private-token-issuer-directory";
 /// Requests that may be waiting for the account service or the disk.
@@ -42,9 +42,9 @@ pub struct Counter {
 }
 
 impl Counter {
-    pub fn new(doorman: Doorman, clerk: Clerk) -> Self {
+    pub fn new(doorman: Doorman, clerk: Clerk, length: RunLength) -> Self {
         Self {
-            calendar: Calendar::default(),
+            calendar: Calendar::new(length),
             doorman,
             clerk,
             waiting: Semaphore::new(MAX_WAITING),
@@ -53,10 +53,10 @@ impl Counter {
         }
     }
 
-    /// `day` is what follows [`TOKENS_PATH`]. Returns the outcome's name and the signature.
+    /// `run` is what follows [`TOKENS_PATH`]. Returns the outcome's name and the signature.
     async fn issue(
         &self,
-        day: &str,
+        run: &str,
         request: Request<RequestBody>,
     ) -> Result<(&'static str, Bytes), Problem> {
         let (head, body) = request.into_parts();
@@ -65,16 +65,16 @@ impl Counter {
         }
         let body = read_body(body, TokenRequest::BYTES, BODY_TIMEOUT).await?;
         let request = TokenRequest::parse(&body).map_err(unprocessable)?;
-        let (day, key) = self.key_for(day, &request)?;
+        let (run, key) = self.key_for(run, &request)?;
 
         let _waiting = self.waiting.try_acquire().map_err(|_| overloaded())?;
         let account = self.doorman.account(&head.headers).await?;
-        let entered = self.clerk.enter(day, key.line(&account, &request.blinded));
+        let entered = self.clerk.enter(run, key.line(&account, &request.blinded));
         let outcome = match timeout(DISK_TIMEOUT, entered).await.ok().flatten().ok_or_else(overloaded)? {
             Before::Nothing => "issued",
             Before::TheSame => "repeated",
             Before::Another => {
-                let detail = "this account has had its token for that day";
+                let detail = "this account has had its token for those days";
                 return Err(Problem::new(StatusCode::CONFLICT, "already_issued", detail));
             }
         };
@@ -83,33 +83,35 @@ impl Counter {
     }
 
     /// Whatever is wrong with a request is found here, before it costs the account its token.
-    fn key_for(&self, day: &str, request: &TokenRequest) -> Result<(Day, Arc<DayKey>), Problem> {
-        let open = self.calendar.open_days().ok_or_else(no_key)?;
-        let no_such_day = || {
-            let detail = format!("tokens are given for days {} to {}", open.start(), open.end());
-            Problem::not_found("no_such_day", detail)
-        };
-        let day = match day.strip_prefix('/').and_then(|number| number.parse().ok()) {
+    fn key_for(&self, run: &str, request: &TokenRequest) -> Result<(Day, Arc<RunKey>), Problem> {
+        let open = self.calendar.open_runs().ok_or_else(no_key)?;
+        let run = match run.strip_prefix('/').and_then(|number| number.parse().ok()).map(Day) {
+            Some(run) if open.contains(&run) => run,
             // The phone may have seen midnight before the issuer has.
-            Some(day) if day > *open.end() => return Err(no_key()),
-            Some(day) if open.contains(&day) => Day(day),
-            _ => return Err(no_such_day()),
+            Some(run) if Some(&run) > open.last() && self.calendar.length.run_of(run) == run => {
+                return Err(no_key());
+            }
+            _ => {
+                let days: Vec<_> = open.iter().map(|run| run.0).collect();
+                let detail = format!("tokens are given for the runs that begin on the days {days:?}");
+                return Err(Problem::not_found("no_such_run", detail));
+            }
         };
-        let key = self.calendar.key(day).ok_or_else(no_key)?;
+        let key = self.calendar.key(run).ok_or_else(no_key)?;
         let in_range = [0; RSA_BYTES] < request.blinded && request.blinded < *key.public().modulus();
         if request.key != key.public().short_id() || !in_range {
-            return Err(unprocessable("the request is not for that day's key"));
+            return Err(unprocessable("the request is not for that run's key"));
         }
-        Ok((day, key))
+        Ok((run, key))
     }
 
     /// For standard clients, which are shown today's key. Phones take theirs from the ledger.
     fn directory(&self) -> Result<Response<Bytes>, Problem> {
-        let today = self.calendar.today().ok_or_else(no_key)?;
-        let key = URL_SAFE.encode(self.calendar.key(today).ok_or_else(no_key)?.public().spki());
+        let run = self.calendar.length.run_of(self.calendar.today().ok_or_else(no_key)?);
+        let key = URL_SAFE.encode(self.calendar.key(run).ok_or_else(no_key)?.public().spki());
         let directory = json!({
-            "issuer-request-uri": format!("{TOKENS_PATH}/{}", today.0),
-            "token-keys": [{ "token-type": 2, "token-key": key, "not-before": today.slots().start.time() }],
+            "issuer-request-uri": format!("{TOKENS_PATH}/{}", run.0),
+            "token-keys": [{ "token-type": 2, "token-key": key, "not-before": run.slots().start.time() }],
         });
         Ok(respond("application/private-token-issuer-directory", "max-age=60", directory.to_string().into()))
     }
@@ -125,8 +127,8 @@ impl Site for Counter {
         };
         let uri = request.uri().clone();
         let answer = match (request.method(), uri.path().strip_prefix(TOKENS_PATH)) {
-            (&Method::POST, Some(day)) => {
-                let issued = self.issue(day, request).await;
+            (&Method::POST, Some(run)) => {
+                let issued = self.issue(run, request).await;
                 self.outcomes
                     .count(issued.as_ref().map_or_else(|problem| &problem.code[..], |(outcome, _)| outcome));
                 issued.map(|(_, signature)| {
@@ -151,10 +153,10 @@ impl Health for Counter {
         if let Some((entries, time)) = self.calendar.witnessed() {
             metrics.log(entries, time);
         }
-        let foreign = self.calendar.foreign_days() as u64;
+        let foreign = self.calendar.foreign_runs() as u64;
         metrics.gauge(
             "issuer_foreign_keys",
-            "Days whose key on the ledger is from none of its seeds.",
+            "Runs of days whose key on the ledger is from none of its seeds.",
             foreign,
         );
         self.outcomes.measure(metrics, "token_requests_total", "Requests for tokens, by answer.");
@@ -173,7 +175,7 @@ fn unprocessable(detail: impl ToString) -> Problem {
 }
 
 fn no_key() -> Problem {
-    Problem::unavailable("no_key", "the issuer cannot sign for that day yet; send the same request later")
+    Problem::unavailable("no_key", "the issuer cannot sign for that run yet; send the same request later")
 }
 
 fn overloaded() -> Problem {

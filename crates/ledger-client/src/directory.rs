@@ -28,7 +28,7 @@ pub struct Directory {
     pub tokens: BTreeMap<Hash, Grant>,
     /// The hashes of tokens that fronts no longer accept.
     pub revoked: BTreeSet<Hash>,
-    /// The issuer's key for each day, which it sends well ahead.
+    /// The issuer's key for each run of days, which it sends well ahead.
     pub issuers: BTreeMap<Day, IssuerKey>,
 }
 
@@ -72,7 +72,7 @@ pub struct Addresses {
 }
 
 impl Directory {
-    /// Takes in `other`. A group keeps the addresses that it was first given, and a day its first key.
+    /// Takes in `other`. A group keeps the addresses that it was first given, and a run its first key.
     pub fn merge(&mut self, other: Self) {
         for (group, addresses) in other.added {
             self.added.entry(group).or_insert(addresses);

@@ -4,7 +4,7 @@ use blind_rsa_signatures::{
     BlindMessage, BlindSignature, BlindingResult, DefaultRng, Deterministic, PSS, PublicKey, Secret, Sha384,
 };
 use bytes::Bytes;
-use protocol::{Day, IssuerKey, TokenRequest, TokenTerms, token_challenge};
+use protocol::{Day, IssuerKey, TokenRequest, TokenTerms, token_challenge, token_lot};
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 use zeroize::Zeroize;
@@ -13,7 +13,7 @@ use crate::random;
 
 type Rsa = PublicKey<Sha384, PSS, Deterministic>;
 
-/// A token that has yet to be signed. The issuer answers one request a day, so this must outlive a crash.
+/// A token that has yet to be signed. The issuer answers one request for a run, so this must outlive a crash.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Blinding {
     key: IssuerKey,
@@ -28,9 +28,9 @@ pub struct Blinding {
 pub struct Token(Vec<u8>);
 
 impl Blinding {
-    /// For `day`, in the deployment whose trust digest is `trust`. `None` if `key` turns out to be no RSA key.
-    pub fn new(key: &IssuerKey, trust: &Hash, day: Day) -> Option<Self> {
-        let message = TokenTerms::new(&token_challenge(trust, day), key).message(&random());
+    /// For the run that begins on the day `run`, in the deployment whose trust digest is `trust`. `None` if `key` turns out to be no RSA key.
+    pub fn new(key: &IssuerKey, trust: &Hash, run: Day) -> Option<Self> {
+        let message = TokenTerms::new(&token_challenge(trust, run), key).message(&random());
         let blinded = Rsa::from_der(&key.pkcs1()).ok()?.blind(&mut DefaultRng, &message).ok()?;
         let request = TokenRequest { key: key.short_id(), blinded: blinded.blind_message.0.try_into().ok()? };
         Some(Self { key: key.clone(), message, request: request.bytes().into(), inverse: blinded.secret.0 })
@@ -56,6 +56,12 @@ impl Token {
     /// What follows the record in an upload.
     pub fn bytes(&self) -> &[u8] {
         &self.0
+    }
+
+    /// What picks the key that takes it on `day`.
+    pub fn lot(&self, day: Day) -> u64 {
+        // The nonce follows the two bytes of the type.
+        token_lot(self.0[2..].first_chunk().expect("a token is longer"), day)
     }
 }
 

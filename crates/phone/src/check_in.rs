@@ -8,7 +8,8 @@
 //!   └────────────▶ resend ────┘
 //! ```
 //!
-//! A refresh stops once all is proven. A fetch of tokens goes on from there to the issuer.
+//! A refresh stops once all is proven. A fetch of tokens goes straight to the issuer, unless the phone has to
+//! refresh first to learn the key.
 
 use std::sync::Arc;
 
@@ -44,9 +45,9 @@ pub enum Outcome {
     },
     /// The phone has verified the current offer.
     Refreshed,
-    /// The phone holds every token that the current offer lets it fetch.
+    /// The phone holds every token that is due.
     Stocked {
-        /// How many that is, unspent. None if the deployment uses no tokens.
+        /// For how many more uploads they can pay, at one a day. None if the deployment uses no tokens.
         days: usize,
     },
 }
@@ -60,7 +61,7 @@ pub(crate) struct Waiting {
 enum Stage {
     View { goal: Goal, now: u64 },
     Fetch { goal: Goal, reading: Box<Reading>, wants: Vec<Want> },
-    Issue { days: Vec<Day> },
+    Issue { runs: Vec<Day> },
     Send(Option<Exchange>),
     Resend { exchange: Option<Exchange>, now: u64 },
 }
@@ -95,14 +96,18 @@ impl<S: Storage> Phone<S> {
         Ok(self.ask_for_view(Goal::Refresh, now))
     }
 
-    /// Begins to read the ledger, and to fetch a token for today and for each of the next days that it has a key for.
-    /// Call it daily, at a random time that has nothing to do with the check-in's.
+    /// Begins to fetch the tokens that are due. Call it daily, at a random time that has nothing to do with the
+    /// check-in's. On most days none is due, and it makes no request.
     pub fn fetch_tokens(&mut self, now: u64) -> Result<Step, Refusal> {
         self.waiting = None;
         if self.state.opted_out {
             return Err(Refusal::OptedOut);
         }
-        Ok(self.ask_for_view(Goal::Tokens, now))
+        if self.knows_issuer_keys(now) {
+            self.ask_issuer(now)
+        } else {
+            Ok(self.ask_for_view(Goal::Tokens, now))
+        }
     }
 
     /// Takes one response for each request of the last [`Step::Send`].
@@ -120,7 +125,7 @@ impl<S: Storage> Phone<S> {
                 }
                 self.read_on(reading, goal)
             }
-            Stage::Issue { days } => self.take_tokens(days.into_iter().zip(responses)).map(Step::Done),
+            Stage::Issue { runs } => self.take_tokens(runs.into_iter().zip(responses)).map(Step::Done),
             Stage::Send(exchange) => self.take_receipt(relayed::unwrap(exchange, next())).map(Step::Done),
             // Its key may be gone for good, and only a view can show that the time has come to give up.
             Stage::Resend { exchange, now } => match self.take_receipt(relayed::unwrap(exchange, next())) {
@@ -192,6 +197,15 @@ impl<S: Storage> Phone<S> {
         self.ask(vec![Request::view(since)], Stage::View { goal, now })
     }
 
+    fn ask_issuer(&mut self, now: u64) -> Result<Step, Refusal> {
+        let (runs, requests): (_, Vec<_>) = self.token_requests(now)?.into_iter().unzip();
+        Ok(if requests.is_empty() {
+            Step::Done(self.stocked())
+        } else {
+            self.ask(requests, Stage::Issue { runs })
+        })
+    }
+
     fn take_view(&mut self, response: Response, goal: Goal, now: u64) -> Result<Step, Refusal> {
         let blocked = |phone: &Self| goal == Goal::Upload && phone.state.pending.is_some();
         let body = response.ok_or(if blocked(self) { Refusal::Unanswered } else { Refusal::Unreachable })?;
@@ -232,17 +246,10 @@ impl<S: Storage> Phone<S> {
             File::Entries.write(&mut self.storage, verified.known.file.clone())?;
             self.known = verified.known.clone();
         }
+        self.note_issuer_keys(verified.offer.offer())?;
         match goal {
             Goal::Refresh => Ok(Step::Done(Outcome::Refreshed)),
-            Goal::Tokens => {
-                let (days, requests): (_, Vec<_>) =
-                    self.token_requests(verified.offer.offer())?.into_iter().unzip();
-                Ok(if requests.is_empty() {
-                    Step::Done(self.stocked())
-                } else {
-                    self.ask(requests, Stage::Issue { days })
-                })
-            }
+            Goal::Tokens => self.ask_issuer(verified.slot.time()),
             Goal::Upload => {
                 let (request, exchange) = self.seal(&verified)?;
                 Ok(self.ask(vec![request], Stage::Send(exchange)))

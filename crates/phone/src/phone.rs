@@ -85,7 +85,7 @@ impl<S: Storage> Phone<S> {
 
     /// Stops recording and uploading, and wipes all but the checkpoint, its time and the last day used. Those
     /// stay so that opting in again allows neither a second history nor a second upload that day. The tokens go too,
-    /// and are not issued again, so a phone that opts in again may have to wait up to three days.
+    /// and are not issued again, so a phone that opts in again may have to wait until their runs are over.
     ///
     /// This phone stops at once even if a write fails; call again until it succeeds. Models need a
     /// [`refresh`](Self::refresh) before they load again.

@@ -63,8 +63,8 @@ impl Request {
         Self { body: Some(upload), ..Self::get("/v1/upload".into(), size_of::<Receipt>()) }
     }
 
-    pub(crate) fn token(day: Day, request: Bytes) -> Self {
-        let path = format!("{TOKENS_PATH}/{}", day.0);
+    pub(crate) fn token(run: Day, request: Bytes) -> Self {
+        let path = format!("{TOKENS_PATH}/{}", run.0);
         Self { to: Destination::Issuer, path, body: Some(request), max_response_bytes: RSA_BYTES }
     }
 

@@ -1,48 +1,84 @@
-//! A phone's tokens: one for each day, fetched ahead.
+//! A phone's tokens: one for each run of days, fetched during the run before.
 //!
 //! Fetching names the account and a check-in names nobody, so a check-in never fetches: the two would be matched by
-//! their times. Tokens are asked for only under the keys of a verified offer, which are the same for every phone.
+//! their times. Tokens are asked for only under the keys of a verified offer, which are the same for every phone. The
+//! phone notes those keys whenever it verifies an offer, so that a fetch has to call nobody but the issuer.
 
 use std::collections::BTreeMap;
 
-use protocol::{Day, Offer, OfferError, TokenTerms, token_challenge};
+use protocol::{Day, IssuerKey, Offer, OfferError, RunLength, Slot};
 use serde::{Deserialize, Serialize};
-use tlog::Hash;
 
-use crate::{Blinding, Outcome, Phone, Refusal, Request, Response, Storage, Token};
+use crate::{Blinding, Outcome, Phone, Refusal, Request, Response, Storage, StorageError, Token, random};
 
-/// For each day: the id of the issuer's key, and how far the phone has got.
-pub(crate) type Tokens = BTreeMap<Day, (Hash, Progress)>;
+/// A token is due at least this many days before its run begins, which leaves two whole days for retries.
+const MARGIN_DAYS: u32 = 3;
+
+/// For each run, by its first day: the issuer's key, and how far the phone has got.
+pub(crate) type Tokens = BTreeMap<Day, (IssuerKey, Progress)>;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Progress {
+    /// The phone will ask on this day, or as soon after it as it can.
+    Due(Day),
     Asked(Blinding),
     Signed(Token),
 }
 
 impl<S: Storage> Phone<S> {
-    /// The days for which the phone holds a token that it has not spent.
+    /// The days on which the phone's tokens can still pay for an upload.
     pub fn token_days(&self) -> Vec<Day> {
         let signed =
             self.state.tokens.iter().filter(|(_, (_, progress))| matches!(progress, Progress::Signed(_)));
-        signed.map(|(day, _)| *day).collect()
+        let days = signed.flat_map(|(run, _)| run.0..=self.run_length().last_day(*run).0).map(Day);
+        days.filter(|day| *day >= self.first_unused_day(0)).collect()
     }
 
-    /// One request for each day of `offer` that lacks its token. `offer` must have been verified.
-    pub(crate) fn token_requests(&mut self, offer: &Offer) -> Result<Vec<(Day, Request)>, Refusal> {
-        let mut tokens = self.state.tokens.clone().split_off(&offer.slots.start.day());
-        let mut requests = Vec::new();
-        for (day, key) in offer.issuer_keys().filter(|(day, _)| Some(*day) > self.state.last_day) {
-            let blinding = match tokens.get(&day) {
-                Some((id, _)) if *id != key.id() => return Err(Refusal::IssuerKeyChanged),
-                Some((_, Progress::Signed(_))) => continue,
-                Some((_, Progress::Asked(blinding))) => blinding.clone(),
-                None => Blinding::new(key, self.config.digest(), day).ok_or(OfferError::Issuers)?,
-            };
-            requests.push((day, Request::token(day, blinding.request())));
-            tokens.insert(day, (key.id(), Progress::Asked(blinding)));
+    /// Notes the keys that `offer` names, and forgets the runs that are over. `offer` must have been verified.
+    pub(crate) fn note_issuer_keys(&mut self, offer: &Offer) -> Result<(), StorageError> {
+        let (length, today) = (self.run_length(), offer.slots.start.day());
+        let first_run = length.run_of(self.first_unused_day(0));
+        // A request that has been made binds the phone to its key.
+        let is_news = |(run, key): &(Day, &IssuerKey)| match self.state.tokens.get(run) {
+            Some((known, Progress::Due(_))) => known != *key,
+            Some(_) => false,
+            None => *run >= first_run,
+        };
+        let news: Vec<_> = offer.issuer_keys(length).filter(is_news).collect();
+        let holds_old = self.state.tokens.keys().any(|run| *run < first_run);
+        if self.state.opted_out || news.is_empty() && !holds_old {
+            return Ok(());
         }
-        // Commit point. The issuer signs one request a day, so only these bytes may ever leave. It is written even if
+        self.commit(|state| {
+            state.tokens = state.tokens.split_off(&first_run);
+            for (run, key) in news {
+                state.tokens.insert(run, (key.clone(), Progress::Due(draw_due_day(length, run, today))));
+            }
+        })
+    }
+
+    /// Whether the keys that the phone has noted are enough for a fetch at `now`, by its own clock. They are not if it
+    /// is new, or has not read the ledger since a run ended for which it has no token.
+    pub(crate) fn knows_issuer_keys(&self, now: u64) -> bool {
+        let run = self.run_length().run_of(self.first_unused_day(now));
+        let mut earlier = self.state.tokens.range(..run);
+        self.state.tokens.contains_key(&run)
+            && earlier.all(|(_, (_, progress))| matches!(progress, Progress::Signed(_)))
+    }
+
+    /// One request for each token that is due at `now` and has not come.
+    pub(crate) fn token_requests(&mut self, now: u64) -> Result<Vec<(Day, Request)>, Refusal> {
+        let (mut tokens, mut requests) = (self.state.tokens.clone(), Vec::new());
+        for (run, (key, progress)) in &mut tokens {
+            if matches!(progress, Progress::Due(due) if *due <= self.today(now)) {
+                let blinding = Blinding::new(key, self.config.digest(), *run).ok_or(OfferError::Issuers)?;
+                *progress = Progress::Asked(blinding);
+            }
+            if let Progress::Asked(blinding) = progress {
+                requests.push((*run, Request::token(*run, blinding.request())));
+            }
+        }
+        // Commit point. The issuer signs one request for a run, so only these bytes may ever leave. It is written even if
         // nothing is new: requests and tokens found at a restart may come from a write that a power cut could yet undo.
         self.commit(|state| state.tokens = tokens)?;
         Ok(requests)
@@ -54,8 +90,8 @@ impl<S: Storage> Phone<S> {
         answers: impl Iterator<Item = (Day, Response)>,
     ) -> Result<Outcome, Refusal> {
         let (mut tokens, mut refusal) = (self.state.tokens.clone(), None);
-        for (day, response) in answers {
-            let Some((_, progress)) = tokens.get_mut(&day) else { continue };
+        for (run, response) in answers {
+            let Some((_, progress)) = tokens.get_mut(&run) else { continue };
             let Progress::Asked(blinding) = progress else { continue };
             match response.map(|response| blinding.finish(&response)) {
                 Some(Some(token)) => *progress = Progress::Signed(token),
@@ -73,11 +109,36 @@ impl<S: Storage> Phone<S> {
 
     /// The token that an upload under `offer` must carry, if it must, and the lot that picks its key.
     pub(crate) fn token_for(&self, offer: &Offer) -> Result<Option<(&Token, u64)>, Refusal> {
-        let Some((day, key)) = offer.issuer_keys().next() else { return Ok(None) };
-        let Some((_, Progress::Signed(token))) = self.state.tokens.get(&day) else {
-            return Err(Refusal::NoToken);
-        };
-        let checked = TokenTerms::new(&token_challenge(self.config.digest(), day), key).check(token.bytes());
-        Ok(Some((token, checked.ok_or(Refusal::IssuerKeyChanged)?.lot())))
+        let Some((run, offered)) = offer.issuer_keys(self.run_length()).next() else { return Ok(None) };
+        match self.state.tokens.get(&run) {
+            None | Some((_, Progress::Due(_))) => Err(Refusal::NoToken),
+            Some((key, _)) if key != offered => Err(Refusal::IssuerKeyChanged),
+            Some((_, Progress::Asked(_))) => Err(Refusal::NoToken),
+            Some((_, Progress::Signed(token))) => Ok(Some((token, token.lot(offer.slots.start.day())))),
+        }
+    }
+
+    pub(crate) fn run_length(&self) -> RunLength {
+        self.config.trust().days_per_token
+    }
+
+    /// By `now` or by the last witnessed time, whichever is later.
+    fn today(&self, now: u64) -> Day {
+        Slot::at(self.head.as_ref().map_or(now, |head| head.time.max(now))).day()
+    }
+
+    /// Today, or tomorrow if today's upload has been sealed.
+    fn first_unused_day(&self, now: u64) -> Day {
+        self.state.last_day.map_or(Day(0), |used| Day(used.0 + 1)).max(self.today(now))
+    }
+}
+
+/// A random day of the run before `run`, so that the fleet's fetches are spread evenly and say nothing of a phone. The
+/// first day of that run is left out, because phones learn the key in the course of it.
+fn draw_due_day(length: RunLength, run: Day, today: Day) -> Day {
+    let earliest = (run.0 + 1).saturating_sub(length.days()).max(today.0);
+    match run.0.checked_sub(earliest + MARGIN_DAYS) {
+        Some(later_days) => Day(earliest + u32::from_le_bytes(*random()) % (later_days + 1)),
+        None => today,
     }
 }

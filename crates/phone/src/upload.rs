@@ -50,11 +50,12 @@ impl<S: Storage> Phone<S> {
         let (upload, receipt_key) = sealed.ok_or(OfferError::Keys)?;
         let pending = Pending { slot, upload: upload.into(), receipt_key, gateway, disclosure };
         let first_try = relayed::wrap(&self.config, &pending)?;
+        let length = self.run_length();
         // Commit point. Crash earlier: these bytes never left, and the warnings and the token are still there.
         // Crash later: they are gone, the day is used, and only these bytes can be sent.
         self.commit(|state| {
             (state.last_day, state.pending, state.warnings) = (Some(slot.day()), Some(pending), Vec::new());
-            state.tokens.retain(|day, _| *day > slot.day());
+            state.tokens.retain(|run, _| length.last_day(*run) > slot.day());
         })?;
         Ok(first_try)
     }

@@ -4,7 +4,7 @@ use attest::VendorKey;
 use serde::{Deserialize, Serialize};
 use tlog::{Hash, Policy};
 
-use crate::encode;
+use crate::{RunLength, encode};
 
 /// A deployment's roots of trust. A chip hashes their encoding into every quote, so an aggregator that was
 /// started with any other roots is refused by phones and peers.
@@ -15,6 +15,8 @@ pub struct Trust {
     pub deployment: String,
     /// Whether jobs without noise exist. True only where the phones are simulated.
     pub no_noise_jobs: bool,
+    /// For how many days one token is good. It is here so that the operator cannot lengthen it unasked.
+    pub days_per_token: RunLength,
     /// Certifies chips.
     pub vendor: VendorKey,
     /// The log's key, its witnesses and their quorum.

@@ -52,8 +52,8 @@ impl Tally {
         result.into()
     }
 
-    /// Fetches the anonymous tokens that pay for today's upload and the next two. It blocks on the network. Call it
-    /// every day, at a time that has nothing to do with the check-in's.
+    /// Fetches the anonymous token that pays for the next run of days, if it is due. Call it every day, at a time that
+    /// has nothing to do with the check-in's. On most days it makes no request; on the others it blocks on the network.
     ///
     /// `issuer` sends requests to the deployment's issuer, and adds the account's credential. It gets no other request.
     pub fn fetch_tokens(&self, issuer: Arc<dyn Https>) -> CheckIn {
@@ -119,7 +119,7 @@ impl From<Result<phone::Outcome, Refusal>> for CheckIn {
                 (Outcome::Done, "refused", "the upload's token was not accepted".to_owned())
             }
             Ok(phone::Outcome::Stocked { days }) => {
-                (Outcome::Done, "stocked", format!("the phone holds {days} tokens"))
+                (Outcome::Done, "stocked", format!("the phone holds tokens for {days} days"))
             }
             Ok(_) => (Outcome::Done, "saved", "the upload is saved".to_owned()),
             Err(refusal) => {

@@ -101,8 +101,13 @@ mod tests {
     /// Four days, released every six hours and every day.
     fn job(start: u32) -> CheckedJob {
         let ledger = Policy { log: Signer::log("log", &[0; 32]).vkey(), witnesses: Vec::new(), quorum: 0 };
-        let trust =
-            Trust { deployment: "test".into(), no_noise_jobs: false, vendor: VendorKey([0; 32]), ledger };
+        let trust = Trust {
+            deployment: "test".into(),
+            no_noise_jobs: false,
+            days_per_token: protocol::RunLength::ONE_DAY,
+            vendor: VendorKey([0; 32]),
+            ledger,
+        };
         let job = Job {
             name: "test".into(),
             rows: Rows::CheckIns,

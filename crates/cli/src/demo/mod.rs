@@ -91,7 +91,7 @@ async fn set_up(args: &Args, folder: &TempDir) -> Result<(Stage, Crowd)> {
     let stage = screen::during("starting", Stage::start(folder.path(), shape)).await?;
     done("3 aggregators on emulated chips, 3 ledger replicas, 4 witnesses and a front");
     if shape.tokens {
-        done("An issuer, which gives each account one anonymous token a day");
+        done("An issuer, which gives each account an anonymous token for one upload a day");
     }
     if args.relay.is_on() {
         done("A relay stands before the front, which never learns a phone's address");

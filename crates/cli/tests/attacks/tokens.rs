@@ -4,12 +4,12 @@ use std::{collections::BTreeSet, process::Command};
 
 use deployment::{Role, Shape};
 use host::Seed;
-use issuer::DayKey;
+use issuer::RunKey;
 use num_bigint::BigUint;
 use phone::{Blinding, Destination, File, Outcome, Request, Response, Storage};
 use protocol::{
-    Cell, CheckedOffer, Day, Entry, Header, Job, Offer, RSA_BYTES, TOKEN_BYTES, TOKENS_PATH, TokenRequest,
-    Upload,
+    Cell, CheckedOffer, Day, Entry, Header, Job, Offer, RSA_BYTES, RunLength, TOKEN_BYTES, TOKENS_PATH,
+    TokenRequest, Upload,
     Verdict::{self, Refused, Saved},
     service,
 };
@@ -31,6 +31,11 @@ fn start(groups: u8) -> Operator {
         .start()
 }
 
+/// The run that is so many `ahead` of the first day's.
+fn run(ahead: u32) -> Day {
+    Day(RunLength::DEFAULT.run_of(DAY).0 + ahead * RunLength::DEFAULT.days())
+}
+
 /// An attacker with some accounts, who seals what he likes.
 struct Stuffer<'a> {
     operator: &'a Operator,
@@ -50,11 +55,12 @@ impl<'a> Stuffer<'a> {
         Self { offer: log.catalog(&self.operator.trust).offer(&entry.id()).unwrap().clone(), ..*self }
     }
 
-    /// From the real issuer, under the key of the day that is `ahead` of the offer's, for the challenge of `day`.
+    /// From the real issuer, under the key of the run that is `ahead` of the offer's, for the challenge of `day`'s run.
     fn buy(&self, account: &str, ahead: u32, day: Day) -> Vec<u8> {
         let key = &self.offer.offer().issuers[ahead as usize];
-        let blinding = Blinding::new(key, &self.operator.trust.digest(), day).unwrap();
-        let path = format!("{TOKENS_PATH}/{}", DAY.0 + ahead);
+        let blinding =
+            Blinding::new(key, &self.operator.trust.digest(), RunLength::DEFAULT.run_of(day)).unwrap();
+        let path = format!("{TOKENS_PATH}/{}", run(ahead).0);
         let request = Request { body: Some(blinding.request()), ..Request::get(path, RSA_BYTES) };
         blinding
             .finish(&find("a token", || self.operator.issuer(account, &request)))
@@ -65,8 +71,8 @@ impl<'a> Stuffer<'a> {
 
     /// The group that takes `token`.
     fn home(&self, token: &[u8]) -> usize {
-        let token = self.offer.token_terms(&self.operator.trust.digest()).unwrap().check(token).unwrap();
-        self.offer.picked(token.lot()).unwrap().group.0 as usize
+        let token = self.offer.token_terms(&self.operator.trust).unwrap().check(token).unwrap();
+        self.offer.picked(token.lot(self.offer.slots().start.day())).unwrap().group.0 as usize
     }
 
     /// One warning about `site`, and then `token`.
@@ -157,21 +163,46 @@ fn a27_a_token_pays_for_one_upload_in_any_slot_or_group_and_whatever_restarts() 
 }
 
 #[test]
-fn a28_no_token_a_forged_one_or_another_day_s_changes_no_total() {
+fn a27_a_token_pays_for_one_upload_on_each_day_of_its_run_and_for_none_after() {
+    let last_day = run(1).0 - 1 - DAY.0;
+    let job = edited(|job| (job.slots, job.releases[0].length) = (hours(0, 24 * (last_day + 2)), 24));
+    let shape = Shape { groups: 2, tokens: true, ..Shape::default() };
+    let operator = Setup { shape, jobs: vec![job.clone()], ..Setup::default() }.start();
+    let token = Stuffer::new(&operator).buy("mallory", 0, DAY);
+    for (days, verdict) in [(0, Saved), (last_day, Saved), (last_day + 1, Refused)] {
+        let (hour, slots) = (24 * days, Day(DAY.0 + days).slots());
+        operator.advance_to(hour);
+        let offer = find("the day's offer", || operator.catalog().current_offer(slots.start).cloned());
+        operator.groups.iter().for_each(|group| group.follow(&operator.log()));
+        let stuffer = Stuffer { operator: &operator, offer };
+        let home = if verdict == Saved { stuffer.home(&token) } else { 0 };
+        operator.groups[home].expect(&[stuffer.seal(home, hour, 1, &token)], verdict);
+        for (number, group) in operator.groups.iter().enumerate() {
+            group.expect(&[stuffer.seal(number, hour + 1, 666, &token)], Refused);
+        }
+    }
+    operator.advance_to(24 * (last_day + 1) + 2);
+    for days in [0, last_day] {
+        assert_eq!(uploads(&operator.release(&job, Day(DAY.0 + days).slots()).unwrap()), once_each([1]));
+    }
+}
+
+#[test]
+fn a28_no_token_a_forged_one_or_another_run_s_changes_no_total() {
     let operator = start(1);
     let stuffer = Stuffer::new(&operator);
     let (good, spare) = (stuffer.buy("mallory", 0, DAY), stuffer.buy("trudy", 0, DAY));
-    let tomorrow = Day(DAY.0 + 1);
+    let next_run = run(1);
     let new_nonce = [&good[..2], &[9; 32], &good[34..]].concat();
     let bad = [
         vec![],
         vec![0; TOKEN_BYTES],
         new_nonce,
         [&good[..98], &spare[98..]].concat(),
-        stuffer.buy("mallory", 1, tomorrow),
-        // The issuer is blind, so it signs today's challenge with tomorrow's key, and the other way round.
+        stuffer.buy("mallory", 1, next_run),
+        // The issuer is blind, so it signs this run's challenge with the next one's key, and the other way round.
         stuffer.buy("trudy", 1, DAY),
-        stuffer.buy("eve", 0, tomorrow),
+        stuffer.buy("eve", 0, next_run),
     ];
     let through_the_front = |site, token: &[u8]| {
         let request =
@@ -296,7 +327,7 @@ fn a31_an_issuer_with_a_key_for_one_phone_gets_no_upload_out_of_it() {
     let operator = start(1);
     let (mut target, mut stocked) = (operator.phone(&[1]), operator.phone(&[2]));
     stock(&operator, &mut stocked, "bob");
-    let own = DayKey::derive(&Seed::generate(), DAY);
+    let own = RunKey::derive(&Seed::generate(), DAY);
     let refusal = target.fetch_tokens_with(operator.now(), |request| match &request.body {
         Some(body) => {
             let mut blinded = TokenRequest::parse(body).unwrap().blinded;
@@ -312,26 +343,35 @@ fn a31_an_issuer_with_a_key_for_one_phone_gets_no_upload_out_of_it() {
 
     // To be believed, his key has to be in an offer; and that has to be in the ledger, where all can see it.
     let offer = Entry::Offer(Offer { issuers: vec![own.public().clone()], ..operator.offer() });
-    let mut fetch_under = |log: &crate::toolkit::Log| {
+    let honest_key = Stuffer::new(&operator).offer.offer().issuers[0].clone();
+    let mut show = |log: &crate::toolkit::Log| {
         let answer = |request: &Request| {
             assert_ne!(request.to, Destination::Issuer);
             log.answer(offer.id(), &request.path)
         };
-        target.fetch_tokens_with(operator.now(), answer).unwrap_err().code()
+        let refusal = target.check_in_with(operator.now(), answer).unwrap_err().code();
+        // Whatever it was shown, it goes on asking under the key that it began with.
+        let true_key = honest_key.short_id();
+        _ = target.fetch_tokens_with(operator.now(), |request| {
+            let is_for_this_run = request.path == format!("{TOKENS_PATH}/{}", run(0).0);
+            assert!(!is_for_this_run || TokenRequest::parse(request.body.as_ref()?).unwrap().key == true_key);
+            None
+        });
+        refusal
     };
-    assert_eq!(fetch_under(&log.with(&offer)), "not-logged");
+    assert_eq!(show(&log.with(&offer)), "not-logged");
     let is_found = || audit(&operator)["findings"].to_string().contains("issuer-key-changed");
     // The toolkit logs its build and stores no binary. That is all that the auditor has against it so far.
     let before = audit(&operator);
     let faults: Vec<_> = before["findings"].as_array().unwrap().iter().map(|it| &it["fault"]).collect();
     assert_eq!(faults, ["missing"]);
     let log = operator.append(std::slice::from_ref(&offer));
-    assert_eq!(fetch_under(&log), "issuer-key-changed");
+    assert_eq!(show(&log), "issuer-key-changed");
     assert_eq!(operator.show(&mut stocked, &log, offer.id()).unwrap_err().code(), "issuer-key-changed");
     until("the auditor's finding", is_found);
 
     // The ledger puts the true offer back, and neither phone has lost its warning.
-    until("the true offer", || operator.offer().issuers.len() == 3);
+    until("the true offer", || operator.offer().issuers.len() == 2);
     stock(&operator, &mut target, "alice");
     assert!([&mut target, &mut stocked].into_iter().all(|phone| is_saved(operator.check_in(phone))));
     assert_eq!(counted(&operator), once_each([1, 2]));
@@ -346,7 +386,8 @@ fn a32_all_that_issuer_and_front_see_fits_any_account_to_any_upload() {
     for account in accounts {
         let mut phone = operator.phone(&[1]);
         let fetch = stock(&operator, &mut phone, account);
-        let todays = |(request, _): &&(Request, Response)| request.path == format!("{TOKENS_PATH}/{}", DAY.0);
+        let todays =
+            |(request, _): &&(Request, Response)| request.path == format!("{TOKENS_PATH}/{}", run(0).0);
         signed.extend(fetch.iter().filter(todays).find_map(|(_, response)| response.clone()));
         fetches.extend(fetch);
         // Only the phone knows this. A token holds its key's id, 66 bytes in.

@@ -1,4 +1,4 @@
-//! The issuer of a real deployment: one token for each account and day, whatever happens to it.
+//! The issuer of a real deployment: one token for each account and run of days, whatever happens to it.
 
 use std::{collections::BTreeMap, fs, sync::Mutex, time::Duration};
 
@@ -7,7 +7,7 @@ use fleet::VolatileDisks;
 use futures_util::future::join_all;
 use host::{ClockPlan, Seed};
 use power_cut::{Survivors, Syncs};
-use protocol::{Day, IssuerKey, RSA_BYTES, TokenRequest};
+use protocol::{Day, IssuerKey, RSA_BYTES, RunLength, TokenRequest};
 use tokio::time::{sleep, timeout};
 use transport::{BearerToken, Bytes, Client, Method};
 
@@ -23,10 +23,15 @@ struct Office {
 
 impl Office {
     async fn open() -> Self {
+        Self::with_runs_of(RunLength::ONE_DAY).await
+    }
+
+    async fn with_runs_of(days_per_token: RunLength) -> Self {
         let site = Site::empty();
         ClockPlan::starting_now(DAY.slots().start.time(), 10.0).write(site.path("clock.json")).unwrap();
         let topology = Topology::local(Shape { tokens: true, ..Shape::default() }, &site.loopback.address());
-        let options = Options { clock_plan: Some(site.path("clock.json")), ..Options::default() };
+        let options =
+            Options { clock_plan: Some(site.path("clock.json")), days_per_token, ..Options::default() };
         let deployment = init(&topology, site.path("tally-local"), options).unwrap();
         let https = Client::tls(deployment.tls().unwrap());
         let cluster = Cluster::start(deployment, Binaries::beside(TALLY)).unwrap();
@@ -226,6 +231,25 @@ async fn a_bad_request_costs_no_token_and_days_follow_the_witnesses() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_account_gets_one_token_for_each_run_and_none_for_a_day_within_one() {
+    let office = Office::with_runs_of(RunLength::DEFAULT).await;
+    let (keys, [this, next]) = (office.keys().await, [ahead(-8), ahead(8)]);
+    assert!(keys.keys().eq(&[this, next]));
+    for run in [this, next] {
+        assert!(office.ask("zoe", run, &request(&keys[&run], 0)).await.is_ok());
+        assert_eq!(office.ask("zoe", run, &request(&keys[&run], 1)).await, Err(409));
+        assert_eq!(office.ask("zoe", Day(run.0 + 1), &request(&keys[&run], 1)).await, Err(404));
+    }
+
+    // The run's register is kept to its end, and for the day after.
+    ClockPlan::starting_now(ahead(8).slots().start.time(), 10.0)
+        .write(office.site.path("clock.json"))
+        .unwrap();
+    until(async || office.keys().await.contains_key(&ahead(24)).then_some(())).await;
+    assert_eq!(office.ask("zoe", this, &request(&keys[&this], 1)).await, Err(409));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn keys_outlast_the_disk_and_a_new_seed_never_replaces_them() {
     let office = Office::open().await;
     let keys = office.keys().await;
@@ -259,6 +283,6 @@ async fn keys_outlast_the_disk_and_a_new_seed_never_replaces_them() {
         .write(office.site.path("clock.json"))
         .unwrap();
     let mut later = until(async || Some(office.keys().await).filter(|later| *later != keys)).await;
-    assert_eq!(later.remove(&ahead(8)).as_ref(), Some(issuer::DayKey::derive(&new, ahead(8)).public()));
+    assert_eq!(later.remove(&ahead(8)).as_ref(), Some(issuer::RunKey::derive(&new, ahead(8)).public()));
     assert_eq!(later, keys);
 }

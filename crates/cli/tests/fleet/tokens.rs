@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use checker::history::{Answer, Event, SLOTS_PER_DAY};
+use protocol::{Day, RunLength};
 
 use crate::run::{Run, SMALL, shipped};
 
@@ -47,7 +48,8 @@ fn phones_that_fetched_ahead_carry_on_through_a_day_without_the_issuer() {
         }
     }
     let first_day = run.jobs().next().unwrap().slots.start / SLOTS_PER_DAY;
-    let is_stocked = |phone: &u64| (first_day..first_day + 3).all(|day| stock.contains(&(*phone, day)));
+    let holds = |phone: u64, day: u32| stock.contains(&(phone, RunLength::DEFAULT.run_of(Day(day)).0));
+    let is_stocked = |phone: &u64| (first_day..first_day + 3).all(|day| holds(*phone, day));
     // A phone has at most three turns. Unless the machine is too slow for its first, it lacks a token in none.
     let unstocked = 300 - (0..300).filter(is_stocked).count() as u64;
     assert!(run.count("/refused/no-token") <= 3 * unstocked, "{}", run.report["refused"]);
@@ -56,7 +58,7 @@ fn phones_that_fetched_ahead_carry_on_through_a_day_without_the_issuer() {
     let carried_on = run.sealed().filter(|sealed| sealed.at_ms > down_ms && saved.contains(&sealed.serial));
     let days: Vec<_> = (carried_on
         .map(|sealed| (u64::from(sealed.phone.unwrap()), sealed.slot / SLOTS_PER_DAY)))
-    .filter(|token| stock.contains(token))
+    .filter(|(phone, day)| holds(*phone, *day))
     .map(|(_, day)| day)
     .collect();
     assert!(days.len() > 100, "{days:?}");

@@ -107,7 +107,13 @@ impl Cluster {
         let witnesses = (0..4).map(|n| Signer::witness(&format!("witness-{n}"), &[n; 32]).vkey()).collect();
         let ledger = Policy { log: Signer::log("test.example/log", &[9; 32]).vkey(), witnesses, quorum: 3 };
         let cluster = Self {
-            trust: Trust { deployment: "test".into(), no_noise_jobs: true, vendor: vendor.key(), ledger },
+            trust: Trust {
+                deployment: "test".into(),
+                no_noise_jobs: true,
+                days_per_token: protocol::RunLength::ONE_DAY,
+                vendor: vendor.key(),
+                ledger,
+            },
             vendor,
             token: BearerToken::generate(),
             groups: Vec::new(),

@@ -34,6 +34,6 @@ pub fn sign(day: Day, request: &[u8]) -> Response {
 
 /// They come round again, since they are slow to make.
 fn keys(day: Day) -> &'static Keys {
-    static KEYS: [OnceLock<Keys>; 4] = [const { OnceLock::new() }; 4];
+    static KEYS: [OnceLock<Keys>; 5] = [const { OnceLock::new() }; 5];
     KEYS[day.0 as usize % KEYS.len()].get_or_init(|| Keys::generate(&mut DefaultRng, 2048).unwrap())
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use phone::{Destination, File, MemoryStorage, Outcome, Phone, Request, Response, Storage};
-use protocol::{Day, Entry, IssuerKey, OfferedKey, Upload, Weight};
+use protocol::{Day, Entry, IssuerKey, OfferedKey, RunLength, Slot, Upload, Weight};
 
 use crate::{
     issuer,
@@ -48,8 +48,8 @@ fn tokens_fetched_ahead_last_through_two_days_without_the_issuer() {
     world.collect(&mut phone);
     for _ in 0..2 {
         world.pass(24);
-        assert_eq!(world.fetch_tokens_via(&mut phone, drop_tokens).unwrap_err().code(), "unissued");
         world.collect(&mut phone);
+        assert_eq!(world.fetch_tokens_via(&mut phone, drop_tokens).unwrap_err().code(), "unissued");
     }
     world.pass(24);
     assert_eq!(world.refusal(&mut phone), "no-token");
@@ -94,7 +94,7 @@ fn a_second_key_for_a_day_gets_neither_a_request_nor_an_upload() {
     world.offer.issuers[0] = issuer::key(Day(FIRST_DAY.0 + 3));
     world.publish();
     assert_eq!(world.refusal(&mut phone), "issuer-key-changed");
-    assert_eq!(world.fetch_tokens_via(&mut phone, drop_tokens).unwrap_err().code(), "issuer-key-changed");
+    fetch(&mut world, &mut phone);
     assert_eq!(asked(&world).len(), 3);
 }
 
@@ -120,7 +120,7 @@ fn a_modulus_that_is_no_rsa_key_gives_no_token_and_no_panic() {
 
 /// The world checks every upload's token, and its place.
 #[test]
-fn the_token_picks_the_key_of_the_upload_but_not_the_one_read_while_fetching() {
+fn the_token_picks_the_key_of_the_upload_but_not_the_one_read_in_a_refresh() {
     let (mut world, _) = start();
     world.offer.keys = [5, 3, 4]
         .map(|weight| {
@@ -144,7 +144,8 @@ fn the_token_picks_the_key_of_the_upload_but_not_the_one_read_while_fetching() {
     fetch(&mut world, &mut phone);
     world.requests.clear();
     for _ in 0..60 {
-        world.fetch_tokens_via(&mut phone, crate::world::edit_view(|view| view.entries.clear())).unwrap();
+        let mut meddle = crate::world::edit_view(|view| view.entries.clear());
+        phone.refresh_with(world.time, |request| meddle(request, world.serve(request))).unwrap();
     }
     let read: BTreeSet<_> =
         world.requests.iter().map(|request| &request.path).filter(|path| path.contains("entry")).collect();
@@ -166,6 +167,61 @@ fn a_spent_token_and_an_opt_out_leave_no_nonce_on_the_phone() {
     phone.opt_out().unwrap();
     assert!(state(&phone).len() < 64);
     assert_eq!(world.fetch_tokens_via(&mut phone, drop_tokens).unwrap_err().code(), "opted-out");
+}
+
+/// On the first day of a run of 16.
+fn start_of_a_run() -> World {
+    let mut world = World::with_runs_of(RunLength::DEFAULT, [job("a")]).with_tokens();
+    world.pass(24 * u64::from(16 - FIRST_DAY.0 % 16));
+    world
+}
+
+#[test]
+fn a_phone_that_checks_in_daily_calls_the_issuer_once_a_run_and_nobody_else_to_do_so() {
+    let mut world = start_of_a_run();
+    let mut phone = world.phone();
+    fetch(&mut world, &mut phone);
+    for _ in 0..48 {
+        world.requests.clear();
+        fetch(&mut world, &mut phone);
+        assert_eq!(world.requests.len(), asked(&world).len());
+        world.collect(&mut phone);
+        world.pass(24);
+    }
+    assert_eq!(world.issuer.unwrap().issued.len(), 4);
+}
+
+#[test]
+fn the_fleets_fetches_are_spread_evenly_over_the_run_before() {
+    let mut world = start_of_a_run();
+    let mut phones: Vec<_> = (0..390).map(|_| world.phone()).collect();
+    phones.iter_mut().for_each(|phone| _ = world.refresh(phone).unwrap());
+    let next_run = format!("/v1/tokens/{}", Slot::at(world.time).day().0 + 16);
+    let mut fetches = Vec::new();
+    for _ in 0..16 {
+        let asks = |phone: &mut Phone<MemoryStorage>| match phone.fetch_tokens(world.time).unwrap() {
+            phone::Step::Send(requests) => requests.iter().any(|request| request.path == next_run),
+            phone::Step::Done(_) => false,
+        };
+        let waiting = phones.len();
+        phones.retain_mut(|phone| !asks(phone));
+        fetches.push(waiting - phones.len());
+        world.pass(24);
+    }
+    // Thirty a day are expected, give or take six standard deviations.
+    assert!(fetches[1..14].iter().all(|count| (1..=62).contains(count)), "{fetches:?}");
+    assert_eq!((fetches[0], &fetches[14..], phones.len()), (0, &[0, 0][..], 0));
+}
+
+#[test]
+fn a_phone_that_slept_through_two_runs_reads_the_ledger_before_it_asks() {
+    let mut world = start_of_a_run();
+    let mut phone = world.phone();
+    fetch(&mut world, &mut phone);
+    world.pass(24 * 33);
+    world.requests.clear();
+    assert_eq!(fetch(&mut world, &mut phone), Outcome::Stocked { days: 15 + 16 * (asked(&world).len() - 1) });
+    world.collect(&mut phone);
 }
 
 #[test]

@@ -53,10 +53,20 @@ pub struct World {
 impl World {
     /// At 10:00 on the first day, with one build, one key and `jobs` on offer.
     pub fn new(jobs: impl IntoIterator<Item = Job>) -> Self {
+        Self::with_runs_of(protocol::RunLength::ONE_DAY, jobs)
+    }
+
+    pub fn with_runs_of(days_per_token: protocol::RunLength, jobs: impl IntoIterator<Item = Job>) -> Self {
         let vendor = Vendor::generate();
         let witnesses = (0..4).map(|n| witness(n).vkey()).collect();
         let ledger = Policy { log: log().vkey(), witnesses, quorum: 3 };
-        let trust = Trust { deployment: "test".into(), no_noise_jobs: true, vendor: vendor.key(), ledger };
+        let trust = Trust {
+            deployment: "test".into(),
+            no_noise_jobs: true,
+            days_per_token,
+            vendor: vendor.key(),
+            ledger,
+        };
         let slots = FIRST_DAY.slots();
         let mut world = Self {
             catalog: Catalog::new(Arc::new(trust.clone())),
@@ -173,8 +183,12 @@ impl World {
     fn renew(&mut self) {
         self.offer.slots = Slot::at(self.time).day().slots();
         if self.issuer.is_some() {
-            self.offer.issuers =
-                (self.offer.slots.start.day().0..).take(3).map(Day).map(issuer::key).collect();
+            self.offer.issuers = self
+                .trust
+                .days_per_token
+                .runs_offered(self.offer.slots.start.day())
+                .map(issuer::key)
+                .collect();
         }
         let key = self.key();
         self.publish_key(key);
@@ -281,9 +295,9 @@ impl World {
         let offer = self.catalog.offer(&header.offer).unwrap();
         let (layout, record) = (offer.layout(), self.open(upload).plaintext);
         assert_eq!(record.len(), offer.plaintext_bytes());
-        if let Some(terms) = offer.token_terms(&self.trust.digest()) {
+        if let Some(terms) = offer.token_terms(&self.trust) {
             let token = terms.check(&record[layout.bytes()..]).expect("the day's token");
-            assert_eq!(offer.picked(token.lot()).unwrap().public, header.key);
+            assert_eq!(offer.picked(token.lot(header.slot.day())).unwrap().public, header.key);
         }
         let section = |section| {
             let mut cells = Vec::new();

@@ -20,6 +20,7 @@ pub fn trust() -> Trust {
     Trust {
         deployment: "example".into(),
         no_noise_jobs: false,
+        days_per_token: 7.try_into().unwrap(),
         vendor: VendorKey(public(VENDOR_SEED)),
         ledger,
     }

@@ -2,7 +2,8 @@
 
 use num_bigint::BigUint;
 use protocol::{
-    Day, Hash, IssuerKey, RSA_BYTES, TOKEN_BYTES, TokenRequest, TokenTerms, decode, encode, token_challenge,
+    Day, Hash, IssuerKey, RSA_BYTES, RunLength, TOKEN_BYTES, TokenRequest, TokenTerms, decode, encode,
+    token_challenge, token_lot,
 };
 use serde_json::Value;
 use sha2::{Digest, Sha384};
@@ -95,7 +96,7 @@ fn the_rfc_s_key_request_and_token_are_ours_to_the_byte() {
     let issued = issue(&key, &terms.message(&nonce), &rfc("salt"), &rfc("blind"), |_| rfc("token_response"));
     assert_eq!([key.spki(), issued.request, issued.token], ["pkI", "token_request", "token"].map(rfc));
     assert_eq!(TokenRequest::parse(&rfc("token_request")).unwrap().bytes(), rfc("token_request"));
-    assert_eq!(terms.check(&rfc("token")).unwrap().id(), nonce[..16]);
+    assert_eq!(terms.check(&rfc("token")).unwrap().lot(DAY), token_lot(&nonce, DAY));
 }
 
 #[test]
@@ -121,9 +122,32 @@ fn a_second_signature_of_one_nonce_is_the_same_token() {
     let (terms, nonce) = (terms(&trust().digest(), DAY), std::array::from_fn(|at| at as u8));
     let tokens = [1, 2].map(|salt| token(&nonce, salt));
     assert_ne!(tokens[0], tokens[1]);
-    for token in tokens.map(|token| terms.check(&token).unwrap()) {
-        assert_eq!((&token.id()[..], token.lot()), (&nonce[..16], 0x1f1e_1d1c_1b1a_1918));
+    let [first, second] = tokens.map(|token| terms.check(&token).unwrap());
+    assert_eq!((first.nullifier(DAY), first.lot(DAY)), (second.nullifier(DAY), second.lot(DAY)));
+    assert_ne!(first.nullifier(DAY), first.nullifier(Day(DAY.0 + 1)));
+}
+
+/// The operator sees which group each upload goes to.
+#[test]
+fn the_group_that_a_token_picks_on_one_day_says_nothing_of_the_next() {
+    let mut pairs = [[0u32; 4]; 4];
+    for number in 0..16_000u32 {
+        let nonce = Hash::of(&number.to_le_bytes()).0;
+        let [today, tomorrow] = [0, 1].map(|ahead| token_lot(&nonce, Day(DAY.0 + ahead)) % 4);
+        pairs[today as usize][tomorrow as usize] += 1;
     }
+    assert!(pairs.as_flattened().iter().all(|count| count.abs_diff(1000) < 150), "{pairs:?}");
+}
+
+#[test]
+fn an_offer_names_its_own_run_and_the_next_and_reaches_two_days_ahead() {
+    let offered = |days: u8, day| -> Vec<_> {
+        RunLength::try_from(days).unwrap().runs_offered(Day(day)).map(|run| run.0).collect()
+    };
+    assert_eq!(offered(1, 33), [33, 34, 35]);
+    assert_eq!([offered(2, 32), offered(2, 33)], [[32, 34]; 2]);
+    assert_eq!([offered(16, 32), offered(16, 47), offered(16, 48)], [[32, 48], [32, 48], [48, 64]]);
+    assert!(["0", "65", "-1"].iter().all(|days| days.parse::<RunLength>().is_err()));
 }
 
 #[test]

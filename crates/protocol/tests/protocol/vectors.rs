@@ -149,6 +149,7 @@ fn vectors() -> serde_json::Value {
 
 /// The same phone and `record`, once the log has gained a second key and an offer that needs tokens.
 fn with_tokens(earlier: &[Entry], time: u64, record: &[u8]) -> serde_json::Value {
+    let run = trust().days_per_token.run_of(DAY);
     let (trust, (issuer, exponent)) = (trust().digest(), tokens::key_pair());
     let Entry::Offer(free) = &earlier[5] else { panic!("it is the offer") };
     let key = Entry::Key(quoted(terms(RECIPIENT + 1), 0x30));
@@ -178,10 +179,11 @@ fn with_tokens(earlier: &[Entry], time: u64, record: &[u8]) -> serde_json::Value
     }
 
     let (nonce, salt, blind) = (std::array::from_fn(|at| 0x81 + at as u8), [0x90; 48], [0x5a; 256]);
-    let challenge = token_challenge(&trust, DAY);
+    let challenge = token_challenge(&trust, run);
     let token_terms = TokenTerms::new(&challenge, &issuer);
     let issued = tokens::issue(&issuer, &token_terms.message(&nonce), &salt, &blind, tokens::sign);
-    let place = pick(&keys, token_terms.check(&issued.token).unwrap().lot()).unwrap();
+    let checked = token_terms.check(&issued.token).unwrap();
+    let place = pick(&keys, checked.lot(DAY)).unwrap();
     let secret = [RECIPIENT + place as u8; 32];
     let header = Header {
         offer: entries[size as usize - 1].id(),
@@ -193,6 +195,7 @@ fn with_tokens(earlier: &[Entry], time: u64, record: &[u8]) -> serde_json::Value
         "entries": entries[earlier.len()..].iter().map(describe).collect::<Vec<_>>(),
         "responses": responses,
         "day": DAY,
+        "run": run,
         "issuer": {
             "modulus": issuer,
             "private_exponent": hex::encode(exponent),
@@ -206,6 +209,8 @@ fn with_tokens(earlier: &[Entry], time: u64, record: &[u8]) -> serde_json::Value
         "request": hex::encode(issued.request),
         "response": hex::encode(issued.response),
         "token": hex::encode(issued.token),
+        "lot": hex::encode(checked.lot(DAY).to_le_bytes()),
+        "nullifier": hex::encode(checked.nullifier(DAY)),
         "place": place,
         "upload": {
             "recipient_secret": hex::encode(secret),

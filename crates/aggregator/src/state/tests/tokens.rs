@@ -5,7 +5,7 @@ use aws_lc_rs::{
     rsa::{KeyPair, KeySize},
     signature::{KeyPair as _, RSA_PSS_SHA384},
 };
-use protocol::{Day, Hash, IssuerKey, Job, Standing, TokenTerms, Weight, encode, token_challenge};
+use protocol::{Day, Hash, IssuerKey, Job, Standing, TokenTerms, encode, pick, token_challenge, token_lot};
 
 use super::{
     group::{Answer::*, Group},
@@ -31,8 +31,9 @@ impl Issuer {
 
     /// A new token, which picks the key at `place` modulo their number.
     fn token(&self, world: &World, day: Day, place: u64) -> Vec<u8> {
-        let mut nonce = *random();
-        nonce[24..].copy_from_slice(&(place * u64::from(Weight::default().get())).to_le_bytes());
+        let keys = &world.catalog.current_offer(slot(0)).unwrap().offer().keys;
+        let picks = |nonce: &[u8; 32]| pick(keys, token_lot(nonce, day)) == Some(place as usize % keys.len());
+        let nonce = std::iter::repeat_with(|| *random()).find(picks).unwrap();
         let message = TokenTerms::new(&token_challenge(&world.catalog.trust().digest(), day), &self.key())
             .message(&nonce);
         let mut signature = [0; 256];

@@ -93,7 +93,13 @@ impl World {
         let witnesses = [1, 2, 3, 4].map(|n| Signer::witness(&format!("witness{n}"), &[n; 32]));
         let ledger =
             Policy { log: log.vkey(), witnesses: witnesses.iter().map(Signer::vkey).collect(), quorum: 3 };
-        let trust = Trust { deployment: "test".into(), no_noise_jobs: true, vendor: vendor.key(), ledger };
+        let trust = Trust {
+            deployment: "test".into(),
+            no_noise_jobs: true,
+            days_per_token: protocol::RunLength::ONE_DAY,
+            vendor: vendor.key(),
+            ledger,
+        };
         let catalog = Catalog::new(Arc::new(trust));
         let mut world = Self { catalog, blobs: BTreeMap::new(), issuers: Vec::new(), vendor, log, witnesses };
         world.catalog.witness(slot(0).time());

@@ -1,4 +1,4 @@
-//! One day's signing key. It follows from a seed, so there is no store of keys to lose, to roll back or to run out.
+//! The signing key for one run of days. It follows from a seed, so there is no store of keys to lose, to roll back or to run out.
 
 use aws_lc_rs::hmac;
 use host::Seed;
@@ -10,19 +10,19 @@ use crate::{
     rsa::{Half, PrivateKey, is_suitable_prime},
 };
 
-/// The issuer's secrets for one day.
-pub struct DayKey {
+/// The issuer's secrets for one run.
+pub struct RunKey {
     private: PrivateKey,
     public: IssuerKey,
     secret: hmac::Key,
 }
 
-impl DayKey {
+impl RunKey {
     /// The primes are the first two in a stream of random numbers, so how they are tested does not change the key.
     /// It takes about a tenth of a second.
-    pub fn derive(seed: &Seed, day: Day) -> Self {
+    pub fn derive(seed: &Seed, run: Day) -> Self {
         let seed = hmac::Key::new(hmac::HMAC_SHA256, seed.bytes());
-        let secret = keyed(&seed, b"tally issuer day\n", &day.0.to_le_bytes());
+        let secret = keyed(&seed, b"tally issuer day\n", &run.0.to_le_bytes());
         let secret = hmac::Key::new(hmac::HMAC_SHA256, secret.as_ref());
         let mut primes =
             (0..).map(|index| candidate(&secret, index)).filter(|number| is_suitable_prime(number));
@@ -73,8 +73,8 @@ mod tests {
 
     use super::*;
 
-    fn key(seed: u8, day: u32) -> DayKey {
-        DayKey::derive(&Seed::from([seed; 32]), Day(day))
+    fn key(seed: u8, day: u32) -> RunKey {
+        RunKey::derive(&Seed::from([seed; 32]), Day(day))
     }
 
     /// A release that derived other keys could not sign for the week that its predecessor published. The hash is from
