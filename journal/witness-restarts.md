@@ -66,5 +66,5 @@ signed. So no single report may be insisted on, and nobody may be able to strike
   not get past a restart while the peers are at different sizes.
 - Reports are our addition. Another implementation can be in the policy, but is a peer that never answers.
 - A renewed cosignature is not written to disk, so after a restart time can fall back with the clock, though
-  not to before the stored checkpoint's first cosignature. Within one run it never goes back, which also means
-  that a clock that once ran ahead stays ahead. The median hides one such witness.
+  not to before the stored checkpoint's first cosignature. Within one run it never went back, which also meant
+  that a clock that once ran ahead stayed ahead. Two such witnesses ended a deployment: see [wrong clocks](wrong-clocks.md).

@@ -1,5 +1,7 @@
 //! `tally status`.
 
+mod clocks;
+
 use anyhow::{Result, ensure};
 use deployment::{Node, NodeStatus, Operator, Role};
 use ledger::{Missing, Why};
@@ -47,9 +49,10 @@ pub async fn run(args: Args) -> Result<()> {
     let name = deployment.trust()?.deployment;
     ensure!(!up.is_empty(), "no node of {name} answers; start it with `tally up{}`", args.folder.option());
 
+    let wrong_clocks = clocks::wrong_clocks(&up);
     let lines: Vec<_> = (nodes.iter().zip(&answers))
         .map(|(node, answer)| match answer {
-            Ok(status) => line(node, status, &up),
+            Ok(status) => line(node, status, &up, wrong_clocks.get(&node.name)),
             Err(error) => {
                 let note = Some(error.to_string());
                 Line { name: node.name.clone(), state: "down".to_owned(), note, ..Line::default() }
@@ -79,6 +82,11 @@ pub async fn run(args: Args) -> Result<()> {
             Err(why) => say!("\n{why}"),
         }
     }
+    ensure!(
+        wrong_clocks.is_empty(),
+        "the clock is wrong on {}; see TallyClockWrong in docs/operations.md",
+        Vec::from_iter(wrong_clocks.into_keys()).join(", ")
+    );
     let serving = up.iter().filter(|(_, status)| status.waiting_for().is_none()).count();
     ensure!(serving == nodes.len(), "only {serving} of {} nodes are serving", nodes.len());
     Ok(())
@@ -105,7 +113,7 @@ fn show_missing(missing: &[Missing]) {
     }
 }
 
-fn line(node: &Node, status: &NodeStatus, up: &[(&Node, &NodeStatus)]) -> Line {
+fn line(node: &Node, status: &NodeStatus, up: &[(&Node, &NodeStatus)], wrong_clock: Option<&String>) -> Line {
     let state = match &status.replica {
         Some(replica) => format!("{:?}", replica.role).to_lowercase(),
         None if status.waiting_for().is_some() => "starting".to_owned(),
@@ -119,6 +127,7 @@ fn line(node: &Node, status: &NodeStatus, up: &[(&Node, &NodeStatus)]) -> Line {
             .map(|other| other.applied.saturating_sub(own.applied))
             .max()
     });
+    let note = status.note.clone().or(status.waiting_for().map(|what| format!("waits for {what}")));
     Line {
         name: node.name.clone(),
         state,
@@ -126,7 +135,11 @@ fn line(node: &Node, status: &NodeStatus, up: &[(&Node, &NodeStatus)]) -> Line {
         log_size: status.log_size,
         witnessed_time: status.witnessed_time.filter(|time| *time > 0),
         build: status.measurement,
-        note: status.note.clone().or(status.waiting_for().map(|what| format!("waits for {what}"))),
+        note: wrong_clock
+            .cloned()
+            .into_iter()
+            .chain(note)
+            .reduce(|first, second| format!("{first}; {second}")),
     }
 }
 

@@ -40,6 +40,9 @@ pub fn run(command: Command) -> Result<()> {
             let deployment = folder.open()?;
             join_as_witness(&home, &deployment)?;
             say!("This witness will cosign only the log {}", deployment.trust()?.ledger.log);
+            say!(
+                "It signs the time too, so keep this machine's clock right, with NTP from sources of your own."
+            );
             say!("Start it with: tally up --dir {}", home.display());
         }
     }

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
+use host::ClockReading;
 use protocol::{GroupId, Hash, PublicKey, Weight, service::STATUS_PATH};
 use serde::Deserialize;
 use transport::{Bytes, Client, Method};
@@ -25,6 +26,8 @@ pub struct NodeStatus {
     /// In Unix seconds.
     #[serde(alias = "time")]
     pub witnessed_time: Option<u64>,
+    /// The clock of a witness or a ledger replica. No other role's matters.
+    pub clock: Option<ClockReading>,
     /// An aggregator's build.
     pub measurement: Option<Hash>,
     /// Those that a front can open.

@@ -44,7 +44,7 @@ pub fn midnight(time: u64) -> Slot {
 
 /// A plan on which it is always the start of `slot`.
 pub fn stopped(slot: Slot) -> ClockPlan {
-    ClockPlan { legs: vec![Leg { from_real_ms: 0, protocol_s: slot.time(), speed: 0.0 }] }
+    ClockPlan { legs: vec![Leg { from_real_ms: 0, protocol_s: slot.time(), speed: 0.0 }], error_s: 0 }
 }
 
 /// A plan that leaves `first` at `start_ms`, at the workload's speed, and slows down for any overtime.

@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::Result;
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::ClockPlan;
 
@@ -48,7 +49,17 @@ impl Clock {
 
     /// Protocol time, in Unix seconds.
     pub fn now(&self) -> u64 {
-        self.exactly_now().as_secs()
+        self.wall_and_monotonic().0
+    }
+
+    /// [`Self::now`], and the seconds on a monotonic clock, which nobody sets and whose zero means nothing.
+    pub(crate) fn wall_and_monotonic(&self) -> (u64, u64) {
+        let (time, error) = self.with_plan(|plan| (plan.at(real_ms()), plan.error_s));
+        match self.0 {
+            Some(_) => (time.saturating_add_signed(error), time),
+            // Unlike `Instant`, this one goes on counting while the machine is suspended.
+            None => (time, clock_gettime(ClockId::Boottime).tv_sec.cast_unsigned()),
+        }
     }
 
     /// Protocol seconds per real second.

@@ -9,6 +9,7 @@ mod pinned;
 mod plan;
 mod process;
 mod seed;
+mod steady;
 
 pub use clock::{Clock, real_ms};
 pub use folder::{DataFolder, create_folder, replace_file};
@@ -17,3 +18,4 @@ pub use pinned::pinned_tls;
 pub use plan::{ClockPlan, Leg};
 pub use process::shutdown_signal;
 pub use seed::Seed;
+pub use steady::{ClockReading, SteadyClock, describe_offset};

@@ -14,6 +14,10 @@ use crate::{real_ms, replace_file};
 pub struct ClockPlan {
     /// In order of their start. Each lasts until the next, and may jump either way from it.
     pub legs: Vec<Leg>,
+    /// How many seconds the machine's wall clock is wrong by. A jump between legs is time that truly passed, but
+    /// a change of this is a fault, which a [`SteadyClock`](crate::SteadyClock) notices.
+    #[serde(default)]
+    pub error_s: i64,
 }
 
 /// A stretch of time at one speed.
@@ -31,7 +35,7 @@ pub struct Leg {
 impl ClockPlan {
     /// A plan on which it is `protocol_s` now, and time goes on at `speed`.
     pub fn starting_now(protocol_s: u64, speed: f64) -> Self {
-        Self { legs: vec![Leg { from_real_ms: real_ms(), protocol_s, speed }] }
+        Self { legs: vec![Leg { from_real_ms: real_ms(), protocol_s, speed }], error_s: 0 }
     }
 
     /// The protocol time at `real_ms`, in Unix seconds. Before the first leg, the clock waits at its start.

@@ -15,7 +15,7 @@ fn a_plan_is_piecewise_linear() {
         Leg { from_real_ms: 3_000, protocol_s: 7_700, speed: 0.0 },
         Leg { from_real_ms: 4_000, protocol_s: 100, speed: 1.0 },
     ];
-    let plan = ClockPlan { legs };
+    let plan = ClockPlan { legs, error_s: 0 };
     assert_eq!([0, 1_000, 1_500, 3_999, 6_500].map(|ms| plan.at(ms)), [500, 500, 2_300, 7_700, 102]);
     assert_eq!(ClockPlan::default().at(1_700_000_000_999), 1_700_000_000);
 }

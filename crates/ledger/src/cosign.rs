@@ -3,19 +3,25 @@
 //! Each witness is called at its own pace, always about the newest round. A round ends with the first
 //! quorum, so a slow witness delays nobody, and skips the rounds that it missed.
 
-use std::{cmp::Reverse, convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
-use host::Clock;
 use replica::Unavailable;
 use tlog::{Ed25519, Policy, Signed, Signer, Witnessed};
 use tokio::{
     sync::watch,
-    time::{Instant, sleep, timeout, timeout_at},
+    time::{sleep, timeout},
 };
-use witness::client::{Cosignature, Witness};
+use witness::client::Witness;
 
-use crate::{deposit::Deposit, node::Node, reconcile::reconcile, refill::Copies, state::Command};
+use crate::{
+    deposit::Deposit,
+    node::Node,
+    reconcile::reconcile,
+    refill::Copies,
+    state::Command,
+    timekeeping::{Answer, Reference, WrongClocks},
+};
 
 /// How often an idle log is cosigned, in protocol time. This is what moves witnessed time.
 const RENEW_EVERY: Duration = Duration::from_secs(5 * 60);
@@ -23,8 +29,8 @@ const RENEW_EVERY: Duration = Duration::from_secs(5 * 60);
 const RENEW_STALE_EVERY: Duration = Duration::from_secs(5);
 /// How long a round waits for a quorum.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(5);
-/// How much longer it waits for a better one, if the first would turn witnessed time back.
-const SECOND_CHANCE: Duration = Duration::from_millis(200);
+/// How much longer it waits for a better one, if there is something wrong with the first one's clocks.
+const SECOND_CHANCE: Duration = Duration::from_secs(1);
 /// The pause after a failure. For a witness that goes on failing, it doubles up to the longest.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
@@ -35,13 +41,12 @@ pub(crate) struct Cosigning {
     pub policy: Policy,
     pub witnesses: Vec<Witness>,
     pub copies: Copies,
-    pub clock: Clock,
 }
 
 /// One request to all the witnesses, and their verified answers so far.
 struct Round {
     signed: Signed,
-    cosignatures: watch::Sender<Vec<Cosignature>>,
+    answers: watch::Sender<Vec<Answer>>,
 }
 
 type Rounds = watch::Sender<Option<Arc<Round>>>;
@@ -51,8 +56,8 @@ type Rounds = watch::Sender<Option<Arc<Round>>>;
 enum Stall {
     #[error("only {have} witnesses cosign, and {need} are needed: see that the others are up")]
     NoQuorum { have: usize, need: usize },
-    #[error("the witnesses' clocks are behind the time last witnessed: set them right")]
-    TimeWentBack,
+    #[error(transparent)]
+    Clocks(#[from] WrongClocks),
     #[error(transparent)]
     Raft(#[from] Unavailable),
 }
@@ -66,11 +71,12 @@ impl Cosigning {
         let sign = async {
             loop {
                 let Err(stall) = self.publish_until_stalled(node, &rounds).await;
+                let pause = if matches!(stall, Stall::Clocks(_)) { LONGEST_PAUSE } else { SHORTEST_PAUSE };
                 let stall = stall.to_string();
                 if node.stalled.send_replace(Some(stall.clone())).as_ref() != Some(&stall) {
                     tracing::warn!("{stall}");
                 }
-                sleep(SHORTEST_PAUSE).await;
+                sleep(pause).await;
             }
         };
         tokio::join!(sign, calls).0
@@ -93,52 +99,55 @@ impl Cosigning {
                 tracing::info!("checkpoints are being witnessed again");
             }
             // Counted from witnessed time, not from now, in case the clocks jumped during the round.
-            let age = Duration::from_secs(self.clock.now().saturating_sub(witnessed.time()));
+            let age = Duration::from_secs(node.clock.read().time.saturating_sub(witnessed.time()));
             let size = witnessed.checkpoint().size;
             tokio::select! {
                 grown = node.wait_for(|state| (state.tree.size() > size).then_some(())) => grown?,
-                () = self.clock.sleep(RENEW_EVERY.saturating_sub(age).max(RENEW_STALE_EVERY)) => {}
+                () = node.clock.inner().sleep(RENEW_EVERY.saturating_sub(age).max(RENEW_STALE_EVERY)) => {}
             }
         }
     }
 
     /// One round, for everything that is committed.
     async fn publish(&self, node: &Node, rounds: &Rounds) -> Result<Witnessed, Stall> {
-        let (head, earliest) = node.replica.read(|state| (state.head(), state.catalog.position().time()))?;
+        let (head, last_witnessed) =
+            node.replica.read(|state| (state.head(), state.catalog.position().time()))?;
         let signed = Signed::verify(&self.signer.sign(&head), &self.policy.log, &Ed25519);
         let round = Arc::new(Round {
             signed: signed.expect("the seed was checked against the log's key"),
-            cosignatures: watch::Sender::default(),
+            answers: watch::Sender::default(),
         });
         rounds.send_replace(Some(round.clone()));
-        let witnessed = self.gather(&round, earliest).await?;
+        let witnessed = self.gather(node, &round, last_witnessed).await?;
         // Commit point. From here every replica serves this checkpoint, or a later one.
         node.replica.propose(Command::Publish((&witnessed).into())).await?;
         Ok(witnessed)
     }
 
-    /// Waits for a quorum whose time is not before `earliest`. Clocks differ a little, so the first
-    /// three to answer may not do, where three of all four would.
-    async fn gather(&self, round: &Round, earliest: u64) -> Result<Witnessed, Stall> {
-        let (mut answers, need) = (round.cosignatures.subscribe(), self.policy.quorum);
-        let (mut deadline, mut have) = (Instant::now() + ROUND_TIMEOUT, 0);
-        loop {
-            let more = timeout_at(deadline, answers.wait_for(|all| all.len() > have)).await;
-            let Ok(Ok(mut latest)) = more.map(|all| all.map(|all| all.clone())) else {
-                return Err(if have < need { Stall::NoQuorum { have, need } } else { Stall::TimeWentBack });
-            };
-            have = latest.len();
-            if have < need {
-                continue;
-            }
-            latest.sort_by_key(|cosignature| Reverse(cosignature.time));
-            let lines: String = latest[..need].iter().map(|cosignature| &*cosignature.line).collect();
-            match self.policy.verify(&(round.signed.note().to_owned() + &lines), &Ed25519) {
-                Ok(witnessed) if witnessed.time() >= earliest => return Ok(witnessed),
-                _ => deadline = Instant::now() + SECOND_CHANCE,
-            }
+    /// Waits for a quorum whose time may be published. If the first three to answer will not do, or disagree, three
+    /// of all four may do better.
+    async fn gather(&self, node: &Node, round: &Round, last_witnessed: u64) -> Result<Witnessed, Stall> {
+        let (mut answers, need) = (round.answers.subscribe(), self.policy.quorum);
+        let choose = || {
+            let answers = round.answers.borrow().clone();
+            Reference { last_witnessed, clock: node.clock.read() }.choose(answers, need)
+        };
+        if !wait_for_answers(&mut answers, need, ROUND_TIMEOUT).await {
+            return Err(Stall::NoQuorum { have: answers.borrow().len(), need });
         }
+        let mut choice = choose();
+        if !choice.as_ref().is_ok_and(|choice| choice.is_unanimous) {
+            wait_for_answers(&mut answers, self.witnesses.len(), SECOND_CHANCE).await;
+            choice = choose();
+        }
+        let note = round.signed.note().to_owned() + &choice?.lines;
+        Ok(self.policy.verify(&note, &Ed25519).expect("each cosignature was verified as it came"))
     }
+}
+
+/// Whether `count` witnesses answer within `limit`.
+async fn wait_for_answers(answers: &mut watch::Receiver<Vec<Answer>>, count: usize, limit: Duration) -> bool {
+    timeout(limit, answers.wait_for(|all| all.len() >= count)).await.is_ok()
 }
 
 /// Has `witness` cosign the newest round, again and again, whether or not the round still needs it.
@@ -158,7 +167,7 @@ async fn call(node: &Node, witness: &Witness, mut rounds: watch::Receiver<Option
         };
         match cosigned.await {
             Ok(cosignature) => {
-                round.cosignatures.send_modify(|all| all.push(cosignature));
+                round.answers.send_modify(|all| all.push(Answer { witness: name.to_owned(), cosignature }));
                 if pause.take().is_some() {
                     tracing::info!("{name} is cosigning");
                 }

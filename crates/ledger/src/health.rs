@@ -14,7 +14,7 @@ impl Health for Node {
 
     fn measure(&self, metrics: &mut Metrics) {
         let status = Status::of(self);
-        for (name, help, value) in status.replica.gauges() {
+        for (name, help, value) in status.replica.gauges().into_iter().chain(status.clock.gauges()) {
             metrics.gauge(name, help, value);
         }
         if let Some((size, time)) = status.log_size.zip(status.witnessed_time) {

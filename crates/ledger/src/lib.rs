@@ -25,6 +25,7 @@ mod refill;
 mod server;
 mod state;
 mod status;
+mod timekeeping;
 
 pub use backlog::{Missing, Why};
 pub use config::{Config, Group};

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::Result;
-use host::Clock;
+use host::{Clock, SteadyClock};
 use protocol::{Hash, Weight};
 use replica::{Replica, Unavailable};
 use tokio::sync::watch;
@@ -28,6 +28,7 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(10 * 60);
 /// This process's replica.
 pub(crate) struct Node {
     pub replica: Replica<State>,
+    pub clock: SteadyClock,
     first_groups: Vec<Group>,
     /// While this replica leads: what keeps its checkpoints from being witnessed.
     pub stalled: watch::Sender<Option<String>>,
@@ -44,8 +45,8 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
         policy: config.trust.ledger.clone(),
         witnesses: config.witness_clients()?,
         copies: Copies::new(&config),
-        clock: Clock::new(config.clock_plan.as_deref())?,
     };
+    let clock = SteadyClock::new(Clock::new(config.clock_plan.as_deref())?);
     let clients = transport::listen(&config.listen).await?;
     let peers = transport::listen(&config.listen_peers).await?;
     let offering = Offering::new(&config);
@@ -54,6 +55,7 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
         changes: context.changes.clone(),
         replica: Replica::start(replica_config(&config), peers, context).await?,
         first_groups: config.groups.clone(),
+        clock,
         stalled: watch::Sender::new(None),
         requests: AtomicU64::new(0),
     });

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use host::ClockReading;
 use protocol::{GroupId, Slot, Weight};
 use replica::Role;
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,8 @@ pub struct Status {
     pub log_size: Option<u64>,
     /// That checkpoint's time, in Unix seconds.
     pub witnessed_time: Option<u64>,
+    /// Its clock, now.
+    pub clock: ClockReading,
     /// The groups that phones are offered now.
     pub weights: BTreeMap<GroupId, Weight>,
     /// The first thing that stands between phones and a witnessed offer that names every group, in
@@ -40,7 +43,7 @@ impl Status {
             replica.waiting_for.as_ref().map(|what| format!("waits for {what}")).or(waiting_for);
         let offered = |state: &State| Some(state.catalog.current_offer(state.slot()?)?.weights().collect());
         let weights = node.replica.read(offered).ok().flatten().unwrap_or_default();
-        Self { waiting_for, replica, log_size, witnessed_time, weights }
+        Self { clock: node.clock.read(), waiting_for, replica, log_size, witnessed_time, weights }
     }
 }
 

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use aws_lc_rs::signature::Ed25519KeyPair;
-use host::{Clock, DataFolder};
+use host::{Clock, ClockReading, DataFolder, SteadyClock};
 use serde::{Deserialize, Serialize};
 use tlog::{Ed25519, Hash, Signed, Signer, VerifierKey};
 
@@ -24,6 +24,8 @@ pub struct Status {
     pub size: u64,
     /// The time on that cosignature, or zero if there is none.
     pub time: u64,
+    /// Its clock, now.
+    pub clock: ClockReading,
 }
 
 pub struct Cosigner {
@@ -32,7 +34,7 @@ pub struct Cosigner {
     log: VerifierKey,
     signer: Signer,
     report_key: Ed25519KeyPair,
-    clock: Clock,
+    clock: SteadyClock,
     folder: DataFolder,
 }
 
@@ -55,7 +57,7 @@ impl Cosigner {
         Ok(Self {
             judge: Judge::new(&config.policy, last.as_ref().map(|last| &last.signed)),
             report_key: Ed25519KeyPair::from_seed_unchecked(config.seed.bytes())?,
-            clock: Clock::new(config.clock_plan.as_deref())?,
+            clock: SteadyClock::new(Clock::new(config.clock_plan.as_deref())?),
             last,
             log,
             signer,
@@ -71,7 +73,7 @@ impl Cosigner {
     /// Returns the cosignature line. Blocks on the disk, unless the checkpoint is unchanged.
     pub fn cosign(&mut self, approved: &Approved) -> Result<String> {
         let signed = approved.signed().clone();
-        let time = self.clock.now().max(self.last.as_ref().map_or(1, |last| last.time));
+        let time = self.time_to_sign();
         let next = Cosigned { line: self.signer.cosign(signed.checkpoint(), time), signed, time };
         if self.last.as_ref().is_none_or(|last| last.signed.checkpoint() != next.signed.checkpoint()) {
             // Commit point. After a failure the disk holds either checkpoint, and either is safe:
@@ -83,6 +85,15 @@ impl Cosigner {
         }
         self.judge.accept(approved);
         Ok(self.last.insert(next).line.clone())
+    }
+
+    /// A small step back of the clock is hidden, by repeating the last time. A large one is followed: either of the
+    /// two times may be the wrong one, and to keep the later would make one error last until the world caught up.
+    /// It is the ledger and those who follow it that keep witnessed time from going back.
+    fn time_to_sign(&self) -> u64 {
+        let now = self.clock.read();
+        let last = self.last.as_ref().map(|last| last.time);
+        last.filter(|last| last.abs_diff(now.time) <= now.tolerance).unwrap_or(1).max(now.time)
     }
 
     pub fn report(&self, nonce: &Hash) -> Report {
@@ -99,6 +110,7 @@ impl Cosigner {
             caught_up: self.judge.is_caught_up(),
             size: self.judge.checkpoint().size,
             time: self.last.as_ref().map_or(0, |last| last.time),
+            clock: self.clock.read(),
         }
     }
 }

@@ -109,6 +109,9 @@ impl Health for Shared {
     fn measure(&self, metrics: &mut Metrics) {
         let status = self.cosigner.blocking_lock().status();
         metrics.log(status.size, status.time);
+        for (name, help, value) in status.clock.gauges() {
+            metrics.gauge(name, help, value);
+        }
     }
 }
 

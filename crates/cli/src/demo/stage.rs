@@ -136,7 +136,7 @@ impl Stage {
             protocol_s: protocol_s + RUSH_SPEED * RUSH_SECONDS,
             speed: then_speed,
         };
-        ClockPlan { legs: vec![rush, then] }.write(&self.plan)
+        ClockPlan { legs: vec![rush, then], error_s: 0 }.write(&self.plan)
     }
 }
 

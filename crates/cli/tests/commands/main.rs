@@ -6,6 +6,7 @@ mod auditing;
 mod bad_input;
 mod bench;
 mod changing;
+mod clocks;
 mod console;
 mod demo;
 mod issuing;

@@ -99,7 +99,7 @@ async fn only_a_new_checkpoint_is_written_and_nothing_is_cosigned_unless_it_was(
 }
 
 #[tokio::test]
-async fn time_follows_the_clock_but_never_backwards() {
+async fn time_follows_the_clock_and_only_a_large_step_takes_it_backwards() {
     let (main, mut rig) = (Branch::main(), Rig::new().await);
     let plan = rig.root.path().join("clock.json");
     let set_clock = |time| ClockPlan::starting_now(time, 0.0).write(&plan).unwrap();
@@ -110,11 +110,18 @@ async fn time_follows_the_clock_but_never_backwards() {
 
     set_clock(2_000);
     until(async || (rig.cosign(0, &main, 1).await.unwrap().time == 2_000).then_some(())).await;
-    set_clock(500);
+    set_clock(1_700);
     tokio::time::sleep(Duration::from_millis(50)).await;
     assert_eq!(rig.cosign(0, &main, 2).await.unwrap().time, 2_000);
-    rig.start_with(0, config).await;
+    rig.start_with(0, config.clone()).await;
     assert_eq!(rig.cosign(0, &main, 2).await.unwrap().time, 2_000);
+
+    // A time that was far ahead is given up, whether it is in memory or on the disk.
+    set_clock(1_699);
+    until(async || (rig.cosign(0, &main, 2).await.unwrap().time == 1_699).then_some(())).await;
+    set_clock(500);
+    rig.start_with(0, config).await;
+    assert_eq!(rig.cosign(0, &main, 2).await.unwrap().time, 500);
 }
 
 #[tokio::test]
