@@ -9,9 +9,16 @@ const LIBRARIES: &str = "aws-lc-rs axum base64 bytes chacha20 futures-util hashb
     hyper hyper-util openraft parking_lot postcard rustix rustls serde serde_json sha2 thiserror tokio \
     tokio-rustls tracing zeroize";
 
-/// Where `unsafe` is allowed: starting a process, the issuer's calls to AWS-LC, and the processor's vector instructions.
-const UNSAFE: [&str; 4] =
-    ["chip/src/launch.rs", "deployment/src/process.rs", "issuer/src/rsa.rs", "x25519-batch/src/vector"];
+/// Where `unsafe` is allowed: starting a process, the issuer's calls to AWS-LC, the processor's vector instructions,
+/// and tests that stand in for the kernel's syncs and for the random generator.
+const UNSAFE: &[&str] = &[
+    "chip/src/launch.rs",
+    "deployment/src/process.rs",
+    "issuer/src/rsa.rs",
+    "x25519-batch/src/vector",
+    "power-cut/src/intercept.rs",
+    "cli/tests/attacks/randomness.rs",
+];
 
 #[test]
 fn the_binary_holds_only_measured_crates_and_the_libraries_listed() {
