@@ -21,7 +21,8 @@ pub(crate) async fn returning_phone(stage: &Stage, relay: Relay) -> Result<(Phon
     // Not by way of the relay, whose view may be a minute old. The bytes are the same.
     let mut connection = Dialer::new(&*deployment.tls()?).open(&deployment.fronts()?[0]).await?;
     let config = Config::new(deployment.trust()?, Limits::for_tests()).unhidden();
-    let config = if matches!(relay, Relay::On | Relay::Whole) { config.through_relay() } else { config };
+    let config =
+        if matches!(relay, Relay::Encapsulated | Relay::Whole) { config.encapsulating() } else { config };
     let mut phone = Phone::open(config, MemoryStorage::default())?;
     let step = phone.fetch_tokens(stage.slots.start.time())?;
     run(&mut phone, step, &mut connection).await?;

@@ -64,10 +64,10 @@ pub enum Mode {
 pub enum Relay {
     /// Nothing.
     Off,
-    /// A relay that serves the view, and forwards the upload by Oblivious HTTP.
+    /// A relay that serves the view, and forwards uploads in bundles.
     On,
-    /// The same, but the upload has no wrapping besides its own.
-    Bare,
+    /// The same relay, but each upload goes by Oblivious HTTP, in a request of its own.
+    Encapsulated,
     /// A relay that only forwards, as anyone's standard one does: the view is encapsulated too.
     Whole,
 }

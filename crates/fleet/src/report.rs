@@ -21,7 +21,7 @@ pub struct Report {
     pub ok: Option<bool>,
     /// Whether uploads needed tokens.
     pub tokens: bool,
-    /// Whether phones went through a relay, by Oblivious HTTP.
+    /// Whether phones went through a relay.
     pub relay: bool,
     /// Of all the phases.
     #[serde(flatten)]

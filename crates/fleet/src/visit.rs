@@ -70,7 +70,7 @@ impl<'a> Visit<'a> {
         dice: Dice,
     ) -> Self {
         let config = world.handsets.starts.config.clone();
-        let config = if world.relays.is_empty() { config } else { config.through_relay() };
+        let config = if world.encapsulates(number) { config.encapsulating() } else { config };
         let phone = Phone::open(config, handset.storage.clone());
         Self {
             phone: phone.expect("storage in memory holds what the phone wrote"),
@@ -202,7 +202,7 @@ impl<'a> Visit<'a> {
             sent.depart(&self.upload_in(&body), &self.world.recorder),
             Instant::now() + self.world.timeout() + spread,
         );
-        let is_bare = self.world.relays.is_empty();
+        let is_bare = !self.world.encapsulates(self.number);
         let reply = line
             .call(if is_bare { Call::Upload { body, spread } } else { Call::Encapsulated { body, spread } })
             .await;
@@ -226,7 +226,7 @@ impl<'a> Visit<'a> {
 
     /// The upload that `body` carries. Each encapsulation of it is different.
     fn upload_in(&self, body: &Bytes) -> Bytes {
-        self.phone.pending().filter(|_| !self.world.relays.is_empty()).unwrap_or(body).clone()
+        self.phone.pending().filter(|_| self.world.encapsulates(self.number)).unwrap_or(body).clone()
     }
 
     async fn delay(&mut self, delay: Duration) {

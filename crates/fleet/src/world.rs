@@ -131,6 +131,11 @@ impl World {
         &entrances[turn % entrances.len()]
     }
 
+    /// Whether that phone's app sends its uploads by Oblivious HTTP. Most do not, but both ways are to be tried.
+    pub fn encapsulates(&self, phone: u32) -> bool {
+        !self.relays.is_empty() && phone.is_multiple_of(8)
+    }
+
     /// The gateway's key that is on offer, in a run with a relay.
     pub fn gateway(&self) -> Option<KeyConfig> {
         self.relays.first()?;
@@ -144,7 +149,9 @@ impl World {
 
     /// A line of its own to a front or a relay, for what is no part of a check-in.
     pub fn line(&self, turn: usize) -> Line<'_> {
-        self.dialer.line(self.entrance(turn), self.timeout()).wrapping(self.gateway())
+        self.dialer
+            .line(self.entrance(turn), self.timeout())
+            .wrapping(self.gateway().filter(|_| rand::random()))
     }
 
     /// What the network is like just now.

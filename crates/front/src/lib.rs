@@ -6,6 +6,7 @@
 pub mod api;
 mod batcher;
 mod blobs;
+mod bundles;
 mod config;
 mod console;
 mod dispatch;

@@ -6,9 +6,9 @@ use std::{
     time::Instant,
 };
 
-use protocol::Verdict;
+use protocol::{Verdict, service::Outcome};
 use serving::{Drain, Outcomes};
-use transport::{Bytes, Health, Metrics, Problem};
+use transport::{Health, Metrics};
 
 use crate::mirror::Mirror;
 
@@ -36,20 +36,26 @@ impl Vitals {
         }
     }
 
-    /// Counts an upload's answer.
-    pub fn count_upload(&self, answer: Result<&Bytes, &Problem>) {
-        self.uploads.count(match answer {
-            Ok(receipt) if receipt.first() == Some(&(Verdict::Refused as u8)) => "refused",
-            Ok(_) => "receipt",
-            Err(problem) => &problem.code,
-        });
+    /// Counts an upload that was not passed on, by the code of its refusal.
+    pub fn count_refusal(&self, code: &str) {
+        self.uploads.count(code);
     }
 
-    /// Counts the wait of an upload that was whole at `arrived`, and whose group has now answered or failed to.
-    pub fn count_wait(&self, arrived: Instant) {
-        let waited_us = arrived.elapsed().as_micros() as u64;
-        self.buckets[BUCKETS_MS.partition_point(|end_ms| end_ms * 1000 < waited_us)].fetch_add(1, Relaxed);
-        self.waited_us.fetch_add(waited_us, Relaxed);
+    /// Counts uploads that were whole at `arrived`, and whose group has now answered or failed to.
+    pub fn count_outcomes(&self, arrived: Instant, outcomes: &[Outcome]) {
+        for outcome in outcomes {
+            self.uploads.count(match outcome {
+                Outcome::Receipt(receipt) if receipt[0] == Verdict::Refused as u8 => "refused",
+                Outcome::Receipt(_) => "receipt",
+                Outcome::Retry => "no_quorum",
+                Outcome::Unknown => "unknown_offer",
+                Outcome::Invalid => "invalid",
+            });
+        }
+        let (waited_us, count) = (arrived.elapsed().as_micros() as u64, outcomes.len() as u64);
+        self.buckets[BUCKETS_MS.partition_point(|end_ms| end_ms * 1000 < waited_us)]
+            .fetch_add(count, Relaxed);
+        self.waited_us.fetch_add(count * waited_us, Relaxed);
     }
 }
 

@@ -7,10 +7,10 @@ use oblivious::{Exchange, KeyConfig};
 
 use crate::{Config, Refusal, Request, Response, upload::Pending};
 
-/// The request that sends `pending`, encapsulated afresh if the phone uses a relay, and what opens the answer.
+/// The request that sends `pending`, encapsulated afresh if the phone is set up so, and what opens the answer.
 pub(crate) fn wrap(config: &Config, pending: &Pending) -> Result<(Request, Option<Exchange>), Refusal> {
     let bare = Request::upload(pending.upload.clone());
-    if !config.uses_relay() {
+    if !config.encapsulates() {
         return Ok((bare, None));
     }
     let inner = oblivious::Request { path: bare.path, body: bare.body };

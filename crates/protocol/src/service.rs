@@ -23,6 +23,8 @@ pub const WATERMARK_HEADER: &str = "tally-watermark";
 pub const LOG_PATH: &str = "/v1/log";
 /// `GET` the group's [`Unpublished`] releases.
 pub const UNPUBLISHED_PATH: &str = "/v1/unpublished";
+/// A relay `POST`s a bundle here, to a front: a [`Batch`] for one group. The answer is one [`Outcome`] for each upload.
+pub const BUNDLE_PATH: &str = "/v1/bundle";
 /// `GET` the node's state as JSON. Every role answers it.
 pub const STATUS_PATH: &str = "/status";
 
@@ -30,6 +32,10 @@ pub const STATUS_PATH: &str = "/status";
 pub const MAX_BATCH_UPLOADS: usize = 4096;
 /// The largest encoded batch.
 pub const MAX_BATCH_BYTES: usize = 2 << 20;
+/// The most uploads in one bundle.
+pub const MAX_BUNDLE_UPLOADS: usize = 1024;
+/// The largest encoded bundle.
+pub const MAX_BUNDLE_BYTES: usize = 1 << 20;
 /// The most watermarks that are shown at once.
 pub const MAX_WATERMARKS: usize = 16;
 

@@ -37,6 +37,7 @@ const PING_EVERY: Duration = Duration::from_millis(500);
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// All that a front is ever told.
+#[derive(Clone)]
 pub(crate) struct Errand {
     pub path: PathAndQuery,
     /// A media type and bytes to `POST`; with none, `GET`.
@@ -53,6 +54,8 @@ pub(crate) enum Failure {
 }
 
 pub(crate) struct Link {
+    /// The front's place in the configuration.
+    front: usize,
     sender: SendRequest<Bytes>,
     authority: Authority,
     streams: AtomicUsize,
@@ -66,6 +69,7 @@ impl Link {
     /// The future runs the connection, and returns when that has ended.
     pub async fn open(
         tls: &TlsConnector,
+        front: usize,
         address: &str,
     ) -> Result<(Arc<Self>, impl Future<Output = ()> + use<>)> {
         // A front that has moved has a certificate for its new address.
@@ -80,7 +84,7 @@ impl Link {
         let cork = Cork::default();
         let (sender, mut connection) = http2.handshake(cork.fit(tls.connect(name, socket).await?)).await?;
         let pings = connection.ping_pong().expect("nobody has taken it");
-        let link = Arc::new(Self { sender, authority, streams: 0.into(), has_ended: false.into() });
+        let link = Arc::new(Self { front, sender, authority, streams: 0.into(), has_ended: false.into() });
         let own = link.clone();
         Ok((link, async move {
             tokio::select! {
@@ -115,6 +119,10 @@ impl Link {
 }
 
 impl Stream {
+    pub fn front(&self) -> usize {
+        self.0.front
+    }
+
     /// The answer keeps none of its headers. It waits for as long as the caller does.
     pub async fn send(self, errand: &Errand, budget: &Budget) -> Result<Response, Failure> {
         let link = &*self.0;

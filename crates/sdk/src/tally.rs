@@ -69,16 +69,19 @@ impl Tally {
         Self::open(folder, config(&trust)?, &schema, https)
     }
 
-    /// The same, where `https` goes to a relay, which hides the phone's address from the operator. Uploads leave
-    /// only by Oblivious HTTP, under the key on the ledger. Never have `https` fall back to a front.
-    #[uniffi::constructor]
+    /// The same, where `https` goes to a relay, which hides the phone's address from the operator. Never have `https`
+    /// fall back to a front. With `encapsulate`, uploads leave only by Oblivious HTTP, so that the relay cannot tell a
+    /// retry or read a receipt's verdict. That costs the servers more.
+    #[uniffi::constructor(default(encapsulate = false))]
     pub fn through_relay(
         folder: String,
         trust: String,
         schema: String,
         https: Arc<dyn Https>,
+        encapsulate: bool,
     ) -> Result<Self, TallyError> {
-        Self::open(folder, config(&trust)?.through_relay(), &schema, https)
+        let config = config(&trust)?;
+        Self::open(folder, if encapsulate { config.encapsulating() } else { config }, &schema, https)
     }
 
     /// Sets the columns that describe the phone, such as its region. Later warnings take any that they lack.

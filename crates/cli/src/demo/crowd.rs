@@ -97,9 +97,9 @@ impl Crowd {
             ..Limits::default()
         };
         let config = Config::shared(deployment.trust()?, limits);
-        let (config, front) = match deployment.relays()?.pop() {
-            Some(relay) => (config.through_relay(), relay),
-            None => (config, deployment.fronts()?.remove(0)),
+        let front = match deployment.relays()?.pop() {
+            Some(relay) => relay,
+            None => deployment.fronts()?.remove(0),
         };
         let dialer = Dialer::new(&*deployment.tls()?);
         let prepare = async || {

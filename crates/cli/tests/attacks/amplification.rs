@@ -7,7 +7,6 @@ use hyper::Request as Http;
 use oblivious::KeyConfig;
 use phone::Request;
 use protocol::{Entry, Hash, Model};
-use transport::Bytes;
 
 use crate::{
     relayed::{careless, relay, relayed_phone, watched, with_relay},
@@ -84,15 +83,7 @@ fn the_logs_entries_are_not_copied_for_each_caller() {
     let front = operator.cluster.with_role(Role::Front).next().unwrap();
     let before = front.usage().peak_rss_bytes;
     let flood = async {
-        let address: std::net::SocketAddr = deployment.fronts().unwrap()[0].parse().unwrap();
-        let mut tls = (*deployment.tls().unwrap()).clone();
-        tls.alpn_protocols = vec![b"h2".to_vec()];
-        let socket = tokio::net::TcpStream::connect(address).await.unwrap();
-        let tls = tokio_rustls::TlsConnector::from(std::sync::Arc::new(tls));
-        let stream = tls.connect(address.ip().into(), socket).await.unwrap();
-        let handshake = h2::client::Builder::new().initial_window_size(0).handshake::<_, Bytes>(stream);
-        let (mut sender, connection) = handshake.await.unwrap();
-        tokio::spawn(connection);
+        let mut sender = http2(deployment, &deployment.fronts().unwrap()[0], 0).await;
         let mut untaken = Vec::new();
         for width in (size - 3..=size).cycle().take(100) {
             let request =

@@ -1,6 +1,8 @@
 //! These run on one thread, so no batch's timer can fire between two submissions.
 
 use futures_util::{FutureExt, future::join_all};
+use protocol::MAX_UPLOAD_BYTES;
+use tokio::time::timeout;
 
 use super::*;
 use crate::dispatch::tests::{DEADLINE, Fake, Mood, dispatcher, eventually, receipt, upload};
@@ -11,6 +13,21 @@ async fn every_phone_gets_its_own_receipt_while_replicas_fail() {
     let batcher = Batcher::start(dispatcher(&fakes));
     join_all((0..2 * FULL_UPLOADS + 1).map(|number| deliver(&batcher, upload(number)))).await;
     assert_eq!(fakes[2].batches.lock().unwrap().iter().max(), Some(&FULL_UPLOADS));
+}
+
+#[tokio::test]
+async fn a_bundle_leaves_at_once_and_those_that_follow_it_closely_share_a_batch() {
+    let fakes = Fake::group([Mood::Well]).await;
+    let batcher = Batcher::start(dispatcher(&fakes));
+    let bundles = [0..3, 3..5, 5..9].map(|numbers| Vec::from_iter(numbers.map(upload)));
+    let mut answers = Box::pin(join_all(bundles.clone().map(|bundle| batcher.deliver_bundle(bundle))));
+    let began = Instant::now();
+    assert!((&mut answers).now_or_never().is_none());
+    let waiting = batcher.0.filling().uploads.len();
+    assert!(waiting == 6 || waiting < 6 && began.elapsed() >= PACE);
+    for (bundle, outcomes) in bundles.iter().zip(answers.await) {
+        assert_eq!(outcomes, Some(bundle.iter().map(|upload| receipt(upload)).collect()));
+    }
 }
 
 #[tokio::test]

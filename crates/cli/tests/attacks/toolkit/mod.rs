@@ -21,7 +21,7 @@ pub use group::{Group, Replica};
 pub use log::Log;
 pub use network::{Turn, impostor};
 pub use operator::{Operator, Phone, Setup, TALLY, genuine_binary};
-pub use peephole::{Peephole, Seen, https_from};
+pub use peephole::{Peephole, Seen, http2, https_from};
 use protocol::{Day, Slots};
 use tokio::runtime::{Builder, Runtime};
 

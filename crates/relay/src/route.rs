@@ -1,0 +1,169 @@
+//! Choosing the front that carries one group's bundles, and failing over to another.
+//!
+//! Every relay gives a group the same **home** front, so the group gets one stream of batches however many fronts there
+//! are. Uploads are idempotent, so a bundle that one front fails or is silent about is hedged: it goes to a second
+//! front too. If that one does better, it takes over, until a probe shows that the home front works again.
+
+use std::{
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use futures_util::{StreamExt, stream};
+use http::{StatusCode, uri::PathAndQuery};
+use protocol::{
+    GroupId, decode, encode,
+    service::{BUNDLE_PATH, Batch, Outcome},
+};
+use tokio::time::{Instant, sleep_until};
+
+use crate::{
+    fronts::{Fronts, says},
+    link::{Errand, Failure, Stream},
+};
+
+/// A front that settles no bundle for this long, while it has one, may be cut off from the group. It outlasts an
+/// election, and a front that is only busy keeps answering earlier bundles, so overload does not double the work.
+const SILENCE: Duration = Duration::from_millis(300);
+/// How often a home front that was passed over is sent a spare copy of a bundle.
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+
+pub(crate) struct Route {
+    fronts: Arc<Fronts>,
+    home: usize,
+    state: Mutex<State>,
+}
+
+struct State {
+    current: usize,
+    /// When the current front last settled a bundle.
+    settled: Instant,
+    probed: Instant,
+    /// How many bundles have been hedged. The other fronts take turns, since several may be cut off.
+    hedged: usize,
+}
+
+/// What one front made of a bundle.
+enum Reply {
+    /// One for each upload.
+    Outcomes(Vec<Outcome>),
+    /// The group's queue is full, and another front would only lengthen it.
+    Overloaded,
+    Failed(Failure),
+}
+
+impl Route {
+    pub fn new(fronts: Arc<Fronts>, group: GroupId) -> Self {
+        let (home, now) = (group.0 as usize % fronts.count(), Instant::now());
+        Self {
+            fronts,
+            home,
+            state: Mutex::new(State { current: home, settled: now, probed: now, hedged: 0 }),
+        }
+    }
+
+    /// One outcome for each upload, or `None` if no front has passed them on.
+    pub async fn send(self: &Arc<Self>, uploads: Batch) -> Option<Vec<Outcome>> {
+        let (count, body) = (uploads.len(), Some(("application/octet-stream", encode(&uploads).into())));
+        let errand = Errand { path: PathAndQuery::from_static(BUNDLE_PATH), body };
+        drop(uploads);
+        let current = self.state().current;
+        let first = self.fronts.stream(current).await?;
+        let (first_front, mut calls) = (first.front(), stream::FuturesUnordered::new());
+        let mut may_have_counted = first_front != self.home && self.probe(&errand, count);
+
+        calls.push(self.call(first, &errand, count));
+        let early = tokio::select! {
+            reply = calls.next() => reply,
+            () = self.falls_silent(current) => None,
+        };
+        let reply = early.as_ref().map(|(_, reply)| reply);
+        if !reply.is_some_and(|reply| reply.is_settled() || matches!(reply, Reply::Overloaded))
+            && let Some(second) = self.fronts.stream(self.hedge_for(first_front)).await
+            // The same front is worth a second try only if the first never reached its handler, or lost its link.
+            && (second.front() != first_front || matches!(reply, Some(Reply::Failed(_))))
+        {
+            calls.push(self.call(second, &errand, count));
+        }
+
+        let (mut outcomes, mut replies) = (vec![Outcome::Retry; count], stream::iter(early).chain(calls));
+        while let Some((front, reply)) = replies.next().await {
+            may_have_counted |= !matches!(reply, Reply::Overloaded | Reply::Failed(Failure::NotTaken));
+            if let Reply::Outcomes(answered) = &reply {
+                let open = outcomes.iter_mut().zip(answered).filter(|(outcome, _)| !is_final(outcome));
+                open.for_each(|(outcome, answered)| *outcome = *answered);
+            }
+            if reply.is_settled() {
+                let mut state = self.state();
+                if state.current == current {
+                    state.settled = Instant::now();
+                    state.current = if front == first_front { current } else { front };
+                }
+                break;
+            }
+        }
+        may_have_counted.then_some(outcomes)
+    }
+
+    async fn call(&self, stream: Stream, errand: &Errand, count: usize) -> (usize, Reply) {
+        let front = stream.front();
+        let reply = match self.fronts.call(stream, errand).await {
+            Ok(answer) if says(&answer, "overloaded") => Reply::Overloaded,
+            Ok(answer) if says(&answer, "stopping") => Reply::Failed(Failure::NotTaken),
+            Ok(answer) => match decode::<Vec<Outcome>>(answer.body()) {
+                Ok(all) if answer.status() == StatusCode::OK && all.len() == count => Reply::Outcomes(all),
+                _ => Reply::Failed(Failure::Lost),
+            },
+            Err(failure) => Reply::Failed(failure),
+        };
+        (front, reply)
+    }
+
+    /// Resolves when a bundle that is sent now, by way of `current`, should be hedged.
+    async fn falls_silent(&self, current: usize) {
+        let mut deadline = Instant::now() + SILENCE;
+        while deadline > Instant::now() {
+            sleep_until(deadline).await;
+            let state = self.state();
+            if state.current == current {
+                deadline = state.settled + SILENCE;
+            }
+        }
+    }
+
+    fn hedge_for(&self, front: usize) -> usize {
+        let mut state = self.state();
+        state.hedged += 1;
+        front + 1 + (state.hedged - 1) % (self.fronts.count() - 1).max(1)
+    }
+
+    /// Sends the home front a spare copy of a bundle, if one is due. Says whether it did.
+    fn probe(self: &Arc<Self>, errand: &Errand, count: usize) -> bool {
+        let mut state = self.state();
+        let is_due = state.probed.elapsed() >= PROBE_EVERY;
+        let Some(stream) = is_due.then(|| self.fronts.stream_to(self.home)).flatten() else { return false };
+        state.probed = Instant::now();
+        let (route, errand) = (self.clone(), errand.clone());
+        tokio::spawn(async move {
+            if route.call(stream, &errand, count).await.1.is_settled() {
+                route.state().current = route.home;
+            }
+        });
+        true
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder panics")
+    }
+}
+
+impl Reply {
+    /// Whether most uploads have their final answer. A few prove nothing: anyone can send one whose key is erased.
+    fn is_settled(&self) -> bool {
+        matches!(self, Self::Outcomes(all) if 2 * all.iter().filter(|it| is_final(it)).count() > all.len())
+    }
+}
+
+fn is_final(outcome: &Outcome) -> bool {
+    matches!(outcome, Outcome::Receipt(_) | Outcome::Invalid)
+}
