@@ -7,13 +7,14 @@ use http::{
     HeaderValue, Method, Request, Response, StatusCode,
     header::{CACHE_CONTROL, CONTENT_TYPE},
 };
+use id_table::Use;
 use protocol::{Day, RSA_BYTES, RunLength, TOKENS_PATH, TokenRequest};
 use serde_json::json;
 use serving::{Drain, Outcomes, RequestBody, Site, refusal};
 use tokio::{sync::Semaphore, time::timeout};
 use transport::{Bytes, Health, Metrics, Problem, read_body};
 
-use crate::{RunKey, accounts::Doorman, calendar::Calendar, clerk::Clerk, register::Before};
+use crate::{RunKey, accounts::Doorman, calendar::Calendar, clerk::Clerk};
 
 const DIRECTORY_PATH: &str = "/.well-known/private-token-issuer-directory";
 /// Requests that may be waiting for the account service or the disk.
@@ -69,11 +70,11 @@ impl Counter {
 
         let _waiting = self.waiting.try_acquire().map_err(|_| overloaded())?;
         let account = self.doorman.account(&head.headers).await?;
-        let entered = self.clerk.enter(run, key.line(&account, &request.blinded));
+        let entered = self.clerk.enter(run, key.fingerprint(&account, &request.blinded));
         let outcome = match timeout(DISK_TIMEOUT, entered).await.ok().flatten().ok_or_else(overloaded)? {
-            Before::Nothing => "issued",
-            Before::TheSame => "repeated",
-            Before::Another => {
+            Use::First => "issued",
+            Use::Retry => "repeated",
+            Use::Second => {
                 let detail = "this account has had its token for those days";
                 return Err(Problem::new(StatusCode::CONFLICT, "already_issued", detail));
             }

@@ -1,8 +1,8 @@
-//! Which accounts have had their token for one day: a hash table in a file, of which nothing is held in memory.
+//! Which accounts have had their token for one run of days: a table in memory, and an append-only log of it on disk.
 //!
-//! The file is a series of levels, each with four times the pages of the last. An account has one page in each, and
-//! its line is on the first of them that had room. A line is never moved or changed, so there is nothing to replay or
-//! repair after a crash: a line that was synced is there, and any other was never answered.
+//! One write and one sync commit all the requests that came since the last, so a slow disk adds delay and takes away
+//! little throughput. A line is never changed. After a crash, a line that was synced is there, and any other was never
+//! answered.
 
 use std::{
     fs::File,
@@ -11,134 +11,126 @@ use std::{
     path::Path,
 };
 
-const PAGE_BYTES: usize = 4096;
-const LINE_BYTES: usize = 2 * size_of::<Tag>();
-const FIRST_LEVEL_PAGES: u64 = 16;
-/// Eight hold 44 million accounts, and these eleven 2.8 billion.
-const LEVELS: u32 = 11;
+use id_table::{Fingerprint, IdTable, Use};
 
-/// A keyed hash.
-pub type Tag = [u8; 16];
+/// A fingerprint and its checksum. The size divides that of a sector, so a power cut should never tear a line.
+type Line = [u8; Fingerprint::BYTES + 2];
 
-/// An account, and what it asked to have signed.
-#[derive(Clone, Copy)]
-pub struct Line {
-    pub account: Tag,
-    pub request: Tag,
+const LINE_BYTES: u64 = size_of::<Line>() as u64;
+const LINES_PER_READ: u64 = 1 << 18;
+
+pub struct Register {
+    table: IdTable,
+    file: File,
+    /// The end of the last whole line in the file.
+    end: u64,
+    unwritten: Vec<Line>,
 }
-
-/// What an account had asked for before.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Before {
-    Nothing,
-    TheSame,
-    Another,
-}
-
-pub struct Register(File);
 
 impl Register {
+    /// Reads the log at `path`, or begins one. It takes a few seconds for 40 million accounts.
     pub fn open(path: &Path) -> io::Result<Self> {
         let file =
             File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
         path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())?;
-        Ok(Self(file))
-    }
-
-    /// Writes `line` unless its account has one. Whatever the answer, act on it only after [`sync`](Self::sync): a
-    /// line that was found may be one that a crashed process wrote and never synced.
-    pub fn enter(&mut self, line: &Line) -> io::Result<Before> {
-        let place = u64::from_le_bytes(*line.account.first_chunk().expect("a tag is longer"));
-        let mut first_page = 0;
-        for pages in (0..LEVELS).map(|level| FIRST_LEVEL_PAGES << (2 * level)) {
-            let offset = (first_page + place % pages) * PAGE_BYTES as u64;
-            let page = self.read_page(offset)?;
-            let lines = page.as_chunks::<LINE_BYTES>().0;
-            if let Some(known) = lines.iter().find(|known| known.starts_with(&line.account)) {
-                return Ok(if known.ends_with(&line.request) { Before::TheSame } else { Before::Another });
-            }
-            if let Some(free) = lines.iter().position(|known| *known == [0; LINE_BYTES]) {
-                let bytes = [line.account, line.request];
-                self.0.write_all_at(bytes.as_flattened(), offset + (free * LINE_BYTES) as u64)?;
-                return Ok(Before::Nothing);
-            }
-            first_page += pages;
+        // A process that crashed may have written lines and never synced them, and we are about to answer by them.
+        file.sync_all()?;
+        let (table, count) = (IdTable::default(), file.metadata()?.len() / LINE_BYTES);
+        for first in (0..count).step_by(LINES_PER_READ as usize) {
+            let mut lines = vec![Line::default(); LINES_PER_READ.min(count - first) as usize];
+            file.read_exact_at(lines.as_flattened_mut(), first * LINE_BYTES)?;
+            table.restore(lines.iter().filter_map(read_line), count as usize);
         }
-        Err(io::Error::other("the day's register is full"))
+        Ok(Self { table, file, end: count * LINE_BYTES, unwritten: Vec::new() })
     }
 
-    pub fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
-    }
-
-    /// Beyond the file's end all is free.
-    fn read_page(&self, offset: u64) -> io::Result<[u8; PAGE_BYTES]> {
-        let (mut page, mut filled) = ([0; PAGE_BYTES], 0);
-        while filled < PAGE_BYTES {
-            match self.0.read_at(&mut page[filled..], offset + filled as u64)? {
-                0 => break,
-                count => filled += count,
-            }
+    /// Notes an account's request, unless it has made one. Whatever the answer, act on it only after
+    /// [`commit`](Self::commit).
+    pub fn enter(&mut self, request: Fingerprint) -> Use {
+        let known = self.table.insert(request);
+        if known == Use::First {
+            self.unwritten.push(line(request));
         }
-        Ok(page)
+        known
     }
+
+    /// Makes every request so far durable. After an error the register must not be used again.
+    pub fn commit(&mut self) -> io::Result<()> {
+        if self.unwritten.is_empty() {
+            return Ok(());
+        }
+        self.file.write_all_at(self.unwritten.as_flattened(), self.end)?;
+        self.end += self.unwritten.drain(..).len() as u64 * LINE_BYTES;
+        self.file.sync_data()
+    }
+}
+
+fn line(request: Fingerprint) -> Line {
+    let (bytes, mut line) = (request.to_bytes(), Line::default());
+    let checksum = bytes.iter().fold(1u16, |sum, byte| sum.wrapping_mul(31).wrapping_add((*byte).into()));
+    line[..Fingerprint::BYTES].copy_from_slice(&bytes);
+    line[Fingerprint::BYTES..].copy_from_slice(&checksum.to_le_bytes());
+    line
+}
+
+/// `None` for what a power cut left of a line that was not synced.
+fn read_line(bytes: &Line) -> Option<Fingerprint> {
+    bytes.first_chunk().map(Fingerprint::from_bytes).filter(|request| line(*request) == *bytes)
 }
 
 #[cfg(test)]
 mod tests {
+    use std::{fs, ops::Range};
+
     use protocol::Hash;
 
     use super::*;
 
-    fn line(account: u32, request: u8) -> Line {
-        Line { account: *Hash::of(&account.to_le_bytes()).0.first_chunk().unwrap(), request: [request; 16] }
+    /// Opens the register, has each of `accounts` make the same request, and commits.
+    fn enter(path: &Path, accounts: Range<u32>, request: u8) -> Vec<Use> {
+        let mut register = Register::open(path).unwrap();
+        let of = |account: u32| Fingerprint::from_hashes(&Hash::of(&account.to_le_bytes()).0, &[request; 6]);
+        let known = accounts.map(|account| register.enter(of(account))).collect();
+        register.commit().unwrap();
+        known
     }
 
     #[test]
-    fn every_account_is_remembered_on_every_level_and_after_reopening() {
-        const ACCOUNTS: u32 = 200_000;
+    fn every_account_is_remembered_after_reopening_and_takes_one_line() {
+        const ACCOUNTS: u32 = 300_000;
         let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("day");
-        for (request, before) in [(1, Before::Nothing), (2, Before::Another), (1, Before::TheSame)] {
-            let mut register = Register::open(&path).unwrap();
-            (0..ACCOUNTS)
-                .for_each(|account| assert_eq!(register.enter(&line(account, request)).unwrap(), before));
+        let path = folder.path().join("run");
+        for (request, expected) in [(1, Use::First), (2, Use::Second), (1, Use::Retry)] {
+            assert!(enter(&path, 0..ACCOUNTS, request).iter().all(|known| *known == expected));
         }
-        assert!(path.metadata().unwrap().len() <= 4 * LINE_BYTES as u64 * u64::from(ACCOUNTS));
+        assert_eq!(path.metadata().unwrap().len(), LINE_BYTES * u64::from(ACCOUNTS));
     }
 
     /// A power cut may keep any part of what was not synced.
     #[test]
-    fn losing_lines_that_were_not_synced_hides_none_that_were() {
+    fn losing_or_tearing_lines_that_were_not_synced_hides_none_that_were_and_locks_nobody_out() {
         let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("day");
-        let enter = |accounts: std::ops::Range<u32>, request| -> Vec<_> {
-            let mut register = Register::open(&path).unwrap();
-            accounts.map(|account| register.enter(&line(account, request)).unwrap()).collect()
-        };
-        enter(0..1_900, 1);
-        enter(1_900..12_000, 2);
-        let mut bytes = std::fs::read(&path).unwrap();
-        let unsynced = bytes.chunks_mut(LINE_BYTES).filter(|line| line.ends_with(&[2; 16]));
-        unsynced.step_by(3).for_each(|line| line.fill(0));
-        std::fs::write(&path, bytes).unwrap();
+        let path = folder.path().join("run");
+        enter(&path, 0..1_900, 1);
+        enter(&path, 1_900..12_000, 2);
+        let mut bytes = fs::read(&path).unwrap();
+        let unsynced = bytes.chunks_mut(size_of::<Line>()).skip(1_900).step_by(3);
+        unsynced.zip([0, 8].into_iter().cycle()).for_each(|(line, kept)| line[kept..].fill(0));
+        fs::write(&path, &bytes[..bytes.len() - 5]).unwrap();
 
-        let granted = enter(1_900..12_000, 3);
-        assert!(enter(0..1_900, 1).iter().all(|before| *before == Before::TheSame));
-        enter(12_000..20_000, 1);
-        for (first, again) in granted.into_iter().zip(enter(1_900..12_000, 3)) {
-            assert!(first != Before::Nothing || again == Before::TheSame);
-        }
+        let again = enter(&path, 1_900..12_000, 2);
+        assert!(again.contains(&Use::First) && !again.contains(&Use::Second));
+        assert!(enter(&path, 0..12_000, 3).iter().all(|known| *known == Use::Second));
+        assert!(enter(&path, 0..1_900, 1).iter().all(|known| *known == Use::Retry));
     }
 
     #[test]
-    fn a_file_of_rubbish_is_written_around() {
+    fn a_file_of_rubbish_is_written_after() {
         let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("day");
-        std::fs::write(&path, vec![0xa5; 100_001]).unwrap();
-        let mut register = Register::open(&path).unwrap();
-        for before in [Before::Nothing, Before::TheSame] {
-            (0..1000).for_each(|account| assert_eq!(register.enter(&line(account, 1)).unwrap(), before));
+        let path = folder.path().join("run");
+        fs::write(&path, vec![0xa5; 100_001]).unwrap();
+        for expected in [Use::First, Use::Retry] {
+            assert!(enter(&path, 0..1000, 1).iter().all(|known| *known == expected));
         }
     }
 }

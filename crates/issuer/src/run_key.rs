@@ -2,13 +2,11 @@
 
 use aws_lc_rs::hmac;
 use host::Seed;
+use id_table::Fingerprint;
 use protocol::{Day, IssuerKey, RSA_BYTES};
 use zeroize::Zeroizing;
 
-use crate::{
-    register::{Line, Tag},
-    rsa::{Half, PrivateKey, is_suitable_prime},
-};
+use crate::rsa::{Half, PrivateKey, is_suitable_prime};
 
 /// The issuer's secrets for one run.
 pub struct RunKey {
@@ -43,11 +41,10 @@ impl RunKey {
     }
 
     /// What the register holds of a request. Without the seed it names nobody, and nobody can choose its place.
-    pub(crate) fn line(&self, account: &[u8], blinded: &[u8; RSA_BYTES]) -> Line {
-        let tag = |label, bytes| -> Tag {
-            *keyed(&self.secret, label, bytes).as_ref().first_chunk().expect("a hash is longer")
-        };
-        Line { account: tag(b"account\n", account), request: tag(b"request\n", blinded) }
+    pub(crate) fn fingerprint(&self, account: &[u8], blinded: &[u8; RSA_BYTES]) -> Fingerprint {
+        let (account, request) =
+            (keyed(&self.secret, b"account\n", account), keyed(&self.secret, b"request\n", blinded));
+        Fingerprint::from_hashes(account.as_ref(), request.as_ref())
     }
 }
 
