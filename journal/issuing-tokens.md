@@ -1,7 +1,8 @@
 # Issuing tokens
 
 Each of 40 million accounts is to get one token a day, which the issuer cannot recognise later.
-[spending-tokens.md](spending-tokens.md) is the other half. All figures here are from a shared Xeon with AVX-512 IFMA.
+[spending-tokens.md](spending-tokens.md) is the other half. Daily tokens and the register in a file were later replaced: see
+[tokens-for-a-run-of-days.md](tokens-for-a-run-of-days.md). All figures here are from a shared Xeon with AVX-512 IFMA.
 
 ## Which type
 One pinned core, release build, µs, the median of five rounds of 0.2 s. Client is blinding and finishing.
