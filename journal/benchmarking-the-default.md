@@ -1,0 +1,36 @@
+# Benchmarking the default deployment
+
+## The problem
+The README said 15,000 check-ins a second for each core. That figure had no relay, no tokens, and connections that phones shared, which
+phones cannot do. The issuer was timed apart and left out of every total, and the view that a phone read before each fetch of a token was
+counted nowhere. The load also never sent an upload twice, so the benchmark passed with deduplication removed.
+
+## What changed
+`tally bench` now runs what `tally init` deploys, and offers every request that a phone makes in a day. With the servers unchanged, it found
+363, 353 and 346 check-ins a second for each core (`e72b7f2`, `--tls light`, two cores of an EPYC without AVX-512 IFMA). That is a fortieth of the old headline.
+
+| CPU for each check-in, µs | Issuer | Relay | Aggregators | Front | Ledger and witnesses | All |
+|---|---|---|---|---|---|---|
+| Run 1 | 1,171 | 478 | 242 | 115 | 82 | 2,088 |
+| Run 2 | 1,308 | 584 | 275 | 132 | 102 | 2,402 |
+| Run 3 | 1,094 | 409 | 214 | 97 | 81 | 1,895 |
+
+At 700 a second the aggregators' and the ledger's shares are mostly fixed costs, which more cores would spread thinner.
+
+## Counting the issuer
+The load generator signs its own tokens under a weak key, since blinding a real one takes it longer than everything else. So the real issuer has
+no part in the uploads, and its cost must enter some other way. Only the last of these was built anew.
+
+| Option | Verdict |
+|---|---|
+| Time the issuer apart and add its CPU, as before | A sum gives a cost, and no capacity: nothing shows what the issuer does to the others' latency when they share cores |
+| Let the cluster's own issuer sign for later days | It would find keys on its ledger that are not its own, and rightly report itself broken |
+| **A second deployment's issuer, on the same cores** | It has a real key, register and disk, and takes its share of the arrivals during the trial. Its fetches must hold the same p99 |
+
+## Duplicates
+One upload in 200 is sent twice at the same moment, and one in 200 again after its receipt. With deduplication removed, a run of 2,000 check-ins
+now ends with "a release is wrong: … says 167, not 164". The copies' cost is charged to the check-ins, so it counts against us by about 1%.
+
+## The floor
+The old floor was a bare hyper server that did its X25519 one at a time. Our servers do eight at once, so they could beat it, and a ratio near 1
+flattered them. The floor is now a sum of parts that no design avoids, each timed alone with the fastest code that we have. It has no HTTP in it.
