@@ -2,6 +2,9 @@
 //!
 //! The machines never talk to each other. Each is given the same [`Agreement`], from which it works out the jobs
 //! and the clock. Each leaves a record of what it sent, and the releases must match the sum of the records.
+//!
+//! The load goes through the deployment's relays, if it has any. If it needs tokens, uploads carry the mint's, and the
+//! deployment's issuer must never have been started. So this load has no fetches of tokens.
 
 use std::{
     collections::BTreeMap,
@@ -21,10 +24,11 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep_until;
 
 use crate::{
-    Cores, Keys, Mode, Scenario, Trial,
+    Cores, Keys, Mode, Relay, Scenario, Tls, Trial,
     collection::{Collection, patiently},
     cores::run_on,
     load::{GIVE_UP_AFTER, Load, Phase},
+    mint::MINT,
     results::Results,
 };
 
@@ -82,11 +86,11 @@ impl Agreement {
     /// Offers the share numbered `share`, from 0, and returns its record. The first machine also logs the jobs, and
     /// the `build` that the aggregators run.
     pub async fn offer(&self, deployment: Deployment, share: u32, build: Bytes) -> Result<Vec<u8>> {
-        ensure!(deployment.issuer()?.is_none(), "this load has no tokens; make a deployment with no issuer");
         let (number, share) = (share as usize, Share::new(share, self.shares)?);
         let label = share.label(self, &deployment.trust()?);
         let start = Instant::now() + Duration::from_millis(self.start_ms().saturating_sub(real_ms()));
-        let scenario = self.scenario()?;
+        let relay = if deployment.relays()?.is_empty() { Relay::Off } else { Relay::On };
+        let scenario = Scenario { relay, tokens: deployment.issuer()?.is_some(), ..self.scenario()? };
         let workload = Arc::new(scenario.workload(scenario.seconds)?);
         let collection = Collection::watch(deployment, &workload, self.first())?;
         if share.leads() {
@@ -95,6 +99,9 @@ impl Agreement {
                 api.publish_build(build.clone(), "test").await.ok()
             })
             .await?;
+            if scenario.tokens {
+                MINT.publish(&collection.deployment, self.first().day(), 1).await?;
+            }
             collection.publish().await?;
         }
         collection.until_offered().await?;
@@ -138,6 +145,7 @@ impl Agreement {
         let collection = Collection::watch(deployment, &scenario.workload(scenario.seconds)?, self.first())?;
         let (releases, release_delay) = collection.releases().await?;
         let trial = Trial {
+            tokens: collection.deployment.issuer()?.is_some(),
             exact_numbers: collection.check(&releases, &results.tally)?,
             close_to_release_ms: release_delay.as_millis() as u64,
             ledger_entries: collection.log_size(),
@@ -152,9 +160,9 @@ impl Agreement {
         ensure!(self.jobs > 0 && self.jobs.is_multiple_of(20), "`jobs` must be a multiple of 20");
         ensure!(self.seconds > 0 && self.rate > 0, "`seconds` and `rate` must be above 0");
         Ok(Scenario {
-            relay: crate::Relay::Off,
+            relay: Relay::Off,
             mode: self.mode,
-            tls: crate::Tls::Phone,
+            tls: Tls::Phone,
             cores: Cores::all_for_phones()?,
             rate: Some(self.rate.into()),
             seconds: self.seconds.into(),

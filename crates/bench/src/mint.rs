@@ -4,11 +4,14 @@
 //! modulus is the product of 32 small primes. Anybody can factor it and sign in microseconds, but a signature is checked
 //! with the modulus alone: servers run the same code on numbers of the same size, and cannot tell.
 
-use std::{array, sync::LazyLock};
+use std::{array, collections::BTreeMap, sync::LazyLock};
 
+use anyhow::{Result, ensure};
 use aws_lc_rs::digest::{Digest, SHA384, digest};
+use deployment::Deployment;
+use ledger_client::Directory;
 use num_bigint::BigUint;
-use protocol::{IssuerKey, RSA_BYTES, TokenTerms};
+use protocol::{Day, IssuerKey, RSA_BYTES, TokenTerms};
 
 const PRIMES: usize = RSA_BYTES / 8;
 const EXPONENT: u64 = 65_537;
@@ -47,6 +50,23 @@ impl Mint {
             cofactors: primes.map(|prime| (&modulus / prime, inverse(&(&modulus / prime), prime))),
             modulus,
         }
+    }
+
+    /// Gives the ledger our key for every offer of so many `days` from `first`. The first key for a run of days holds,
+    /// so no real issuer may have published one for them.
+    pub async fn publish(&self, deployment: &Deployment, first: Day, days: u32) -> Result<()> {
+        let length = deployment.trust()?.days_per_token;
+        let runs = length.runs(first.0..=first.0 + days + issuer::days_published_ahead(length));
+        let issuers: BTreeMap<_, _> = runs.map(|run| (run, self.key.clone())).collect();
+        let ledger = deployment.ledger()?;
+        ledger.amend(&Directory { issuers: issuers.clone(), ..Directory::default() }).await?;
+        let published = ledger.directory().await?.issuers;
+        let is_foreign = |run| published.get(run).is_some_and(|key| *key != self.key);
+        ensure!(
+            !issuers.keys().any(is_foreign),
+            "the deployment's issuer has published its own keys; make a fresh deployment, and do not start its issuer"
+        );
+        Ok(())
     }
 
     pub fn token(&self, terms: &TokenTerms, nonce: &[u8; 32]) -> Vec<u8> {
