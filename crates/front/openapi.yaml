@@ -206,7 +206,7 @@ paths:
       description: |
         The columns are `release_start`, `release_end`, `hours_missed` and `hours_unconfirmed`; each dimension;
         then `uploads` and each
-        counter, each followed by its `_low` and `_high`. Withheld cohorts and releases that are not out have no rows.
+        counter, then each measure, all followed by their `_low` and `_high`. Withheld cohorts and releases that are not out have no rows.
         A name's table has the columns of all its jobs, and a row is empty in those that its own job lacks.
       parameters:
         - name: hours
@@ -416,11 +416,14 @@ components:
 
     Job:
       type: object
-      required: [name, rows, filter, dimensions, counters, max_cohorts, k, slots, releases]
+      required: [name, question, notes, dimensions, counters, max_cohorts, k, slots, releases]
       properties:
         name: { type: string }
-        rows: { type: string, enum: [warnings, check_ins] }
-        filter: { $ref: "#/components/schemas/Filter" }
+        question:
+          type: string
+          description: What a phone computes, as JSON text. See `docs/protocol.md`
+          examples: ['{"from":"warnings"}']
+        notes: { type: string, description: "Empty, or JSON text with the job's owner, description and measures" }
         dimensions: { type: array, maxItems: 16, items: { $ref: "#/components/schemas/Dimension" } }
         counters: { type: array, maxItems: 16, items: { $ref: "#/components/schemas/Counter" } }
         max_cohorts: { type: integer, minimum: 1, maximum: 64, description: The most that one upload may name }
@@ -440,53 +443,37 @@ components:
         - { type: object, required: [name], maxProperties: 1, properties: { name: { type: string } } }
         - { type: object, required: [integer], maxProperties: 1, properties: { integer: { $ref: "#/components/schemas/I64" } } }
     Values: { type: array, items: { $ref: "#/components/schemas/Value" } }
-    Filter:
-      type: array
-      description: A row must meet all of these
-      items:
-        type: object
-        required: [column, test]
-        properties:
-          column: { type: string }
-          test:
-            type: object
-            minProperties: 1
-            maxProperties: 1
-            additionalProperties: false
-            properties:
-              in: { $ref: "#/components/schemas/Values" }
-              not_in: { $ref: "#/components/schemas/Values" }
-              between: { type: array, minItems: 2, maxItems: 2, items: { $ref: "#/components/schemas/I64" } }
     Dimension:
       type: object
       required: [column, domain]
       properties:
         column: { type: string }
         domain:
-          type: object
-          minProperties: 1
-          maxProperties: 1
-          additionalProperties: false
-          properties:
-            names: { type: array, minItems: 1, items: { type: string } }
-            range:
-              type: object
-              required: [first, count]
-              properties: { first: { $ref: "#/components/schemas/I64" }, count: { $ref: "#/components/schemas/U64" } }
-            listed:
-              type: object
-              description: What a front turns a long list of names into
-              required: [blob, count, bytes]
+          oneOf:
+            - { const: opaque, description: Any registrable domain. It must be the only dimension }
+            - type: object
+              minProperties: 1
+              maxProperties: 1
+              additionalProperties: false
               properties:
-                blob: { $ref: "#/components/schemas/Hash" }
-                count: { $ref: "#/components/schemas/U64" }
-                bytes: { $ref: "#/components/schemas/U64", description: The length of the blob }
+                names: { type: array, minItems: 1, items: { type: string } }
+                range:
+                  type: object
+                  required: [first, count]
+                  properties: { first: { $ref: "#/components/schemas/I64" }, count: { $ref: "#/components/schemas/U64" } }
+                listed:
+                  type: object
+                  description: What a front turns a long list of names into
+                  required: [blob, count, bytes]
+                  properties:
+                    blob: { $ref: "#/components/schemas/Hash" }
+                    count: { $ref: "#/components/schemas/U64" }
+                    bytes: { $ref: "#/components/schemas/U64", description: The length of the blob }
     Counter:
       type: object
-      required: [name, filter, cap]
+      required: [name, cap]
       properties:
         name: { type: string }
-        filter: { $ref: "#/components/schemas/Filter" }
         cap: { type: integer, minimum: 1, maximum: 65535, description: The most that one upload adds to one cohort }
     Budget:
       type: object
@@ -551,7 +538,7 @@ components:
         hours_unconfirmed: { $ref: "#/components/schemas/U32", description: Which would be short had a backup been restored }
     ReleaseReport:
       type: object
-      required: [job, slots, hours_missed, hours_unconfirmed, numbers, dimensions, columns, threshold, withheld, rows]
+      required: [job, slots, hours_missed, hours_unconfirmed, numbers, dimensions, columns, measures, threshold, withheld, rows, totals]
       properties:
         job: { $ref: "#/components/schemas/Hash" }
         slots: { $ref: "#/components/schemas/Slots" }
@@ -564,33 +551,79 @@ components:
           description: "`uploads`, then the job's counters"
           items:
             type: object
-            required: [name, standard_deviation]
-            properties: { name: { type: string }, standard_deviation: { type: number } }
-        threshold: { $ref: "#/components/schemas/U64", description: The noisy count of uploads that a cohort needs }
-        withheld: { $ref: "#/components/schemas/U64", description: "Cohorts with no row. Their counts are unknown, not zero" }
-        rows:
+            required: [name, standard_deviation, is_part]
+            properties:
+              name: { type: string }
+              standard_deviation: { type: number }
+              is_part: { type: boolean, description: Whether it is there only for a measure }
+        measures:
           type: array
+          description: The job's rates, averages and percentiles. Columns are given by their places in `columns`
           items:
             type: object
-            required: [cohort, labels, estimates]
+            required: [name]
             properties:
-              cohort: { $ref: "#/components/schemas/U64" }
-              labels: { $ref: "#/components/schemas/Values" }
-              estimates:
-                type: array
-                description: One for each column, with a 95% interval. Noise can make them negative
-                items:
-                  type: object
-                  required: [value, low, high]
-                  properties:
-                    value: { $ref: "#/components/schemas/I64" }
-                    low: { $ref: "#/components/schemas/I64" }
-                    high: { $ref: "#/components/schemas/I64" }
+              name: { type: string }
+              ratio:
+                type: object
+                required: [numerator, denominator, offset, most_per_row]
+                properties:
+                  numerator: { type: integer }
+                  denominator: { type: integer }
+                  offset: { type: integer, description: Added to the quotient }
+                  most_per_row: { type: [integer, "null"], description: "1 for a rate; null if the sides count different rows" }
+              percentile:
+                type: object
+                required: [quantile, buckets, edges]
+                properties:
+                  quantile: { type: number }
+                  buckets: { type: array, items: { type: integer } }
+                  edges: { type: array, items: { type: integer }, description: Where each bucket starts and the last ends }
+        threshold: { $ref: "#/components/schemas/U64", description: The noisy count of uploads that a cohort needs }
+        withheld:
+          type: [integer, "null"]
+          description: Cohorts with no row. Their counts are unknown, not zero. Null for a job that groups by domains
+        rows: { $ref: "#/components/schemas/Rows" }
+        totals:
+          $ref: "#/components/schemas/Rows"
+          description: The subtotals of a `ROLLUP`, which include withheld cohorts. Each has only its first few labels
+    Rows:
+      type: array
+      items:
+        type: object
+        required: [cohort, labels, estimates, measures]
+        properties:
+          cohort: { type: [integer, "null"], description: Its number in the raw release. Null for a domain }
+          labels: { $ref: "#/components/schemas/Values" }
+          estimates:
+            type: array
+            description: One for each column, with a 95% interval for the noise, which can make them negative
+            items:
+              type: object
+              required: [value, low, high]
+              properties:
+                value: { $ref: "#/components/schemas/I64" }
+                low: { $ref: "#/components/schemas/I64" }
+                high: { $ref: "#/components/schemas/I64" }
+          measures:
+            type: array
+            description: One for each measure, with a 95% interval for noise and chance. Null if there is too little to go on
+            items:
+              type: [object, "null"]
+              required: [value, low, high]
+              properties: { value: { type: number }, low: { type: number }, high: { type: number } }
 
     Schema:
       type: object
-      required: [columns]
+      required: [tables, columns]
       properties:
+        tables:
+          type: array
+          description: Of events. Every schema also has `check_ins`
+          items:
+            type: object
+            required: [name, about]
+            properties: { name: { type: string }, about: { type: string }, expect: { type: [object, "null"] } }
         columns:
           type: array
           items:
@@ -599,11 +632,14 @@ components:
             properties:
               name: { type: string }
               about: { type: string }
-              of: { type: string, enum: [phone, warning, check_in], description: What it describes }
+              of:
+                description: "`phone`; or the tables whose `events` have it; or the table that a `check_in` counts"
+                type: [string, object]
+                properties: { events: { type: array, items: { type: string } }, check_in: { type: string } }
               values:
-                type: object
+                description: "`domains`, or else `names` or a `range`"
+                type: [string, object]
                 properties: { names: { type: array, items: { type: string } }, range: { type: object } }
-              optional: { type: boolean, description: Whether the app may leave it out }
               expect: { type: array, items: { type: number }, description: A guess at its first values' shares }
     Fleet:
       type: object
@@ -644,11 +680,11 @@ components:
             length: { type: integer }
     Plan:
       type: object
-      required: [rows, slots, cohorts, fleet, share_within_bounds, releases, phone]
+      required: [table, slots, cohorts, fleet, share_within_bounds, releases, phone]
       properties:
-        rows: { type: string, enum: [warnings, check_ins] }
+        table: { type: string }
         slots: { $ref: "#/components/schemas/Slots" }
-        cohorts: { type: number }
+        cohorts: { type: [number, "null"], description: Null for a job that groups by domains }
         fleet: { $ref: "#/components/schemas/Fleet" }
         share_within_bounds: { type: number }
         releases:

@@ -8,6 +8,7 @@ use std::sync::{Arc, LazyLock};
 use attest::{ChipCertificate, Identity, Quote, Signature, VendorKey};
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use bytes::Bytes;
+use phone::{Expr, Question};
 use privacy::{Budget, Fraction};
 use protocol::*;
 use serde::{Deserialize, Serialize};
@@ -205,10 +206,10 @@ pub fn jobs() -> [Job; 3] {
     let by = |column: &str, domain| Dimension { column: column.into(), domain };
     let job = |dimensions| Job {
         name: String::new(),
-        rows: Rows::Warnings,
-        filter: vec![],
+        question: Question::of(phone::WARNINGS).text(),
+        notes: String::new(),
         dimensions,
-        counters: vec![Counter { name: "c".into(), filter: vec![], cap: 5 }],
+        counters: vec![Counter { name: "c".into(), cap: 5 }],
         max_cohorts: 2,
         k: 1,
         slots: Slots::starting(TODAY.start, 2),
@@ -217,10 +218,12 @@ pub fn jobs() -> [Job; 3] {
     };
     let sized = |count| job(vec![by("n", Domain::Range { first: 0, count })]);
     let noisy = Job {
-        filter: vec![
-            Condition { column: "n".into(), test: Test::Between(0, 9) },
-            Condition { column: "r".into(), test: Test::NotIn(vec![Value::Name("BR".into())]) },
-        ],
+        question: Question::of(phone::WARNINGS)
+            .filtered(Expr::And(vec![
+                Expr::column("n").between(Some(0), Some(9)),
+                Expr::column("r").is_one_of(&["BR"]).negated(),
+            ]))
+            .text(),
         budget: Some(Budget { epsilon: 4.0, delta: 1e-9 }),
         ..job(vec![
             by("r", Domain::Listed { blob: Hash::of(&LIST), count: 2, bytes: LIST.len() as u64 }),

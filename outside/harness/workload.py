@@ -1,5 +1,6 @@
 """The jobs that are asked, and the phones that answer them."""
 
+import json
 import math
 from fractions import Fraction
 from types import SimpleNamespace
@@ -41,8 +42,8 @@ def warnings(chance):
 def first_jobs(start):
     """`census` makes each upload a cohort of its own, so its releases say which uploads counted, and how often."""
     slots = range(start, start + DAYS * 24)
-    by_score = [counter(f"score {n}", 1 + n % 3, where("score", between=[n - 4, n])) for n in range(12)]
-    by_action = [counter("all", 5), counter("acted", 2, where("action", not_in=[{"name": "none"}]))]
+    by_score = [counter(f"score {n}", 1 + n % 3, {"between": [{"column": "score"}, n - 4, n]}) for n in range(12)]
+    by_action = [counter("all", 5), counter("acted", 2, {"not": {"in": [{"column": "action"}, [{"name": "none"}]]}})]
     return [
         job("wide", "check_ins", slots, [], [counter(f"part {n}", 65_535) for n in range(8)], {3: "1"}),
         job("census", "check_ins", slots, [numbers("serial", 0, 1 << 40)], [], {1: "1/2", 8: "1/2"}),
@@ -58,8 +59,10 @@ def late_job(start):
 
 
 def job(name, rows, slots, dimensions, counters, releases, cohorts=1, k=1, epsilon=None):
+    question = json.dumps({"from": rows, "select": {each["name"]: each["adds"] for each in counters}})
+    counters = [{"name": each["name"], "cap": each["cap"]} for each in counters]
     described = dict(
-        name=name, rows=rows, filter=[], dimensions=dimensions, counters=counters, max_cohorts=cohorts, k=k
+        name=name, question=question, notes="", dimensions=dimensions, counters=counters, max_cohorts=cohorts, k=k
     )
     budget = epsilon and {"epsilon": epsilon, "delta": 1e-3}
     terms = SimpleNamespace(slots=slots, max_cohorts=cohorts, k=k, budget=budget and SimpleNamespace(**budget))
@@ -89,9 +92,5 @@ def names(column, values):
     return {"column": column, "domain": {"names": values}}
 
 
-def counter(name, cap, *conditions):
-    return {"name": name, "filter": list(conditions), "cap": cap}
-
-
-def where(column, **test):
-    return {"column": column, "test": test}
+def counter(name, cap, adds=None):
+    return {"name": name, "adds": adds or {"value": {"integer": 1}}, "cap": cap}

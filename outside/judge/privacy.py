@@ -5,7 +5,7 @@ import math
 from collections import Counter
 from itertools import pairwise
 
-from phone import jobs
+from phone import domains, jobs
 from phone.refusal import Refusal
 
 from . import losses, truth
@@ -30,13 +30,19 @@ def answers_repeat(record):
             yield len(outcomes) == 1 and len(bodies) == len(dict(bodies)), f"{window} got {outcomes}, {bodies}"
 
 
+def cohort_of(row):
+    return domains.key(row["labels"][0]["name"]) if row["cohort"] is None else row["cohort"]
+
+
 @rule("P2")
 def reports_match_the_numbers(record):
     reports = {window_of(a): a.answer for a in record.events["asked"] if a.form == "report" and a.status == 200}
     for window, release in record.releases.items():
         if window in reports:
-            rows = json.loads(record.bodies[reports[window]])["rows"]
-            shown = [(row["cohort"], [estimate["value"] for estimate in row["estimates"]]) for row in rows]
+            report = json.loads(record.bodies[reports[window]])
+            rows = report["rows"] + report["totals"]
+            shown = [(cohort_of(row), [estimate["value"] for estimate in row["estimates"]]) for row in rows]
+            shown = sorted(shown) if report["totals"] else shown
             yield shown == release.rows, f"the report of {window} differs from its raw bytes"
 
 

@@ -23,7 +23,7 @@ def cells(job, section):
             return
         before = place
         if any(counts) or not counts:
-            yield place - 1, list(map(min, [1, *counts], caps))
+            yield place - counting.tag_offset(job), list(map(min, [1, *counts], caps))
 
 
 def sections(record, upload):

@@ -1,9 +1,9 @@
-"""From warnings to a record (section 6)."""
+"""From events to a record (section 6)."""
 
 import math
 from dataclasses import dataclass
 
-from . import jobs
+from . import domains, jobs, questions
 from .messages import days_touched
 
 
@@ -35,44 +35,63 @@ def answered(offered_jobs, slot, limits):
         yield fits
 
 
-def meets(row, conditions):
-    return all(condition.column in row and passes(row[condition.column], *condition.test) for condition in conditions)
+def position(value, domain, lists, rollup):
+    kind, terms = domain
+    if kind == "range":
+        values = range(terms.first, terms.first + terms.count) if isinstance(value, int) else ()
+    else:
+        values = terms if kind == "names" else lists[terms.blob]
+    place = values.index(value) if value in values else None
+    return None if rollup and place == jobs.domain_size(domain) - 1 else place
 
 
-def passes(value, kind, terms):
-    if kind == "between":
-        return isinstance(value, int) and terms[0] <= value <= terms[1]
-    return (value in terms) == (kind == "among")
+def cohorts_of(row, job, question, lists):
+    """The row's own cohort, and then its subtotals."""
+    select = question["select"]
+    values = [select[d.column](row, 0) if d.column in select else row.get(d.column) for d in job.dimensions]
+    if jobs.is_opaque(job):
+        return [key] if isinstance(values[0], str) and (key := domains.key(values[0])) else []
+    places = [position(v, d.domain, lists, question["rollup"]) for v, d in zip(values, job.dimensions, strict=True)]
+    if None in places:
+        return []
+    sizes, found = [jobs.domain_size(dimension.domain) for dimension in job.dimensions], []
+    for kept in range(len(places), -1, -1) if question["rollup"] else [len(places)]:
+        cohort = 0
+        for at, size in enumerate(sizes):
+            cohort = cohort * size + (places[at] if at < kept else size - 1)
+        found.append(cohort)
+    return found
 
 
-def cohort_of(row, job, lists):
-    cohort = 0
-    for dimension in job.dimensions:
-        (kind, domain), value = dimension.domain, row.get(dimension.column)
-        if kind == "range":
-            values = range(domain.first, domain.first + domain.count) if isinstance(value, int) else ()
-        else:
-            values = domain if kind == "names" else lists[domain.blob]
-        if value not in values:
-            return None
-        cohort = cohort * jobs.domain_size(dimension.domain) + values.index(value)
-    return cohort
+def amounts(row, earlier, job, select):
+    found = [select[counter.name](row, earlier) if counter.name in select else 1 for counter in job.counters]
+    return [max(0, amount) if isinstance(amount, int) else 0 for amount in found]
 
 
-def cells(job, columns, warnings, lists):
-    """The job's cells, as (cohort, counts), most rows first. Each warning already has the phone's columns."""
-    rows = warnings if job.rows.kind == "warnings" else [columns | {"warnings_seen": len(warnings)}]
-    by_cohort = {}
-    for row in rows:
-        hits = [meets(row, counter.filter) for counter in job.counters]
-        cohort = cohort_of(row, job, lists)
-        if cohort is not None and meets(row, job.filter) and (any(hits) or not hits):
-            by_cohort.setdefault(cohort, []).append(hits)
-    kept = sorted(by_cohort.items(), key=lambda item: -len(item[1]))[: job.max_cohorts]
+def cells(job, tables, lists):
+    """The job's cells, as (cohort, counts). `tables` gives the rows of each table, oldest first."""
+    if not (question := questions.read(job.question)):
+        return []
+    levels = [{} for _ in range(1 + len(job.dimensions) * question["rollup"])]
+    for row in tables.get(question["from"], []):
+        if isinstance(passes := question["where"](row, 0), int) and passes:
+            for by_cohort, cohort in zip(levels, cohorts_of(row, job, question, lists), strict=False):
+                its_rows = by_cohort.setdefault(cohort, [])
+                its_rows.append(amounts(row, len(its_rows), job, question["select"]))
+    kept = []
+    for by_cohort in levels:
+        counted = {cohort: [row for row in rows if any(row) or not row] for cohort, rows in by_cohort.items()}
+        busiest = sorted((item for item in counted.items() if item[1]), key=lambda item: -len(item[1]))
+        kept += busiest[: job.max_cohorts // len(levels)]
     return [
-        (cohort, [min(counter.cap, sum(hits[i] for hits in its_rows)) for i, counter in enumerate(job.counters)])
+        (cohort, [min(counter.cap, sum(row[i] for row in its_rows)) for i, counter in enumerate(job.counters)])
         for cohort, its_rows in kept
     ]
+
+
+def tag_offset(job):
+    """What is added to a cohort in its cell, so that zero can mean an empty one."""
+    return 0 if jobs.is_opaque(job) else 1
 
 
 def widths(job):
@@ -89,7 +108,7 @@ def record(offered_jobs, cells_of_each):
     for job, its_cells in zip(offered_jobs, cells_of_each, strict=True):
         at, its_widths = section, widths(job)
         for cohort, counts in sorted(its_cells):
-            for number, width in zip([cohort + 1, *counts], its_widths, strict=True):
+            for number, width in zip([cohort + tag_offset(job), *counts], its_widths, strict=True):
                 bits, at = bits | number << at, at + width
         section += job.max_cohorts * sum(its_widths)
     return bits.to_bytes(record_length(offered_jobs), "little")

@@ -27,7 +27,13 @@ def domain_size(domain):
     return len(domain.value) if domain.kind == "names" else domain.value.count
 
 
+def is_opaque(job):
+    return [dimension.domain.kind for dimension in job.dimensions] == ["opaque"]
+
+
 def cohorts(job):
+    if is_opaque(job):
+        return 2**256 - 1
     return math.prod(domain_size(dimension.domain) for dimension in job.dimensions)
 
 
@@ -54,9 +60,10 @@ def check(job, trust):
     need(len(job.counters) <= 16 and all(1 <= cap <= 65_535 for cap in caps(job)), "counters")
     need(distinct([d.column for d in job.dimensions] + [c.name for c in job.counters]), "a name is repeated")
     for kind, domain in (dimension.domain for dimension in job.dimensions):
+        need(kind != "opaque" or is_opaque(job), "an opaque dimension must be the only one")
         need(kind != "names" or distinct(domain), "a domain repeats a name")
         need(kind != "range" or domain.first + domain.count <= 2**63, "a range overflows")
-    need(1 <= cohorts(job) <= 2**63, "the number of cohorts")
+    need(is_opaque(job) or 1 <= cohorts(job) <= 2**63, "the number of cohorts")
     if job.budget:
         need(0 < job.budget.epsilon < math.inf and 0 < job.budget.delta < 1, "the budget")
         need(rho(job.budget.epsilon, job.budget.delta) > 0, "the budget affords nothing")

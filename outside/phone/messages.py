@@ -1,4 +1,4 @@
-"""The messages of section 1. `Slots` become ranges, and a `Value` a str or an int."""
+"""The messages of section 1. `Slots` become ranges."""
 
 import hashlib
 from fractions import Fraction
@@ -35,24 +35,17 @@ def weights_by_id(pairs):
 
 SLOTS = converted(tuple_of(U32, U32), lambda ends: range(*ends), lambda slots: (slots.start, slots.stop))
 FRACTION = converted(tuple_of(U32, U32), proper_fraction, Fraction.as_integer_ratio)
-VALUE = converted(
-    choice(name=STRING, integer=I64),
-    lambda chosen: chosen.value,
-    lambda value: postcard.Chosen("name" if isinstance(value, str) else "integer", value),
-)
 IDS = list_of(B32)
 
-TEST = choice(among=list_of(VALUE), not_among=list_of(VALUE), between=tuple_of(I64, I64))
-FILTER = list_of(fields(column=STRING, test=TEST))
 LISTED = fields(blob=B32, count=U64, bytes=U64)
 DOMAIN = choice(names=list_of(STRING), range=fields(first=I64, count=U64), listed=LISTED, opaque=NOTHING)
 CALIBRATION = fields(variances=list_of(U64), gate=U64, threshold=U64)
 JOB = fields(
     name=STRING,
-    rows=choice(warnings=NOTHING, check_ins=NOTHING),
-    filter=FILTER,
+    question=STRING,
+    notes=STRING,
     dimensions=list_of(fields(column=STRING, domain=DOMAIN)),
-    counters=list_of(fields(name=STRING, filter=FILTER, cap=U32)),
+    counters=list_of(fields(name=STRING, cap=U32)),
     max_cohorts=U32,
     k=U64,
     slots=SLOTS,

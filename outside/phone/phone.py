@@ -6,6 +6,7 @@ the body of a 200, and otherwise None.
 """
 
 from . import checkpoints, counting, merkle, sealing, tokens
+from .jobs import is_opaque
 from .messages import TRUST, VIEW, sha256
 from .offers import Shelf, fetch
 from .refusal import Refusal, require
@@ -22,9 +23,13 @@ class Phone:
         self.last_day = -1
         # By run: the key and the day on which to ask under it, and later the request that was made.
         self.warnings, self.plans, self.blindings = [], {}, {}
+        self.events, self.names_domains = [], False
 
     def warn(self, warning):
         self.warnings.append(self.columns | {"action": "none"} | warning)
+
+    def record(self, table, event, slot):
+        self.events.append((table, self.columns | event, slot))
 
     def check_in(self, front, now):
         """Returns the receipt's meaning, or raises a Refusal."""
@@ -52,7 +57,7 @@ class Phone:
             require(verified.offer.gateway and not sealing.has_low_order(verified.offer.gateway), "no-gateway")
             self.gateway = verified.offer.gateway
         self.pending = self.seal(verified, self.count(verified), token if verified.offer.issuers else b"")
-        self.last_day, self.warnings = day, []
+        self.last_day, self.warnings, self.events = day, [], []
         self.forget_runs_before(day + 1)
         return self.send(front)
 
@@ -116,8 +121,13 @@ class Phone:
 
     def count(self, verified):
         answers = zip(verified.jobs, counting.answered(verified.jobs, verified.slot, self.limits), strict=True)
+        tables = {"warnings": self.warnings.copy()}
+        for table, row, slot in self.events:
+            tables.setdefault(table, []).append(row | {"hours_ago": min(48, max(0, verified.slot - slot))})
+        tables["check_ins"] = [self.columns | {f"{table}_seen": len(rows) for table, rows in tables.items()}]
         cells = [
-            counting.cells(job, self.columns, self.warnings, verified.lists) if yes else [] for job, yes in answers
+            counting.cells(job, tables, verified.lists) if yes and (self.names_domains or not is_opaque(job)) else []
+            for job, yes in answers
         ]
         return counting.record(verified.jobs, cells)
 

@@ -3,11 +3,12 @@
 import json
 import re
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from pyhpke import KEMKey, KEMKeyPair
 
-from phone import counting, merkle, oblivious, postcard, sealing, tokens
+from phone import counting, merkle, oblivious, postcard, questions, sealing, tokens
 from phone.checkpoints import witnessed
 from phone.messages import ENTRY, TRUST, VIEW, entry_id
 from phone.phone import Phone
@@ -124,3 +125,26 @@ def test_nothing_is_sent_after_a_changed_bit_in_the_offer_or_its_proof():
 def test_lots_pick_keys_as_the_protocol_says():
     picked = (tokens.picked_key(lot, {"a": 2, "b": 1, "c": 3}) for lot in range(7))
     assert "".join(picked) == "aabccca"
+
+
+@pytest.mark.parametrize("vector", json.loads((DOCS / "question-vectors.json").read_text()))
+def test_each_questions_rows_give_its_cells(vector):
+    def dimension(column, domain):
+        [(kind, terms)] = [(domain, None)] if domain == "opaque" else domain.items()
+        terms = SimpleNamespace(**terms) if kind == "range" else terms
+        return SimpleNamespace(column=column, domain=postcard.Chosen(kind, terms))
+
+    job = SimpleNamespace(
+        question=json.dumps(vector["question"]),
+        dimensions=[dimension(**each) for each in vector["dimensions"]],
+        counters=[SimpleNamespace(**each) for each in vector["counters"]],
+        max_cohorts=vector["max_cohorts"],
+    )
+    expected = [(int(cohort, 16 if len(cohort) == 64 else 10), counts) for cohort, counts in vector["cells"]]
+    assert sorted(counting.cells(job, {"t": vector["rows"]}, {})) == expected
+
+
+def test_a_question_from_the_future_is_not_read():
+    assert questions.read('{"from": "warnings"}')
+    for text in ['{"from": "warnings", "join": 1}', '{"from": "warnings", "where": {"like": []}}', "[]", ""]:
+        assert questions.read(text) is None

@@ -7,14 +7,14 @@ import { browse, inspect, link, origin, see } from "./browser.js";
 const [START, HOURS] = [24 * 20_000, 28 * 24];
 const job = {
   name: "large",
-  rows: "warnings",
-  filter: [{ column: "action", test: { not_in: [{ name: "none" }] } }],
+  question: JSON.stringify({ from: "warnings", where: { not: { in: [{ column: "action" }, [{ name: "none" }]] } } }),
+  notes: "",
   dimensions: [
     { column: "model_version", domain: { range: { first: 1, count: 16 } } },
     { column: "site", domain: { listed: { count: 1_000_000 } } },
     { column: "platform", domain: { names: ["android", "ios"] } },
   ],
-  counters: [{ name: "warnings", filter: [], cap: 3 }],
+  counters: [{ name: "warnings", cap: 3 }],
   slots: { start: START, end: START + HOURS },
   releases: [{ length: 6 }],
 };

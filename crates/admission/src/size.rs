@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use phone::{MAX_LIST_BYTES, MAX_OFFER_BYTES, MAX_VIEW_BYTES};
-use protocol::{CheckedJob, Domain, Job, Layout, MAX_RECORD_BYTES, encode};
+use protocol::{CheckedJob, Domain, Job, Layout, MAX_ENTRY_BYTES, MAX_RECORD_BYTES, encode};
 
 /// Keeps an offer within the size of an entry, however small its jobs are.
 const MAX_JOBS: usize = 1024;
@@ -18,6 +18,8 @@ const MAX_LISTS_BYTES: usize = MAX_OFFER_BYTES - MAX_VIEW_BYTES;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum TooLarge {
+    #[error("a job's question and notes may take at most {} KiB", MAX_ENTRY_BYTES >> 10)]
+    Question,
     #[error("a job may group by at most {MAX_DIMENSIONS} columns")]
     Dimensions,
     #[error("phones download a list of names only if it has at most {} MiB", MAX_LIST_BYTES >> 20)]
@@ -36,6 +38,7 @@ pub enum TooLarge {
 /// every other check of a job that an engineer sent.
 pub fn check_size(job: &Job) -> Result<(), TooLarge> {
     require(job.dimensions.len() <= MAX_DIMENSIONS, TooLarge::Dimensions)?;
+    require(job.question.len() + job.notes.len() <= MAX_ENTRY_BYTES, TooLarge::Question)?;
     let mut total = 0;
     for dimension in &job.dimensions {
         let bytes = match &dimension.domain {

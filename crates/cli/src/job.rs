@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, anyhow, bail};
 use front::api::{Client, JobReport, JobState, JobSummary, Role};
 use host::Clock;
-use protocol::{Condition, Domain, Job, ReleaseKind, Rows, Slot, Test, Value};
+use protocol::{Counter, Dimension, Domain, Job, ReleaseKind, Slot};
 use query::{Fleet, ReleasePlan};
+use question::{Formula, Measure, Notes, Question};
 use serde::Serialize;
 
 use crate::{
@@ -226,18 +227,35 @@ fn show(JobReport { summary, job }: &JobReport) {
 fn show_question(job: &Job) {
     say!("name       {}", job.name);
     say!("collects   {}", period(job.slots));
-    let rows = if job.rows == Rows::Warnings { "warnings" } else { "check-ins" };
-    say!("counts     {rows}{}", filter(&job.filter));
-    for dimension in &job.dimensions {
-        say!("by         {} ({})", dimension.column, domain(&dimension.domain));
+    let Ok(question) = job.question.parse::<Question>() else {
+        return say!("asks       something that this version of tally cannot read: {}", job.question);
+    };
+    let (notes, expr) = (Notes::of(job), |name: &String| question.select.get(name));
+    let filter = question.filter.as_ref().map(|test| format!(", where {test}")).unwrap_or_default();
+    say!("counts     {}{filter}", question.from.replace('_', " "));
+    for Dimension { column, domain } in &job.dimensions {
+        let meaning = expr(column).map(|expr| format!(": {expr}")).unwrap_or_default();
+        say!("by         {column} ({}){meaning}", values(domain, question.rollup));
     }
-    for counter in &job.counters {
-        say!(
-            "counter    {}: up to {} in a cohort of one upload{}",
-            counter.name,
-            counter.cap,
-            filter(&counter.filter)
-        );
+    for Counter { name, cap } in job.counters.iter().filter(|counter| !notes.parts.contains(&counter.name)) {
+        let meaning = expr(name).map(|expr| format!("; a row adds: {expr}")).unwrap_or_default();
+        say!("counter    {name}: up to {cap} in a cohort of one upload{meaning}");
+    }
+    let column = |at: usize| {
+        job.counters
+            .get(at.wrapping_sub(1))
+            .map(|it| expr(&it.name).map_or("rows".into(), ToString::to_string))
+    };
+    for Measure { name, formula } in &notes.measures {
+        match formula {
+            Formula::Ratio { numerator, denominator, .. } => {
+                let [above, below] = [numerator, denominator].map(|at| column(*at).unwrap_or_default());
+                say!("ratio      {name}: {above}; divided by: {below}");
+            }
+            Formula::Percentile { quantile, buckets, .. } => {
+                say!("percentile {name}: the {quantile} quantile, from {} buckets", buckets.len());
+            }
+        }
     }
     say!(
         "bounds     an upload names up to {} cohort(s); those with under {} phones are withheld",
@@ -278,24 +296,13 @@ fn state(job: &JobSummary) -> &'static str {
     }
 }
 
-fn domain(domain: &Domain) -> String {
-    match domain {
-        Domain::Names(names) if names.len() <= 8 => names.join(", "),
-        Domain::Range { first, count } => {
-            format!("{first} to {}", i128::from(*first) + i128::from(*count) - 1)
-        }
-        names => format!("{} names", names.size()),
-    }
-}
-
-fn filter(conditions: &[Condition]) -> String {
-    let list = |values: &[Value]| values.iter().map(output::value).collect::<Vec<_>>().join(" or ");
-    let describe = |Condition { column, test }: &Condition| match test {
-        Test::In(values) => format!(", where {column} is {}", list(values)),
-        Test::NotIn(values) => format!(", where {column} is not {}", list(values)),
-        Test::Between(low, i64::MAX) => format!(", where {column} is at least {low}"),
-        Test::Between(i64::MIN, high) => format!(", where {column} is at most {high}"),
-        Test::Between(low, high) => format!(", where {column} is {low} to {high}"),
+fn values(domain: &Domain, rollup: bool) -> String {
+    let count = domain.size() - u64::from(rollup);
+    let values = match domain {
+        Domain::Opaque => "any registrable domain".into(),
+        Domain::Names(names) if count <= 8 => names[..count as usize].join(", "),
+        Domain::Range { first, .. } => format!("{first} to {}", i128::from(*first) + i128::from(count) - 1),
+        _ => format!("{count} names"),
     };
-    conditions.iter().map(describe).collect()
+    if rollup { format!("{values}, and all together") } else { values }
 }

@@ -5,7 +5,8 @@ use std::process::ExitCode;
 use comfy_table::{Row, Table, presets::NOTHING};
 use front::api;
 use jiff::Timestamp;
-use protocol::{Slots, Value};
+use phone::Value;
+use protocol::Slots;
 
 /// `println!` that does not panic when the reader has gone, as `head` does.
 macro_rules! say {

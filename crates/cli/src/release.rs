@@ -1,14 +1,17 @@
 //! `tally release`.
 
 mod wait;
+mod words;
 
 use std::io::{ErrorKind, IsTerminal, Write, stdout};
 
 use anyhow::{Context, Result, ensure};
-use front::api::{self, Estimate, ReleaseReport, ReleaseStanding, ReleaseSummary, Role, Selection, Table};
+use front::api::{self, ReleaseStanding, ReleaseSummary, Role, Selection, Table};
 use jiff::{civil::DateTime, tz::TimeZone};
 use protocol::Slot;
 
+pub use self::words::as_table;
+use self::words::{Comparison, notes};
 use crate::{
     job,
     output::{self, date, length, period, say, table},
@@ -19,6 +22,7 @@ use crate::{
 #[command(after_help = "Examples:
   tally release get warnings-by-region --wait
   tally release get warnings-by-region 3 --format csv
+  tally release get new-model-trial --compare model_version=3,4
   tally release export warnings-by-region --hours 24 --format parquet > daily.parquet")]
 pub enum Command {
     /// List a job's releases, past and to come
@@ -52,6 +56,9 @@ pub struct Get {
     /// The same as --format json
     #[arg(long, conflicts_with = "format")]
     json: bool,
+    /// Print how the second value's cohorts differ from the first's, as in model_version=3,4
+    #[arg(long, value_name = "COLUMN=A,B", conflicts_with_all = ["format", "json"])]
+    compare: Option<Comparison>,
     /// If it is not out, wait until it is. With no number, wait until any is
     #[arg(long)]
     wait: bool,
@@ -108,7 +115,7 @@ async fn list(List { job, json, target }: List) -> Result<()> {
     Ok(())
 }
 
-async fn get(Get { job, number, format, wait, target, .. }: Get) -> Result<()> {
+async fn get(Get { job, number, format, compare, wait, target, .. }: Get) -> Result<()> {
     let client = target.client(Role::Reader)?;
     let job = job::find(&client, &job).await?;
     let releases =
@@ -118,7 +125,10 @@ async fn get(Get { job, number, format, wait, target, .. }: Get) -> Result<()> {
     let title = format!("{}, {}", job.name, period(slots));
     let report = client.release(id, slots).await.with_context(|| format!("no numbers for {title}"))?;
     let format = match format {
-        Format::Table => return print(format!("{title}\n\n{}\n", as_table(&report)).as_bytes()),
+        Format::Table => {
+            let table = compare.map_or_else(|| Ok(as_table(&report)), |it| it.table(&report))?;
+            return print(format!("{title}\n\n{table}\n").as_bytes());
+        }
         Format::Json => return output::json(&report),
         Format::Raw => return print_binary(&client.raw_release(id, slots).await?),
         Format::Csv => api::Format::Csv,
@@ -196,40 +206,4 @@ fn choose(releases: &[ReleaseSummary], number: Option<usize>) -> Result<&Release
     };
     let release = number.checked_sub(1).and_then(|index| releases.get(index));
     release.with_context(|| format!("this job's releases are numbered 1 to {}", releases.len()))
-}
-
-pub fn as_table(report: &ReleaseReport) -> String {
-    let heading = report.dimensions.iter().chain(report.columns.iter().map(|column| &column.name));
-    let cell =
-        |estimate: &Estimate| format!("{} ± {}", estimate.value, estimate.high.abs_diff(estimate.value));
-    let rows = (report.rows.iter())
-        .map(|row| row.labels.iter().map(output::value).chain(row.estimates.iter().map(cell)).collect());
-    let numbers = table(heading.collect::<Vec<_>>(), rows);
-    let notes: String = notes(report).map(|note| format!("\n{note}")).collect();
-    format!("{numbers}\n\n± is a 95% interval for the noise.{notes}")
-}
-
-fn notes(report: &ReleaseReport) -> impl Iterator<Item = String> {
-    let (missed, hours) = (report.hours_missed, report.slots.len());
-    let partial = format!(
-        "Partial: for {missed} of these {hours} hours, phones were not offered the job, or declined it."
-    );
-    let unconfirmed = (report.hours_unconfirmed > 0).then(|| {
-        format!(
-            "Unconfirmed: a whole group restarted during {} of these {hours} hours, and not every front vouched for \
-             it. The totals are whole, unless its disks were restored from a backup.",
-            report.hours_unconfirmed
-        )
-    });
-    withheld(report).into_iter().chain((missed > 0).then_some(partial)).chain(unconfirmed)
-}
-
-fn withheld(ReleaseReport { withheld, threshold, rows, .. }: &ReleaseReport) -> Option<String> {
-    let cohorts = withheld.saturating_add(rows.len() as u64);
-    (*withheld > 0).then(|| {
-        format!(
-            "{withheld} of {cohorts} cohorts are withheld, having under about {threshold} uploads. \
-             Their counts are unknown, not zero."
-        )
-    })
 }

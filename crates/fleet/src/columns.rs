@@ -4,8 +4,9 @@
 
 use anyhow::{Result, ensure};
 use checker::history::{Contents, SERIAL_COLUMN, Share, Start};
+use phone::Value;
 use phone::{Action, Columns, Warning};
-use protocol::{Domain, Value};
+use protocol::Domain;
 
 use crate::workload::{Dimension, MODEL_VERSION, Scope, Workload};
 

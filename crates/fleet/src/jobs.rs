@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use checker::history::SERIAL_COLUMN;
 use privacy::{Budget, Fraction};
-use protocol::{Counter, Dimension, Domain, Job, ReleaseKind, Rows, Slot, Slots};
+use protocol::{Counter, Dimension, Domain, Job, ReleaseKind, Slot, Slots};
 
 use crate::{
     columns,
@@ -72,8 +72,8 @@ fn serial_job(workload: &Workload, first: Slot) -> Job {
     let window = hours.div_ceil(MOST_SERIAL_WINDOWS);
     Job {
         name: "each upload, by serial number".into(),
-        rows: Rows::CheckIns,
-        filter: Vec::new(),
+        question: phone::Question::of(phone::CHECK_INS).text(),
+        notes: String::new(),
         dimensions: vec![Dimension {
             column: SERIAL_COLUMN.into(),
             domain: Domain::Range { first: 0, count: SERIALS },
@@ -97,17 +97,16 @@ fn job(
     let dimension = |name: &String| {
         Ok(columns::dimension(workload, &workload.dimension[workload.dimension_named(name)?]))
     };
-    let (rows, counters) = match table.metric {
-        Metric::Uploads => (Rows::CheckIns, Vec::new()),
-        Metric::Warnings => (
-            Rows::Warnings,
-            vec![Counter { name: "warnings".into(), filter: Vec::new(), cap: table.max_count }],
-        ),
+    let (table_name, counters) = match table.metric {
+        Metric::Uploads => (phone::CHECK_INS, Vec::new()),
+        Metric::Warnings => {
+            (phone::WARNINGS, vec![Counter { name: "warnings".into(), cap: table.max_count }])
+        }
     };
     Ok(Job {
         name,
-        rows,
-        filter: Vec::new(),
+        question: phone::Question::of(table_name).text(),
+        notes: String::new(),
         dimensions: table.group_by.iter().map(dimension).collect::<Result<_>>()?,
         counters,
         max_cohorts: table.max_cohorts,

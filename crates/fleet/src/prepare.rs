@@ -9,7 +9,7 @@ use front::api;
 use ledger_client::Shelf;
 use phone::{Limits, MemoryStorage, Phone};
 use privacy::{Budget, Fraction};
-use protocol::{Entry, Hash, Job, LogPosition, Model, ReleaseKind, Rows, Slot, Slots, decode};
+use protocol::{Entry, Hash, Job, LogPosition, Model, ReleaseKind, Slot, Slots, decode};
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
@@ -175,8 +175,8 @@ fn past_entry(number: u32, weights: Hash, first: Slot) -> Result<Entry> {
     }
     let job = Job {
         name: format!("ended job {number}"),
-        rows: Rows::CheckIns,
-        filter: Vec::new(),
+        question: phone::Question::of(phone::CHECK_INS).text(),
+        notes: String::new(),
         dimensions: Vec::new(),
         counters: Vec::new(),
         max_cohorts: 1,

@@ -57,19 +57,37 @@ export function span({ start, end }) {
 /** A column's value. */
 export const label = (value) => String(value.name ?? value.integer);
 
+/** A job's question and notes are JSON inside its entry. The operator may have logged anything there. */
+export function parsed(text) {
+  try {
+    return JSON.parse(text) ?? {};
+  } catch {
+    return {};
+  }
+}
+
 /** What the job asks of phones. */
 export function question(job) {
-  const rows = job.rows === "warnings" ? "warnings" : "phones that check in";
-  const by = job.dimensions.length > 0 ? `, by ${list(job.dimensions.map(({ column }) => spaced(column)))}` : "";
-  return `Counts ${rows}${where(job.filter)}${by}, ${list(job.releases.map(({ length }) => every(length)))}.`;
+  const { from, where } = parsed(job.question);
+  const rows = from === "check_ins" ? "phones that check in" : spaced(String(from));
+  const column = ({ column, domain }) => spaced(column) + (domain === "opaque" ? " (any registrable domain)" : "");
+  const by = job.dimensions.length > 0 ? `, by ${list(job.dimensions.map(column))}` : "";
+  const schedule = list(job.releases.map(({ length }) => every(length)));
+  return `Counts ${rows}${where ? ` where ${expression(where)}` : ""}${by}, ${schedule}.`;
 }
 
 /** All that one phone gives the job, and what protects it: a sentence each. */
 export function terms(job) {
-  const counter = ({ name, filter, cap }) =>
-    `“${name}” counts ${job.rows === "warnings" ? "warnings" : "check-ins"}${where(filter)}, up to ${cap} a day in each.`;
+  const { select } = parsed(job.question);
+  const computed = (name) => Object.hasOwn(select ?? {}, name) && expression(select[name]);
+  const counter = ({ name, cap }) =>
+    `“${name}” counts ${computed(name) ? `by “${computed(name)}”` : "every row"}, up to ${cap} a day in each.`;
   return [
     `A phone adds itself to at most ${count(job.max_cohorts, "cohort")} a day.`,
+    ...job.dimensions.filter(({ column }) => computed(column)).map(({ column }) => `“${column}” is ${computed(column)}.`),
+    ...job.dimensions
+      .filter(({ domain }) => domain === "opaque")
+      .map(() => "Only phones that have turned it on name a domain, and never a subdomain or a path."),
     ...job.counters.map(counter),
     `Cohorts of fewer than ${count(job.k, "phone")} are withheld.`,
     job.budget
@@ -78,11 +96,31 @@ export function terms(job) {
   ];
 }
 
-function where(conditions) {
+/** One of a question's expressions. What this version cannot read is shown as it was logged. */
+function expression(expr) {
   const among = (values) => list(values.map(label), "disjunction");
-  const says = ({ column, test }) => {
-    if (test.between) return `${spaced(column)} is ${test.between.join(" to ")}`;
-    return `${spaced(column)} is ${test.in ? among(test.in) : `not ${among(test.not_in)}`}`;
+  const nested = (inner) => (inner.and || inner.or ? `(${expression(inner)})` : expression(inner));
+  const range = (low, high) => {
+    if (low === null) return high === null ? "known" : `at most ${high}`;
+    return high === null ? `at least ${low}` : `${low} to ${high}`;
   };
-  return conditions.length > 0 ? ` where ${list(conditions.map(says))}` : "";
+  const either = ([test, result]) => (test.value ? `otherwise ${nested(result)}` : `${nested(result)} if ${nested(test)}`);
+  const forms = {
+    column: spaced,
+    value: label,
+    in: ([inner, values]) => `${expression(inner)} is ${among(values)}`,
+    between: ([inner, low, high]) => `${expression(inner)} is ${range(low, high)}`,
+    not: (test) => (test.in ? `${expression(test.in[0])} is not ${among(test.in[1])}` : `not (${expression(test)})`),
+    and: (tests) => tests.map(nested).join(" and "),
+    or: (tests) => tests.map(nested).join(" or "),
+    case: (cases) => `(${cases.map(either).join("; ")})`,
+    clamp: ([inner, low, high]) => `how far ${expression(inner)} is above ${low}, counting up to ${high}`,
+    first: ([rows, inner]) => `${expression(inner)}, in the first ${count(rows, "row")}`,
+  };
+  try {
+    const [[form, parts]] = Object.entries(expr);
+    return forms[form](parts);
+  } catch {
+    return JSON.stringify(expr);
+  }
 }

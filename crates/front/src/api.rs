@@ -11,7 +11,9 @@ mod selection;
 mod tokens;
 
 use privacy::Fraction;
-use protocol::{Hash, Job, Slots, Value};
+use protocol::{Hash, Job, Slots};
+use query::Interval;
+use question::{Measure, Value};
 use serde::{Deserialize, Serialize};
 
 pub use crate::engineers::report::{hours_unconfirmed, label};
@@ -188,10 +190,16 @@ pub struct ReleaseReport {
     pub columns: Vec<Column>,
     /// A cohort appears only if its noisy count of uploads reaches this.
     pub threshold: u64,
-    /// How many of the job's cohorts are not among the rows. Their counts are unknown, not zero.
-    pub withheld: u64,
+    /// What each row's measures are: the rates, averages and percentiles that the job selected.
+    pub measures: Vec<Measure>,
+    /// How many of the job's cohorts are not among the rows. Their counts are unknown, not zero. `None` for a job that
+    /// groups by domains, of which there is no list.
+    pub withheld: Option<u64>,
     /// The cohorts that were released, in order.
     pub rows: Vec<LabelledRow>,
+    /// The subtotals of a `ROLLUP` that were released. Each has labels only for its first few dimensions, and covers
+    /// every value of the rest. Phones counted them directly, so they include the cohorts that were withheld.
+    pub totals: Vec<LabelledRow>,
 }
 
 /// One number that every released cohort has.
@@ -201,17 +209,21 @@ pub struct Column {
     pub name: String,
     /// Of the noise in it.
     pub standard_deviation: f64,
+    /// Whether it is there only for a measure, and was not selected itself.
+    pub is_part: bool,
 }
 
 /// One released cohort.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LabelledRow {
-    /// Its number in the raw release.
-    pub cohort: u64,
+    /// Its number in the raw release. A domain has none: its key spells it.
+    pub cohort: Option<u64>,
     /// Its value in each dimension.
     pub labels: Vec<Value>,
     /// One for each column.
     pub estimates: Vec<Estimate>,
+    /// One for each measure. `None` where the noise hides whether there is anything to divide by.
+    pub measures: Vec<Option<Interval>>,
 }
 
 /// A noisy total. The interval holds the true total at least 95 times in 100, except for the uploads of a

@@ -1,11 +1,12 @@
 //! Which of an offer's jobs a phone answers, and how long it takes over them. All of it is public: it is settled from the
-//! offer and the phone's limits, before the phone looks at anything that it recorded.
+//! offer and the app's settings, before the phone looks at anything that it recorded.
 
 use std::time::Duration;
 
 use protocol::CheckedJob;
+use question::Question;
 
-use crate::{Excess, Limits, pace::counting_time, reading::Verified};
+use crate::{Config, Excess, pace::counting_time, reading::Verified};
 
 /// The work of one upload.
 pub(crate) struct Agenda<'a> {
@@ -20,23 +21,58 @@ pub(crate) struct Item<'a> {
     /// The number of its section in the record.
     pub section: usize,
     pub job: &'a CheckedJob,
-    /// The limit for which its section stays empty, if there is one.
-    pub declined: Option<Excess>,
+    /// What the phone computes for it, or else why its section stays empty.
+    pub question: Result<&'a Question, Skip>,
+}
+
+/// Why a phone tells a job nothing.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub(crate) enum Skip {
+    #[error(transparent)]
+    Limit(#[from] Excess),
+    #[error("it needs a newer version of the app")]
+    Newer,
+    #[error("it asks for the domains of links, and naming those is turned off")]
+    Domains,
 }
 
 impl<'a> Agenda<'a> {
-    /// Jobs draw on the day's allowance in the offer's order, whether or not the phone has anything to tell them.
-    pub fn of(verified: &'a Verified, limits: &Limits) -> Self {
-        let mut allowance = limits.allowance();
+    /// Jobs draw on the day's allowance in the offer's order, whether or not the phone has anything to tell them, and
+    /// whether or not it can. So neither the time nor the other jobs' answers show the app's version or its settings.
+    pub fn of(verified: &'a Verified, config: &Config, names_domains: bool) -> Self {
+        let mut allowance = config.limits().allowance();
         let jobs = verified.offer.layout().jobs().enumerate();
         let items = jobs.filter(|(_, job)| job.slots.contains(verified.slot)).map(|(section, job)| {
             let (_, cost) = verified.known.jobs[&job.id()];
-            Item { section, job, declined: allowance.spend(job, cost).err() }
+            let question = allowance.spend(job, cost).map_err(Skip::from).and_then(|()| {
+                let question = verified.known.questions.get(&job.id()).ok_or(Skip::Newer)?;
+                check_needs(job, question, config, names_domains).map(|()| question)
+            });
+            Item { section, job, question }
         });
         Self { items: items.collect(), time: counting_time(allowance.work()) }
     }
 
-    pub fn answered(&self) -> impl Iterator<Item = &Item<'a>> {
-        self.items.iter().filter(|item| item.declined.is_none())
+    pub fn answered(&self) -> impl Iterator<Item = (&'a CheckedJob, &'a Question)> {
+        self.items.iter().filter_map(|item| Some((item.job, item.question.ok()?)))
     }
+}
+
+/// Whether the app records all that the job reads.
+fn check_needs(
+    job: &CheckedJob,
+    question: &Question,
+    config: &Config,
+    names_domains: bool,
+) -> Result<(), Skip> {
+    let mut reads_domains = job.is_opaque();
+    if let Some(schema) = config.schema() {
+        let (table, columns) = (&question.from, question.columns(job));
+        let has = |name: &&str| schema.columns(table).any(|column| column.name == *name);
+        if !schema.table_names().any(|name| name == table) || !columns.iter().all(has) {
+            return Err(Skip::Newer);
+        }
+        reads_domains |= columns.iter().any(|column| schema.holds_domains(column));
+    }
+    if reads_domains && !names_domains { Err(Skip::Domains) } else { Ok(()) }
 }

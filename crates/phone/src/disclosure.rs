@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use privacy::Budget;
-use protocol::{Build, CheckedJob, CohortKey, Domain, Slot, Value};
+use protocol::{Build, CheckedJob, CohortKey, Domain, Slot};
+use question::{Value, domain_name};
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
@@ -48,7 +49,7 @@ pub struct Answer {
     pub budget: Option<Budget>,
     /// The fewest phones that a published cohort may have.
     pub k: u64,
-    /// The limit for which the phone told it nothing, if it did.
+    /// Why the phone told it nothing, if it did: the job passes a limit, or needs something that the app lacks.
     pub declined: Option<String>,
     /// The cohorts that the phone named.
     pub cohorts: Vec<Cohort>,
@@ -71,23 +72,28 @@ impl Disclosure {
             .map(|build| Build { measurement: build.measurement, commit: cut(&build.commit) })
             .collect();
         readers.sort_by_key(|build| build.measurement != key.build());
-        let unfilled = |Item { job, declined, .. }: &Item<'_>| Answer {
+        let unfilled = |Item { job, question, .. }: &Item<'_>| Answer {
             job: job.id(),
             name: cut(&job.name),
             budget: job.budget,
             k: job.k,
-            declined: declined.as_ref().map(ToString::to_string),
+            declined: question.err().map(|why| why.to_string()),
             cohorts: Vec::new(),
         };
         let mut disclosure =
             Self { slot: verified.slot, readers, answers: agenda.items.iter().map(unfilled).collect() };
-        let fields = |item: &Item<'_>| {
-            item.job.max_cohorts as usize * (item.job.dimensions.len() + item.job.columns())
-        };
+        let fields =
+            |(job, _): (&CheckedJob, _)| job.max_cohorts as usize * (job.dimensions.len() + job.columns());
         let room = encoded_len(&disclosure) + FIELD_BYTES * agenda.answered().map(fields).sum::<usize>();
-        for (answer, Item { section, job, .. }) in disclosure.answers.iter_mut().zip(&agenda.items) {
+        for (answer, Item { section, job, question }) in disclosure.answers.iter_mut().zip(&agenda.items) {
             layout.read(record, *section, |cohort, counts| {
-                answer.cohorts.push(Cohort::of(job, cohort, counts, known))
+                answer.cohorts.push(Cohort::of(
+                    job,
+                    cohort,
+                    counts,
+                    known,
+                    question.is_ok_and(|it| it.rollup),
+                ))
             });
         }
         disclosure.padded(room)
@@ -112,10 +118,15 @@ impl PaddedDisclosure {
 }
 
 impl Cohort {
-    fn of(job: &CheckedJob, cohort: CohortKey, counts: &[u64], known: &Known) -> Self {
-        let positions = cohort.number().map(|number| job.positions(number)).unwrap_or_default();
+    fn of(job: &CheckedJob, cohort: CohortKey, counts: &[u64], known: &Known, rollup: bool) -> Self {
+        let positions = job.positions(cohort.number().unwrap_or_default());
         let labels = job.dimensions.iter().zip(positions).filter_map(|(dimension, position)| {
-            Some((cut(&dimension.column), value_at(&dimension.domain, position, known)?))
+            let value = match dimension.domain {
+                Domain::Opaque => Value::Name(domain_name::unpack(cohort)?),
+                _ if rollup && position == dimension.domain.size() - 1 => Value::Name("(all)".into()),
+                _ => value_at(&dimension.domain, position, known)?,
+            };
+            Some((cut(&dimension.column), value))
         });
         let names = job.counters.iter().map(|counter| cut(&counter.name));
         Self { labels: labels.collect(), counts: names.zip(counts.iter().copied()).collect() }

@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use indexmap::IndexSet;
 use protocol::{Build, CheckedJob, Domain, Entry, JobError, Model, OfferError, decode};
+use question::{Lists, Question};
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
@@ -29,6 +30,8 @@ pub(crate) struct Known {
     pub sources: Sources,
     pub builds: BTreeMap<Hash, Build>,
     pub jobs: BTreeMap<Hash, (Arc<CheckedJob>, Cost)>,
+    /// Of the jobs whose questions this version can read.
+    pub questions: BTreeMap<Hash, Question>,
     pub models: BTreeMap<Hash, Model>,
     /// The names of each list. Finding a name, or its position, takes as long in a long list as in a short one.
     pub lists: BTreeMap<Hash, IndexSet<String>>,
@@ -66,10 +69,17 @@ impl Known {
                 if !lists_of(&job).all(whole) {
                     return Err(JobError::Shape("a list is not as long as its job says").into());
                 }
+                self.questions.extend(job.question.parse().ok().map(|question| (id, question)));
                 self.jobs.insert(id, (job.clone(), Cost::of(&job)));
             }
         }
         Ok(())
+    }
+}
+
+impl Lists for Known {
+    fn position(&self, blob: &Hash, name: &str) -> Option<u64> {
+        self.lists.get(blob)?.get_index_of(name).map(|at| at as u64)
     }
 }
 

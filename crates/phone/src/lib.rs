@@ -34,6 +34,7 @@ mod check_in;
 mod config;
 mod count;
 mod disclosure;
+mod event;
 mod evidence;
 mod head;
 mod known;
@@ -52,27 +53,28 @@ mod storage;
 mod tokens;
 mod upload;
 mod validation;
-mod warning;
 
 pub use blinding::{Blinding, Token};
 pub use check_in::{Outcome, Step};
 pub use config::Config;
 pub use disclosure::{Answer, Cohort, Disclosure, PaddedDisclosure};
+pub use event::{
+    Action, Columns, Event, HOURS_AGO, MAX_COLUMNS_BYTES, MAX_HOURS_AGO, MAX_WARNINGS, MAX_WARNINGS_BYTES,
+    WARNINGS_SEEN, Warning, WarningId,
+};
 pub use evidence::{Evidence, Finding};
 pub use limits::{Excess, Limits, work};
 pub use model::{CheckedModel, ModelError};
 pub use pace::{Clock, Cutoff};
 pub use phone::Phone;
-pub use protocol::{Value, Verdict};
+pub use protocol::Verdict;
+pub use question::{CHECK_INS, Expr, Question, Value, WARNINGS};
 pub use reading::MAX_OFFER_BYTES;
 pub use refusal::{Advice, Refusal};
 pub use request::{Destination, MAX_LIST_BYTES, MAX_VIEW_BYTES, Request, Response};
-pub use schema::{Column, Schema, SchemaError, Subject, UPLOADS, Values};
+pub use schema::{Column, Frequency, Schema, SchemaError, Subject, Table, UPLOADS, Values};
 pub use storage::{File, MemoryStorage, Storage, StorageError};
 pub use validation::ColumnError;
-pub use warning::{
-    Action, Columns, MAX_COLUMNS_BYTES, MAX_WARNINGS, MAX_WARNINGS_BYTES, WARNINGS_SEEN, Warning, WarningId,
-};
 
 fn random<const N: usize>() -> zeroize::Zeroizing<[u8; N]> {
     let mut bytes = zeroize::Zeroizing::new([0; N]);

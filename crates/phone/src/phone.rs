@@ -11,8 +11,8 @@ use protocol::Day;
 use tlog::Checkpoint;
 
 use crate::{
-    Action, Columns, Config, Evidence, File, MemoryStorage, PaddedDisclosure, Storage, StorageError, Warning,
-    WarningId,
+    Action, Columns, Config, Event, Evidence, File, MemoryStorage, PaddedDisclosure, Storage, StorageError,
+    Warning, WarningId,
     check_in::Waiting,
     evidence,
     head::Head,
@@ -56,30 +56,54 @@ impl<S: Storage> Phone<S> {
         &self.state.columns
     }
 
-    /// Keeps `warning` for the next upload.
-    pub fn record(&mut self, warning: Warning) -> Result<WarningId, StorageError> {
-        Ok(self.record_all(vec![warning])?[0])
+    /// Keeps a warning, or any other event, for the next upload.
+    pub fn record(&mut self, event: impl Into<Event>) -> Result<WarningId, StorageError> {
+        Ok(self.record_events(vec![event.into()])?[0])
     }
 
     /// Keeps `warnings`, in order, with one write.
     pub fn record_all(&mut self, warnings: Vec<Warning>) -> Result<Vec<WarningId>, StorageError> {
-        let ids: Vec<_> = warnings.iter().map(|_| WarningId(u64::from_le_bytes(*random()))).collect();
+        self.record_events(warnings.into_iter().map(Event::from).collect())
+    }
+
+    /// Keeps `events`, in order, with one write.
+    pub fn record_events(&mut self, events: Vec<Event>) -> Result<Vec<WarningId>, StorageError> {
+        let ids: Vec<_> = events.iter().map(|_| WarningId(u64::from_le_bytes(*random()))).collect();
+        let config = self.config.clone();
         self.note(|state| {
-            for (id, Warning { columns, action }) in ids.iter().zip(warnings) {
-                state.warnings.push((*id, Warning { columns: columns.or(&state.columns), action }));
+            for (id, event) in ids.iter().zip(events) {
+                state.events.push((*id, Event { columns: event.columns.or(&state.columns), ..event }));
             }
+            state.keep_to_consent(&config);
             state.make_way();
         })?;
         Ok(ids)
     }
 
+    /// Says whether the phone may keep the domains of links, and name them to jobs. It is off on a new phone, and after an
+    /// opt-out. Turning it off wipes the domains that have not been sealed yet.
+    pub fn name_domains(&mut self, is_on: bool) -> Result<(), StorageError> {
+        let config = self.config.clone();
+        self.note(|state| {
+            state.names_domains = is_on;
+            state.keep_to_consent(&config);
+        })
+    }
+
+    /// Whether it may.
+    pub fn names_domains(&self) -> bool {
+        self.state.names_domains
+    }
+
     /// Sets what the user did about a warning. Returns false if that is too late, because the warning has been
     /// sealed with its earlier action, or dropped.
     pub fn record_action(&mut self, warning: WarningId, action: Action) -> Result<bool, StorageError> {
-        let Some(place) = self.state.warnings.iter().position(|(id, _)| *id == warning) else {
+        let Some(place) =
+            self.state.events.iter().position(|(id, it)| *id == warning && it.table == crate::WARNINGS)
+        else {
             return Ok(false);
         };
-        self.note(|state| state.warnings[place].1.action = action)?;
+        self.note(|state| state.events[place].1.set_action(action))?;
         Ok(true)
     }
 

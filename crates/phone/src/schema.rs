@@ -2,18 +2,44 @@
 
 use std::{collections::HashSet, str::FromStr};
 
-use protocol::{Rows, Value};
+use question::{CHECK_INS, Value, WARNINGS};
 use serde::{Deserialize, Serialize};
 
-use crate::{MAX_WARNINGS, WARNINGS_SEEN};
+use crate::{Action, HOURS_AGO, MAX_HOURS_AGO, MAX_WARNINGS, event::seen_column};
 
 /// The column that every release has: how many uploads named the cohort.
 pub const UPLOADS: &str = "uploads";
+/// Plans take a column of domains to have this many values.
+const DOMAINS_EXPECTED: i64 = 1_000_000;
 
 /// A checked schema. It is parsed from TOML.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Schema {
+    tables: Vec<Table>,
     columns: Vec<Column>,
+}
+
+/// A kind of event that the app records. Every schema has the table `warnings`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Table {
+    /// In lower case.
+    pub name: String,
+    /// For people.
+    #[serde(default)]
+    pub about: String,
+    /// For plans alone. Without it, they take the event to be as common as a warning.
+    pub expect: Option<Frequency>,
+}
+
+/// A guess at how common an event is.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Frequency {
+    /// The share of phones, above 0 and at most 1, that record any in a day.
+    pub share: f64,
+    /// How many such a phone records, on average.
+    pub each: f64,
 }
 
 /// Something that a job may group or filter by.
@@ -35,16 +61,15 @@ pub struct Column {
 }
 
 /// What a column describes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Subject {
-    /// The phone. Both tables have it.
+    /// The phone. Every table has it.
     Phone,
-    /// One warning. Only `warnings` has it.
-    Warning,
-    /// The upload. Only `check_ins` has it, and the phone library fills it in.
-    #[serde(skip_deserializing)]
-    CheckIn,
+    /// One event in any of these tables.
+    Events(Vec<String>),
+    /// How many events of this table an upload holds. Only `check_ins` has it.
+    CheckIn(String),
 }
 
 /// What a column may hold.
@@ -60,6 +85,9 @@ pub enum Values {
         /// The greatest.
         to: i64,
     },
+    /// The [registrable domain](question::domain_name) of a link. Nobody lists these, so a phone keeps and reports them
+    /// only if the app has [turned that on](crate::Phone::name_domains).
+    Domains,
 }
 
 /// Why a file is not a schema.
@@ -71,11 +99,16 @@ pub enum SchemaError {
     /// The column named breaks the rule given.
     #[error("column {0} {1}")]
     Column(String, &'static str),
+    /// The table named breaks the rule given.
+    #[error("table {0} {1}")]
+    Table(String, &'static str),
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct File {
+    #[serde(default)]
+    table: Vec<Table>,
     column: Vec<Declared>,
 }
 
@@ -85,7 +118,9 @@ struct Declared {
     name: String,
     #[serde(default)]
     about: String,
-    of: Subject,
+    of: OneOrMore,
+    #[serde(default)]
+    domains: bool,
     values: Option<Vec<String>>,
     from: Option<i64>,
     to: Option<i64>,
@@ -95,14 +130,39 @@ struct Declared {
     expect: Vec<f64>,
 }
 
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "`of` must be \"phone\", the name of a table, or a list of tables")]
+enum OneOrMore {
+    One(String),
+    More(Vec<String>),
+}
+
 impl Schema {
     /// The text of `examples/schema.toml`, which a deployment gets unless it brings its own.
     pub const EXAMPLE: &str = include_str!("../../../examples/schema.toml");
 
+    /// The table of events that has this name.
+    pub fn table(&self, name: &str) -> Option<&Table> {
+        self.tables.iter().find(|table| table.name == name)
+    }
+
+    /// The names of all the tables that a job may read: those of events, and then `check_ins`.
+    pub fn table_names(&self) -> impl Iterator<Item = &str> + Clone {
+        self.tables.iter().map(|table| table.name.as_str()).chain([CHECK_INS])
+    }
+
     /// The columns of one table.
-    pub fn columns(&self, table: Rows) -> impl Iterator<Item = &Column> + Clone {
-        let other = if table == Rows::Warnings { Subject::CheckIn } else { Subject::Warning };
-        self.columns.iter().filter(move |column| column.of != other)
+    pub fn columns<'a>(&'a self, table: &str) -> impl Iterator<Item = &'a Column> + Clone {
+        self.columns.iter().filter(move |column| match &column.of {
+            Subject::Phone => true,
+            Subject::Events(tables) => tables.iter().any(|it| it == table),
+            Subject::CheckIn(_) => table == CHECK_INS,
+        })
+    }
+
+    /// Whether `column` holds domains.
+    pub fn holds_domains(&self, column: &str) -> bool {
+        self.columns.iter().any(|it| it.name == column && it.values == Values::Domains)
     }
 }
 
@@ -110,45 +170,122 @@ impl FromStr for Schema {
     type Err = SchemaError;
 
     fn from_str(text: &str) -> Result<Self, SchemaError> {
-        let declared = toml::from_str::<File>(text)?.column.into_iter();
-        let mut columns = declared.map(Declared::check).collect::<Result<Vec<_>, _>>()?;
-        columns.push(Column {
-            name: WARNINGS_SEEN.into(),
-            about: "How many warnings the phone showed since its last upload".into(),
-            of: Subject::CheckIn,
-            values: Values::Range { from: 0, to: MAX_WARNINGS as i64 },
-            optional: false,
-            expect: Vec::new(),
-        });
+        let File { table: mut tables, column: declared } = toml::from_str(text)?;
+        if tables.iter().all(|table| table.name != WARNINGS) {
+            tables.insert(
+                0,
+                Table { name: WARNINGS.into(), about: "A warning was shown".into(), expect: None },
+            );
+        }
+        let mut taken = HashSet::from([CHECK_INS, "phone", "warning"]);
+        for Table { name, expect, .. } in &tables {
+            let is_sound =
+                |it: Frequency| 0.0 < it.share && it.share <= 1.0 && (1.0..=1000.0).contains(&it.each);
+            let rules = [
+                (is_a_name(name), NAMING),
+                (taken.insert(name), "is declared twice, or is built in"),
+                (expect.is_none_or(is_sound), "needs an `expect` whose share is 0 to 1, with 1 to 1000 each"),
+            ];
+            if let Some((_, rule)) = rules.into_iter().find(|(holds, _)| !holds) {
+                return Err(SchemaError::Table(name.clone(), rule));
+            }
+        }
+        let mut columns = declared.into_iter().map(|it| it.check(&tables)).collect::<Result<Vec<_>, _>>()?;
+        columns.extend(built_in(&tables));
         let mut taken = HashSet::from([UPLOADS]);
         match columns.iter().find(|column| !taken.insert(&column.name)) {
             Some(twin) => Err(SchemaError::Column(twin.name.clone(), "is declared twice, or is built in")),
-            None => Ok(Self { columns }),
+            None => Ok(Self { tables, columns }),
         }
     }
 }
 
+const NAMING: &str = "needs a name of small letters, digits and underscores that starts with a letter";
+
+fn is_a_name(name: &str) -> bool {
+    name.starts_with(|first: char| first.is_ascii_lowercase())
+        && name.chars().all(|each| matches!(each, 'a'..='z' | '0'..='9' | '_'))
+}
+
+/// The columns that the library works out for itself.
+fn built_in(tables: &[Table]) -> impl Iterator<Item = Column> {
+    // Each upload falls at a random moment of its day, so the gap between two is triangular from 0 to 48 hours.
+    let gap_exceeds =
+        |days: f64| if days < 1.0 { 1.0 - days * days / 2.0 } else { (2.0 - days).powi(2) / 2.0 };
+    let mut expect: Vec<_> = (0..=MAX_HOURS_AGO).map(|hours| gap_exceeds(f64::from(hours) / 24.0)).collect();
+    // On average, half of the upload's own hour has gone by.
+    expect[0] /= 2.0;
+    let hours_ago = Column {
+        name: HOURS_AGO.into(),
+        about:
+            "How many hours before the hour of the upload it happened. Older events have the greatest value"
+                .into(),
+        of: Subject::Events(tables.iter().map(|table| table.name.clone()).collect()),
+        values: Values::Range { from: 0, to: MAX_HOURS_AGO.into() },
+        optional: false,
+        expect,
+    };
+    let seen = |table: &Table| Column {
+        name: seen_column(&table.name),
+        about: format!("How many {} the phone recorded since its last upload", table.name.replace('_', " ")),
+        of: Subject::CheckIn(table.name.clone()),
+        values: Values::Range { from: 0, to: MAX_WARNINGS as i64 },
+        optional: false,
+        expect: Vec::new(),
+    };
+    [hours_ago].into_iter().chain(tables.iter().map(seen))
+}
+
+impl Column {
+    /// Whether the library fills it in, so that the app cannot give it.
+    pub fn is_built_in(&self) -> bool {
+        matches!(self.of, Subject::CheckIn(_)) || [HOURS_AGO, Action::COLUMN].contains(&self.name.as_str())
+    }
+}
+
 impl Declared {
-    fn check(self) -> Result<Column, SchemaError> {
-        let Self { name, about, of, values, from, to, optional, expect } = self;
+    fn check(self, tables: &[Table]) -> Result<Column, SchemaError> {
+        let Self { name, about, of, domains, values, from, to, optional, expect } = self;
         let refuse = |rule| Err(SchemaError::Column(name.clone(), rule));
-        if !name.starts_with(|first: char| first.is_ascii_lowercase())
-            || !name.chars().all(|each| matches!(each, 'a'..='z' | '0'..='9' | '_'))
-        {
-            return refuse("needs a name of small letters, digits and underscores that starts with a letter");
+        if !is_a_name(&name) {
+            return refuse(NAMING);
         }
-        let values = match (values, from, to) {
-            (Some(names), None, None) => {
+        let of = match of {
+            OneOrMore::One(phone) if phone == "phone" => Subject::Phone,
+            OneOrMore::One(warning) if warning == "warning" => Subject::Events(vec![WARNINGS.into()]),
+            OneOrMore::One(table) => Subject::Events(vec![table]),
+            OneOrMore::More(tables) => Subject::Events(tables),
+        };
+        let is_declared = |name: &String| tables.iter().any(|table| table.name == *name);
+        if matches!(&of, Subject::Events(names) if names.is_empty() || !names.iter().all(is_declared)) {
+            return refuse("must be `of` the phone, or of tables that are declared");
+        }
+        if name.ends_with("_seen") {
+            return refuse("ends in _seen, and such columns are built in");
+        }
+        if name == Action::COLUMN && of != Subject::Events(vec![WARNINGS.into()]) {
+            return refuse("says what the user did about a warning, so only `warnings` can have it");
+        }
+        let values = match (values, from, to, domains) {
+            (Some(names), None, None, false) => {
                 if names.is_empty() || names.iter().collect::<HashSet<_>>().len() < names.len() {
                     return refuse("needs at least one value, and may not repeat one");
                 }
                 Values::Names(names)
             }
-            (None, Some(from), Some(to)) if from > to => return refuse("runs backwards"),
-            (None, Some(from), Some(to)) if to.checked_sub(from).is_none() => return refuse("is too wide"),
-            (None, Some(from), Some(to)) => Values::Range { from, to },
-            _ => return refuse("needs either `values`, or both `from` and `to`"),
+            (None, Some(from), Some(to), false) if from > to => return refuse("runs backwards"),
+            (None, Some(from), Some(to), false) if to.checked_sub(from).is_none() => {
+                return refuse("is too wide");
+            }
+            (None, Some(from), Some(to), false) => Values::Range { from, to },
+            (None, None, None, true) if of == Subject::Phone => {
+                return refuse("holds domains, so it must be of events");
+            }
+            (None, None, None, true) => Values::Domains,
+            _ => return refuse("needs either `values`, or both `from` and `to`, or `domains = true`"),
         };
+        // Not every link has a domain, and not every phone names them.
+        let optional = optional || values == Values::Domains;
         let total: f64 = expect.iter().sum();
         let sound = total.is_normal() && expect.iter().all(|weight| *weight >= 0.0);
         if !expect.is_empty() && (!sound || expect.len() as u64 > values.size()) {
@@ -158,7 +295,8 @@ impl Declared {
     }
 }
 
-/// Filters work on numbers: an integer stands for itself, and a name for its place in the list.
+/// Filters work on numbers: an integer stands for itself, and a name for its place in the list. Domains have
+/// no numbers, but plans and simulations need some, and get made-up ones.
 impl Values {
     /// How many there are.
     pub fn size(&self) -> u64 {
@@ -171,6 +309,7 @@ impl Values {
         match self {
             Self::Names(names) => (0, names.len() as i64 - 1),
             Self::Range { from, to } => (*from, *to),
+            Self::Domains => (0, DOMAINS_EXPECTED - 1),
         }
     }
 
@@ -179,6 +318,7 @@ impl Values {
         match self {
             Self::Names(names) => Value::Name(names[number as usize].clone()),
             Self::Range { .. } => Value::Integer(number),
+            Self::Domains => Value::Name(format!("site-{number}.example")),
         }
     }
 

@@ -1,13 +1,15 @@
 //! The private part of a phone's storage. It is one file, so that warnings turn into an upload and use up the
 //! day and its token in one atomic step.
 
+use std::collections::{BTreeMap, VecDeque};
+
 use bytes::Bytes;
 use protocol::Day;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::{
-    Columns, Config, File, MAX_WARNINGS, MAX_WARNINGS_BYTES, StorageError, Warning, WarningId,
+    Columns, Config, Event, File, MAX_WARNINGS, MAX_WARNINGS_BYTES, StorageError, WarningId,
     padding::{encoded_len, pad, unpad},
     tokens::Tokens,
     upload::Pending,
@@ -24,7 +26,9 @@ pub(crate) struct State {
     pub pending: Option<Pending>,
     pub columns: Columns,
     /// Oldest first.
-    pub warnings: Vec<(WarningId, Warning)>,
+    pub events: Vec<(WarningId, Event)>,
+    /// Whether the app has turned on the naming of domains.
+    pub names_domains: bool,
     pub tokens: Tokens,
 }
 
@@ -39,13 +43,31 @@ impl State {
         File::State.frame(&pad(self, room))
     }
 
-    /// Drops the oldest warnings until the rest are within their bounds.
+    /// Drops events until the rest are within their bounds. The oldest of the largest table go first, so that a flood of
+    /// one kind of event cannot push out a rare kind.
     pub fn make_way(&mut self) {
-        let totals = self.warnings.iter().rev().scan(0, |total, warning| {
-            *total += encoded_len(warning);
-            Some(*total)
-        });
-        let kept = totals.take(MAX_WARNINGS).take_while(|total| *total <= MAX_WARNINGS_BYTES).count();
-        self.warnings.drain(..self.warnings.len() - kept);
+        let mut tables = BTreeMap::<&str, (usize, VecDeque<(usize, usize)>)>::new();
+        for (place, event) in self.events.iter().enumerate() {
+            let ((bytes, rows), size) = (tables.entry(&event.1.table).or_default(), encoded_len(event));
+            rows.push_back((place, size));
+            *bytes += size;
+        }
+        let mut is_kept = vec![true; self.events.len()];
+        loop {
+            let is_too_large = tables.values().map(|(bytes, _)| bytes).sum::<usize>() > MAX_WARNINGS_BYTES;
+            let too_full = tables.values_mut().filter(|(_, rows)| is_too_large || rows.len() > MAX_WARNINGS);
+            let Some((bytes, rows)) = too_full.max_by_key(|(bytes, _)| *bytes) else { break };
+            let (place, size) = rows.pop_front().expect("a table that is too full has a row");
+            (is_kept[place], *bytes) = (false, *bytes - size);
+        }
+        let mut is_kept = is_kept.into_iter();
+        self.events.retain(|_| is_kept.next() == Some(true));
+    }
+
+    /// Wipes every domain, unless the app has turned them on.
+    pub fn keep_to_consent(&mut self, config: &Config) {
+        if let Some(schema) = config.schema().filter(|_| !self.names_domains) {
+            self.events.iter_mut().for_each(|(_, event)| event.columns.remove(|it| schema.holds_domains(it)));
+        }
     }
 }

@@ -39,7 +39,7 @@ impl<S: Storage> Phone<S> {
         let token = self.token_for(verified.offer.offer())?.map_or(&[][..], |(token, _)| token.bytes());
         let gateway = verified.offer.offer().gateway;
         let header = Header { offer: verified.offer.id(), key: verified.offer.keys()[0].public, slot };
-        let agenda = Agenda::of(verified, self.config.limits());
+        let agenda = Agenda::of(verified, &self.config, self.state.names_domains);
         let (record, disclosure) = self.config.in_fixed_time(agenda.time, |cutoff| {
             let record = count::record(verified, &agenda, &self.state, cutoff);
             let disclosure = self.config.discloses().then(|| Disclosure::of(&record, verified, &agenda));
@@ -54,7 +54,7 @@ impl<S: Storage> Phone<S> {
         // Commit point. Crash earlier: these bytes never left, and the warnings and the token are still there.
         // Crash later: they are gone, the day is used, and only these bytes can be sent.
         self.commit(|state| {
-            (state.last_day, state.pending, state.warnings) = (Some(slot.day()), Some(pending), Vec::new());
+            (state.last_day, state.pending, state.events) = (Some(slot.day()), Some(pending), Vec::new());
             state.tokens.retain(|run, _| length.last_day(*run) > slot.day());
         })?;
         Ok(first_try)

@@ -3,14 +3,16 @@
 //! Jobs leave out a row whose value they do not know, or that lacks a column that they use. Nobody can see that
 //! happen, since nobody sees a phone's counts. So a mistake has to be refused here, when the row is recorded.
 
-use protocol::{Rows, Value};
+use question::{CHECK_INS, Value};
 
-use crate::{Action, Column, Columns, MAX_COLUMNS_BYTES, Schema, Subject, Values};
+use crate::{Column, Columns, MAX_COLUMNS_BYTES, Schema, Subject, Values};
 
 /// Why the schema does not allow what the app tried to record. It names columns, and never repeats a value.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum ColumnError {
+    #[error("the schema has no table of events named {0}")]
+    Table(String),
     #[error("{column} is not a column that can be given here; the schema allows {}", allowed.join(", "))]
     Unknown { column: String, allowed: Vec<String> },
     #[error("{column} must be {allowed}")]
@@ -26,19 +28,19 @@ pub enum ColumnError {
 impl Schema {
     /// The columns that describe the phone, if `given` has all that are required and nothing that is not allowed.
     pub fn check_description(&self, given: &[(String, Value)]) -> Result<Columns, ColumnError> {
-        let declared = self.columns(Rows::CheckIns).filter(|column| column.of == Subject::Phone);
-        check(declared, given, None)
+        check(self.columns(CHECK_INS).filter(|column| !column.is_built_in()), given, None)
     }
 
-    /// The same for a warning, which takes from the phone's `description` any column that it is not given.
-    pub fn check_warning(
+    /// The same for an event in `table`, which takes from the phone's `description` any column that it is not given.
+    /// A column of domains is given a link, and keeps only its registrable domain.
+    pub fn check_event(
         &self,
+        table: &str,
         given: &[(String, Value)],
         description: &Columns,
     ) -> Result<Columns, ColumnError> {
-        // The library fills in the action.
-        let declared = self.columns(Rows::Warnings).filter(|column| column.name != Action::COLUMN);
-        check(declared, given, Some(description))
+        self.table(table).ok_or_else(|| ColumnError::Table(table.into()))?;
+        check(self.columns(table).filter(|column| !column.is_built_in()), given, Some(description))
     }
 }
 
@@ -63,6 +65,10 @@ fn check<'a>(
             }
             None => return Err(ColumnError::Missing(name())),
         };
+        if let (Values::Domains, Value::Name(link)) = (&column.values, value) {
+            row = row.domain(&column.name, link);
+            continue;
+        }
         if !allows(&column.values, value) {
             return Err(ColumnError::Value { column: name(), allowed: in_words(&column.values) });
         }
@@ -80,6 +86,7 @@ fn allows(values: &Values, value: &Value) -> bool {
 fn in_words(values: &Values) -> String {
     const LISTED: usize = 16;
     match values {
+        Values::Domains => "a link or a host, given as a name".into(),
         Values::Range { from, to } => format!("an integer from {from} to {to}"),
         Values::Names(names) if names.len() <= LISTED => format!("one of the names {}", names.join(", ")),
         Values::Names(names) => format!("one of the schema's {} names, such as {}", names.len(), names[0]),

@@ -1,20 +1,17 @@
 //! How large a job's cohorts will be, given guesses about the fleet. It is worked out, not simulated, so a plan
 //! is instant and the same each time.
 //!
-//! Columns are taken to be independent. A phone that sees warnings sees a geometric number of them; they share
-//! the columns that describe the phone, and draw the others afresh.
+//! A phone that has any rows in a table has a geometric number of them. They share the columns that describe the
+//! phone, and draw the others afresh.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use protocol::{Condition, Job, Rows, Test};
+use protocol::{Counter, Job};
+use question::{CHECK_INS, Expr, Question, WARNINGS};
 use serde::{Deserialize, Serialize};
 
-use crate::{Column, Schema, Subject};
-
-/// Values, and cohorts, whose sizes differ by less than this are treated as one band.
-const BAND_WIDTH: f64 = 0.03;
-/// Rarer cohorts than this share one band. None would be released.
-const RAREST: f64 = 1e-12;
+use crate::{
+    Schema,
+    chances::{Band, Chances},
+};
 
 /// Guesses about the phones. The default is the fleet that Tally was designed for.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,7 +30,7 @@ pub struct Fleet {
 /// A guess that cannot be true.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
-pub struct FleetError(&'static str);
+pub struct FleetError(pub(crate) &'static str);
 
 /// A day of a job.
 pub(crate) struct Forecast {
@@ -49,13 +46,6 @@ pub(crate) struct Cohorts {
     pub uploads: f64,
     /// In each of them in a day, before any bound.
     pub rows: f64,
-}
-
-/// `count` values, or combinations of values, each with the chance `each`.
-#[derive(Clone, Copy)]
-struct Band {
-    each: f64,
-    count: f64,
 }
 
 impl Default for Fleet {
@@ -81,27 +71,21 @@ impl Fleet {
         rules.into_iter().try_for_each(|(holds, rule)| holds.then_some(()).ok_or(FleetError(rule)))
     }
 
-    /// The chance that a warning is followed by another.
-    fn again(&self) -> f64 {
-        1.0 - 1.0 / self.warnings_each
+    /// The share of phones that have any rows in `table`, and the chance that a row is followed by another.
+    pub fn rows_of(&self, schema: &Schema, table: &str) -> (f64, f64) {
+        let guess = schema.table(table).and_then(|it| it.expect).filter(|_| table != WARNINGS);
+        let (share, each) = guess.map_or((self.warned, self.warnings_each), |it| (it.share, it.each));
+        if table == CHECK_INS { (1.0, 0.0) } else { (share, 1.0 - 1.0 / each) }
     }
 }
 
 impl Forecast {
-    pub fn of(job: &Job, schema: &Schema, fleet: &Fleet) -> Self {
-        let (mut by_phone, mut by_row) = (vec![Band::CERTAIN], vec![Band::CERTAIN]);
-        for column in schema.columns(job.rows) {
-            let mut bands = counted_values(column, job, fleet);
-            if !job.dimensions.iter().any(|dimension| dimension.column == column.name) {
-                bands = vec![Band { each: total(&bands, |each| each), count: 1.0 }];
-            }
-            let side = if column.of == Subject::Warning { &mut by_row } else { &mut by_phone };
-            *side = cross(side, &bands);
-        }
-        let (phones, again) = match job.rows {
-            Rows::Warnings => (fleet.phones as f64 * fleet.warned, fleet.again()),
-            Rows::CheckIns => (fleet.phones as f64, 0.0),
-        };
+    /// Subtotals are left out: they are larger than the cohorts that they cover.
+    pub fn of(job: &Job, question: &Question, schema: &Schema, fleet: &Fleet) -> Self {
+        let Chances { by_phone, by_row } = Chances::of(job, question, schema, fleet);
+        let (share, again) = fleet.rows_of(schema, &question.from);
+        let (phones, max_cohorts) =
+            (fleet.phones as f64 * share, f64::from(job.max_cohorts) / question.levels(job) as f64);
         // Of a phone's rows, count those in a part whose chance is `part`: how many are expected, up to `cap`?
         let up_to = |cap: u32, part: f64| {
             let any = part / (1.0 - again + again * part);
@@ -109,12 +93,16 @@ impl Forecast {
         };
         let (passing, touched) = (total(&by_row, |each| each), total(&by_row, |each| up_to(1, each)));
         // The cohorts that a phone touches are about geometric in number too. It names only so many of them.
-        let named = if total(&by_row, |_| 1.0) <= job.max_cohorts.into() {
+        let named = if total(&by_row, |_| 1.0) <= max_cohorts {
             1.0
         } else {
-            1.0 - (1.0 - ratio(up_to(1, passing), touched)).powf(job.max_cohorts.into())
+            1.0 - (1.0 - ratio(up_to(1, passing), touched)).powf(max_cohorts)
         };
-        let cap = job.counters.iter().map(|counter| counter.cap).max().unwrap_or(u32::MAX);
+        let rows_counted = |counter: &Counter| match question.select.get(&counter.name) {
+            Some(Expr::First(rows, _)) => *rows,
+            _ => counter.cap,
+        };
+        let cap = job.counters.iter().map(rows_counted).max().unwrap_or(u32::MAX);
         let cohorts = by_phone.iter().flat_map(|phone| {
             by_row.iter().map(move |row| Cohorts {
                 count: phone.count * row.count,
@@ -129,10 +117,6 @@ impl Forecast {
     }
 }
 
-impl Band {
-    const CERTAIN: Self = Self { each: 1.0, count: 1.0 };
-}
-
 /// Zero if there is no whole.
 pub(crate) fn ratio(part: f64, whole: f64) -> f64 {
     if whole > 0.0 { part / whole } else { 0.0 }
@@ -140,65 +124,4 @@ pub(crate) fn ratio(part: f64, whole: f64) -> f64 {
 
 fn total(bands: &[Band], of: impl Fn(f64) -> f64) -> f64 {
     bands.iter().map(|band| band.count * of(band.each)).sum()
-}
-
-/// Every pairing, merged back into bands so that 2^63 cohorts take no longer than a thousand.
-fn cross(left: &[Band], right: &[Band]) -> Vec<Band> {
-    let mut merged = BTreeMap::<i64, (f64, f64)>::new();
-    for (a, b) in left.iter().flat_map(|a| right.iter().map(move |b| (a, b))) {
-        let (each, count) = (a.each * b.each, a.count * b.count);
-        let (chance, all) = merged.entry((each.max(RAREST).ln() / BAND_WIDTH).round() as i64).or_default();
-        (*chance, *all) = (*chance + each * count, *all + count);
-    }
-    merged.into_values().map(|(chance, count)| Band { each: chance / count, count }).collect()
-}
-
-/// The values of `column` with which a row can count: it must pass the job's filter and some counter's.
-fn counted_values(column: &Column, job: &Job, fleet: &Fleet) -> Vec<Band> {
-    let (mut everything, mut counted) = (0.0, Vec::new());
-    let cuts: Vec<u64> = cuts(column, job).into_iter().collect();
-    for run in cuts.windows(2) {
-        let (place, count) = (run[0], (run[1] - run[0]) as f64);
-        let each = weight(column, place as f64 + (count - 1.0) / 2.0, fleet);
-        let value = column.values.value(column.values.ends().0.saturating_add_unsigned(place));
-        let passes =
-            |filter: &[Condition]| filter.iter().all(|it| it.column != column.name || it.holds(Some(&value)));
-        everything += each * count;
-        if passes(&job.filter)
-            && (job.counters.is_empty() || job.counters.iter().any(|it| passes(&it.filter)))
-        {
-            counted.push(Band { each, count });
-        }
-    }
-    counted.into_iter().map(|band| Band { each: ratio(band.each, everything), ..band }).collect()
-}
-
-fn weight(column: &Column, place: f64, fleet: &Fleet) -> f64 {
-    match column.of {
-        Subject::CheckIn if place == 0.0 => 1.0 - fleet.warned,
-        Subject::CheckIn => fleet.warned * (1.0 - fleet.again()) * fleet.again().powf(place - 1.0),
-        _ if column.expect.is_empty() => (place + 1.0).powf(-fleet.skew),
-        _ => column.expect.get(place as usize).copied().unwrap_or(0.0),
-    }
-}
-
-/// Places that split a column into runs whose values are about as common, and fare the same in every test.
-fn cuts(column: &Column, job: &Job) -> BTreeSet<u64> {
-    let (size, first) = (column.values.size(), column.values.ends().0);
-    let wider = |place: &u64| place.checked_add(1 + (*place as f64 * BAND_WIDTH) as u64);
-    let mut cuts: BTreeSet<u64> = std::iter::successors(Some(0), wider).collect();
-    cuts.extend(0..=column.expect.len() as u64);
-    let conditions = job.filter.iter().chain(job.counters.iter().flat_map(|counter| &counter.filter));
-    for condition in conditions.filter(|condition| condition.column == column.name) {
-        let numbers = match &condition.test {
-            Test::In(values) | Test::NotIn(values) => {
-                values.iter().filter_map(|it| column.values.number(it)).collect()
-            }
-            Test::Between(low, high) => vec![*low, *high],
-        };
-        let places =
-            numbers.into_iter().filter(|number| *number >= first).map(|number| number.abs_diff(first));
-        cuts.extend(places.flat_map(|place| [place, place.saturating_add(1)]));
-    }
-    cuts.into_iter().filter(|place| *place < size).chain([size]).collect()
 }

@@ -16,10 +16,14 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod aggregate;
+mod chances;
 mod compile;
 mod error;
-mod filter;
+mod estimate;
+mod expression;
 mod forecast;
+mod narrowing;
 mod options;
 mod parse;
 mod plan;
@@ -28,6 +32,7 @@ mod words;
 
 pub use compile::compile;
 pub use error::SqlError;
+pub use estimate::{Interval, Total, Z_95, estimate};
 pub use forecast::{Fleet, FleetError};
 pub use phone::{Column, Schema, SchemaError, Subject, Values};
 pub use plan::{ColumnNoise, PhoneCost, Plan, ReleasePlan, plan};

@@ -2,7 +2,7 @@
 //! clause, so the order of the clauses is read here, which also means that no other clause can slip through.
 
 use sqlparser::{
-    ast::{Expr, Ident, Spanned, UnaryOperator, Value},
+    ast::{Expr, Function, FunctionArg, FunctionArguments, Ident, Spanned, UnaryOperator, Value},
     dialect::BigQueryDialect,
     parser::{Parser, ParserError},
     tokenizer::{Location, Span, Token, TokenWithSpan, Tokenizer},
@@ -85,6 +85,28 @@ pub(crate) fn text(expression: &Expr) -> Option<&str> {
     match &literal.value {
         Value::SingleQuotedString(text) | Value::DoubleQuotedString(text) => Some(text),
         _ => None,
+    }
+}
+
+/// The arguments of a plain call. Whatever else SQL allows in a call is refused.
+pub(crate) fn call(function: &Function) -> Result<&[FunctionArg]> {
+    let refuse =
+        |what: &str, hint| Err(SqlError::new(function.name.span(), format!("{what} is not supported"), hint));
+    let FunctionArguments::List(list) = &function.args else {
+        return refuse(&function.to_string(), "give its arguments in parentheses");
+    };
+    let arguments = list.args.iter().map(FunctionArg::to_string).collect::<Vec<_>>().join(", ");
+    if list.duplicate_treatment.is_some() {
+        refuse(
+            &format!("{}(DISTINCT ...)", function.name),
+            "every release has the column uploads, which counts phones each day",
+        )
+    } else if function.over.is_some() {
+        refuse("OVER", "work out running totals from the releases")
+    } else if function.to_string() != format!("{}({arguments})", function.name) {
+        refuse(&function.to_string(), "give it only arguments")
+    } else {
+        Ok(&list.args)
     }
 }
 

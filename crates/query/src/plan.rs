@@ -4,7 +4,8 @@ use std::f64::consts::SQRT_2;
 
 use phone::{Limits, UPLOADS};
 use privacy::Budget;
-use protocol::{GRACE_SECONDS, Job, ReleaseKind, Rows, Slot, Slots};
+use protocol::{Dimension, GRACE_SECONDS, Job, ReleaseKind, Slot, Slots};
+use question::Question;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -19,12 +20,12 @@ const ONE_WAY: f64 = 1.645;
 /// A job's prospects. Shares run from 0 to 1. [`sections`](Self::sections) and `Display` put it in words.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
-    /// What the job counts.
-    pub rows: Rows,
+    /// The table whose rows the job counts.
+    pub table: String,
     /// When it collects.
     pub slots: Slots,
-    /// How many cohorts it has, most of which may be empty.
-    pub cohorts: f64,
+    /// How many cohorts it has, most of which may be empty. `None` if it groups by values that nobody listed.
+    pub cohorts: Option<f64>,
     /// The guesses that the forecasts rest on.
     pub fleet: Fleet,
     /// A forecast: the share of the job's rows that its bounds let phones report.
@@ -83,12 +84,15 @@ pub struct PhoneCost {
 /// The plan for a job that was compiled against `schema`.
 pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetError> {
     fleet.check()?;
-    let forecast = Forecast::of(job, schema, fleet);
+    let question: Question =
+        job.question.parse().map_err(|_| FleetError("the job's question cannot be read"))?;
+    let forecast = Forecast::of(job, &question, schema, fleet);
     let (limits, days) = (Limits::default(), f64::from(job.slots.days_touched()));
+    let values = |dimension: &Dimension| (dimension.domain.size() - u64::from(question.rollup)) as f64;
     Ok(Plan {
-        rows: job.rows,
+        table: question.from.clone(),
         slots: job.slots,
-        cohorts: job.dimensions.iter().map(|dimension| dimension.domain.size() as f64).product(),
+        cohorts: (!job.is_opaque()).then(|| job.dimensions.iter().map(values).product()),
         fleet: *fleet,
         share_within_bounds: forecast.within_bounds,
         releases: job

@@ -1,7 +1,5 @@
 //! Sets of integers, to which any mix of AND, OR and NOT on one column boils down.
 
-use crate::Values;
-
 /// Runs of integers with both ends included: in order, and never touching.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Set(Vec<(i64, i64)>);
@@ -9,12 +7,6 @@ pub(crate) struct Set(Vec<(i64, i64)>);
 impl Set {
     pub fn between(low: i64, high: i64) -> Self {
         Self::of([(low, high)])
-    }
-
-    /// The numbers of all that a column may hold.
-    pub fn all(values: &Values) -> Self {
-        let (first, last) = values.ends();
-        Self::between(first, last)
     }
 
     /// The union of any runs. One that runs backwards is empty.
@@ -48,10 +40,6 @@ impl Set {
     /// The least and the greatest member.
     pub fn ends(&self) -> Option<(i64, i64)> {
         Some((self.0.first()?.0, self.0.last()?.1))
-    }
-
-    pub fn len(&self) -> u128 {
-        self.0.iter().map(|(low, high)| u128::from(high.abs_diff(*low)) + 1).sum()
     }
 
     pub fn members(&self) -> impl Iterator<Item = i64> {

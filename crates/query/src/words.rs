@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use protocol::Rows;
+use question::CHECK_INS;
 use serde::{Deserialize, Serialize};
 
 use crate::{Fleet, Plan, ReleasePlan};
@@ -38,11 +38,11 @@ impl Plan {
                 grouped(release.threshold as f64)
             ),
             format!(
-                "Expect {} of the {} to be released, in about {} of {} cohorts.",
+                "Expect {} of the {} to be released, in about {}{} cohorts.",
                 percent(release.share_released),
                 self.noun(),
                 grouped(release.cohorts_released),
-                grouped(self.cohorts)
+                self.cohorts.map(|all| format!(" of {}", grouped(all))).unwrap_or_default()
             ),
             format!("An upload's release is due within {} hours.", release.due_within_hours),
         ];
@@ -87,10 +87,11 @@ impl Plan {
             ),
             format!("Values are spread as the schema expects, or else with a skew of {skew} (0 is even)."),
         ];
-        if self.rows == Rows::Warnings && self.share_within_bounds > 0.0 {
+        if self.table != CHECK_INS && self.share_within_bounds > 0.0 {
             sentences.push(format!(
-                "The job's bounds then leave {} of the warnings uncounted, which the noise above does not cover.",
-                percent(1.0 - self.share_within_bounds)
+                "The job's bounds then leave {} of the {} uncounted, which the noise above does not cover.",
+                percent(1.0 - self.share_within_bounds),
+                self.noun()
             ));
             if self.share_within_bounds < TIGHT {
                 sentences.push(
@@ -101,8 +102,8 @@ impl Plan {
         Section { title: "Assuming".into(), sentences }
     }
 
-    fn noun(&self) -> &'static str {
-        if self.rows == Rows::Warnings { "warnings" } else { "check-ins" }
+    fn noun(&self) -> String {
+        if self.table == CHECK_INS { "check-ins".into() } else { self.table.replace('_', " ") }
     }
 }
 

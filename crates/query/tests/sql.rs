@@ -4,8 +4,9 @@ use std::{fs, path::Path};
 
 use phone::Limits;
 use privacy::{Budget, Fraction};
-use protocol::{Condition, Domain, Job, Layout, Rows, Slot, Slots, Test, Value};
+use protocol::{Domain, Job, Layout, Slot, Slots};
 use query::{Fleet, Plan, Schema, SqlError, compile, plan};
+use question::{Expr, Question, Value};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -39,18 +40,16 @@ fn examples() -> Vec<(String, String)> {
 #[test]
 fn the_example_means_what_it_says() {
     let job = job(EXAMPLE).unwrap();
-    let named = |column: &str, test: fn(Vec<Value>) -> Test, name: &str| {
-        vec![Condition { column: column.into(), test: test(vec![Value::Name(name.into())]) }]
-    };
-    assert_eq!((job.rows, job.k, job.max_cohorts), (Rows::Warnings, 100, 1));
+    let is = |column, name| Expr::column(column).is_one_of(&[name]);
+    let question = Question::of("warnings").filtered(is("link_category", "internal").negated());
+    assert_eq!(job.question, question.selecting("reported", is("action", "reported")).text());
+    assert_eq!((job.k, job.max_cohorts), (100, 1));
     assert_eq!(job.budget, Some(Budget { epsilon: 4.0, delta: 1e-9 }));
     assert_eq!(job.slots, Slots::starting(MIDNIGHT, 28 * 24));
-    assert_eq!(job.filter, named("link_category", Test::NotIn, "internal"));
     let dimensions: Vec<_> = job.dimensions.iter().map(|it| (it.column.as_str(), it.domain.size())).collect();
     assert_eq!(dimensions, [("model_version", 16), ("region", 250)]);
-    let counters: Vec<_> =
-        job.counters.iter().map(|it| (it.name.as_str(), it.cap, it.filter.clone())).collect();
-    assert_eq!(counters, [("warnings", 3, vec![]), ("reported", 3, named("action", Test::In, "reported"))]);
+    let counters: Vec<_> = job.counters.iter().map(|it| (it.name.as_str(), it.cap)).collect();
+    assert_eq!(counters, [("warnings", 3), ("reported", 3)]);
     let (half, kinds) = (Fraction::new(1, 2).unwrap(), job.releases.iter().map(|it| (it.length, it.share)));
     assert_eq!(kinds.collect::<Vec<_>>(), [(6, half), (24, half)]);
 }
@@ -95,7 +94,7 @@ fn counting_check_ins_costs_no_counter_unless_another_count_would_change_its_mea
         |counts: &str| job(&select("", &format!("{counts} from check_ins"))).map(|job| job.counters);
     assert_eq!(counters("count(*) as uploads"), Ok(vec![]));
     let rate = counters("count(*) as phones, countif(warnings_seen > 0) as warned").unwrap();
-    assert_eq!((rate[0].cap, rate[1].cap, &rate[1].filter[0].test), (1, 1, &Test::Between(1, i64::MAX)));
+    assert_eq!((rate[0].cap, rate[1].cap), (1, 1));
     assert!(counters("count(*) as uploads, countif(warnings_seen > 0) as warned").is_err());
 }
 
@@ -109,6 +108,15 @@ fn a_filter_narrows_the_cohorts() {
         domains,
         [Domain::Range { first: 8, count: 2 }, Domain::Names(vec!["stranger".into(), "business".into()])]
     );
+}
+
+/// A row whose columns all hold the same.
+struct EveryColumn<'a>(Option<&'a Value>);
+
+impl question::Row for EveryColumn<'_> {
+    fn get(&self, _: &str) -> Option<&Value> {
+        self.0
+    }
 }
 
 /// A random test of `model_version`, and its answer for each of 0 to 17.
@@ -150,8 +158,9 @@ fn phones_evaluate_any_test_of_one_column_as_sql_would() {
             &format!("region from warnings where {} group by region", test.replace('#', "model_version")),
         );
         match compile("a", &sql, &schema, EARLIEST) {
-            Ok(Job { filter, .. }) => {
-                let passes = |value: Option<&Value>| filter.iter().all(|condition| condition.holds(value));
+            Ok(job) => {
+                let filter = job.question.parse::<Question>().unwrap().filter.unwrap();
+                let passes = |value: Option<&Value>| filter.holds(&EveryColumn(value), 0) == Some(true);
                 assert_eq!(
                     (0..18).map(|n| passes(Some(&Value::Integer(n)))).collect::<Vec<_>>(),
                     expected,
@@ -185,29 +194,36 @@ fn mistakes_are_refused_by_name_with_a_place_and_a_hint() {
         ("'6h, 1d'", "§'5w'", "longer than the job"),
         ("  model_version, region,", "§*,", "SELECT * is not supported"),
         ("  model_version, region,", "model_version, §regoin,", "did you mean region?"),
-        ("  model_version, region,", "model_version, region AS §r,", "renaming"),
+        ("  model_version, region,", "model_version, region, §score > 7,", "has no name"),
         ("  model_version, region,", "model_version, region, §sender,", "add GROUP BY sender"),
-        (count, "§SUM(score)", "SUM is not supported"),
+        (count, "§MAX(score)", "MAX is not supported"),
+        (count, "SUM(§region)", "not a number"),
+        (count, "PERCENTILE_CONT(score, §50)", "0.5 for the median"),
+        (count, "AVG(score, §contribution_bounds_per_row => (9, 5))", "LOW below HIGH"),
+        (
+            count,
+            "COUNT(*, §contribution_bound_per_group => (0, 3))",
+            "did you mean contribution_bounds_per_group",
+        ),
+        (count, "IF(score > 7, 'high', §0)", "of one kind"),
         (count, "§COUNT(DISTINCT region)", "COUNT(DISTINCT ...) is not"),
         (count, "§COUNT(region)", "write COUNT(*)"),
-        (count, "§COUNT(*)", "add contribution_bounds_per_group"),
         (count, "§COUNT(*) OVER ()", "OVER is not"),
         (count, "§COUNT(*, contribution_bounds_per_group => (0, 3) LIMIT 1)", "is not supported"),
         (count, "COUNT(*, §contribution_bounds_per_group => (1, 3))", "(0, N)"),
-        (count, "§COUNT(*) / 2", "the operator / is not"),
+        (count, "COUNT(*) / §2", "divide one COUNT"),
         ("AS reported", "AS §uploads", "already has a column"),
         ("AS reported", "AS §region", "selected twice"),
         ("AS reported", "§reported", "named with AS"),
         ("FROM warnings", "FROM §warning", "did you mean warnings?"),
         ("FROM warnings", "FROM §(SELECT 1)", "a subquery is not"),
         ("FROM warnings", "FROM warnings §LEFT JOIN check_ins", "JOIN is not"),
-        (filter, "§warnings_seen > 1", "only the table check_ins"),
+        (filter, "§warnings_seen > 1", "the table check_ins has it"),
         (filter, "link_category <> §'Internal'", "did you mean internal?"),
         (filter, "link_category < §'other'", "no order"),
         (filter, "score = §'high'", "a whole number"),
         (filter, "score = §3", "from 5 to 9"),
         (filter, "§score > 7 AND score < 6", "no row could pass"),
-        (filter, "score = 9 OR §sender = 'group'", "OR across columns"),
         (filter, "§region LIKE 'A%'", "LIKE is not"),
         (filter, "§region IS NULL", "NULL is not"),
         (filter, "§LOWER(region) = 'pt'", "LOWER is not"),

@@ -56,7 +56,7 @@ pub struct Job {
     pub id: String,
     /// Its name.
     pub name: String,
-    /// Whether the phone told it nothing, because it asked for more than the phone's limits allow.
+    /// Whether the phone told it nothing, because it passed the phone's limits or needed something that the app lacks.
     pub declined: bool,
     /// One line for each group that the phone was counted in, such as `region PT: warnings 2`.
     pub counts: Vec<String>,

@@ -6,10 +6,10 @@ use std::{
     time::Duration,
 };
 
-use phone::{ColumnError, Columns, Config, Limits, Phone, Schema, Warning, WarningId};
+use phone::{ColumnError, Columns, Config, Event, Limits, Phone, Schema, WARNINGS, Warning, WarningId};
 use protocol::Trust;
 
-use crate::{Https, TallyError, Upload, folder::Folder, history};
+use crate::{Https, TallyError, Upload, folder::Folder, history, schedule::now};
 
 /// How long a step of a check-in waits for the phone, which another thread may be using to record a warning.
 const HANDOVER_TIME: Duration = Duration::from_millis(150);
@@ -95,12 +95,29 @@ impl Tally {
     /// It throws, and keeps nothing, if a column is unknown or missing, or holds what the schema does not allow.
     pub fn record_warning(&self, columns: HashMap<String, Value>) -> Result<u64, TallyError> {
         let mut phone = self.phone();
-        let columns = match self.schema.check_warning(&to_pairs(columns), phone.description()) {
-            // A phone that has opted out keeps no description, and records nothing.
-            Err(ColumnError::Undescribed(_)) if phone.is_opted_out() => Columns::default(),
-            checked => checked?,
-        };
-        Ok(phone.record(Warning::new(columns))?.0)
+        let columns = self.check(&phone, WARNINGS, columns)?;
+        Ok(phone.record(Event::from(Warning::new(columns)).at(now()))?.0)
+    }
+
+    /// The same for a row of any other of the schema's tables, such as a link that was scanned.
+    pub fn record_event(&self, table: String, columns: HashMap<String, Value>) -> Result<(), TallyError> {
+        if table == WARNINGS {
+            return self.record_warning(columns).map(drop);
+        }
+        let mut phone = self.phone();
+        let columns = self.check(&phone, &table, columns)?;
+        Ok(phone.record(Event::new(&table, columns).at(now())).map(drop)?)
+    }
+
+    /// Says whether this phone may report the domains of links, such as `example.com`. Ask the user first. While it is
+    /// off, as it is at first and after an opt-out, a column of domains is not kept and jobs that read one get no answer.
+    pub fn name_domains(&self, on: bool) -> Result<(), TallyError> {
+        Ok(self.phone().name_domains(on)?)
+    }
+
+    /// Whether it may.
+    pub fn names_domains(&self) -> bool {
+        self.phone().names_domains()
     }
 
     /// Sets what the user did about a warning. Returns false if the warning has been sent or dropped already.
@@ -147,13 +164,26 @@ impl Tally {
 impl Tally {
     fn open(folder: String, config: Config, schema: &str, https: Arc<dyn Https>) -> Result<Self, TallyError> {
         let schema = schema.parse::<Schema>().map_err(|error| TallyError::Schema(error.to_string()))?;
-        let folder = Folder::claim(folder.into())?;
+        let (folder, config) = (Folder::claim(folder.into())?, config.with_schema(schema.clone()));
         let phone = Phone::open(config.clone(), folder.clone())?;
         if phone.is_opted_out() {
             // The app may have been killed in the middle of opting out.
             history::wipe(&folder)?;
         }
         Ok(Self { phone: phone.into(), turn: Mutex::new(()), config, https: https.into(), folder, schema })
+    }
+
+    fn check(
+        &self,
+        phone: &Phone<Folder>,
+        table: &str,
+        given: HashMap<String, Value>,
+    ) -> Result<Columns, ColumnError> {
+        match self.schema.check_event(table, &to_pairs(given), phone.description()) {
+            // A phone that has opted out keeps no description, and records nothing.
+            Err(ColumnError::Undescribed(_)) if phone.is_opted_out() => Ok(Columns::default()),
+            checked => checked,
+        }
     }
 
     /// A phone believes only what it has written, so one that panicked is as good as one that crashed.

@@ -90,7 +90,7 @@ pub fn daily_loss(jobs: &[&CheckedJob], slots: Slots) -> DailyLoss {
 #[cfg(test)]
 mod tests {
     use attest::VendorKey;
-    use protocol::{Job, ReleaseKind, Rows, Trust};
+    use protocol::{Job, ReleaseKind, Trust};
     use tlog::{Policy, Signer};
 
     use super::*;
@@ -110,8 +110,8 @@ mod tests {
         };
         let job = Job {
             name: "test".into(),
-            rows: Rows::CheckIns,
-            filter: Vec::new(),
+            question: String::new(),
+            notes: String::new(),
             dimensions: Vec::new(),
             counters: Vec::new(),
             max_cohorts: 1,

@@ -2,7 +2,7 @@
 
 use console::{Style, style};
 use front::api::{Estimate, ReleaseReport};
-use protocol::Value;
+use phone::Value;
 
 use super::{
     crowd::{REGIONS, Truth, VERSIONS},

@@ -19,8 +19,7 @@ use host::ClockPlan;
 use phone::{Columns, Config, Limits, MemoryStorage, Outcome, Phone, Step, Verdict};
 use privacy::Fraction;
 use protocol::{
-    Catalog, Day, Dimension, Domain, GroupId, Hash, Header, Job, Release, ReleaseKind, Rows, Slot, Slots,
-    decode,
+    Catalog, Day, Dimension, Domain, GroupId, Hash, Header, Job, Release, ReleaseKind, Slot, Slots, decode,
 };
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
@@ -344,8 +343,8 @@ pub fn job(first_hour: u32, lasts: u32, window: u32) -> Job {
     let serials = Dimension { column: "serial".into(), domain: Domain::Range { first: 0, count: 1 << 32 } };
     let job = Job {
         name: format!("every-{window}h"),
-        rows: Rows::CheckIns,
-        filter: Vec::new(),
+        question: phone::Question::of(phone::CHECK_INS).text(),
+        notes: String::new(),
         dimensions: vec![serials],
         counters: Vec::new(),
         max_cohorts: 1,

@@ -10,7 +10,7 @@ use std::{
 
 use deployment::{Role, Service, read_toml};
 use phone::{Finding, Limits, ModelError, Request};
-use protocol::{Build, Entry, Hash, Header, Job, Model, Offer, Rows, Slot, service::Outcome};
+use protocol::{Build, Entry, Hash, Header, Job, Model, Offer, Slot, service::Outcome};
 use tlog::{Ed25519, Signed};
 use transport::{Bytes, Client, Method, StatusCode};
 use witness::client::Witness;
@@ -220,8 +220,13 @@ fn a20_racing_the_witnesses_clocks_does_not_get_a_day_s_answers_over_and_over() 
 
 /// Counts the phones that answer it.
 fn headcount(name: &str) -> Job {
-    let job =
-        Job { rows: Rows::CheckIns, dimensions: vec![], counters: vec![], max_cohorts: 1, ..noisy(name) };
+    let job = Job {
+        question: phone::Question::of(phone::CHECK_INS).text(),
+        dimensions: vec![],
+        counters: vec![],
+        max_cohorts: 1,
+        ..noisy(name)
+    };
     job.calibrated().unwrap()
 }
 

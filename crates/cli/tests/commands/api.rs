@@ -5,11 +5,9 @@ use std::{collections::BTreeSet, fs, path::Path};
 use deployment::{Cluster, Options, Role};
 use front::api;
 use host::ClockPlan;
-use phone::{Config, Limits};
+use phone::{Config, Expr, Limits, Question};
 use privacy::Fraction;
-use protocol::{
-    Condition, Counter, Day, Dimension, Domain, Hash, Job, ReleaseKind, Rows, Slot, Slots, Test, Value,
-};
+use protocol::{Counter, Day, Dimension, Domain, Hash, Job, ReleaseKind, Slot, Slots};
 use transport::{Bytes, Method};
 
 use crate::{
@@ -33,13 +31,13 @@ async fn with_releases(site: &Site) -> (Cluster, Hash) {
     let options = Options { no_noise_jobs: true, clock_plan: Some(clock.clone()), ..Options::default() };
     let cluster = start(site, options).await;
     let half = Fraction::new(1, 2).unwrap();
-    let counter = |name: &str, cap| Counter { name: name.into(), filter: Vec::new(), cap };
-    let tests =
-        [Test::In(vec![Value::Integer(2)]), Test::NotIn(vec![Value::Name("x".into())]), Test::Between(1, 3)];
+    let counter = |name: &str, cap| Counter { name: name.into(), cap };
+    let version = Expr::column("model_version");
+    let tests = vec![version.clone().is_one_of(&["x"]).negated(), version.between(Some(1), Some(3))];
     let job = Job {
         name: "sites".into(),
-        rows: Rows::Warnings,
-        filter: tests.map(|test| Condition { column: "model_version".into(), test }).into(),
+        question: Question::of(phone::WARNINGS).filtered(Expr::And(tests)).text(),
+        notes: String::new(),
         dimensions: vec![
             Dimension { column: "model_version".into(), domain: Domain::Range { first: 1, count: 3 } },
             Dimension { column: "site".into(), domain: Domain::Names(SITES.map(str::to_owned).into()) },

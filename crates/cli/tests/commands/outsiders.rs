@@ -11,7 +11,7 @@ use deployment::{Binaries, Cluster, Link, Options, Role, Service, init, read_tom
 use front::api;
 use host::{Clock, ClockPlan};
 use privacy::Fraction;
-use protocol::{Counter, Dimension, Domain, Job, ReleaseKind, Rows, Slot, Slots};
+use protocol::{Counter, Dimension, Domain, Job, ReleaseKind, Slot, Slots};
 use transport::Client;
 
 use crate::{
@@ -154,13 +154,13 @@ async fn uploads_sealed_by_another_hpke_are_counted_exactly_once() {
     let _cluster = start(&site, options).await;
     let job = Job {
         name: "exact".into(),
-        rows: Rows::Warnings,
-        filter: Vec::new(),
+        question: phone::Question::of(phone::WARNINGS).text(),
+        notes: String::new(),
         dimensions: vec![Dimension {
             column: "model_version".into(),
             domain: Domain::Range { first: 1, count: 3 },
         }],
-        counters: vec![Counter { name: "warnings".into(), filter: Vec::new(), cap: 7 }],
+        counters: vec![Counter { name: "warnings".into(), cap: 7 }],
         max_cohorts: 1,
         k: 1,
         slots: Slots::starting(slot, 1),
@@ -181,7 +181,9 @@ async fn uploads_sealed_by_another_hpke_are_counted_exactly_once() {
 
     ClockPlan::starting_now(slot.plus(2).time(), 10.0).write(&clock).unwrap();
     let rows = persist(async || api.release(id, job.slots).await).await.rows;
-    let totals: Vec<_> =
-        rows.iter().map(|row| (row.cohort, row.estimates[0].value, row.estimates[1].value)).collect();
+    let totals: Vec<_> = rows
+        .iter()
+        .map(|row| (row.cohort.unwrap(), row.estimates[0].value, row.estimates[1].value))
+        .collect();
     assert_eq!(totals, [(0, 3, 10), (2, 1, 5)]);
 }

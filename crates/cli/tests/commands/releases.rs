@@ -5,8 +5,9 @@ use std::{fs, time::Duration};
 use deployment::{Binaries, Cluster, Options, Role, Shape, Topology, init};
 use front::api::{self, ReleaseReport};
 use host::ClockPlan;
+use phone::Value;
 use phone::{Columns, Config, Limits, MemoryStorage, Outcome, Phone, Request, Step, Verdict, Warning};
-use protocol::{Day, Domain, GroupId, Hash, MAX_UPLOAD_BYTES, Value};
+use protocol::{Day, Domain, GroupId, Hash, MAX_UPLOAD_BYTES};
 use tokio::time::{Instant, sleep};
 use transport::{Bytes, Client, Method, Problem};
 

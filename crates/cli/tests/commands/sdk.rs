@@ -6,12 +6,10 @@ use deployment::{Binaries, Cluster, Options, Service, Shape, Topology, init};
 use front::api;
 use host::{Clock, ClockPlan};
 use ledger_client::Shelf;
-use phone::{Action, Limits, Schema};
+use phone::{Expr, Limits, Question, Schema, WARNINGS};
 use power_cut::{Disk, Survivors};
 use privacy::{Budget, Fraction};
-use protocol::{
-    Condition, Counter, Dimension, Domain, Entry, Job, ReleaseKind, Rows, Slot, Slots, Test, Value,
-};
+use protocol::{Counter, Dimension, Domain, Entry, Job, ReleaseKind, Slot, Slots};
 use transport::{Bytes, Client, Method};
 
 use crate::{
@@ -24,19 +22,18 @@ const CROWD: i64 = 120;
 
 /// Warnings and reports by model and region, for one hour.
 pub fn job(name: &str, slot: Slot, epsilon: f64) -> Job {
-    let reported =
-        Condition { column: "action".into(), test: Test::In(vec![Value::Name("reported".into())]) };
+    let reported = Expr::column("action").is_one_of(&["reported"]);
     Job {
         name: name.into(),
-        rows: Rows::Warnings,
-        filter: Vec::new(),
+        question: Question::of(WARNINGS).selecting("reported", reported).text(),
+        notes: String::new(),
         dimensions: vec![
             Dimension { column: "model_version".into(), domain: Domain::Range { first: 1, count: 3 } },
             Dimension { column: "region".into(), domain: Domain::Names(vec!["BR".into(), "PT".into()]) },
         ],
         counters: vec![
-            Counter { name: "warnings".into(), filter: Vec::new(), cap: 2 },
-            Counter { name: "reported".into(), filter: vec![reported], cap: 2 },
+            Counter { name: "warnings".into(), cap: 2 },
+            Counter { name: "reported".into(), cap: 2 },
         ],
         max_cohorts: 1,
         k: 50,
@@ -148,7 +145,7 @@ async fn p7_a_stopwatch_cannot_tell_a_phone_with_no_warnings_from_one_with_a_tho
     };
     // Each test is of the row's last column and passes, so every byte of the filter costs the most that it can.
     let slow = |number| Job {
-        filter: vec![Condition { column: "score".into(), test: Test::NotIn(Vec::new()) }; 7000],
+        question: Question::of(WARNINGS).filtered(Expr::And(vec![Expr::column("score"); 3300])).text(),
         ..cheap(format!("filter {number}"))
     };
     // As many as a phone takes on, so that it does the most work that it ever does.
@@ -174,7 +171,7 @@ async fn p7_a_stopwatch_cannot_tell_a_phone_with_no_warnings_from_one_with_a_tho
 fn the_manuals_example_gives_every_column_that_the_schema_requires() {
     let manual = fs::read_to_string(repository("docs/sdk.md")).unwrap();
     let schema: Schema = Schema::EXAMPLE.parse().unwrap();
-    for column in schema.columns(Rows::Warnings).filter(|it| !it.optional && it.name != Action::COLUMN) {
+    for column in schema.columns(WARNINGS).filter(|it| !it.optional && !it.is_built_in()) {
         assert!(manual.contains(&format!("{:?} to Value.", column.name)), "{}", column.name);
     }
 }

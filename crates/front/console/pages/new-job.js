@@ -7,10 +7,9 @@ import { HOUR, every, list, number, percent, question, time } from "../words.js"
 /** The plan waits for a pause in the typing. */
 const PAUSE_MS = 200;
 const VALUES_NAMED = 6;
-const TABLES = { phone: "both", warning: "warnings", check_in: "check_ins" };
 
 export async function newJob() {
-  const { columns } = await get("schema");
+  const { tables, columns } = await get("schema");
   const draft = JSON.parse(sessionStorage.getItem("draft")) ?? example(columns);
   const input = (id, value, attributes) =>
     h("input", { id, value, required: true, autocomplete: "off", ...attributes });
@@ -94,12 +93,12 @@ export async function newJob() {
       card("Plan", plan),
       card(
         "Columns",
-        aside(
-          "The table ",
-          h("code", {}, "warnings"),
-          " has a row for each warning shown, and ",
-          h("code", {}, "check_ins"),
-          " one for each phone each day.",
+        table(
+          ["Table", "Has a row when"],
+          [...tables, { name: "check_ins", about: "A phone makes its daily upload" }].map(({ name, about }) => [
+            h("code", {}, name),
+            about,
+          ]),
         ),
         reference(columns),
       ),
@@ -165,13 +164,15 @@ function pointAt({ message, hint, line, column, length }, sql) {
 
 function reference(columns) {
   const holds = ({ names, range }) => {
+    if (!names && !range) return "any registrable domain";
     if (range) return `${number(range.from)} to ${number(range.to)}`;
     return names.length > VALUES_NAMED + 1
       ? `${names.slice(0, VALUES_NAMED).join(", ")} and ${number(names.length - VALUES_NAMED)} more`
       : list(names, "disjunction");
   };
+  const tables = (of) => (of === "phone" ? "all" : (of.events?.join(", ") ?? "check_ins"));
   return table(
     ["Column", "Holds", "Table"],
-    columns.map(({ name, about, of, values }) => [h("code", {}, name), [about, aside(holds(values))], TABLES[of]]),
+    columns.map(({ name, about, of, values }) => [h("code", {}, name), [about, aside(holds(values))], tables(of)]),
   );
 }

@@ -1,7 +1,8 @@
 //! Releases as one flat table, in CSV, JSON lines or Parquet. No I/O.
 //!
 //! The columns depend on the job alone, and are the same in every format: `release_start`, `release_end`,
-//! `hours_missed` and `hours_unconfirmed`; each dimension; then `uploads` and each counter, each with `_low` and `_high`.
+//! `hours_missed` and `hours_unconfirmed`; each dimension; then `uploads` and each counter, each with `_low` and `_high`;
+//! and then each rate, average and percentile likewise. A subtotal is empty in the dimensions that it rolls up.
 //! A name that is taken gains underscores until it is not. A table of several jobs has the columns of them all, and
 //! a row is empty in those that its own job lacks.
 
@@ -10,12 +11,13 @@ use std::{str::FromStr, sync::Arc};
 use jiff::Timestamp;
 use parquet::{
     basic::{LogicalType, Repetition, TimeUnit, Type as Physical},
-    data_type::{ByteArray, ByteArrayType, DataType, Int64Type},
+    data_type::{ByteArray, ByteArrayType, DataType, DoubleType, Int64Type},
     errors::ParquetError,
     file::writer::{SerializedColumnWriter, SerializedFileWriter},
     schema::types::Type,
 };
-use protocol::{Domain, Job, Value};
+use protocol::{Domain, Job};
+use question::{Notes, Value};
 
 use super::ReleaseReport;
 use crate::engineers::report::column_names;
@@ -27,7 +29,7 @@ pub enum Format {
     Csv,
     /// One object for each row. Times are RFC 3339.
     JsonLines,
-    /// Strings, 64-bit integers and UTC timestamps.
+    /// Strings, 64-bit integers, doubles and UTC timestamps.
     Parquet,
 }
 
@@ -42,7 +44,14 @@ struct Column {
     name: String,
     source: Source,
     /// Rows past the end are empty.
-    cells: Vec<Option<Value>>,
+    cells: Vec<Option<Cell>>,
+}
+
+#[derive(Clone)]
+enum Cell {
+    Integer(i64),
+    Real(f64),
+    Text(String),
 }
 
 /// What a column holds. Jobs whose columns have the same source share a column of the table.
@@ -62,6 +71,10 @@ enum Source {
         is_counter: bool,
         part: Part,
     },
+    Measure {
+        name: String,
+        part: Part,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -69,6 +82,7 @@ enum Kind {
     /// In Unix seconds.
     Time,
     Integer,
+    Real,
     Text,
 }
 
@@ -128,20 +142,29 @@ impl Table {
             release.hours_missed.into(),
             release.hours_unconfirmed.into(),
         ];
-        for row in &release.rows {
-            let mut cells: Vec<_> = when.iter().map(|number| Value::Integer(*number as i64)).collect();
-            cells.extend(row.labels.iter().cloned());
-            cells.extend(row.estimates.iter().flat_map(|it| [it.value, it.low, it.high]).map(Value::Integer));
+        let label = |value: &Value| match value {
+            Value::Name(name) => Cell::Text(name.clone()),
+            Value::Integer(integer) => Cell::Integer(*integer),
+        };
+        for row in release.rows.iter().chain(&release.totals) {
+            let mut cells: Vec<_> = when.iter().map(|number| Some(Cell::Integer(*number as i64))).collect();
+            cells.extend((0..job.dimensions.len()).map(|at| row.labels.get(at).map(label)));
+            let counts = row.estimates.iter().flat_map(|it| [it.value, it.low, it.high]);
+            cells.extend(counts.map(|count| Some(Cell::Integer(count))));
+            for measure in &row.measures {
+                cells.extend(
+                    measure
+                        .map_or([None; 3], |it| [it.value, it.low, it.high].map(Some))
+                        .map(|it| it.map(Cell::Real)),
+                );
+            }
             if cells.len() != places.len() {
                 return None;
             }
             for (place, cell) in places.iter().zip(cells) {
                 let column = &mut self.columns[*place];
-                if matches!(cell, Value::Name(_)) != (column.source.kind() == Kind::Text) {
-                    return None;
-                }
                 column.cells.resize(self.rows, None);
-                column.cells.push(Some(cell));
+                column.cells.push(cell);
             }
             self.rows += 1;
         }
@@ -200,6 +223,7 @@ impl Table {
             let (physical, logical) = match column.source.kind() {
                 Kind::Time => (Physical::INT64, Some(LogicalType::timestamp(true, TimeUnit::MILLIS))),
                 Kind::Integer => (Physical::INT64, None),
+                Kind::Real => (Physical::DOUBLE, None),
                 Kind::Text => (Physical::BYTE_ARRAY, Some(LogicalType::String)),
             };
             let field = Type::primitive_type_builder(&column.name, physical).with_logical_type(logical);
@@ -215,6 +239,7 @@ impl Table {
             match column.source.kind() {
                 Kind::Time => write::<Int64Type>(writer, rows.map(|row| Some(column.integer(row)? * 1000)))?,
                 Kind::Integer => write::<Int64Type>(writer, rows.map(|row| column.integer(row)))?,
+                Kind::Real => write::<DoubleType>(writer, rows.map(|row| column.real(row)))?,
                 Kind::Text => {
                     let bytes = |row| column.text(row).map(|text| ByteArray::from(text.into_bytes()));
                     write::<ByteArrayType>(writer, rows.map(bytes))?;
@@ -237,6 +262,12 @@ fn sources(job: &Job) -> Vec<Source> {
         let count = |part| Source::Count { name: name.into(), is_counter: at > 0, part };
         sources.extend([Part::Value, Part::Low, Part::High].map(count));
     }
+    for measure in Notes::of(job).measures {
+        sources.extend(
+            [Part::Value, Part::Low, Part::High]
+                .map(|part| Source::Measure { name: measure.name.clone(), part }),
+        );
+    }
     sources
 }
 
@@ -257,9 +288,12 @@ impl Source {
             Self::End => "release_end".into(),
             Self::HoursMissed => "hours_missed".into(),
             Self::HoursUnconfirmed => "hours_unconfirmed".into(),
-            Self::Dimension { name, .. } | Self::Count { name, part: Part::Value, .. } => name.clone(),
-            Self::Count { name, part: Part::Low, .. } => format!("{name}_low"),
-            Self::Count { name, part: Part::High, .. } => format!("{name}_high"),
+            Self::Dimension { name, .. } => name.clone(),
+            Self::Count { name, part, .. } | Self::Measure { name, part } => match part {
+                Part::Value => name.clone(),
+                Part::Low => format!("{name}_low"),
+                Part::High => format!("{name}_high"),
+            },
         }
     }
 
@@ -268,25 +302,33 @@ impl Source {
             Self::Start | Self::End => Kind::Time,
             Self::HoursMissed | Self::HoursUnconfirmed | Self::Count { .. } => Kind::Integer,
             Self::Dimension { kind, .. } => *kind,
+            Self::Measure { .. } => Kind::Real,
         }
     }
 }
 
 impl Column {
+    fn cell(&self, row: usize) -> Option<&Cell> {
+        self.cells.get(row)?.as_ref()
+    }
+
     fn integer(&self, row: usize) -> Option<i64> {
-        match self.cells.get(row)?.as_ref()? {
-            Value::Integer(integer) => Some(*integer),
-            Value::Name(_) => None,
-        }
+        if let Cell::Integer(integer) = self.cell(row)? { Some(*integer) } else { None }
+    }
+
+    fn real(&self, row: usize) -> Option<f64> {
+        if let Cell::Real(real) = self.cell(row)? { Some(*real) } else { None }
     }
 
     fn text(&self, row: usize) -> Option<String> {
-        Some(match (self.cells.get(row)?.as_ref()?, self.source.kind()) {
-            (Value::Integer(seconds), Kind::Time) => {
+        Some(match (self.cell(row)?, self.source.kind()) {
+            (Cell::Integer(seconds), Kind::Time) => {
                 Timestamp::from_second(*seconds).unwrap_or(Timestamp::MAX).to_string()
             }
-            (Value::Integer(integer), _) => integer.to_string(),
-            (Value::Name(name), _) => name.clone(),
+            (Cell::Integer(integer), _) => integer.to_string(),
+            // With a decimal point even if it is whole, so that readers infer one type for the column.
+            (Cell::Real(real), _) => format!("{real:?}"),
+            (Cell::Text(text), _) => text.clone(),
         })
     }
 }

@@ -77,6 +77,12 @@ pub(super) async fn log(shared: &Shared, job: Job) -> Result<Json<JobReport>, Pr
 pub(super) fn prepare(mut job: Job, trust: &Trust) -> Result<(Arc<CheckedJob>, Vec<Bytes>), Problem> {
     check_name(&job.name)?;
     admission::check_size(&job).map_err(|why| Problem::bad_request("job_too_large", why))?;
+    if let Err(why) = job.question.parse::<question::Question>() {
+        return Err(Problem::bad_request(
+            "bad_job",
+            format!("phones could not read the job's question: {why}"),
+        ));
+    }
     let lists = move_long_lists_out(&mut job);
     Ok((Arc::new(job.check(trust).map_err(|why| Problem::bad_request("bad_job", why))?), lists))
 }

@@ -2,12 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use protocol::{Catalog, CheckedJob, Domain, Hash, Job, Release, Slots, Value};
+use protocol::{Catalog, CheckedJob, CohortKey, Domain, Hash, Job, Release, Slots};
+use query::{Total, Z_95};
+use question::{Notes, Question, Value, domain_name};
 
 use crate::api::{Column, Estimate, LabelledRow, ReleaseReport};
-
-/// A normal variable is within this many standard deviations of its mean 95 times in 100.
-const Z_95: f64 = 1.959_964;
 
 /// See [`ReleaseReport::hours_unconfirmed`].
 pub fn hours_unconfirmed(catalog: &Catalog, job: &Hash, slots: Slots) -> u32 {
@@ -27,22 +26,51 @@ pub fn label(
     hours_unconfirmed: u32,
 ) -> Option<ReleaseReport> {
     let scheduled = job.scheduled(release.slots)?;
-    let columns: Vec<_> = (column_names(job).zip(&scheduled.calibration.variances))
+    let (notes, variances) = (Notes::of(job), &scheduled.calibration.variances);
+    let rollup = job.question.parse().is_ok_and(|question: Question| question.rollup);
+    let columns: Vec<_> = (column_names(job).zip(variances))
         .map(|(name, &variance)| Column {
             name: name.to_owned(),
             standard_deviation: (variance as f64).sqrt(),
+            is_part: notes.parts.contains(name),
         })
         .collect();
-    let rows = release.rows.iter().map(|row| {
-        let cohort = row.cohort.number()?;
-        if cohort >= job.cohorts() || row.values.len() != columns.len() {
+    if !release.rows.is_sorted_by(|a, b| a.cohort < b.cohort) {
+        return None;
+    }
+    let (mut rows, mut totals) = (Vec::new(), Vec::new());
+    for row in &release.rows {
+        if !job.has_cohort(row.cohort) || row.values.len() != columns.len() {
             return None;
         }
-        let labels = domains.iter().zip(job.positions(cohort)).map(|(domain, at)| value_at(domain, at));
-        let estimates = row.values.iter().zip(&columns).map(|(&value, column)| estimate(value, column));
-        Some(LabelledRow { cohort, labels: labels.collect::<Option<_>>()?, estimates: estimates.collect() })
-    });
-    let rows: Vec<_> = rows.collect::<Option<_>>()?;
+        // Enough dishonest phones can put any key into a release, and it must not spoil the rest.
+        let Some(labels) = labels(job, domains, row.cohort, rollup) else { continue };
+        let caps = [1].into_iter().chain(job.counters.iter().map(|counter| counter.cap));
+        let noisy: Vec<_> = (row.values.iter().zip(variances).zip(caps))
+            .map(|((&value, &variance), cap)| Total {
+                value: value as f64,
+                variance: variance as f64,
+                cap: cap.into(),
+            })
+            .collect();
+        let list = if labels.len() == domains.len() { &mut rows } else { &mut totals };
+        list.push(LabelledRow {
+            cohort: row.cohort.number().filter(|_| !job.is_opaque()),
+            labels,
+            estimates: row
+                .values
+                .iter()
+                .zip(&columns)
+                .map(|(&value, column)| estimate(value, column))
+                .collect(),
+            measures: notes
+                .measures
+                .iter()
+                .map(|measure| query::estimate(&measure.formula, &noisy))
+                .collect(),
+        });
+    }
+    let cohorts: u64 = job.dimensions.iter().map(|it| it.domain.size() - u64::from(rollup)).product();
     (release.job == job.id()).then_some(ReleaseReport {
         job: release.job,
         slots: release.slots,
@@ -52,9 +80,24 @@ pub fn label(
         dimensions: job.dimensions.iter().map(|dimension| dimension.column.clone()).collect(),
         columns,
         threshold: scheduled.calibration.threshold,
-        withheld: job.cohorts().checked_sub(rows.len() as u64)?,
+        measures: notes.measures,
+        withheld: (!job.is_opaque()).then(|| cohorts - rows.len() as u64),
         rows,
+        totals,
     })
+}
+
+/// A cohort's value in each dimension that is not rolled up. `None` if no honest phone names the cohort.
+fn labels(job: &CheckedJob, domains: &[Domain], cohort: CohortKey, rollup: bool) -> Option<Vec<Value>> {
+    if job.is_opaque() {
+        return Some(vec![Value::Name(domain_name::unpack(cohort)?)]);
+    }
+    let mut places: Vec<_> = domains.iter().zip(job.positions(cohort.number()?)).collect();
+    let is_rolled_up = |(domain, at): &(&Domain, u64)| rollup && at + 1 == domain.size();
+    while places.last().is_some_and(is_rolled_up) {
+        places.pop();
+    }
+    places.iter().map(|place| value_at(place.0, place.1).filter(|_| !is_rolled_up(place))).collect()
 }
 
 /// What each number of a released row is called.
@@ -78,7 +121,7 @@ fn estimate(value: i64, column: &Column) -> Estimate {
 #[cfg(test)]
 mod tests {
     use privacy::{Budget, Fraction};
-    use protocol::{ReleaseKind, Row, Rows, Slot};
+    use protocol::{ReleaseKind, Row, Slot};
 
     use super::*;
 
@@ -86,7 +129,8 @@ mod tests {
     fn job() -> CheckedJob {
         let job = Job {
             name: "narrow".into(),
-            rows: Rows::CheckIns,
+            question: String::new(),
+            notes: String::new(),
             slots: Slots::starting(Slot(0), 24),
             releases: vec![ReleaseKind::new(6, Fraction::new(1, 1).unwrap())],
             budget: Some(Budget { epsilon: 4.0, delta: 1e-9 }),
@@ -94,7 +138,6 @@ mod tests {
             max_cohorts: 1,
             counters: Vec::new(),
             dimensions: Vec::new(),
-            filter: Vec::new(),
         };
         job.calibrated().unwrap().check(&crate::test_trust()).unwrap()
     }

@@ -1,7 +1,10 @@
 //! From warnings to cells.
 
-use phone::{Action, Columns, MAX_COLUMNS_BYTES, MAX_WARNINGS, Phone, Request, Response, Value, Warning};
-use protocol::{Condition, Counter, Dimension, Domain, Entry, Job, Rows, Test, encode};
+use phone::{
+    Action, CHECK_INS, Columns, Expr, MAX_COLUMNS_BYTES, MAX_WARNINGS, Phone, Question, Request, Response,
+    Value, WARNINGS, Warning,
+};
+use protocol::{Counter, Dimension, Domain, Entry, Job, encode};
 
 use crate::world::{Sections, World, job, job_with, warning};
 
@@ -12,13 +15,13 @@ fn collect(job: Job, warnings: impl IntoIterator<Item = Warning>) -> Sections {
     world.collect(&mut phone)
 }
 
-fn action_counter(action: Action) -> Counter {
-    let test = Test::In(vec![Value::Name(action.name().into())]);
-    Counter {
-        name: action.name().into(),
-        filter: vec![Condition { column: Action::COLUMN.into(), test }],
-        cap: 3,
-    }
+/// Counts the warnings about which the user did each of `actions`.
+fn count_actions(job: &mut Job, actions: &[Action]) {
+    job.counters = actions.iter().map(|action| Counter { name: action.name().into(), cap: 3 }).collect();
+    let select = |question: Question, action: &Action| {
+        question.selecting(action.name(), Expr::column(Action::COLUMN).is_one_of(&[action.name()]))
+    };
+    job.question = actions.iter().fold(Question::of(WARNINGS), select).text();
 }
 
 fn regions() -> Dimension {
@@ -36,8 +39,10 @@ fn the_cohorts_with_most_rows_are_kept_and_ties_go_to_the_first_seen() {
 
 #[test]
 fn rows_that_match_no_counter_do_not_compete() {
-    let blocked =
-        job_with("a", |job| (job.max_cohorts, job.counters) = (1, vec![action_counter(Action::Blocked)]));
+    let blocked = job_with("a", |job| {
+        job.max_cohorts = 1;
+        count_actions(job, &[Action::Blocked]);
+    });
     let rows = [warning(1), warning(1), Warning { action: Action::Blocked, ..warning(2) }];
     assert_eq!(collect(blocked, rows), [[(2, vec![1])]]);
 }
@@ -46,7 +51,8 @@ fn rows_that_match_no_counter_do_not_compete() {
 fn rows_outside_the_filter_or_the_dimensions_are_left_out() {
     let odd = job_with("a", |job| {
         job.dimensions[0].domain = Domain::Range { first: -2, count: 4 };
-        job.filter = vec![Condition { column: "n".into(), test: Test::NotIn(vec![Value::Integer(0)]) }];
+        let is_zero = Expr::In(Expr::column("n").into(), vec![Value::Integer(0)]);
+        job.question = Question::of(WARNINGS).filtered(is_zero.negated()).text();
     });
     let others = [Columns::default(), Columns::default().name("n", "1")].map(Warning::new);
     let rows = [i64::MIN, -3, -2, 0, 1, 2, i64::MAX].map(warning).into_iter().chain(others);
@@ -55,7 +61,7 @@ fn rows_outside_the_filter_or_the_dimensions_are_left_out() {
 
 #[test]
 fn an_action_may_follow_its_warning_across_a_restart() {
-    let mut world = World::new([job_with("a", |job| job.counters = Action::ALL.map(action_counter).into())]);
+    let mut world = World::new([job_with("a", |job| count_actions(job, &Action::ALL))]);
     let mut phone = world.phone();
     let ids = phone.record_all(vec![warning(1); 4]).unwrap();
     let mut phone = Phone::open(world.config(), phone.into_storage()).unwrap();
@@ -70,7 +76,8 @@ fn an_action_may_follow_its_warning_across_a_restart() {
 #[test]
 fn the_phones_columns_describe_check_ins_and_fill_in_warnings() {
     let check_ins = job_with("phones", |job| {
-        (job.rows, job.dimensions, job.counters) = (Rows::CheckIns, vec![regions()], vec![]);
+        (job.question, job.dimensions, job.counters) =
+            (Question::of(CHECK_INS).text(), vec![regions()], vec![]);
     });
     let mut world = World::new([check_ins, job_with("warnings", |job| job.dimensions.insert(0, regions()))]);
     let mut phone = world.phone();
@@ -84,7 +91,7 @@ fn the_phones_columns_describe_check_ins_and_fill_in_warnings() {
 #[test]
 fn a_check_in_says_how_many_warnings_it_carries_whatever_the_app_says() {
     let by_warnings = job_with("a", |job| {
-        (job.rows, job.counters) = (Rows::CheckIns, vec![]);
+        (job.question, job.counters) = (Question::of(CHECK_INS).text(), vec![]);
         job.dimensions[0].column = phone::WARNINGS_SEEN.into();
     });
     assert_eq!(collect(by_warnings.clone(), []), [[(0, vec![])]]);

@@ -3,6 +3,7 @@
 mod attacks;
 mod counting;
 mod crashes;
+mod events;
 mod issuer;
 mod life;
 mod limits;

@@ -15,7 +15,7 @@ use phone::{
 use privacy::{Budget, Fraction};
 use protocol::{
     Build, Catalog, Counter, Day, Dimension, Domain, Entry, GroupId, Job, Key, KeyTerms, Model, Offer,
-    Opener, ProvenEntry, PublicKey, ReleaseKind, Rows, SecretKey, Slot, Slots, Trust, Upload, Verdict, View,
+    Opener, ProvenEntry, PublicKey, ReleaseKind, SecretKey, Slot, Slots, Trust, Upload, Verdict, View,
     encode,
 };
 use tlog::{Checkpoint, Hash, Policy, Signer, Tree};
@@ -325,10 +325,10 @@ pub fn job(name: &str) -> Job {
 pub fn job_with(name: &str, change: impl FnOnce(&mut Job)) -> Job {
     let mut job = Job {
         name: name.into(),
-        rows: Rows::Warnings,
-        filter: vec![],
+        question: phone::Question::of(phone::WARNINGS).text(),
+        notes: String::new(),
         dimensions: vec![Dimension { column: "n".into(), domain: Domain::Range { first: 0, count: 100 } }],
-        counters: vec![Counter { name: "warnings".into(), filter: vec![], cap: 5 }],
+        counters: vec![Counter { name: "warnings".into(), cap: 5 }],
         max_cohorts: 4,
         k: 100,
         slots: Slots::starting(FIRST_DAY.slots().start, 28 * 24),

@@ -4,8 +4,8 @@ use attest::{ChipCertificate, Identity, Quote, Signature, VendorKey};
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use privacy::{Budget, Fraction};
 use protocol::{
-    Counter, Day, Dimension, Domain, GroupId, Hash, Job, Key, KeyTerms, ReleaseKind, Rows, SecretKey, Slot,
-    Slots, Trust,
+    Counter, Day, Dimension, Domain, GroupId, Hash, Job, Key, KeyTerms, ReleaseKind, SecretKey, Slot, Slots,
+    Trust,
 };
 use tlog::{Checkpoint, Policy, Signer};
 
@@ -68,7 +68,7 @@ pub fn range(column: &str, count: u64) -> Dimension {
 }
 
 pub fn counter(name: &str, cap: u32) -> Counter {
-    Counter { name: name.into(), filter: vec![], cap }
+    Counter { name: name.into(), cap }
 }
 
 pub fn kind(length: u32, share: &str) -> ReleaseKind {
@@ -79,8 +79,8 @@ pub fn kind(length: u32, share: &str) -> ReleaseKind {
 pub fn draft(change: impl FnOnce(&mut Job)) -> Job {
     let mut job = Job {
         name: "warnings".into(),
-        rows: Rows::Warnings,
-        filter: vec![],
+        question: String::new(),
+        notes: String::new(),
         dimensions: vec![range("model_version", 10)],
         counters: vec![counter("warnings", 5)],
         max_cohorts: 2,

@@ -3,9 +3,9 @@
 use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
 
 use protocol::{
-    Build, Catalog, Cell, Close, Closing, Condition, Counter, Dimension, Domain, Entry, Hash, Header, Model,
-    Offer, OfferedKey, Opener, ProvenEntry, Release, ReleaseEntry, Row, Rows, SecretKey, Test, TokenTerms,
-    Upload, Value, Verdict, View, Weight, encode, pick, seal, token_challenge,
+    Build, Catalog, Cell, Close, Closing, Dimension, Domain, Entry, Hash, Header, Model, Offer, OfferedKey,
+    Opener, ProvenEntry, Release, ReleaseEntry, Row, SecretKey, TokenTerms, Upload, Verdict, View, Weight,
+    encode, pick, seal, token_challenge,
 };
 use serde_json::json;
 use tlog::{Checkpoint, Tree};
@@ -29,20 +29,24 @@ fn release(job: Hash) -> Release {
 
 /// One entry of each kind, and two jobs that between them use every form.
 pub fn entries() -> Vec<Entry> {
-    let when = |column: &str, test| vec![Condition { column: column.into(), test }];
-    let name = |name: &str| Value::Name(name.into());
     let region = Dimension { column: "region".into(), domain: Domain::Names(vec!["BR".into(), "PT".into()]) };
     let category = Domain::Listed { blob: Hash::of(&list()), count: 3, bytes: list().len() as u64 };
     let warnings = Entry::Job(job(|job| {
-        job.filter = when("score", Test::Between(-1, 100));
+        job.question = concat!(
+            r#"{"from":"warnings","where":{"between":[{"column":"score"},-1,100]},"#,
+            r#""select":{"stopped":{"in":[{"column":"action"},[{"name":"blocked"},{"name":"reported"}]]}}}"#
+        )
+        .into();
+        job.notes = r#"{"owner":"safety"}"#.into();
         job.dimensions[0].domain = Domain::Range { first: 1, count: 4 };
         job.dimensions.extend([region.clone(), Dimension { column: "category".into(), domain: category }]);
-        let blocked = when("action", Test::In(vec![name("blocked"), name("reported")]));
-        job.counters.push(Counter { filter: blocked, ..counter("stopped", 1) });
+        job.counters.push(counter("stopped", 1));
     }));
     let phones = Entry::Job(job(|job| {
-        (job.name, job.rows, job.max_cohorts) = ("phones".into(), Rows::CheckIns, 1);
-        job.filter = when("app_version", Test::NotIn(vec![Value::Integer(0)]));
+        (job.name, job.max_cohorts) = ("phones".into(), 1);
+        job.question =
+            r#"{"from":"check_ins","where":{"not":{"in":[{"column":"app_version"},[{"integer":0}]]}}}"#
+                .into();
         (job.dimensions, job.counters) = (vec![region.clone()], vec![]);
         (job.slots, job.releases) = (hours(0, 72), vec![kind(36, "1")]);
     }));

@@ -1,9 +1,10 @@
-//! Phones and their warnings, drawn one by one and counted by the rules of `docs/protocol.md`.
+//! Phones and their events, drawn one by one and counted by the phones' own code.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::collections::BTreeMap;
 
-use protocol::{Condition, Job, Rows, Value};
-use query::{Column, Fleet, Schema, Subject, Values};
+use protocol::{CheckedJob, CohortKey};
+use query::{Column, Fleet, Schema, Subject};
+use question::{CHECK_INS, Expr, Question, Value};
 use rand::{
     RngExt, SeedableRng,
     distr::{Distribution, weighted::WeightedIndex},
@@ -11,7 +12,7 @@ use rand::{
 use rand_chacha::ChaCha8Rng;
 
 /// One job's sums, by hour and then by cohort.
-pub type Totals = Vec<BTreeMap<u64, Sums>>;
+pub type Totals = Vec<BTreeMap<CohortKey, Sums>>;
 
 /// A cohort's sums. `true_counts` and `bounded` are by column of the release.
 #[derive(Clone, Default)]
@@ -25,108 +26,98 @@ pub struct Sums {
     pub bounded: Vec<u64>,
 }
 
-/// For each column of the schema, the place of its value.
-type Row = Vec<usize>;
-
-/// A job, with its columns looked up beforehand.
-struct Question<'a> {
-    job: &'a Job,
-    filter: Tests,
-    counters: Vec<Tests>,
-    dimensions: Vec<(usize, u64)>,
+/// A column, its values, and how likely each is.
+struct Source<'a> {
+    column: &'a Column,
+    values: Vec<Value>,
+    chances: WeightedIndex<f64>,
 }
 
-/// Columns, each with whether its every value passes.
-struct Tests(Vec<(usize, Vec<bool>)>);
+#[derive(Clone, Default)]
+struct Row<'a>(Vec<(&'a str, &'a Value)>);
 
-pub fn live(jobs: &[Job], schema: &Schema, fleet: &Fleet, days: usize, seed: u64) -> Vec<Totals> {
-    let of_upload = schema.columns(Rows::CheckIns).filter(|column| column.of == Subject::CheckIn);
-    let columns: Vec<_> = schema.columns(Rows::Warnings).chain(of_upload).collect();
-    let chances: Vec<_> = columns.iter().map(|column| chances(column, fleet.skew)).collect();
-    let questions: Vec<_> = jobs.iter().map(|job| Question::new(job, &columns)).collect();
-    let draw = |row: &mut Row, of: Subject, dice: &mut ChaCha8Rng| {
-        (0..row.len()).filter(|at| columns[*at].of == of).for_each(|at| row[at] = chances[at].sample(dice));
-    };
+impl question::Row for &Row<'_> {
+    fn get(&self, column: &str) -> Option<&Value> {
+        self.0.iter().find(|(name, _)| *name == column).map(|(_, value)| *value)
+    }
+}
+
+pub fn live(jobs: &[CheckedJob], schema: &Schema, fleet: &Fleet, days: usize, seed: u64) -> Vec<Totals> {
+    let questions: Vec<Question> =
+        jobs.iter().map(|job| job.question.parse().expect("it was compiled")).collect();
+    let sources = |table| schema.columns(table).map(|column| Source::of(column, fleet.skew));
+    let (of_phone, seen): (Vec<_>, Vec<_>) =
+        sources(CHECK_INS).partition(|it| it.column.of == Subject::Phone);
+    // Each table of events, in the order of `seen`, with the columns of its own.
+    let tables: Vec<(_, Vec<_>)> = (schema.table_names().filter(|table| *table != CHECK_INS))
+        .map(|table| (table, sources(table).filter(|it| it.column.of != Subject::Phone).collect()))
+        .collect();
     let mut totals = vec![vec![BTreeMap::new(); 24 * days]; jobs.len()];
-    let (mut dice, mut phone) = (ChaCha8Rng::seed_from_u64(seed), vec![0; columns.len()]);
+    let mut dice = ChaCha8Rng::seed_from_u64(seed);
     for day in (0..days).flat_map(|day| (0..fleet.phones).map(move |_| day)) {
-        draw(&mut phone, Subject::Phone, &mut dice);
-        let (mut warnings, mut chance) = (Vec::new(), fleet.warned);
-        while warnings.len() < phone::MAX_WARNINGS && dice.random_bool(chance) {
-            draw(&mut phone, Subject::Warning, &mut dice);
-            warnings.push(phone.clone());
-            chance = 1.0 - 1.0 / fleet.warnings_each;
+        let phone = Row::default().with(&of_phone, &mut dice);
+        let (hour, mut check_in) = (24 * day + dice.random_range(0..24), phone.clone());
+        let mut answer = |table: &str, rows: &[Row<'_>]| {
+            let asked = jobs.iter().zip(&questions).zip(&mut totals);
+            for ((job, question), totals) in asked.filter(|((_, it), _)| it.from == table && !rows.is_empty())
+            {
+                count(job, question, rows, &mut totals[hour]);
+            }
+        };
+        for ((table, columns), seen) in tables.iter().zip(&seen) {
+            let (mut rows, (mut chance, again)) = (Vec::new(), fleet.rows_of(schema, table));
+            while rows.len() < phone::MAX_WARNINGS && dice.random_bool(chance) {
+                rows.push(phone.clone().with(columns, &mut dice));
+                chance = again;
+            }
+            check_in.0.push((&seen.column.name, &seen.values[rows.len()]));
+            answer(table, &rows);
         }
-        phone[columns.len() - 1] = warnings.len();
-        let hour = 24 * day + dice.random_range(0..24);
-        for (question, totals) in questions.iter().zip(&mut totals) {
-            let rows =
-                if question.job.rows == Rows::Warnings { &warnings } else { std::slice::from_ref(&phone) };
-            question.count(rows, &mut totals[hour]);
-        }
+        answer(CHECK_INS, &[check_in]);
     }
     totals
 }
 
-fn chances(column: &Column, skew: f64) -> WeightedIndex<f64> {
-    let zipf = (1..=column.values.size()).map(|rank| (rank as f64).powf(-skew));
-    let weights = if column.expect.is_empty() { zipf.collect() } else { column.expect.clone() };
-    WeightedIndex::new(weights).expect("a schema's weights are sound")
-}
-
-impl<'a> Question<'a> {
-    fn new(job: &'a Job, columns: &[&Column]) -> Self {
-        let place =
-            |name: &str| columns.iter().position(|it| it.name == name).expect("the job fits the schema");
-        let test = |condition: &Condition| {
-            let values: Vec<_> = match &columns[place(&condition.column)].values {
-                Values::Names(names) => names.iter().cloned().map(Value::Name).collect(),
-                Values::Range { from, to } => (*from..=*to).map(Value::Integer).collect(),
-            };
-            (place(&condition.column), values.iter().map(|value| condition.holds(Some(value))).collect())
-        };
-        let tests = |filter: &[Condition]| Tests(filter.iter().map(test).collect());
-        let dimensions = job.dimensions.iter().map(|dimension| place(&dimension.column));
-        Self {
-            job,
-            filter: tests(&job.filter),
-            counters: job.counters.iter().map(|counter| tests(&counter.filter)).collect(),
-            dimensions: dimensions.map(|at| (at, columns[at].values.size())).collect(),
-        }
-    }
-
-    /// Adds one upload.
-    fn count(&self, rows: &[Row], hour: &mut BTreeMap<u64, Sums>) {
-        let counts =
-            |row: &&Row| self.counters.is_empty() || self.counters.iter().any(|tests| tests.pass(row));
-        let mut cells: Vec<(u64, Vec<&Row>)> = Vec::new();
-        for row in rows.iter().filter(|row| self.filter.pass(row)).filter(counts) {
-            let cohort = self.dimensions.iter().fold(0, |cohort, (at, size)| cohort * size + row[*at] as u64);
-            match cells.iter_mut().find(|(known, _)| *known == cohort) {
-                Some((_, rows)) => rows.push(row),
-                None => cells.push((cohort, vec![row])),
-            }
-        }
-        cells.sort_by_key(|(_, rows)| Reverse(rows.len()));
-        let caps = || self.job.counters.iter().map(|counter| u64::from(counter.cap));
-        for (rank, (cohort, rows)) in cells.into_iter().enumerate() {
-            let sums = hour.entry(cohort).or_insert_with(|| Sums::zero(1 + self.counters.len()));
-            let named = u64::from(rank < self.job.max_cohorts as usize);
-            sums.rows += rows.len() as u64;
-            sums.rows_within_bounds += named * caps().max().unwrap_or(u64::MAX).min(rows.len() as u64);
-            let counts =
-                self.counters.iter().map(|tests| rows.iter().filter(|row| tests.pass(row)).count() as u64);
-            for (column, (count, cap)) in [(1, 1)].into_iter().chain(counts.zip(caps())).enumerate() {
-                sums.true_counts[column] += count;
-                sums.bounded[column] += named * count.min(cap);
-            }
-        }
+impl<'a> Source<'a> {
+    fn of(column: &'a Column, skew: f64) -> Self {
+        let zipf = (1..=column.values.size()).map(|rank| (rank as f64).powf(-skew));
+        let weights = if column.expect.is_empty() { zipf.collect() } else { column.expect.clone() };
+        let (first, last) = column.values.ends();
+        let values = (first..=last).map(|number| column.values.value(number)).collect();
+        Self { column, values, chances: WeightedIndex::new(weights).expect("a schema's weights are sound") }
     }
 }
 
-impl Tests {
-    fn pass(&self, row: &Row) -> bool {
-        self.0.iter().all(|(at, passes)| passes[row[*at]])
+impl<'a> Row<'a> {
+    fn with(mut self, sources: &'a [Source<'_>], dice: &mut ChaCha8Rng) -> Self {
+        self.0
+            .extend(sources.iter().map(|it| (it.column.name.as_str(), &it.values[it.chances.sample(dice)])));
+        self
+    }
+}
+
+/// Adds one upload.
+fn count(job: &CheckedJob, question: &Question, rows: &[Row<'_>], hour: &mut BTreeMap<CohortKey, Sums>) {
+    let caps = || job.counters.iter().map(|counter| u64::from(counter.cap));
+    let limit = |expr: &Expr| if let Expr::First(rows, _) = expr { Some(u64::from(*rows)) } else { None };
+    let most_rows = question.select.values().filter_map(limit).max().or(caps().max()).unwrap_or(u64::MAX);
+    for (rank, touched) in question.touched(job, rows.iter(), &()).into_iter().enumerate() {
+        let sums = hour.entry(touched.cell.cohort).or_insert_with(|| Sums::zero(job.columns()));
+        let named = u64::from(rank < job.max_cohorts as usize);
+        // A counter that takes only a cohort's first rows leaves the others out by a bound, not by a test.
+        let is_cut = u64::from(touched.counted_rows) == most_rows;
+        let rows = u64::from(if is_cut && question.select.values().any(|it| limit(it).is_some()) {
+            touched.rows
+        } else {
+            touched.counted_rows
+        });
+        sums.rows += rows;
+        sums.rows_within_bounds += named * most_rows.min(rows);
+        let counts = touched.cell.counts.iter().map(|count| u64::from(*count));
+        for (column, (count, cap)) in [(1, 1)].into_iter().chain(counts.zip(caps())).enumerate() {
+            sums.true_counts[column] += count;
+            sums.bounded[column] += named * count.min(cap);
+        }
     }
 }
 

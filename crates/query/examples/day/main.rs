@@ -12,7 +12,7 @@ mod outcome;
 
 use std::{env, error::Error, fs, path::Path};
 
-use protocol::Slot;
+use protocol::{CheckedJob, Job, Slot};
 use query::{Fleet, Schema, compile, plan};
 
 use crate::{crowd::live, outcome::Outcome};
@@ -31,7 +31,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             Some((name, _)) => return Err(format!("there is no setting {name}").into()),
             None => {
                 let name = Path::new(&argument).file_stem().unwrap_or_default().to_string_lossy();
-                jobs.push(compile(&name, &fs::read_to_string(&argument)?, &schema, Slot(0))?);
+                jobs.push(checked(compile(&name, &fs::read_to_string(&argument)?, &schema, Slot(0))?));
             }
         }
     }
@@ -72,6 +72,15 @@ fn main() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
+/// Under the trust configuration of the protocol's test vectors, which allows no job without noise.
+fn checked(job: Job) -> CheckedJob {
+    let vectors: serde_json::Value =
+        serde_json::from_str(include_str!("../../../../docs/protocol-vectors.json")).expect("they are JSON");
+    let trust =
+        serde_json::from_value(vectors["trust"]["value"].clone()).expect("they hold a trust configuration");
+    job.check(&trust).expect("a compiled job is well formed")
+}
+
 #[test]
 fn plans_agree_with_a_simulated_week() {
     let schema: Schema = Schema::EXAMPLE.parse().unwrap();
@@ -80,7 +89,7 @@ fn plans_agree_with_a_simulated_week() {
     let folder = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/jobs")).unwrap();
     let job =
         |path: &Path| compile(&path.to_string_lossy(), &fs::read_to_string(path).unwrap(), &schema, Slot(0));
-    let jobs: Vec<_> = folder.map(|entry| job(&entry.unwrap().path()).unwrap()).collect();
+    let jobs: Vec<_> = folder.map(|entry| checked(job(&entry.unwrap().path()).unwrap())).collect();
     for (job, totals) in jobs.iter().zip(live(&jobs, &schema, &fleet, 7, 1)) {
         let plan = plan(job, &schema, &fleet).unwrap();
         for (kind, planned) in job.releases.iter().zip(&plan.releases) {

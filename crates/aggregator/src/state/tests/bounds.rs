@@ -14,7 +14,7 @@ use crate::{
 
 /// As little room as a job can have.
 fn widest() -> Job {
-    let counter = |number| Counter { name: format!("counter {number}"), filter: vec![], cap: CAP };
+    let counter = |number| Counter { name: format!("counter {number}"), cap: CAP };
     Job { counters: (0..16).map(counter).collect(), max_cohorts: 64, ..job(SPARSE) }
 }
 

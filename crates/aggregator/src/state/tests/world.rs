@@ -9,7 +9,7 @@ use privacy::{Budget, Fraction};
 use protocol::{
     Advance, Build, Catalog, Cell, CheckedJob, Counter, Day, Dimension, Domain, Entry, GRACE_SECONDS,
     GroupId, Hash, Header, IssuerKey, Job, Key, KeyTerms, LogPosition, LogUpdate, Offer, ReceiptKey, Release,
-    ReleaseKind, Rows, Slot, Slots, Standing, Trust, decode, encode, seal, service::KeyRequest,
+    ReleaseKind, Slot, Slots, Standing, Trust, decode, encode, seal, service::KeyRequest,
 };
 use tlog::{Checkpoint, Policy, Signer, Tree};
 
@@ -66,13 +66,13 @@ pub fn job(cohorts: u64) -> Job {
     let half = Fraction::new(1, 2).unwrap();
     Job {
         name: "warnings".into(),
-        rows: Rows::Warnings,
-        filter: vec![],
+        question: String::new(),
+        notes: String::new(),
         dimensions: vec![Dimension {
             column: "site".into(),
             domain: Domain::Range { first: 0, count: cohorts },
         }],
-        counters: vec![Counter { name: "shown".into(), filter: vec![], cap: CAP }],
+        counters: vec![Counter { name: "shown".into(), cap: CAP }],
         max_cohorts: MAX_COHORTS as u32,
         k: 1,
         slots: Slots::starting(slot(0), 4),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use privacy::{Budget, Fraction};
-use protocol::{Counter, Dimension, Domain, Entry, Hash, Job, Release, ReleaseKind, Rows};
+use protocol::{Counter, Dimension, Domain, Entry, Hash, Job, Release, ReleaseKind};
 
 use super::hours;
 
@@ -17,13 +17,13 @@ pub fn census() -> Job {
 pub fn edited(edit: impl FnOnce(&mut Job)) -> Job {
     let mut job = Job {
         name: "census".into(),
-        rows: Rows::Warnings,
-        filter: vec![],
+        question: phone::Question::of(phone::WARNINGS).text(),
+        notes: String::new(),
         dimensions: vec![Dimension {
             column: "site".into(),
             domain: Domain::Range { first: 0, count: 1 << 62 },
         }],
-        counters: vec![Counter { name: "warnings".into(), filter: vec![], cap: 3 }],
+        counters: vec![Counter { name: "warnings".into(), cap: 3 }],
         max_cohorts: 4,
         k: 1,
         slots: hours(0, 1),

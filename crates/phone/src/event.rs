@@ -1,12 +1,13 @@
 //! What the app records. None of it has `Debug` output.
 
-use protocol::Value;
+use protocol::Slot;
+use question::{Value, WARNINGS, domain_name};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
 
-/// The most warnings kept between uploads. Beyond it the oldest make way.
+/// The most warnings kept between uploads, and the most events of any other table. Beyond it the oldest make way.
 pub const MAX_WARNINGS: usize = 1000;
-/// The most that those warnings take up in the state file. Beyond this too the oldest make way.
+/// The most that all events take up in the state file. Beyond it the oldest of the largest table make way.
 pub const MAX_WARNINGS_BYTES: usize = 256 << 10;
 /// The most that one set of columns takes up. A column that would exceed it is left out.
 pub const MAX_COLUMNS_BYTES: usize = 1024;
@@ -14,12 +15,27 @@ pub const MAX_COLUMNS_BYTES: usize = 1024;
 /// The column of a check-in that says how many warnings it carries, so that one job can give a rate and its
 /// denominator.
 pub const WARNINGS_SEEN: &str = "warnings_seen";
+/// The column of an event that says how many hours before the hour of the upload it happened.
+pub const HOURS_AGO: &str = "hours_ago";
+/// What that column holds for any event that is older still.
+pub const MAX_HOURS_AGO: u32 = 48;
 
 /// Named values, such as a region or a model's version. A job says which it groups and filters by.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Columns(Vec<(String, Value)>);
 
-/// A warning that the user was shown.
+/// Something that happened on the phone: one row of one of the schema's tables.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Event {
+    /// Which table.
+    pub table: String,
+    /// What is known about it.
+    pub columns: Columns,
+    /// The hour in which it happened, by the phone's clock. Without one, its [`HOURS_AGO`] is NULL.
+    pub hour: Option<Slot>,
+}
+
+/// An [`Event`] of the table `warnings`.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Warning {
     /// What is known about it. Never the link itself.
@@ -41,7 +57,7 @@ pub enum Action {
     Reported,
 }
 
-/// Names a recorded warning, so that its action can follow later. It never leaves the phone.
+/// Names a recorded event, so that a warning's action can follow later. It never leaves the phone.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WarningId(pub u64);
 
@@ -54,6 +70,13 @@ impl Columns {
     /// With `column` set to an integer.
     pub fn integer(self, column: &str, integer: i64) -> Self {
         self.with(column, Value::Integer(integer))
+    }
+
+    /// With `column` set to the registrable domain of `link`, if it has one. The rest of the link is not kept.
+    pub fn domain(self, column: &str, link: &str) -> Self {
+        domain_name::registrable(link)
+            .into_iter()
+            .fold(self, |it, domain| it.with(column, Value::Name(domain)))
     }
 
     /// With `column` set to `value`, if that fits in [`MAX_COLUMNS_BYTES`].
@@ -69,6 +92,11 @@ impl Columns {
     /// What `column` holds.
     pub fn get(&self, column: &str) -> Option<&Value> {
         self.0.iter().find_map(|(name, value)| (name == column).then_some(value))
+    }
+
+    /// Wipes the columns that are `unwanted`.
+    pub(crate) fn remove(&mut self, unwanted: impl Fn(&str) -> bool) {
+        drop(Self(self.0.extract_if(.., |(name, _)| unwanted(name)).collect()));
     }
 
     /// With the columns of `defaults` that these lack.
@@ -95,6 +123,37 @@ impl Drop for Columns {
             }
         }
     }
+}
+
+impl Event {
+    /// An event whose time is not known.
+    pub fn new(table: &str, columns: Columns) -> Self {
+        Self { table: table.into(), columns, hour: None }
+    }
+
+    /// The same, at this time by the phone's clock, in Unix seconds. Only the hour is kept.
+    pub fn at(self, time: u64) -> Self {
+        Self { hour: Some(Slot::at(time)), ..self }
+    }
+
+    pub(crate) fn set_action(&mut self, action: Action) {
+        // Not by `with`: the action is kept even if the app's own columns have used up their room.
+        self.columns.remove(|column| column == Action::COLUMN);
+        self.columns.0.push((Action::COLUMN.into(), Value::Name(action.name().into())));
+    }
+}
+
+impl From<Warning> for Event {
+    fn from(Warning { columns, action }: Warning) -> Self {
+        let mut event = Self::new(WARNINGS, columns);
+        event.set_action(action);
+        event
+    }
+}
+
+/// The column of a check-in that says how many events of `table` it carries.
+pub(crate) fn seen_column(table: &str) -> String {
+    format!("{table}_seen")
 }
 
 impl Warning {

@@ -1,0 +1,156 @@
+//! A release as a table for people.
+
+use std::str::FromStr;
+
+use anyhow::{Context, Result, ensure};
+use front::api::{Estimate, LabelledRow, ReleaseReport};
+use query::Interval;
+use question::Formula;
+
+use crate::output::{self, table};
+
+/// Two values of one dimension, such as the arms of a trial.
+#[derive(Clone)]
+pub struct Comparison {
+    column: String,
+    first: String,
+    second: String,
+}
+
+pub fn as_table(report: &ReleaseReport) -> String {
+    let count =
+        |estimate: &Estimate| format!("{} ± {}", estimate.value, estimate.high.abs_diff(estimate.value));
+    let line = |row: &LabelledRow| {
+        let labels =
+            (0..report.dimensions.len()).map(|at| row.labels.get(at).map_or("(all)".into(), output::value));
+        let measures =
+            report.measures.iter().zip(&row.measures).map(|(it, found)| measure(&it.formula, *found, ""));
+        labels.chain(selected(report, row).map(count)).chain(measures).collect()
+    };
+    let mut rows: Vec<_> = report.rows.iter().chain(&report.totals).collect();
+    // Domains have no order of their own, so the commonest come first.
+    rows.sort_by_key(|row| {
+        (row.cohort, std::cmp::Reverse(row.estimates.first().map(|uploads| uploads.value)))
+    });
+    let heading: Vec<_> = report.dimensions.iter().chain(numbers(report)).collect();
+    format!("{}\n\n{}", table(heading, rows.into_iter().map(line)), footer(report))
+}
+
+impl Comparison {
+    /// A row for each pair of released cohorts that differ only in this dimension.
+    pub fn table(&self, report: &ReleaseReport) -> Result<String> {
+        let Self { column, first, second } = self;
+        let at = report.dimensions.iter().position(|name| name == column);
+        let at =
+            at.with_context(|| format!("the job groups by {}, not {column}", report.dimensions.join(", ")))?;
+        let with = |value: &String| {
+            let split = |row: &'_ LabelledRow| {
+                let mut labels: Vec<_> = row.labels.iter().map(output::value).collect();
+                labels.resize(report.dimensions.len(), "(all)".into());
+                (labels.remove(at) == *value).then_some(labels)
+            };
+            report
+                .rows
+                .iter()
+                .chain(&report.totals)
+                .filter_map(|row| Some((split(row)?, row)))
+                .collect::<Vec<_>>()
+        };
+        let before: std::collections::HashMap<_, _> = with(first).into_iter().collect();
+        let line = |(mut cells, after): (Vec<String>, &LabelledRow)| {
+            let before = *before.get(&cells)?;
+            for (old, new) in selected(report, before).zip(selected(report, after)) {
+                let margin = (old.high.abs_diff(old.value) as f64).hypot(new.high.abs_diff(new.value) as f64);
+                cells.push(format!("{:+} ± {}", new.value.saturating_sub(old.value), margin.ceil()));
+            }
+            for ((it, old), new) in report.measures.iter().zip(&before.measures).zip(&after.measures) {
+                cells.push(measure(&it.formula, new.zip(*old).map(|(new, old)| new.minus(old)), "+"));
+            }
+            Some(cells)
+        };
+        let lines: Vec<_> = with(second).into_iter().filter_map(line).collect();
+        ensure!(!lines.is_empty(), "no cohort was released for both {column} {first} and {column} {second}");
+        let heading: Vec<_> =
+            report.dimensions.iter().filter(|name| *name != column).chain(numbers(report)).collect();
+        Ok(format!(
+            "{column} {second}, less {column} {first}:\n\n{}\n\n{}",
+            table(heading, lines),
+            footer(report)
+        ))
+    }
+}
+
+impl FromStr for Comparison {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parts = text.split_once('=').and_then(|(column, values)| Some((column, values.split_once(',')?)));
+        let (column, (first, second)) =
+            parts.ok_or("give a column and two of its values, as in model_version=3,4")?;
+        Ok(Self { column: column.into(), first: first.into(), second: second.into() })
+    }
+}
+
+/// The names of the numbers that a table shows. It leaves out the counters that are only parts of a measure.
+fn numbers(report: &ReleaseReport) -> impl Iterator<Item = &String> {
+    let counts = report.columns.iter().filter(|column| !column.is_part).map(|column| &column.name);
+    counts.chain(report.measures.iter().map(|measure| &measure.name))
+}
+
+fn selected<'a>(report: &ReleaseReport, row: &'a LabelledRow) -> impl Iterator<Item = &'a Estimate> {
+    row.estimates
+        .iter()
+        .zip(&report.columns)
+        .filter(|(_, column)| !column.is_part)
+        .map(|(estimate, _)| estimate)
+}
+
+/// A rate is in percent. `plus` goes before positive numbers.
+fn measure(formula: &Formula, interval: Option<Interval>, plus: &str) -> String {
+    let Some(Interval { value, low, high }) = interval else { return "unknown".into() };
+    let is_rate = matches!(formula, Formula::Ratio { offset: 0, most_per_row: Some(1), .. });
+    let (scale, unit) = if is_rate { (100.0, "%") } else { (1.0, "") };
+    // Enough decimals to give the interval's width two digits.
+    let decimals = (1.0 - (scale * (high - low)).max(1e-3).log10().floor()).max(0.0) as usize;
+    let number = |it: f64| format!("{}{:.decimals$}{unit}", if it > 0.0 { plus } else { "" }, scale * it);
+    format!("{} ({} to {})", number(value), number(low), number(high))
+}
+
+fn footer(report: &ReleaseReport) -> String {
+    let ranges = "A range in brackets is a 95% interval for the noise and for chance together.";
+    let lines = ["± is a 95% interval for the noise.".to_owned()].into_iter();
+    lines
+        .chain(report.measures.first().map(|_| ranges.into()))
+        .chain(notes(report))
+        .collect::<Vec<_>>()
+        .join("\n")
+}
+
+pub fn notes(report: &ReleaseReport) -> impl Iterator<Item = String> {
+    let (missed, hours) = (report.hours_missed, report.slots.len());
+    let partial = format!(
+        "Partial: for {missed} of these {hours} hours, phones were not offered the job, or declined it."
+    );
+    let unconfirmed = (report.hours_unconfirmed > 0).then(|| {
+        format!(
+            "Unconfirmed: a whole group restarted during {} of these {hours} hours, and not every front vouched for \
+             it. The totals are whole, unless its disks were restored from a backup.",
+            report.hours_unconfirmed
+        )
+    });
+    withheld(report).into_iter().chain((missed > 0).then_some(partial)).chain(unconfirmed)
+}
+
+fn withheld(ReleaseReport { withheld, threshold, rows, totals, .. }: &ReleaseReport) -> Option<String> {
+    let Some(withheld) = *withheld else {
+        return Some(format!("Domains that under about {threshold} phones named are withheld."));
+    };
+    let cohorts = withheld.saturating_add(rows.len() as u64);
+    let included = if totals.is_empty() { "" } else { " The rows marked (all) include them." };
+    (withheld > 0).then(|| {
+        format!(
+            "{withheld} of {cohorts} cohorts are withheld, having under about {threshold} uploads. \
+             Their counts are unknown, not zero.{included}"
+        )
+    })
+}

@@ -1,0 +1,148 @@
+//! Tables of events, domains, and jobs that a phone lacks something for.
+
+use phone::{
+    CHECK_INS, Columns, Config, Event, Expr, HOURS_AGO, Limits, MAX_WARNINGS, MemoryStorage, Phone, Question,
+    Schema, Value, WARNINGS,
+};
+use protocol::{Dimension, Domain, Job};
+
+use crate::world::{World, drop_receipts, job, job_with, warning};
+
+const SCHEMA: &str = "
+    table = [{ name = 'scans' }]
+    column = [{ name = 'n', of = ['warnings', 'scans'], from = 0, to = 99 },
+              { name = 'link', of = 'warnings', domains = true }]";
+
+fn schema() -> Schema {
+    SCHEMA.parse().unwrap()
+}
+
+fn app(world: &World) -> Phone<MemoryStorage> {
+    let config =
+        Config::disclosing(world.trust.clone(), Limits::for_tests()).unhidden().with_schema(schema());
+    Phone::open(config, MemoryStorage::default()).unwrap()
+}
+
+fn asking(name: &str, question: Question, column: &str) -> Job {
+    job_with(name, |job| (job.question, job.dimensions[0].column) = (question.text(), column.into()))
+}
+
+fn scan(n: i64) -> Event {
+    Event::new("scans", Columns::default().integer("n", n))
+}
+
+fn domains() -> Job {
+    job_with("domains", |job| {
+        job.dimensions = vec![Dimension { column: "link".into(), domain: Domain::Opaque }];
+        (job.counters, job.max_cohorts) = (Vec::new(), 1);
+    })
+}
+
+fn warn_about(phone: &mut Phone<MemoryStorage>, link: &str) {
+    let given = [("n".into(), Value::Integer(1)), ("link".into(), Value::Name(link.into()))];
+    phone
+        .record(Event::new(WARNINGS, schema().check_event(WARNINGS, &given, phone.description()).unwrap()))
+        .unwrap();
+}
+
+/// What the phone tells its owner that it sent to each job: why it did not answer, or else its cohorts' labels.
+fn disclosed(world: &mut World, phone: &mut Phone<MemoryStorage>) -> Vec<String> {
+    assert_eq!(world.check_in_via(phone, drop_receipts).unwrap_err().code(), "unanswered");
+    let answers = phone.disclosure().unwrap().read().unwrap().answers.into_iter();
+    let labels =
+        |cohort: &phone::Cohort| cohort.labels.iter().map(|(_, value)| value.to_string()).collect::<String>();
+    answers.map(|answer| answer.declined.unwrap_or(answer.cohorts.iter().map(labels).collect())).collect()
+}
+
+fn holds(phone: &Phone<MemoryStorage>, text: &str) -> bool {
+    let file = phone::Storage::read(&mut phone.clone().into_storage(), phone::File::State).unwrap().unwrap();
+    file.windows(text.len()).any(|bytes| bytes == text.as_bytes())
+}
+
+#[test]
+fn each_table_has_its_own_rows_and_a_check_in_counts_them() {
+    let jobs = [
+        job("warned"),
+        asking("scanned", Question::of("scans"), "n"),
+        asking("seen", Question::of(CHECK_INS), "scans_seen"),
+    ];
+    let mut world = World::new(jobs);
+    let mut phone = app(&world);
+    phone.record_events(vec![scan(4), warning(7).into(), scan(4)]).unwrap();
+    assert_eq!(world.collect(&mut phone), [[(7, vec![1])], [(4, vec![2])], [(2, vec![1])]]);
+}
+
+#[test]
+fn an_event_says_how_many_hours_before_the_upload_it_happened() {
+    let mut world = World::new([asking("ages", Question::of("scans"), HOURS_AGO)]);
+    let (mut phone, hour) = (app(&world), world.time / 3600 * 3600);
+    let times = [hour + 7200, hour, hour - 1, hour - 3600, hour - 5 * 3600, 0];
+    phone.record_events(times.map(|time| scan(1).at(time)).into_iter().chain([scan(1)]).collect()).unwrap();
+    assert_eq!(world.collect(&mut phone), [[(0, vec![2]), (1, vec![2]), (5, vec![1]), (48, vec![1])]]);
+}
+
+#[test]
+fn a_flood_of_one_event_does_not_push_out_another() {
+    let mut world = World::new([job("warned")]);
+    let mut phone = app(&world);
+    phone.record(warning(7)).unwrap();
+    let bulky = Event::new("scans", Columns::default().name("note", &"x".repeat(900)));
+    phone.record_events([vec![scan(1); MAX_WARNINGS], vec![bulky; MAX_WARNINGS]].concat()).unwrap();
+    assert_eq!(world.collect(&mut phone)[0], [(7, vec![1])]);
+}
+
+#[test]
+fn a_job_that_needs_what_the_app_lacks_is_skipped_and_the_others_are_answered() {
+    let rate = Question::of(WARNINGS).selecting("warnings", Expr::Or(vec![Expr::column("new"), Expr::ONE]));
+    let future = job_with("feature", |job| job.question = r#"{"from":"warnings","sample":0.5}"#.into());
+    let jobs = [asking("column", rate, "n"), asking("table", Question::of("calls"), "n"), future, job("old")];
+    let mut world = World::new(jobs);
+    let mut phone = app(&world);
+    phone.record(warning(7)).unwrap();
+    let newer = "it needs a newer version of the app";
+    assert_eq!(disclosed(&mut world, &mut phone), [newer, newer, newer, "7"]);
+}
+
+#[test]
+fn a_domain_is_neither_kept_nor_named_until_the_app_turns_that_on() {
+    let listed =
+        Question::of(WARNINGS).filtered(Expr::column("link").is_one_of(&["parcel-fee.com"]).negated());
+    let mut world = World::new([domains(), asking("filtered", listed, "n"), job("plain")]);
+    let mut phone = app(&world);
+    warn_about(&mut phone, "https://parcel-fee.com/");
+    assert!(!holds(&phone, "parcel-fee"));
+    phone.name_domains(true).unwrap();
+    warn_about(&mut phone, "https://parcel-fee.com/");
+    assert!(holds(&phone, "parcel-fee"));
+    phone.name_domains(false).unwrap();
+    assert!(!holds(&phone, "parcel-fee"), "turning it off wipes what was kept");
+    let off = "it asks for the domains of links, and naming those is turned off";
+    assert_eq!(disclosed(&mut world, &mut phone), [off, off, "1"]);
+
+    phone.name_domains(true).unwrap();
+    phone.opt_out().unwrap();
+    assert!(!phone.names_domains());
+}
+
+#[test]
+fn only_the_registrable_domain_with_most_warnings_is_named_and_the_owner_is_shown_it() {
+    let mut world = World::new([domains()]);
+    let mut phone = app(&world);
+    phone.name_domains(true).unwrap();
+    for link in
+        ["http://other.com", "https://zoe.parcel-fee.co.uk/pay?for=zoe", "https://www.parcel-fee.co.uk"]
+    {
+        warn_about(&mut phone, link);
+    }
+    assert!(!holds(&phone, "zoe"));
+    assert_eq!(disclosed(&mut world, &mut phone), ["parcel-fee.co.uk"]);
+}
+
+#[test]
+fn a_link_that_was_recorded_whole_is_still_cut_down_before_it_is_sent() {
+    let mut world = World::new([domains()]);
+    let mut phone = app(&world);
+    phone.name_domains(true).unwrap();
+    phone.record(Event::new(WARNINGS, Columns::default().name("link", "zoe.evil.top/zoe"))).unwrap();
+    assert_eq!(disclosed(&mut world, &mut phone), ["evil.top"]);
+}

@@ -1,0 +1,418 @@
+//! From aggregate functions to counters.
+//!
+//! Aggregators only add up counters. `COUNT`, `COUNTIF` and `SUM` are each one. A rate, an average or a percentile is a
+//! *measure*: a few counters, and a formula that a front applies to their noisy totals.
+
+use question::{CHECK_INS, Expr, Formula, Measure};
+use sqlparser::{
+    ast::{BinaryOperator, Expr as Sql, Function, FunctionArg, FunctionArgExpr, Spanned},
+    tokenizer::Span,
+};
+
+use crate::{
+    Values,
+    error::{Result, SqlError, suggest},
+    expression::{Table, Typed},
+    parse::{Item, call, number, unsupported},
+};
+
+const PER_GROUP: &str = "contribution_bounds_per_group";
+const PER_ROW: &str = "contribution_bounds_per_row";
+const MAX_ROWS: &str = "max_rows_contributed";
+const HINT: &str =
+    "select columns, COUNT, COUNTIF, SUM, AVG, PERCENTILE_CONT, or one count or sum divided by another";
+
+/// How many of a phone's rows count in one cohort each day, unless the job says otherwise.
+const DEFAULT_ROWS: u32 = 3;
+const MAX_CAP: u32 = u16::MAX as u32;
+const MAX_COUNTERS: usize = 16;
+
+/// One counter.
+#[derive(Clone, PartialEq)]
+pub(crate) struct Count {
+    /// What a row adds.
+    pub adds: Expr,
+    /// The most that one upload adds to one cohort.
+    pub cap: u32,
+    /// Whether `adds` is a test, and so never above 1.
+    is_test: bool,
+}
+
+/// What one selected aggregate asks for.
+pub(crate) enum Aggregate {
+    Count(Count),
+    Ratio { numerator: Count, denominator: Count, offset: i64, most_per_row: Option<u32> },
+    Percentile { quantile: f64, histogram: Histogram },
+}
+
+/// The values of `of` in a cohort's first `rows` rows, from `low` to `high`.
+#[derive(Clone, PartialEq)]
+pub(crate) struct Histogram {
+    of: Expr,
+    low: i64,
+    high: i64,
+    rows: Option<u32>,
+}
+
+/// A job's counters, by name, and the measures that are made of them.
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub counts: Vec<(String, Count)>,
+    /// How many of `counts`, from the first, were selected. The rest are parts of measures.
+    pub selected: usize,
+    pub measures: Vec<Measure>,
+}
+
+/// A call's arguments.
+struct Arguments<'a> {
+    function: &'a Function,
+    unnamed: Vec<&'a FunctionArgExpr>,
+    named: Vec<(String, &'a Sql, Span)>,
+}
+
+/// Whether `sql` is to be aggregated, rather than grouped by.
+pub(crate) fn is_aggregate(sql: &Sql) -> bool {
+    match sql {
+        Sql::Nested(inner) => is_aggregate(inner),
+        Sql::Function(function) => !function.name.to_string().eq_ignore_ascii_case("IF"),
+        Sql::BinaryOp { op, .. } => *op == BinaryOperator::Divide,
+        _ => false,
+    }
+}
+
+impl Table<'_> {
+    /// `items` are all that the job selects. The sides of a division may refer to them by name.
+    pub fn aggregate(self, sql: &Sql, items: &[Item]) -> Result<Aggregate> {
+        match sql {
+            Sql::Nested(inner) => self.aggregate(inner, items),
+            Sql::BinaryOp { left, op: BinaryOperator::Divide, right } => self.ratio(left, right, items),
+            Sql::Function(function) => match function.name.to_string().to_uppercase().as_str() {
+                "SAFE_DIVIDE" => {
+                    let arguments = Arguments::of(function, &[])?;
+                    let [numerator, denominator] = arguments.values("SAFE_DIVIDE(count, count)")?;
+                    self.ratio(numerator, denominator, items)
+                }
+                "AVG" => self.average(function),
+                "PERCENTILE_CONT" => self.percentile(function),
+                _ => self.count(function).map(Aggregate::Count),
+            },
+            other => Err(unsupported(other, HINT)),
+        }
+    }
+
+    fn count(self, function: &Function) -> Result<Count> {
+        let name = function.name.to_string().to_uppercase();
+        if !["COUNT", "COUNTIF", "SUM"].contains(&name.as_str()) {
+            return Err(SqlError::new(function.name.span(), format!("{name} is not supported"), HINT));
+        }
+        let arguments = Arguments::of(function, &[PER_GROUP])?;
+        let (adds, most_per_row) = match name.as_str() {
+            "COUNT" if matches!(arguments.unnamed[..], [FunctionArgExpr::Wildcard]) => (Expr::ONE, 1),
+            "COUNT" => return Err(arguments.misuse("COUNT(*) or COUNTIF(test)")),
+            "COUNTIF" => (self.filter(arguments.values::<1>("COUNTIF(test)")?[0])?, 1),
+            _ => {
+                let [sql] = arguments.values("SUM(number)")?;
+                match self.number(sql)? {
+                    (value, 0.., high @ 1..) => (value.expr, high),
+                    _ => {
+                        let hint = "a sum cannot hold negative numbers; use AVG, or SUM(IF(test, value, 0))";
+                        return Err(SqlError::new(sql.span(), format!("{sql} cannot be summed"), hint));
+                    }
+                }
+            }
+        };
+        let rows = i64::from(self.rows_by_default());
+        let cap = match arguments.bounds()? {
+            // An upload is one row of check_ins, so a larger bound would only add noise.
+            Some((0, cap @ 1.., _)) if self.name == CHECK_INS => cap.min(most_per_row),
+            Some((0, cap @ 1.., _)) if cap <= MAX_CAP.into() => cap,
+            Some((.., at)) => {
+                let hint = format!("write {PER_GROUP} => (0, N), with N from 1 to {MAX_CAP}");
+                return Err(SqlError::new(at, "these bounds cannot be used", hint));
+            }
+            None => most_per_row.saturating_mul(rows),
+        };
+        Ok(Count { adds, cap: arguments.cap(cap)?, is_test: most_per_row == 1 })
+    }
+
+    fn ratio(self, numerator: &Sql, denominator: &Sql, items: &[Item]) -> Result<Aggregate> {
+        let side = |mut sql: &Sql| {
+            while let Sql::Nested(inner) = sql {
+                sql = inner;
+            }
+            let is_it = |item: &&Item| matches!((sql, &item.alias), (Sql::Identifier(name), Some(alias)) if name.value.eq_ignore_ascii_case(&alias.value));
+            match items.iter().find(is_it).map_or(sql, |item| &item.expression) {
+                Sql::Function(function) => self.count(function),
+                _ => Err(unsupported(sql, "divide one COUNT, COUNTIF or SUM by another")),
+            }
+        };
+        let (mut numerator, mut denominator) = (side(numerator)?, side(denominator)?);
+        // A share of all rows. Both sides must then count the same rows, or the bounds would cut one more than the other.
+        let is_rate = numerator.is_test && denominator.adds == Expr::ONE;
+        if is_rate {
+            let rows = numerator.cap.min(denominator.cap);
+            numerator = Count { adds: first(self.limit(rows), numerator.adds), cap: rows, ..numerator };
+            denominator.cap = rows;
+        }
+        Ok(Aggregate::Ratio { numerator, denominator, offset: 0, most_per_row: is_rate.then_some(1) })
+    }
+
+    fn average(self, function: &Function) -> Result<Aggregate> {
+        let arguments = Arguments::of(function, &[PER_GROUP, PER_ROW, MAX_ROWS])?;
+        let (value, least, most) = self.number(arguments.values::<1>("AVG(number)")?[0])?;
+        let ((low, high), rows) = (arguments.range(least, most)?, self.rows(&arguments)?);
+        let most_per_row = arguments.cap(high - low)?;
+        let is_known = value.expr.clone().between(None, None);
+        let known = if value.may_be_null { first(self.limit(rows), is_known) } else { Expr::ONE };
+        let adds = if low == 0 && least >= 0 && most <= high {
+            value.expr
+        } else {
+            Expr::Clamp(value.expr.into(), low, high)
+        };
+        let cap = arguments.cap(i64::from(most_per_row) * i64::from(rows))?;
+        Ok(Aggregate::Ratio {
+            numerator: Count { adds: first(self.limit(rows), adds), cap, is_test: most_per_row == 1 },
+            denominator: Count { adds: known, cap: rows, is_test: true },
+            offset: low,
+            most_per_row: Some(most_per_row),
+        })
+    }
+
+    fn percentile(self, function: &Function) -> Result<Aggregate> {
+        let arguments = Arguments::of(function, &[PER_ROW, MAX_ROWS])?;
+        let [value, quantile] = arguments.values("PERCENTILE_CONT(number, 0.5)")?;
+        let parsed =
+            number(quantile).and_then(|digits| digits.parse().ok()).filter(|it| 0.0 < *it && *it < 1.0);
+        let quantile = parsed.ok_or_else(|| {
+            let hint = "give a number above 0 and below 1, such as 0.5 for the median";
+            SqlError::new(quantile.span(), format!("{quantile} is not a percentile"), hint)
+        })?;
+        let (value, least, most) = self.number(value)?;
+        let ((low, high), rows) = (arguments.range(least, most)?, self.limit(self.rows(&arguments)?));
+        Ok(Aggregate::Percentile { quantile, histogram: Histogram { of: value.expr, low, high, rows } })
+    }
+
+    /// An expression whose values are integers, with the least and the greatest of them.
+    fn number(self, sql: &Sql) -> Result<(Typed, i64, i64)> {
+        let typed = self.value(sql)?;
+        match typed.values {
+            Values::Range { from, to } => Ok((typed, from, to)),
+            _ => Err(SqlError::new(sql.span(), format!("{sql} is not a number"), "count names with COUNTIF")),
+        }
+    }
+
+    fn rows(self, arguments: &Arguments<'_>) -> Result<u32> {
+        let Some((sql, _)) = arguments.get(&[MAX_ROWS]).filter(|_| self.name != CHECK_INS) else {
+            return Ok(self.rows_by_default());
+        };
+        number(sql)
+            .and_then(|digits| digits.parse().ok())
+            .filter(|rows| (1..=1000).contains(rows))
+            .ok_or_else(|| {
+                SqlError::new(
+                    sql.span(),
+                    format!("{MAX_ROWS} cannot be {sql}"),
+                    "give a whole number from 1 to 1000",
+                )
+            })
+    }
+
+    fn rows_by_default(self) -> u32 {
+        if self.name == CHECK_INS { 1 } else { DEFAULT_ROWS }
+    }
+
+    /// A limit of `rows`, unless the table has only one row anyway.
+    fn limit(self, rows: u32) -> Option<u32> {
+        (self.name != CHECK_INS).then_some(rows)
+    }
+}
+
+fn first(rows: Option<u32>, expr: Expr) -> Expr {
+    rows.into_iter().fold(expr, |expr, rows| Expr::First(rows, expr.into()))
+}
+
+impl<'a> Arguments<'a> {
+    fn of(function: &'a Function, allowed: &[&str]) -> Result<Self> {
+        let mut arguments = Self { function, unnamed: Vec::new(), named: Vec::new() };
+        for argument in call(function)? {
+            match argument {
+                FunctionArg::Unnamed(value) => arguments.unnamed.push(value),
+                FunctionArg::Named { name, arg: FunctionArgExpr::Expr(value), .. }
+                    if allowed.contains(&name.value.to_lowercase().as_str())
+                        && arguments.get(&[&name.value.to_lowercase()]).is_none() =>
+                {
+                    arguments.named.push((name.value.to_lowercase(), value, argument.span()));
+                }
+                other => {
+                    let hint = match other.to_string().split_whitespace().next() {
+                        Some(name) if !allowed.is_empty() => suggest(name, allowed.iter().copied()),
+                        _ => "give the bounds to the counts inside it".into(),
+                    };
+                    return Err(SqlError::new(
+                        other.span(),
+                        format!("{} cannot take {other}", function.name),
+                        hint,
+                    ));
+                }
+            }
+        }
+        Ok(arguments)
+    }
+
+    /// The unnamed arguments, which must be as many as in `usage`.
+    fn values<const N: usize>(&self, usage: &str) -> Result<[&'a Sql; N]> {
+        let value = |argument: &&'a FunctionArgExpr| match argument {
+            FunctionArgExpr::Expr(sql) => Some(sql),
+            _ => None,
+        };
+        let values: Option<Vec<_>> = self.unnamed.iter().map(value).collect();
+        values.and_then(|values| values.try_into().ok()).ok_or_else(|| self.misuse(usage))
+    }
+
+    fn get(&self, names: &[&str]) -> Option<(&'a Sql, Span)> {
+        self.named.iter().find(|(name, ..)| names.contains(&name.as_str())).map(|(_, sql, at)| (*sql, *at))
+    }
+
+    fn bounds(&self) -> Result<Option<(i64, i64, Span)>> {
+        let Some((sql, at)) = self.get(&[PER_GROUP, PER_ROW]) else { return Ok(None) };
+        let whole = |end| number(end)?.parse().ok();
+        if let Sql::Tuple(ends) = sql
+            && let [low, high] = &ends[..]
+            && let Some((low, high)) = whole(low).zip(whole(high))
+        {
+            return Ok(Some((low, high, at)));
+        }
+        Err(SqlError::new(at, format!("{sql} cannot be bounds"), "give two whole numbers, such as (0, 3)"))
+    }
+
+    /// The bounds on one row's value, which by default are the least and the most that it can be.
+    fn range(&self, least: i64, most: i64) -> Result<(i64, i64)> {
+        let (low, high, at) = self.bounds()?.unwrap_or((least, most, self.function.name.span()));
+        let is_usable =
+            low < high && high < i64::MAX && high.checked_sub(low).is_some_and(|it| it < i64::MAX);
+        is_usable.then_some((low, high)).ok_or_else(|| {
+            let hint = format!("write {PER_ROW} => (LOW, HIGH), with LOW below HIGH");
+            SqlError::new(at, format!("values cannot be bounded from {low} to {high}"), hint)
+        })
+    }
+
+    fn cap(&self, cap: i64) -> Result<u32> {
+        u32::try_from(cap).ok().filter(|cap| *cap <= MAX_CAP).ok_or_else(|| {
+            let message =
+                format!("one phone could add {cap} to {}, and the most is {MAX_CAP}", self.function.name);
+            SqlError::new(
+                self.function.name.span(),
+                message,
+                format!("narrow it with {PER_GROUP} => (LOW, HIGH)"),
+            )
+        })
+    }
+
+    fn misuse(&self, usage: &str) -> SqlError {
+        SqlError::new(
+            self.function.name.span(),
+            format!("{} is not supported", self.function),
+            format!("write {usage}"),
+        )
+    }
+}
+
+impl Count {
+    /// Whether it counts every row, with the bound that it gets by default.
+    pub fn is_plain(&self) -> bool {
+        self.adds == Expr::ONE
+    }
+}
+
+impl Counters {
+    /// The counters for these named aggregates. Measures share counters with each other and with what is selected,
+    /// since each further counter takes a part of the budget. `taken` are the names that a part cannot have.
+    pub fn of(aggregates: &[(String, Aggregate, Span)], taken: &[String]) -> Result<Self> {
+        let mut counters = Self::default();
+        for (name, aggregate, _) in aggregates {
+            if let Aggregate::Count(count) = aggregate {
+                counters.counts.push((name.clone(), count.clone()));
+            }
+        }
+        counters.selected = counters.counts.len();
+        let mut histograms = Vec::new();
+        for (name, aggregate, _) in aggregates {
+            match aggregate {
+                Aggregate::Ratio { numerator, denominator, .. } => {
+                    counters.column(numerator, format!("{name}_numerator"), taken);
+                    counters.column(denominator, format!("{name}_denominator"), taken);
+                }
+                Aggregate::Percentile { histogram, .. } if !histograms.contains(&histogram) => {
+                    histograms.push(histogram)
+                }
+                _ => {}
+            }
+        }
+        // Histograms share whatever counters are left.
+        let room = MAX_COUNTERS.saturating_sub(counters.counts.len()) / histograms.len().max(1);
+        for (name, aggregate, at) in aggregates {
+            counters.add_measure(name, aggregate, room.max(2), taken);
+            if counters.counts.len() > MAX_COUNTERS {
+                let hint = "a rate takes two, and a percentile at least two; group by a column instead, or split the job";
+                return Err(SqlError::new(*at, "a job may have at most 16 counts", hint));
+            }
+        }
+        Ok(counters)
+    }
+
+    fn add_measure(&mut self, name: &str, aggregate: &Aggregate, buckets: usize, taken: &[String]) {
+        let formula = match *aggregate {
+            Aggregate::Count(_) => return,
+            Aggregate::Ratio { ref numerator, ref denominator, offset, most_per_row } => Formula::Ratio {
+                numerator: self.column(numerator, String::new(), taken),
+                denominator: self.column(denominator, String::new(), taken),
+                offset,
+                most_per_row,
+            },
+            Aggregate::Percentile { quantile, ref histogram } => {
+                let edges = histogram.edges(buckets);
+                let bucket = |ends: &[i64]| {
+                    self.column(
+                        &histogram.bucket(ends[0], ends[1] - 1),
+                        format!("{name}_from_{}", ends[0]),
+                        taken,
+                    )
+                };
+                Formula::Percentile { quantile, buckets: edges.windows(2).map(bucket).collect(), edges }
+            }
+        };
+        self.measures.push(Measure { name: name.into(), formula });
+    }
+
+    /// The column of a release that holds `count`. If there is none yet, one is added under `name`.
+    fn column(&mut self, count: &Count, mut name: String, taken: &[String]) -> usize {
+        let unlimited = if let Expr::First(_, inner) = &count.adds { inner } else { &count.adds };
+        // A selected count can serve a rate, if it too is made to count only the first rows.
+        let serves =
+            |known: &Count| known.cap == count.cap && [&count.adds, unlimited].contains(&&known.adds);
+        let place = self.counts.iter().position(|(_, known)| serves(known)).unwrap_or_else(|| {
+            while taken.contains(&name) || self.counts.iter().any(|(known, _)| *known == name) {
+                name.push('_');
+            }
+            self.counts.push((name, count.clone()));
+            self.counts.len() - 1
+        });
+        self.counts[place].1.adds = count.adds.clone();
+        1 + place
+    }
+}
+
+impl Histogram {
+    /// Of at most this many buckets, as nearly equal in width as integers allow.
+    fn edges(&self, buckets: usize) -> Vec<i64> {
+        let values = i128::from(self.high - self.low) + 1;
+        let buckets = values.min(buckets as i128);
+        (0..=buckets).map(|at| self.low + (at * values / buckets) as i64).collect()
+    }
+
+    /// The first and the last bucket also take the values beyond the bounds.
+    fn bucket(&self, from: i64, to: i64) -> Count {
+        let test = self.of.clone().between((from > self.low).then_some(from), (to < self.high).then_some(to));
+        Count { adds: first(self.rows, test), cap: self.rows.unwrap_or(1), is_test: true }
+    }
+}

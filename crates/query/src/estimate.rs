@@ -1,0 +1,124 @@
+//! Rates, averages and percentiles, with 95% intervals, from a cohort's noisy counters.
+//!
+//! An interval covers two things: the noise, and the chance of which phones happened to have rows in this release. For
+//! the second it assumes the worst, that all of one phone's rows are alike. So it is right for the fleet's underlying
+//! rate, and a little wide for most fleets.
+
+use question::Formula;
+use serde::{Deserialize, Serialize};
+
+/// A normal variable is within this many standard deviations of its mean 95 times in 100.
+pub const Z_95: f64 = 1.959_964;
+
+/// A best guess, and an interval that holds the truth at least 95 times in 100.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Interval {
+    /// The best guess.
+    pub value: f64,
+    /// The interval's lower end.
+    pub low: f64,
+    /// Its upper end.
+    pub high: f64,
+}
+
+/// One column of a released row.
+#[derive(Clone, Copy)]
+pub struct Total {
+    /// As released.
+    pub value: f64,
+    /// Of the noise in it.
+    pub variance: f64,
+    /// The most that one upload adds to it.
+    pub cap: f64,
+}
+
+impl Interval {
+    /// This less `other`, if the two are independent, as different phones' cohorts are. Each end takes its distance from
+    /// the ends that push it that way (the MOVER method), so lopsided intervals stay lopsided.
+    pub fn minus(self, other: Self) -> Self {
+        let value = self.value - other.value;
+        Self {
+            value,
+            low: value - (self.value - self.low).hypot(other.high - other.value),
+            high: value + (self.high - self.value).hypot(other.value - other.low),
+        }
+    }
+}
+
+/// The measure in a released `row`. `None` if the noise hides whether the cohort has any rows to measure.
+pub fn estimate(formula: &Formula, row: &[Total]) -> Option<Interval> {
+    match formula {
+        Formula::Ratio { numerator, denominator, offset, most_per_row } => {
+            let Interval { value, low, high } =
+                ratio(*row.get(*numerator)?, *row.get(*denominator)?, *most_per_row)?;
+            let offset = *offset as f64;
+            Some(Interval { value: value + offset, low: low + offset, high: high + offset })
+        }
+        Formula::Percentile { quantile, buckets, edges } => {
+            let buckets: Vec<_> =
+                buckets.iter().map(|column| row.get(*column).copied()).collect::<Option<_>>()?;
+            let is_sound = edges.len() == buckets.len() + 1 && edges.is_sorted_by(|a, b| a < b);
+            percentile(*quantile, &buckets, edges).filter(|_| is_sound)
+        }
+    }
+}
+
+/// Fieller's interval: every `r` for which `a − r·b` is within the noise and chance that it would have if `r` were true.
+fn ratio(a: Total, b: Total, most_per_row: Option<u32>) -> Option<Interval> {
+    let z2 = Z_95 * Z_95;
+    // Chance adds a variance of at most b·r·(linear + square·r).
+    let (linear, square, most) = match most_per_row.map(f64::from) {
+        Some(most) => (b.cap * most, -b.cap, most),
+        None => (a.cap, b.cap, f64::INFINITY),
+    };
+    // So the interval is where this parabola in r is not above zero.
+    let second = b.value * b.value - z2 * (b.variance + b.value * square);
+    let first = -2.0 * a.value * b.value - z2 * b.value * linear;
+    let constant = a.value * a.value - z2 * a.variance;
+    if b.value <= Z_95 * b.variance.sqrt() || second <= 0.0 {
+        return None;
+    }
+    let value = (a.value / b.value).clamp(0.0, most);
+    let root = (first * first - 4.0 * second * constant).max(0.0).sqrt();
+    let [low, high] = [-root, root].map(|root| ((root - first) / (2.0 * second)).clamp(0.0, most));
+    // Noise can put the whole interval below zero. The estimate then claims no more than a numerator of zero would.
+    let least_width = (Z_95 * a.variance.sqrt() / b.value).min(most);
+    Some(Interval {
+        value,
+        low: low.min(value).min(most - least_width),
+        high: high.max(value).max(least_width),
+    })
+}
+
+/// Each edge is tested for having the share `quantile` of all values below it. The interval runs from the last edge that
+/// surely has less to the first that surely has more, so it assumes nothing of how values are spread inside a bucket.
+fn percentile(quantile: f64, buckets: &[Total], edges: &[i64]) -> Option<Interval> {
+    let (all, variance) = (buckets.iter().map(|it| it.value).sum::<f64>(), buckets.first()?.variance);
+    let count = buckets.len();
+    if all <= Z_95 * (variance * count as f64).sqrt()
+        || edges.len() != count + 1
+        || !(0.0..=1.0).contains(&quantile)
+    {
+        return None;
+    }
+    let chance = buckets[0].cap * all * quantile * (1.0 - quantile);
+    let margin = |below: usize| {
+        let weights = below as f64 * (1.0 - quantile).powi(2) + (count - below) as f64 * quantile.powi(2);
+        Z_95 * (variance * weights + chance).sqrt()
+    };
+    let mut excess: Vec<f64> = (0..=count)
+        .map(|edge| buckets[..edge].iter().map(|it| it.value).sum::<f64>() - quantile * all)
+        .collect();
+    // Noise can make the running sums fall. Sorting them never increases the error.
+    excess.sort_by(f64::total_cmp);
+    let surely_below = (1..count).take_while(|edge| excess[*edge] < -margin(*edge)).count();
+    let surely_above = (1..count).rev().take_while(|edge| excess[*edge] > margin(*edge)).count();
+    let (low, high) = (edges[surely_below] as f64, edges[count - surely_above] as f64 - 1.0);
+
+    let bucket = excess.partition_point(|it| *it <= 0.0).clamp(1, count) - 1;
+    let part =
+        (-excess[bucket] / (excess[bucket + 1] - excess[bucket]).max(f64::MIN_POSITIVE)).clamp(0.0, 1.0);
+    // Each integer stands for the half on either side of it.
+    let value = edges[bucket] as f64 - 0.5 + part * (edges[bucket + 1] as f64 - edges[bucket] as f64);
+    Some(Interval { value: value.max(low).min(high), low, high })
+}

@@ -1,0 +1,258 @@
+//! From an expression in SQL to one that phones evaluate. On the way, every name and value is checked against the
+//! schema, and the values that the expression can take are worked out.
+
+use question::{Expr, Value};
+use sqlparser::ast::{
+    BinaryOperator as Op, CaseWhen, DataType, Expr as Sql, FunctionArg, FunctionArgExpr, Ident, InTarget,
+    Spanned, UnaryOperator,
+};
+
+use crate::{
+    Column, Schema, Values,
+    error::{Result, SqlError, suggest},
+    narrowing::passing,
+    parse::{call, number, text, unsupported},
+};
+
+const TESTS: &str = "compare a column with values, using =, <>, <, <=, >, >=, IN, BETWEEN, AND, OR and NOT";
+const VALUES: &str = "give a column, a value, a test, CASE or IF";
+
+/// The table that a job reads.
+#[derive(Clone, Copy)]
+pub(crate) struct Table<'a> {
+    pub schema: &'a Schema,
+    pub name: &'a str,
+}
+
+/// An expression, and what is known of its value.
+pub(crate) struct Typed {
+    pub expr: Expr,
+    pub values: Values,
+    pub may_be_null: bool,
+}
+
+impl<'a> Table<'a> {
+    pub fn named(schema: &'a Schema, name: &Ident) -> Result<Self> {
+        let found = schema.table_names().find(|known| name.value.eq_ignore_ascii_case(known));
+        found.map(|name| Self { schema, name }).ok_or_else(|| {
+            let hint = suggest(&name.value, schema.table_names());
+            SqlError::new(name.span, format!("there is no table {name}"), hint)
+        })
+    }
+
+    pub fn column(self, name: &Ident) -> Result<&'a Column> {
+        let find = |table| self.schema.columns(table).find(|it| it.name.eq_ignore_ascii_case(&name.value));
+        find(self.name).ok_or_else(|| {
+            let hint = match self.schema.table_names().find(|table| find(table).is_some()) {
+                Some(table) => format!("the table {table} has it"),
+                None => suggest(&name.value, self.schema.columns(self.name).map(|it| it.name.as_str())),
+            };
+            SqlError::new(name.span, format!("the table has no column {name}"), hint)
+        })
+    }
+
+    /// A test that some row could pass. One that none could would spend the whole budget on counting nothing.
+    pub fn filter(self, sql: &Sql) -> Result<Expr> {
+        let test = self.test(sql)?;
+        let is_hopeless = |column: &&Column| passing(&test, column).ends().is_none();
+        match self.schema.columns(self.name).find(is_hopeless) {
+            Some(column) => Err(SqlError::new(
+                sql.span(),
+                format!("no row could pass the tests of {}", column.name),
+                "loosen them; the schema lists the column's values",
+            )),
+            None => Ok(test),
+        }
+    }
+
+    pub fn value(self, sql: &Sql) -> Result<Typed> {
+        let constant = |value, values| Ok(Typed { expr: Expr::Value(value), values, may_be_null: false });
+        if let Some(name) = text(sql) {
+            return constant(Value::Name(name.into()), Values::Names(vec![name.into()]));
+        }
+        if let Some(digits) = number(sql) {
+            let integer = digits.parse().map_err(|_| unsupported(sql, "give a whole number"))?;
+            return constant(Value::Integer(integer), Values::Range { from: integer, to: integer });
+        }
+        match sql {
+            Sql::Nested(inner) => self.value(inner),
+            Sql::Identifier(name) => {
+                let Column { name, values, optional, .. } = self.column(name)?;
+                Ok(Typed { expr: Expr::column(name), values: values.clone(), may_be_null: *optional })
+            }
+            Sql::Case { operand, conditions, else_result, .. } => {
+                let test = |condition: &Sql| match operand {
+                    Some(operand) => self.comparison(operand, &Op::Eq, condition),
+                    None => self.test(condition),
+                };
+                let cases =
+                    conditions.iter().map(|CaseWhen { condition, result }| Ok((test(condition)?, result)));
+                self.case(cases.collect::<Result<_>>()?, else_result.as_deref())
+            }
+            Sql::Function(function) if function.name.to_string().eq_ignore_ascii_case("IF") => {
+                let argument = |at| match call(function)?.get(at) {
+                    Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))) => Ok(argument),
+                    _ => Err(unsupported(sql, "write IF(test, value, other value)")),
+                };
+                match call(function)?.len() {
+                    ..=3 => self.case(vec![(self.test(argument(0)?)?, argument(1)?)], Some(argument(2)?)),
+                    _ => Err(unsupported(sql, "write IF(test, value, other value)")),
+                }
+            }
+            Sql::Function(_) => Err(unsupported(sql, VALUES)),
+            Sql::Cast { expr, data_type: DataType::Int64, .. } => self.test_as_number(expr),
+            test => self.test_as_number(test),
+        }
+    }
+
+    fn test_as_number(self, sql: &Sql) -> Result<Typed> {
+        let expr = self.test(sql)?;
+        let is_optional =
+            |name: &str| self.schema.columns(self.name).any(|it| it.name == name && it.optional);
+        let has_case = expr.nodes().iter().any(|node| matches!(node, Expr::Case(_)));
+        let may_be_null = has_case || expr.columns().any(is_optional);
+        Ok(Typed { expr, values: Values::Range { from: 0, to: 1 }, may_be_null })
+    }
+
+    fn case<'s>(self, mut cases: Vec<(Expr, &'s Sql)>, otherwise: Option<&'s Sql>) -> Result<Typed> {
+        let otherwise = otherwise.filter(|sql| !sql.to_string().eq_ignore_ascii_case("NULL"));
+        cases.extend(otherwise.map(|result| (Expr::ONE, result)));
+        let (mut compiled, mut all, mut may_be_null) = (Vec::new(), None, otherwise.is_none());
+        for (test, sql) in cases {
+            let result = self.value(sql)?;
+            let mixed = || {
+                let hint = "give only names that are listed, or only whole numbers of a modest range";
+                SqlError::new(sql.span(), "the results of a CASE must be of one kind", hint)
+            };
+            all = Some(union(all.unwrap_or_else(|| result.values.clone()), result.values).ok_or_else(mixed)?);
+            may_be_null |= result.may_be_null;
+            compiled.push((test, result.expr));
+        }
+        Ok(Typed { expr: Expr::Case(compiled), values: all.expect("a CASE has a WHEN"), may_be_null })
+    }
+
+    fn test(self, sql: &Sql) -> Result<Expr> {
+        let negated_if = |negated: bool, test: Expr| if negated { test.negated() } else { test };
+        match sql {
+            Sql::Nested(inner) => self.test(inner),
+            Sql::UnaryOp { op: UnaryOperator::Not, expr } => Ok(self.test(expr)?.negated()),
+            Sql::BinaryOp { left, op: op @ (Op::And | Op::Or), right } => {
+                // A long chain becomes one list, so that it does not nest deeply.
+                let terms = |side| match (self.test(side)?, op) {
+                    (Expr::And(terms), Op::And) | (Expr::Or(terms), Op::Or) => Ok(terms),
+                    (term, _) => Ok::<_, SqlError>(vec![term]),
+                };
+                let terms = [terms(left)?, terms(right)?].concat();
+                Ok(if *op == Op::And { Expr::And(terms) } else { Expr::Or(terms) })
+            }
+            Sql::BinaryOp {
+                left,
+                op: op @ (Op::Eq | Op::NotEq | Op::Lt | Op::LtEq | Op::Gt | Op::GtEq),
+                right,
+            } => self.comparison(left, op, right),
+            Sql::In { expr, target: InTarget::List(list), negated, .. } => {
+                let operand = self.operand(expr)?;
+                let values = list.iter().map(|value| operand.declared(value)).collect::<Result<_>>()?;
+                Ok(negated_if(*negated, Expr::In(operand.expr.into(), values)))
+            }
+            Sql::In { expr, .. } => {
+                Err(SqlError::new(expr.span(), "IN with a subquery is not supported", "list the values"))
+            }
+            Sql::Between { expr, negated, low, high } => {
+                let operand = self.operand(expr)?;
+                let (low, high) = (operand.bound(low)?, operand.bound(high)?);
+                Ok(negated_if(*negated, operand.expr.between(Some(low), Some(high))))
+            }
+            other => Err(unsupported(other, TESTS)),
+        }
+    }
+
+    fn comparison(self, left: &Sql, op: &Op, right: &Sql) -> Result<Expr> {
+        let flipped = number(left).is_some() || text(left).is_some();
+        let (operand, value) =
+            if flipped { (self.operand(right)?, left) } else { (self.operand(left)?, right) };
+        if matches!(op, Op::Eq | Op::NotEq) {
+            let equals = Expr::In(operand.expr.clone().into(), vec![operand.declared(value)?]);
+            return Ok(if *op == Op::Eq { equals } else { equals.negated() });
+        }
+        let (bound, step) = (operand.bound(value)?, i64::from(matches!(op, Op::Lt | Op::Gt)));
+        let beyond = || operand.wrong_type(value, "a smaller number");
+        Ok(if matches!(op, Op::Lt | Op::LtEq) != flipped {
+            operand.expr.clone().between(None, Some(bound.checked_sub(step).ok_or_else(beyond)?))
+        } else {
+            operand.expr.clone().between(Some(bound.checked_add(step).ok_or_else(beyond)?), None)
+        })
+    }
+
+    /// What a test compares with values.
+    fn operand(self, sql: &Sql) -> Result<Typed> {
+        match sql {
+            Sql::Identifier(_) | Sql::Nested(_) | Sql::Case { .. } | Sql::Function(_) => self.value(sql),
+            other => Err(unsupported(other, TESTS)),
+        }
+    }
+}
+
+impl Typed {
+    /// A value must be in the schema, or a misspelt one would quietly match nothing.
+    fn declared(&self, sql: &Sql) -> Result<Value> {
+        let name = || text(sql).ok_or_else(|| self.wrong_type(sql, "a name in quotes"));
+        let (value, hint) = match &self.values {
+            Values::Names(names) => {
+                let name = name()?;
+                (
+                    names.iter().any(|it| it == name).then(|| Value::Name(name.into())),
+                    suggest(name, names.iter().map(String::as_str)),
+                )
+            }
+            Values::Range { from, to } => {
+                let integer = Some(self.bound(sql)?).filter(|it| (from..=to).contains(&it));
+                (integer.map(Value::Integer), format!("it runs from {from} to {to}"))
+            }
+            Values::Domains => {
+                let name = name()?;
+                let domain = question::domain_name::registrable(name).filter(|domain| domain == name);
+                (
+                    domain.map(Value::Name),
+                    "give a registrable domain in lower case, such as 'example.com'".into(),
+                )
+            }
+        };
+        value.ok_or_else(|| SqlError::new(sql.span(), format!("{} is never {sql}", self.expr), hint))
+    }
+
+    fn bound(&self, sql: &Sql) -> Result<i64> {
+        if !matches!(self.values, Values::Range { .. }) {
+            let message = format!("the values of {} have no order", self.expr);
+            return Err(SqlError::new(sql.span(), message, "use =, <> or IN"));
+        }
+        number(sql)
+            .and_then(|digits| digits.parse().ok())
+            .ok_or_else(|| self.wrong_type(sql, "a whole number"))
+    }
+
+    fn wrong_type(&self, sql: &Sql, wanted: &str) -> SqlError {
+        SqlError::new(
+            sql.span(),
+            format!("{} cannot be compared with {sql}", self.expr),
+            format!("give {wanted}"),
+        )
+    }
+}
+
+fn union(first: Values, second: Values) -> Option<Values> {
+    match (first, second) {
+        (Values::Names(mut names), Values::Names(more)) => {
+            let mut seen = std::collections::HashSet::new();
+            names.extend(more);
+            names.retain(|name| seen.insert(name.clone()));
+            Some(Values::Names(names))
+        }
+        (Values::Range { from, to }, Values::Range { from: other_from, to: other_to }) => {
+            let (from, to) = (from.min(other_from), to.max(other_to));
+            to.checked_sub(from).map(|_| Values::Range { from, to })
+        }
+        (Values::Domains, Values::Domains) => Some(Values::Domains),
+        _ => None,
+    }
+}

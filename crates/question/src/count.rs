@@ -1,0 +1,123 @@
+//! From a phone's rows to its cells for one job.
+
+use std::cmp::Reverse;
+
+use protocol::{Cell, CheckedJob, CohortKey, Dimension, Domain, Hash};
+use zeroize::Zeroizing;
+
+use crate::{Question, Row, Value, domain_name};
+
+/// The long lists of names that jobs keep in blobs.
+pub trait Lists {
+    /// Where `name` is in the list `blob`.
+    fn position(&self, blob: &Hash, name: &str) -> Option<u64>;
+}
+
+/// For jobs that have no such lists.
+impl Lists for () {
+    fn position(&self, _: &Hash, _: &str) -> Option<u64> {
+        None
+    }
+}
+
+/// A cohort that some of a phone's rows fall in, before any bound. It has no `Debug`: these are one phone's counts.
+pub struct Touched {
+    /// The cohort, and what the rows add to each counter.
+    pub cell: Cell,
+    /// How many rows fall in it.
+    pub rows: u32,
+    /// How many of them add to some counter. In a job without counters, all do.
+    pub counted_rows: u32,
+    /// How many dimensions are rolled up in it.
+    level: usize,
+}
+
+impl Question {
+    /// The cells that a phone with these `rows`, oldest first, sends to `job`. Packing cuts the counts to their caps.
+    pub fn cells(
+        &self,
+        job: &CheckedJob,
+        rows: impl Iterator<Item = impl Row>,
+        lists: &impl Lists,
+    ) -> Vec<Cell> {
+        // Each level of subtotals has an equal share of the cells.
+        let mut room = vec![job.max_cohorts as usize / self.levels(job); self.levels(job)];
+        let mut touched = self.touched(job, rows, lists);
+        touched.retain(|it| room[it.level].checked_sub(1).map(|left| room[it.level] = left).is_some());
+        touched.into_iter().map(|it| it.cell).collect()
+    }
+
+    /// Every cohort to which `rows` add something: those with the most such rows first, and among equals the one that
+    /// was seen first.
+    pub fn touched(
+        &self,
+        job: &CheckedJob,
+        rows: impl Iterator<Item = impl Row>,
+        lists: &impl Lists,
+    ) -> Vec<Touched> {
+        let mut touched: Vec<Touched> = Vec::new();
+        for row in rows.filter(|row| self.filter.as_ref().is_none_or(|test| test.holds(row, 0) == Some(true)))
+        {
+            for (level, cohort) in self.cohorts(job, &row, lists).into_iter().flatten().enumerate() {
+                let place = touched.iter().position(|it| it.cell.cohort == cohort).unwrap_or_else(|| {
+                    let cell = Cell { cohort, counts: vec![0; job.counters.len()] };
+                    touched.push(Touched { cell, rows: 0, counted_rows: 0, level });
+                    touched.len() - 1
+                });
+                self.add(job, &row, &mut touched[place]);
+            }
+        }
+        touched.retain(|it| it.counted_rows > 0);
+        touched.sort_by_key(|it| Reverse(it.counted_rows));
+        touched
+    }
+
+    fn add(&self, job: &CheckedJob, row: &impl Row, to: &mut Touched) {
+        let mut is_counted = job.counters.is_empty();
+        for (count, counter) in to.cell.counts.iter_mut().zip(&job.counters) {
+            let amount = self.select.get(&counter.name).map_or(Some(1), |expr| expr.integer(row, to.rows));
+            let amount = amount.unwrap_or(0).clamp(0, counter.cap.into()) as u32;
+            *count = count.saturating_add(amount);
+            is_counted |= amount > 0;
+        }
+        to.rows += 1;
+        to.counted_rows += u32::from(is_counted);
+    }
+
+    /// The row's own cohort, and then its subtotals. `None` if it lies outside the job's dimensions.
+    fn cohorts(&self, job: &CheckedJob, row: &impl Row, lists: &impl Lists) -> Option<Vec<CohortKey>> {
+        let value = |dimension: &Dimension| match self.select.get(&dimension.column) {
+            Some(expr) => expr.value(row, 0),
+            None => row.get(&dimension.column).map(std::borrow::Cow::Borrowed),
+        };
+        if job.is_opaque() {
+            let Value::Name(name) = &*value(&job.dimensions[0])? else { return None };
+            return Some(vec![domain_name::pack(name)?]);
+        }
+        let mut positions = Zeroizing::new(Vec::with_capacity(job.dimensions.len()));
+        for dimension in &job.dimensions {
+            let values = dimension.domain.size() - u64::from(self.rollup);
+            positions
+                .push(position(&dimension.domain, &*value(dimension)?, lists).filter(|at| *at < values)?);
+        }
+        let mut cohorts = vec![job.cohort(&positions).into()];
+        for (at, dimension) in job.dimensions.iter().enumerate().rev().filter(|_| self.rollup) {
+            positions[at] = dimension.domain.size() - 1;
+            cohorts.push(job.cohort(&positions).into());
+        }
+        Some(cohorts)
+    }
+}
+
+fn position(domain: &Domain, value: &Value, lists: &impl Lists) -> Option<u64> {
+    match (domain, value) {
+        (Domain::Names(names), Value::Name(name)) => {
+            names.iter().position(|it| it == name).map(|at| at as u64)
+        }
+        (Domain::Listed { blob, .. }, Value::Name(name)) => lists.position(blob, name),
+        (Domain::Range { first, .. }, Value::Integer(integer)) => {
+            (integer >= first).then(|| integer.abs_diff(*first))
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,103 @@
+//! The two parts of a job that aggregators never read. No I/O.
+//!
+//! A job's [`Question`] tells a phone how to turn its rows into cells. Its [`Notes`] tell a front how to present the
+//! totals. Both are JSON text inside the job's entry, and privacy rests on neither: whatever a phone computes, the job's
+//! bounds and noise apply to it. So the language can grow without a new aggregator, and a phone that meets a question
+//! from the future skips that one job and answers the others.
+//!
+//! ```
+//! use question::{Expr, Question};
+//!
+//! let question: Question = r#"{"from":"warnings","where":{"between":[{"column":"score"},8,null]}}"#.parse()?;
+//! assert_eq!(question.filter, Some(Expr::column("score").between(Some(8), None)));
+//! assert!(r#"{"from":"warnings","where":{"like":[{"column":"region"},"B%"]}}"#.parse::<Question>().is_err());
+//! # Ok::<(), serde_json::Error>(())
+//! ```
+
+mod count;
+pub mod domain_name;
+mod expr;
+mod notes;
+mod words;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    str::FromStr,
+};
+
+use protocol::Job;
+use serde::{Deserialize, Serialize};
+
+pub use crate::{
+    count::{Lists, Touched},
+    expr::{Expr, Row, Value},
+    notes::{Formula, Measure, Notes},
+};
+
+/// The table with a row for each warning that the user was shown.
+pub const WARNINGS: &str = "warnings";
+/// The table with one row, which describes the phone as it uploads.
+pub const CHECK_INS: &str = "check_ins";
+
+/// What a phone computes for a job. What it does not use is left out of its text, so that older phones can read it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Question {
+    /// The table whose rows are counted.
+    pub from: String,
+    /// A row is left out unless this is true of it.
+    #[serde(rename = "where", default, skip_serializing_if = "Option::is_none")]
+    pub filter: Option<Expr>,
+    /// A row's value in each of the job's dimensions, and what it adds to each counter, by name. A dimension that is not
+    /// here is the column of the same name, and a counter that is not here adds 1.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub select: BTreeMap<String, Expr>,
+    /// Whether a row also counts in subtotals, as in SQL's `ROLLUP`. If so, the last value of each dimension stands for
+    /// all the others.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub rollup: bool,
+}
+
+impl Question {
+    /// Counts every row of `table`, by the columns that the job's dimensions name.
+    pub fn of(table: &str) -> Self {
+        Self { from: table.into(), filter: None, select: BTreeMap::new(), rollup: false }
+    }
+
+    /// Only of the rows that pass `filter`.
+    pub fn filtered(self, filter: Expr) -> Self {
+        Self { filter: Some(filter), ..self }
+    }
+
+    /// With `expr` for the dimension or counter called `name`.
+    pub fn selecting(mut self, name: &str, expr: Expr) -> Self {
+        self.select.insert(name.into(), expr);
+        self
+    }
+
+    /// As a job holds it.
+    pub fn text(&self) -> String {
+        serde_json::to_string(self).expect("a question always encodes")
+    }
+
+    /// The columns of the table that `job` reads.
+    pub fn columns<'a>(&'a self, job: &'a Job) -> BTreeSet<&'a str> {
+        let plain = job.dimensions.iter().map(|it| it.column.as_str());
+        let mut columns: BTreeSet<_> = plain.filter(|name| !self.select.contains_key(*name)).collect();
+        columns.extend(self.filter.iter().chain(self.select.values()).flat_map(Expr::columns));
+        columns
+    }
+
+    /// How many cohorts each row counts in: its own, and then one subtotal for each dimension that is rolled up.
+    pub fn levels(&self, job: &Job) -> usize {
+        if self.rollup { 1 + job.dimensions.len() } else { 1 }
+    }
+}
+
+impl FromStr for Question {
+    type Err = serde_json::Error;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        serde_json::from_str(text)
+    }
+}

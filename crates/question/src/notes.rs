@@ -1,0 +1,82 @@
+//! What a job's entry says for engineers. Phones and aggregators never read it.
+
+use std::{collections::BTreeSet, ops::Not};
+
+use protocol::{Hash, Job};
+use serde::{Deserialize, Serialize};
+
+/// Whose a job is, whether it renews itself, and what is worked out from its totals.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Notes {
+    /// Whom to ask about it.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub owner: String,
+    /// What it is for.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub description: String,
+    /// Whether the same job follows it when it ends, until it is retired.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub renews: bool,
+    /// The job that this one follows, if the ledger logged it as a renewal.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub renewal_of: Option<Hash>,
+    /// Numbers that are worked out from a cohort's noisy counters. They cost no further privacy.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub measures: Vec<Measure>,
+    /// The counters that nobody selected, and that are there only for a measure.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub parts: BTreeSet<String>,
+}
+
+/// A rate, an average or a percentile.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Measure {
+    /// The name of its column in a release.
+    pub name: String,
+    /// How it follows from the counters.
+    #[serde(flatten)]
+    pub formula: Formula,
+}
+
+/// How a measure follows from a released row. Columns are numbered as the row's are, with `uploads` as 0.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Formula {
+    /// `offset + numerator / denominator`.
+    Ratio {
+        /// A column.
+        numerator: usize,
+        /// Another.
+        denominator: usize,
+        /// What phones took off each value, because counters cannot hold negative numbers.
+        offset: i64,
+        /// If both sides count the same rows, the most that one row adds to the numerator: 1 for a rate.
+        most_per_row: Option<u32>,
+    },
+    /// A quantile of the values that fell into some buckets.
+    Percentile {
+        /// From 0 to 1: the median is 0.5.
+        quantile: f64,
+        /// The column of each bucket.
+        buckets: Vec<usize>,
+        /// The least value of each bucket, and then one more than the greatest value of the last.
+        edges: Vec<i64>,
+    },
+}
+
+impl Notes {
+    /// Those of `job`. If they cannot be read, they are taken to be empty.
+    pub fn of(job: &Job) -> Self {
+        serde_json::from_str(&job.notes).unwrap_or_default()
+    }
+
+    /// As a job holds them.
+    pub fn text(&self) -> String {
+        if *self == Self::default() {
+            String::new()
+        } else {
+            serde_json::to_string(self).expect("notes always encode")
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! `docs/question-vectors.json`, whose cells were worked out by hand. The phone in `outside/` is held to them too.
+
+use std::collections::BTreeMap;
+
+use privacy::{Budget, Fraction};
+use protocol::{Counter, Dimension, Job, Layout, ReleaseKind, Slot, Slots};
+use question::{Question, Value};
+use serde::Deserialize;
+use serde_json::Value as Json;
+
+#[derive(Deserialize)]
+struct Vector {
+    about: String,
+    question: Question,
+    dimensions: Vec<Dimension>,
+    counters: Vec<Counter>,
+    max_cohorts: u32,
+    rows: Vec<BTreeMap<String, Json>>,
+    cells: Vec<(String, Vec<u64>)>,
+}
+
+struct Row(BTreeMap<String, Value>);
+
+impl question::Row for Row {
+    fn get(&self, column: &str) -> Option<&Value> {
+        self.0.get(column)
+    }
+}
+
+#[test]
+fn each_vectors_rows_give_its_cells() {
+    let protocol: Json = serde_json::from_str(include_str!("../../../docs/protocol-vectors.json")).unwrap();
+    let trust = serde_json::from_value(protocol["trust"]["value"].clone()).unwrap();
+    let vectors: Vec<Vector> =
+        serde_json::from_str(include_str!("../../../docs/question-vectors.json")).unwrap();
+    for Vector { about, question, dimensions, counters, max_cohorts, rows, cells } in vectors {
+        let job = Job {
+            name: about,
+            question: question.text(),
+            notes: String::new(),
+            dimensions,
+            counters,
+            max_cohorts,
+            k: 50,
+            slots: Slots::starting(Slot(0), 24),
+            budget: Some(Budget { epsilon: 1.0, delta: 1e-9 }),
+            releases: vec![ReleaseKind::new(24, Fraction::ONE)],
+        };
+        let value = |json: Json| {
+            json.as_i64().map_or_else(|| Value::Name(json.as_str().unwrap().into()), Value::Integer)
+        };
+        let row = |row: &BTreeMap<String, Json>| {
+            Row(row.iter().map(|(name, json)| (name.clone(), value(json.clone()))).collect())
+        };
+        let layout =
+            Layout::new(vec![job.clone().calibrated().unwrap().check(&trust).unwrap().into()]).unwrap();
+        let (record, mut found) =
+            (layout.pack(|job| question.cells(job, rows.iter().map(row), &())), Vec::new());
+        layout.read(&record, 0, |cohort, counts| found.push((cohort.to_string(), counts.to_vec())));
+        assert_eq!(found, cells, "{}", job.name);
+    }
+}

@@ -1,0 +1,68 @@
+"""Reading a job's question, and evaluating its expressions (section 6). None is NULL."""
+
+import json
+from functools import lru_cache
+
+
+class Unreadable(Exception):
+    """The question needs something that this phone lacks."""
+
+
+@lru_cache
+def read(text):
+    """The question, with a function of (row, earlier) for each expression. None if this phone cannot read it."""
+    try:
+        question = json.loads(text)
+        if not {"from"} <= question.keys() <= {"from", "where", "select", "rollup"}:
+            raise Unreadable
+        select = {name: expression(each) for name, each in question.get("select", {}).items()}
+        where = expression(question.get("where") or {"value": {"integer": 1}})
+        return {"from": question["from"], "where": where, "select": select, "rollup": question.get("rollup", False)}
+    except (Unreadable, ValueError, TypeError, AttributeError):
+        return None
+
+
+def expression(written):
+    match list(written.items()):
+        case [("column", str(name))]:
+            return lambda row, earlier: row.get(name)
+        case [("value", value)]:
+            value = constant(value)
+            return lambda row, earlier: value
+        case [("in", [inner, values])]:
+            inner, values = expression(inner), [constant(value) for value in values]
+            return lambda *row: None if (value := inner(*row)) is None else int(value in values)
+        case [("between", [inner, low, high])]:
+            return of_integer(inner, lambda n: int((low is None or low <= n) and (high is None or n <= high)))
+        case [("not", test)]:
+            return of_integer(test, lambda n: int(not n))
+        case [("clamp", [inner, int(low), int(high)])]:
+            return of_integer(inner, lambda n: max(low, min(high, n)) - low)
+        case [("and" | "or" as word, list(tests))]:
+            tests, decisive = [of_integer(test, bool) for test in tests], word == "or"
+            return lambda *row: joined([test(*row) for test in tests], decisive)
+        case [("case", list(cases))]:
+            cases = [(of_integer(test, bool), expression(result)) for test, result in cases]
+            return lambda *row: next((result(*row) for test, result in cases if test(*row)), None)
+        case [("first", [int(rows), inner])]:
+            inner = expression(inner)
+            return lambda row, earlier: inner(row, earlier) if earlier < rows else None
+    raise Unreadable
+
+
+def constant(written):
+    match list(written.items()):
+        case [("name", str(value))] | [("integer", int(value))]:
+            return value
+    raise Unreadable
+
+
+def of_integer(written, then):
+    inner = expression(written)
+    return lambda *row: then(value) if isinstance(value := inner(*row), int) else None
+
+
+def joined(outcomes, decisive):
+    if decisive in outcomes:
+        return int(decisive)
+    return None if None in outcomes else int(not decisive)
