@@ -19,6 +19,7 @@
 mod aggregate;
 mod chances;
 mod compile;
+mod crowd;
 mod error;
 mod estimate;
 mod expression;
@@ -31,6 +32,7 @@ mod set;
 mod words;
 
 pub use compile::compile;
+pub use crowd::{Crowd, DrawnRow, PhoneDay};
 pub use error::SqlError;
 pub use estimate::{Interval, Total, Z_95, estimate};
 pub use forecast::{Fleet, FleetError};

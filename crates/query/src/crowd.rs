@@ -1,0 +1,111 @@
+//! Made-up phones, drawn one at a time from the guesses in a schema. Simulations and benchmarks answer real jobs with
+//! their rows.
+
+use question::{CHECK_INS, Value};
+use rand::{
+    Rng, RngExt,
+    distr::{Distribution, weighted::WeightedIndex},
+};
+
+use crate::{Column, Fleet, Schema, Subject};
+
+/// The phones of a [`Fleet`] that records what a [`Schema`] describes.
+pub struct Crowd {
+    of_phone: Vec<Source>,
+    tables: Vec<Events>,
+}
+
+/// What one phone recorded between two uploads.
+pub struct PhoneDay<'a>(Vec<(&'a str, Vec<DrawnRow<'a>>)>);
+
+/// One row of a table.
+#[derive(Clone, Default)]
+pub struct DrawnRow<'a>(Vec<(&'a str, &'a Value)>);
+
+/// A column, its values, and how likely each is.
+struct Source {
+    name: String,
+    values: Vec<Value>,
+    chances: WeightedIndex<f64>,
+}
+
+/// A table of events.
+struct Events {
+    name: String,
+    /// The columns that describe an event, and not its phone.
+    columns: Vec<Source>,
+    /// The column of `check_ins` that counts these events.
+    seen: Source,
+    /// The chance that a phone has any, and the chance of another after each.
+    chances: (f64, f64),
+}
+
+impl Crowd {
+    /// It lists every value of every column, so make one and share it.
+    pub fn new(schema: &Schema, fleet: &Fleet) -> Self {
+        let sources = |table: &str, wanted: &dyn Fn(&Subject) -> bool| -> Vec<_> {
+            schema.columns(table).filter(|it| wanted(&it.of)).map(|it| Source::of(it, fleet.skew)).collect()
+        };
+        let events = |table: &str| Events {
+            name: table.into(),
+            columns: sources(table, &|of| *of != Subject::Phone),
+            seen: sources(CHECK_INS, &|of| *of == Subject::CheckIn(table.into())).remove(0),
+            chances: fleet.rows_of(schema, table),
+        };
+        Self {
+            of_phone: sources(CHECK_INS, &|of| *of == Subject::Phone),
+            tables: schema.table_names().filter(|table| *table != CHECK_INS).map(events).collect(),
+        }
+    }
+
+    /// A new phone and its events.
+    pub fn phone(&self, dice: &mut impl Rng) -> PhoneDay<'_> {
+        let phone = DrawnRow::default().with(&self.of_phone, dice);
+        let (mut tables, mut check_in) = (Vec::new(), phone.clone());
+        for Events { name, columns, seen, chances: (first, again) } in &self.tables {
+            let mut rows = Vec::new();
+            while rows.len() < phone::MAX_WARNINGS
+                && dice.random_bool(if rows.is_empty() { *first } else { *again })
+            {
+                rows.push(phone.clone().with(columns, dice));
+            }
+            check_in.0.push((&seen.name, &seen.values[rows.len()]));
+            tables.push((name.as_str(), rows));
+        }
+        tables.push((CHECK_INS, vec![check_in]));
+        PhoneDay(tables)
+    }
+}
+
+impl<'a> PhoneDay<'a> {
+    /// The rows of `table`, oldest first.
+    pub fn rows(&self, table: &str) -> &[DrawnRow<'a>] {
+        self.0.iter().find(|(name, _)| *name == table).map_or(&[], |(_, rows)| rows)
+    }
+}
+
+impl Source {
+    fn of(column: &Column, skew: f64) -> Self {
+        let zipf = (1..=column.values.size()).map(|rank| (rank as f64).powf(-skew));
+        let weights = if column.expect.is_empty() { zipf.collect() } else { column.expect.clone() };
+        let (first, last) = column.values.ends();
+        Self {
+            name: column.name.clone(),
+            values: (first..=last).map(|number| column.values.value(number)).collect(),
+            chances: WeightedIndex::new(weights).expect("a schema's weights are sound"),
+        }
+    }
+}
+
+impl<'a> DrawnRow<'a> {
+    fn with(mut self, sources: &'a [Source], dice: &mut impl Rng) -> Self {
+        self.0.extend(sources.iter().map(|it| (it.name.as_str(), &it.values[it.chances.sample(dice)])));
+        self
+    }
+}
+
+impl question::Row for &DrawnRow<'_> {
+    fn get(&self, column: &str) -> Option<&Value> {
+        self.0.iter().find(|(name, _)| *name == column).map(|(_, value)| *value)
+    }
+}
