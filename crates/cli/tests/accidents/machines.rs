@@ -126,3 +126,30 @@ async fn f8_machines_that_die_in_a_power_cut_are_declared_lost_and_replaced() {
     stage.go_to(3).await;
     stage.assert_whole(1).await;
 }
+
+/// How soon is a bar of `tools/bars`.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_killed_leader_is_known_to_have_ended_and_a_frozen_one_is_only_timed_out() {
+    let stage = Stage::start().await;
+    let notices = || {
+        let logs =
+            stage.all(Role::Aggregator).into_iter().map(|process| fs::read_to_string(process.log_path()));
+        logs.map(|log| log.unwrap().matches("has ended").count()).sum::<usize>()
+    };
+    let [frozen, ..] = stage.aggregators().await;
+    frozen.pause();
+    stage.save_some().await;
+    frozen.resume();
+    assert_eq!(notices(), 0);
+
+    // On a starved machine, the lease may run out before anyone has looked.
+    eventually("a follower to notice", async || {
+        stage.recover().await;
+        stage.aggregators().await[0].kill();
+        stage.save_some().await;
+        (notices() > 0).then_some(()).ok_or("none has")
+    })
+    .await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
