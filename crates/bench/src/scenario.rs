@@ -94,6 +94,12 @@ pub enum Fault {
     PauseLeader,
     /// A follower restarts with an empty disk.
     WipeFollower,
+    /// Every aggregator is frozen for 200 ms.
+    StallAggregators,
+    /// Every front is frozen for 200 ms.
+    StallFronts,
+    /// Every relay is frozen for 200 ms.
+    StallRelays,
 }
 
 impl Relay {

@@ -157,6 +157,9 @@ async fn strike(stage: &Stage, fault: Option<Fault>) -> Result<Option<Duration>>
         None | Some(Fault::ReplicaDown) => {}
         Some(Fault::KillLeader) => victim(stage, true).await?.kill(),
         Some(Fault::PauseLeader) => victim(stage, true).await?.pause(),
+        Some(Fault::StallAggregators) => stall(stage, Role::Aggregator).await,
+        Some(Fault::StallFronts) => stall(stage, Role::Front).await,
+        Some(Fault::StallRelays) => stall(stage, Role::Relay).await,
         Some(Fault::WipeFollower) => {
             let follower = victim(stage, false).await?;
             follower.kill();
@@ -171,6 +174,12 @@ async fn strike(stage: &Stage, fault: Option<Fault>) -> Result<Option<Duration>>
         }
     }
     Ok(None)
+}
+
+async fn stall(stage: &Stage, role: Role) {
+    stage.cluster.with_role(role).for_each(Process::pause);
+    sleep(Duration::from_millis(200)).await;
+    stage.cluster.with_role(role).for_each(Process::resume);
 }
 
 /// The first group's leader, or one of its followers.

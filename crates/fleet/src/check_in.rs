@@ -76,7 +76,13 @@ pub async fn check_in(world: Arc<World>, number: u32, traits: Traits, arrival: u
     adopt_model(&world, &mut visit, &traits, at_s).await;
     let row = live_a_day(&world, &mut visit, traits.row, arrival, at_s);
     let outcome = upload(&world, &mut visit, &row).await;
-    world.meter().ended(workload.phase_at(at_s), outcome, Instant::now() - due, visit.injected);
+    world.meter().ended(
+        workload.phase_at(at_s),
+        world.timeline.now_s(),
+        outcome,
+        Instant::now() - due,
+        visit.injected,
+    );
 }
 
 /// Tries the newest model that the phone has been offered and does not run yet, and then older ones.

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result};
 use checker::history::{self, Event};
 use deployment::{Process, Role as Kind};
-use power_cut::{Disk, Survivors};
+use power_cut::{Disk, Speed, Survivors};
 use protocol::{Catalog, GroupId, Standing};
 use rand::seq::SliceRandom;
 use serde::Serialize;
@@ -284,6 +284,13 @@ impl Faults {
     /// Drops the victims that must be spared.
     fn strike(&self, cluster: &TestCluster, victims: &mut Vec<&Process>, number: usize) -> Result<Lost> {
         let Fault { action, spare_majority, .. } = self.world.workload.fault[number];
+        if action == Action::SlowDisk {
+            let Fault { sync_ms, mib_s, .. } = self.world.workload.fault[number];
+            let speed =
+                Speed { latency: seconds(sync_ms / 1000.0), bytes_per_second: mib_s * f64::from(1 << 20) };
+            victims.iter().for_each(|victim| set_disk_speed(cluster, victim, Some(speed)));
+            return Ok(Lost::new());
+        }
         let _striking = self.striking.lock().unwrap();
         if spare_majority && matches!(action, Action::WipeDisk | Action::RestoreOldDisk) {
             while victims.iter().any(|victim| self.would_lose_half(cluster, victim, victims)) {
@@ -337,6 +344,8 @@ impl Faults {
         match action {
             Action::Pause => harm.paused += holds,
             Action::Isolate => harm.isolated += holds,
+            // Only its undoing comes here. Where two such faults overlap, the first to end ends both.
+            Action::SlowDisk => set_disk_speed(cluster, process, None),
             _ => harm.down += holds,
         }
         harm.behind |= matches!(action, Action::WipeDisk | Action::RestoreOldDisk);
@@ -386,4 +395,10 @@ async fn find_leader(cluster: &TestCluster, group: Option<GroupId>) -> Option<&P
         }
     };
     timeout(LEADER_WAIT, search).await.ok()
+}
+
+fn set_disk_speed(cluster: &TestCluster, process: &Process, speed: Option<Speed>) {
+    if let Some(disk) = cluster.slow_disks.get(&process.node().name) {
+        disk.set_speed(speed);
+    }
 }

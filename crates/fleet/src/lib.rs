@@ -14,6 +14,7 @@ pub mod chance;
 mod check_in;
 mod columns;
 mod disks;
+mod elections;
 mod faults;
 mod footprint;
 mod handset;

@@ -1,6 +1,6 @@
-//! TCP proxies on the links between servers, which can cut a node off.
+//! TCP proxies on the links between servers, which can cut a node off, or put it far away.
 
-use std::{collections::BTreeSet, net::SocketAddr, sync::LazyLock};
+use std::{collections::BTreeSet, net::SocketAddr, sync::LazyLock, time::Duration};
 
 use anyhow::Result;
 use tokio::{
@@ -10,11 +10,14 @@ use tokio::{
         tcp::{OwnedReadHalf, OwnedWriteHalf},
     },
     runtime::{Builder, Runtime},
-    sync::watch,
+    sync::{mpsc, watch},
     task::JoinSet,
+    time::{Instant, sleep, sleep_until},
 };
 
 const BUFFER_BYTES: usize = 32 << 10;
+/// How many reads may be on their way over one distant connection, as with TCP's window.
+const MAX_IN_FLIGHT: usize = 256;
 const THREADS: usize = 4;
 
 /// The most connections that one link holds while it is cut. Later ones are reset.
@@ -40,16 +43,18 @@ pub struct Links {
 struct Gate {
     isolated: watch::Receiver<BTreeSet<String>>,
     cut_by: Vec<String>,
+    /// Each way.
+    delay: Duration,
 }
 
 impl Links {
     /// Starts a proxy to `target`, which carries nothing while any node in `cut_by` is isolated. Returns the address
     /// to dial in its place.
-    pub fn proxy(&mut self, target: String, cut_by: Vec<String>) -> Result<SocketAddr> {
+    pub fn proxy(&mut self, target: String, cut_by: Vec<String>, delay: Duration) -> Result<SocketAddr> {
         let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
-        let gate = Gate { isolated: self.isolated.subscribe(), cut_by };
+        let gate = Gate { isolated: self.isolated.subscribe(), cut_by, delay };
         let _on_the_network = NETWORK.enter();
         self.proxies.spawn(accept(TcpListener::from_std(listener)?, target, gate));
         Ok(address)
@@ -80,7 +85,7 @@ async fn accept(listener: TcpListener, target: String, gate: Gate) {
     let mut connections = JoinSet::new();
     loop {
         let Ok((caller, _)) = listener.accept().await else {
-            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+            sleep(Duration::from_millis(20)).await;
             continue;
         };
         while connections.try_join_next().is_some() {}
@@ -92,6 +97,10 @@ async fn accept(listener: TcpListener, target: String, gate: Gate) {
 
 async fn relay(caller: TcpStream, target: String, mut gate: Gate) -> io::Result<()> {
     gate.opened().await?;
+    if !gate.delay.is_zero() {
+        // TCP's own handshake.
+        sleep(2 * gate.delay).await;
+    }
     let callee = TcpStream::connect(target).await?;
     caller.set_nodelay(true)?;
     callee.set_nodelay(true)?;
@@ -101,29 +110,45 @@ async fn relay(caller: TcpStream, target: String, mut gate: Gate) -> io::Result<
 }
 
 async fn carry(mut from: OwnedReadHalf, mut to: OwnedWriteHalf, mut gate: Gate) -> io::Result<()> {
-    let mut buffer = vec![0; BUFFER_BYTES];
-    loop {
-        let read = from.read(&mut buffer).await;
-        // Not even the news that the other end has gone gets through a cut.
-        gate.opened().await?;
-        match read? {
-            0 => return Ok(()),
-            count => to.write_all(&buffer[..count]).await?,
+    let delay = gate.delay;
+    let (depart, mut in_flight) = mpsc::channel(if delay.is_zero() { 1 } else { MAX_IN_FLIGHT });
+    let read = async {
+        let mut buffer = vec![0; BUFFER_BYTES];
+        loop {
+            let read = from.read(&mut buffer).await.map(|count| buffer[..count].to_vec());
+            let is_last = !read.as_ref().is_ok_and(|bytes| !bytes.is_empty());
+            if depart.send((Instant::now() + delay, read)).await.is_err() || is_last {
+                return std::future::pending().await;
+            }
         }
-    }
+    };
+    let write = async {
+        while let Some((arrives, read)) = in_flight.recv().await {
+            if !delay.is_zero() {
+                sleep_until(arrives).await;
+            }
+            // Not even the news that the other end has gone gets through a cut.
+            gate.opened().await?;
+            match &read?[..] {
+                [] => break,
+                bytes => to.write_all(bytes).await?,
+            }
+        }
+        Ok(())
+    };
+    tokio::select! { ended = write => ended, never = read => never }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[tokio::test]
     async fn bytes_wait_while_a_node_is_isolated() {
         let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut links = Links::default();
-        let proxy = links.proxy(server.local_addr().unwrap().to_string(), vec!["a".into()]).unwrap();
+        let proxy =
+            links.proxy(server.local_addr().unwrap().to_string(), vec!["a".into()], Duration::ZERO).unwrap();
         let mut caller = TcpStream::connect(proxy).await.unwrap();
         let (mut callee, _) = server.accept().await.unwrap();
 

@@ -38,6 +38,8 @@ pub struct Meter {
     pub receipts: Receipts,
     /// When the last check-in arrived that was added after the phases; or 0.
     pub last_latecomer_s: f64,
+    /// When the last check-in ended that had taken over [`BACKLOGGED_AFTER`]; or 0.
+    pub backlog_cleared_s: f64,
     waiting_since: Option<Instant>,
 }
 
@@ -75,6 +77,9 @@ pub struct Spread {
 
 /// The reason given for a check-in whose slot had closed.
 const CLOSED: &str = "closed";
+
+/// A check-in that takes longer than this has needed several retries, or waited in a long queue.
+const BACKLOGGED_AFTER: Duration = Duration::from_secs(2);
 
 impl Meter {
     /// For a run of so many phases.
@@ -124,10 +129,14 @@ impl Meter {
     pub fn ended(
         &mut self,
         phase: usize,
+        now_s: f64,
         outcome: Result<Verdict, &str>,
         latency: Duration,
         injected: Duration,
     ) {
+        if latency.saturating_sub(injected) > BACKLOGGED_AFTER {
+            self.backlog_cleared_s = now_s;
+        }
         let phase = &mut self.phases[phase];
         match outcome {
             Ok(Verdict::Saved) => {

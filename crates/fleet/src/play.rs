@@ -8,7 +8,10 @@ use std::{
 
 use anyhow::Result;
 use front::api;
-use futures_util::{FutureExt, future::try_join_all};
+use futures_util::{
+    FutureExt,
+    future::{join, try_join_all},
+};
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep, timeout},
@@ -20,6 +23,7 @@ use crate::{
     analysts::{Analysts, observe},
     attacks::attacks,
     check_in::{check_ins, polls},
+    elections,
     faults::{FaultReport, Faults},
     footprint::{self, Footprint},
     jobs::Jobs,
@@ -50,6 +54,8 @@ pub struct Played {
     pub unhealed: Option<String>,
     /// In order.
     pub footprint: Vec<Footprint>,
+    /// See [`elections::count`].
+    pub elections: Option<u64>,
 }
 
 /// Plays the workload, and returns once the mirror holds every entry that any client relied on.
@@ -92,14 +98,14 @@ pub async fn play(
 
     let story = async {
         let undone = try_join_all(playing.into_iter().map(async |fault| fault.await?));
-        let sampled = footprint::sample(world, cluster).map(Ok);
-        let (reports, footprint, ()) = tokio::try_join!(undone, sampled, drain(world, jobs, cluster, &busy))?;
+        let sampled = join(footprint::sample(world, cluster), elections::count(world, cluster)).map(Ok);
+        let (reports, samples, ()) = tokio::try_join!(undone, sampled, drain(world, jobs, cluster, &busy))?;
         let patience =
             if reports.iter().any(FaultReport::lost_the_log) { PATIENCE_WITHOUT_A_LOG } else { PATIENCE };
         await_releases(world, &analysts, patience).await;
-        anyhow::Ok((reports, footprint))
+        anyhow::Ok((reports, samples))
     };
-    let (faults, footprint) = tokio::select! {
+    let (faults, (footprint, elections)) = tokio::select! {
         reports = story => reports?,
         Err(error) = first_failure(&mut background) => return Err(error),
     };
@@ -110,7 +116,7 @@ pub async fn play(
         None => None,
     };
     let unexpected_exits = exits.try_iter().collect();
-    Ok(Played { faults, releases: analysts.standings(), unexpected_exits, unhealed, footprint })
+    Ok(Played { faults, releases: analysts.standings(), unexpected_exits, unhealed, footprint, elections })
 }
 
 fn start_publishing(world: &Arc<World>, jobs: &Jobs, busy: &TaskTracker, tasks: &mut JoinSet<Result<()>>) {

@@ -36,10 +36,14 @@ pub struct Report {
     pub gaps: Vec<Gap>,
     /// The longest that one of them went on while no fault held any node.
     pub slowest_recovery_ms: f64,
+    /// When the last check-in ended that had taken over two seconds, injected time aside; or 0.
+    pub backlog_cleared_s: f64,
     /// When each group gave its last receipt, be it in the drain.
     pub last_receipt_s: Vec<Option<f64>>,
     /// What nodes were still waiting for, long after the last fault, or which group left phones waiting for good.
     pub unhealed: Option<String>,
+    /// How many terms and generations the groups began during the phases. `None` if that is not known.
+    pub elections: Option<u64>,
     /// Memory and disk, from start to end.
     pub footprint: Vec<Footprint>,
     /// From the end of a window's grace until an analyst had its numbers.

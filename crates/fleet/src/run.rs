@@ -138,9 +138,20 @@ async fn run_in(
         &Target::Local { shape, checkpoint_bytes } => {
             check_victims(&workload, shape)?;
             eprintln!("starting a cluster");
-            let proxied = workload.fault.iter().any(|fault| fault.action == Action::Isolate);
+            let has = |action| workload.fault.iter().any(|fault| fault.action == action);
+            let between_sites = seconds(workload.between_sites_ms / 1000.0);
+            let (proxied, slow_disks) =
+                (has(Action::Isolate) || !between_sites.is_zero(), has(Action::SlowDisk));
             let volatile_disks = workload.kills_lose_unsynced;
-            let kind = ClusterOptions { shape, cpus: None, proxied, volatile_disks, checkpoint_bytes };
+            let kind = ClusterOptions {
+                shape,
+                cpus: None,
+                proxied,
+                volatile_disks,
+                slow_disks,
+                between_sites,
+                checkpoint_bytes,
+            };
             let cluster =
                 TestCluster::start(folder, options.binaries.clone(), &timeline::stopped(first), kind).await?;
             (cluster.deployment().clone(), Teardown(Some(Arc::new(cluster))))
@@ -277,8 +288,10 @@ fn report(
         longest_stall_ms: meter.longest_stall.as_secs_f64() * 1000.0,
         slowest_recovery_ms: recovery::slowest_s(&gaps, &played.faults) * 1000.0,
         gaps,
+        backlog_cleared_s: meter.backlog_cleared_s,
         last_receipt_s: meter.receipts.last_s(groups.into_iter()),
         unhealed: played.unhealed.or(dead.map(|group| format!("group {group} stopped giving receipts"))),
+        elections: played.elections,
         footprint: played.footprint,
         release_delay_ms: meter.release_delay.spread(),
         bytes_per_checkin: world.check_ins.bytes() as f64 / total.offered.max(1) as f64,

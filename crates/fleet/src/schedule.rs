@@ -188,6 +188,8 @@ fn fault(dice: &mut Dice, shape: Shape, at_s: f64) -> Fault {
         age_s: dice.random_range(0.5..20.0),
         share: 0.1,
         spare_majority: true,
+        sync_ms: 0.0,
+        mib_s: 1.0,
     }
 }
 

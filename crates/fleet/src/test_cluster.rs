@@ -7,8 +7,9 @@ use std::{
 };
 
 use anyhow::Result;
-use deployment::{Binaries, Cluster, Link, Loopback, Options, Role, Shape, Topology, init};
+use deployment::{Binaries, Cluster, Link, Loopback, Node, Options, Process, Role, Shape, Topology, init};
 use host::ClockPlan;
+use power_cut::SlowDisk;
 
 use crate::{VolatileDisks, links::Links};
 
@@ -22,6 +23,8 @@ pub struct TestCluster {
     clock: PathBuf,
     pub(crate) links: Links,
     pub(crate) volatile_disks: VolatileDisks,
+    /// By the node's name.
+    pub(crate) slow_disks: BTreeMap<String, SlowDisk>,
     _loopback: Loopback,
 }
 
@@ -36,6 +39,10 @@ pub struct ClusterOptions<'a> {
     pub proxied: bool,
     /// Whether nodes get disks that can lose their unsynced writes.
     pub volatile_disks: bool,
+    /// Whether they get disks that can be slowed instead.
+    pub slow_disks: bool,
+    /// The round trip between any two of three sites, over proxied links.
+    pub between_sites: Duration,
     /// How much log aggregators write between checkpoints, if not the usual amount.
     pub checkpoint_bytes: Option<u64>,
 }
@@ -48,17 +55,29 @@ impl TestCluster {
         plan: &ClockPlan,
         options: ClusterOptions<'_>,
     ) -> Result<Self> {
-        let ClusterOptions { shape, cpus, proxied, volatile_disks, checkpoint_bytes } = options;
+        let ClusterOptions {
+            shape,
+            cpus,
+            proxied,
+            volatile_disks,
+            slow_disks,
+            between_sites,
+            checkpoint_bytes,
+        } = options;
         let (loopback, clock) = (Loopback::reserve()?, folder.join("clock.json"));
         plan.write(&clock)?;
         let (mut links, mut failure) = (Links::default(), Ok(()));
-        let mut dial = |link: Link<'_>| match links.proxy(link.to.address(link.service), cut_by(link)) {
-            Ok(address) => address.to_string(),
-            Err(error) => {
-                failure = Err(error.context("cannot start a proxy"));
-                String::new()
-            }
+        let delay = |link: Link<'_>| {
+            if site(link.from) == site(link.to) { Duration::ZERO } else { between_sites / 2 }
         };
+        let mut dial =
+            |link: Link<'_>| match links.proxy(link.to.address(link.service), cut_by(link), delay(link)) {
+                Ok(address) => address.to_string(),
+                Err(error) => {
+                    failure = Err(error.context("cannot start a proxy"));
+                    String::new()
+                }
+            };
         let options = Options {
             no_noise_jobs: true,
             clock_plan: Some(clock.clone()),
@@ -74,12 +93,13 @@ impl TestCluster {
             cluster.processes().iter().try_for_each(|process| process.pin(cpus))?;
         }
         let volatile_disks = VolatileDisks::of(cluster.present().filter(|_| volatile_disks))?;
+        let slow_disks = cluster.present().filter(|_| slow_disks).map(give_slow_disk).collect();
         cluster.start_all()?;
         cluster.wait_until_ready(START_WAIT).await?;
         let log_build = || cluster.publish_build(crate::prepare::TEST_COMMIT);
         crate::prepare::persist("log the aggregators' build", log_build).await?;
         cluster.wait_for_offer(START_WAIT).await?;
-        Ok(Self { cluster, clock, links, volatile_disks, _loopback: loopback })
+        Ok(Self { cluster, clock, links, volatile_disks, slow_disks, _loopback: loopback })
     }
 
     /// Has every server follow `plan`, within some 20 ms.
@@ -120,4 +140,16 @@ fn cut_by(Link { from, to, .. }: Link<'_>) -> Vec<String> {
     } else {
         vec![from.name.clone(), to.name.clone()]
     }
+}
+
+/// Each role's machines are numbered from 1, and take the three sites in turn.
+fn site(node: &Node) -> Option<u32> {
+    Some(node.machine.rsplit('-').next()?.parse::<u32>().ok()? % 3)
+}
+
+fn give_slow_disk(process: &Process) -> (String, SlowDisk) {
+    let disk = SlowDisk::default();
+    let shared = disk.clone();
+    process.prepare_with(move || shared.attach_this_thread());
+    (process.node().name.clone(), disk)
 }

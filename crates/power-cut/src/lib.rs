@@ -10,6 +10,7 @@
 mod image;
 mod intercept;
 mod platter;
+mod slow;
 
 use std::{
     fs::File,
@@ -19,7 +20,10 @@ use std::{
     thread,
 };
 
-pub use crate::image::{Image, Survivors};
+pub use crate::{
+    image::{Image, Survivors},
+    slow::{SlowDisk, Speed},
+};
 use crate::{intercept::Reply, platter::Platter};
 
 /// The disk that holds one folder. Clones are the same disk.

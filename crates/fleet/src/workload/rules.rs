@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, ensure};
 use checker::history::SERIAL_COLUMN;
 
-use super::{Dimension, Fault, File, Job, Metric, Network, Phase, Publish, Scope, Warnings};
+use super::{Action, Dimension, Fault, File, Job, Metric, Network, Phase, Publish, Scope, Warnings};
 
 /// Far beyond any real run, and small enough that no sum of times overflows.
 const LARGEST: f64 = 1e9;
@@ -57,6 +57,11 @@ pub(super) fn check_network(network: &Network) -> Result<()> {
 
 fn check_clients(file: &File) -> Result<()> {
     let File { retry, clock, ledger, hostile, analysts, .. } = file;
+    let slows_disks = file.fault.iter().any(|fault| fault.action == Action::SlowDisk);
+    ensure!(
+        !(slows_disks && file.kills_lose_unsynced),
+        "`slow-disk` cannot be used with `kills_lose_unsynced`"
+    );
     ensure!(retry.attempts > 0, "`retry.attempts` must be at least 1");
     ensure!(analysts.racers > 0, "`analysts.racers` must be at least 1");
     ensure!(
@@ -67,6 +72,7 @@ fn check_clients(file: &File) -> Result<()> {
     amounts([
         ("drain_s", file.drain_s),
         ("overtime_s", file.overtime_s),
+        ("between_sites_ms", file.between_sites_ms),
         ("retry.backoff_ms", retry.backoff_ms),
         ("retry.backoff_max_ms", retry.backoff_max_ms),
         ("retry.late_h", retry.late_h),
@@ -140,7 +146,16 @@ fn check_publish(publish: &Publish) -> Result<()> {
 
 fn check_fault(fault: &Fault) -> Result<()> {
     ensure!(fault.count > 0, "`count` must be at least 1");
-    amounts([("at_s", fault.at_s), ("for_s", fault.for_s), ("age_s", fault.age_s)])?;
+    amounts([
+        ("at_s", fault.at_s),
+        ("for_s", fault.for_s),
+        ("age_s", fault.age_s),
+        ("sync_ms", fault.sync_ms),
+    ])?;
+    ensure!(
+        fault.sync_ms <= 60_000.0 && fault.mib_s >= 0.01,
+        "`sync_ms` is at most 60,000, and `mib_s` at least 0.01"
+    );
     shares([("share", fault.share)])
 }
 

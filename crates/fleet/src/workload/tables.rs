@@ -20,6 +20,8 @@ pub struct File {
     pub overtime_s: f64,
     #[serde(default)]
     pub kills_lose_unsynced: bool,
+    #[serde(default)]
+    pub between_sites_ms: f64,
     pub phase: Vec<Phase>,
     pub dimension: Vec<Dimension>,
     pub job: Vec<Job>,
@@ -167,6 +169,10 @@ pub struct Fault {
     pub share: f64,
     #[serde(default)]
     pub spare_majority: bool,
+    #[serde(default = "number::<450>")]
+    pub sync_ms: f64,
+    #[serde(default = "number::<2>")]
+    pub mib_s: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -175,6 +181,7 @@ pub enum Action {
     Kill,
     Pause,
     Isolate,
+    SlowDisk,
     WipeDisk,
     RestoreOldDisk,
     KillAll,
