@@ -14,7 +14,7 @@ the ledger, and tokens come from the issuer. So an outage of up to a day, across
 
 ## What "in service" means
 
-A front has reached the group, and the group had a quorum, within the last three seconds. Fronts already speak four times a second.
+A front has reached the group, and the group had a quorum, within the last minute. Fronts already speak four times a second.
 The leader watches this on its host's clock, and tells the state when it changes. The state adds up *witnessed* time.
 
 | Option | Why not, or why |
@@ -22,6 +22,10 @@ The leader watches this on its host's clock, and tells the state when it changes
 | Restart the hour at each outage | One number, but a group that falters every 50 minutes would hold its releases for a day |
 | Have the leader flag each `Follow` as in service or not | My first design. After a pause of everything, the first checkpoint that the ledger serves is the old one. The six hours arrive with the second, and pass for service |
 | **Keep the state of service in the state machine, and resume only on a checkpoint that holds a new watermark** | It is the same proof of freshness as after a cold start, and survives a change of leader |
+
+The minute was three seconds at first. Tests move the clock by hours and then let it stand, so a stall of three seconds at that moment, as on a
+starved machine, left the slot open for a real hour; one attack test hung under load, most likely so. The length is now the host's setting, which is safe since it cannot harm
+privacy. Only deployments whose clocks run fast use three seconds.
 
 An outage of the ledger alone counts as service, since uploads are saved throughout.
 

@@ -33,4 +33,6 @@ pub struct HostConfig {
     pub token: BearerToken,
     /// How much log is written between checkpoints.
     pub checkpoint_every_bytes: u64,
+    /// After this long in which no front could commit, time stops counting towards slots' grace.
+    pub outage_after_ms: u64,
 }

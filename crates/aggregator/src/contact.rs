@@ -3,18 +3,24 @@
 
 use std::time::{Duration, Instant};
 
-/// A shorter silence, such as an election, is no outage. Fronts speak four times a second.
-pub(crate) const LONGEST_SILENCE: Duration = Duration::from_secs(3);
-
 pub(crate) struct Contact {
+    /// A shorter silence, such as an election, is no outage. Fronts speak four times a second.
+    outage_after: Duration,
+    /// Since when the leader's own proposals have been failing. If they cannot be committed, neither can uploads.
+    failing_since: Option<Instant>,
     last_heard: Instant,
     /// When the last outage ended.
     resumed: Option<Instant>,
 }
 
 impl Contact {
-    pub fn new(now: Instant) -> Self {
-        Self { last_heard: now, resumed: None }
+    pub fn new(outage_after: Duration, now: Instant) -> Self {
+        Self { outage_after, failing_since: None, last_heard: now, resumed: None }
+    }
+
+    /// Forgets all that came before `now`.
+    pub fn restart(&mut self, now: Instant) {
+        *self = Self::new(self.outage_after, now);
     }
 
     /// Notes that a front could commit at `now`.
@@ -25,13 +31,17 @@ impl Contact {
         self.last_heard = now;
     }
 
-    /// Notes an outage that lasted until `now`, although fronts may have been heard during it.
-    pub fn note_outage(&mut self, now: Instant) {
-        self.resumed = Some(now);
+    /// Notes how a proposal of the leader's own ended. Fronts may be heard although nothing can be committed.
+    pub fn note_proposal(&mut self, committed: bool, now: Instant) {
+        if committed {
+            self.failing_since = None;
+        } else if now - *self.failing_since.get_or_insert(now) > self.outage_after {
+            self.resumed = Some(now);
+        }
     }
 
     pub fn is_lost(&self, now: Instant) -> bool {
-        now - self.last_heard > LONGEST_SILENCE
+        now - self.last_heard > self.outage_after
     }
 
     /// Whether any moment from `then` until `now` was in an outage.
@@ -47,7 +57,8 @@ mod tests {
     #[test]
     fn a_long_silence_is_an_outage_even_if_it_is_over_before_anyone_asks() {
         let start = Instant::now();
-        let (at, mut contact) = (|second| start + Duration::from_secs(second), Contact::new(start));
+        let (at, mut contact) =
+            (|second| start + Duration::from_secs(second), Contact::new(Duration::from_secs(3), start));
         contact.note(at(2));
         assert!(!contact.was_lost_since(at(0), at(4)) && contact.was_lost_since(at(0), at(6)));
         contact.note(at(60));

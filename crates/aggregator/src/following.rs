@@ -8,7 +8,6 @@ use std::{
 use protocol::{Entry, Hash, MAX_ENTRY_BYTES, Slot, Watermark};
 
 use crate::{
-    contact::{Contact, LONGEST_SILENCE},
     node::{Node, Setback, random},
     state::{Command, Service},
 };
@@ -18,6 +17,8 @@ use crate::{
 const STEADY_FOR: Duration = Duration::from_secs(2);
 /// A longer silence than this, such as a pause of the process, starts that wait again.
 const LONGEST_GAP: Duration = Duration::from_millis(1500);
+/// A new leader looks this far back for an outage, whose end may be why it leads.
+const LOOK_BACK: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A new group reads the whole log, which need not fit in one command.
 const ENTRIES_PER_COMMAND: usize = replica::MAX_COMMAND_BYTES / 2 / MAX_ENTRY_BYTES;
@@ -37,8 +38,7 @@ struct LastLook {
 /// Runs until dropped, which is when this replica stops leading.
 pub(crate) async fn follow(node: &Node) {
     let mut steadiness = Steadiness::default();
-    // An outage that has only just ended may be why this replica leads.
-    let mut last_look = LastLook { at: Instant::now() - LONGEST_SILENCE, watermark: None };
+    let mut last_look = LastLook { at: Instant::now() - LOOK_BACK, watermark: None };
     let mut complained = false;
     loop {
         match step(node, &mut steadiness, &mut last_look).await {
@@ -63,9 +63,9 @@ async fn step(node: &Node, steadiness: &mut Steadiness, last_look: &mut LastLook
     let (time, has_entries) = (advance.time(), !advance.entries().is_empty());
     if has_entries || time > position.time() {
         for page in advance.pages(ENTRIES_PER_COMMAND) {
-            // If this cannot be committed, neither can uploads.
             let followed = node.replica.propose(Command::Follow(page)).await;
-            followed.inspect_err(|_| node.contact().note_outage(Instant::now()))?;
+            node.contact().note_proposal(followed.is_ok(), Instant::now());
+            followed?;
         }
     }
     if has_entries {
@@ -101,7 +101,7 @@ async fn note_service(node: &Node, last_look: &mut LastLook) -> Result<(), Setba
     let now = Instant::now();
     if awaits_ledger {
         // The cold start has stopped the count of time in service already.
-        *node.contact() = Contact::new(now);
+        node.contact().restart(now);
     } else if last_look.watermark.is_some_and(|last| last != watermark) {
         // Fronts that cannot reach the leader may still commit through its followers.
         node.contact().note(now);

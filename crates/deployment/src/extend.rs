@@ -115,6 +115,7 @@ impl<'a> Editing<'a> {
             groups: addresses(&self.topology).into_iter().map(|(id, at)| (id, at.partials)).collect(),
             token: deployment.operator_token()?,
             checkpoint_every_bytes: Options::default().checkpoint_every_bytes,
+            outage_after_ms: Options::default().outage_after_ms,
         };
         let chip = write_chip(&folder, &deployment.vendor()?, &deployment.trust()?, &host)?;
         write_toml(&folder.config(node.role), &chip)?;

@@ -35,6 +35,9 @@ pub struct Options<'a> {
     pub clock_plan: Option<PathBuf>,
     /// How much log an aggregator writes between checkpoints. A ledger replica writes an eighth of that.
     pub checkpoint_every_bytes: u64,
+    /// How long no front must have been able to commit before a group takes that for an outage. A deployment whose
+    /// clock runs fast wants [`Options::SHORT_OUTAGE_MS`].
+    pub outage_after_ms: u64,
     /// Redirects links, for instance through proxies that can cut them.
     pub dial: Option<Dial<'a>>,
 }
@@ -53,6 +56,12 @@ pub struct Link<'a> {
     pub service: Service,
 }
 
+impl Options<'_> {
+    /// Longer than an election. A test that moves its clock by hand must not use it: if a starved machine falls
+    /// silent for this long just as the clock jumps, the jump gives no grace, and the slot stays open.
+    pub const SHORT_OUTAGE_MS: u64 = 3000;
+}
+
 impl Default for Options<'_> {
     fn default() -> Self {
         Self {
@@ -61,6 +70,7 @@ impl Default for Options<'_> {
             days_per_token: RunLength::DEFAULT,
             clock_plan: None,
             checkpoint_every_bytes: 64 << 20,
+            outage_after_ms: 60_000,
             dial: None,
         }
     }
@@ -242,6 +252,7 @@ impl<'a> Writer<'a, '_> {
             groups: self.groups(node, Service::Partials),
             token: self.secrets.operator.clone(),
             checkpoint_every_bytes: self.options.checkpoint_every_bytes,
+            outage_after_ms: self.options.outage_after_ms,
         };
         write_chip(folder, &Vendor::from_seed(self.secrets.vendor.bytes()), &self.secrets.trust, &host)
     }

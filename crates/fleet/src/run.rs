@@ -150,6 +150,7 @@ async fn run_in(
                 volatile_disks,
                 slow_disks,
                 between_sites,
+                short_outages: true,
                 checkpoint_bytes,
             };
             let cluster =

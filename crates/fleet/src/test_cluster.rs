@@ -43,6 +43,8 @@ pub struct ClusterOptions<'a> {
     pub slow_disks: bool,
     /// The round trip between any two of three sites, over proxied links.
     pub between_sites: Duration,
+    /// Whether an outage of seconds is one of hours by its clock, which will go on running fast to the end.
+    pub short_outages: bool,
     /// How much log aggregators write between checkpoints, if not the usual amount.
     pub checkpoint_bytes: Option<u64>,
 }
@@ -62,6 +64,7 @@ impl TestCluster {
             volatile_disks,
             slow_disks,
             between_sites,
+            short_outages,
             checkpoint_bytes,
         } = options;
         let (loopback, clock) = (Loopback::reserve()?, folder.join("clock.json"));
@@ -83,6 +86,11 @@ impl TestCluster {
             clock_plan: Some(clock.clone()),
             dial: if proxied { Some(&mut dial) } else { None },
             checkpoint_every_bytes: checkpoint_bytes.unwrap_or(Options::default().checkpoint_every_bytes),
+            outage_after_ms: if short_outages {
+                Options::SHORT_OUTAGE_MS
+            } else {
+                Options::default().outage_after_ms
+            },
             ..Options::default()
         };
         let deployment =
