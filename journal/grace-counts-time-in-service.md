@@ -24,7 +24,7 @@ The leader watches this on its host's clock, and tells the state when it changes
 | **Keep the state of service in the state machine, and resume only on a checkpoint that holds a new watermark** | It is the same proof of freshness as after a cold start, and survives a change of leader |
 
 The minute was three seconds at first. Tests move the clock by hours and then let it stand, so a stall of three seconds at that moment, as on a
-starved machine, left the slot open for a real hour; one attack test hung under load, most likely so. The length is now the host's setting, which is safe since it cannot harm
+starved machine, would leave the slot open for a real hour. (We blamed one hanging test on this, wrongly: its job had not been offered.) The length is now the host's setting, which is safe since it cannot harm
 privacy. Only deployments whose clocks run fast use three seconds.
 
 An outage of the ledger alone counts as service, since uploads are saved throughout.

@@ -65,12 +65,14 @@ fn a19_overlapping_ranges_asked_for_everywhere_never_spend_more_than_a_window_ha
         |name| Job { slots: hours(0, 2), releases: releases.clone(), ..noisy(name) }.calibrated().unwrap();
     let (asked, drained) = (job("asked"), job("drained"));
     let shape = Shape { fronts: 2, ..Shape::default() };
-    let operator = Setup { shape, jobs: vec![asked.clone(), drained.clone()], ..Setup::default() }.start();
+    // Together they cost more than real phones allow. Beside a job without noise, a test deployment offers both.
+    let operator =
+        Setup { shape, jobs: vec![asked.clone(), drained.clone(), census()], ..Setup::default() }.start();
     let (gateway, deployment) = (&operator.group().gateway, operator.cluster.deployment());
     operator.group().save(&operator.uploads([1; 200]));
     gateway.hold(Held::Releases);
     operator.advance_to(3);
-    until("all six drafts", || gateway.drafts().len() == 6);
+    until("their six drafts, and the census's", || gateway.drafts().len() == 7);
     // With the noise drawn, he spends most of one window himself, and then logs every draft.
     let share = Fraction::new(3, 4).unwrap();
     let own = ReleaseEntry { job: id(&drained), slots: hours(0, 1), share, numbers: Hash::of(b"") };
