@@ -23,7 +23,7 @@ use transport::{Problem, StatusCode, read_body};
 
 use crate::{
     ledger_copy,
-    node::{Node, random},
+    node::Node,
     state::{Command, MAX_MINTS_PER_DAY, Secret, Service},
     watermarks,
 };
@@ -71,8 +71,7 @@ async fn key(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Probl
             return Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, "too_many_keys", detail));
         }
         // Commit point. A key is shown to nobody until a majority holds its secret.
-        let mint =
-            Command::Mint { group: node.group, request: request.clone(), secret: Secret::from(*random()) };
+        let mint = Command::Mint { group: node.group, request: request.clone(), secret: Secret::generate() };
         node.replica.propose(mint).await.map_err(unavailable)?;
         node.replica.barrier().await.map_err(unavailable)?;
     }

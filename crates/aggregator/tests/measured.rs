@@ -10,7 +10,7 @@ const LIBRARIES: &str = "aws-lc-rs axum base64 bytes chacha20 futures-util hashb
     tokio-rustls tracing zeroize";
 
 /// Where `unsafe` is allowed: starting a process, the issuer's calls to AWS-LC, the processor's vector instructions,
-/// and tests that stand in for the kernel's syncs and for the random generator.
+/// and tests that stand in for the kernel's syncs, the random generator or the allocator.
 const UNSAFE: &[&str] = &[
     "chip/src/launch.rs",
     "deployment/src/process.rs",
@@ -18,6 +18,7 @@ const UNSAFE: &[&str] = &[
     "x25519-batch/src/vector",
     "power-cut/src/intercept.rs",
     "cli/tests/attacks/randomness.rs",
+    "phone/tests/timing.rs",
 ];
 
 #[test]

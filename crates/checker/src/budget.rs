@@ -18,7 +18,8 @@ pub fn judge(evidence: &Evidence, findings: &mut Findings) {
     for job in evidence.jobs.values() {
         for terms in &job.releases {
             // One more upload than k − 1 phones can send.
-            let needed = job.k.saturating_sub(1).saturating_mul(days_touched(terms).into()).saturating_add(1);
+            let needed =
+                job.k.saturating_sub(1).saturating_mul(terms.slots.days_touched().into()).saturating_add(1);
             findings.case(Check::SmallCohortsWithheld, terms.gate >= needed, || {
                 format!("\"{}\", {} has gate {}, but k needs {needed}", job.name, terms.slots, terms.gate)
             });
@@ -31,10 +32,6 @@ pub fn judge(evidence: &Evidence, findings: &mut Findings) {
             });
         }
     }
-}
-
-fn days_touched(terms: &Scheduled) -> u32 {
-    (terms.slots.end - 1) / SLOTS_PER_DAY - terms.slots.start / SLOTS_PER_DAY + 1
 }
 
 /// The sum over days of what an upload costs in the day's worst slot, in all the releases that cover it.
@@ -57,12 +54,12 @@ fn rho_per_upload(job: &Job, terms: &Scheduled) -> f64 {
     let caps = [1].into_iter().chain(job.max_count).map(f64::from);
     let cohort: f64 =
         caps.zip(&terms.variances).map(|(cap, variance)| cap * cap / (2.0 * *variance as f64)).sum();
-    cohort * f64::from(job.max_cohorts) * f64::from(days_touched(terms))
+    cohort * f64::from(job.max_cohorts) * f64::from(terms.slots.days_touched())
 }
 
 /// The chance that a cohort appears which passes the gate only thanks to this phone.
 fn delta_per_upload(job: &Job, terms: &Scheduled) -> f64 {
-    let most_uploads = terms.gate as f64 - 1.0 + f64::from(days_touched(terms));
+    let most_uploads = terms.gate as f64 - 1.0 + f64::from(terms.slots.days_touched());
     let margin = (terms.threshold as f64 - most_uploads).max(0.0);
     f64::from(job.max_cohorts) * (-margin * margin / (2.0 * terms.variances[0].max(1) as f64)).exp()
 }

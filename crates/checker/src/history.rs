@@ -516,6 +516,11 @@ impl Slots {
     pub fn contains(self, slot: u32) -> bool {
         (self.start..self.end).contains(&slot)
     }
+
+    /// How many days they touch, which is how many uploads one phone can send into them. They must not be empty.
+    pub fn days_touched(self) -> u32 {
+        (self.end - 1) / SLOTS_PER_DAY - self.start / SLOTS_PER_DAY + 1
+    }
 }
 
 impl fmt::Display for Slots {

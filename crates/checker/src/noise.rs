@@ -11,6 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::{
     comparison::Errors,
     findings::{Check, Findings},
+    history::Slots,
     statistics::{Gaussian, Pairs, Sample, Trials},
 };
 
@@ -23,10 +24,10 @@ const COLUMNS: [&str; 2] = ["uploads", "counters"];
 /// One release's scores, by cohort and column.
 type Scores = BTreeMap<(u64, usize), f64>;
 
-/// One job's releases, each with its first slot.
+/// One job's releases, each with its slots.
 struct Series<'a> {
     name: &'a str,
-    releases: Vec<(u32, Scores)>,
+    releases: Vec<(Slots, Scores)>,
 }
 
 /// A check, its surprise, and what to say if that is too great.
@@ -40,17 +41,22 @@ pub fn judge(errors: &[Errors], findings: &mut Findings) {
     let jobs: Vec<_> = jobs.map(|releases| score(releases, &mut dither, &mut tests)).collect();
 
     for (column, what) in COLUMNS.into_iter().enumerate() {
-        let mut pooled = Sample::default();
+        // Noise is calibrated by the days that a release touches, so a mistake may affect only one number of days.
+        let (mut pooled, mut by_days) = (Sample::default(), BTreeMap::<u32, Sample>::new());
         for job in &jobs {
             let mut own = Sample::default();
-            for (_, z) in job.releases.iter().flat_map(|(_, scores)| scores).filter(|(at, _)| at.1 == column)
-            {
-                own.add(*z);
-                pooled.add(*z);
+            for (slots, scores) in &job.releases {
+                let alike = by_days.entry(slots.days_touched()).or_default();
+                for (_, z) in scores.iter().filter(|(at, _)| at.1 == column) {
+                    [&mut own, &mut pooled, alike].into_iter().for_each(|sample| sample.add(*z));
+                }
             }
             test_shape(&own, &format!("the {what} of \"{}\"", job.name), &mut tests);
         }
         test_shape(&pooled, &format!("the {what} of all jobs"), &mut tests);
+        for (days, sample) in by_days.iter().filter(|_| by_days.len() > 1) {
+            test_shape(sample, &format!("the {what} of releases that touch {days} days"), &mut tests);
+        }
     }
     for (place, job) in jobs.iter().enumerate() {
         test_within(job, &mut tests);
@@ -81,7 +87,7 @@ fn score<'a>(releases: &[Errors<'a>], dither: &mut ChaCha8Rng, tests: &mut Vec<T
                 scores.insert((cohort.cohort, column), z);
             }
         }
-        series.releases.push((release.terms.slots.start, scores));
+        series.releases.push((release.terms.slots, scores));
     }
     if shown.expected > 0.0 {
         let Trials { happened, expected, .. } = shown;
@@ -125,10 +131,10 @@ fn test_within(job: &Series, tests: &mut Vec<Test>) {
 /// The same cohort and column, in releases that begin together.
 fn test_between(one: &Series, other: &Series, tests: &mut Vec<Test>) {
     let mut unpaired: BTreeMap<u32, &Scores> =
-        other.releases.iter().rev().map(|(start, it)| (*start, it)).collect();
+        other.releases.iter().rev().map(|(slots, it)| (slots.start, it)).collect();
     let mut pairs = Pairs::default();
-    for (start, first) in &one.releases {
-        unpaired.remove(start).into_iter().for_each(|second| pair_up(first, second, &mut pairs));
+    for (slots, first) in &one.releases {
+        unpaired.remove(&slots.start).into_iter().for_each(|second| pair_up(first, second, &mut pairs));
     }
     test_pairs(&pairs, &format!("\"{}\" and \"{}\"", one.name, other.name), tests);
 }

@@ -1,6 +1,7 @@
 //! What a quote proves, and who gets a sealing key.
 
 use attest::{Attested, Identity, Quote, QuoteError, VendorKey};
+use aws_lc_rs::hmac;
 use chip::{Chip, Vendor};
 use tlog::{Ed25519, Hash};
 
@@ -65,6 +66,16 @@ fn a_sealing_key_depends_on_the_chip_the_build_and_the_trust_configuration() {
     assert_ne!(key, chip.sealing_key(Identity { measurement: OTHER, ..OURS }));
     assert_ne!(key, chip.sealing_key(Identity { trust: OTHER, ..OURS }));
     assert_ne!(key, chip.sealing_key(Identity { measurement: OURS.trust, trust: OURS.measurement }));
+}
+
+/// A key that followed from the chip's certificate would pass the test above, and every quote shows that.
+#[test]
+fn a_sealing_key_is_a_mac_under_the_chips_secret() {
+    let chip = Vendor::generate().make_chip();
+    let secret: Hash = serde_json::from_value(serde_json::to_value(&chip).unwrap()["secret"].take()).unwrap();
+    let message = [&b"tally sealing key v1\n"[..], &OURS.measurement.0, &OURS.trust.0].concat();
+    let mac = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &secret.0), &message);
+    assert_eq!(chip.sealing_key(OURS)[..], *mac.as_ref());
 }
 
 #[test]

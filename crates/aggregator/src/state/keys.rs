@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::{Counts, State, ids::IdSet};
+use crate::node::random;
 
 /// A group needs one key a day, and one more for each change of readers. Each leaves a trace for good, so the
 /// host may not have any number of them.
@@ -61,6 +62,10 @@ impl HeldKey {
 }
 
 impl Secret {
+    pub fn generate() -> Self {
+        Self::from(*random())
+    }
+
     pub fn key(&self) -> &SecretKey {
         &self.0.1
     }

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use deployment::{Role, Service, Shape};
-use protocol::{Entry, Release, encode};
+use protocol::{Entry, Release, Upload, encode};
 use serde_json::Value;
+use transport::Bytes;
 
 use crate::toolkit::{jobs::*, *};
 
@@ -18,6 +19,18 @@ const LARGE_RECORD_BYTES: usize = 4096;
 const RECORD_SLACK_BYTES: usize = 16;
 /// Whether these are logged depends on timing. What follows them is an error from the network.
 const SETBACKS: [&str; 2] = ["a release is delayed", "slots stay open"];
+/// The metrics whose values depend on timing. Any other, a new one too, must be the same whatever phones counted.
+const TIMED_METRICS: &[&str] = &[
+    // A key that is made before the group has first read the time belongs to no day.
+    "tally_keys_made_today",
+    "tally_ready",
+    "tally_replica_applied_index",
+    "tally_replica_generation",
+    "tally_replica_leader",
+    "tally_replica_term",
+    "tally_replica_voters",
+    "tally_witnessed_time_seconds",
+];
 
 /// What the operator has seen by the time that a release is drawn, and not yet charged.
 #[derive(Debug, PartialEq)]
@@ -29,6 +42,8 @@ struct Seen {
     /// For each group. One part of the coordinator's holds the unreleased numbers.
     checkpoint_part_sizes: Vec<Vec<usize>>,
     statuses: Vec<Value>,
+    /// For each group: with its uploads counted, with the release drawn, and after a restart.
+    metrics: Vec<BTreeSet<String>>,
     log_lines: BTreeSet<String>,
 }
 
@@ -42,7 +57,7 @@ struct Run {
 #[test]
 fn p7_nothing_before_the_release_differs_between_silent_phones_and_busy_ones() {
     let busy = |phone: u64| (0..12).map(|warning| (phone * 4 + warning % 4) << (phone % 50)).collect();
-    let (silent, busy) = (run(1, |_| vec![]), run(1, busy));
+    let (silent, busy) = (run(1, false, |_| vec![]), run(1, true, busy));
     assert_look_alike(&silent, &busy);
     assert!(silent.release.rows.is_empty() && busy.release.rows.len() > 900);
     assert!(busy.record_sizes.iter().any(|size| *size > encode(&busy.release).len()), "the draft was seen");
@@ -50,7 +65,7 @@ fn p7_nothing_before_the_release_differs_between_silent_phones_and_busy_ones() {
 
 #[test]
 fn a14_no_size_shows_whether_the_target_lifted_a_cohort_over_the_threshold() {
-    let with_target_at = |site| run(PHONES, move |phone| vec![if phone == 0 { site } else { 7 }]);
+    let with_target_at = |site| run(PHONES, false, move |phone| vec![if phone == 0 { site } else { 7 }]);
     let (inside, outside) = (with_target_at(7), with_target_at(8));
     assert_look_alike(&inside, &outside);
     assert_eq!(
@@ -60,7 +75,14 @@ fn a14_no_size_shows_whether_the_target_lifted_a_cohort_over_the_threshold() {
 }
 
 fn assert_look_alike(one: &Run, other: &Run) {
+    for (ours, theirs) in one.seen.metrics.iter().zip(&other.seen.metrics) {
+        assert_eq!(Vec::from_iter(ours ^ theirs), Vec::<String>::new(), "these metrics differ");
+    }
     assert_eq!(one.seen, other.seen);
+    assert!(
+        one.seen.metrics[0].contains(&format!("tally_open_uploads {PHONES_PER_GROUP}")),
+        "metrics were seen"
+    );
     assert!(one.seen.partial_size > 8 * PHONES_PER_GROUP as usize, "the partial was seen");
     assert!(!one.seen.log_lines.is_empty());
     let (ours, theirs) = (&one.record_sizes, &other.record_sizes);
@@ -71,19 +93,24 @@ fn assert_look_alike(one: &Run, other: &Run) {
 }
 
 /// Two groups take one batch each, for a sparse job with threshold `k` and a dense one. The phone with each number
-/// was warned about `sites`.
-fn run(k: u64, sites: impl Fn(u64) -> Vec<u64>) -> Run {
+/// was warned about `sites`, but the first of each batch may send a record that is out of every bound.
+fn run(k: u64, is_one_garbled: bool, sites: impl Fn(u64) -> Vec<u64>) -> Run {
     let job = edited(|job| job.k = k);
     let shape = Shape { groups: 2, ..Shape::default() };
     let operator = Setup { shape, jobs: vec![job.clone(), dense()], tapped: true }.start();
     let (groups, mut upload_sizes, mut statuses) = (&operator.groups, BTreeSet::new(), Vec::new());
+    let mut pages = Vec::new();
     for (number, group) in (0..).zip(groups) {
         let first = u64::from(number) * PHONES_PER_GROUP;
-        let batch = operator.uploads_to(number, (first..first + PHONES_PER_GROUP).map(&sites));
+        let mut batch = operator.uploads_to(number, (first..first + PHONES_PER_GROUP).map(&sites));
+        if is_one_garbled {
+            batch[0] = garbled(&operator, &batch[0]);
+        }
         upload_sizes.extend(batch.iter().map(|upload| upload.len()));
         group.save(&batch);
         group.holds(batch.len());
         statuses.push(status(group));
+        pages.push(metrics(group));
         group.gateway.hold(Held::Releases);
     }
     operator.end_first_hour();
@@ -91,6 +118,7 @@ fn run(k: u64, sites: impl Fn(u64) -> Vec<u64>) -> Run {
     let log = operator.log();
     groups.iter().for_each(|group| group.follow(&log));
     statuses.extend(groups.iter().map(status));
+    pages.extend(groups.iter().map(metrics));
 
     let record_sizes = groups.iter().flat_map(large_records).collect();
     let partials = operator.wiretap.turns().into_iter();
@@ -102,10 +130,28 @@ fn run(k: u64, sites: impl Fn(u64) -> Vec<u64>) -> Run {
         draft_entry_size: encode(&Entry::Release(draft)).len(),
         checkpoint_part_sizes: groups.iter().map(checkpoint).collect(),
         statuses,
+        metrics: pages.into_iter().chain(groups.iter().map(metrics)).collect(),
         log_lines: groups.iter().flat_map(|group| &group.replicas).flat_map(log_lines).collect(),
     };
     groups.iter().for_each(|group| group.gateway.hold(Held::Nothing));
     Run { seen, record_sizes, release: operator.release(&job, job.slots).unwrap() }
+}
+
+/// An upload like `honest`, whose record has every bit set.
+fn garbled(operator: &Operator, honest: &[u8]) -> Bytes {
+    let honest = Upload::parse(honest).unwrap();
+    let record = vec![0xff; honest.plaintext_bytes()];
+    protocol::seal(&operator.trust.digest(), &honest.header, &record, &rand::random()).unwrap().0.into()
+}
+
+/// The lines that any of the group's replicas shows, since only the leader may have something to show.
+fn metrics(group: &Group) -> BTreeSet<String> {
+    let without_timing = |line: &str| {
+        let (series, _value) = line.rsplit_once(' ').unwrap();
+        if TIMED_METRICS.contains(&series) { series } else { line }.to_owned()
+    };
+    let pages: Vec<_> = group.replicas.iter().map(Replica::metrics).collect();
+    pages.iter().flat_map(|page| page.lines()).map(without_timing).collect()
 }
 
 /// Without the time and Raft's state, which differ between any two runs.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use checker::history::{Contents, Event, Reply};
+use checker::history::{Contents, Event, Reply, Scheduled};
 
 use crate::run::{Run, SMALL, shipped};
 
@@ -102,6 +102,34 @@ fn jobs_of_every_shape_are_counted_over_several_days() {
         Contents::Cells(_) => false,
     };
     assert!(run.sealed().any(|sealed| pinned(&sealed.contents)));
+}
+
+#[test]
+fn a_release_that_touches_several_days_has_the_noise_for_that_many() {
+    let run = Run::of(
+        r#"phones = 600
+        days = 3
+        phase = [{ duration_s = 9, rate = 200 }]
+        dimension = [{ name = "region", scope = "phone", cardinality = 16 }]
+        job = [
+          { count = 24, group_by = ["region"], metric = "uploads", k = 1, window_h = 72, max_cohorts = 1, epsilon = 4.0 },
+          { count = 20, group_by = ["region"], metric = "uploads", k = 1, window_h = 36, max_cohorts = 1, epsilon = 4.0 },
+        ]
+        retry = { timeout_ms = 10000 }"#,
+        "--groups 2",
+    );
+    // Had the releases of either length been drawn with the variance for one day, the judge would have seen it.
+    for days in [2, 3] {
+        let broken = run.broken_once_edited(|event| {
+            let Event::Job(job) = event else { return };
+            let touches_so_many = |terms: &&mut Scheduled| terms.slots.days_touched() == days;
+            job.releases
+                .iter_mut()
+                .filter(touches_so_many)
+                .for_each(|terms| terms.variances[0] *= u64::from(days));
+        });
+        assert!(broken.contains_key("noise-spread"), "releases of {days} days could have one day's noise");
+    }
 }
 
 #[test]

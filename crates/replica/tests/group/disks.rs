@@ -1,5 +1,6 @@
 //! Disks that are tampered with, damaged, full or someone else's.
 
+use std::collections::HashSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -169,4 +170,29 @@ async fn the_disk_levels_off() {
     let used =
         |machine| files(&group.folder(machine)).iter().flat_map(fs::metadata).map(|it| it.len()).sum::<u64>();
     group.until("old segments are gone", || (0..3).all(|machine| used(machine) < 12 * OFTEN)).await;
+}
+
+/// Two clones write the same notes, so any key and nonce that they both use, or that one uses twice, gives equal bytes.
+#[tokio::test]
+async fn no_keystream_is_used_twice_not_even_by_a_disk_that_was_rolled_back() {
+    let group = Group::running(1, OFTEN).await;
+    group.kill_all().await;
+    let (backup, mut seen) = (group.back_up(0), HashSet::new());
+    let sealed =
+        |folder: &Path| files(&folder.join("sealed")).into_iter().map(|file| fs::read(file).unwrap());
+    // Padding and the headers in the clear have zeros.
+    let is_ciphertext = |bytes: &&[u8; 16]| !bytes.contains(&0);
+    let old: HashSet<[u8; 16]> =
+        sealed(backup.path()).flat_map(|file| Vec::from_iter(file.array_windows().copied())).collect();
+    for _ in 0..2 {
+        group.restore(0, &backup);
+        group.start(0).await;
+        group.write(0, 40).await;
+        group.kill_all().await;
+        for file in sealed(&group.folder(0)) {
+            let mut new = file.array_windows().filter(is_ciphertext).filter(|bytes| !old.contains(*bytes));
+            assert!(new.all(|bytes| seen.insert(*bytes)), "the same ciphertext was written twice");
+        }
+    }
+    assert!(seen.len() > 100_000);
 }

@@ -1,15 +1,16 @@
 //! One group's state, driven a step at a time as its leader would drive it.
 
 use bytes::Bytes;
+use privacy::Calibration;
 use protocol::{
-    Entry, GroupId, Hash, Verdict, Watermark, decode, encode,
+    Entry, GroupId, Hash, Release, Verdict, Watermark, decode, encode,
     service::{Outcome, Reminder},
 };
 use replica::StateMachine;
 
 use super::world::{GENUINE, Sealed, World};
 use crate::{
-    draft::Draft,
+    draft::{Draft, unpad},
     intake::{OpenedBatch, open},
     node::random,
     state::{Charged, Command, Context, Counts, Due, PartialName, State, Withheld},
@@ -155,6 +156,17 @@ impl Group {
         let pieces: Vec<_> = self.due().iter().flat_map(|due| self.draft(due, &[]).unwrap()).collect();
         pieces.iter().for_each(|piece| _ = self.apply(piece.clone()));
         pieces
+    }
+
+    /// A new draft of the first release that is due, in which a cohort needs only a noisy count of zero to appear.
+    pub fn draft_without_threshold(&self) -> Release {
+        let Due { job, slots, keys } = self.due().remove(0);
+        let partial =
+            self.partial(PartialName { key: keys[0].public, job: job.id(), slots }, GENUINE).unwrap();
+        let mut release = job.scheduled(slots).unwrap();
+        let calibration = Calibration { threshold: 0, ..release.calibration.clone() };
+        release.calibration = &calibration;
+        decode(&unpad(&[Draft::new(&job, &release, &[partial]).unwrap().padded])).unwrap()
     }
 
     pub fn log_releases(&self, world: &mut World) {

@@ -13,11 +13,11 @@ use super::{
 };
 use crate::node::random;
 
-struct Issuer(KeyPair);
+pub struct Issuer(KeyPair);
 
 impl Issuer {
     /// From now on, `world` offers what it offered before to those who hold a token.
-    fn guarding(world: &mut World, groups: &mut [Group]) -> Self {
+    pub fn guarding(world: &mut World, groups: &mut [Group]) -> Self {
         let issuer = Self(KeyPair::generate(KeySize::Rsa2048).unwrap());
         world.issuers = vec![issuer.key()];
         let keys: Vec<_> = world.catalog.current_offer(slot(0)).unwrap().offer().key_ids().copied().collect();
@@ -30,7 +30,7 @@ impl Issuer {
     }
 
     /// A new token, which picks the key at `place` modulo their number.
-    fn token(&self, world: &World, day: Day, place: u64) -> Vec<u8> {
+    pub fn token(&self, world: &World, day: Day, place: u64) -> Vec<u8> {
         let keys = &world.catalog.current_offer(slot(0)).unwrap().offer().keys;
         let picks = |nonce: &[u8; 32]| pick(keys, token_lot(nonce, day)) == Some(place as usize % keys.len());
         let nonce = std::iter::repeat_with(|| *random()).find(picks).unwrap();

@@ -203,6 +203,14 @@ impl Replica {
         fs::read_to_string(self.process.log_path()).unwrap_or_default()
     }
 
+    /// Its page of metrics.
+    pub fn metrics(&self) -> String {
+        let client = Client::plain().with_token(self.host().token.for_metrics());
+        let page =
+            wait(client.call(Method::GET, &self.address(Service::Main), "/metrics", Bytes::new(), TIMEOUT));
+        String::from_utf8(page.unwrap().ok().unwrap().body.into()).unwrap()
+    }
+
     /// How often it has refused its disk.
     pub fn disks_refused(&self) -> usize {
         self.output().matches("this replica's data cannot be used").count()
