@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, path::PathBuf};
 use protocol::GroupId;
 use replica::Machine;
 use serde::{Deserialize, Serialize};
-use transport::BearerToken;
+use transport::{Callers, RoleToken};
 
 /// Where things are. It comes through the chip as JSON, is not measured, and can cost only time if it lies.
 #[derive(Clone, Serialize, Deserialize)]
@@ -29,8 +29,10 @@ pub struct HostConfig {
     pub ledger: Vec<String>,
     /// The `listen_partials` ports of every group so far. Later ones are found in the ledger's directory.
     pub groups: BTreeMap<GroupId, Vec<String>>,
-    /// Shown to the ledger, and demanded on `listen_host`.
-    pub token: BearerToken,
+    /// The aggregators' token, for calling the ledger.
+    pub token: RoleToken,
+    /// Who may call `listen_host`.
+    pub callers: Callers,
     /// How much log is written between checkpoints.
     pub checkpoint_every_bytes: u64,
     /// After this long in which no front could commit, time stops counting towards slots' grace.

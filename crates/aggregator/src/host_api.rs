@@ -19,7 +19,7 @@ use protocol::{
 };
 use replica::Unavailable;
 use serde::{Serialize, de::DeserializeOwned};
-use transport::{Problem, StatusCode, read_body};
+use transport::{Callers, Party, Problem, StatusCode, read_body};
 
 use crate::{
     ledger_copy,
@@ -31,15 +31,20 @@ use crate::{
 const BODY_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_KEY_REQUEST_BYTES: usize = 4096;
 
-pub(crate) fn router(node: Arc<Node>) -> Router {
-    Router::new()
+pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
+    let for_fronts = Router::new()
         .route(UPLOADS_PATH, post(uploads))
         .route(WATERMARKS_PATH, post(watermarks::hear_front))
-        .route(KEYS_PATH, post(key))
-        .route(&format!("{LOG_PATH}/{{from}}"), get(ledger_copy::entries))
         .route(UNPUBLISHED_PATH, get(ledger_copy::unpublished))
-        .route(STATUS_PATH, get(status))
-        .route("/v1/machines/{name}/lost", post(declare_lost))
+        .route(STATUS_PATH, get(status));
+    let for_the_ledger = Router::new()
+        .route(KEYS_PATH, post(key))
+        .route(&format!("{LOG_PATH}/{{from}}"), get(ledger_copy::entries));
+    let for_the_operator = Router::new().route("/v1/machines/{name}/lost", post(declare_lost));
+    callers
+        .guard(&[Party::Front], for_fronts)
+        .merge(callers.guard(&[Party::Ledger], for_the_ledger))
+        .merge(callers.guard(&[], for_the_operator))
         .with_state(node)
 }
 

@@ -13,7 +13,7 @@ use protocol::{
     service::{Batch, Outcome, UPLOADS_PATH},
 };
 use tokio::time::sleep;
-use transport::{Client, Method, Replicas};
+use transport::{Client, Method, Party, Replicas};
 
 use crate::{
     Scenario,
@@ -123,7 +123,10 @@ impl Filling<'_> {
         let (cores, keys) = (scenario.cores.phones.repeat(2), scenario.keys);
         let senders = cores.iter().zip(0..batches).map(|(core, first)| {
             addresses.rotate_left(1);
-            let group = Replicas::new(Client::plain().with_token(token.clone()), addresses.clone());
+            let group = Replicas::new(
+                Client::plain().with_token(token.shown_to(Party::Aggregator)),
+                addresses.clone(),
+            );
             let (workload, catalog, progress) = (workload.clone(), stage.catalog.clone(), progress.clone());
             let trust = trust.clone();
             let ours = (first..batches).step_by(cores.len());

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result};
 use ledger_client::Addresses;
 use protocol::{GroupId, Hash, Weight};
-use transport::MOVES_FILE;
+use transport::{MOVES_FILE, Party};
 
 use crate::{
     AggregatorPort, Deployment, Machine, MachineFolder, Node, Options, Role, Service, Topology,
@@ -103,6 +103,7 @@ impl<'a> Editing<'a> {
         let peer =
             |to: &Node| replica::Machine { name: to.machine.clone(), address: to.address(Service::Peers) };
         let ledger = nodes.iter().filter(|node| node.role == Role::Ledger);
+        let operator = deployment.operator_token()?;
         let host = aggregator::HostConfig {
             group: node.group.expect("an aggregator has a group"),
             machine: node.machine.clone(),
@@ -113,7 +114,8 @@ impl<'a> Editing<'a> {
             listen_partials: listen(Service::Partials),
             ledger: ledger.map(|node| node.address(Service::Main)).collect(),
             groups: addresses(&self.topology).into_iter().map(|(id, at)| (id, at.partials)).collect(),
-            token: deployment.operator_token()?,
+            token: operator.for_role(Party::Aggregator),
+            callers: operator.callers_of(Party::Aggregator),
             checkpoint_every_bytes: Options::default().checkpoint_every_bytes,
             outage_after_ms: Options::default().outage_after_ms,
         };

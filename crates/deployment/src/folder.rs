@@ -4,6 +4,7 @@
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf, absolute},
+    str::FromStr,
     sync::Arc,
 };
 
@@ -13,7 +14,7 @@ use front::api;
 use host::Seed;
 use ledger_client::Ledger;
 use protocol::Trust;
-use transport::BearerToken;
+use transport::{BearerToken, NotABearerToken, RoleToken};
 
 use crate::{
     Machine, Node, Role, Service, Topology,
@@ -120,8 +121,8 @@ impl Deployment {
         self.read_token(role.name())
     }
 
-    /// The token that nodes show each other.
-    pub fn operator_token(&self) -> Result<BearerToken> {
+    /// The operator's token, which every node obeys and none holds.
+    pub fn operator_token(&self) -> Result<RoleToken> {
         self.read_token(OPERATOR)
     }
 
@@ -133,7 +134,7 @@ impl Deployment {
     /// The operator's own way to the ledger, on which nothing checks what is logged.
     pub fn ledger(&self) -> Result<Ledger> {
         let replicas = self.topology()?.nodes().into_iter().filter(|node| node.role == Role::Ledger);
-        Ok(Ledger::new(replicas.map(|node| node.address(Service::Main)).collect(), self.operator_token()?))
+        Ok(Ledger::new(replicas.map(|node| node.address(Service::Main)).collect(), &self.operator_token()?))
     }
 
     /// The folder of the machine `name`.
@@ -158,7 +159,7 @@ impl Deployment {
         self.path.join(format!("admin/{holder}.token"))
     }
 
-    fn read_token(&self, holder: &str) -> Result<BearerToken> {
+    fn read_token<T: FromStr<Err = NotABearerToken>>(&self, holder: &str) -> Result<T> {
         let path = self.token_path(holder);
         read(&path)?.trim().parse().with_context(|| format!("{} does not hold a token", path.display()))
     }

@@ -12,7 +12,7 @@ use front::api::{self, TokenGrant};
 use host::Seed;
 use protocol::{GroupId, RunLength, Trust, encode};
 use tlog::{Policy, Signer};
-use transport::BearerToken;
+use transport::{BearerToken, Party, RoleToken};
 
 use crate::{
     Binaries, Deployment, Machine, MachineFolder, Node, Role, Service, Topology,
@@ -109,7 +109,7 @@ struct Secrets {
     /// By machine, which is also the witness's name in the policy. Other parties' are not here.
     witnesses: BTreeMap<String, Seed>,
     authority: Authority,
-    operator: BearerToken,
+    operator: RoleToken,
     tokens: [(api::Role, BearerToken); 3],
 }
 
@@ -150,15 +150,15 @@ impl Secrets {
             accounts: topology.machines.iter().any(|machine| machine.issuer.is_some()).then(Seed::generate),
             gateway: topology.gateway.then(Seed::generate),
             witnesses,
-            operator: BearerToken::generate(),
+            operator: RoleToken::generate(),
             tokens: api::Role::ALL.map(|role| (role, BearerToken::generate())),
         })
     }
 
     fn write_admin(&self, deployment: &Deployment, topology: &Topology) -> Result<()> {
-        let tokens = self.tokens.iter().map(|(role, token)| (role.name(), token));
-        for (holder, token) in tokens.chain([(OPERATOR, &self.operator)]) {
-            write(&deployment.token_path(holder), SECRET, token.reveal())?;
+        let tokens = self.tokens.iter().map(|(role, token)| (role.name(), token.reveal()));
+        for (holder, token) in tokens.chain([(OPERATOR, self.operator.reveal())]) {
+            write(&deployment.token_path(holder), SECRET, token)?;
         }
         let path = |name| deployment.path().join(name);
         write_toml(&path(VENDOR), &BTreeMap::from([("seed", &self.vendor)]))?;
@@ -221,7 +221,8 @@ impl<'a> Writer<'a, '_> {
             listen: listen(Service::Main),
             listen_peers: listen(Service::Peers),
             clock_plan: self.clock_plan()?,
-            token: self.secrets.operator.clone(),
+            token: self.secrets.operator.for_role(Party::Ledger),
+            callers: self.secrets.operator.callers_of(Party::Ledger),
             log_seed: self.secrets.log.clone(),
             peer_seed: self.secrets.ledger_peers.clone(),
             witnesses: self.witnesses(node),
@@ -250,7 +251,8 @@ impl<'a> Writer<'a, '_> {
             listen_partials: listen(Service::Partials),
             ledger: self.ledger_replicas(node),
             groups: self.groups(node, Service::Partials),
-            token: self.secrets.operator.clone(),
+            token: self.secrets.operator.for_role(Party::Aggregator),
+            callers: self.secrets.operator.callers_of(Party::Aggregator),
             checkpoint_every_bytes: self.options.checkpoint_every_bytes,
             outage_after_ms: self.options.outage_after_ms,
         };
@@ -271,7 +273,8 @@ impl<'a> Writer<'a, '_> {
             clock_plan: self.clock_plan()?,
             ledger: self.ledger_replicas(node),
             groups: groups.map(|(id, addresses)| front::Group { id, addresses }).collect(),
-            token: self.secrets.operator.clone(),
+            token: self.secrets.operator.for_role(Party::Front),
+            callers: self.secrets.operator.callers_of(Party::Front),
             grants: self.secrets.tokens.iter().map(|(role, token)| TokenGrant::new(*role, token)).collect(),
         })
     }
@@ -283,7 +286,8 @@ impl<'a> Writer<'a, '_> {
             listen_status: listen(Service::Status),
             folder: MachineFolder::relative_data(node.role),
             ledger: self.ledger_replicas(node),
-            token: self.secrets.operator.clone(),
+            token: self.secrets.operator.for_role(Party::Issuer),
+            callers: self.secrets.operator.callers_of(Party::Issuer),
             seeds: vec![Seed::generate()],
             accounts: issuer::Accounts::Signed { seed },
             trust: self.secrets.trust.clone(),

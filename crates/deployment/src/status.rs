@@ -7,9 +7,9 @@ use futures_util::future::join_all;
 use host::ClockReading;
 use protocol::{GroupId, Hash, PublicKey, Weight, service::STATUS_PATH};
 use serde::Deserialize;
-use transport::{Bytes, Client, Method};
+use transport::{Bytes, Client, Method, Party, RoleToken};
 
-use crate::{Deployment, Node, Service};
+use crate::{Deployment, Node, Role, Service};
 
 /// A paused node never answers, and callers ask every node at once.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -46,8 +46,8 @@ pub struct NodeStatus {
 /// Reaches nodes with the operator's token. Clones share their connections.
 #[derive(Clone)]
 pub struct Operator {
-    with_token: Client,
-    without_token: Client,
+    token: RoleToken,
+    client: Client,
 }
 
 impl NodeStatus {
@@ -72,8 +72,7 @@ impl NodeStatus {
 impl Operator {
     /// Needs the deployment's `admin/` folder.
     pub fn new(deployment: &Deployment) -> Result<Self> {
-        let with_token = Client::plain().with_token(deployment.operator_token()?);
-        Ok(Self { with_token, without_token: Client::plain() })
+        Ok(Self { token: deployment.operator_token()?, client: Client::plain() })
     }
 
     /// How `node` is. It has a second to say.
@@ -101,8 +100,15 @@ impl Operator {
     }
 
     async fn call(&self, node: &Node, method: Method, path: &str, timeout: Duration) -> Result<Bytes> {
-        // Witnesses and relays belong to other parties, who are not to see the operator's token.
-        let client = if node.role.is_outside() { &self.without_token } else { &self.with_token };
+        let with_token = |server| self.client.clone().with_token(self.token.shown_to(server));
+        let client = match node.role {
+            Role::Ledger => with_token(Party::Ledger),
+            Role::Aggregator => with_token(Party::Aggregator),
+            Role::Front => with_token(Party::Front),
+            Role::Issuer => with_token(Party::Issuer),
+            // These belong to other parties, who are not to see any token.
+            Role::Witness | Role::Relay => self.client.clone(),
+        };
         Ok(client.call(method, &node.address(Service::Status), path, Bytes::new(), timeout).await?.ok()?.body)
     }
 }

@@ -15,7 +15,7 @@ use protocol::{
     service::{UNPUBLISHED_PATH, Unpublished},
 };
 use tokio::time::sleep;
-use transport::{Bytes, Client, Method, Replicas};
+use transport::{Bytes, Client, Method, Party, Replicas};
 
 use crate::{Deployment, Machine, extend::addresses};
 
@@ -208,7 +208,8 @@ impl Survey {
     /// Whether `group` says that it no longer has the numbers of `entry`, which the blob store may have lost since.
     async fn has_handed_over(&self, group: GroupId, entry: &ReleaseEntry) -> Result<bool> {
         let hosts = addresses(&self.deployment.topology()?).remove(&group).map(|at| at.hosts);
-        let client = Client::plain().with_token(self.deployment.operator_token()?);
+        let client =
+            Client::plain().with_token(self.deployment.operator_token()?.shown_to(Party::Aggregator));
         let replicas = Replicas::new(client, hosts.unwrap_or_default());
         let answer = replicas.call(Method::GET, UNPUBLISHED_PATH, Bytes::new(), ASK_TIMEOUT).await;
         let held = answer.ok().and_then(|answer| decode::<Unpublished>(&answer.ok().ok()?.body).ok());

@@ -10,6 +10,7 @@ use std::{
 use deployment::{Link, Options, Role, Service, Shape, Topology, init, read_toml};
 use front::api;
 use tempfile::tempdir;
+use transport::Party;
 
 fn local(shape: Shape) -> Topology {
     Topology::local(shape, "127.0.0.1")
@@ -41,7 +42,8 @@ fn a_power_cut_just_after_init_loses_no_key() {
 fn each_secret_is_only_where_it_is_needed() {
     let folder = tempdir().unwrap();
     let root = folder.path();
-    let deployment = init(&local(Shape::default()), root, Options::default()).unwrap();
+    let shape = Shape { tokens: true, relays: 1, ..Shape::default() };
+    let deployment = init(&local(shape), root, Options::default()).unwrap();
     let secret = |file: &str, keys: &[&str]| {
         let table: toml::Value = read_toml(&root.join(file)).unwrap();
         keys.iter().fold(&table, |value, key| &value[key]).as_str().unwrap().to_owned()
@@ -63,8 +65,21 @@ fn each_secret_is_only_where_it_is_needed() {
     for role in api::Role::ALL {
         assert_eq!(holders(root, deployment.token(role).unwrap().reveal()), ["admin"]);
     }
-    let operators = holders(root, deployment.operator_token().unwrap().reveal());
-    assert!(!operators.iter().any(|name| name.starts_with("witness") || name == "public"), "{operators:?}");
+    let operator = deployment.operator_token().unwrap();
+    assert_eq!(holders(root, operator.reveal()), ["admin"]);
+    assert_eq!(holders(root, operator.for_metrics().reveal()), [""; 0]);
+    let roles = [
+        (Party::Ledger, &["ledger-1", "ledger-2", "ledger-3"][..]),
+        (Party::Aggregator, &["aggregator-0-1", "aggregator-0-2", "aggregator-0-3"]),
+        (Party::Front, &["front-1"]),
+        (Party::Issuer, &["issuer-1"]),
+    ];
+    for (role, machines) in roles {
+        assert_eq!(holders(root, operator.for_role(role).reveal()), machines);
+        for caller in roles.map(|(caller, _)| caller).into_iter().chain([Party::Operator]) {
+            assert_eq!(holders(root, operator.for_role(caller).shown_to(role).reveal()), [""; 0]);
+        }
+    }
 
     for file in files(root).iter().filter(|file| !file.starts_with(root.join("public"))) {
         assert_eq!(fs::metadata(file).unwrap().permissions().mode() & 0o777, 0o600, "{}", file.display());

@@ -6,7 +6,7 @@ use host::Seed;
 use protocol::{GroupId, Trust};
 use serde::{Deserialize, Serialize};
 use serving::Certificate;
-use transport::BearerToken;
+use transport::{Callers, RoleToken};
 
 use crate::api::TokenGrant;
 
@@ -22,8 +22,10 @@ pub struct Config {
     pub folder: PathBuf,
     /// The ledger's replicas.
     pub ledger: Vec<String>,
-    /// Shown to the ledger and the aggregators, and demanded on `listen_status`.
-    pub token: BearerToken,
+    /// The fronts' token, for calling the ledger and the aggregators.
+    pub token: RoleToken,
+    /// Who may call `listen_status`.
+    pub callers: Callers,
     /// A [`host::ClockPlan`], in simulations. Only the lifetimes of cached answers depend on it.
     pub clock_plan: Option<PathBuf>,
     /// The columns that jobs may use: the text of the deployment's `public/schema.toml`.

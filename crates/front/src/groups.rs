@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use ledger_client::{Directory, Ledger, LedgerError};
+use ledger_client::{Directory, DirectoryCopy, Ledger, LedgerError};
 use protocol::{GroupId, Hash};
 use tokio::time::timeout;
 use transport::{Client, Replicas};
@@ -19,7 +19,10 @@ const READ_EVERY: Duration = Duration::from_secs(1);
 pub struct Groups {
     /// A drained group keeps its route until it is removed, since retries still come.
     routes: RwLock<BTreeMap<GroupId, Arc<Route>>>,
+    /// The merge of every copy that this front has seen.
     directory: Mutex<Directory>,
+    /// The copies to give back if the ledger loses them. There is only one, unless the ledger is behind or has lost some.
+    copies: Mutex<Vec<DirectoryCopy>>,
     /// When the last read of it that succeeded began.
     read_at: Mutex<Option<Instant>>,
 }
@@ -51,9 +54,11 @@ impl Groups {
         let mut on_disk = spares.directory().await;
         let groups = Arc::new(Self {
             routes: RwLock::new(routes),
-            directory: Mutex::new(on_disk.clone()),
+            directory: Mutex::default(),
+            copies: Mutex::default(),
             read_at: Mutex::default(),
         });
+        on_disk.iter().for_each(|copy| groups.learn(copy.clone()));
         let follower = groups.clone();
         tokio::spawn(async move {
             let log_size = || mirror.read(|catalog| catalog.position().size());
@@ -62,9 +67,9 @@ impl Groups {
                 // The mirror complains when the ledger cannot be reached.
                 follower.exchange(&ledger).await.ok();
                 follower.reroute(&route);
-                let directory = follower.directory().clone();
-                if directory != on_disk && spares.store_directory(&directory).await.is_ok() {
-                    on_disk = directory;
+                let copies = follower.copies().clone();
+                if copies != on_disk && spares.store_directory(&copies).await.is_ok() {
+                    on_disk = copies;
                 }
                 let growth = async {
                     while log_size() == size {
@@ -92,9 +97,14 @@ impl Groups {
         in_use.peek().is_some() && in_use.all(|is_backed_up| is_backed_up)
     }
 
-    /// Takes in changes that the ledger has committed.
-    pub fn learn(&self, changes: Directory) {
-        self.directory().merge(changes);
+    /// Takes in a copy of the directory that came from the ledger.
+    pub fn learn(&self, copy: DirectoryCopy) {
+        self.directory().merge(copy.directory.clone());
+        let mut copies = self.copies();
+        copies.retain(|held| !copy.directory.includes(&held.directory));
+        if !copies.iter().any(|held| held.directory.includes(&copy.directory)) {
+            copies.push(copy);
+        }
     }
 
     pub fn is_retired(&self, id: &Hash) -> bool {
@@ -108,11 +118,18 @@ impl Groups {
 
     /// Reads the ledger's directory, and gives back whatever it has lost with its disks.
     pub async fn exchange(&self, ledger: &Ledger) -> Result<(), LedgerError> {
-        let (began, theirs) = (Instant::now(), ledger.directory().await?);
+        let (began, theirs) = (Instant::now(), ledger.directory_copy().await?);
         self.learn(theirs.clone());
         *self.read_at.lock().expect("no holder panics") = Some(began);
-        let ours = self.directory().clone();
-        if ours == theirs { Ok(()) } else { ledger.amend(&ours).await }
+        let copies = self.copies().clone();
+        for lost in copies.iter().filter(|copy| !theirs.directory.includes(&copy.directory)) {
+            ledger.give_back(lost).await?;
+        }
+        Ok(())
+    }
+
+    fn copies(&self) -> MutexGuard<'_, Vec<DirectoryCopy>> {
+        self.copies.lock().expect("no holder panics")
     }
 
     fn reroute(&self, route: impl Fn(&[String]) -> Arc<Route>) {
@@ -141,8 +158,11 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let spares = Spares::open(folder.path(), "test").unwrap();
         let directory = Directory { revoked: [Hash::of(b"stolen")].into(), ..Directory::default() };
-        spares.store_directory(&directory).await.unwrap();
-        let ledger = Ledger::new(Vec::new(), "token-of-the-operator".parse().unwrap());
+        spares
+            .store_directory(&[DirectoryCopy { directory: directory.clone(), tag: Vec::new() }])
+            .await
+            .unwrap();
+        let ledger = Ledger::new(Vec::new(), &transport::RoleToken::generate());
         let mirror = Mirror::follow(ledger.clone(), test_trust().into(), Clock::system());
         let batcher = |client, addresses| Batcher::start(Dispatcher::new(client, addresses));
         let groups = Groups::follow(Vec::new(), Client::plain(), batcher, ledger, mirror, spares).await;

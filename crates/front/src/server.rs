@@ -8,7 +8,7 @@ use host::Clock;
 use ledger_client::Ledger;
 use protocol::{PublicKey, service::STATUS_PATH};
 use serving::{Threads, Tls};
-use transport::{Client, Limits, health_routes, listen, serve};
+use transport::{Client, Limits, Party, health_routes, listen, serve};
 
 use crate::{
     Config, batcher::Batcher, blobs::Blobs, console, dispatch::Dispatcher, engineers, gateway::Gateway,
@@ -26,10 +26,10 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let status_listener = listen(&config.listen_status).await?;
     let spares = Spares::open(&config.folder, &config.trust.deployment)?;
     let clock = Clock::new(config.clock_plan.as_deref())?;
-    let ledger = Ledger::new(config.ledger, config.token.clone());
+    let ledger = Ledger::new(config.ledger, &config.token);
     let mirror = Mirror::follow(ledger.clone(), Arc::new(config.trust), clock);
 
-    let client = Client::plain().with_token(config.token.clone());
+    let client = Client::plain().with_token(config.token.shown_to(Party::Aggregator));
     // Here and not on the serving threads, where each step of a batch would wait for a round.
     let batcher = |client, addresses| Batcher::start(Dispatcher::new(client, addresses).with_reminders());
     let groups =
@@ -41,10 +41,10 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let phones = Arc::new(Phones::new(mirror.clone(), groups, gateway, others));
     let vitals = phones.vitals.clone();
 
-    let health = health_routes(vitals.clone(), Some(&config.token));
+    let health = health_routes(vitals.clone(), Some(&config.callers));
     tokio::spawn(serve(
         status_listener,
-        config.token.guard(status(mirror, phones.gateway.keys())).merge(health),
+        config.callers.guard(&[], status(mirror, phones.gateway.keys())).merge(health),
     ));
     threads.first().spawn(serving::serve(listener, tls, phones, Limits::default(), threads.clone()));
     tracing::info!(listen = config.listen, "started");

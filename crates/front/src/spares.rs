@@ -6,7 +6,7 @@ use std::{fs, path::Path, sync::Arc};
 use anyhow::Result;
 use bytes::Bytes;
 use host::DataFolder;
-use ledger_client::{Directory, Shelf};
+use ledger_client::{DirectoryCopy, Shelf};
 use protocol::{Hash, decode, encode};
 use tokio::task::spawn_blocking;
 
@@ -47,13 +47,13 @@ impl Spares {
         .await
     }
 
-    pub async fn store_directory(&self, directory: &Directory) -> Result<()> {
-        let bytes = encode(directory);
+    pub async fn store_directory(&self, copies: &[DirectoryCopy]) -> Result<()> {
+        let bytes = encode(&copies);
         self.on_disk(move |folder| folder.store(DIRECTORY_FILE, &bytes)).await
     }
 
     /// Empty if it is missing, damaged or unreadable.
-    pub async fn directory(&self) -> Directory {
+    pub async fn directory(&self) -> Vec<DirectoryCopy> {
         let bytes = self.on_disk(|folder| folder.load(DIRECTORY_FILE)).await;
         bytes.ok().flatten().and_then(|bytes| decode(&bytes).ok()).unwrap_or_default()
     }

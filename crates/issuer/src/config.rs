@@ -6,7 +6,7 @@ use host::Seed;
 use protocol::Trust;
 use serde::{Deserialize, Serialize};
 use serving::Certificate;
-use transport::BearerToken;
+use transport::{Callers, RoleToken};
 
 use crate::Accounts;
 
@@ -22,8 +22,10 @@ pub struct Config {
     pub folder: PathBuf,
     /// The ledger's replicas.
     pub ledger: Vec<String>,
-    /// Shown to the ledger, and demanded on `listen_status`.
-    pub token: BearerToken,
+    /// The issuer's own token, for calling the ledger.
+    pub token: RoleToken,
+    /// Who may call `listen_status`.
+    pub callers: Callers,
     /// Each run's key follows from one of these. New runs take the first; the others are for keys already published.
     pub seeds: Vec<Seed>,
     /// Who says whose a credential is.

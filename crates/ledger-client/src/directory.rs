@@ -32,6 +32,17 @@ pub struct Directory {
     pub issuers: BTreeMap<Day, IssuerKey>,
 }
 
+/// The whole directory as the ledger once had it, with the ledger's own proof of that.
+///
+/// Fronts keep these, to give back to a ledger that has lost its disks. The proof keeps a front from adding anything.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryCopy {
+    /// The directory.
+    pub directory: Directory,
+    /// Its HMAC, under a key that only the ledger's replicas have.
+    pub tag: Vec<u8>,
+}
+
 /// A weight that the operator gave a group. Of two, the greater holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Weighing {
@@ -72,6 +83,13 @@ pub struct Addresses {
 }
 
 impl Directory {
+    /// Whether merging `other` into this would change nothing.
+    pub fn includes(&self, other: &Self) -> bool {
+        let mut merged = self.clone();
+        merged.merge(other.clone());
+        merged == *self
+    }
+
     /// Takes in `other`. A group keeps the addresses that it was first given, and a run its first key.
     pub fn merge(&mut self, other: Self) {
         for (group, addresses) in other.added {

@@ -1,6 +1,7 @@
 //! The ledger's private interface, as its followers and writers use it. Nothing that it answers is trusted.
 //!
-//! Every request carries the operator's bearer token. A replica that cannot answer says 503, and the next is tried.
+//! Every request carries the caller's token, and `ledger/src/permissions.rs` says what each role may do.
+//! A replica that cannot answer says 503, and the next is tried.
 //!
 //! | Request | Answer |
 //! |---|---|
@@ -9,8 +10,9 @@
 //! | `POST /v1/jobs/{count}` | The body is a job's entry. As above, but only if the log holds exactly `count` jobs |
 //! | `PUT /v1/blobs/{public or private}` | Answers once the body is on a majority of disks |
 //! | `GET` or `HEAD /v1/blobs/{public or private}/{hash}` | The blob, or 404 |
-//! | `GET /v1/directory` | The [`Directory`], perhaps a moment old |
-//! | `POST /v1/directory` | Merges the body into the directory |
+//! | `GET /v1/directory` | A [`DirectoryCopy`], perhaps a moment old |
+//! | `POST /v1/directory` | Merges the body, a [`Directory`], into the directory, and answers as above |
+//! | `POST /v1/directory/copies` | Merges a [`DirectoryCopy`] that the ledger once gave out |
 
 mod directory;
 
@@ -21,9 +23,9 @@ use http::{Method, StatusCode};
 use protocol::{Advance, Entry, FollowError, LogPosition, LogUpdate, Malformed, decode, encode};
 use serde::{Deserialize, Serialize};
 use tlog::{Hash, Policy, Witnessed};
-use transport::{BearerToken, CallError, Client, Problem, Replicas};
+use transport::{CallError, Client, Party, Problem, Replicas, RoleToken};
 
-pub use crate::directory::{Addresses, Directory, Grant, Lineup, Replacement, Weighing};
+pub use crate::directory::{Addresses, Directory, DirectoryCopy, Grant, Lineup, Replacement, Weighing};
 
 /// How long a replica holds a follower's request when it has nothing new.
 pub const FOLLOW_WAIT: Duration = Duration::from_millis(500);
@@ -72,8 +74,8 @@ pub enum LedgerError {
 
 impl Ledger {
     /// The ledger at `addresses`, each `host:port`.
-    pub fn new(addresses: Vec<String>, token: BearerToken) -> Self {
-        Self(Replicas::new(Client::plain().with_token(token), addresses))
+    pub fn new(addresses: Vec<String>, token: &RoleToken) -> Self {
+        Self(Replicas::new(Client::plain().with_token(token.shown_to(Party::Ledger)), addresses))
     }
 
     /// Where it is.
@@ -105,12 +107,12 @@ impl Ledger {
     /// Logs `entries`, and returns once the ledger says that they are witnessed.
     pub async fn append(&self, entries: &[Entry]) -> Result<(), LedgerError> {
         let entries: Vec<Bytes> = entries.iter().map(|entry| encode(entry).into()).collect();
-        self.post("/v1/entries", encode(&entries)).await
+        self.post("/v1/entries", encode(&entries)).await.map(drop)
     }
 
     /// Logs the job `entry` as [`append`](Self::append) does, but only while the log holds exactly `count` jobs.
     pub async fn append_job(&self, entry: &Entry, count: usize) -> Result<(), LedgerError> {
-        self.post(&format!("/v1/jobs/{count}"), encode(entry)).await
+        self.post(&format!("/v1/jobs/{count}"), encode(entry)).await.map(drop)
     }
 
     /// Stores `blob` for good, and returns its name.
@@ -146,17 +148,26 @@ impl Ledger {
 
     /// What the operator has changed.
     pub async fn directory(&self) -> Result<Directory, LedgerError> {
+        Ok(self.directory_copy().await?.directory)
+    }
+
+    /// The same, in the form in which it can be [given back](Self::give_back).
+    pub async fn directory_copy(&self) -> Result<DirectoryCopy, LedgerError> {
         Ok(decode(&self.0.call(Method::GET, "/v1/directory", Bytes::new(), MARGIN).await?.ok()?.body)?)
     }
 
-    /// Adds `changes` to the directory, for good.
-    pub async fn amend(&self, changes: &Directory) -> Result<(), LedgerError> {
-        self.post("/v1/directory", encode(changes)).await
+    /// Adds `changes` to the directory, for good, and returns a copy that includes them.
+    pub async fn amend(&self, changes: &Directory) -> Result<DirectoryCopy, LedgerError> {
+        Ok(decode(&self.post("/v1/directory", encode(changes)).await?)?)
     }
 
-    async fn post(&self, path: &str, body: Vec<u8>) -> Result<(), LedgerError> {
-        self.0.call(Method::POST, path, body.into(), APPEND_WAIT + MARGIN).await?.ok()?;
-        Ok(())
+    /// Adds to the directory whatever it has lost since `copy` was made.
+    pub async fn give_back(&self, copy: &DirectoryCopy) -> Result<(), LedgerError> {
+        self.post("/v1/directory/copies", encode(copy)).await.map(drop)
+    }
+
+    async fn post(&self, path: &str, body: Vec<u8>) -> Result<Bytes, LedgerError> {
+        Ok(self.0.call(Method::POST, path, body.into(), APPEND_WAIT + MARGIN).await?.ok()?.body)
     }
 }
 

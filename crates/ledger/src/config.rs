@@ -11,7 +11,7 @@ use protocol::{GroupId, PublicKey, Trust, Weight};
 use replica::Machine;
 use serde::{Deserialize, Serialize};
 use tlog::Signer;
-use transport::{BearerToken, Client};
+use transport::{Callers, Client, Party, RoleToken};
 use witness::client::Witness;
 
 /// Everything that one ledger replica needs. Addresses are `host:port`.
@@ -37,8 +37,10 @@ pub struct Config {
     /// The fronts' key for Oblivious HTTP, which offers are to name.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gateway: Option<PublicKey>,
-    /// The operator's token: demanded of callers, and shown to aggregators.
-    pub token: BearerToken,
+    /// The ledger's own token, for calling aggregators.
+    pub token: RoleToken,
+    /// Who may call it.
+    pub callers: Callers,
     /// The secret of the log's key, `trust.ledger.log`.
     pub log_seed: Seed,
     /// A secret that the replicas share, by which they know each other and seal their files.
@@ -80,6 +82,10 @@ impl Config {
             ensure!(!addresses.is_empty(), "add the addresses of group {id} to `groups`");
         }
         Ok(())
+    }
+
+    pub(crate) fn aggregator_client(&self) -> Client {
+        Client::plain().with_token(self.token.shown_to(Party::Aggregator))
     }
 
     pub(crate) fn signer(&self) -> Signer {

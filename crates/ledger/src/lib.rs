@@ -19,6 +19,7 @@ mod deposit;
 mod health;
 mod node;
 mod offers;
+mod permissions;
 mod plan;
 mod reconcile;
 mod refill;

@@ -17,6 +17,7 @@ use crate::{
     Config, Group,
     cosign::Cosigning,
     offers::Offering,
+    permissions::CopyKey,
     refill::Copies,
     server,
     state::{Command, Context, State},
@@ -29,10 +30,11 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(10 * 60);
 pub(crate) struct Node {
     pub replica: Replica<State>,
     pub clock: SteadyClock,
+    pub copy_key: CopyKey,
     first_groups: Vec<Group>,
     /// While this replica leads: what keeps its checkpoints from being witnessed.
     pub stalled: watch::Sender<Option<String>>,
-    /// That it has been sent with the token, since it started.
+    /// How many it has been sent since it started, probes and metrics aside.
     pub requests: AtomicU64,
     changes: watch::Sender<()>,
 }
@@ -56,6 +58,7 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
         replica: Replica::start(replica_config(&config), peers, context).await?,
         first_groups: config.groups.clone(),
         clock,
+        copy_key: CopyKey::new(&config.peer_seed),
         stalled: watch::Sender::new(None),
         requests: AtomicU64::new(0),
     });
@@ -64,8 +67,8 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
     let lead = || async {
         tokio::join!(cosigning.run(&node), offering.run(&node), free_abandoned_pieces(&node));
     };
-    let health = transport::health_routes(node.clone(), Some(&config.token));
-    let routes = config.token.guard(server::router(node.clone())).merge(health);
+    let health = transport::health_routes(node.clone(), Some(&config.callers));
+    let routes = server::router(node.clone(), &config.callers).merge(health);
     let stopped = async {
         stop.await;
         node.replica.hand_over().await;

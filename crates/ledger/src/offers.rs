@@ -52,7 +52,7 @@ struct Desk {
 
 impl Offering {
     pub fn new(config: &Config) -> Self {
-        let client = Client::plain().with_token(config.token.clone()).with_response_limit(MAX_ANSWER_BYTES);
+        let client = config.aggregator_client().with_response_limit(MAX_ANSWER_BYTES);
         Self { trust: config.trust.clone(), client, gateway: config.gateway, tokens: config.tokens }
     }
 

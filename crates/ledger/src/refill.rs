@@ -31,7 +31,7 @@ enum Holder<'a> {
 
 impl Copies {
     pub fn new(config: &Config) -> Self {
-        Self(Client::plain().with_token(config.token.clone()))
+        Self(config.aggregator_client())
     }
 
     /// Extends the log to one of the checkpoints in `wanted`. False if nobody has the entries.

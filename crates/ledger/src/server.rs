@@ -6,7 +6,7 @@ use std::{
 };
 
 use axum::{
-    Router,
+    Extension, Router,
     body::Body,
     extract::{self, Path, Request},
     http::header::CONTENT_TYPE,
@@ -15,18 +15,19 @@ use axum::{
     routing::{get, post, put},
 };
 use bytes::Bytes;
-use ledger_client::{APPEND_WAIT, FOLLOW_WAIT, MAX_BLOB_BYTES, Shelf};
+use ledger_client::{APPEND_WAIT, Directory, FOLLOW_WAIT, MAX_BLOB_BYTES, Shelf};
 use protocol::{LogUpdate, MAX_ENTRY_BYTES, decode, encode, service::STATUS_PATH};
 use replica::Unavailable;
 use tlog::Hash;
 use tokio::{task::spawn_blocking, time::timeout};
-use transport::{Problem, StatusCode, read_body};
+use transport::{Callers, Party, Problem, StatusCode, read_body};
 
 use crate::{
     Status,
     backlog::backlog,
     blobs,
     node::Node,
+    permissions::{may_amend, may_append, may_store},
     state::{Command, Gate, State},
 };
 
@@ -39,20 +40,30 @@ const BLOB_BODY_TIMEOUT: Duration = Duration::from_secs(120);
 const PAGE_BYTES: usize = 1 << 20;
 
 type Shared = extract::State<Arc<Node>>;
+type Caller = Extension<Party>;
 /// A shelf and a hash.
 type BlobPath = Path<(String, String)>;
 
-pub(crate) fn router(node: Arc<Node>) -> Router {
-    Router::new()
+pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
+    use Party::{Aggregator, Front, Issuer};
+    // What is written through these is checked again, by `permissions`.
+    let for_followers = Router::new()
         .route("/v1/follow/{size}/{time}", get(follow))
         .route("/v1/entries", post(append))
-        .route("/v1/jobs/{count}", post(append_job))
         .route("/v1/blobs/{shelf}", put(put_blob))
+        .route("/v1/directory", get(directory).post(amend));
+    let for_fronts = Router::new()
+        .route("/v1/jobs/{count}", post(append_job))
         .route("/v1/blobs/{shelf}/{hash}", get(get_blob).head(head_blob))
-        .route("/v1/directory", get(directory).post(amend))
+        .route("/v1/directory/copies", post(take_back))
+        .route(STATUS_PATH, get(status));
+    let for_the_operator = Router::new()
         .route("/v1/machines/{name}/lost", post(declare_lost))
-        .route("/v1/backlog", get(missing_releases))
-        .route(STATUS_PATH, get(status))
+        .route("/v1/backlog", get(missing_releases));
+    callers
+        .guard(&[Front, Aggregator, Issuer], for_followers)
+        .merge(callers.guard(&[Front], for_fronts))
+        .merge(callers.guard(&[], for_the_operator))
         .route_layer(map_request_with_state(node.clone(), count))
         .with_state(node)
 }
@@ -92,13 +103,16 @@ fn page(state: &State, from: u64) -> Result<LogUpdate, Problem> {
     Ok(LogUpdate { checkpoint: published.note.clone(), size: published.size, entries })
 }
 
-async fn append(node: Shared, body: Body) -> Result<(), Problem> {
+async fn append(node: Shared, Extension(caller): Caller, body: Body) -> Result<(), Problem> {
     let body = read_body(body, MAX_APPEND_BYTES, APPEND_BODY_TIMEOUT).await?;
     let entries: Vec<Bytes> = decode(&body)
         .map_err(|_| Problem::bad_request("malformed", "the body must be an encoded list of entries"))?;
     if let Some(entry) = entries.iter().find(|entry| !(1..=MAX_ENTRY_BYTES).contains(&entry.len())) {
         let detail = format!("an entry must have 1 to {MAX_ENTRY_BYTES} bytes, and one has {}", entry.len());
         return Err(Problem::bad_request("entry_size", detail));
+    }
+    if !entries.iter().all(|entry| may_append(caller, entry)) {
+        return Err(caller.may_not("append that kind of entry"));
     }
     let ids = entries.iter().map(|entry| Hash::leaf(entry)).collect();
     commit(&node, ids, Command::Append(entries)).await
@@ -140,8 +154,16 @@ async fn commit(node: &Node, ids: Vec<Hash>, command: Command) -> Result<(), Pro
     })
 }
 
-async fn put_blob(node: Shared, Path(shelf): Path<String>, body: Body) -> Result<(), Problem> {
+async fn put_blob(
+    node: Shared,
+    Extension(caller): Caller,
+    Path(shelf): Path<String>,
+    body: Body,
+) -> Result<(), Problem> {
     let shelf = shelf_named(&shelf)?;
+    if !may_store(caller, shelf) {
+        return Err(caller.may_not(&format!("store {} blobs", shelf.name())));
+    }
     require_in_touch(&node)?;
     let blob = read_body(body, MAX_BLOB_BYTES, BLOB_BODY_TIMEOUT).await?;
     let (name, commands) = in_background(move || blobs::split(shelf, &blob)).await?;
@@ -186,13 +208,38 @@ async fn stored_blob(node: &Node, Path((shelf, name)): BlobPath) -> Result<(Shel
 
 async fn directory(node: Shared) -> Result<Vec<u8>, Problem> {
     require_in_touch(&node)?;
-    node.replica.read(|state| encode(&state.directory)).map_err(unavailable)
+    let directory = node.replica.read(|state| state.directory.clone()).map_err(unavailable)?;
+    Ok(encode(&node.copy_key.copy(directory)))
 }
 
-async fn amend(node: Shared, body: Body) -> Result<(), Problem> {
+async fn amend(node: Shared, Extension(caller): Caller, body: Body) -> Result<Vec<u8>, Problem> {
     let changes = decode(&read_body(body, MAX_AMENDMENT_BYTES, APPEND_BODY_TIMEOUT).await?)
         .map_err(|_| Problem::bad_request("malformed", "the body must be an encoded directory"))?;
     require_in_touch(&node)?;
+    let is_allowed =
+        || node.replica.read(|state| may_amend(caller, &changes, &state.catalog)).map_err(unavailable);
+    if !is_allowed()? {
+        // The job that is to be retired may have been logged through another replica a moment ago.
+        node.replica.barrier().await.map_err(unavailable)?;
+    }
+    if !is_allowed()? {
+        return Err(caller.may_not("make that change to the directory"));
+    }
+    merge(&node, changes).await?;
+    directory(node).await
+}
+
+async fn take_back(node: Shared, Extension(caller): Caller, body: Body) -> Result<(), Problem> {
+    let copy = decode(&read_body(body, MAX_AMENDMENT_BYTES, APPEND_BODY_TIMEOUT).await?).map_err(|_| {
+        Problem::bad_request("malformed", "the body must be an encoded copy of the directory")
+    })?;
+    let forged = || caller.may_not("give back a directory that did not come from this ledger");
+    let directory = node.copy_key.check(copy).ok_or_else(forged)?;
+    require_in_touch(&node)?;
+    merge(&node, directory).await
+}
+
+async fn merge(node: &Node, changes: Directory) -> Result<(), Problem> {
     node.replica.propose(Command::Amend(changes)).await.map_err(unavailable)?;
     // So that the caller finds its change here.
     node.replica.barrier().await.map_err(unavailable)

@@ -1,5 +1,5 @@
-//! What the operator's own processes send to an aggregator. Each request carries the operator's bearer token,
-//! which keeps outsiders away; the aggregator does not trust the sender for it.
+//! What the operator's own processes send to an aggregator. Each request carries its sender's token,
+//! which keeps outsiders and other roles away; the aggregator does not trust the sender for it.
 
 use std::collections::BTreeSet;
 

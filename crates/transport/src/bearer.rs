@@ -2,24 +2,13 @@
 
 use std::{fmt, str::FromStr};
 
-use aws_lc_rs::{constant_time::verify_slices_are_equal, hmac};
-use axum::{
-    Router,
-    extract::Request,
-    middleware::{Next, from_fn},
-    response::IntoResponse,
-};
-use http::{
-    HeaderMap, HeaderValue, StatusCode,
-    header::{AUTHORIZATION, WWW_AUTHENTICATE},
-};
+use aws_lc_rs::hmac;
+use http::HeaderValue;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use zeroize::Zeroizing;
 
-use crate::Problem;
-
 const MIN_LENGTH: usize = 16;
-const SCHEME: &str = "Bearer ";
+pub(crate) const SCHEME: &str = "Bearer ";
 
 /// A bearer secret. It is serialised as its text, and `Debug` shows nothing of it.
 #[derive(Clone)]
@@ -38,43 +27,15 @@ impl BearerToken {
         Self(Zeroizing::new(hex::encode(secret.as_slice())))
     }
 
-    /// A token that reads metrics and nothing else. This one cannot be worked out from it.
-    pub fn for_metrics(&self) -> Self {
+    /// Another token, for `purpose`. This one cannot be worked out from it.
+    pub(crate) fn derive(&self, purpose: &str) -> Self {
         let key = hmac::Key::new(hmac::HMAC_SHA256, self.0.as_bytes());
-        Self(Zeroizing::new(hex::encode(hmac::sign(&key, b"tally metrics token v1\n"))))
+        Self(Zeroizing::new(hex::encode(hmac::sign(&key, purpose.as_bytes()))))
     }
 
     /// The secret itself, to hand to whoever should have it.
     pub fn reveal(&self) -> &str {
         &self.0
-    }
-
-    /// Answers 401 to any request for `router` that lacks this token. Routes added later are not guarded.
-    pub fn guard<S: Clone + Send + Sync + 'static>(&self, router: Router<S>) -> Router<S> {
-        let token = self.clone();
-        router.layer(from_fn(move |request: Request, next: Next| {
-            let verdict = token.check(request.headers());
-            async move {
-                match verdict {
-                    Ok(()) => next.run(request).await,
-                    Err(problem) => ([(WWW_AUTHENTICATE, "Bearer")], problem).into_response(),
-                }
-            }
-        }))
-    }
-
-    /// Whether a request's headers carry this token.
-    pub fn check(&self, headers: &HeaderMap) -> Result<(), Problem> {
-        let shown = headers
-            .get(AUTHORIZATION)
-            .and_then(|value| value.as_bytes().split_at_checked(SCHEME.len()))
-            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case(SCHEME.as_bytes()));
-        let (code, detail) = match shown {
-            Some((_, shown)) if verify_slices_are_equal(shown, self.0.as_bytes()).is_ok() => return Ok(()),
-            Some(_) => ("wrong_token", "that is not this server's token; is it from another deployment?"),
-            None => ("no_token", "this needs a token; send the header `Authorization: Bearer <token>`"),
-        };
-        Err(Problem::new(StatusCode::UNAUTHORIZED, code, detail))
     }
 
     pub(crate) fn header(&self) -> HeaderValue {

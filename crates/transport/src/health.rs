@@ -6,7 +6,7 @@ use axum::{Router, extract::State, http::header::CONTENT_TYPE, response::IntoRes
 use http::StatusCode;
 use tokio::task::spawn_blocking;
 
-use crate::BearerToken;
+use crate::{Callers, Party};
 
 /// A node that can say how it is. Its methods may block. Nothing that they say may depend on a phone's counts (P7).
 pub trait Health: Send + Sync + 'static {
@@ -21,15 +21,14 @@ pub trait Health: Send + Sync + 'static {
 #[derive(Default)]
 pub struct Metrics(String);
 
-/// The routes of `node`. The probes tell one bit, and are open. `/metrics` takes `token`'s
-/// [`for_metrics`](BearerToken::for_metrics), unless the node has no token.
-pub fn health_routes(node: Arc<dyn Health>, token: Option<&BearerToken>) -> Router {
+/// The routes of `node`. The probes tell one bit, and are open. `/metrics` is for the monitor, unless the node
+/// has no `callers` because another party runs it.
+pub fn health_routes(node: Arc<dyn Health>, callers: Option<&Callers>) -> Router {
     let mut routes = Router::new().route("/metrics", get(metrics));
-    if let Some(token) = token {
-        routes = token.for_metrics().guard(routes);
+    if let Some(callers) = callers {
+        routes = callers.guard(&[Party::Monitor], routes);
     }
-    // The guard also covers the answer for unknown paths, which must not carry over to the caller's routes.
-    let routes = routes.reset_fallback().route("/livez", get(async || "live\n"));
+    let routes = routes.route("/livez", get(async || "live\n"));
     routes.route("/readyz", get(readiness)).with_state(node)
 }
 

@@ -21,8 +21,8 @@ use tokio::{
     task::JoinSet,
 };
 use transport::{
-    BearerToken, Bytes, CallError, Client, Method, PeerCertificate, Problem, Replicas, Response, StatusCode,
-    listen, serve, serve_tls,
+    BearerToken, Bytes, CallError, Client, Method, Party, PeerCertificate, Problem, Replicas, Response,
+    RoleToken, StatusCode, listen, serve, serve_tls,
 };
 
 const OK: &[u8] = b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\nok";
@@ -156,16 +156,22 @@ async fn a_caller_still_sending_a_large_body_hears_why_it_was_refused() {
 }
 
 #[tokio::test]
-async fn a_guard_admits_only_its_token() {
-    let token = BearerToken::generate();
-    let address = start(token.guard(router())).await;
+async fn a_guard_admits_only_its_roles() {
+    let operator = RoleToken::generate();
+    let front = operator.for_role(Party::Front);
+    let token = front.shown_to(Party::Ledger);
+    let address = start(operator.callers_of(Party::Ledger).guard(&[Party::Front], router())).await;
     let refusal = async |client: Client| echo(&client, &address, "").await.unwrap().ok().unwrap_err();
     assert_eq!(refusal(Client::plain()).await.code, "no_token");
     let prefix = token.reveal()[..32].parse().unwrap();
-    for wrong in [BearerToken::generate(), prefix] {
+    for wrong in
+        [BearerToken::generate(), prefix, front.shown_to(Party::Issuer), front.reveal().parse().unwrap()]
+    {
         let problem = refusal(Client::plain().with_token(wrong)).await;
         assert_eq!((problem.status, &*problem.code), (StatusCode::UNAUTHORIZED, "wrong_token"));
     }
+    let issuer = operator.for_role(Party::Issuer).shown_to(Party::Ledger);
+    assert_eq!(refusal(Client::plain().with_token(issuer)).await.status, StatusCode::FORBIDDEN);
     let stored: BearerToken = serde_json::from_str(&serde_json::to_string(&token).unwrap()).unwrap();
     assert!(echo(&Client::plain().with_token(stored), &address, "").await.unwrap().ok().is_ok());
     assert_eq!(format!("{token:?}"), "BearerToken(..)");

@@ -16,6 +16,7 @@ mod operating;
 mod outsiders;
 mod relaying;
 mod releases;
+mod roles;
 mod running;
 mod sdk;
 mod site;

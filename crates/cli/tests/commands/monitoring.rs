@@ -95,8 +95,10 @@ async fn every_node_gives_what_the_alerts_read_to_a_token_that_can_do_no_more() 
     for node in &nodes {
         assert!(config.contains(&node.address(Service::Status)));
         assert_eq!(get(&stranger, node, "/livez").await.unwrap().0, StatusCode::OK);
-        for (client, path) in [(&stranger, "/metrics"), (&monitor, "/status")] {
-            let refused = get(client, node, path).await.unwrap().0 == StatusCode::UNAUTHORIZED;
+        for (client, path, refusal) in
+            [(&stranger, "/metrics", StatusCode::UNAUTHORIZED), (&monitor, "/status", StatusCode::FORBIDDEN)]
+        {
+            let refused = get(client, node, path).await.unwrap().0 == refusal;
             assert_eq!(refused, !node.role.is_outside(), "{} {path}", node.name);
         }
         let (_, page) = get(&monitor, node, "/metrics").await.unwrap();

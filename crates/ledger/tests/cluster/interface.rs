@@ -4,7 +4,7 @@ use bytes::Bytes;
 use host::Seed;
 use ledger_client::{Ledger, Shelf};
 use protocol::{Build, Entry, Hash, LogUpdate, MAX_ENTRY_BYTES, decode, encode};
-use transport::{BearerToken, Method, StatusCode};
+use transport::{Method, RoleToken, StatusCode};
 
 use crate::rig::{Cluster, START, entries, eventually};
 
@@ -83,7 +83,7 @@ async fn bad_requests_are_refused_and_change_nothing() {
     }
     let beyond = cluster.call(0, Method::GET, &format!("/v1/follow/{0}/{0}", u64::MAX), Vec::new()).await;
     assert_eq!(beyond.unwrap().status, StatusCode::SERVICE_UNAVAILABLE);
-    let stranger = Ledger::new(vec![cluster.config(0).listen], BearerToken::generate());
+    let stranger = Ledger::new(vec![cluster.config(0).listen], &RoleToken::generate());
     assert!(stranger.append(&entries([2])).await.unwrap_err().to_string().contains("401"));
 
     cluster.append(&entries([3])).await;

@@ -10,6 +10,7 @@ use protocol::{
     Build, Catalog, Entry, GroupId, Hash, Key, KeyTerms, Model, PublicKey, Slot, decode, encode,
     service::{KEYS_PATH, KeyRequest},
 };
+use transport::Party;
 
 use crate::rig::{Cluster, Port, Process, START, eventually};
 
@@ -26,7 +27,8 @@ fn start_group(cluster: &Cluster, port: &Port, group: u32, disk: u8) -> Process 
         let terms = KeyTerms { public, group: GroupId(group), slots, readers };
         encode(&Key { quote: chip.quote(identity, &terms.digest()), terms })
     };
-    Process::serve(port, cluster.token.guard(Router::new().route(KEYS_PATH, post(give_key))))
+    let callers = cluster.token.callers_of(Party::Aggregator);
+    Process::serve(port, callers.guard(&[Party::Ledger], Router::new().route(KEYS_PATH, post(give_key))))
 }
 
 fn keys(log: &Catalog, slot: Slot) -> Vec<PublicKey> {

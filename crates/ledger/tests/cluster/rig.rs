@@ -17,7 +17,7 @@ use replica::{Machine, Role};
 use tempfile::TempDir;
 use tlog::{Policy, Signer, Witnessed};
 use tokio::{net::TcpSocket, runtime::Runtime, time::sleep};
-use transport::{BearerToken, Client, Method, Response};
+use transport::{Client, Method, Party, Response, RoleToken};
 use witness::client::Witness;
 
 /// Far longer than anything should take.
@@ -44,7 +44,8 @@ pub struct ReplicaProcess {
 pub struct Cluster {
     pub trust: Trust,
     pub vendor: Vendor,
-    pub token: BearerToken,
+    /// The operator's.
+    pub token: RoleToken,
     pub groups: Vec<Group>,
     pub replicas: [Option<ReplicaProcess>; 3],
     pub witnesses: [Option<Process>; 4],
@@ -115,7 +116,7 @@ impl Cluster {
                 ledger,
             },
             vendor,
-            token: BearerToken::generate(),
+            token: RoleToken::generate(),
             groups: Vec::new(),
             replicas: Default::default(),
             witnesses: Default::default(),
@@ -155,7 +156,8 @@ impl Cluster {
             listen_peers: self.peer_ports[n].address.clone(),
             clock_plan: Some(self.path("clock")),
             checkpoint_every_bytes: 8 << 20,
-            token: self.token.clone(),
+            token: self.token.for_role(Party::Ledger),
+            callers: self.token.callers_of(Party::Ledger),
             log_seed: Seed::from([9; 32]),
             peer_seed: Seed::from([8; 32]),
             witnesses: self.witness_addresses(),
@@ -204,16 +206,16 @@ impl Cluster {
 
     /// A client of all the replicas.
     pub fn ledger(&self) -> Ledger {
-        Ledger::new(self.ports.iter().map(|port| port.address.clone()).collect(), self.token.clone())
+        Ledger::new(self.ports.iter().map(|port| port.address.clone()).collect(), &self.token)
     }
 
     /// A client of one.
     pub fn replica(&self, n: usize) -> Ledger {
-        Ledger::new(vec![self.ports[n].address.clone()], self.token.clone())
+        Ledger::new(vec![self.ports[n].address.clone()], &self.token)
     }
 
     pub async fn call(&self, n: usize, method: Method, path: &str, body: Vec<u8>) -> Option<Response> {
-        let client = self.client.clone().with_token(self.token.clone());
+        let client = self.client.clone().with_token(self.token.shown_to(Party::Ledger));
         client.call(method, &self.ports[n].address, path, Bytes::from(body), PATIENCE).await.ok()
     }
 

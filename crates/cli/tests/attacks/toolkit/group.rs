@@ -11,7 +11,7 @@ use protocol::{
 };
 use serde_json::Value;
 use tempfile::TempDir;
-use transport::{Bytes, Client, Method, Replicas};
+use transport::{Bytes, Client, Method, Party, Replicas, RoleToken};
 
 use super::{
     Log, TIMEOUT,
@@ -37,9 +37,14 @@ pub struct Replica {
 
 impl Group {
     /// Takes over machines that are not running, and routes their way to the ledger through a gateway.
-    pub(super) fn of(machines: impl Iterator<Item = (Node, MachineFolder)>) -> Self {
-        let replicas: Vec<_> = machines.map(Replica::new).collect();
-        let ledger = Replicas::new(replicas[0].client.clone(), replicas[0].host().ledger);
+    pub(super) fn of(machines: impl Iterator<Item = (Node, MachineFolder)>, operator: &RoleToken) -> Self {
+        let client = Client::plain().with_token(operator.shown_to(Party::Aggregator));
+        let replicas: Vec<_> =
+            machines.map(|(node, folder)| Replica::new(node, folder, client.clone())).collect();
+        // The gateway passes requests on under the group's own token, so the ledger allows no more than it would.
+        let host = replicas[0].host();
+        let ledger =
+            Replicas::new(Client::plain().with_token(host.token.shown_to(Party::Ledger)), host.ledger);
         Self::behind_gateway(replicas, ledger, None)
     }
 
@@ -51,7 +56,7 @@ impl Group {
             let folder = home.path().join(&node.machine);
             files::replace(&folder, &files::read(original.folder.path()));
             fs::remove_dir_all(folder.join("logs")).ok();
-            Replica::new((node, MachineFolder::at(folder).unwrap()))
+            Replica::new(node, MachineFolder::at(folder).unwrap(), original.client.clone())
         };
         let replicas: Vec<_> = self.replicas.iter().map(copy).collect();
         for replica in &replicas {
@@ -155,10 +160,9 @@ impl Group {
 }
 
 impl Replica {
-    fn new((node, folder): (Node, MachineFolder)) -> Self {
+    fn new(node: Node, folder: MachineFolder, client: Client) -> Self {
         let process = Process::new(node, folder.clone(), Binaries::beside(TALLY));
-        let replica = Self { process, folder, client: Client::plain() };
-        Self { client: Client::plain().with_token(replica.host().token), ..replica }
+        Self { process, folder, client }
     }
 
     pub fn address(&self, service: Service) -> String {

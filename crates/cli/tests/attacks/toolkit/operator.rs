@@ -83,7 +83,8 @@ impl Setup {
         let deployment = init(&topology, folder.path().join("deployment"), options).unwrap();
         let group = |id: u8| {
             let nodes = topology.nodes().into_iter().filter(|node| node.group == Some(GroupId(id.into())));
-            Group::of(nodes.map(|node| (node.clone(), deployment.machine(&node.machine))))
+            let machines = nodes.map(|node| (node.clone(), deployment.machine(&node.machine)));
+            Group::of(machines, &deployment.operator_token().unwrap())
         };
         Operator {
             groups: (0..self.shape.groups).map(group).collect(),

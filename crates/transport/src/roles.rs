@@ -1,0 +1,162 @@
+//! Who may call the deployment's internal routes: a token for each role, and a guard that names the roles it admits.
+//!
+//! A role never sends its token. It sends one derived from it for the kind of server that it calls, and a server keeps
+//! only the hashes of what it expects. So neither a machine's folder nor what others send it lets it act as another
+//! role towards a different kind of server. Every role's token is derived from the operator's, which no machine holds.
+
+use std::{collections::BTreeMap, fmt, str::FromStr, sync::Arc};
+
+use aws_lc_rs::digest::{SHA256, digest};
+use axum::{
+    Router,
+    extract::Request,
+    middleware::{Next, from_fn},
+    response::IntoResponse,
+};
+use http::{
+    HeaderMap, StatusCode,
+    header::{AUTHORIZATION, WWW_AUTHENTICATE},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{BearerToken, NotABearerToken, Problem, bearer::SCHEME};
+
+/// Whoever holds a token. All the machines of one role are one party.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Party {
+    /// The person with the deployment's `admin/` folder. Every guard admits the operator.
+    Operator,
+    /// The ledger's replicas.
+    Ledger,
+    /// The aggregators' hosts.
+    Aggregator,
+    /// The fronts.
+    Front,
+    /// The issuer of phones' tokens.
+    Issuer,
+    /// Whatever collects metrics.
+    Monitor,
+}
+
+/// One party's secret. It is serialised as its text, and `Debug` shows nothing of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct RoleToken(BearerToken);
+
+/// How a server recognises each party: by the SHA-256, in hex, of the token that it is shown. It is no secret.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Callers(BTreeMap<Party, String>);
+
+impl RoleToken {
+    /// A fresh token for an operator.
+    pub fn generate() -> Self {
+        Self(BearerToken::generate())
+    }
+
+    /// The secret itself, to put in a file.
+    pub fn reveal(&self) -> &str {
+        self.0.reveal()
+    }
+
+    /// What its holder sends to `server`. It is of no use at any other kind of server.
+    pub fn shown_to(&self, server: Party) -> BearerToken {
+        self.0.derive(&format!("tally token shown to {server} v1\n"))
+    }
+
+    /// From the operator's token: that of `role`.
+    pub fn for_role(&self, role: Party) -> Self {
+        match role {
+            Party::Operator => self.clone(),
+            _ => Self(self.0.derive(&format!("tally token of {role} v1\n"))),
+        }
+    }
+
+    /// From the operator's token: what the monitor sends. It is the same for every server, as Prometheus needs.
+    pub fn for_metrics(&self) -> BearerToken {
+        self.for_role(Party::Monitor).0
+    }
+
+    /// From the operator's token: what `server` needs to recognise everyone.
+    pub fn callers_of(&self, server: Party) -> Callers {
+        use Party::{Aggregator, Front, Issuer, Ledger, Monitor, Operator};
+        let shown = [Operator, Ledger, Aggregator, Front, Issuer]
+            .map(|role| (role, self.for_role(role).shown_to(server)));
+        let shown = shown.into_iter().chain([(Monitor, self.for_metrics())]);
+        Callers(shown.map(|(party, token)| (party, fingerprint(token.reveal().as_bytes()))).collect())
+    }
+}
+
+impl Callers {
+    /// Lets only the operator and `allowed` use the routes that `router` has now. Their handlers can extract the caller
+    /// as an `Extension<Party>`. Another party is answered 403, and a stranger 401.
+    pub fn guard<S: Clone + Send + Sync + 'static>(
+        &self,
+        allowed: &'static [Party],
+        router: Router<S>,
+    ) -> Router<S> {
+        let callers = Arc::new(self.clone());
+        router.route_layer(from_fn(move |mut request: Request, next: Next| {
+            let caller = callers.identify(request.headers());
+            async move {
+                match caller {
+                    Ok(caller) if caller == Party::Operator || allowed.contains(&caller) => {
+                        request.extensions_mut().insert(caller);
+                        next.run(request).await
+                    }
+                    Ok(caller) => caller.may_not("make this request").into_response(),
+                    Err(problem) => ([(WWW_AUTHENTICATE, "Bearer")], problem).into_response(),
+                }
+            }
+        }))
+    }
+
+    fn identify(&self, headers: &HeaderMap) -> Result<Party, Problem> {
+        let refuse = |code, detail| Problem::new(StatusCode::UNAUTHORIZED, code, detail);
+        let (_, shown) = headers
+            .get(AUTHORIZATION)
+            .and_then(|value| value.as_bytes().split_at_checked(SCHEME.len()))
+            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case(SCHEME.as_bytes()))
+            .ok_or_else(|| refuse("no_token", "this needs a token; send `Authorization: Bearer <token>`"))?;
+        // Hashes are compared, so the time taken says nothing of use about a token.
+        let shown = fingerprint(shown);
+        let caller = self.0.iter().find_map(|(party, expected)| (*expected == shown).then_some(*party));
+        caller.ok_or_else(|| {
+            refuse("wrong_token", "this server does not know that token; is it another deployment's?")
+        })
+    }
+}
+
+impl Party {
+    /// The answer to this party when it tries to do `what`, which its role does not allow.
+    pub fn may_not(self, what: &str) -> Problem {
+        Problem::new(StatusCode::FORBIDDEN, "wrong_role", format!("the {self}'s token may not {what}"))
+    }
+}
+
+/// Tokens are derived from these names, so they must not change.
+impl fmt::Display for Party {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Operator => "operator",
+            Self::Ledger => "ledger",
+            Self::Aggregator => "aggregator",
+            Self::Front => "front",
+            Self::Issuer => "issuer",
+            Self::Monitor => "monitor",
+        })
+    }
+}
+
+impl FromStr for RoleToken {
+    type Err = NotABearerToken;
+
+    fn from_str(text: &str) -> Result<Self, NotABearerToken> {
+        text.parse().map(Self)
+    }
+}
+
+fn fingerprint(token: &[u8]) -> String {
+    hex::encode(digest(&SHA256, token))
+}

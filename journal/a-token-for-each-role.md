@@ -1,0 +1,37 @@
+# A token for each role
+
+## The problem
+One bearer token opened every internal route, and every front and the issuer held it. Those are the machines that face the internet.
+Whoever broke into one could log keys and offers, declare slots or machines lost, spend a job's budget on invented numbers, and grant
+himself any role in the engineers' API. Privacy never rested on that token, but counting did. Before the change, `commands/roles.rs`
+found 259 combinations of a stolen token and a request that were answered and should not have been.
+
+## What we do
+Each role has a token, derived from the operator's by HMAC. Each internal route names the roles that it admits
+(`transport/src/roles.rs`), and the ledger also checks what is written (`ledger/src/permissions.rs`).
+
+Two things would have undone a plain list of tokens.
+
+- **Servers see their callers' tokens.** `tally status` calls every front, so a front would learn the operator's token at the next
+  look. A caller therefore sends a token derived for the kind of server that it calls, and a server stores only hashes.
+- **Fronts give the directory back** to a ledger that has lost its disks, and the directory holds the API's grants and the groups'
+  addresses. A front that may do that may grant anything. The ledger now hands the directory out with an HMAC under a key from its own
+  configuration, and takes back only copies that carry one. The directory only grows, so replaying an old copy adds nothing new.
+  A front can no longer merge copies into one, so it keeps each that no other includes.
+
+## Options
+These were weighed on paper.
+
+| Option | Verdict |
+|---|---|
+| Mutual TLS between servers | It would also protect the links, and name each machine. It adds certificates to the measured binary's host port and TLS to every batch. It is the next step if the private network cannot be trusted |
+| A random token for each pair of roles | The same protection, with a dozen secrets to keep in `admin/` for adding a group |
+| Sign each change to the directory as its author | The ledger would keep a list of signed changes instead of their merge. One tag on the whole is less code |
+| Only the operator restores the directory | A ledger that lost its disks would accept revoked tokens and offer retired jobs until someone came |
+
+## Limits
+- A token belongs to a role and not to a machine. One aggregator's host can log a `close` for another group's key, and can replay to
+  other aggregators what the operator, the ledger and the fronts sent it.
+- A front still does harm within its role. It can drop uploads, read releases, publish builds and models, create and retire jobs, and
+  show a group a false watermark, which loses the open slots.
+- Tokens cannot be changed without making every configuration again.
