@@ -92,7 +92,7 @@ impl Agreement {
         let relay = if deployment.relays()?.is_empty() { Relay::Off } else { Relay::On };
         let scenario = Scenario { relay, tokens: deployment.issuer()?.is_some(), ..self.scenario()? };
         let workload = Arc::new(scenario.workload(scenario.seconds)?);
-        let collection = Collection::watch(deployment, &workload, self.first())?;
+        let collection = Collection::watch(deployment, &scenario, &workload, self.first())?;
         if share.leads() {
             let api = collection.deployment.api(front::api::Role::Publisher)?;
             patiently("a front to log the build", async || {
@@ -142,7 +142,8 @@ impl Agreement {
         results.require_consistent_receipts()?;
 
         let scenario = self.scenario()?;
-        let collection = Collection::watch(deployment, &scenario.workload(scenario.seconds)?, self.first())?;
+        let collection =
+            Collection::watch(deployment, &scenario, &scenario.workload(scenario.seconds)?, self.first())?;
         let (releases, release_delay) = collection.releases().await?;
         let trial = Trial {
             tokens: collection.deployment.issuer()?.is_some(),
@@ -152,7 +153,7 @@ impl Agreement {
             ..Trial::of(&results, self.rate.into(), scenario.seconds, BTreeMap::new())
         };
         let saved_by_s = results.saved_by_ms.chunks(1000).map(|second| second.iter().sum()).collect();
-        let p99_ms_by_s = results.by_second.iter().map(|fates| fates.ms(0.99)).collect();
+        let p99_ms_by_s = trial.p99_ms_by_s.clone();
         Ok(Merged { trial, saved_by_s, p99_ms_by_s })
     }
 
@@ -175,6 +176,7 @@ impl Agreement {
             fault: None,
             groups: 0,
             fronts: 0,
+            whole_day: false,
             tokens: false,
         })
     }

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use deployment::Deployment;
-use fleet::{jobs::Jobs, workload::Workload};
+use fleet::workload::Workload;
 use protocol::{
     Build, Catalog, CheckedJob, CheckedOffer, Entry, Hash, Release, Scheduled, Slot, Slots, Standing, decode,
 };
@@ -17,7 +17,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::tally::Tally;
+use crate::{Scenario, tally::Tally};
 
 /// About as many entries as a day of closes, releases, keys and offers adds to the ledger.
 pub(crate) const ENTRIES_IN_A_DAY: u64 = 150;
@@ -37,10 +37,14 @@ pub(crate) struct Collection {
 
 impl Collection {
     /// Starts to watch the ledger, for a run of `workload` from the slot `first`.
-    pub fn watch(deployment: Deployment, workload: &Workload, first: Slot) -> Result<Self> {
+    pub fn watch(
+        deployment: Deployment,
+        scenario: &Scenario,
+        workload: &Workload,
+        first: Slot,
+    ) -> Result<Self> {
         let (trust, ledger) = (Arc::new(deployment.trust()?), deployment.ledger()?);
-        // The first is the fleet's own job by serial number, which no real deployment has.
-        let jobs = Jobs::compile(workload, first)?.planned.into_iter().skip(1).map(|planned| planned.job);
+        let jobs = scenario.jobs(workload, first)?.into_iter();
         let jobs = jobs.map(|job| job.check(&trust).map(Arc::new)).collect::<Result<_, _>>()?;
 
         let (sender, catalog) = watch::channel(Catalog::new(trust.clone()));
@@ -106,9 +110,9 @@ impl Collection {
         self.log_size().saturating_sub(ENTRIES_IN_A_DAY).max(1)
     }
 
-    /// A slot by which every job has ended and its grace is over.
+    /// A slot by which every release of the [`schedule`](Self::schedule) is due.
     pub fn afterwards(&self) -> Slot {
-        self.jobs.iter().map(|job| job.slots.end).fold(self.slots.end, Slot::max).plus(2)
+        self.schedule().map(|(_, release)| release.slots.end).fold(self.slots.end, Slot::max).plus(2)
     }
 
     /// Waits for the last slots to close. Returns every release, in the order of the jobs' schedules, and the time
@@ -139,8 +143,11 @@ impl Collection {
         checks.sum::<Result<u64>>().context("a release is wrong")
     }
 
-    fn schedule(&self) -> impl Iterator<Item = (&CheckedJob, Scheduled<'_>)> {
-        self.jobs.iter().flat_map(|job| job.schedule().into_iter().map(move |release| (&**job, release)))
+    /// The releases that cover any of the load's slots.
+    pub fn schedule(&self) -> impl Iterator<Item = (&CheckedJob, Scheduled<'_>)> {
+        let all =
+            self.jobs.iter().flat_map(|job| job.schedule().into_iter().map(move |release| (&**job, release)));
+        all.filter(|(_, release)| release.slots.overlaps(self.slots))
     }
 
     async fn until(&self, what: &str, holds: impl FnMut(&Catalog) -> bool) -> Result<()> {

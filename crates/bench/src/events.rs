@@ -8,10 +8,7 @@ use protocol::{Entry, decode};
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
-use crate::{
-    results::Results,
-    stage::{Stage, checkpointed_at},
-};
+use crate::stage::{Stage, checkpointed_at};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// An event is seen when it is over, so the ids that were open are those of so many looks earlier.
@@ -58,9 +55,9 @@ pub(crate) async fn observe(stage: &Stage, start: Instant, seconds: f64) -> Resu
 }
 
 impl Event {
-    pub(crate) fn with_p99(self, results: &Results) -> Self {
+    pub(crate) fn with_p99(self, p99_ms_by_s: &[f64]) -> Self {
         let second = self.at_s as usize;
-        let around = results.by_second.iter().take(second + 2).skip(second.saturating_sub(1));
-        Self { p99_ms: around.map(|fates| fates.ms(0.99)).fold(0.0, f64::max), ..self }
+        let around = p99_ms_by_s.iter().take(second + 2).skip(second.saturating_sub(1));
+        Self { p99_ms: around.copied().fold(0.0, f64::max), ..self }
     }
 }

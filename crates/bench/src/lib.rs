@@ -5,13 +5,16 @@
 //! that holds the p99, and compares its cost with the `floor` of work that no design can avoid.
 //! [`overload()`] offers twice that rate, and [`pairs()`] compares the cost of two kinds of load.
 //! With tokens on, each upload carries one from the `mint`, and the real issuer serves the fetches (`issuing`).
+//! [`day()`] sends a whole fleet's day through the example jobs.
 //! [`reads()`] has phones read the ledger through nginx.
 //! An [`Agreement`] offers the same load from several machines, to a deployment on others.
 
 mod apart;
 mod collection;
 mod cores;
+mod day;
 mod events;
+mod examples;
 mod floor;
 mod issuing;
 mod load;
@@ -35,6 +38,7 @@ mod trial;
 
 pub use apart::{Agreement, Merged};
 pub use cores::Cores;
+pub use day::{Day, day};
 pub use events::Event;
 pub use floor::Floor;
 pub use overload::{Overload, overload};

@@ -120,7 +120,7 @@ impl Filling<'_> {
         let mut addresses: Vec<_> =
             stage.cluster.with_role(Role::Aggregator).map(|p| p.node().address(Service::Main)).collect();
         // Two senders share each core, so that one seals while the other waits for its receipts.
-        let (cores, keys) = (scenario.cores.phones.repeat(2), scenario.keys);
+        let cores = scenario.cores.phones.repeat(2);
         let senders = cores.iter().zip(0..batches).map(|(core, first)| {
             addresses.rotate_left(1);
             let group = Replicas::new(
@@ -128,10 +128,10 @@ impl Filling<'_> {
                 addresses.clone(),
             );
             let (workload, catalog, progress) = (workload.clone(), stage.catalog.clone(), progress.clone());
-            let trust = trust.clone();
+            let (trust, scenario) = (trust.clone(), scenario.clone());
             let ours = (first..batches).step_by(cores.len());
             run_on(*core, async move || {
-                let (mut traffic, mut tally) = (Traffic::new(workload, trust, keys)?, Tally::default());
+                let (mut traffic, mut tally) = (Traffic::new(workload, trust, &scenario)?, Tally::default());
                 for batch in ours {
                     let uploads = (batch * BATCH..(batch + 1) * BATCH)
                         .map(|number| make(&mut traffic, &catalog.borrow(), number));

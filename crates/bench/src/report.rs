@@ -63,6 +63,9 @@ pub struct Trial {
     pub max_ms: f64,
     /// The highest p99 of the check-ins that were due in any one second.
     pub worst_second_p99_ms: f64,
+    /// The p99 of those that were due in each second.
+    #[serde(skip)]
+    pub p99_ms_by_s: Vec<f64>,
     /// The checkpoints and closes that fell while load was offered.
     pub events: Vec<Event>,
     /// The longest time without a receipt.
@@ -117,6 +120,7 @@ impl Trial {
         let all = results.during(0..usize::MAX);
         let saved = all.saved.count();
         let each = |used: Duration| used.as_secs_f64() * 1e6 / saved.max(1) as f64;
+        let p99_ms_by_s: Vec<_> = results.by_second.iter().map(|fates| fates.ms(0.99)).collect();
         let operators = cpu.iter().filter(|(role, _)| **role != Role::Relay.name());
         Self {
             offered_per_s: rate,
@@ -124,7 +128,8 @@ impl Trial {
             p50_ms: all.ms(0.5),
             p99_ms: all.ms(0.99),
             max_ms: all.ms(1.0),
-            worst_second_p99_ms: results.by_second.iter().map(|fates| fates.ms(0.99)).fold(0.0, f64::max),
+            worst_second_p99_ms: p99_ms_by_s.iter().copied().fold(0.0, f64::max),
+            p99_ms_by_s,
             longest_gap_ms: results
                 .saved_by_ms
                 .split(|saved| *saved > 0)

@@ -1,10 +1,11 @@
 //! What is measured.
 
 use anyhow::{Context, Result};
-use fleet::workload::Workload;
+use fleet::{jobs::Jobs, workload::Workload};
+use protocol::{Job, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::{Cores, Tls};
+use crate::{Cores, Tls, examples};
 
 /// The source of the jobs, and of how phones and warnings are distributed.
 const PEAK: &str = include_str!("../../../workloads/peak.toml");
@@ -44,6 +45,8 @@ pub struct Scenario {
     pub groups: u8,
     /// Fronts.
     pub fronts: u8,
+    /// Whether this is a whole fleet's day. The jobs are then the examples, and phones try until they are saved.
+    pub whole_day: bool,
     /// Whether uploads need tokens.
     pub tokens: bool,
 }
@@ -116,10 +119,19 @@ impl Scenario {
         Self { job_copies: 1, ids: 0, keys, ..self.clone() }
     }
 
+    /// The jobs of a run of `workload` from the midnight `first`.
+    pub(crate) fn jobs(&self, workload: &Workload, first: Slot) -> Result<Vec<Job>> {
+        if self.whole_day {
+            return examples::jobs(first);
+        }
+        // The first is the fleet's own job by serial number, which no real deployment has.
+        Ok(Jobs::compile(workload, first)?.planned.into_iter().skip(1).map(|planned| planned.job).collect())
+    }
+
     /// The peak workload, with a fresh seed, bent to this scenario for a trial of `seconds`.
     pub(crate) fn workload(&self, seconds: f64) -> Result<Workload> {
         let mut file: toml::Table = PEAK.parse()?;
-        let days = seconds / self.hour_s / 24.0;
+        let days = if self.whole_day { 1.0 } else { seconds / self.hour_s / 24.0 };
         let seed = rand::random::<u32>();
         file.extend(
             format!("seed = {seed}\ndays = {days:?}\nphase = [{{ duration_s = {seconds:?}, rate = 1 }}]")

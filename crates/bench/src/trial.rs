@@ -46,33 +46,18 @@ pub(crate) async fn trial(
     progress: &ProgressBar,
 ) -> Result<Trial> {
     let run = Run::prepare(scenario, seconds, progress).await?;
-    let (stage, phases) = (&run.stage, [Phase { rate, seconds }]);
-    let (log_size, cpu_before) = (stage.log_size(), stage.cpu_by_role());
     let disturb = async |start| {
         let fault = async {
             sleep(Duration::from_secs_f64(seconds / 3.0)).await;
-            strike(stage, scenario.fault).await
+            strike(&run.stage, scenario.fault).await
         };
-        tokio::try_join!(fault, observe(stage, start, seconds))
+        tokio::try_join!(fault, observe(&run.stage, start, seconds))
     };
-    let (mut results, (rejoin, events)) = run.offer(&phases, disturb).await?;
-    let spent_tokens = match scenario.tokens {
-        true => Some(stage.metric(stage.leader().await?, "tally_spent_tokens").await?),
-        false => None,
-    };
-    let checked = run.check([&mut results]).await?;
+    let (trial, (rejoin, events)) = run.trial(&[Phase { rate, seconds }], disturb).await?;
     Ok(Trial {
-        tokens: scenario.tokens,
-        events: events.into_iter().map(|event| event.with_p99(&results)).collect(),
-        exact_numbers: checked.exact_numbers,
-        most_cohorts_released: checked.most_cohorts,
-        close_to_release_ms: checked.delay.as_millis() as u64,
-        ledger_entries: stage.log_size() - log_size,
+        events: events.into_iter().map(|event| event.with_p99(&trial.p99_ms_by_s)).collect(),
         rejoin_s: rejoin.map(|took| took.as_secs_f64()),
-        replica_peak_mb: stage.peak_mb(Role::Aggregator),
-        spent_tokens,
-        front_peak_mb: stage.peak_mb(Role::Front),
-        ..Trial::of(&results, rate, seconds, stage.cpu_since(&cpu_before))
+        ..trial
     })
 }
 
@@ -95,6 +80,36 @@ impl<'a> Run<'a> {
             victim(&stage, false).await?.kill();
         }
         Ok(Self { stage, scenario, progress, workload, tally: tally.into() })
+    }
+
+    /// Offers `phases` once, checks the releases, and reports on both. `meanwhile` is told when the load began.
+    pub async fn trial<T>(
+        &self,
+        phases: &[Phase],
+        meanwhile: impl AsyncFnOnce(Instant) -> Result<T>,
+    ) -> Result<(Trial, T)> {
+        let (stage, tokens) = (&self.stage, self.scenario.tokens);
+        let (log_size, cpu_before) = (stage.log_size(), stage.cpu_by_role());
+        let (mut results, outcome) = self.offer(phases, meanwhile).await?;
+        let spent_tokens = match tokens {
+            true => Some(stage.metric(stage.leader().await?, "tally_spent_tokens").await?),
+            false => None,
+        };
+        let checked = self.check([&mut results]).await?;
+        let seconds: f64 = phases.iter().map(|phase| phase.seconds).sum();
+        let mean_rate = phases.iter().map(|phase| phase.rate * (phase.seconds / seconds)).sum();
+        let trial = Trial {
+            tokens,
+            exact_numbers: checked.exact_numbers,
+            most_cohorts_released: checked.most_cohorts,
+            close_to_release_ms: checked.delay.as_millis() as u64,
+            ledger_entries: stage.log_size() - log_size,
+            replica_peak_mb: stage.peak_mb(Role::Aggregator),
+            spent_tokens,
+            front_peak_mb: stage.peak_mb(Role::Front),
+            ..Trial::of(&results, mean_rate, seconds, stage.cpu_since(&cpu_before))
+        };
+        Ok((trial, outcome))
     }
 
     /// Offers `phases`, and runs the clock for as long. `meanwhile` is told when they began.

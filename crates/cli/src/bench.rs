@@ -1,9 +1,9 @@
 //! `tally bench`.
 
-use std::{collections::BTreeMap, num::NonZeroU8, time::Duration};
+use std::{collections::BTreeMap, num::NonZeroU8, thread::available_parallelism, time::Duration};
 
 use anyhow::{Result, ensure};
-use bench::{Cores, Fault, Keys, Measured, Mode, Relay, Scenario, Tls, measure, overload, pairs, reads};
+use bench::{Cores, Fault, Keys, Measured, Mode, Relay, Scenario, Tls, day, measure, overload, pairs, reads};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::{
@@ -34,7 +34,7 @@ pub struct Args {
     /// Real seconds in a simulated hour, and so between slot closes
     #[arg(long, default_value_t = 2.5)]
     hour_s: f64,
-    /// Cores that all the servers share; the phones get the rest [default: 2, or 1 on a small machine]
+    /// Cores that all the servers share; the phones get the rest [default: 2, or 1 on a small machine; half with --day]
     #[arg(long)]
     server_cores: Option<usize>,
     /// How many jobs run: a multiple of 20
@@ -70,6 +70,12 @@ pub struct Args {
     /// Alternate so many times with a control: 20 jobs, no ids, and even keys in place of hot ones
     #[arg(long, group = "kind", requires = "rate", conflicts_with = "fault")]
     pairs: Option<NonZeroU8>,
+    /// Send a whole fleet's day through the example jobs, pooled, and kill a leader at the peak. --rate is the peak's
+    #[arg(long, group = "kind", conflicts_with_all = ["fault", "jobs", "keys", "ids", "seconds", "hour_s"])]
+    day: bool,
+    /// The size of that fleet
+    #[arg(long, default_value_t = 40_000_000, requires = "day", value_parser = clap::value_parser!(u32).range(1000..))]
+    phones: u32,
     /// Have phones only read the ledger, through nginx, at each of these rates. A view is cached for 60 s
     #[arg(long, group = "kind", value_delimiter = ',', value_name = "RATES", conflicts_with_all = ["rate", "mode", "fault"])]
     reads: Vec<u32>,
@@ -85,12 +91,18 @@ pub async fn run(args: Args) -> Result<()> {
         numbers.iter().all(|n| n.is_finite() && *n > 0.0),
         "--rate, --seconds and --hour-s must be above 0"
     );
-    let cores = Cores::split(args.server_cores)?;
+    let half = || (available_parallelism().map_or(1, usize::from) / 2).max(1);
+    let cores = Cores::split(args.server_cores.or(args.day.then(half)))?;
     cores.take_phones_side()?;
     if !args.reads.is_empty() {
         let scenario = Scenario { relay: Relay::Off, tokens: false, ..args.scenario(Mode::Pooled, cores) };
         let read = async |progress: &_| reads(&scenario, &args.reads, args.history_days, progress).await;
         return print(&args, &BTreeMap::from([("reads", watched("reads".into(), read).await?)]));
+    }
+    if args.day {
+        let scenario = args.scenario(args.mode.unwrap_or(Mode::Pooled), cores);
+        let live = async |progress: &_| day(&scenario, args.phones, progress).await;
+        return print(&args, &watched("day".into(), live).await?);
     }
     if args.overload {
         return print(&args, &each_mode(&args, &cores, overload).await?);
@@ -154,6 +166,7 @@ impl Args {
             tokens: self.tokens.is_on(),
             relay: self.relay,
             tls: self.tls,
+            whole_day: false,
             rate: self.rate,
             seconds: self.seconds,
             hour_s: self.hour_s,

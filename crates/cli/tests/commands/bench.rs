@@ -17,3 +17,11 @@ fn the_benchmark_counts_every_server_of_the_default_deployment_and_sends_duplica
         assert!(above_zero(&report[figure]), "there are no {figure} in {report}");
     }
 }
+
+#[test]
+fn a_small_day_of_the_example_jobs_loses_nobody_when_its_leader_is_killed() {
+    let report = Site::empty().ok("bench --json --day --phones 6000 --rate 500");
+    let report: Value = serde_json::from_str(&report).unwrap();
+    assert!(report["saved"].as_u64() >= Some(6000), "{report}");
+    assert!(report["jobs"].as_u64() > Some(20) && report["replica_peak_mb"].as_u64() > Some(0), "{report}");
+}
