@@ -6,17 +6,19 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use counting::{Block, Table, copy_cells};
 use protocol::{
-    Catalog, CheckedJob, Entry, GroupId, Hash, Header, Layout, PublicKey, Release, ReleaseEntry, Slot, Slots,
-    Trust, Verdict, Watermark, decode, encode,
+    Catalog, CheckedJob, Entry, GroupId, Hash, Header, Layout, PublicKey, Release, ReleaseEntry, Scheduled,
+    Slot, Slots, Trust, Verdict, Watermark, decode, encode,
     service::{KeyRequest, Outcome, Reminder},
 };
 use replica::StateMachine;
 
-use super::{Command, Context, Counts, Due, PartialName, Records, State};
+use super::{Chunk, Command, Context, Due, PartialName, Records, State};
 use crate::{
-    draft::{Draft, unpad},
+    draft::{Draft, reveal},
     intake,
+    scratch::ScratchFile,
 };
 
 const GROUP: GroupId = GroupId(0);
@@ -56,6 +58,10 @@ impl Order {
 
     pub fn service(running: bool) -> Self {
         Self(if running { Command::ResumeService } else { Command::InterruptService })
+    }
+
+    pub fn close_before(before: Slot) -> Self {
+        Self(Command::Close { before, mark: Hash::default() })
     }
 
     pub fn give_up() -> Self {
@@ -134,12 +140,19 @@ impl Group {
             let mut partials = Vec::new();
             for key in &keys {
                 let name = PartialName { key: key.public, job: job.id(), slots };
-                let (_, windows) = self.state.partial(&name, &key.build()).ok()?;
-                partials.push(Counts::sum(&job, &windows).to_padded_bytes(&[]));
+                let partial = self.state.partial(&name, &key.build()).ok()?;
+                if job.is_small() {
+                    partials.push(partial.to_bytes());
+                } else {
+                    let listed: Vec<Chunk> = decode(&partial.to_bytes()).unwrap();
+                    partials.extend(
+                        listed.iter().map(|it| partial.chunk(&it.name).unwrap().in_memory().unwrap()),
+                    );
+                }
             }
-            let draft = Draft::new(&job, &job.scheduled(slots).unwrap(), &partials).unwrap();
+            let draft = draft_of(&job, &job.scheduled(slots).unwrap(), &partials).unwrap();
             let pieces = draft.pieces(PIECE_BYTES).map(|piece| Order(Command::Draft(piece))).collect();
-            let release = decode(&unpad(&[draft.padded])).unwrap();
+            let release = decode(&reveal(&job, &draft.entry, &[draft.padded])).unwrap();
             Some(Drafted { job, keys: keys.iter().map(|key| key.public).collect(), release, pieces })
         };
         self.state.releases_due(GROUP).into_iter().filter_map(draft).collect()
@@ -156,12 +169,28 @@ impl Group {
 
 /// The partial of one upload, for the job in `section`.
 pub fn partial_of(layout: &Layout, section: usize, record: &[u8]) -> Bytes {
-    let mut counts = Counts::new(layout.jobs().nth(section).unwrap());
-    counts.add_uploads(&[record], layout, section);
-    counts.totals().to_padded_bytes(&[])
+    let (job, section) = layout.sections().nth(section).unwrap();
+    if job.is_small() {
+        let mut table = Table::new(job);
+        Block::new(record, record.len()).count(job, section, &mut table);
+        return table.to_bytes().to_vec().into();
+    }
+    let mut cells = Vec::new();
+    copy_cells(record, section, &mut cells);
+    cells.into()
 }
 
 /// What the host would see of a draft of the job's first release, unless the partials are refused.
 pub fn draft_size(job: &CheckedJob, partials: &[Bytes]) -> Option<usize> {
-    Draft::new(job, &job.schedule()[0], partials).ok().map(|draft| draft.padded.len())
+    draft_of(job, &job.schedule()[0], partials).map(|draft| draft.padded.len())
+}
+
+fn draft_of(job: &CheckedJob, release: &Scheduled<'_>, partials: &[Bytes]) -> Option<Draft> {
+    if job.is_small() {
+        return Draft::of_tables(job, release, partials).ok();
+    }
+    // With memory for all the cells, it never touches the disk.
+    let mut scratch = ScratchFile::new(Default::default(), usize::MAX, Default::default());
+    let bytes = partials.iter().map(|partial| partial.len() as u64).sum();
+    Draft::of_cells(job, release, bytes, partials.iter().cloned(), &mut scratch).ok()
 }

@@ -98,7 +98,7 @@ fn damaged(file: &[u8], damages: &[u8]) -> Vec<u8> {
 
 /// The parts of an aggregator's checkpoint, less the ledger's entries. What restores can be written out again.
 pub fn restore(input: &[u8]) -> bool {
-    // Counts need only their jobs, and a key's quote would cost more to check than all the rest.
+    // Tables need only their jobs, and a key's quote would cost more to check than all the rest.
     static JOBS: LazyLock<Bytes> = LazyLock::new(|| {
         let is_job = |entry: &&Bytes| matches!(decode(entry), Ok(Entry::Job(_)));
         encode(&OPERATOR.catalog.entries().iter().filter(is_job).collect::<Vec<_>>()).into()
@@ -115,6 +115,8 @@ pub fn restore_seeds() -> Vec<Vec<u8>> {
 static RESTORE_SEED: LazyLock<Vec<Bytes>> = LazyLock::new(|| {
     let mut group = uploads::group();
     group.apply(&Order::count(OPERATOR.header(), [0x55; 64].into()));
+    // Records that wait to be counted would need their offer.
+    group.apply(&Order::close_before(OPERATOR.header().slot.plus(1)));
     let mut parts = group.checkpoint();
     parts.remove(1);
     parts

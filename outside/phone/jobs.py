@@ -52,7 +52,9 @@ def least_variances(job, share, m):
 
 def least_margin(job, share, variance):
     chances = 2 * days_touched(job.slots) * job.max_cohorts
-    return math.sqrt(2 * variance * math.log(chances / (share * job.budget.delta)))
+    sampler_error = (1 + math.exp(min(job.budget.epsilon, 32))) * len(caps(job)) * 2**-112
+    left = share * job.budget.delta / chances - sampler_error
+    return math.sqrt(-2 * variance * math.log(left)) if left > 0 else math.inf
 
 
 def check(job, trust):

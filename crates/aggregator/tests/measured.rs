@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fs, path::Path, process::Command};
 
-const MEASURED: &str = "aggregator attest ledger-client privacy protocol replica tlog transport x25519-batch";
+const MEASURED: &str = "aggregator attest constant-time counting ledger-client privacy protocol replica tlog transport x25519-batch";
 
 /// The libraries that a measured crate may name.
 const LIBRARIES: &str = "aws-lc-rs axum base64 bytes chacha20 futures-util hashbrown hex hmac http http-body-util \
@@ -10,9 +10,11 @@ const LIBRARIES: &str = "aws-lc-rs axum base64 bytes chacha20 futures-util hashb
     tokio-rustls tracing zeroize";
 
 /// Where `unsafe` is allowed: starting a process, the issuer's calls to AWS-LC, the processor's vector instructions,
+/// the assembly that hides masks from the optimiser and marks secrets for the taint check,
 /// and tests that stand in for the kernel's syncs, the random generator or the allocator.
 const UNSAFE: &[&str] = &[
     "chip/src/launch.rs",
+    "constant-time/src",
     "deployment/src/process.rs",
     "issuer/src/rsa.rs",
     "x25519-batch/src/vector",

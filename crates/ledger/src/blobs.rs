@@ -94,8 +94,10 @@ impl Blobs {
     }
 
     /// Lets go of the bytes of a piece that is on disk.
-    pub fn shelved(&mut self, piece: Hash) {
-        self.pieces.entry(piece).and_modify(|bytes| *bytes = None);
+    pub fn shelved(&mut self, is_on_disk: &dyn Fn(&str) -> bool) {
+        let on_disk =
+            self.pieces.iter_mut().filter(|(hash, bytes)| bytes.is_some() && is_on_disk(&role_of(hash)));
+        on_disk.for_each(|(_, bytes)| *bytes = None);
     }
 
     /// The pieces that belong to no blob: their upload is under way, or was abandoned.

@@ -235,10 +235,8 @@ impl StateMachine for State {
         blobs::piece_in(role).is_some()
     }
 
-    fn shelved(&mut self, role: &str) {
-        if let Some(piece) = blobs::piece_in(role) {
-            self.blobs.shelved(piece);
-        }
+    fn shelved(&mut self, is_on_disk: &dyn Fn(&str) -> bool) {
+        self.blobs.shelved(is_on_disk);
     }
 }
 

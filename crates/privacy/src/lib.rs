@@ -40,7 +40,7 @@ mod terms;
 
 pub use accountant::{Accountant, Charge};
 pub use budget::{Budget, epsilon_from_rho, rho_from_epsilon};
-pub use calibration::Calibration;
+pub use calibration::{Calibration, MAX_COUNT};
 pub use fraction::{Fraction, FractionError};
-pub use noise::{MAX_VARIANCE, Noise};
+pub use noise::{MAX_VARIANCE, Noise, SAMPLER_ERROR};
 pub use terms::{PrivacyError, Terms};

@@ -1,10 +1,12 @@
 //! From what a job publishes to the integers that govern its releases.
 
 use crate::calibration::gate;
-use crate::{Budget, Calibration, Fraction, MAX_VARIANCE};
+use crate::{Budget, Calibration, Fraction, MAX_VARIANCE, SAMPLER_ERROR};
 
 /// Logarithms differ in their last bits between platforms, so a verifier forgives this relative shortfall.
 const SLACK: f64 = 1e-9;
+/// A larger ε protects nobody, and serves only tests that want little noise. The sampler's error is not counted for it.
+const MAX_MEANINGFUL_EPSILON: f64 = 32.0;
 
 /// All that the noise depends on. A column is one number per cohort; column 0 counts uploads.
 #[derive(Clone, Debug, PartialEq)]
@@ -29,6 +31,8 @@ pub struct Terms {
 pub enum PrivacyError {
     #[error("epsilon must be positive and finite, and delta must lie between 0 and 1")]
     Budget,
+    #[error("delta is too small to cover the rounding of the noise; raise it")]
+    SamplerError,
     #[error("{0} must be at least 1")]
     Zero(&'static str),
     #[error("a release cannot touch {touched} days of a job that lasts {days}")]
@@ -123,6 +127,17 @@ fn drawable(column: usize, variance: u64) -> Result<u64, PrivacyError> {
     if variance <= MAX_VARIANCE { Ok(variance) } else { Err(PrivacyError::TooMuchNoise { column }) }
 }
 
+/// The half of δ that pays for withholding, less what the sampler's error costs in so many `parts`.
+///
+/// A phone changes one draw for each column of each cohort that it names. Moving a distribution by η in total variation
+/// adds (1 + e^ε)·η to δ. The other draws are the same with or without the phone, so their error costs nothing.
+fn delta_for_gates(terms: &Terms, parts: f64) -> Result<f64, PrivacyError> {
+    let draws = parts * terms.caps.len() as f64;
+    let left = terms.budget.delta / 2.0
+        - (1.0 + terms.budget.epsilon.min(MAX_MEANINGFUL_EPSILON).exp()) * draws * SAMPLER_ERROR;
+    if left > 0.0 { Ok(left) } else { Err(PrivacyError::SamplerError) }
+}
+
 /// What valid terms demand of one kind of release, before rounding. They have at least one column.
 struct Needs<'a> {
     terms: &'a Terms,
@@ -149,7 +164,7 @@ impl<'a> Needs<'a> {
             terms,
             // A phone's u uploads to one range cost u² times as much as one, and u <= days_touched.
             unit_variance: f64::from(days_touched) * parts / 2.0 / rho,
-            surprise: parts.ln() - (terms.budget.delta / 2.0).ln(),
+            surprise: parts.ln() - delta_for_gates(terms, parts)?.ln(),
             gate: gate(terms.k, days_touched),
             most_when_lifted: terms.k.checked_mul(days_touched.into()).ok_or(PrivacyError::HugeK)?,
         })

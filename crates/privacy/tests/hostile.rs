@@ -91,7 +91,7 @@ fn an_exact_release_withholds_below_k_and_malformed_rows() {
     let (exact, noise) = (Calibration::exact(10, 2, 2), &mut Noise::from_seed([0; 32]));
     assert_eq!(exact.release(&[18, 5], noise), None);
     assert_eq!(exact.release(&[19, 5], noise), Some(vec![19, 5]));
-    assert_eq!(exact.release(&[19, u64::MAX], noise), Some(vec![19, i64::MAX]));
+    assert_eq!(exact.release(&[19, u64::MAX], noise), Some(vec![19, 1 << 62]));
     assert_eq!(exact.release(&[19, 5, 5], noise), None);
     assert_eq!(Calibration::exact(0, 0, 0).release(&[], noise), None);
     assert_eq!(Calibration { variances: vec![0, u64::MAX], ..exact }.release(&[19, 5], noise), None);

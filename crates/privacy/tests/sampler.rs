@@ -9,16 +9,16 @@ use rand::SeedableRng;
 use rand::distr::Distribution;
 use rand_chacha::ChaCha8Rng;
 
-/// The answers come from a separate implementation of ChaCha20 and the sampler, in unbounded integers.
+/// The answers come from a separate implementation of ChaCha20 and the sampler, with 80 decimal digits.
 #[test]
 fn a_known_seed_gives_known_answers() {
     let mut noise = Noise::from_seed(std::array::from_fn(|i| i as u8));
     let mut six = |variance| [(); 6].map(|()| noise.gaussian(variance).unwrap());
     assert_eq!(six(0), [0; 6]);
-    assert_eq!(six(1), [1, 0, 0, -1, -1, -2]);
-    assert_eq!(six(34), [8, 0, -1, -1, 1, 3]);
-    assert_eq!(six(702), [36, 28, 22, -3, 8, -8]);
-    assert_eq!(six(MAX_VARIANCE), [-139305, 332322, -645879, 520635, -500661, -2055914]);
+    assert_eq!(six(1), [0, 0, -1, -1, -1, -1]);
+    assert_eq!(six(34), [0, 0, 1, 8, 2, -2]);
+    assert_eq!(six(702), [22, 16, 25, 77, 14, -3]);
+    assert_eq!(six(MAX_VARIANCE), [388028, -672151, 455574, 963542, 304196, 1161284]);
     assert_eq!(noise.gaussian(MAX_VARIANCE + 1), None);
 }
 

@@ -98,7 +98,7 @@ impl Job {
         let calibrations = || self.releases.iter().flat_map(|kind| &kind.calibrations);
         let uploads_in = |days: u32| FLEET_UPLOADS_PER_DAY * u64::from(days);
         let most_uploads = calibrations().map(|(days, _)| uploads_in(*days)).max().unwrap_or_default();
-        let stored_bytes = self.section_bits().div_ceil(8) as u64;
+        let stored_bytes = self.stored_bytes() as u64;
         // Each kind of release sorts every cell once.
         let sorted_bytes = self.sorted_bytes_per_upload().saturating_mul(self.releases.len() as u64);
         ServerCost {

@@ -8,8 +8,6 @@ use crate::{CohortKey, Job, ReleaseEntry, ServerCost, Slots};
 
 /// The largest encoded [`Release`].
 pub const MAX_RELEASE_BYTES: usize = 64 << 20;
-/// The most that a job's exact counts for one release may take, padding included.
-pub const MAX_COUNTS_BYTES: usize = 1 << 30;
 
 /// One job's noisy totals over a range of slots. Its encoding is the blob that its
 /// [`ReleaseEntry`](crate::ReleaseEntry) names.
@@ -48,11 +46,6 @@ impl ReleaseEntry {
 
 /// Sizes are worked out as if every upload named new cohorts. How many they really name is private (P7).
 impl Job {
-    /// The most uploads whose counts fit in [`MAX_COUNTS_BYTES`], or `None` if any number of them do.
-    pub fn room_in_counts(&self) -> Option<u64> {
-        self.room(MAX_COUNTS_BYTES / ((1 + self.columns()) * size_of::<u64>()), 1)
-    }
-
     /// No release with at most `rows` rows encodes to more than this.
     pub fn max_release_bytes(&self, rows: usize) -> usize {
         const INTEGER: usize = 10;
@@ -64,21 +57,14 @@ impl Job {
     /// must fit in [`MAX_RELEASE_BYTES`], and its cells must fit on the disk where they are sorted.
     pub fn room_in(&self, calibration: &Calibration) -> Option<u64> {
         let on_disk = ServerCost::MAX_DISK_BYTES / self.sorted_bytes_per_upload().max(1);
-        self.room_in_rows(calibration)
-            .into_iter()
-            .chain((!self.is_small()).then_some(on_disk))
-            .chain(self.room_in_counts())
-            .min()
+        self.room_in_rows(calibration).into_iter().chain((!self.is_small()).then_some(on_disk)).min()
     }
 
+    /// The most uploads that cannot fill more rows than fit. A cohort gets a row only once `gate` of them name it.
     pub(crate) fn room_in_rows(&self, calibration: &Calibration) -> Option<u64> {
         let bytes = |rows| self.max_release_bytes(rows);
-        self.room((MAX_RELEASE_BYTES - bytes(0)) / (bytes(1) - bytes(0)), calibration.gate.max(1))
-    }
-
-    /// The most uploads that cannot fill more than `rows`, if a cohort gets a row once `gate` of them name it.
-    fn room(&self, rows: usize, gate: u64) -> Option<u64> {
-        let rows = rows as u64;
-        (self.cohorts() > rows).then(|| rows.saturating_mul(gate) / u64::from(self.max_cohorts.max(1)))
+        let rows = ((MAX_RELEASE_BYTES - bytes(0)) / (bytes(1) - bytes(0))) as u64;
+        let cells = rows.saturating_mul(calibration.gate.max(1));
+        (self.cohorts() > rows).then(|| cells / u64::from(self.max_cohorts.max(1)))
     }
 }

@@ -51,8 +51,14 @@ pub trait StateMachine: Send + Sync + Sized + 'static {
         false
     }
 
-    /// Says that such a part is on this machine's disk, where it stays while every checkpoint names it.
-    fn shelved(&mut self, _role: &str) {}
+    /// Says which such parts are on this machine's disk, where each stays while every checkpoint names it.
+    fn shelved(&mut self, _is_on_disk: &dyn Fn(&str) -> bool) {}
+
+    /// Asked after each command: whether a checkpoint should be taken soon, however little log there is. The files of
+    /// parts that the state has dropped are deleted only then.
+    fn take_checkpoint_request(&mut self) -> bool {
+        false
+    }
 }
 
 /// One file of a checkpoint.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use protocol::{Closing, GroupId, Hash, KeyTerms, SecretKey, Slot, Slots, service::KeyRequest};
+use protocol::{Closing, GroupId, KeyTerms, SecretKey, Slot, service::KeyRequest};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -21,8 +21,7 @@ pub(super) struct HeldKey {
     pub closings: BTreeMap<Slot, Closing>,
     /// For open slots only.
     pub ids: BTreeMap<Slot, IdSet>,
-    /// By job and window.
-    pub counts: BTreeMap<(Hash, Slots), Counts>,
+    pub counts: Counts,
 }
 
 /// An upload key's secret. It is encoded only into Raft's messages and sealed files.
@@ -57,7 +56,7 @@ impl State {
 
 impl HeldKey {
     pub fn new(terms: KeyTerms, secret: Option<Secret>, closings: BTreeMap<Slot, Closing>) -> Self {
-        Self { terms, secret, closings, ids: BTreeMap::new(), counts: BTreeMap::new() }
+        Self { terms, secret, closings, ids: BTreeMap::new(), counts: Counts::default() }
     }
 }
 

@@ -1,6 +1,7 @@
 //! What a group's replicas agree on. Every change is a [`Command`], applied in Raft's order. No I/O.
 
 mod checkpoint;
+mod chunks;
 mod closing;
 mod counts;
 mod fronts;
@@ -13,6 +14,14 @@ mod ids;
 mod keys;
 mod releases;
 mod spent;
+#[cfg(feature = "taint-check")]
+#[path = "tests"]
+#[allow(dead_code, missing_docs, reason = "the check borrows the tests' helpers")]
+pub mod taint_check {
+    mod group;
+    pub mod taint;
+    mod world;
+}
 #[cfg(test)]
 mod tests;
 mod uploads;
@@ -28,16 +37,17 @@ use protocol::{
 use replica::{Part, StateMachine};
 use serde::{Deserialize, Serialize};
 
-use self::{
-    closing::Doubt, fronts::Fronts, grace::Grace, history::History, keys::HeldKey, releases::HeldDraft,
-    spent::Spent,
-};
 pub(crate) use self::{
-    counts::{Counts, Totals},
+    chunks::Chunk,
+    counts::Partial,
     grace::Service,
     keys::{MAX_MINTS_PER_DAY, Secret},
     releases::{Charged, Due, PartialName, Piece, Withheld},
     uploads::{Recipient, Records},
+};
+use self::{
+    closing::Doubt, counts::Counts, fronts::Fronts, grace::Grace, history::History, keys::HeldKey,
+    releases::HeldDraft, spent::Spent,
 };
 
 pub(crate) struct State {
@@ -54,6 +64,8 @@ pub(crate) struct State {
     history: History,
     fronts: Fronts,
     grace: Grace,
+    /// Chunks have been dropped, and only a checkpoint will delete their files. This is not replicated.
+    has_stale_files: bool,
 }
 
 #[derive(Clone)]
@@ -148,6 +160,7 @@ impl StateMachine for State {
             history: History::default(),
             fronts: Fronts::default(),
             grace: Grace::default(),
+            has_stale_files: false,
         }
     }
 
@@ -188,5 +201,17 @@ impl StateMachine for State {
 
     fn restore(context: &Context, parts: Vec<(String, Bytes)>) -> Result<Self, Box<dyn Error + Send + Sync>> {
         Ok(checkpoint::read(context, parts)?)
+    }
+
+    fn stays_on_disk(role: &str) -> bool {
+        Chunk::has_role(role)
+    }
+
+    fn shelved(&mut self, is_on_disk: &dyn Fn(&str) -> bool) {
+        self.keys.values_mut().for_each(|key| key.counts.shelved(is_on_disk));
+    }
+
+    fn take_checkpoint_request(&mut self) -> bool {
+        std::mem::take(&mut self.has_stale_files)
     }
 }

@@ -7,13 +7,13 @@ use std::{
 
 use bytes::Bytes;
 use protocol::{
-    Catalog, CheckedJob, CheckedKey, Closing, GroupId, Hash, PublicKey, ReleaseEntry, Slot, Slots, Standing,
-    coordinator,
+    Catalog, CheckedJob, CheckedKey, Closing, GroupId, Hash, PublicKey, ReleaseEntry, Scheduled, Slot, Slots,
+    Standing, coordinator,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{State, Totals};
-use crate::draft::unpad;
+use super::{Partial, State};
+use crate::draft::reveal;
 
 /// How long after its last slot a key is kept, so that late retries can still be told `closed`.
 const KEPT_FOR_SLOTS: u32 = 24;
@@ -42,7 +42,10 @@ pub(super) struct HeldDraft {
 }
 
 /// A draft whose entry the witnessed ledger has charged. There is no other way to a draft's numbers.
-pub(crate) struct Charged(HeldDraft);
+pub(crate) struct Charged {
+    job: Arc<CheckedJob>,
+    draft: HeldDraft,
+}
 
 /// Names a partial.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -77,12 +80,8 @@ impl State {
         due.collect()
     }
 
-    /// The job, and its counts in each window, for the partial `name`, if the build `asker` may have them.
-    pub fn partial(
-        &self,
-        name: &PartialName,
-        asker: &Hash,
-    ) -> Result<(Arc<CheckedJob>, Vec<Totals>), Withheld> {
+    /// The partial `name`, if the build `asker` may have it.
+    pub fn partial(&self, name: &PartialName, asker: &Hash) -> Result<Partial, Withheld> {
         let key = self.keys.get(&name.key).ok_or(Withheld::KeyNotHeld)?;
         if !key.terms.readers.contains(asker) {
             return Err(Withheld::NotAReader);
@@ -99,9 +98,7 @@ impl State {
         if !needed || !whole {
             return Err(Withheld::NotReady);
         }
-        let windows =
-            key.counts.iter().filter(|((job, window), _)| *job == name.job && name.slots.covers(*window));
-        Ok((logged.job.clone(), windows.map(|(_, counts)| counts.totals()).collect()))
+        key.counts.partial(&logged.job, name.slots).ok_or(Withheld::NotReady)
     }
 
     /// The entries of whole drafts that the ledger has not decided on.
@@ -116,7 +113,9 @@ impl State {
         let ours = |draft: &&HeldDraft| {
             draft.is_whole() && charged(&self.catalog, &draft.entry) == Some(draft.entry)
         };
-        self.drafts.values().filter(ours).cloned().map(Charged).collect()
+        let with_job =
+            |draft: HeldDraft| Charged { job: self.catalog.jobs()[&draft.entry.job].job.clone(), draft };
+        self.drafts.values().filter(ours).cloned().map(with_job).collect()
     }
 
     /// A whole draft is never replaced: its entry may be on its way to the ledger.
@@ -156,7 +155,7 @@ impl State {
             let needed = |job: &Hash, window: &Slots| {
                 outstanding.keys().any(|(j, slots)| j == job && slots.covers(*window))
             };
-            key.counts.retain(|(job, window), _| needed(job, window));
+            self.has_stale_files |= key.counts.retain(needed);
             if outstanding.is_empty()
                 && key.open_slots().next().is_none()
                 && now >= key.terms.slots.end.plus(KEPT_FOR_SLOTS)
@@ -167,14 +166,20 @@ impl State {
     }
 }
 
+impl Due {
+    pub fn release(&self) -> Scheduled<'_> {
+        self.job.scheduled(self.slots).expect("only scheduled releases are due")
+    }
+}
+
 impl Charged {
     pub fn entry(&self) -> &ReleaseEntry {
-        &self.0.entry
+        &self.draft.entry
     }
 
     /// The encoded release that the entry names.
     pub fn numbers(self) -> Bytes {
-        unpad(&self.0.pieces)
+        reveal(&self.job, &self.draft.entry, &self.draft.pieces)
     }
 }
 

@@ -118,7 +118,7 @@ fn a18_a_build_logged_later_gets_nothing_that_was_sent_to_earlier_keys() {
     let dumper = own_program(&group.replicas[0], &operator.trust, rogue.measurement);
     let ask = |key| ask_for_partial(dumper.client(), &group.replicas[0], key);
     let partial = persist("the late key's partial", || anyhow::Ok(ask(late_key.public)?.ok()?)).body;
-    assert_eq!(partial, [partial_name(late_key.public), vec![0; 8]].concat(), "it counts no upload");
+    assert_eq!(partial, [partial_name(late_key.public), vec![0]].concat(), "it lists no chunk of cells");
     assert_eq!(persist("an answer", || ask(early_key.public)).status, StatusCode::FORBIDDEN);
 
     group.gateway.hold(Held::Nothing);
@@ -174,7 +174,7 @@ fn own_program(machine: &Replica, trust: &Trust, measurement: Hash) -> RaTls {
 }
 
 fn partial_name(key: PublicKey) -> Vec<u8> {
-    encode(&(key, id(&census()), census().slots))
+    encode(&(key, id(&census()), census().slots, None::<Hash>))
 }
 
 fn ask_for_partial(tls: Arc<ClientConfig>, of: &Replica, key: PublicKey) -> Result<Response, CallError> {

@@ -2,10 +2,14 @@
 
 use std::{collections::BTreeSet, path::Path};
 
+use protocol::Job;
+
 use crate::toolkit::{files::Files, jobs::*, *};
 
-/// The outline, the ledger's entries, the open slot's ids, and each of two jobs' counts.
+/// The outline, the ledger's entries, the open slot's ids, and each of two small jobs' tables.
 const PARTS: usize = 5;
+/// Uploads that say nothing, and are enough for the tables to be made.
+const FIRST_BLOCK: usize = counting::Block::RECORDS;
 
 /// Changes a disk, given an older copy of it.
 type Tampering = fn(&mut Files, &Files);
@@ -26,14 +30,14 @@ fn a16_repeated_omitted_or_swapped_files_and_records_are_detected_and_rebuilt() 
         ("repeat a record", |disk, _| edit_records(disk, |records| records.insert(1, records[0].clone()))),
         ("swap two records", |disk, _| edit_records(disk, |records| records.swap(0, 1))),
     ];
-    let operator = two_jobs_checkpointed_always();
+    let operator = three_jobs_checkpointed_always();
     let (group, victim) = (operator.group(), &operator.group().replicas[1]);
     let (mut sites, mut old) = (0, Files::new());
     for (done, (name, tamper)) in tamperings.into_iter().enumerate() {
         for upload in operator.uploads(sites..sites + 3) {
             group.save(&[upload]);
             sites += 1;
-            group.holds(sites as usize);
+            group.holds(FIRST_BLOCK + sites as usize);
         }
         let genuine = persist("a copy that holds one whole checkpoint", || {
             let parts = files::checkpoint_parts(&victim.process.data_folder(), PARTS);
@@ -48,7 +52,7 @@ fn a16_repeated_omitted_or_swapped_files_and_records_are_detected_and_rebuilt() 
         victim.set_disk(&disk);
         group.start();
         assert_eq!(victim.disks_refused(), done + 1, "{name} is detected");
-        group.holds(sites as usize);
+        group.holds(FIRST_BLOCK + sites as usize);
         old = genuine;
     }
     // What he rebuilt is what counts now.
@@ -59,12 +63,12 @@ fn a16_repeated_omitted_or_swapped_files_and_records_are_detected_and_rebuilt() 
 
 #[test]
 fn a17_a_checkpoint_after_one_upload_has_the_same_files_whatever_it_held() {
-    let operator = two_jobs_checkpointed_always();
+    let operator = three_jobs_checkpointed_always();
     let (group, sealed) =
         (operator.group(), operator.uploads_to(0, [vec![0], vec![], vec![0], vec![1, 2, 3, 1 << 61]]));
     let parts = |group: &Group| files::checkpoint_parts(&group.replicas[0].process.data_folder(), PARTS);
     group.save(&sealed[..1]);
-    group.holds(1);
+    group.holds(FIRST_BLOCK + 1);
     group.kill();
 
     // Nothing at all; a cohort that was there already; and four that were not.
@@ -91,10 +95,12 @@ fn a17_a_checkpoint_after_one_upload_has_the_same_files_whatever_it_held() {
     assert!(changes.iter().all(|change| *change == changes[0]), "{changes:?}");
 }
 
-fn two_jobs_checkpointed_always() -> Operator {
-    let operator = Setup { jobs: vec![census(), dense()], ..Setup::default() }.prepare();
+fn three_jobs_checkpointed_always() -> Operator {
+    let jobs = vec![census(), dense(), Job { name: "another".into(), ..dense() }];
+    let operator = Setup { jobs, ..Setup::default() }.prepare();
     operator.group().checkpoint_always();
     operator.open();
+    operator.group().save(&operator.uploads_to(0, vec![vec![]; FIRST_BLOCK]));
     operator
 }
 

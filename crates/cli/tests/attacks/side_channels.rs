@@ -3,7 +3,7 @@
 //! He surrounds the target's upload with fakes of his own, and counts the aggregators' page faults. A stopwatch would
 //! show him the same, but it would not give the same answer twice on a busy machine.
 
-use protocol::{Cell, CheckedJob, Header, Job};
+use protocol::{Cell, CheckedJob, Domain, Header, Job};
 use transport::Bytes;
 
 use crate::toolkit::{jobs::*, *};
@@ -43,6 +43,41 @@ fn p8_page_faults_do_not_show_which_cohort_of_a_large_job_an_upload_names() {
         let [first, second] = [1 << 40, 1 << 41].map(|site| attack.page_faults_of(&[probe(site)]));
         println!("bit {bit}: {first} and {second} page faults");
         second > first + BACKGROUND_FAULTS
+    });
+}
+
+/// The kernel gives a table each page when it is first touched. The operator touches one page with a fake, and a fault
+/// tells him that the target's cohort lay in another. Each of 16 targets gives him one bit, and copies of the job
+/// multiply the faults.
+#[test]
+fn p8_page_faults_do_not_show_which_cohort_of_a_small_job_an_upload_names() {
+    const COPIES: u32 = 48;
+    const BLOCK: usize = counting::Block::RECORDS;
+    /// Two pages of a table with two columns.
+    const APART: u64 = 512;
+    let attack = Attack::on(COPIES, |job| {
+        job.max_cohorts = 1;
+        job.dimensions[0].domain = Domain::Range { first: 0, count: 2 * u64::from(BITS) * APART };
+        assert!(job.is_small());
+    });
+    let site = |target: u32, bit: u16| (2 * u64::from(target) + u64::from(bit)) * APART;
+    let fake = |site| attack.fake(|_| vec![site]);
+    assert!(attack.page_faults_of(&(0..BITS).map(|target| fake(site(target, 0))).collect::<Vec<_>>()) > 0);
+
+    // Aggregators count a block of uploads at a time, so each upload that is watched is made the last of one.
+    let fill_block = || {
+        let missing = BLOCK - 1 - attack.uploads_sent.get() % BLOCK;
+        attack.page_faults_of(&(0..missing).map(|_| attack.fake(|_| vec![])).collect::<Vec<_>>());
+    };
+    fill_block();
+    attack.page_faults_of(&[fake(site(0, 0))]);
+    assert_no_better_than_chance(|target| {
+        let upload = attack.operator.uploads([site(target, SECRET >> target & 1)]);
+        fill_block();
+        let faults = attack.page_faults_of(&upload);
+        println!("target {target}: {faults} page faults");
+        // Half of what one new page in every table of every replica would cause.
+        faults > u64::from(3 * COPIES / 2)
     });
 }
 

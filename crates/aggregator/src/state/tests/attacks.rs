@@ -185,8 +185,8 @@ fn a18_a_build_logged_later_gets_nothing_that_was_sent_to_earlier_keys() {
 
     let name = |key| PartialName { key, job: job.id(), slots: hour(0) };
     assert_eq!(group.partial(name(old), ROGUE), Err(Withheld::NotAReader));
-    assert!(group.partial(name(old), GENUINE).unwrap().iter().any(|byte| *byte != 0));
-    assert!(group.partial(name(new), ROGUE).unwrap().iter().all(|byte| *byte == 0));
+    assert!(group.partial(name(old), GENUINE).unwrap().concat().iter().any(|byte| *byte != 0));
+    assert!(group.partial(name(new), ROGUE).unwrap().concat().iter().all(|byte| *byte == 0));
     assert_eq!(group.due().len(), 1, "only a build that may read every key coordinates");
 }
 

@@ -1,28 +1,35 @@
 //! One group's state, driven a step at a time as its leader would drive it.
 
+use std::{collections::BTreeMap, sync::Arc};
+
 use bytes::Bytes;
 use privacy::Calibration;
 use protocol::{
-    Entry, GroupId, Hash, Release, Verdict, Watermark, decode, encode,
+    CheckedJob, Entry, GroupId, Hash, Release, Scheduled, Verdict, Watermark, decode, encode,
     service::{Outcome, Reminder},
 };
-use replica::StateMachine;
+use replica::{Part, StateMachine};
 
 use super::world::{GENUINE, Sealed, World};
 use crate::{
-    draft::{Draft, unpad},
+    draft::{Draft, reveal},
     intake::{OpenedBatch, open},
     node::random,
-    state::{Charged, Command, Context, Counts, Due, PartialName, State, Withheld},
+    scratch::ScratchFile,
+    state::{Charged, Chunk, Command, Context, Due, PartialName, State, Withheld},
 };
 
 /// Small, so that every draft has several pieces.
 const PIECE_BYTES: usize = 64;
+/// Small, so that a few dozen uploads are already sorted on disk.
+const SORT_MEMORY_BYTES: usize = 1024;
 
 pub struct Group {
     pub id: GroupId,
     pub state: State,
     context: Context,
+    /// The parts that stay on disk, by role.
+    disk: BTreeMap<String, Bytes>,
 }
 
 /// An [`Outcome`] as its phone reads it.
@@ -40,12 +47,12 @@ pub type File = (String, bool, Bytes);
 
 impl Group {
     pub fn new(id: GroupId, context: Context) -> Self {
-        Self { id, state: State::new(&context), context }
+        Self { id, state: State::new(&context), context, disk: BTreeMap::new() }
     }
 
     /// Applies `command` as it would come out of the Raft log.
     pub fn apply(&mut self, command: Command) -> Vec<Vec<Verdict>> {
-        self.state.apply(decode(&encode(&command)).unwrap()).verdicts
+        self.state.apply(postcard::from_bytes(&encode(&command)).unwrap()).verdicts
     }
 
     pub fn cold_start(&mut self, may_have_lost: bool) {
@@ -53,7 +60,17 @@ impl Group {
     }
 
     pub fn checkpoint(&self) -> Vec<File> {
-        self.state.checkpoint().into_iter().map(|part| (part.role, part.frozen, (part.bytes)())).collect()
+        let file = |part: Part| {
+            let bytes = self.disk.get(&part.role).cloned().unwrap_or_else(part.bytes);
+            (part.role, part.frozen, bytes)
+        };
+        self.state.checkpoint().into_iter().map(file).collect()
+    }
+
+    /// Writes a checkpoint, and lets the state free what stays on disk.
+    pub fn shelve(&mut self) {
+        self.disk = staying(&self.checkpoint());
+        self.state.shelved(&|role| self.disk.contains_key(role));
     }
 
     /// The group as it would come back from a checkpoint taken now: a restart, a backup or a clone.
@@ -62,11 +79,16 @@ impl Group {
     }
 
     pub fn restored(&self, files: Vec<File>) -> Self {
-        let parts = files.into_iter().map(|(role, _, bytes)| (role, bytes)).collect();
+        let disk = staying(&files);
+        let part = |(role, _, bytes): File| {
+            (role.clone(), if disk.contains_key(&role) { Bytes::new() } else { bytes })
+        };
+        let parts = files.into_iter().map(part).collect();
         Self {
             id: self.id,
             state: State::restore(&self.context, parts).unwrap(),
             context: self.context.clone(),
+            disk,
         }
     }
 
@@ -132,10 +154,20 @@ impl Group {
         self.state.releases_due(self.id)
     }
 
-    /// The partial `name`, as it would be sent to the build `asker`.
-    pub fn partial(&self, name: PartialName, asker: Hash) -> Result<Bytes, Withheld> {
-        let (job, windows) = self.state.partial(&name, &asker)?;
-        Ok(Counts::sum(&job, &windows).to_padded_bytes(&[]))
+    /// The counts of the partial `name` as they would be sent to the build `asker`: a table, or the contents of each chunk.
+    pub fn partial(&self, name: PartialName, asker: Hash) -> Result<Vec<Bytes>, Withheld> {
+        let partial = self.state.partial(&name, &asker)?;
+        if self.state.catalog().jobs()[&name.job].job.is_small() {
+            return Ok(vec![partial.to_bytes()]);
+        }
+        let contents = |listed: Chunk| {
+            partial
+                .chunk(&listed.name)
+                .unwrap()
+                .in_memory()
+                .unwrap_or_else(|| self.disk[&listed.role()].clone())
+        };
+        Ok(decode::<Vec<Chunk>>(&partial.to_bytes()).unwrap().into_iter().map(contents).collect())
     }
 
     /// The commands that store a new draft of `due`. The host routes each key's group to one of `groups`.
@@ -144,10 +176,9 @@ impl Group {
         for key in &due.keys {
             let holder = [self].into_iter().chain(groups).find(|group| group.id == key.group);
             let name = PartialName { key: key.public, job: due.job.id(), slots: due.slots };
-            partials.push(holder.ok_or(Withheld::KeyNotHeld)?.partial(name, GENUINE)?);
+            partials.extend(holder.ok_or(Withheld::KeyNotHeld)?.partial(name, GENUINE)?);
         }
-        let release = due.job.scheduled(due.slots).unwrap();
-        let draft = Draft::new(&due.job, &release, &partials).unwrap();
+        let draft = draft_of(&due.job, &due.release(), &partials).unwrap();
         Ok(draft.pieces(PIECE_BYTES).map(Command::Draft).collect())
     }
 
@@ -158,15 +189,16 @@ impl Group {
         pieces
     }
 
-    /// A new draft of the first release that is due, in which a cohort needs only a noisy count of zero to appear.
+    /// A new draft of the first release that is due, in which a cohort needs only a noisy count of one to appear.
     pub fn draft_without_threshold(&self) -> Release {
         let Due { job, slots, keys } = self.due().remove(0);
         let partial =
             self.partial(PartialName { key: keys[0].public, job: job.id(), slots }, GENUINE).unwrap();
         let mut release = job.scheduled(slots).unwrap();
-        let calibration = Calibration { threshold: 0, ..release.calibration.clone() };
+        let calibration = Calibration { threshold: 1, ..release.calibration.clone() };
         release.calibration = &calibration;
-        decode(&unpad(&[Draft::new(&job, &release, &[partial]).unwrap().padded])).unwrap()
+        let draft = draft_of(&job, &release, &partial).unwrap();
+        decode(&reveal(&job, &draft.entry, &[draft.padded])).unwrap()
     }
 
     pub fn log_releases(&self, world: &mut World) {
@@ -186,6 +218,22 @@ impl Group {
     pub fn publish(&mut self, world: &mut World) {
         self.hand_over(world).into_iter().for_each(|published| _ = self.apply(published));
     }
+}
+
+/// A draft from tables or from the contents of chunks, as the job calls for. `None` if they are refused.
+pub fn draft_of(job: &CheckedJob, release: &Scheduled<'_>, partials: &[Bytes]) -> Option<Draft> {
+    if job.is_small() {
+        return Draft::of_tables(job, release, partials).ok();
+    }
+    let (wanted, bytes) = (Arc::new(()), partials.iter().map(Bytes::len).sum::<usize>());
+    let memory_bytes = SORT_MEMORY_BYTES.max(bytes / 4);
+    let mut scratch = ScratchFile::new(std::env::temp_dir(), memory_bytes, Arc::downgrade(&wanted));
+    Draft::of_cells(job, release, bytes as u64, partials.iter().cloned(), &mut scratch).ok()
+}
+
+fn staying(files: &[File]) -> BTreeMap<String, Bytes> {
+    let staying = files.iter().filter(|(role, ..)| State::stays_on_disk(role));
+    staying.map(|(role, _, bytes)| (role.clone(), bytes.clone())).collect()
 }
 
 impl Answer {

@@ -3,10 +3,14 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use protocol::{Job, encode};
+use counting::Block;
+use protocol::{Job, Release, decode, encode};
 
-use super::{group::Group, world::*};
-use crate::{draft::Draft, state::PartialName};
+use super::{
+    group::{Group, draft_of},
+    world::*,
+};
+use crate::{draft::reveal, state::PartialName};
 
 /// Things that the target might have sent.
 const SECRETS: [&[(u64, u32)]; 4] = [&[], &[(0, 1)], &[(0, CAP), (5, CAP), (9, CAP)], &[(7, 1)]];
@@ -39,7 +43,7 @@ fn a14_no_size_shows_whether_the_target_lifted_a_cohort_over_the_threshold() {
             world.pass(0);
             group.close(&mut world);
             let name = PartialName { key: world.terms(&group).public, job: job.id(), slots: hour(0) };
-            seen.push(group.partial(name, GENUINE).unwrap().len());
+            seen.extend(group.partial(name, GENUINE).unwrap().iter().map(Bytes::len));
             seen.extend(group.draft_alone().iter().map(|piece| encode(piece).len()));
             seen.extend(group.checkpoint().iter().map(|(_, _, bytes)| bytes.len()));
             sizes.insert(seen);
@@ -53,21 +57,39 @@ fn a14_no_size_shows_whether_the_target_lifted_a_cohort_over_the_threshold() {
 
 #[test]
 fn a14_a_rogue_partial_cannot_make_a_draft_s_success_depend_on_the_target() {
-    // It claims no uploads, so that the draft is given almost no room, and holds every cohort one short of the
-    // gate with a long count. Whether the draft fits then depends on how many cohorts the target named.
-    let words = [0].into_iter().chain([[99, u64::MAX >> 2]; DENSE as usize].into_iter().flatten());
+    // Every cohort is one short of the gate, with the longest count there is.
+    let words = [[99, u64::MAX]; DENSE as usize].into_iter().flatten();
     let rogue: Bytes = words.flat_map(u64::to_le_bytes).collect();
-    let boastful: Bytes = [&u64::MAX.to_le_bytes(), &rogue[8..]].concat().into();
-    for secret in SECRETS {
-        let (mut world, [mut group], job) = World::collecting(Job { k: 100, ..job(DENSE) });
-        group.save(&world, 0, secret);
-        world.pass(0);
-        group.close(&mut world);
-        let name = PartialName { key: world.terms(&group).public, job: job.id(), slots: hour(0) };
-        for rogue in [&rogue, &boastful, &rogue.slice(1..), &Bytes::new()] {
-            let partials = [group.partial(name, GENUINE).unwrap(), rogue.clone()];
-            assert!(Draft::new(&job, &job.scheduled(hour(0)).unwrap(), &partials).is_err());
-        }
+    for cohorts in [DENSE, SPARSE] {
+        let sizes = SECRETS.map(|secret| {
+            let (mut world, [mut group], job) = World::collecting(Job { k: 100, ..job(cohorts) });
+            group.save(&world, 0, secret);
+            world.pass(0);
+            group.close(&mut world);
+            let name = PartialName { key: world.terms(&group).public, job: job.id(), slots: hour(0) };
+            let whole = if job.is_small() { rogue.clone() } else { rogue.slice(..job.stored_bytes() * 9) };
+            [whole.slice(1..), whole].map(|rogue| {
+                let partials = [group.partial(name, GENUINE).unwrap(), vec![rogue]].concat();
+                draft_of(&job, &job.scheduled(hour(0)).unwrap(), &partials).map(|draft| draft.padded.len())
+            })
+        });
+        assert!(
+            matches!(sizes[0], [None, Some(_)]) && sizes.iter().all(|each| *each == sizes[0]),
+            "{sizes:?}"
+        );
+    }
+}
+
+/// If a sum could wrap around, its cohort would be released only while the honest count was below the rogue's choice.
+#[test]
+fn a14_a_rogue_partial_cannot_make_a_sum_wrap_around() {
+    let job = World::new().log_job(job(1));
+    let table = |uploads: u64| Bytes::from([uploads, 0].map(u64::to_le_bytes).concat());
+    for honest in [0, 1, 2] {
+        let draft =
+            draft_of(&job, &job.scheduled(hour(0)).unwrap(), &[table(honest), table(u64::MAX)]).unwrap();
+        let release: Release = decode(&reveal(&job, &draft.entry, &[draft.padded])).unwrap();
+        assert_eq!(release.rows[0].values, [1 << 62, 0]);
     }
 }
 
@@ -75,7 +97,9 @@ fn a14_a_rogue_partial_cannot_make_a_draft_s_success_depend_on_the_target() {
 fn a17_a_checkpoint_after_one_upload_has_the_same_files_whatever_it_held() {
     for cohorts in [DENSE, SPARSE] {
         let (world, [mut group], _) = World::collecting(job(cohorts));
-        group.save(&world, 0, &[(0, 1)]);
+        // The target is the last of a block, so that the table is added to.
+        let others = (1..Block::RECORDS).map(|_| world.upload(&group, 0, &[(0, 1)]));
+        group.send_all(&others.collect::<Vec<_>>());
         let after = |secret| {
             let mut clone = group.copy();
             clone.save(&world, 0, secret);
@@ -87,8 +111,31 @@ fn a17_a_checkpoint_after_one_upload_has_the_same_files_whatever_it_held() {
         let files: BTreeSet<_> = SECRETS.map(after).map(outside).into();
         assert_eq!(files.len(), 1, "{files:?}");
         let counts: Vec<_> = files.iter().flatten().filter(|(role, ..)| role.contains("counts")).collect();
-        assert!(matches!(counts[..], [(_, false, _)]), "counts are written again even if they are unchanged");
+        assert_eq!(counts.len(), usize::from(cohorts == DENSE));
+        assert!(
+            files.iter().flatten().all(|(_, frozen, _)| !frozen),
+            "all is written again, even if unchanged"
+        );
     }
+}
+
+/// A chunk's name shows in which transfers are skipped. So it must not follow from the cells.
+#[test]
+fn a13_clones_name_their_chunks_alike_only_if_they_took_the_same_uploads() {
+    let (mut world, [group], _) = World::collecting(job(SPARSE));
+    let [target, same_cells] = [(); 2].map(|()| world.upload(&group, 0, &[(7, 1)]));
+    let clones = [&target, &target, &same_cells].map(|upload| {
+        let mut clone = group.copy();
+        clone.send(upload);
+        clone
+    });
+    world.pass(0);
+    let [first, again, other] = clones.map(|mut clone| {
+        clone.follow(&world);
+        clone.apply(clone.closing());
+        clone.checkpoint().into_iter().find(|(_, frozen, _)| *frozen).unwrap()
+    });
+    assert!(first == again && first.2 == other.2 && first.0 != other.0);
 }
 
 #[test]

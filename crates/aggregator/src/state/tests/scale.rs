@@ -137,7 +137,9 @@ fn no_stretch_of_noise_comes_twice_in_a_large_release_or_in_two() {
     /// Each draw has over four bits of entropy, so honest stretches of this length never agree.
     const STRETCH: usize = 20;
     let mut stretches = HashSet::new();
-    for (cohorts, named) in [(SPARSE, 320_000), (1 << 16, 1 << 16), (1 << 16, 1 << 12), (1 << 12, 1 << 12)] {
+    for (cohorts, named) in
+        [(SPARSE, 320_000), (1 << 16, 1 << 16), (1 << 16, 1 << 12), (1 << 12, 1 << 12), (1 << 10, 1 << 10)]
+    {
         let noise = noise_of(wide_job(cohorts, &[CAP]), named);
         let noise: Vec<u64> = noise.iter().map(|row| row[0].to_bits()).collect();
         for (place, stretch) in noise.windows(STRETCH).enumerate() {

@@ -23,7 +23,7 @@ pub const TODAY: Day = Day(20_000);
 pub const GENUINE: Hash = Hash([1; 32]);
 /// A build of the operator's own, which does whatever he likes.
 pub const ROGUE: Hash = Hash([2; 32]);
-/// Numbers of cohorts that are kept in an array, and in a table.
+/// Numbers of cohorts that make a job small, and large.
 pub const DENSE: u64 = 10;
 pub const SPARSE: u64 = 1 << 40;
 /// The bounds of [`job`].
