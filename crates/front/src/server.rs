@@ -7,7 +7,7 @@ use axum::{Json, Router, routing::get};
 use host::Clock;
 use ledger_client::Ledger;
 use protocol::{PublicKey, service::STATUS_PATH};
-use serving::{Threads, Tls};
+use serving::{Callers, Threads, Tls};
 use transport::{Client, Limits, Party, health_routes, listen, serve};
 
 use crate::{
@@ -17,7 +17,7 @@ use crate::{
 
 /// Serves until SIGTERM or SIGINT, and then drains.
 pub async fn run(config: Config) -> anyhow::Result<()> {
-    let tls = Tls::new(&config.certificates)
+    let tls = Tls::new(&config.certificates, Callers::Relays)
         .context("the front's certificate or key is unusable; run `tally init` for new ones")?;
     let schema = config.schema.parse().context("the schema in the front's configuration is unusable")?;
     let gateway = Gateway::new(&config.gateway_seeds)?;

@@ -8,6 +8,7 @@
 
 use std::{
     cell::RefCell,
+    ops::Range,
     time::{Duration, Instant},
 };
 
@@ -24,6 +25,11 @@ const RAMP: Duration = Duration::from_millis(50);
 const SETTLING: Duration = Duration::from_millis(200);
 /// A wait counts for at most this many times the work that was done in it. Refusing is no cure for being held up.
 const WAIT_PER_WORK: u32 = 3;
+/// A thread that was given no work for so long, or was not run, has a burst coming that says nothing of its capacity.
+/// After a longer gap, the callers are better off told to come back.
+const STALL: Range<Duration> = Duration::from_millis(50)..Duration::from_millis(500);
+/// It then refuses nothing for this many times the gap. At half the capacity, once would just do.
+const CATCH_UP: u32 = 2;
 /// The timer's length, and how long a share stands.
 const TICK: Duration = Duration::from_millis(1);
 
@@ -35,7 +41,9 @@ struct Lag {
     timing: Option<Stopwatch>,
     /// The last timer's wait, and when it is too old to go by.
     last: Option<(Duration, Instant)>,
-    looked: Option<Instant>,
+    /// Started at the last look.
+    looked: Option<Stopwatch>,
+    catching_up_until: Option<Instant>,
     valve: Valve,
 }
 
@@ -60,17 +68,30 @@ struct Valve {
 pub(crate) fn refuses() -> bool {
     let now = Instant::now();
     LAG.with_borrow_mut(|lag| {
-        let passed = now - *lag.looked.get_or_insert(now);
+        let last = *lag.looked.get_or_insert_with(Stopwatch::start);
+        let passed = now.saturating_duration_since(last.started);
         if passed >= TICK {
-            lag.looked = Some(now);
-            let wait = lag.wait(now);
+            let look = *lag.looked.insert(Stopwatch::start());
+            if STALL.contains(&passed) && look.worked.saturating_sub(last.worked) < passed / 2 {
+                lag.catching_up_until = lag.catching_up_until.max(Some(now + CATCH_UP * passed));
+            }
+            let wait = if lag.is_catching_up(now) { Duration::ZERO } else { lag.wait(now) };
             lag.valve.adjust(wait, passed);
         }
         lag.valve.refuses()
     })
 }
 
+/// Whether the calling thread is working off what piled up during a stall.
+pub(crate) fn is_catching_up() -> bool {
+    LAG.with_borrow(|lag| lag.is_catching_up(Instant::now()))
+}
+
 impl Lag {
+    fn is_catching_up(&self, now: Instant) -> bool {
+        self.catching_up_until.is_some_and(|until| now < until)
+    }
+
     fn wait(&mut self, now: Instant) -> Duration {
         let last = self.last.filter(|(_, stale)| now < *stale).map_or(Duration::ZERO, |(wait, _)| wait);
         let timing = self.timing.get_or_insert_with(|| {
@@ -176,8 +197,33 @@ mod tests {
             std::thread::sleep(RAMP);
             assert!(!refuses());
         }
-        let stopwatch = Stopwatch::start();
-        while stopwatch.read() < TOLERATED + RAMP {}
-        assert!(refuses());
+        // Beyond the patience that those stalls have earned.
+        work(CATCH_UP * STALL.end);
+        refuses();
+        work(TOLERATED + RAMP);
+        assert!((0..10).any(|_| {
+            work(TICK);
+            refuses()
+        }));
+    }
+
+    #[tokio::test]
+    async fn the_work_that_piled_up_in_a_stall_is_not_refused() {
+        // A busy machine may stretch the stall, or the work, too far. It cannot make this hold by accident.
+        let is_patient = |_| {
+            LAG.take();
+            refuses();
+            std::thread::sleep(Duration::from_millis(200));
+            (0..100).all(|_| {
+                work(TICK);
+                !refuses()
+            })
+        };
+        assert!((0..50).any(is_patient));
+    }
+
+    fn work(amount: Duration) {
+        let enough = cpu_time() + amount;
+        while cpu_time() < enough {}
     }
 }

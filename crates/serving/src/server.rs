@@ -3,18 +3,18 @@
 use std::{cell::Cell, convert::Infallible, future::poll_fn, sync::Arc, task::Poll, time::Duration};
 
 use futures_util::FutureExt;
-use http::Request;
+use http::{Request, header::CONNECTION};
 use http_body_util::Full;
 use hyper::service::service_fn;
-use tokio::{
-    net::TcpListener,
-    task::{JoinSet, unconstrained},
-    time::timeout,
-};
-use transport::{Handler, Limits, accept, converse};
+use tokio::{net::TcpListener, task::JoinSet, time::timeout};
+use transport::{Activity, Handler, Limits, Watched, converse};
 
 use crate::{
-    Budget, RequestBody, Site, Threads, Tls, multiplexed, permits::Permits, roaming::Roaming,
+    Budget, RequestBody, Site, Threads, Tls,
+    accept::accept,
+    multiplexed,
+    permits::Permits,
+    socket::{Ending, Socket},
     threads::is_swamped,
 };
 
@@ -34,33 +34,39 @@ pub async fn serve(
     threads: Arc<Threads>,
 ) -> Infallible {
     let (permits, untaken) = (Permits::new(MAX_STREAMS_IN_ALL), Budget::new(MAX_UNTAKEN_IN_ALL));
-    // Unconstrained, so that callers queue here, where we can see them wait, and not in the kernel.
-    unconstrained(accept(listener, limits, move |socket, activity| {
-        let (tls, site, others) = (tls.clone(), site.clone(), threads.clone());
-        let (mut socket, permits, untaken) = (Roaming::new(socket), permits.clone(), untaken.clone());
-        threads.for_new().spawn(async move {
-            if socket.readable().await.is_err() || is_swamped() {
-                return;
-            }
+    let shared = Arc::new((tls, site, threads.clone()));
+    let start = move |socket, activity: Arc<Activity>| {
+        let (shared, permits, untaken) = (shared.clone(), permits.clone(), untaken.clone());
+        tokio::spawn(async move {
+            let ((tls, site, threads), ending) = (&*shared, Ending::default());
+            let socket = Watched::new(Socket::new(socket, ending.clone()), activity.clone());
             // Each stage is boxed, so that a connection is as small as the one that it is in.
-            let Ok(stream) = Box::pin(tls.accept(socket)).await else { return };
+            let Ok(stream) = Box::pin(tls.accept(socket, is_swamped)).await else { return };
             if stream.get_ref().1.alpn_protocol() == Some(b"h2") {
-                let conversation = Box::pin(multiplexed::converse(stream, activity, site, permits, untaken));
-                follow_the_load(conversation, others).await;
+                let conversation = multiplexed::converse(stream, activity, site.clone(), permits, untaken);
+                follow_the_load(Box::pin(conversation), threads.clone()).await;
             } else {
-                Box::pin(converse(stream, activity, None, service(site))).await;
+                Box::pin(converse(stream, activity, None, service(site.clone(), ending))).await;
             }
         })
-    }))
-    .await
+    };
+    let Err(why) = accept(listener, limits, &threads, start).await;
+    panic!("the runtime cannot watch the listener that it made: {why}")
 }
 
 /// `site`, for one HTTP/1.1 connection.
-fn service(site: Arc<impl Site>) -> impl Handler {
+fn service(site: Arc<impl Site>, ending: Ending) -> impl Handler {
     let is_first = Cell::new(true);
     service_fn(move |request: Request<transport::RequestBody>| {
-        let (site, request) = (site.clone(), request.map(|body| RequestBody::http1(body, is_first.take())));
-        async move { Ok::<_, Infallible>(site.answer(request).await.map(Full::new)) }
+        let request = request.map(|body| RequestBody::http1(body, is_first.take()));
+        let (site, ending) = (site.clone(), ending.clone());
+        async move {
+            let answer = site.answer(request).await;
+            if answer.headers().get(CONNECTION).is_some_and(|value| value == "close") {
+                ending.announce();
+            }
+            Ok::<_, Infallible>(answer.map(Full::new))
+        }
     })
 }
 

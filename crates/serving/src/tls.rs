@@ -57,13 +57,22 @@ pub struct Certificate {
 #[derive(Clone)]
 pub struct Tls(Arc<[(NamedGroup, Arc<ServerConfig>)]>);
 
+/// Who calls a server most. It decides the version of HTTP for a client that offers both.
+#[derive(Clone, Copy)]
+pub enum Callers {
+    /// Phones, which make a request or two and leave. HTTP/2 would cost more to set up than those requests do.
+    Phones,
+    /// Relays, which keep a connection for many requests at once.
+    Relays,
+}
+
 /// Shows a client the first certificate whose signatures it can check.
 #[derive(Debug)]
 struct FirstUsable(Vec<Arc<CertifiedKey>>);
 
 impl Tls {
     /// `certificates` are in order of preference.
-    pub fn new(certificates: &[Certificate]) -> anyhow::Result<Self> {
+    pub fn new(certificates: &[Certificate], callers: Callers) -> anyhow::Result<Self> {
         // Processors have instructions for SHA-256, and none for SHA-384.
         let cipher_suites = vec![
             SupportedCipherSuite::Tls13(&AES_128_GCM_SHA256),
@@ -74,7 +83,10 @@ impl Tls {
             let (cipher_suites, kx_groups) = (cipher_suites.clone(), vec![group]);
             let provider = CryptoProvider { cipher_suites, kx_groups, ..default_provider() };
             let mut config = server_config(certificates, provider)?;
-            config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+            config.alpn_protocols = match callers {
+                Callers::Phones => vec![b"http/1.1".to_vec(), b"h2".to_vec()],
+                Callers::Relays => vec![b"h2".to_vec(), b"http/1.1".to_vec()],
+            };
             Ok((group.name(), Arc::new(config)))
         };
         let groups: [&dyn SupportedKxGroup; _] =
@@ -82,9 +94,11 @@ impl Tls {
         groups.into_iter().map(config).collect::<anyhow::Result<_>>().map(Self)
     }
 
+    /// `refuses` is asked once the hello is here, before any cryptography.
     pub(crate) async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
         mut socket: S,
+        refuses: impl FnOnce() -> bool,
     ) -> io::Result<TlsStream<S>> {
         let mut seen = Vec::new();
         let inspected = InspectReader::new(&mut socket, |bytes| {
@@ -93,6 +107,9 @@ impl Tls {
             }
         });
         let hello = LazyConfigAcceptor::new(Acceptor::default(), inspected).await?.accepted;
+        if refuses() {
+            return Err(io::ErrorKind::ResourceBusy.into());
+        }
         let ours = |wanted: &NamedGroup| self.0.iter().find(|(group, _)| group == wanted);
         let choice = hello.client_hello().named_groups().and_then(|groups| groups.iter().find_map(ours));
         let (group, config) = choice.unwrap_or(&self.0[0]);

@@ -23,7 +23,7 @@ use rustls::{
         aws_lc_rs::{default_provider, kx_group::*},
     },
 };
-use serving::{Certificate, RequestBody, Site, Threads, Tls};
+use serving::{Callers, Certificate, RequestBody, Site, Threads, Tls};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -64,7 +64,8 @@ impl Server {
             chain_der_hex: vec![hex::encode(made.cert.der())],
             key_der_hex: hex::encode(made.signing_key.serialize_der()),
         };
-        let (tls, threads) = (Tls::new(&[certificate]).unwrap(), Arc::new(Threads::start().unwrap()));
+        let (tls, threads) =
+            (Tls::new(&[certificate], Callers::Phones).unwrap(), Arc::new(Threads::start().unwrap()));
         let listener = threads.first().spawn(listen("127.0.0.1:0")).await.unwrap().unwrap();
         let (address, mut roots) = (listener.local_addr().unwrap().to_string(), RootCertStore::empty());
         roots.add(made.cert.der().clone()).unwrap();

@@ -43,22 +43,23 @@ pub struct Activity {
 }
 
 /// A socket that reports its progress to an [`Activity`].
-pub struct Watched {
-    /// What is read from it directly goes unreported.
-    pub socket: TcpStream,
+pub struct Watched<S = TcpStream> {
+    socket: S,
     activity: Arc<Activity>,
     /// The client has closed its end, which ends the conversation. A farewell would only be answered with a reset.
     hung_up: bool,
 }
 
-impl Watched {
-    pub(crate) fn new(socket: TcpStream, activity: Arc<Activity>) -> Self {
+impl<S> Watched<S> {
+    /// Watches `socket`.
+    pub fn new(socket: S, activity: Arc<Activity>) -> Self {
         Self { socket, activity, hung_up: false }
     }
 }
 
-impl Activity {
-    pub(crate) fn new() -> Self {
+impl Default for Activity {
+    /// That of a connection which has just been accepted.
+    fn default() -> Self {
         Self {
             opened: Instant::now(),
             turn: AtomicU8::new(Turn::Head as u8),
@@ -66,7 +67,9 @@ impl Activity {
             left_unread: AtomicBool::new(false),
         }
     }
+}
 
+impl Activity {
     pub(crate) fn is(&self, turn: Turn) -> bool {
         self.turn.load(Relaxed) == turn as u8
     }
@@ -118,7 +121,7 @@ impl Activity {
     }
 }
 
-impl AsyncRead for Watched {
+impl<S: AsyncRead + Unpin> AsyncRead for Watched<S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -136,7 +139,7 @@ impl AsyncRead for Watched {
     }
 }
 
-impl AsyncWrite for Watched {
+impl<S: AsyncWrite + Unpin> AsyncWrite for Watched<S> {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,

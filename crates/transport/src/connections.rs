@@ -6,10 +6,17 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tokio::task::JoinHandle;
+use tokio::{net::TcpListener, task::JoinHandle};
 
-use crate::activity::{Activity, Turn};
+use crate::{
+    activity::{Activity, Turn},
+    raise_file_limit,
+};
 
+/// How often timeouts are looked for, and so how late one may be.
+pub const SWEEP_EVERY: Duration = Duration::from_millis(500);
+/// The rest after a failed accept, in which shed connections close.
+pub const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
 /// Shedding closes one connection in this many, so that a flood pays for one sort many times over.
 const SHED_ONE_IN: usize = 16;
 /// Ended connections are forgotten whenever the list has doubled, and has at least this many.
@@ -38,7 +45,8 @@ impl Default for Limits {
     }
 }
 
-pub(crate) struct Connections {
+/// A server's open connections. Dropping it closes them all.
+pub struct Connections {
     limits: Limits,
     open: Vec<Connection>,
     tidy_at: usize,
@@ -51,8 +59,13 @@ struct Connection {
 }
 
 impl Connections {
-    pub fn new(limits: Limits) -> Self {
-        Self { limits, open: Vec::new(), tidy_at: MIN_TIDY }
+    /// For those that `listener` will accept.
+    pub fn of(listener: &TcpListener, limits: Limits) -> Self {
+        // Strangers may never take the descriptors that this process needs for its files and its own calls.
+        let connections = limits.connections.min(raise_file_limit() / 2);
+        // Accepted sockets inherit this.
+        let _ = rustix::net::sockopt::set_tcp_nodelay(listener, true);
+        Self { limits: Limits { connections, ..limits }, open: Vec::new(), tidy_at: MIN_TIDY }
     }
 
     /// Takes charge of a new connection, making room for it if need be.

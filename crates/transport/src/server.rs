@@ -22,14 +22,9 @@ use tokio_rustls::TlsAcceptor;
 use crate::{
     Limits, PeerCertificate, RequestBody,
     activity::{Activity, Turn, Watched},
-    connections::Connections,
-    raise_file_limit,
+    connections::{ACCEPT_PAUSE, Connections, SWEEP_EVERY},
 };
 
-/// How often timeouts are looked for, and so how late one may be.
-const SWEEP_EVERY: Duration = Duration::from_millis(500);
-/// The rest after a failed accept, in which shed connections close.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
 /// The most that a connection buffers in either direction, and so the longest headers.
 const MAX_BUFFER: usize = 64 << 10;
 /// How long we go on discarding a refused request's body.
@@ -111,11 +106,7 @@ pub async fn accept(
     limits: Limits,
     mut start: impl FnMut(Watched, Arc<Activity>) -> JoinHandle<()>,
 ) -> Infallible {
-    // Strangers may never take the descriptors that this process needs for its files and its own calls.
-    let cap = limits.connections.min(raise_file_limit() / 2);
-    // Accepted sockets inherit this.
-    let _ = rustix::net::sockopt::set_tcp_nodelay(&listener, true);
-    let mut connections = Connections::new(Limits { connections: cap, ..limits });
+    let mut connections = Connections::of(&listener, limits);
     let mut sweeps = interval(SWEEP_EVERY);
     sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
@@ -123,7 +114,7 @@ pub async fn accept(
             _ = sweeps.tick() => connections.sweep(),
             accepted = listener.accept() => match accepted {
                 Ok((socket, _)) => {
-                    let activity = Arc::new(Activity::new());
+                    let activity = Arc::<Activity>::default();
                     let task = start(Watched::new(socket, activity.clone()), activity.clone());
                     connections.admit(activity, task);
                 }

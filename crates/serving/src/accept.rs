@@ -1,0 +1,77 @@
+//! Taking new connections from the kernel, and handing them to the serving threads a handful at a time.
+//!
+//! A handful costs one waking of its thread, and its key exchanges fill the vector lanes together.
+
+use std::{
+    convert::Infallible,
+    io,
+    os::fd::OwnedFd,
+    sync::{Arc, Mutex},
+};
+
+use rustix::{
+    io::Errno,
+    net::{SocketFlags, accept_with},
+};
+use tokio::{
+    io::Interest,
+    net::{TcpListener, TcpStream},
+    task::{JoinHandle, unconstrained},
+    time::{MissedTickBehavior, interval, sleep},
+};
+use transport::{ACCEPT_PAUSE, Activity, Connections, Limits, SWEEP_EVERY};
+
+use crate::Threads;
+
+const HANDFUL: usize = 32;
+
+/// Calls `start` for each connection, on the thread that is to serve it, and ends those that outstay `limits`.
+/// The kernel is never asked for a caller's address.
+pub(crate) async fn accept(
+    listener: TcpListener,
+    limits: Limits,
+    threads: &Threads,
+    start: impl Fn(OwnedFd, Arc<Activity>) -> JoinHandle<()> + Send + Sync + 'static,
+) -> io::Result<Infallible> {
+    let shared = Arc::new((Mutex::new(Connections::of(&listener, limits)), start));
+    let connections = || shared.0.lock().expect("no holder panics");
+    // As a stream only for its readiness. The runtime's own `accept` would register each socket with this thread.
+    let listener = TcpStream::from_std(OwnedFd::from(listener.into_std()?).into())?;
+    let mut sweeps = interval(SWEEP_EVERY);
+    sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        // Unconstrained, so that callers queue in this process, where we can see them wait, and not in the kernel.
+        tokio::select! {
+            _ = sweeps.tick() => {
+                connections().sweep();
+                continue;
+            }
+            ready = unconstrained(listener.readable()) => ready?,
+        }
+        let mut sockets = Vec::with_capacity(HANDFUL);
+        let taken = listener.try_io(Interest::READABLE, || {
+            while sockets.len() < HANDFUL {
+                match accept_with(&listener, SocketFlags::NONBLOCK | SocketFlags::CLOEXEC) {
+                    Err(Errno::CONNABORTED) => {}
+                    socket => sockets.push(socket?),
+                }
+            }
+            Ok(())
+        });
+        if !sockets.is_empty() {
+            let shared = shared.clone();
+            threads.hand_over(sockets.len(), move || {
+                let (mut connections, start) = (shared.0.lock().expect("no holder panics"), &shared.1);
+                for socket in sockets {
+                    let activity = Arc::<Activity>::default();
+                    connections.admit(activity.clone(), start(socket, activity));
+                }
+            });
+        }
+        // Out of descriptors or memory.
+        if taken.is_err_and(|why| why.kind() != io::ErrorKind::WouldBlock) {
+            connections().shed();
+            sleep(ACCEPT_PAUSE).await;
+        }
+    }
+}
