@@ -25,6 +25,9 @@ use crate::{
 /// A front that settles no bundle for this long, while it has one, may be cut off from the group. It outlasts an
 /// election, and a front that is only busy keeps answering earlier bundles, so overload does not double the work.
 const SILENCE: Duration = Duration::from_millis(300);
+/// A group with slow disks is slow by way of every front, and a hedge would double what it must write. So a front may
+/// also be silent for this many times as long as the last bundle took.
+const SILENCE_PER_WAIT: u32 = 3;
 /// How often a home front that was passed over is sent a spare copy of a bundle.
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 
@@ -38,6 +41,8 @@ struct State {
     current: usize,
     /// When the current front last settled a bundle.
     settled: Instant,
+    /// How long the last bundle that was settled had waited.
+    last_wait: Duration,
     probed: Instant,
     /// How many bundles have been hedged. The other fronts take turns, since several may be cut off.
     hedged: usize,
@@ -58,7 +63,13 @@ impl Route {
         Self {
             fronts,
             home,
-            state: Mutex::new(State { current: home, settled: now, probed: now, hedged: 0 }),
+            state: Mutex::new(State {
+                current: home,
+                settled: now,
+                last_wait: Duration::ZERO,
+                probed: now,
+                hedged: 0,
+            }),
         }
     }
 
@@ -106,7 +117,7 @@ impl Route {
     }
 
     async fn call(&self, stream: Stream, errand: &Errand, count: usize) -> (usize, Reply) {
-        let front = stream.front();
+        let (front, sent) = (stream.front(), Instant::now());
         let reply = match self.fronts.call(stream, errand).await {
             Ok(answer) if says(&answer, "overloaded") => Reply::Overloaded,
             Ok(answer) if says(&answer, "stopping") => Reply::Failed(Failure::NotTaken),
@@ -116,17 +127,20 @@ impl Route {
             },
             Err(failure) => Reply::Failed(failure),
         };
+        if reply.is_settled() {
+            self.state().last_wait = sent.elapsed();
+        }
         (front, reply)
     }
 
     /// Resolves when a bundle that is sent now, by way of `current`, should be hedged.
     async fn falls_silent(&self, current: usize) {
-        let mut deadline = Instant::now() + SILENCE;
+        let mut deadline = Instant::now() + self.state().silence();
         while deadline > Instant::now() {
             sleep_until(deadline).await;
             let state = self.state();
             if state.current == current {
-                deadline = state.settled + SILENCE;
+                deadline = state.settled + state.silence();
             }
         }
     }
@@ -154,6 +168,12 @@ impl Route {
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no holder panics")
+    }
+}
+
+impl State {
+    fn silence(&self) -> Duration {
+        SILENCE.max(SILENCE_PER_WAIT * self.last_wait)
     }
 }
 
