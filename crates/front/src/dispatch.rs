@@ -1,7 +1,10 @@
 //! Getting a batch to one of a group's replicas, whichever of them are dead, frozen or cut off.
 //!
 //! A batch may be delivered any number of times. So rather than wait to learn that a replica has failed, we send
-//! the batch to another as well and take the first answer.
+//! the batch to another as well and take the first answer. This is called hedging.
+//!
+//! A hedged batch is logged twice, so hedging a group that is merely slow makes it slower still. Every wait here is
+//! therefore stretched in proportion to how long the group's commits have lately taken.
 
 use std::{
     sync::{
@@ -17,16 +20,21 @@ use protocol::{
     decode, encode,
     service::{Batch, FOLLOWER_HEADER, Outcome, UPLOADS_PATH, WATERMARK_HEADER},
 };
-use tokio::{
-    task::JoinSet,
-    time::{sleep, timeout},
-};
+use tokio::{task::JoinSet, time::sleep};
 use transport::{Client, Method};
 
-use crate::{lateness::Timings, watermarks::Watermarks};
+use crate::{
+    lateness::{CommitTime, Timings},
+    watermarks::Watermarks,
+};
 
 /// Long enough for an election. After it, phones are told to retry.
 const PATIENCE: Duration = Duration::from_millis(1500);
+/// However slow the group is, it has given up on a batch by then.
+const LONGEST_PATIENCE: Duration = Duration::from_secs(6);
+/// The patience is at least this many of the group's commits, and the silence below this many.
+const PATIENCE_IN_COMMITS: u32 = 4;
+const SILENCE_IN_COMMITS: u32 = 2;
 /// A replica that answers nothing at all for this long, while it has a batch, is passed over. One that is only
 /// busy keeps answering earlier batches, so overload does not double the work.
 const SILENCE: Duration = Duration::from_millis(100);
@@ -35,13 +43,15 @@ const SILENCE: Duration = Duration::from_millis(100);
 const OVERTAKEN_BY: Duration = Duration::from_millis(75);
 /// Between rounds in which every replica refused.
 const REFUSAL_PAUSE: Duration = Duration::from_millis(25);
-/// How often a replica that was passed over is sent a spare copy of a batch, to see if it is back.
+/// How often a replica that was passed over is sent a spare copy of a batch, to see if it is back. A probe outlasts its
+/// batch, so it also finds out that commits have come to take longer than our patience.
 const PROBE_EVERY: Duration = Duration::from_millis(500);
 /// About how much answers vary anyway.
 const LATENESS_STEP: Duration = Duration::from_millis(10);
 
 pub struct Dispatcher {
     replicas: Vec<Arc<Replica>>,
+    commit_time: Arc<CommitTime>,
     turn: AtomicUsize,
     reminders: JoinSet<()>,
 }
@@ -50,6 +60,8 @@ struct Replica {
     client: Client,
     address: String,
     watermarks: Watermarks,
+    /// The whole group's.
+    commit_time: Arc<CommitTime>,
     health: Mutex<Health>,
     timings: Mutex<Timings>,
 }
@@ -79,18 +91,20 @@ impl Dispatcher {
     pub fn new(client: Client, addresses: Vec<String>) -> Self {
         let now = Instant::now();
         let health = || Mutex::new(Health::Answering { asked: now, last: now, follows: false });
-        let watermarks = Watermarks::default();
+        let (watermarks, commit_time) = (Watermarks::default(), Arc::new(CommitTime::default()));
         let replica = |address| {
             Arc::new(Replica {
                 client: client.clone(),
                 address,
                 watermarks: watermarks.clone(),
+                commit_time: commit_time.clone(),
                 health: health(),
                 timings: Mutex::default(),
             })
         };
         Self {
             replicas: addresses.into_iter().map(replica).collect(),
+            commit_time,
             turn: AtomicUsize::new(0),
             reminders: JoinSet::new(),
         }
@@ -121,7 +135,20 @@ impl Dispatcher {
                 sleep(REFUSAL_PAUSE).await;
             }
         };
-        timeout(PATIENCE, rounds).await.ok()
+        tokio::select! {
+            outcomes = rounds => Some(outcomes),
+            () = self.loses_patience() => None,
+        }
+    }
+
+    /// Resolves when a batch that is sent now should be given up. The group may prove slow in the meantime.
+    async fn loses_patience(&self) {
+        let sent = Instant::now();
+        let patience =
+            || (PATIENCE_IN_COMMITS * self.commit_time.get(Instant::now())).clamp(PATIENCE, LONGEST_PATIENCE);
+        while sent.elapsed() < patience() {
+            sleep(PATIENCE).await;
+        }
     }
 
     /// Offers `body` to each replica at most once. `None` if they all refuse.
@@ -161,7 +188,8 @@ impl Replica {
     async fn call(&self, body: Bytes) -> Option<Vec<Outcome>> {
         let asked = Instant::now();
         let timed = self.timings().ask(asked);
-        let answer = self.client.call(Method::POST, &self.address, UPLOADS_PATH, body, PATIENCE).await;
+        let answer =
+            self.client.call(Method::POST, &self.address, UPLOADS_PATH, body, LONGEST_PATIENCE).await;
         let answer = answer.inspect(|answer| self.watermarks.hear(&answer.headers));
         let says = |header| answer.as_ref().is_ok_and(|answer| answer.headers.contains_key(header));
         let (follows, committed) = (says(FOLLOWER_HEADER), says(WATERMARK_HEADER));
@@ -170,6 +198,7 @@ impl Replica {
         // An answer that needed no commit, as to a batch of junk, says nothing of how long the others take.
         if committed {
             self.timings().answered(timed, now);
+            self.commit_time.note(now - asked, now);
         }
         self.set(match &outcomes {
             Some(outcomes) if !(follows && is_behind(outcomes)) => {
@@ -185,10 +214,14 @@ impl Replica {
         let sent = Instant::now();
         loop {
             sleep(SILENCE).await;
+            let silence = SILENCE.max(SILENCE_IN_COMMITS * self.commit_time.get(Instant::now()));
             match self.health() {
                 Health::Answering { asked, .. } if asked > sent + OVERTAKEN_BY => return,
-                Health::Answering { last, .. } if last.elapsed() < SILENCE => {}
-                _ => return self.set(Health::PassedOver { probed: Instant::now() }),
+                Health::Answering { last, .. } if last.elapsed() < silence => {}
+                _ if silence > SILENCE && sent.elapsed() < silence => {}
+                // Its next probe must not be put off, or under a steady load none would ever be due.
+                Health::PassedOver { .. } => return,
+                Health::Answering { .. } => return self.set(Health::PassedOver { probed: Instant::now() }),
             }
         }
     }

@@ -60,18 +60,19 @@ async fn a_silent_group_holds_a_bounded_number_of_uploads_and_gives_their_places
 }
 
 #[tokio::test]
-async fn a_group_is_backed_up_only_while_it_is_both_late_and_crowded() {
+async fn a_group_is_backed_up_only_once_a_crowd_has_waited_for_it_a_while() {
     let fakes = Fake::group([Mood::Frozen]).await;
     let batcher = Batcher::start(dispatcher(&fakes));
-    let crowd = || (0..=LONG_QUEUE).map(|number| batcher.submit(upload(number)).unwrap()).collect::<Vec<_>>();
     assert_eq!(batcher.is_backed_up(), None);
-    let first = crowd();
-    assert_eq!(batcher.is_backed_up(), Some(false));
-    timeout(DEADLINE, join_all(first)).await.unwrap();
     let _alone = batcher.submit(upload(0));
     assert_eq!(batcher.is_backed_up(), Some(false));
-    let _second = crowd();
-    assert_eq!(batcher.is_backed_up(), Some(true));
+    eventually(async || {
+        while batcher.0.waiting.load(Relaxed) < 4 * FULL_UPLOADS {
+            batcher.submit(upload(0));
+        }
+        batcher.is_backed_up().filter(|is_backed_up| *is_backed_up)
+    })
+    .await;
 }
 
 #[tokio::test]

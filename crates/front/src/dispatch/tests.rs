@@ -11,7 +11,7 @@ use protocol::{
     Watermark,
     service::{MAX_BATCH_BYTES, MAX_BATCH_UPLOADS},
 };
-use tokio::{sync::watch, task::JoinHandle};
+use tokio::{sync::watch, task::JoinHandle, time::timeout};
 use transport::{Problem, listen, read_body, serve};
 
 use super::*;
@@ -36,6 +36,8 @@ pub enum Mood {
     Distant,
     /// Answers, but only after it has been passed over.
     Slow,
+    /// Its disk takes longer than a front at first waits.
+    Crawling,
     /// Never answers a batch that begins with upload 0, as if its packets were lost.
     Losing,
 }
@@ -119,6 +121,28 @@ async fn a_batch_that_later_ones_overtake_goes_to_another_replica() {
         tokio::select! { biased; outcomes = dispatcher.send(vec![upload(0)]) => outcomes, never = others => never }
     });
     assert_eq!(outcomes.await, [receipt(&upload(0))]);
+}
+
+#[tokio::test]
+async fn a_group_that_is_slow_throughout_is_waited_for_and_gets_each_batch_once() {
+    let fakes = Fake::group([Mood::Crawling; 3]).await;
+    let dispatcher = dispatcher(&fakes);
+    // The only batches of two uploads. Probes may still copy one, so we look for any that was not copied.
+    let copies = || {
+        fakes.iter().flat_map(|fake| fake.batches.lock().unwrap().clone()).filter(|size| *size == 2).count()
+    };
+    let steady = async {
+        let mut under_way = FuturesUnordered::new();
+        loop {
+            under_way.push(dispatcher.send(vec![upload(0)]));
+            _ = timeout(SILENCE, async { while under_way.next().await.is_some() {} }).await;
+        }
+    };
+    let sent_once = eventually(async || {
+        let before = copies();
+        dispatcher.send(vec![upload(1), upload(2)]).await.filter(|_| copies() == before + 1)
+    });
+    tokio::select! { _ = sent_once => {}, never = steady => never }
 }
 
 #[test]
@@ -223,6 +247,7 @@ async fn answer(State((mut mood, batches)): FakeState, body: Body) -> Result<Res
         Mood::CutOff => return Ok(([(FOLLOWER_HEADER, "1")], unknown).into_response()),
         Mood::Distant => sleep(DISTANCE).await,
         Mood::Slow => sleep(3 * SILENCE).await,
+        Mood::Crawling => sleep(PATIENCE + 3 * SILENCE).await,
         Mood::Losing if batch[0] == upload(0) => std::future::pending().await,
         _ => {}
     }

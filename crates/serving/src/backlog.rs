@@ -1,7 +1,7 @@
-//! Load shedding: whether the fronts keep up with the uploads.
+//! Load shedding: whether the next servers keep up with the uploads that this one passes on.
 //!
-//! A front sheds load by refusing views, which is cheap and comes before the phone has sealed anything. Here the views
-//! are the relay's, so it must refuse them in the fronts' place.
+//! Load is shed by refusing views, which is cheap and comes before the phone has sealed anything. A front does that
+//! when its groups are behind, and a relay, which makes views itself, when its fronts are.
 //!
 //! The queue is bounded in time, as in CoDel (RFC 8289). A stall leaves a queue that drains by itself, and overload one
 //! that stands, so views are refused only once uploads have been late for a while. See `journal/stalls.md`.
@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// This many may wait however slow the fronts are, so that they never run out of work.
+/// This many may wait however slow the next servers are, so that they never run out of work.
 const MIN_QUEUE: usize = 2048;
 /// How much longer than the quickest an answer may take, before it has plainly stood in a queue.
 const LATE_BY: Duration = Duration::from_millis(50);
@@ -20,12 +20,12 @@ const LATE_BY: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_millis(600);
 /// A queue that comes back this soon after views were refused is the same overload, and gets no patience.
 const RELAPSE: Duration = Duration::from_secs(1);
-/// The way to the fronts may change.
+/// The way to them may change.
 const QUICKEST_KEPT_FOR: Duration = Duration::from_secs(60);
 
-/// The uploads that are at the fronts, or on their way.
+/// The uploads that have been passed on, and have no answer yet.
 #[derive(Default)]
-pub(crate) struct Backlog(Mutex<Counts>);
+pub struct Backlog(Mutex<Counts>);
 
 #[derive(Default)]
 struct Counts {
@@ -40,13 +40,14 @@ struct Counts {
 }
 
 /// Some uploads' place in the backlog, until it is dropped.
-pub(crate) struct Place<'a> {
+pub struct Place<'a> {
     backlog: &'a Backlog,
     uploads: usize,
     sent: Instant,
 }
 
 impl Backlog {
+    /// Notes that so many uploads are passed on at `now`.
     pub fn join(&self, uploads: usize, now: Instant) -> Place<'_> {
         self.counts().waiting += uploads;
         Place { backlog: self, uploads, sent: now }
@@ -78,7 +79,7 @@ impl Counts {
 }
 
 impl Place<'_> {
-    /// Not for a refusal, which is quick however long the queue.
+    /// Notes their receipts. Not for a refusal, which is quick however long the queue.
     pub fn answered(self, now: Instant) {
         let (mut counts, wait) = (self.backlog.counts(), now - self.sent);
         counts.answered_up_to = counts.answered_up_to.max(Some(self.sent));
