@@ -332,7 +332,7 @@ components:
             name: warnings-by-model
             sql: |
               SELECT WITH DIFFERENTIAL_PRIVACY
-                OPTIONS (epsilon = 4, delta = 1e-9, max_groups_contributed = 1, threshold = 100, days = 28, releases = '1d')
+                OPTIONS (epsilon = 1, max_groups_contributed = 1, threshold = 100, days = 28, releases = '1d')
                 model_version, COUNT(*, contribution_bounds_per_group => (0, 3)) AS warnings
               FROM warnings GROUP BY model_version
 
@@ -711,7 +711,9 @@ components:
           required: [share_of_daily_cap, refusal]
           properties:
             life: { oneOf: [{ $ref: "#/components/schemas/Budget" }, { type: "null" }] }
-            daily: { oneOf: [{ $ref: "#/components/schemas/Budget" }, { type: "null" }] }
+            without_meter: { oneOf: [{ $ref: "#/components/schemas/Budget" }, { type: "null" }] }
+            uploads_afforded: { type: [integer, "null"], description: Typical answers that a phone can afford in 28 days }
+            share_held_back: { type: number, description: A forecast of the share of answers that meters hold back }
             share_of_daily_cap: { type: number }
             refusal: { type: [string, "null"], description: Why phones would not answer the job }
 

@@ -1,6 +1,6 @@
 -- Which releases of the app are still in use?
 SELECT WITH DIFFERENTIAL_PRIVACY
-  OPTIONS (epsilon = 0.5)
+  OPTIONS (epsilon = 0.15)
   platform, app_version,
   COUNT(*) AS uploads
 FROM check_ins

@@ -1,6 +1,6 @@
 -- Where do contacts send links that are surely scams? Their accounts may have been taken over.
 SELECT WITH DIFFERENTIAL_PRIVACY
-  OPTIONS (epsilon = 4, releases = '1w')
+  OPTIONS (epsilon = 0.6, releases = '1w')
   region,
   COUNT(*, contribution_bounds_per_group => (0, 2)) AS warnings
 FROM warnings

@@ -1,6 +1,6 @@
 -- How fast does a new model reach phones?
 SELECT WITH DIFFERENTIAL_PRIVACY
-  OPTIONS (epsilon = 0.5, releases = '6h')
+  OPTIONS (epsilon = 0.15, releases = '6h')
   model_version, platform,
   COUNT(*) AS uploads
 FROM check_ins

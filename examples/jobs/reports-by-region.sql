@@ -1,6 +1,6 @@
 -- Where do people report scams? Reports are rare, so a week at a time shows more regions.
 SELECT WITH DIFFERENTIAL_PRIVACY
-  OPTIONS (epsilon = 4, releases = '1w')
+  OPTIONS (epsilon = 0.6, releases = '1w')
   region,
   COUNT(*, contribution_bounds_per_group => (0, 2)) AS reports
 FROM warnings

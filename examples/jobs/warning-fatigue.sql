@@ -1,6 +1,6 @@
 -- How many warnings does a phone see in a day? This also shows what bounds other jobs need.
 SELECT WITH DIFFERENTIAL_PRIVACY
-  OPTIONS (epsilon = 1)
+  OPTIONS (epsilon = 0.35)
   warnings_seen,
   COUNT(*) AS uploads
 FROM check_ins

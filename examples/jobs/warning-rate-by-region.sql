@@ -1,6 +1,6 @@
 -- Where is the share of phones warned highest?
 SELECT WITH DIFFERENTIAL_PRIVACY
-  OPTIONS (epsilon = 4)
+  OPTIONS (epsilon = 0.9)
   region,
   COUNT(*) AS phones,
   COUNTIF(warnings_seen > 0) AS warned

@@ -1,6 +1,6 @@
 -- What share of phones see a warning? Divide warned by phones.
 SELECT WITH DIFFERENTIAL_PRIVACY
-  OPTIONS (epsilon = 1)
+  OPTIONS (epsilon = 0.25)
   model_version,
   COUNT(*) AS phones,
   COUNTIF(warnings_seen > 0) AS warned

@@ -1,6 +1,6 @@
 -- Is a wave of scams under way? With few cohorts, even an hour has enough phones.
 SELECT WITH DIFFERENTIAL_PRIVACY
-  OPTIONS (epsilon = 2, releases = '1h')
+  OPTIONS (epsilon = 0.6, releases = '1h')
   model_version,
   COUNT(*, contribution_bounds_per_group => (0, 5)) AS warnings
 FROM warnings

@@ -68,6 +68,7 @@ class OwnedPhone(Phone):
             upload=routes.name_of(upload.body),
             kind=kind,
             phone=self.account,
+            has_limits=self.limits != counting.NO_LIMITS,
             serial=self.columns["serial"],
             checkpoint=self.checkpoint,
             offer=verified.id,

@@ -68,7 +68,7 @@ def budgets_hold(record):
 
 
 @rule("P2")
-def noise_affords_the_budget(record):
+def thresholds_afford_the_budget(record):
     for job in record.jobs.values():
         try:
             jobs.check(job, record.trust)

@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass
 
 from . import domains, jobs, questions
-from .messages import days_touched
+from .messages import JOB, days_touched
 
 
 @dataclass(frozen=True)
@@ -13,26 +13,46 @@ class Limits:
     epsilon: float = 8
     delta: float = 1e-8
     k: int = 50
-    daily_rho: float = 0.25
-    daily_delta: float = 1e-8
+    daily_rho: float = 0.007125
+    daily_delta: float = 1e-9 / 28
+    work: float = 131_072
 
 
-NO_LIMITS = Limits(False, math.inf, 1, 1, math.inf, math.inf)
+NO_LIMITS = Limits(False, math.inf, 1, 1, math.inf, math.inf, math.inf)
 
 
 def answered(offered_jobs, slot, limits):
     """For each job in turn, whether the phone answers it."""
-    spent_rho = spent_delta = 0
+    spent = 0, 0, 0
     for job in offered_jobs:
+        with_it = [before + more for before, more in zip(spent, reserved(job, limits), strict=True)]
         fits = slot in job.slots and job.k >= limits.k and bool(job.budget or not limits.needs_noise)
-        if fits and job.budget:
-            epsilon, delta, days = job.budget.epsilon, job.budget.delta, days_touched(job.slots)
-            with_it = spent_rho + jobs.rho(epsilon, delta) / days, spent_delta + delta / days
-            fits = epsilon <= limits.epsilon and delta <= limits.delta
-            fits = fits and with_it[0] <= limits.daily_rho and with_it[1] <= limits.daily_delta
-            if fits:
-                spent_rho, spent_delta = with_it
+        if job.budget:
+            fits = fits and job.budget.epsilon <= limits.epsilon and job.budget.delta <= limits.delta
+            fits = fits and affords_an_answer(job)
+        fits = (
+            fits and with_it[0] <= limits.daily_rho and with_it[1] <= limits.daily_delta and with_it[2] <= limits.work
+        )
+        spent = with_it if fits else spent
         yield fits
+
+
+def reserved(job, limits):
+    """A day's rho, delta and work. Encoding a job is slow, so work is left out where it has no limit."""
+    fields = job.max_cohorts * (len(jobs.caps(job)) + len(job.dimensions))
+    work = len(JOB.write(job)) + 1024 + 64 * fields if limits.work < math.inf else 0
+    if not job.budget:
+        return 0, 0, work
+    days = days_touched(job.slots)
+    return jobs.rho(job.budget.epsilon, job.budget.delta) / days, job.budget.delta / days, work
+
+
+def affords_an_answer(job):
+    def cheapest(variances):
+        return 1 / (2 * variances[0]) + 1 / (2 * max(variances[1:], default=math.inf))
+
+    price = sum(min(cheapest(each.variances) for each in kind.calibrations.values()) for kind in job.releases)
+    return price <= jobs.rho(job.budget.epsilon, job.budget.delta) * 28 / max(days_touched(job.slots), 28)
 
 
 def position(value, domain, lists, rollup):

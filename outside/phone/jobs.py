@@ -91,8 +91,7 @@ def check_calibration(job, share, m, calibration):
     if not job.budget:
         need(not any(variances) and threshold == calibration.gate, "noise without a budget")
         return
-    for variance, least in zip(variances, least_variances(job, share, m), strict=True):
-        need(max(1, least * FORGIVEN) <= variance <= 2**40, "too little noise")
+    need(all(1 <= variance <= 2**40 for variance in variances) and m <= 28, "no noise, or too long a release")
     need(threshold - job.k * m >= max(1, least_margin(job, share, variances[0]) * FORGIVEN), "too low a threshold")
 
 

@@ -5,9 +5,10 @@ encapsulates if it is given a key. An `issuer` is a function of a run's first da
 the body of a 200, and otherwise None.
 """
 
-from . import checkpoints, counting, merkle, sealing, tokens
+from . import checkpoints, counting, merkle, questions, sealing, tokens
 from .jobs import is_opaque
 from .messages import TRUST, VIEW, sha256
+from .meter import PERIOD, Meter
 from .offers import Shelf, fetch
 from .refusal import Refusal, require
 
@@ -24,12 +25,17 @@ class Phone:
         # By run: the key and the day on which to ask under it, and later the request that was made.
         self.warnings, self.plans, self.blindings = [], {}, {}
         self.events, self.names_domains = [], False
+        self.meter = self.meter_if_sealed = Meter()
 
     def warn(self, warning):
         self.warnings.append(self.columns | {"action": "none"} | warning)
 
     def record(self, table, event, slot):
         self.events.append((table, self.columns | event, slot))
+
+    def opt_out_and_in(self):
+        self.warnings, self.events, self.plans, self.blindings, self.pending = [], [], {}, {}, None
+        self.meter = type(self.meter)(wiped_on=self.last_day if self.last_day >= 0 else None)
 
     def check_in(self, front, now):
         """Returns the receipt's meaning, or raises a Refusal."""
@@ -56,10 +62,14 @@ class Phone:
         if self.is_relayed:
             require(verified.offer.gateway and not sealing.has_low_order(verified.offer.gateway), "no-gateway")
             self.gateway = verified.offer.gateway
-        self.pending = self.seal(verified, self.count(verified), token if verified.offer.issuers else b"")
-        self.last_day, self.warnings, self.events = day, [], []
-        self.forget_runs_before(day + 1)
+        self.use_the_day(verified, token if verified.offer.issuers else b"")
         return self.send(front)
+
+    def use_the_day(self, verified, token):
+        """The end of step 11."""
+        self.pending = self.seal(verified, self.count(verified), token)
+        self.last_day, self.warnings, self.events, self.meter = verified.slot // 24, [], [], self.meter_if_sealed
+        self.forget_runs_before(self.last_day + 1)
 
     def refresh(self, front, now):
         return self.verify(
@@ -129,7 +139,17 @@ class Phone:
             counting.cells(job, tables, verified.lists) if yes and (self.names_domains or not is_opaque(job)) else []
             for job, yes in answers
         ]
-        return counting.record(verified.jobs, cells)
+        return counting.record(verified.jobs, self.afforded(verified, cells))
+
+    def afforded(self, verified, cells):
+        """Empties the sections that the meter cannot pay for. Jobs on check-ins are paid first."""
+        self.meter_if_sealed, limit = self.meter.copy(), PERIOD * self.limits.daily_rho
+        told = [at for at, its_cells in enumerate(cells) if its_cells and verified.jobs[at].budget]
+        for at in sorted(told, key=lambda at: questions.read(verified.jobs[at].question)["from"] != "check_ins"):
+            job_id, job, counts = verified.offer.jobs[at], verified.jobs[at], [counts for _, counts in cells[at]]
+            if self.meter_if_sealed.pay(job_id, job, verified.slot, counts, limit) != "sent":
+                cells[at] = []
+        return cells
 
     def seal(self, verified, record, token):
         return sealing.seal(self.digest, verified.id, verified.key.public, verified.slot, record + token)

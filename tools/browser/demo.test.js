@@ -140,7 +140,7 @@ browse("a job is planned as it is typed, and created with the keyboard alone", a
 
   const name = "<img src=x> 2";
   await page.getByLabel("Name").fill(name);
-  await sql.fill(good.replace("days = 28", "days = 14").replace("epsilon = 4", "epsilon = 1"));
+  await sql.fill(good.replace("days = 28", "days = 14").replace("epsilon = 3", "epsilon = 1"));
   await create.and(page.locator(":enabled")).waitFor();
   page.once("dialog", (dialog) => dialog.accept());
   await tabTo(page, create);

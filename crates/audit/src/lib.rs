@@ -23,4 +23,4 @@ pub use memory::Memory;
 pub use report::{JobAccount, Report};
 pub use review::Review;
 pub use source::Source;
-pub use spending::{DailyLoss, Spending};
+pub use spending::{Loss, Spending};

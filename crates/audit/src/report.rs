@@ -4,7 +4,7 @@ use protocol::{Build, Catalog, CheckedJob, Hash, LoggedJob, Model, Slot, Slots};
 use serde::Serialize;
 use tlog::Witnessed;
 
-use spending::{DailyLoss, Spending, daily_loss, spending};
+use spending::{Loss, Spending, loss_until, spending, worst_loss};
 
 use crate::{Finding, Reader, Review};
 
@@ -33,10 +33,10 @@ pub struct Report {
     pub keys_checked: usize,
     /// Every job, oldest first.
     pub jobs: Vec<JobAccount>,
-    /// On the day of witnessed time.
-    pub loss_today: DailyLoss,
-    /// On the costliest day, past or to come.
-    pub loss_worst_day: DailyLoss,
+    /// In the 28 days that end with that of witnessed time.
+    pub loss_now: Loss,
+    /// In the costliest 28 days, past or to come.
+    pub loss_worst: Loss,
     /// What is odd but harms nobody, or has an innocent cause.
     pub notes: Vec<String>,
     /// Empty if the audit passed.
@@ -75,8 +75,8 @@ impl Report {
             blobs_checked: 0,
             keys_checked: catalog.keys().count(),
             jobs: jobs.into_iter().map(JobAccount::of).collect(),
-            loss_today: daily_loss(&checked, Slot::at(head.time()).day().slots()),
-            loss_worst_day: daily_loss(&checked, Slots::starting(Slot(0), u32::MAX)),
+            loss_now: loss_until(&checked, Slot::at(head.time()).day()),
+            loss_worst: worst_loss(&checked),
             readers,
             notes,
             findings,

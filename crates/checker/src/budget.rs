@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Forgives the rounding in two different searches for the same optimum.
-const SLACK: f64 = 1e-6;
+pub const SLACK: f64 = 1e-6;
 
 pub fn judge(evidence: &Evidence, findings: &mut Findings) {
     for job in evidence.jobs.values() {
@@ -26,7 +26,8 @@ pub fn judge(evidence: &Evidence, findings: &mut Findings) {
         }
         if let Some((epsilon, delta)) = job.budget {
             let rho = over_a_life(job, |terms| rho_per_upload(job, terms));
-            let spent = delta_at(rho, epsilon) + over_a_life(job, |terms| delta_per_upload(job, terms));
+            let spent = delta_at(rho, epsilon)
+                + over_a_life(job, |terms| f64::from(job.max_cohorts) * delta_per_cohort(terms));
             findings.case(Check::NoiseAffordsBudget, spent <= delta * (1.0 + SLACK), || {
                 format!("\"{}\" claims delta {delta:e} at epsilon {epsilon}, but gives {spent:.2e}", job.name)
             });
@@ -58,15 +59,15 @@ fn rho_per_upload(job: &Job, terms: &Scheduled) -> f64 {
 }
 
 /// The chance that a cohort appears which passes the gate only thanks to this phone.
-fn delta_per_upload(job: &Job, terms: &Scheduled) -> f64 {
+pub fn delta_per_cohort(terms: &Scheduled) -> f64 {
     let most_uploads = terms.gate as f64 - 1.0 + f64::from(terms.slots.days_touched());
     let margin = (terms.threshold as f64 - most_uploads).max(0.0);
-    f64::from(job.max_cohorts) * (-margin * margin / (2.0 * terms.variances[0].max(1) as f64)).exp()
+    (-margin * margin / (2.0 * terms.variances[0].max(1) as f64)).exp()
 }
 
 /// The least delta at which `rho` gives `epsilon` (Canonne, Kamath and Steinke, *The Discrete Gaussian for
 /// Differential Privacy*, section 2.3). Every order α is sound, and the logarithm is convex in it.
-fn delta_at(rho: f64, epsilon: f64) -> f64 {
+pub fn delta_at(rho: f64, epsilon: f64) -> f64 {
     let ln_delta = |ln_excess: f64| {
         let (excess, alpha) = (ln_excess.exp(), 1.0 + ln_excess.exp());
         excess * (alpha * rho - epsilon - excess.recip().ln_1p()) - alpha.ln()

@@ -24,6 +24,7 @@ pub struct Evidence {
     /// The phone's columns, then a warning's own.
     pub columns: Vec<String>,
     pub phone_columns: usize,
+    pub limit: Option<history::Limit>,
     pub jobs: BTreeMap<u32, Job>,
     pub offers: BTreeMap<u32, history::Offer>,
     pub keys: BTreeMap<u32, history::Key>,
@@ -173,6 +174,7 @@ impl Evidence {
                 self.phone_columns = phone_columns.len();
                 self.columns = [phone_columns, warning_columns].concat();
             }
+            Event::Limit(limit) => self.limit = Some(limit),
             Event::Job(job) => self.take_job(job)?,
             Event::Offer(offer) => define(&mut self.offers, offer.offer, offer)?,
             Event::Key(key) => define(&mut self.keys, key.key, key)?,

@@ -30,6 +30,8 @@ pub enum Check {
     ChargedOnce,
     SharesFit,
     NoiseAffordsBudget,
+    PhoneKeepsJobBudget,
+    PhoneKeepsItsLimit,
     SmallCohortsWithheld,
     WithheldByChance,
     NoiseUnbiased,
@@ -46,7 +48,7 @@ pub enum Check {
 }
 
 /// Each check with its promise and its name.
-const CHECKS: [(Check, &str, &str); 34] = [
+const CHECKS: [(Check, &str, &str); 36] = [
     (Check::AcknowledgedCounted, "P1", "acknowledged-counted"),
     (Check::NeverCountedTwice, "P1", "never-counted-twice"),
     (Check::OnlySentCounted, "P1", "only-sent-counted"),
@@ -68,6 +70,8 @@ const CHECKS: [(Check, &str, &str); 34] = [
     (Check::ChargedOnce, "P2", "charged-once"),
     (Check::SharesFit, "P2", "shares-fit"),
     (Check::NoiseAffordsBudget, "P2", "noise-affords-budget"),
+    (Check::PhoneKeepsJobBudget, "P2", "phone-keeps-job-budget"),
+    (Check::PhoneKeepsItsLimit, "P2", "phone-keeps-its-limit"),
     (Check::SmallCohortsWithheld, "P2", "small-cohorts-withheld"),
     (Check::WithheldByChance, "P2", "withheld-by-chance"),
     (Check::NoiseUnbiased, "P2", "noise-unbiased"),

@@ -27,6 +27,8 @@ pub const GRACE_SECONDS: u64 = 3600;
 pub enum Event {
     /// The first line.
     Start(Start),
+    /// What every phone promises of all jobs together. Without this line, phones promise only each job's own budget.
+    Limit(Limit),
     /// Defines a job that an engineer published.
     Job(Job),
     /// Defines an offer that a phone sealed under.
@@ -75,6 +77,17 @@ pub struct Start {
     /// Which part of a run this is, if it is not all of one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub share: Option<Share>,
+}
+
+/// The most that a phone loses by all its uploads of any run of days.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Limit {
+    /// How long a run.
+    pub days: u32,
+    /// Its epsilon.
+    pub epsilon: f64,
+    /// Its delta.
+    pub delta: f64,
 }
 
 /// One machine's part in a run that several play.
@@ -256,7 +269,7 @@ pub enum Contents {
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         warnings: Vec<Vec<u64>>,
     },
-    /// What an attacker wrote into the record, as (job, cohort, count), in the order written. Counts may exceed
+    /// What was found in the record, or what an attacker wrote into it, as (job, cohort, count), in the order written. Counts may exceed
     /// the job's cap, and must be clipped to it. The count is 0 in a job with no counter.
     Cells(Vec<(u32, u64, u64)>),
 }

@@ -17,6 +17,7 @@ mod ledger;
 mod losses;
 mod noise;
 mod phones;
+mod privacy_loss;
 pub mod shares;
 mod spending;
 mod statistics;
@@ -45,6 +46,7 @@ pub fn judge(events: impl Iterator<Item = io::Result<Event>>) -> io::Result<Judg
     let (errors, cohorts) = comparison::judge(&evidence, &released, &fates, &mut findings);
     noise::judge(&errors, &mut findings);
     budget::judge(&evidence, &mut findings);
+    privacy_loss::judge(&evidence, &mut findings);
     spending::judge(&evidence, &released, &fates, &losses, &mut findings);
     phones::judge(&evidence, &ledger, &mut findings);
     tokens::judge(&evidence, &mut findings);

@@ -172,6 +172,7 @@ impl<H: Iterator<Item = io::Result<Event>>> Merged<H> {
             | Event::Cheated(_)
             | Event::Issued(_)
             | Event::Junk(_)
+            | Event::Limit(_)
             | Event::Fault(_)
             | Event::Undone(_)
             | Event::Clock(_)

@@ -1,10 +1,11 @@
 //! `tally job`.
 
+mod plan;
+
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, bail};
 use front::api::{Client, JobReport, JobState, JobSummary, Role};
-use host::Clock;
 use protocol::{Counter, Dimension, Domain, Job, ReleaseKind, Slot};
 use query::{Fleet, ReleasePlan};
 use question::{Formula, Measure, Notes, Question};
@@ -16,15 +17,14 @@ use crate::{
     target::Target,
 };
 
-const REFUSED: &str = "phones would refuse this job";
-
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Say what a job would show and what it would cost, without spending anything
     Plan {
-        /// A file of SQL, such as those in examples/jobs/
-        file: PathBuf,
-        /// Plan against this schema, with no deployment [default: the deployment's, beside its other jobs]
+        /// Files of SQL, such as those in examples/jobs/. For several, it says what they cost together
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+        /// Plan against this schema, with no deployment [default: the deployment's, beside its other jobs; with none, the example schema]
         #[arg(long, value_name = "FILE")]
         schema: Option<PathBuf>,
         #[command(flatten)]
@@ -87,10 +87,16 @@ pub struct Guesses {
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
-        Command::Plan { file, schema, guesses, json, target } => {
+        Command::Plan { files, schema, guesses, json, target } => {
             let Guesses { phones, warned, warnings_each, skew } = guesses;
-            plan(&file, schema.as_deref(), &Fleet { phones, warned, warnings_each, skew }, json, &target)
-                .await
+            plan::run(
+                &files,
+                schema.as_deref(),
+                &Fleet { phones, warned, warnings_each, skew },
+                json,
+                &target,
+            )
+            .await
         }
         Command::Create { file, target } => create(&file, &target).await,
         Command::List { json, target } => print(&target.client(Role::Reader)?.jobs().await?[..], json, list),
@@ -125,30 +131,6 @@ pub async fn find(client: &Client, wanted: &str) -> Result<String> {
     }
 }
 
-async fn plan(path: &Path, schema: Option<&Path>, fleet: &Fleet, json: bool, target: &Target) -> Result<()> {
-    let (file, job, others) = match schema {
-        Some(schema) => {
-            let file = JobFile::read(path, schema)?;
-            let job = file.compile(Slot::at(Clock::system().now()).plus(1))?;
-            (file, job, Vec::new())
-        }
-        None => {
-            let advice = "to plan without a deployment, pass --schema examples/schema.toml";
-            let deployment = target.folder.open().map_err(|error| anyhow!("{error}; {advice}"))?;
-            let file = JobFile::read(path, &deployment.schema_path())?;
-            let (job, mut others) = among_others(&file, &target.client(Role::Reader)?).await?;
-            others.retain(|other| other.name != job.name);
-            (file, job, others)
-        }
-    };
-    let plan = query::plan(&job, &file.schema, fleet)?.beside(&job, &others);
-    print(&plan, json, |plan| {
-        show_question(&job);
-        say!("\n{plan}");
-    })?;
-    plan.phone.refusal.map_or(Ok(()), |why| Err(anyhow!(why).context(REFUSED)))
-}
-
 async fn create(path: &Path, target: &Target) -> Result<()> {
     let file = JobFile::read(path, &target.folder.open()?.schema_path())?;
     let client = target.client(Role::Engineer)?;
@@ -166,18 +148,6 @@ async fn create(path: &Path, target: &Target) -> Result<()> {
     plan.releases.iter().filter_map(ReleasePlan::about_room).for_each(|warning| say!("\n{warning}"));
     say!("\nLogged. Follow it with: tally release list{} {}", target.folder.option(), job.name);
     Ok(())
-}
-
-/// The job as it would be if created now, and the logged jobs that run at the same time.
-async fn among_others(file: &JobFile, client: &Client) -> Result<(Job, Vec<Job>)> {
-    let now = Slot::at(client.time().await?.witnessed_time);
-    let job = file.compile(now.plus(1))?;
-    let mut others = Vec::new();
-    let competes = |other: &&JobSummary| other.slots.overlaps(job.slots) && other.state != JobState::Retired;
-    for other in client.jobs().await?.iter().filter(competes) {
-        others.push(client.job(other.id).await?.job);
-    }
-    Ok((job, others))
 }
 
 fn print<T: Serialize + ?Sized>(report: &T, json: bool, in_words: impl FnOnce(&T)) -> Result<()> {

@@ -17,7 +17,11 @@ pub struct JobFile {
 
 impl JobFile {
     pub fn read(path: &Path, schema: &Path) -> Result<Self> {
-        Ok(Self { path: path.into(), sql: read_text(path)?, schema: read_schema(schema)?.1 })
+        Self::with_schema(path, read_schema(schema)?.1)
+    }
+
+    pub fn with_schema(path: &Path, schema: Schema) -> Result<Self> {
+        Ok(Self { path: path.into(), sql: read_text(path)?, schema })
     }
 
     /// As a front takes it.

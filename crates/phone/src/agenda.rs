@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use protocol::CheckedJob;
-use question::Question;
+use question::{CHECK_INS, Question};
 
 use crate::{Config, Excess, pace::counting_time, reading::Verified};
 
@@ -55,6 +55,13 @@ impl<'a> Agenda<'a> {
 
     pub fn answered(&self) -> impl Iterator<Item = (&'a CheckedJob, &'a Question)> {
         self.items.iter().filter_map(|item| Some((item.job, item.question.ok()?)))
+    }
+
+    /// The order in which the meter pays. Jobs on check-ins come first, since they are the denominators of rates.
+    pub fn answered_by_priority(&self) -> Vec<&Item<'a>> {
+        let mut items: Vec<_> = self.items.iter().filter(|item| item.question.is_ok()).collect();
+        items.sort_by_key(|item| item.question.is_ok_and(|question| question.from != CHECK_INS));
+        items
     }
 }
 

@@ -10,6 +10,7 @@ use tlog::Hash;
 use crate::{
     agenda::{Agenda, Item},
     known::Known,
+    metering::Metered,
     padding::{encoded_len, pad, unpad},
     reading::Verified,
 };
@@ -51,6 +52,8 @@ pub struct Answer {
     pub k: u64,
     /// Why the phone told it nothing, if it did: the job passes a limit, or needs something that the app lacks.
     pub declined: Option<String>,
+    /// Whether the phone had something to tell it, and held that back to stay within a privacy budget.
+    pub held_back: bool,
     /// The cohorts that the phone named.
     pub cohorts: Vec<Cohort>,
 }
@@ -65,7 +68,7 @@ pub struct Cohort {
 }
 
 impl Disclosure {
-    pub(crate) fn of(record: &[u8], verified: &Verified, agenda: &Agenda<'_>) -> PaddedDisclosure {
+    pub(crate) fn of(metered: &Metered, verified: &Verified, agenda: &Agenda<'_>) -> PaddedDisclosure {
         let (key, known, layout) = (&verified.offer.keys()[0], &verified.known, verified.offer.layout());
         let readers = known.builds.values().filter(|build| key.readers.contains(&build.measurement));
         let mut readers: Vec<_> = readers
@@ -78,6 +81,7 @@ impl Disclosure {
             budget: job.budget,
             k: job.k,
             declined: question.err().map(|why| why.to_string()),
+            held_back: metered.held_back.contains(&job.id()),
             cohorts: Vec::new(),
         };
         let mut disclosure =
@@ -86,7 +90,7 @@ impl Disclosure {
             |(job, _): (&CheckedJob, _)| job.max_cohorts as usize * (job.dimensions.len() + job.columns());
         let room = encoded_len(&disclosure) + FIELD_BYTES * agenda.answered().map(fields).sum::<usize>();
         for (answer, Item { section, job, question }) in disclosure.answers.iter_mut().zip(&agenda.items) {
-            layout.read(record, *section, |cohort, counts| {
+            layout.read(&metered.record, *section, |cohort, counts| {
                 answer.cohorts.push(Cohort::of(
                     job,
                     cohort,

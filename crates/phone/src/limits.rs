@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use privacy::{Calibration, METER_DAYS};
 use protocol::{CheckedJob, Hash, Job, Slot, encode};
 
 /// What a phone will agree to. A job that exceeds them gets an empty section, which looks like any other.
@@ -13,7 +14,7 @@ pub struct Limits {
     pub max_delta: f64,
     /// The least k of one job.
     pub min_k: u64,
-    /// The most that one upload may cost across all jobs: the sum of each one's ρ divided by its days.
+    /// The most that the jobs of one upload may reserve: the sum of each one's ρ divided by its days.
     pub max_daily_rho: f64,
     /// The same for delta.
     pub max_daily_delta: f64,
@@ -38,15 +39,17 @@ pub enum Excess {
     Epsilon(f64),
     #[error("phones allow one job a delta of at most {0:e}")]
     Delta(f64),
+    #[error("with so little noise, the job's budget cannot pay for one answer; raise the noise or epsilon")]
+    Noise,
     #[error("phones demand a k of at least {0}")]
     K(u64),
     #[error(
-        "the jobs together would cost a phone rho = {total:.4} a day, and it allows {limit}; \
+        "the jobs together would reserve rho = {total:.6} a day of a phone, and it allows {limit}; \
          lower epsilon, run for more days, or wait for another job to end"
     )]
     DailyRho { total: f64, limit: f64 },
     #[error(
-        "the jobs together would cost a phone delta = {total:e} a day, and it allows {limit:e}; lower delta"
+        "the jobs together would cost a phone delta = {total:.2e} a day, and it allows {limit:.2e}; lower delta"
     )]
     DailyDelta { total: f64, limit: f64 },
     #[error(
@@ -56,12 +59,14 @@ pub enum Excess {
     Work { total: u64, limit: u64 },
 }
 
-/// What one upload costs the phone.
+/// What a job takes of one upload's allowance.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Cost {
     rho: f64,
     delta: f64,
     work: u64,
+    /// Whether its budget cannot pay for even the cheapest section.
+    is_unaffordable: bool,
 }
 
 /// What is left of one upload's allowance.
@@ -71,14 +76,14 @@ pub(crate) struct Allowance<'a> {
 }
 
 impl Default for Limits {
-    /// For real phones. The daily cap fits 35 jobs that each spend ε = 4, δ = 1e-9 over 28 days.
+    /// For real phones. The daily caps come to ε = 4 and δ = 1e-9 in 28 days, for all jobs together.
     fn default() -> Self {
         Self {
             max_epsilon: 8.0,
             max_delta: 1e-8,
             min_k: 50,
-            max_daily_rho: 0.25,
-            max_daily_delta: 1e-8,
+            max_daily_rho: 0.007125,
+            max_daily_delta: 1e-9 / f64::from(METER_DAYS),
             max_work: 128 << 10,
             max_staleness_seconds: 36 * 3600,
             max_lead_seconds: 36 * 3600,
@@ -88,7 +93,7 @@ impl Default for Limits {
 }
 
 impl Limits {
-    /// For simulated phones, which answer every valid job and have **no privacy**.
+    /// For simulated phones, which answer every valid job up to its own budget, and have **no privacy**.
     pub fn for_tests() -> Self {
         Self {
             max_epsilon: f64::INFINITY,
@@ -103,6 +108,11 @@ impl Limits {
         }
     }
 
+    /// The most that the [`Meter`](crate::Meter) lets all jobs together cost in any 28 days.
+    pub fn max_rho(&self) -> f64 {
+        self.max_daily_rho * f64::from(METER_DAYS)
+    }
+
     /// Whether phones would answer `job` in all of its slots beside `others`, without dropping any of those for
     /// its sake, in whatever order an offer lists them.
     pub fn would_accept<'a>(
@@ -110,9 +120,11 @@ impl Limits {
         job: &Job,
         others: impl IntoIterator<Item = &'a Job>,
     ) -> Result<(), Excess> {
-        self.check_alone(job)?;
+        self.check_alone(job, Cost::of(job))?;
         let competes = |other: &&Job| {
-            *other != job && other.slots.overlaps(job.slots) && self.check_alone(other).is_ok()
+            *other != job
+                && other.slots.overlaps(job.slots)
+                && self.check_alone(other, Cost::of(other)).is_ok()
         };
         let mut all: Vec<_> =
             others.into_iter().filter(competes).map(|other| (other.slots, Cost::of(other))).collect();
@@ -132,24 +144,24 @@ impl Limits {
         running.filter(|job| allowance.spend(job, Cost::of(job)).is_err()).map(|job| job.id()).collect()
     }
 
-    /// The share of a day's allowance that `job` takes: of its ρ or its delta, whichever is the greater.
+    /// The share of a day's ρ that `job` reserves.
     pub fn share_of_day(&self, job: &Job) -> f64 {
-        let Cost { rho, delta, .. } = Cost::of(job);
-        (rho / self.max_daily_rho).max(delta / self.max_daily_delta)
+        Cost::of(job).rho / self.max_daily_rho
     }
 
     pub(crate) fn allowance(&self) -> Allowance<'_> {
         Allowance { limits: self, spent: Cost::default() }
     }
 
-    fn check_alone(&self, job: &Job) -> Result<(), Excess> {
+    fn check_alone(&self, job: &Job, cost: Cost) -> Result<(), Excess> {
         require(job.k >= self.min_k, Excess::K(self.min_k))?;
         let Some(budget) = job.budget else { return require(self.no_noise_jobs, Excess::NoNoise) };
+        require(!cost.is_unaffordable, Excess::Noise)?;
         require(budget.epsilon <= self.max_epsilon, Excess::Epsilon(self.max_epsilon))?;
         require(budget.delta <= self.max_delta, Excess::Delta(self.max_delta))
     }
 
-    fn check_daily(&self, Cost { rho, delta, work }: Cost) -> Result<(), Excess> {
+    fn check_daily(&self, Cost { rho, delta, work, .. }: Cost) -> Result<(), Excess> {
         require(work <= self.max_work, Excess::Work { total: work, limit: self.max_work })?;
         require(rho <= self.max_daily_rho, Excess::DailyRho { total: rho, limit: self.max_daily_rho })?;
         require(
@@ -163,7 +175,7 @@ impl Allowance<'_> {
     /// Takes `cost` for `job`, if the limits allow. What the phone counted has no say in it.
     pub fn spend(&mut self, job: &Job, cost: Cost) -> Result<(), Excess> {
         let total = self.spent.plus(cost);
-        self.limits.check_alone(job)?;
+        self.limits.check_alone(job, cost)?;
         self.limits.check_daily(total)?;
         self.spent = total;
         Ok(())
@@ -176,15 +188,25 @@ impl Allowance<'_> {
 }
 
 impl Cost {
-    /// A job's noise is calibrated so that each of its days costs an equal part of its budget.
+    /// A job reserves an equal part of its budget on each of its days, whatever the meter then charges it.
     pub fn of(job: &Job) -> Self {
         let days = f64::from(job.slots.days_touched());
         let (rho, delta) = job.budget.map_or((0.0, 0.0), |budget| (budget.rho(), budget.delta));
-        Self { rho: rho / days, delta: delta / days, work: work(job) }
+        Self {
+            rho: rho / days,
+            delta: delta / days,
+            work: work(job),
+            is_unaffordable: job.budget.is_some() && cheapest_section(job) > pace(job, rho),
+        }
     }
 
     fn plus(self, other: Self) -> Self {
-        Self { rho: self.rho + other.rho, delta: self.delta + other.delta, work: self.work + other.work }
+        Self {
+            rho: self.rho + other.rho,
+            delta: self.delta + other.delta,
+            work: self.work + other.work,
+            ..self
+        }
     }
 }
 
@@ -193,6 +215,20 @@ impl Cost {
 pub fn work(job: &Job) -> u64 {
     let fields = u64::from(job.max_cohorts) * (job.dimensions.len() + job.columns()) as u64;
     encode(job).len() as u64 + 1024 + 64 * fields
+}
+
+/// The ρ of a section that adds 1 to one counter of one cohort, in the releases where that is cheapest.
+fn cheapest_section(job: &Job) -> f64 {
+    let cost = |variance: &u64| 0.5 / *variance as f64;
+    let price = |it: &Calibration| {
+        it.variances.first().map_or(0.0, cost) + it.variances.iter().skip(1).max().map_or(0.0, cost)
+    };
+    job.releases.iter().filter_map(|kind| kind.calibrations.values().map(price).reduce(f64::min)).sum()
+}
+
+/// The part of a job's `rho` that 28 days may spend.
+fn pace(job: &Job, rho: f64) -> f64 {
+    rho * f64::from(METER_DAYS) / f64::from(job.slots.days_touched().max(METER_DAYS))
 }
 
 /// Tests are written as what must hold, so that a NaN fails them.

@@ -11,8 +11,8 @@ use protocol::Day;
 use tlog::Checkpoint;
 
 use crate::{
-    Action, Columns, Config, Event, Evidence, File, MemoryStorage, PaddedDisclosure, Storage, StorageError,
-    Warning, WarningId,
+    Action, Columns, Config, Event, Evidence, File, MemoryStorage, Meter, PaddedDisclosure, Storage,
+    StorageError, Warning, WarningId,
     check_in::Waiting,
     evidence,
     head::Head,
@@ -110,11 +110,14 @@ impl<S: Storage> Phone<S> {
     /// Stops recording and uploading, and wipes all but the checkpoint, its time and the last day used. Those
     /// stay so that opting in again allows neither a second history nor a second upload that day. The tokens go too,
     /// and are not issued again, so a phone that opts in again may have to wait until their runs are over.
+    /// The meter is wiped as well, so its uploads are empty until 28 days after its last one, and it never again answers
+    /// a job that had started by then.
     ///
     /// This phone stops at once even if a write fails; call again until it succeeds. Models need a
     /// [`refresh`](Self::refresh) before they load again.
     pub fn opt_out(&mut self) -> Result<(), StorageError> {
-        self.state = State { opted_out: true, last_day: self.state.last_day, ..State::default() };
+        let last_day = self.state.last_day;
+        self.state = State { opted_out: true, last_day, meter: Meter::wiped(last_day), ..State::default() };
         (self.known, self.waiting) = (Arc::default(), None);
         self.commit(|_| ())?;
         File::Entries.write(&mut self.storage, File::Entries.frame(&Sources::default()))?;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::{
-    Columns, Config, Event, File, MAX_WARNINGS, MAX_WARNINGS_BYTES, StorageError, WarningId,
+    Columns, Config, Event, File, MAX_WARNINGS, MAX_WARNINGS_BYTES, Meter, StorageError, WarningId,
     padding::{encoded_len, pad, unpad},
     tokens::Tokens,
     upload::Pending,
@@ -30,6 +30,7 @@ pub(crate) struct State {
     /// Whether the app has turned on the naming of domains.
     pub names_domains: bool,
     pub tokens: Tokens,
+    pub meter: Meter,
 }
 
 impl State {

@@ -8,7 +8,7 @@ use zeroize::Zeroizing;
 
 use crate::{
     Disclosure, Outcome, PaddedDisclosure, Phone, Refusal, Request, Response, Storage, StorageError,
-    agenda::Agenda, count, random, reading::Verified, relayed,
+    agenda::Agenda, count, metering::Metered, random, reading::Verified, relayed,
 };
 
 /// An upload that has no receipt yet.
@@ -40,10 +40,12 @@ impl<S: Storage> Phone<S> {
         let gateway = verified.offer.offer().gateway;
         let header = Header { offer: verified.offer.id(), key: verified.offer.keys()[0].public, slot };
         let agenda = Agenda::of(verified, &self.config, self.state.names_domains);
-        let (record, disclosure) = self.config.in_fixed_time(agenda.time, |cutoff| {
-            let record = count::record(verified, &agenda, &self.state, cutoff);
-            let disclosure = self.config.discloses().then(|| Disclosure::of(&record, verified, &agenda));
-            (record, disclosure)
+        let (record, meter, disclosure) = self.config.in_fixed_time(agenda.time, |cutoff| {
+            let counted = count::record(verified, &agenda, &self.state, cutoff);
+            let (layout, meter) = (verified.offer.layout(), self.state.meter.clone());
+            let metered = Metered::of(&counted, layout, &agenda, slot, meter, self.config.limits());
+            let disclosure = self.config.discloses().then(|| Disclosure::of(&metered, verified, &agenda));
+            (metered.record, metered.meter, disclosure)
         });
         let plaintext = Zeroizing::new([&record, token].concat());
         let sealed = protocol::seal(self.config.digest(), &header, &plaintext, &random());
@@ -52,9 +54,10 @@ impl<S: Storage> Phone<S> {
         let first_try = relayed::wrap(&self.config, &pending)?;
         let length = self.run_length();
         // Commit point. Crash earlier: these bytes never left, and the warnings and the token are still there.
-        // Crash later: they are gone, the day is used, and only these bytes can be sent.
+        // Crash later: they are gone, the day is used, the meter is charged, and only these bytes can be sent.
         self.commit(|state| {
             (state.last_day, state.pending, state.events) = (Some(slot.day()), Some(pending), Vec::new());
+            state.meter = meter;
             state.tokens.retain(|run, _| length.last_day(*run) > slot.day());
         })?;
         Ok(first_try)

@@ -1,8 +1,8 @@
 //! Differential privacy for Tally's releases. No I/O; `docs/privacy.md` gives the claim and the argument.
 //!
 //! A job publishes its [`Terms`]. From them follows a [`Calibration`] for each kind of release: the few
-//! integers that say how much [`Noise`] to add and which cohorts to withhold. An [`Accountant`] keeps the
-//! job's releases, taken together, within its [`Budget`].
+//! integers that say how much [`Noise`] to add and which cohorts to withhold. An [`Accountant`] lets each
+//! of the job's releases happen once, and each phone's meter keeps what it sends them within the job's [`Budget`].
 //!
 //! ```
 //! use privacy::{Accountant, Budget, Charge, Fraction, Noise, Terms};
@@ -43,4 +43,4 @@ pub use budget::{Budget, epsilon_from_rho, rho_from_epsilon};
 pub use calibration::{Calibration, MAX_COUNT};
 pub use fraction::{Fraction, FractionError};
 pub use noise::{MAX_VARIANCE, Noise, SAMPLER_ERROR};
-pub use terms::{PrivacyError, Terms};
+pub use terms::{METER_DAYS, PrivacyError, Terms};

@@ -3,6 +3,8 @@
 use crate::calibration::gate;
 use crate::{Budget, Calibration, Fraction, MAX_VARIANCE, SAMPLER_ERROR};
 
+/// Phones limit what all jobs together cost in this many days, and no release may touch more.
+pub const METER_DAYS: u32 = 28;
 /// Logarithms differ in their last bits between platforms, so a verifier forgives this relative shortfall.
 const SLACK: f64 = 1e-9;
 /// A larger ε protects nobody, and serves only tests that want little noise. The sampler's error is not counted for it.
@@ -35,7 +37,7 @@ pub enum PrivacyError {
     SamplerError,
     #[error("{0} must be at least 1")]
     Zero(&'static str),
-    #[error("a release cannot touch {touched} days of a job that lasts {days}")]
+    #[error("a release cannot touch {touched} days; this job allows {days}")]
     TooManyDays { touched: u32, days: u32 },
     #[error("the first column counts uploads, so its cap must be 1")]
     UploadCap,
@@ -44,13 +46,13 @@ pub enum PrivacyError {
     #[error("the columns' weights must sum to at most 1")]
     Weights,
     #[error(
-        "column {column} needs more noise than can be drawn: raise epsilon, or lower its cap or the days"
+        "column {column} needs more noise than can be drawn: raise epsilon, or lower its noise, its cap or the days"
     )]
     TooMuchNoise { column: usize },
     #[error("k is too large: no cohort could ever be released")]
     HugeK,
-    #[error("column {column} has less noise than the published budget needs")]
-    TooLittleNoise { column: usize },
+    #[error("column {column} has no noise")]
+    NoNoise { column: usize },
     #[error("the gate is not the one that the published k needs")]
     WrongGate,
     #[error("the threshold is lower than the published k and delta need")]
@@ -58,20 +60,31 @@ pub enum PrivacyError {
 }
 
 impl Terms {
-    /// The least noise for a release that spends `share` of each window in a range touching that many days.
+    /// Noise for the worst case, in a release that spends `share` of each window in a range touching that many days:
+    /// enough that a phone can afford to reach every bound on every day.
     ///
     /// Platforms may round differently. Compute this once, log it, and let everyone else [`Terms::check`] it.
     pub fn calibrate(&self, share: Fraction, days_touched: u32) -> Result<Calibration, PrivacyError> {
+        self.with_variances(share, days_touched, Needs::new(self, share, days_touched)?.variances())
+    }
+
+    /// The same for chosen variances, one for each column. Phones' meters then keep to the budget.
+    pub fn with_variances(
+        &self,
+        share: Fraction,
+        days_touched: u32,
+        variances: impl Iterator<Item = f64>,
+    ) -> Result<Calibration, PrivacyError> {
         let needs = Needs::new(self, share, days_touched)?;
-        let variances = (needs.variances().enumerate())
+        let variances = (variances.enumerate())
             .map(|(column, least)| drawable(column, (least.ceil() as u64).max(1)))
             .collect::<Result<Vec<_>, _>>()?;
-        let margin = needs.margin(variances[0]).ceil() as u64;
+        let margin = needs.margin(*variances.first().ok_or(PrivacyError::Columns)?).ceil() as u64;
         let threshold = needs.most_when_lifted.checked_add(margin).ok_or(PrivacyError::HugeK)?;
         Ok(Calibration { variances, gate: needs.gate, threshold })
     }
 
-    /// Whether `claimed` keeps these terms. It may be more cautious than [`Terms::calibrate`], never less.
+    /// Whether `claimed` keeps the published k and delta. Epsilon is kept by phones, whatever the variances are.
     pub fn check(
         &self,
         share: Fraction,
@@ -83,15 +96,12 @@ impl Terms {
         if claimed.variances.len() != self.caps.len() {
             return Err(PrivacyError::Columns);
         }
-        for (column, (&variance, least)) in claimed.variances.iter().zip(needs.variances()).enumerate() {
-            if !reaches(drawable(column, variance)?, least) {
-                return Err(PrivacyError::TooLittleNoise { column });
-            }
+        for (column, &variance) in claimed.variances.iter().enumerate() {
+            drawable(column, variance)?;
         }
         if claimed.gate != needs.gate {
             return Err(PrivacyError::WrongGate);
         }
-        // By the claimed variance, not the least: extra noise carries a small cohort further.
         let margin = needs.margin(claimed.variances[0]);
         if !reaches(claimed.threshold.saturating_sub(needs.most_when_lifted), margin) {
             return Err(PrivacyError::LowThreshold);
@@ -109,8 +119,8 @@ impl Terms {
         ];
         if let Some((name, _)) = counts.into_iter().find(|&(_, count)| count == 0) {
             Err(PrivacyError::Zero(name))
-        } else if days_touched > self.days {
-            Err(PrivacyError::TooManyDays { touched: days_touched, days: self.days })
+        } else if days_touched > self.days.min(METER_DAYS) {
+            Err(PrivacyError::TooManyDays { touched: days_touched, days: self.days.min(METER_DAYS) })
         } else if self.caps.first() != Some(&1) {
             Err(PrivacyError::UploadCap)
         } else if self.weights.len() != self.caps.len() {
@@ -124,7 +134,11 @@ impl Terms {
 }
 
 fn drawable(column: usize, variance: u64) -> Result<u64, PrivacyError> {
-    if variance <= MAX_VARIANCE { Ok(variance) } else { Err(PrivacyError::TooMuchNoise { column }) }
+    match variance {
+        0 => Err(PrivacyError::NoNoise { column }),
+        1..=MAX_VARIANCE => Ok(variance),
+        _ => Err(PrivacyError::TooMuchNoise { column }),
+    }
 }
 
 /// The half of δ that pays for withholding, less what the sampler's error costs in so many `parts`.
@@ -160,6 +174,9 @@ impl<'a> Needs<'a> {
         // The budget is split evenly over every cohort that one phone can name in the job's life, and this
         // release has its share of each part.
         let parts = f64::from(terms.days) * f64::from(terms.max_cohorts) / share.to_f64();
+        // A meter rounds each column's price up to 2^-40, and its budget down.
+        let roundings = f64::from(terms.days) * f64::from(days_touched) * terms.caps.len() as f64 + 1.0;
+        let rho = (rho - roundings * 2f64.powi(-40) / share.to_f64()).max(0.0);
         Ok(Self {
             terms,
             // A phone's u uploads to one range cost u² times as much as one, and u <= days_touched.

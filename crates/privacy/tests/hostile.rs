@@ -16,7 +16,7 @@ fn terms() -> Terms {
 }
 
 #[test]
-fn a_calibration_may_be_more_cautious_but_never_less() {
+fn any_noise_will_do_but_the_gate_and_the_threshold_must_hold() {
     let check = |change: fn(&mut Calibration)| {
         let mut claimed = terms().calibrate(HALF, 2).unwrap();
         change(&mut claimed);
@@ -24,8 +24,9 @@ fn a_calibration_may_be_more_cautious_but_never_less() {
     };
     assert_eq!(check(|c| c.variances[1] += 1), Ok(()));
     assert_eq!(check(|c| c.threshold += 1), Ok(()));
-    assert_eq!(check(|c| c.variances[0] -= 1), Err(PrivacyError::TooLittleNoise { column: 0 }));
-    assert_eq!(check(|c| c.variances[1] -= 1), Err(PrivacyError::TooLittleNoise { column: 1 }));
+    assert_eq!(check(|c| c.variances = vec![1, 1]), Ok(()));
+    assert_eq!(check(|c| c.variances[0] = 0), Err(PrivacyError::NoNoise { column: 0 }));
+    assert_eq!(check(|c| c.variances[1] = 0), Err(PrivacyError::NoNoise { column: 1 }));
     assert_eq!(check(|c| c.variances[1] = MAX_VARIANCE + 1), Err(PrivacyError::TooMuchNoise { column: 1 }));
     assert_eq!(check(|c| c.variances.truncate(1)), Err(PrivacyError::Columns));
     assert_eq!(check(|c| c.threshold -= 1), Err(PrivacyError::LowThreshold));
@@ -39,7 +40,7 @@ fn a_calibration_may_be_more_cautious_but_never_less() {
 fn no_budget_is_large_enough_to_go_without_noise() {
     let terms = Terms { budget: Budget { epsilon: f64::MAX, delta: 0.5 }, ..terms() };
     let exact = Calibration::exact(terms.k, 1, 2);
-    assert_eq!(terms.check(HALF, 1, &exact), Err(PrivacyError::TooLittleNoise { column: 0 }));
+    assert_eq!(terms.check(HALF, 1, &exact), Err(PrivacyError::NoNoise { column: 0 }));
 }
 
 #[test]
@@ -54,6 +55,8 @@ fn unusable_terms_are_named() {
     assert_eq!(error(|t| t.budget.delta = 0.0), PrivacyError::Budget);
     assert_eq!(error(|t| t.budget.delta = 1.0), PrivacyError::Budget);
     assert_eq!(error(|t| t.days = 1), PrivacyError::TooManyDays { touched: 2, days: 1 });
+    let long = Terms { days: 400, ..terms() };
+    assert_eq!(long.calibrate(HALF, 29), Err(PrivacyError::TooManyDays { touched: 29, days: 28 }));
     assert_eq!(error(|t| t.k = 0), PrivacyError::Zero("k"));
     assert_eq!(error(|t| t.k = u64::MAX), PrivacyError::HugeK);
     assert_eq!(error(|t| t.caps[0] = 2), PrivacyError::UploadCap);

@@ -34,12 +34,12 @@ fn epsilon(inputs: &Value, expect: &Value) {
     assert_between(1.0 - 1e-9, ours / number(&expect["epsilon"]), 1.01);
 }
 
-/// Reached through a one-day, one-column job, whose δ₀ is δ/2 and whose ρ just needs the row's variance.
+/// Reached through a one-day, one-column job, whose δ₀ is δ/2.
 fn tail_margin(inputs: &Value, expect: &Value) {
     let variance = number(&inputs["variance"]);
-    let budget = Budget::from_rho(0.5 / (variance - 0.5), 2.0 * number(&inputs["delta0"]));
+    let budget = Budget { epsilon: 1.0, delta: 2.0 * number(&inputs["delta0"]) };
     let terms = Terms { budget, days: 1, max_cohorts: 1, k: 1, caps: vec![1], weights: vec![Fraction::ONE] };
-    let ours = terms.calibrate(Fraction::ONE, 1).unwrap();
+    let ours = terms.with_variances(Fraction::ONE, 1, [variance].into_iter()).unwrap();
     assert_eq!(ours.variances, [variance as u64]);
     let margin = (ours.threshold - terms.k) as f64;
     assert_between(number(&expect["t_exact"]), margin, number(&expect["t_closed_form"]) + 1.0);

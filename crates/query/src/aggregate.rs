@@ -13,12 +13,14 @@ use crate::{
     Values,
     error::{Result, SqlError, suggest},
     expression::{Table, Typed},
+    options,
     parse::{Item, call, number, unsupported},
 };
 
 const PER_GROUP: &str = "contribution_bounds_per_group";
 const PER_ROW: &str = "contribution_bounds_per_row";
 const MAX_ROWS: &str = "max_rows_contributed";
+const NOISE: &str = "noise";
 const HINT: &str =
     "select columns, COUNT, COUNTIF, SUM, AVG, PERCENTILE_CONT, or one count or sum divided by another";
 
@@ -34,6 +36,8 @@ pub(crate) struct Count {
     pub adds: Expr,
     /// The most that one upload adds to one cohort.
     pub cap: u32,
+    /// The standard deviation of its noise, if that is given.
+    pub noise: Option<f64>,
     /// Whether `adds` is a test, and so never above 1.
     is_test: bool,
 }
@@ -52,6 +56,7 @@ pub(crate) struct Histogram {
     low: i64,
     high: i64,
     rows: Option<u32>,
+    noise: Option<f64>,
 }
 
 /// A job's counters, by name, and the measures that are made of them.
@@ -105,7 +110,7 @@ impl Table<'_> {
         if !["COUNT", "COUNTIF", "SUM"].contains(&name.as_str()) {
             return Err(SqlError::new(function.name.span(), format!("{name} is not supported"), HINT));
         }
-        let arguments = Arguments::of(function, &[PER_GROUP])?;
+        let arguments = Arguments::of(function, &[PER_GROUP, NOISE])?;
         let (adds, most_per_row) = match name.as_str() {
             "COUNT" if matches!(arguments.unnamed[..], [FunctionArgExpr::Wildcard]) => (Expr::ONE, 1),
             "COUNT" => return Err(arguments.misuse("COUNT(*) or COUNTIF(test)")),
@@ -132,7 +137,7 @@ impl Table<'_> {
             }
             None => most_per_row.saturating_mul(rows),
         };
-        Ok(Count { adds, cap: arguments.cap(cap)?, is_test: most_per_row == 1 })
+        Ok(Count { adds, cap: arguments.cap(cap)?, noise: arguments.noise()?, is_test: most_per_row == 1 })
     }
 
     fn ratio(self, numerator: &Sql, denominator: &Sql, items: &[Item]) -> Result<Aggregate> {
@@ -171,15 +176,20 @@ impl Table<'_> {
         };
         let cap = arguments.cap(i64::from(most_per_row) * i64::from(rows))?;
         Ok(Aggregate::Ratio {
-            numerator: Count { adds: first(self.limit(rows), adds), cap, is_test: most_per_row == 1 },
-            denominator: Count { adds: known, cap: rows, is_test: true },
+            numerator: Count {
+                adds: first(self.limit(rows), adds),
+                cap,
+                noise: None,
+                is_test: most_per_row == 1,
+            },
+            denominator: Count { adds: known, cap: rows, noise: None, is_test: true },
             offset: low,
             most_per_row: Some(most_per_row),
         })
     }
 
     fn percentile(self, function: &Function) -> Result<Aggregate> {
-        let arguments = Arguments::of(function, &[PER_ROW, MAX_ROWS])?;
+        let arguments = Arguments::of(function, &[PER_ROW, MAX_ROWS, NOISE])?;
         let [value, quantile] = arguments.values("PERCENTILE_CONT(number, 0.5)")?;
         let parsed =
             number(quantile).and_then(|digits| digits.parse().ok()).filter(|it| 0.0 < *it && *it < 1.0);
@@ -189,7 +199,10 @@ impl Table<'_> {
         })?;
         let (value, least, most) = self.number(value)?;
         let ((low, high), rows) = (arguments.range(least, most)?, self.limit(self.rows(&arguments)?));
-        Ok(Aggregate::Percentile { quantile, histogram: Histogram { of: value.expr, low, high, rows } })
+        Ok(Aggregate::Percentile {
+            quantile,
+            histogram: Histogram { of: value.expr, low, high, rows, noise: arguments.noise()? },
+        })
     }
 
     /// An expression whose values are integers, with the least and the greatest of them.
@@ -296,6 +309,10 @@ impl<'a> Arguments<'a> {
         })
     }
 
+    fn noise(&self) -> Result<Option<f64>> {
+        self.get(&[NOISE]).map(|(sql, _)| options::noise(sql)).transpose()
+    }
+
     fn cap(&self, cap: i64) -> Result<u32> {
         u32::try_from(cap).ok().filter(|cap| *cap <= MAX_CAP).ok_or_else(|| {
             let message =
@@ -397,7 +414,8 @@ impl Counters {
             self.counts.push((name, count.clone()));
             self.counts.len() - 1
         });
-        self.counts[place].1.adds = count.adds.clone();
+        let known = &mut self.counts[place].1;
+        (known.adds, known.noise) = (count.adds.clone(), known.noise.or(count.noise));
         1 + place
     }
 }
@@ -413,6 +431,6 @@ impl Histogram {
     /// The first and the last bucket also take the values beyond the bounds.
     fn bucket(&self, from: i64, to: i64) -> Count {
         let test = self.of.clone().between((from > self.low).then_some(from), (to < self.high).then_some(to));
-        Count { adds: first(self.rows, test), cap: self.rows.unwrap_or(1), is_test: true }
+        Count { adds: first(self.rows, test), cap: self.rows.unwrap_or(1), noise: self.noise, is_test: true }
     }
 }

@@ -14,6 +14,7 @@ use crate::{
     error::{Result, SqlError},
     expression::{Table, Typed},
     narrowing::passing,
+    noise::{Noise, calibrate},
     options::Options,
     parse::{self, Item, call, number},
 };
@@ -61,6 +62,13 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
     let parts = counters.counts[counters.selected..].iter().map(|(name, _)| name.clone()).collect();
     let notes = Notes { measures: counters.measures, parts, ..Notes::default() };
     let levels = if question.rollup { 1 + keys.len() as u32 } else { 1 };
+    let given: Vec<_> =
+        [options.noise].into_iter().chain(counters.counts.iter().map(|(_, it)| it.noise)).collect();
+    if options.is_worst_case && given.iter().any(Option::is_some) {
+        let message = "a count has its own noise, in a job whose noise is for the worst case";
+        return Err(SqlError::new(statement.options_at, message, "remove one or the other"));
+    }
+    let noise = if options.is_worst_case { Noise::WorstCase } else { Noise::Given(given) };
     let job = Job {
         name: name.into(),
         question: question.text(),
@@ -74,7 +82,8 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
         releases: options.releases,
     };
     let hint = "change the options; docs/jobs.md lists their limits";
-    job.calibrated().map_err(|error| SqlError::new(statement.options_at, error.to_string(), hint))
+    calibrate(job, table.name, noise, schema)
+        .map_err(|error| SqlError::new(statement.options_at, error.to_string(), hint))
 }
 
 fn select<'a>(items: &'a [Item], table: Table<'_>) -> Result<Selected<'a>> {

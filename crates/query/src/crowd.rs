@@ -43,8 +43,17 @@ struct Events {
 impl Crowd {
     /// It lists every value of every column, so make one and share it.
     pub fn new(schema: &Schema, fleet: &Fleet) -> Self {
+        Self::with_commonest(u64::MAX, schema, fleet)
+    }
+
+    /// With only the first `most` values of each column, or as many as the schema expects to occur.
+    pub(crate) fn with_commonest(most: u64, schema: &Schema, fleet: &Fleet) -> Self {
         let sources = |table: &str, wanted: &dyn Fn(&Subject) -> bool| -> Vec<_> {
-            schema.columns(table).filter(|it| wanted(&it.of)).map(|it| Source::of(it, fleet.skew)).collect()
+            schema
+                .columns(table)
+                .filter(|it| wanted(&it.of))
+                .map(|it| Source::of(it, fleet.skew, most))
+                .collect()
         };
         let events = |table: &str| Events {
             name: table.into(),
@@ -60,20 +69,31 @@ impl Crowd {
 
     /// A new phone and its events.
     pub fn phone(&self, dice: &mut impl Rng) -> PhoneDay<'_> {
-        let phone = DrawnRow::default().with(&self.of_phone, dice);
+        let phone = self.description(dice);
         let (mut tables, mut check_in) = (Vec::new(), phone.clone());
-        for Events { name, columns, seen, chances: (first, again) } in &self.tables {
-            let mut rows = Vec::new();
-            while rows.len() < phone::MAX_WARNINGS
-                && dice.random_bool(if rows.is_empty() { *first } else { *again })
-            {
-                rows.push(phone.clone().with(columns, dice));
-            }
+        for Events { name, seen, chances: (any, _), .. } in &self.tables {
+            let rows = if dice.random_bool(*any) { self.events(&phone, name, dice) } else { Vec::new() };
             check_in.0.push((&seen.name, &seen.values[rows.len()]));
             tables.push((name.as_str(), rows));
         }
         tables.push((CHECK_INS, vec![check_in]));
         PhoneDay(tables)
+    }
+
+    /// The columns that describe a new phone.
+    pub fn description(&self, dice: &mut impl Rng) -> DrawnRow<'_> {
+        DrawnRow::default().with(&self.of_phone, dice)
+    }
+
+    /// That phone's rows of `table`, on a day when it has some. There are none if `table` is not one of events.
+    pub fn events<'a>(&'a self, phone: &DrawnRow<'a>, table: &str, dice: &mut impl Rng) -> Vec<DrawnRow<'a>> {
+        let Some(Events { columns, chances: (_, again), .. }) =
+            self.tables.iter().find(|it| it.name == table)
+        else {
+            return Vec::new();
+        };
+        let count = 1 + (1..phone::MAX_WARNINGS).take_while(|_| dice.random_bool(*again)).count();
+        (0..count).map(|_| phone.clone().with(columns, dice)).collect()
     }
 }
 
@@ -85,13 +105,13 @@ impl<'a> PhoneDay<'a> {
 }
 
 impl Source {
-    fn of(column: &Column, skew: f64) -> Self {
-        let zipf = (1..=column.values.size()).map(|rank| (rank as f64).powf(-skew));
-        let weights = if column.expect.is_empty() { zipf.collect() } else { column.expect.clone() };
+    fn of(column: &Column, skew: f64, most: u64) -> Self {
+        let zipf = (1..=column.values.size().min(most)).map(|rank| (rank as f64).powf(-skew));
+        let weights: Vec<_> = if column.expect.is_empty() { zipf.collect() } else { column.expect.clone() };
         let (first, last) = column.values.ends();
         Self {
             name: column.name.clone(),
-            values: (first..=last).map(|number| column.values.value(number)).collect(),
+            values: (first..=last).take(weights.len()).map(|number| column.values.value(number)).collect(),
             chances: WeightedIndex::new(weights).expect("a schema's weights are sound"),
         }
     }

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
-use privacy::{Budget, Fraction};
+use privacy::{Budget, Fraction, METER_DAYS};
 use protocol::{ReleaseKind, Slot, Slots};
 use sqlparser::{
     ast::{Expr, Ident, Spanned},
@@ -15,13 +15,20 @@ use crate::{
     parse::{number, text},
 };
 
-const NAMES: [&str; 7] =
-    ["epsilon", "delta", "max_groups_contributed", "threshold", "days", "releases", "start"];
+const NAMES: [&str; 8] =
+    ["epsilon", "delta", "noise", "max_groups_contributed", "threshold", "days", "releases", "start"];
 const DAY: u32 = 24;
+/// For 28 days or more. A shorter job gets less, so that fifty jobs fit in what a phone allows.
+const DELTA: f64 = 2e-11;
+const WORST_CASE: &str = "worst case";
 
 /// The options, with defaults for those left out.
 pub(crate) struct Options {
     pub budget: Budget,
+    /// Whether the job asks for noise at which no phone ever holds back.
+    pub is_worst_case: bool,
+    /// The noise on `uploads`, if it is given.
+    pub noise: Option<f64>,
     pub max_cohorts: u32,
     pub k: u64,
     pub slots: Slots,
@@ -42,11 +49,13 @@ impl Options {
                 "add epsilon = 1; more means less noise and less privacy",
             )
         })?;
+        let hours = whole("days", 28, 1..=399)? * DAY;
+        let delta = DELTA * (f64::from(hours / DAY) / f64::from(METER_DAYS)).min(1.0);
+        let is_worst_case = get("noise").and_then(text).is_some_and(|it| it.eq_ignore_ascii_case(WORST_CASE));
         let budget = Budget {
             epsilon: positive("epsilon", epsilon, 1000.0, "4")?,
-            delta: get("delta").map_or(Ok(1e-9), |value| positive("delta", value, 1.0, "1e-9"))?,
+            delta: get("delta").map_or(Ok(delta), |value| positive("delta", value, 1.0, "2e-11"))?,
         };
-        let hours = whole("days", 28, 1..=399)? * DAY;
         let releases = match get("releases") {
             Some(value) => releases(value, hours)?,
             None => vec![ReleaseKind::new(DAY, Fraction::ONE)],
@@ -54,6 +63,8 @@ impl Options {
         let start = get("start").map_or(Ok(aligned(earliest, &releases)), |value| start(value, earliest))?;
         Ok(Self {
             budget,
+            is_worst_case,
+            noise: get("noise").filter(|_| !is_worst_case).map(noise).transpose()?,
             max_cohorts: whole("max_groups_contributed", 1, 1..=64)?,
             k: whole("threshold", 100, 1..=u32::MAX)?.into(),
             slots: Slots::starting(start, hours),
@@ -86,6 +97,11 @@ fn whole(name: &str, value: &Expr, range: RangeInclusive<u32>) -> Result<u32> {
             SqlError::new(value.span(), format!("{name} cannot be {value}"), hint)
         },
     )
+}
+
+/// A standard deviation, as an option or as an argument of a count.
+pub(crate) fn noise(value: &Expr) -> Result<f64> {
+    positive("noise", value, 1e6, "25; or give the option noise = 'worst case'")
 }
 
 fn positive(name: &str, value: &Expr, limit: f64, example: &str) -> Result<f64> {

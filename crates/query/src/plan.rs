@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Fleet, FleetError, Schema,
     forecast::{Cohorts, Forecast, ratio},
+    lives::Lives,
 };
 
 /// Standard deviations that the noise stays within, either way and one way, 19 times in 20.
@@ -71,10 +72,15 @@ pub struct ColumnNoise {
 /// What a job costs a phone with the default limits.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PhoneCost {
-    /// Over the job's life. `None` for a test job without noise.
+    /// The most that a phone's meter lets it lose over the job's life. `None` for a test job without noise.
     pub life: Option<Budget>,
-    /// For one day's upload.
-    pub daily: Option<Budget>,
+    /// What a phone with no meter would lose, if it reached every bound on every day.
+    pub without_meter: Option<Budget>,
+    /// A forecast: how many answers of middling size a phone can afford in 28 days. `None` if it never runs out, or if
+    /// the guesses give the job nothing to count.
+    pub uploads_afforded: Option<u32>,
+    /// A forecast: the share of answers that phones hold back, if a tenth of them have a third of the events.
+    pub share_held_back: f64,
     /// The share that it takes of what a phone allows all jobs together each day. Unlike epsilons, these add up.
     pub share_of_daily_cap: f64,
     /// Why phones would refuse it. [`plan`] looks at the job alone, as it knows of no others.
@@ -89,6 +95,9 @@ pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetErro
     let forecast = Forecast::of(job, &question, schema, fleet);
     let (limits, days) = (Limits::default(), f64::from(job.slots.days_touched()));
     let values = |dimension: &Dimension| (dimension.domain.size() - u64::from(question.rollup)) as f64;
+    let at_bounds = spending::daily_rho_at_bounds(job) * days;
+    let can_run_out = job.budget.is_some_and(|budget| at_bounds > budget.rho());
+    let lives = can_run_out.then(|| Lives::of(job, schema, fleet));
     Ok(Plan {
         table: question.from.clone(),
         slots: job.slots,
@@ -102,7 +111,9 @@ pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetErro
             .collect(),
         phone: PhoneCost {
             life: job.budget,
-            daily: job.budget.map(|life| Budget::from_rho(life.rho() / days, life.delta / days)),
+            without_meter: job.budget.map(|life| Budget::from_rho(at_bounds, life.delta)),
+            uploads_afforded: lives.as_ref().and_then(|lives| lives.uploads_afforded(job)),
+            share_held_back: lives.map_or(0.0, |lives| lives.share_held_back(job)),
             share_of_daily_cap: limits.share_of_day(job),
             refusal: limits.would_accept(job, []).err().map(|excess| excess.to_string()),
         },

@@ -2,15 +2,19 @@
 
 use std::fmt;
 
+use privacy::METER_DAYS;
 use question::CHECK_INS;
 use serde::{Deserialize, Serialize};
 
-use crate::{Fleet, Plan, ReleasePlan};
+use crate::{Fleet, PhoneCost, Plan, ReleasePlan};
 
 /// Below this share of rows, a plan says what would help.
 const POOR: f64 = 0.5;
 /// Below this share of rows, the bounds bias the totals enough to say what would help.
 const TIGHT: f64 = 0.85;
+
+/// Above this share of answers held back, plans and results warn that the counts are too low.
+pub const LARGE_SHARE_HELD_BACK: f64 = 0.05;
 
 /// A few sentences on one subject.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,19 +64,35 @@ impl Plan {
     }
 
     fn cost(&self) -> Section {
-        let mut sentences = match self.phone.life.zip(self.phone.daily) {
-            Some((life, daily)) => vec![
+        let PhoneCost { life, without_meter, uploads_afforded, share_held_back, share_of_daily_cap, .. } =
+            self.phone;
+        let mut sentences = match life.zip(without_meter) {
+            Some((life, without_meter)) => vec![
                 format!(
-                    "It takes {} of the privacy loss that a phone allows all jobs together each day.",
-                    percent(self.phone.share_of_daily_cap)
+                    "It takes {} of the privacy loss that a phone allows all jobs together.",
+                    percent(share_of_daily_cap)
                 ),
                 format!(
-                    "That is epsilon {:.2} for one day, and epsilon {} (delta {:e}) over the job's life.",
-                    daily.epsilon, life.epsilon, life.delta
+                    "One installation of the app loses at most epsilon {} (delta {:.1e}) over the job's life. With no meter \
+                     it could lose {:.2}.",
+                    life.epsilon, life.delta, without_meter.epsilon
                 ),
             ],
             None => vec!["This is a test job without noise, and gives no privacy.".into()],
         };
+        sentences.extend(uploads_afforded.map(|uploads| {
+            format!(
+                "A phone can afford {uploads} typical answers in {} days, and holds back the rest. Expect {} of all answers to \
+                 be held back, if a tenth of the phones have a third of the {}.",
+                self.slots.len().div_ceil(24).min(METER_DAYS),
+                percent(share_held_back),
+                self.noun()
+            )
+        }));
+        if share_held_back > LARGE_SHARE_HELD_BACK {
+            sentences
+                .push("That makes the counts too low. To hold back less, raise the noise or epsilon.".into());
+        }
         sentences.extend(self.phone.refusal.iter().map(|why| format!("Phones would refuse it: {why}.")));
         Section { title: "Cost to a phone".into(), sentences }
     }

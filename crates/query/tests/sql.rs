@@ -11,6 +11,16 @@ use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
 const EXAMPLE: &str = include_str!("../../../examples/jobs/warnings-by-region.sql");
+/// A simpler job, which the tests of mistakes spoil.
+const PLAIN: &str = "SELECT WITH DIFFERENTIAL_PRIVACY
+  OPTIONS (epsilon = 4, days = 28, releases = '6h, 1d')
+  model_version, region,
+  COUNT(*, contribution_bounds_per_group => (0, 3)) AS warnings,
+  COUNTIF(action = 'reported', contribution_bounds_per_group => (0, 3)) AS reported
+FROM warnings
+WHERE link_category <> 'internal'
+GROUP BY model_version, region
+";
 const MIDNIGHT: Slot = Slot(21915 * 24);
 /// 07:00 on the day before.
 const EARLIEST: Slot = Slot(MIDNIGHT.0 - 17);
@@ -44,14 +54,57 @@ fn the_example_means_what_it_says() {
     let question = Question::of("warnings").filtered(is("link_category", "internal").negated());
     assert_eq!(job.question, question.selecting("reported", is("action", "reported")).text());
     assert_eq!((job.k, job.max_cohorts), (100, 1));
-    assert_eq!(job.budget, Some(Budget { epsilon: 4.0, delta: 1e-9 }));
+    assert_eq!(job.budget, Some(Budget { epsilon: 3.2, delta: 2e-11 }));
     assert_eq!(job.slots, Slots::starting(MIDNIGHT, 28 * 24));
     let dimensions: Vec<_> = job.dimensions.iter().map(|it| (it.column.as_str(), it.domain.size())).collect();
     assert_eq!(dimensions, [("model_version", 16), ("region", 250)]);
     let counters: Vec<_> = job.counters.iter().map(|it| (it.name.as_str(), it.cap)).collect();
-    assert_eq!(counters, [("warnings", 3), ("reported", 3)]);
-    let (half, kinds) = (Fraction::new(1, 2).unwrap(), job.releases.iter().map(|it| (it.length, it.share)));
-    assert_eq!(kinds.collect::<Vec<_>>(), [(6, half), (24, half)]);
+    assert_eq!(counters, [("warnings", 5), ("reported", 3)]);
+    let kinds = job.releases.iter().map(|it| (it.length, it.share, &it.calibrations[&1].variances[..]));
+    let sixths = |sixths| Fraction::new(sixths, 6).unwrap();
+    assert_eq!(
+        kinds.collect::<Vec<_>>(),
+        [(6, sixths(1), &[254, 3750, 1350][..]), (24, sixths(5), &[51, 750, 270])]
+    );
+}
+
+#[test]
+fn epsilon_alone_gives_less_noise_than_the_worst_case_and_holds_little_back() {
+    let with = |options: &str| planned(&PLAIN.replace("days = 28", options), Fleet::default());
+    let (chosen, worst, sharp) = (with("days = 28"), with("noise = 'worst case'"), with("noise = 3"));
+    let noise = |plan: &Plan, column: usize| plan.releases[1].noise[column].sd;
+    assert!((0..3).all(|column| noise(&chosen, column) < noise(&worst, column) / 2.5), "{chosen}\n{worst}");
+    assert!((0.0001..=0.005).contains(&chosen.phone.share_held_back), "{chosen}");
+    assert!(chosen.phone.without_meter.unwrap().epsilon > 8.0, "{chosen}");
+    assert_eq!((worst.phone.share_held_back, worst.phone.uploads_afforded), (0.0, None));
+    assert!(worst.phone.without_meter.unwrap().epsilon <= 4.0, "{worst}");
+    assert_eq!(noise(&sharp, 1), noise(&chosen, 1));
+    assert!(
+        sharp.to_string().contains("counts too low") && !chosen.to_string().contains("too low"),
+        "{sharp}"
+    );
+    assert!(with("noise = 1").phone.refusal.unwrap().contains("cannot pay for one answer"));
+}
+
+#[test]
+fn the_default_noise_allows_for_how_common_a_table_s_events_are() {
+    let noise = |share: f64| {
+        let table = format!("[[table]]\nname = 'taps'\nexpect = {{ share = {share}, each = 2.0 }}\n");
+        let schema = (table + Schema::EXAMPLE).parse().unwrap();
+        let job = compile("a", &select("", "count(*) as taps from taps"), &schema, EARLIEST).unwrap();
+        let plan = plan(&job, &schema, &Fleet::default()).unwrap();
+        assert!(plan.phone.share_held_back <= 0.005, "{plan}");
+        plan.releases[0].noise[1].sd
+    };
+    assert!(noise(0.9) > 2.0 * noise(0.01));
+}
+
+#[test]
+fn a_job_on_check_ins_is_never_held_back() {
+    let phones = |options| job(&select(options, "count(*) as uploads from check_ins"));
+    assert_eq!(phones("").unwrap(), phones("noise = 'worst case'").unwrap());
+    assert!(phones("noise = 34").unwrap_err().message.contains("would run out"));
+    phones("noise = 35").unwrap();
 }
 
 #[test]
@@ -66,7 +119,9 @@ fn the_twenty_examples_fit_one_phone_together_and_each_shows_most_of_its_rows() 
         assert!(plan.releases.iter().all(|it| it.share_released > 0.6), "{}\n{plan}", job.name);
         cap += plan.phone.share_of_daily_cap;
     }
-    assert!(cap < 0.5, "they leave half of the cap for other jobs: {cap}");
+    let together = query::together(&jobs);
+    assert!((cap - together.share_of_limit).abs() < 1e-9 && together.share_of_limit <= 1.0, "{together:?}");
+    assert!(together.loss.epsilon <= 4.0 && together.loss.epsilon_without_meter > 8.0, "{together:?}");
     let vectors: serde_json::Value =
         serde_json::from_str(include_str!("../../../docs/protocol-vectors.json")).unwrap();
     let trust = serde_json::from_value(vectors["trust"]["value"].clone()).unwrap();
@@ -186,6 +241,9 @@ fn mistakes_are_refused_by_name_with_a_place_and_a_hint() {
         ("epsilon = 4", "epsilon = §0", "above 0"),
         ("epsilon = 4", "epsilon = 4, §EPSILON = 1", "given twice"),
         ("days = 28", "§privacy_unit_column = phone", "always one phone"),
+        ("days = 28", "noise = §0", "worst case"),
+        ("days = 28", "noise = §'least'", "worst case"),
+        (count, "COUNT(*, noise => §'none')", "above 0"),
         ("days = 28", "days = §1.5", "whole number from 1 to 399"),
         ("days = 28", "start = §'2030-01-01T09:30:00Z'", "a whole hour"),
         ("days = 28", "start = §'2030-01-01T09:00:00'", "a whole hour"),
@@ -238,7 +296,7 @@ fn mistakes_are_refused_by_name_with_a_place_and_a_hint() {
         (end, "GROUP§", "found nothing"),
     ];
     for (right, wrong, words) in mistakes {
-        let marked = EXAMPLE.replacen(right, wrong, 1);
+        let marked = PLAIN.replacen(right, wrong, 1);
         let error = job(&marked.replace('§', "")).expect_err(wrong);
         let before = marked.split_once('§').expect(right).0;
         let place = (before.split('\n').count(), 1 + before.rsplit('\n').next().unwrap().len());

@@ -58,6 +58,8 @@ pub struct Job {
     pub name: String,
     /// Whether the phone told it nothing, because it passed the phone's limits or needed something that the app lacks.
     pub declined: bool,
+    /// Whether the phone had something to tell it, and held that back to stay within a privacy budget.
+    pub held_back: bool,
     /// One line for each group that the phone was counted in, such as `region PT: warnings 2`.
     pub counts: Vec<String>,
 }
@@ -138,6 +140,7 @@ impl Upload {
             id: answer.job.to_string(),
             name: answer.name.clone(),
             declined: answer.declined.is_some(),
+            held_back: answer.held_back,
             counts: answer.cohorts.iter().map(counts).collect(),
         };
         Self {
@@ -154,6 +157,11 @@ fn explain(answer: &Answer) -> Vec<String> {
     let question = format!("For the question {} ({})", quoted(&answer.name), answer.job.short());
     if let Some(limit) = &answer.declined {
         return vec![format!("{question}, this phone refused to answer: {limit}.")];
+    }
+    if answer.held_back {
+        return vec![format!(
+            "{question}, this phone held its answer back, to stay within its privacy budget."
+        )];
     }
     if answer.cohorts.is_empty() {
         return vec![format!("{question}, it had nothing to say.")];
@@ -213,8 +221,15 @@ mod tests {
     fn the_operator_cannot_write_lines_of_the_history() {
         let forged = "x\nIt was empty.".to_owned();
         let cohorts = vec![Cohort { labels: Vec::new(), counts: vec![(forged.clone(), 1)] }];
-        let answer =
-            Answer { job: Hash::default(), name: forged, budget: None, k: 1, declined: None, cohorts };
+        let answer = Answer {
+            job: Hash::default(),
+            name: forged,
+            budget: None,
+            k: 1,
+            declined: None,
+            held_back: false,
+            cohorts,
+        };
         let text = Upload::of(&disclosure(0, vec![answer]), None).text;
         assert!(text.contains("It was empty.") && !text.contains("\nIt was empty."));
     }

@@ -1,113 +1,187 @@
 //! What jobs have spent, and what they can cost a phone. No I/O.
 //!
 //! These figures are for people: fronts show them to engineers, and auditors work them out for themselves. No
-//! promise rests on them, since `privacy::Accountant` decides what may be released.
+//! promise rests on them, since each phone's meter decides what it sends. The unit is one installation of the app.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use privacy::{Budget, Fraction};
-use protocol::{CheckedJob, Day, Slot, Slots};
+use phone::Limits;
+use privacy::{Budget, Calibration, Fraction, METER_DAYS};
+use protocol::{CheckedJob, Day, Job, Slot, Slots};
 use serde::{Deserialize, Serialize};
 
-/// What a job's releases so far have cost the phone that they cost most.
+const PERIOD: f64 = METER_DAYS as f64;
+
+/// The most that a job's releases so far can have cost a phone.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Spending {
     /// The published total.
     pub budget: Budget,
-    /// At the published delta. It grows faster at first: epsilons do not add up, their squares nearly do.
+    /// At the published delta. A busy phone can spend a whole budget in the job's first days.
     pub epsilon_spent: f64,
     /// The published epsilon, less what is spent.
     pub epsilon_left: f64,
 }
 
-/// The most that one phone can lose in one day, to all jobs together.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
-pub struct DailyLoss {
-    /// How many jobs share the costliest upload.
+/// The most that one installation can lose in 28 days, to several jobs together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Loss {
+    /// How many jobs run in those days.
     pub jobs: usize,
     /// How many of those add no noise. The figures below leave them out: their loss has no bound.
     pub jobs_without_noise: usize,
-    /// In zero-concentrated privacy, in which losses add up.
-    pub rho: f64,
-    /// The same loss, at `delta`.
+    /// For a phone with a meter and the default limits.
     pub epsilon: f64,
-    /// The sum of the jobs' daily parts.
+    /// For a phone with no meter, which reaches every bound on every day.
+    pub epsilon_without_meter: f64,
+    /// The delta of both.
     pub delta: f64,
 }
 
-/// What the `charged` releases have cost. The budget is split evenly over the job's days, and on each day a
-/// phone uploads into one window: at worst, the one that has paid most.
+/// What jobs cost together if each is renewed whenever it ends.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Together {
+    /// If the jobs reserve more than phones allow, its `epsilon` is what they reserve.
+    #[serde(flatten)]
+    pub loss: Loss,
+    /// The jobs' own budgets for 28 days, added up. A phone can lose more than this, up to its limit, by spending the end
+    /// of one budget and the start of the next.
+    pub epsilon_reserved: f64,
+    /// The share of what phones allow that the jobs reserve. Unlike epsilons, these shares add up.
+    pub share_of_limit: f64,
+}
+
+/// Sums over jobs, in zero-concentrated privacy (ρ), in which losses add up.
+#[derive(Default)]
+struct Sums {
+    loss: Loss,
+    metered: f64,
+    unmetered: f64,
+}
+
+/// What the `charged` releases can have cost: the budget, or less if a phone that reached every bound on each of their
+/// days would not have spent it yet.
 pub fn spending(job: &CheckedJob, charged: impl Iterator<Item = (Slots, Fraction)>) -> Option<Spending> {
     let budget = job.budget?;
     let mut paid = BTreeMap::<Slot, f64>::new();
     for (slots, share) in charged {
-        slots.iter().for_each(|slot| *paid.entry(slot).or_default() += share.to_f64());
+        // A charge that the schedule does not call for has no noise of its own, so it counts by its share.
+        let unscheduled = || share.to_f64() * daily_rho_at_bounds(job);
+        let cost = job
+            .scheduled(slots)
+            .map_or_else(unscheduled, |it| at_bounds(job, slots.days_touched(), it.calibration));
+        slots.iter().for_each(|slot| *paid.entry(slot).or_default() += cost);
     }
+    // On each day a phone uploads into one window: at worst, the costliest.
     let mut worst = BTreeMap::<Day, f64>::new();
-    for (slot, share) in paid {
-        worst.entry(slot.day()).and_modify(|most| *most = most.max(share)).or_insert(share);
+    for (slot, cost) in paid {
+        worst.entry(slot.day()).and_modify(|most| *most = most.max(cost)).or_insert(cost);
     }
-    let part = worst.values().sum::<f64>() / f64::from(job.slots.days_touched());
-    let epsilon_spent = match part {
-        ..=0.0 => 0.0,
-        1.0.. => budget.epsilon,
-        _ => Budget::from_rho(budget.rho() * part, budget.delta).epsilon.min(budget.epsilon),
-    };
+    let epsilon_spent = epsilon(worst.values().sum(), budget.delta).min(budget.epsilon);
     Some(Spending { budget, epsilon_spent, epsilon_left: budget.epsilon - epsilon_spent })
 }
 
-/// The cost of the costliest upload during `slots`. A phone uploads once a day, and each of a job's days costs an
-/// equal part of its budget. Every logged job counts, offered or not, since one entry more would offer it.
-pub fn daily_loss(jobs: &[&CheckedJob], slots: Slots) -> DailyLoss {
-    let at = |slot: Slot| {
-        let mut loss = DailyLoss::default();
-        for job in jobs.iter().filter(|job| job.slots.contains(slot)) {
-            loss.jobs += 1;
-            let days = f64::from(job.slots.days_touched());
-            match job.budget {
-                Some(budget) => {
-                    (loss.rho, loss.delta) =
-                        (loss.rho + budget.rho() / days, loss.delta + budget.delta / days)
-                }
-                None => loss.jobs_without_noise += 1,
-            }
-        }
-        loss
-    };
-    // The sum rises only where a job starts.
-    let starts = jobs.iter().map(|job| job.slots.start.max(slots.start)).filter(|slot| slots.contains(*slot));
-    let peaks = starts.collect::<BTreeSet<_>>().into_iter().map(at);
-    let worst =
-        peaks.max_by(|a, b| a.jobs_without_noise.cmp(&b.jobs_without_noise).then(a.rho.total_cmp(&b.rho)));
-    match worst.unwrap_or_default() {
-        loss if loss.rho > 0.0 => {
-            DailyLoss { epsilon: Budget::from_rho(loss.rho, loss.delta).epsilon, ..loss }
-        }
-        loss => loss,
+/// What each day costs a phone that reaches every bound of `job` on every day, and has no meter.
+pub fn daily_rho_at_bounds(job: &Job) -> f64 {
+    let kinds =
+        job.releases.iter().map(|kind| kind.calibrations.iter().map(|(days, it)| at_bounds(job, *days, it)));
+    kinds.map(|costs| costs.fold(0.0, f64::max)).sum()
+}
+
+/// The loss in the 28 days that end with `last`. Every logged job counts, offered or not, since one entry more would
+/// offer it.
+pub fn loss_until(jobs: &[&CheckedJob], last: Day) -> Loss {
+    sums_until(jobs, last).loss()
+}
+
+/// The loss in the costliest 28 days, past or to come. Each figure is at its own worst.
+pub fn worst_loss(jobs: &[&CheckedJob]) -> Loss {
+    let days = |job: &&CheckedJob| job.slots.start.day().0..job.slots.end.day().0 + METER_DAYS;
+    let losses =
+        jobs.iter().flat_map(days).collect::<BTreeSet<_>>().into_iter().map(|day| loss_until(jobs, Day(day)));
+    losses.fold(Loss::default(), |worst, loss| Loss {
+        jobs: worst.jobs.max(loss.jobs),
+        jobs_without_noise: worst.jobs_without_noise.max(loss.jobs_without_noise),
+        epsilon: worst.epsilon.max(loss.epsilon),
+        epsilon_without_meter: worst.epsilon_without_meter.max(loss.epsilon_without_meter),
+        delta: worst.delta.max(loss.delta),
+    })
+}
+
+/// What `jobs` cost if they all run at once, and go on for ever.
+pub fn together<'a>(jobs: impl IntoIterator<Item = &'a Job>) -> Together {
+    let (mut sums, mut reserved) = (Sums::default(), 0.0);
+    for job in jobs {
+        let days = f64::from(job.slots.days_touched());
+        let budgets_touched = ((PERIOD - 1.0) / days).ceil() + 1.0;
+        sums.add(job, PERIOD, budgets_touched);
+        reserved += job.budget.map_or(0.0, |budget| budget.rho() * PERIOD / days);
     }
+    let (limits, loss) = (Limits::default(), sums.loss());
+    let epsilon_reserved = epsilon(reserved, loss.delta);
+    let share_of_limit =
+        f64::max(reserved / limits.max_rho(), sums.loss.delta / (limits.max_daily_delta * PERIOD));
+    let epsilon = if share_of_limit > 1.0 { epsilon_reserved.max(loss.epsilon) } else { loss.epsilon };
+    Together { loss: Loss { epsilon, ..loss }, epsilon_reserved, share_of_limit }
+}
+
+fn sums_until(jobs: &[&CheckedJob], last: Day) -> Sums {
+    let period =
+        Slots { start: Day((last.0 + 1).saturating_sub(METER_DAYS)).slots().start, end: last.slots().end };
+    let mut sums = Sums::default();
+    for job in jobs.iter().filter(|job| job.slots.overlaps(period)) {
+        sums.add(job, job.slots.within(period).days_touched().into(), 1.0);
+    }
+    sums
+}
+
+impl Sums {
+    /// Adds `days` of `job`, in which a phone can draw on this many of its budgets.
+    fn add(&mut self, job: &Job, days: f64, budgets: f64) {
+        self.loss.jobs += 1;
+        let Some(budget) = job.budget else { return self.loss.jobs_without_noise += 1 };
+        let (life, at_bounds) = (f64::from(job.slots.days_touched()), days * daily_rho_at_bounds(job));
+        self.metered += at_bounds.min(budgets * budget.rho() * PERIOD / life.max(PERIOD));
+        self.unmetered += at_bounds;
+        self.loss.delta += budget.delta * days / life;
+    }
+
+    fn loss(&self) -> Loss {
+        let limits = Limits::default();
+        let delta = self.loss.delta.max(limits.max_daily_delta * PERIOD);
+        let (metered, unmetered) = (self.metered.min(limits.max_rho()), self.unmetered);
+        Loss {
+            epsilon: epsilon(metered, delta),
+            epsilon_without_meter: epsilon(unmetered, delta),
+            delta,
+            ..self.loss
+        }
+    }
+}
+
+/// One upload's part of what uploads at every bound cost in a release that touches `days`.
+fn at_bounds(job: &Job, days: u32, calibration: &Calibration) -> f64 {
+    let caps = [1].into_iter().chain(job.counters.iter().map(|counter| counter.cap)).map(f64::from);
+    let cell: f64 =
+        caps.zip(&calibration.variances).map(|(cap, variance)| cap * cap / (2.0 * *variance as f64)).sum();
+    f64::from(days * job.max_cohorts) * cell
+}
+
+fn epsilon(rho: f64, delta: f64) -> f64 {
+    if rho > 0.0 { Budget::from_rho(rho, delta).epsilon } else { 0.0 }
 }
 
 #[cfg(test)]
 mod tests {
-    use attest::VendorKey;
-    use protocol::{Job, ReleaseKind, Trust};
-    use tlog::{Policy, Signer};
+    use protocol::ReleaseKind;
 
     use super::*;
 
-    const BUDGET: Budget = Budget { epsilon: 4.0, delta: 1e-9 };
+    const BUDGET: Budget = Budget { epsilon: 1.0, delta: 1e-10 };
     const HALF: Fraction = Fraction::new(1, 2).unwrap();
 
     /// Four days, released every six hours and every day.
-    fn job(start: u32) -> CheckedJob {
-        let ledger = Policy { log: Signer::log("log", &[0; 32]).vkey(), witnesses: Vec::new(), quorum: 0 };
-        let trust = Trust {
-            deployment: "test".into(),
-            no_noise_jobs: false,
-            days_per_token: protocol::RunLength::ONE_DAY,
-            vendor: VendorKey([0; 32]),
-            ledger,
-        };
+    fn job(first_day: u32, noise: &[f64]) -> CheckedJob {
         let job = Job {
             name: "test".into(),
             question: String::new(),
@@ -116,38 +190,51 @@ mod tests {
             counters: Vec::new(),
             max_cohorts: 1,
             k: 50,
-            slots: Slots::starting(Slot(start), 4 * 24),
+            slots: Slots::starting(Slot(24 * first_day), 4 * 24),
             budget: Some(BUDGET),
             releases: vec![ReleaseKind::new(6, HALF), ReleaseKind::new(24, HALF)],
         };
-        job.calibrated().unwrap().check(&trust).unwrap()
+        job.with_noise(noise).unwrap().check_for(false).unwrap()
+    }
+
+    #[track_caller]
+    fn assert_rho(epsilon: f64, delta: f64, rho: f64) {
+        let found = Budget { epsilon, delta }.rho();
+        assert!((found / rho - 1.0).abs() < 0.01, "{found} is not {rho}");
     }
 
     #[test]
-    fn windows_of_one_day_cost_once_and_days_add_up() {
-        let part_spent = |ranges: &[(u32, u32)]| {
+    fn windows_of_one_day_cost_once_and_days_add_up_to_the_budget() {
+        let spent = |noise: &[f64], ranges: &[(u32, u32)]| {
             let charged = ranges.iter().map(|&(start, length)| (Slots::starting(Slot(start), length), HALF));
-            let epsilon = spending(&job(0), charged).unwrap().epsilon_spent;
-            Budget { epsilon, ..BUDGET }.rho() / BUDGET.rho()
+            spending(&job(0, noise), charged).unwrap().epsilon_spent
         };
-        assert!((part_spent(&[(0, 6), (6, 6)]) - 0.125).abs() < 1e-6);
-        assert!((part_spent(&[(0, 6), (0, 24)]) - 0.25).abs() < 1e-6);
-        assert!((part_spent(&[(0, 6), (0, 24), (24, 6)]) - 0.375).abs() < 1e-6);
+        assert_rho(spent(&[], &[(0, 6), (6, 6)]), BUDGET.delta, BUDGET.rho() / 8.0);
+        assert_rho(spent(&[], &[(0, 6), (0, 24), (24, 6)]), BUDGET.delta, BUDGET.rho() * 3.0 / 8.0);
+        assert_rho(spent(&[8.0], &[(0, 6), (0, 24)]), BUDGET.delta, 1.0 / 128.0);
+        assert_eq!(spent(&[8.0], &[(0, 6), (0, 24), (24, 6), (24, 24)]), BUDGET.epsilon);
     }
 
     #[test]
-    fn jobs_add_up_only_in_the_hours_that_they_share() {
-        let (first, second, third) = (job(0), job(3 * 24), job(4 * 24));
-        let days = |from: u32, count: u32| {
-            daily_loss(&[&first, &second, &third], Slots::starting(Slot(24 * from), 24 * count))
-        };
-        assert_eq!(
-            [days(0, 1), days(3, 1), days(0, 9), days(7, 1), days(8, 1)].map(|loss| loss.jobs),
-            [1, 2, 2, 1, 0]
-        );
-        let DailyLoss { rho, epsilon, delta, .. } = days(0, 9);
-        assert_eq!((rho, delta), (BUDGET.rho() / 2.0, BUDGET.delta / 2.0));
-        assert!((Budget { epsilon, delta }.rho() / rho - 1.0).abs() < 1e-6);
-        assert_eq!(days(8, 1), DailyLoss::default());
+    fn a_meter_holds_each_job_to_its_budget_and_all_jobs_to_epsilon_4() {
+        let (first, second) = (job(0, &[8.0]), job(30, &[8.0]));
+        let until = |day| loss_until(&[&first, &second], Day(day));
+        assert_eq!([0, 29, 30, 31, 61].map(|day| until(day).jobs), [1, 1, 2, 1, 0]);
+        assert_rho(until(3).epsilon, 1e-9, BUDGET.rho());
+        assert_rho(until(3).epsilon_without_meter, 1e-9, 4.0 / 128.0);
+        assert_rho(worst_loss(&[&first, &second]).epsilon, 1e-9, 2.0 / 128.0);
+
+        let many = worst_loss(&[&first; 100]);
+        assert!(many.epsilon <= 4.0 && many.epsilon_without_meter > 15.0, "{many:?}");
+    }
+
+    #[test]
+    fn renewals_can_cost_more_than_they_reserve_and_too_many_jobs_show_what_they_reserve() {
+        let job = Job::clone(&job(0, &[8.0]));
+        let one = together([&job]);
+        assert_rho(one.epsilon_reserved, 1e-9, 7.0 * BUDGET.rho());
+        assert_rho(one.loss.epsilon, 1e-9, 8.0 * BUDGET.rho());
+        let three = together([&job; 3]);
+        assert!(three.share_of_limit > 1.0 && three.loss.epsilon > 4.0, "{three:?}");
     }
 }

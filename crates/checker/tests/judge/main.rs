@@ -295,8 +295,21 @@ fn published_integers_must_afford_the_published_budget() {
         |job| job.max_cohorts = 3,
     ];
     for spoil in spoils {
-        caught(&["noise-affords-budget"], |run| spoil(find!(run, Job, |it| it.job == NOISY)));
+        let mut run = Run::clean();
+        spoil(find!(run, Job, |it| it.job == NOISY));
+        let mut found = broken(&run.judge(), |_| true);
+        // Whether some phone of this run really passed the budget is another check's business.
+        found.remove("phone-keeps-job-budget");
+        assert_eq!(found, ["noise-affords-budget"].into());
     }
+}
+
+#[test]
+fn what_a_phone_sealed_must_fit_each_budget_and_its_own_limit() {
+    caught(&["phone-keeps-its-limit"], |run| find!(run, Limit, |it| it.days == 28).epsilon = 1.0);
+    caught(&["noise-affords-budget", "phone-keeps-job-budget"], |run| {
+        find!(run, Job, |it| it.job == NOISY).budget = Some((1.0, 1e-6));
+    });
 }
 
 #[test]

@@ -1,8 +1,7 @@
 //! An audit's results, for people or as JSON.
 
-use audit::{DailyLoss, Error, Finding, JobAccount, Reader, Report};
+use audit::{Error, Finding, JobAccount, Loss, Reader, Report};
 use indicatif::{ProgressBar, ProgressFinish};
-use phone::Limits;
 use serde_json::{Value, json};
 
 use super::Verdict;
@@ -82,8 +81,8 @@ impl Printer {
         let is_new = |reader: &&Reader| last.readers.iter().all(|old| old.measurement != reader.measurement);
         let new_readers = report.readers.iter().filter(is_new);
         lines.extend(new_readers.map(|reader| format!("  new reader {}", reader.measurement.short())));
-        if report.loss_worst_day != last.loss_worst_day {
-            lines.push(format!("  a phone's worst day now costs {}", loss(&report.loss_worst_day)));
+        if report.loss_worst != last.loss_worst {
+            lines.push(format!("  a phone's worst 28 days now cost {}", loss(&report.loss_worst)));
         }
         lines.extend(
             report.notes.iter().filter(|it| !last.notes.contains(it)).map(|note| format!("Note: {note}")),
@@ -121,13 +120,9 @@ fn whole(report: &Report) -> String {
         let heading = ["JOB", "FROM (UTC)", "FOR", "RELEASES", "DELTA", "EPSILON", "SPENT", "LEFT"];
         lines.push(table(heading, report.jobs.iter().map(job)) + "\n");
     }
-    lines.push("What one phone can lose in a day, across all jobs".into());
-    lines.push(format!("today      {}", loss(&report.loss_today)));
-    lines.push(format!("worst day  {}", loss(&report.loss_worst_day)));
-    lines.push(format!(
-        "limit      by default, a phone answers jobs only up to rho {} a day\n",
-        Limits::default().max_daily_rho
-    ));
+    lines.push("What one installation of the app can lose in 28 days, across all jobs".into());
+    lines.push(format!("until now  {}", loss(&report.loss_now)));
+    lines.push(format!("at worst   {}\n", loss(&report.loss_worst)));
     lines.extend(report.notes.iter().map(|note| format!("Note: {note}")));
     lines.extend(report.findings.iter().map(finding));
     lines.extend(report.findings.is_empty().then(|| "Passed.".to_owned()));
@@ -149,10 +144,12 @@ fn job(JobAccount { name, slots, releases, spending, .. }: &JobAccount) -> Vec<S
         .concat()
 }
 
-fn loss(&DailyLoss { jobs, jobs_without_noise, rho, epsilon, delta }: &DailyLoss) -> String {
+fn loss(&Loss { jobs, jobs_without_noise, epsilon, epsilon_without_meter, delta }: &Loss) -> String {
     match (jobs, jobs_without_noise) {
         (0, _) => "nothing".into(),
-        (_, 0) => format!("epsilon {epsilon:.2} at delta {delta:.1e} (rho {rho:.4}), to {jobs} job(s)"),
+        (_, 0) => format!(
+            "epsilon {epsilon:.2} with its meter, {epsilon_without_meter:.2} with no meter (delta {delta:.0e}), to {jobs} job(s)"
+        ),
         _ => format!("no bound: {jobs_without_noise} of {jobs} job(s) add no noise"),
     }
 }

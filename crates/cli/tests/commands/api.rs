@@ -91,7 +91,7 @@ async fn schemathesis_finds_the_api_as_it_is_described() {
     // The file that the description's example of a model names.
     grow(&site, 0..1).await;
     // So that the list of jobs has one with a budget.
-    let noisy = sdk::job("noisy", START.plus(24), 4.0).calibrated().unwrap();
+    let noisy = sdk::job("noisy", START.plus(24), 0.5).calibrated().unwrap();
     site.deployment().api(api::Role::Engineer).unwrap().create_job(&noisy).await.unwrap();
     let schemathesis = |more_configuration: &str, mode| {
         let configuration = fs::read_to_string(repository("tools/outsiders/schemathesis.toml")).unwrap();

@@ -88,7 +88,7 @@ async fn an_outsider_accounts_for_budgets_and_checks_a_release() {
     let first = outsider.catches(&["stale"]);
     assert_eq!((&first["extends"], &first["blobs_checked"]), (&Value::Null, &3.into()), "{first}");
     assert_eq!(first["jobs"][0]["spending"]["epsilon_left"], 2.0);
-    assert_eq!((&first["loss_today"]["jobs"], &first["loss_worst_day"]["jobs"]), (&0.into(), &1.into()));
+    assert_eq!((&first["loss_now"]["jobs"], &first["loss_worst"]["jobs"]), (&0.into(), &1.into()));
 
     ClockPlan::starting_now(eve + 3600, 10.0).write(&clock).unwrap();
     wait_until_offered(&site, job).await;
@@ -100,7 +100,8 @@ async fn an_outsider_accounts_for_budgets_and_checks_a_release() {
     assert_eq!(second["extends"], first["size"]);
     let figure = |name: &str| second["jobs"][0]["spending"][name].as_f64().unwrap();
     assert!(figure("epsilon_spent") > 0.5 && figure("epsilon_left") > 0.5, "{second}");
-    assert_eq!(second["loss_today"]["delta"].as_f64(), Some(1e-9 / 10.0));
+    let lost = |name: &str| second["loss_now"][name].as_f64().unwrap();
+    assert!(lost("epsilon") > 0.3 && lost("epsilon") <= lost("epsilon_without_meter"), "{second}");
     let text = site.ok("audit");
     assert!(has_row(&text, "DELTA EPSILON SPENT LEFT") && text.ends_with("Passed.\n"), "{text}");
     assert!(!text.contains('\u{1b}'), "{text}");

@@ -94,7 +94,7 @@ fn bad_job_files() {
         ("epsilon =", "epsilom =", "job.sql:3:12"),
         ("'internal'", "'intenral'", "did you mean internal?"),
         ("days = 28", "days = 28, start = '2020-01-01'", "in the past"),
-        ("epsilon = 4", "epsilon = 9", "an epsilon of at most 8"),
+        ("epsilon = 3.2", "epsilon = 9", "an epsilon of at most 8"),
         ("threshold = 100", "threshold = 5", "a k of at least 50"),
     ];
     for (right, wrong, advice) in mistakes {
@@ -108,24 +108,43 @@ fn bad_job_files() {
     assert!(site.ok("job list").contains("no jobs"));
 
     // Either of these is within a phone's daily allowance. Both are not.
-    let greedy = good.replace("days = 28", "days = 2, start = '2100-01-01'");
+    let greedy = good.replace("days = 28", "days = 28, start = '2100-01-01'");
     fs::write(site.path("job.sql"), &greedy).unwrap();
     site.ok("job create job.sql");
     fs::write(site.path("job.sql"), greedy.replace("(0, 3)", "(0, 4)")).unwrap();
     site.fails("job create job.sql", "another name");
-    let greedier = greedy.replace("epsilon = 4", "epsilon = 5.5");
+    let greedier = greedy.replace("epsilon = 3.2", "epsilon = 3.5");
     fs::write(site.path("more.sql"), &greedier).unwrap();
     site.ok("job plan more.sql --schema @examples/schema.toml");
     site.fails("job plan more.sql", "the jobs together");
     site.fails("job create more.sql", "the jobs together");
-    fs::write(site.path("more.sql"), greedier.replace("2100-01-01", "2100-01-03")).unwrap();
+    fs::write(site.path("more.sql"), greedier.replace("2100-01-01", "2100-01-29")).unwrap();
     site.ok("job create more.sql");
+}
+
+#[test]
+fn the_example_jobs_cost_at_most_epsilon_4_together_and_one_more_large_job_does_not_fit() {
+    let site = Site::empty();
+    let files = fs::read_dir(repository("examples/jobs")).unwrap();
+    let all: Vec<_> = files.map(|file| file.unwrap().path().display().to_string()).collect();
+    let together = |more: &str| {
+        let (json, status) = site.output(&format!("job plan --json {}{more}", all.join(" ")));
+        let report: serde_json::Value = serde_json::from_slice(&json).unwrap();
+        let figure = |name: &str| report["together"][name].as_f64().unwrap();
+        (figure("epsilon"), figure("epsilon_without_meter"), status)
+    };
+    let (metered, unmetered, status) = together("");
+    assert!(metered <= 4.0 && unmetered > 8.0 && status == 0, "{metered} {unmetered}");
+
+    fs::copy(repository("examples/jobs/warnings-by-region.sql"), site.path("twin.sql")).unwrap();
+    let (metered, _, status) = together(" twin.sql");
+    assert!(metered > 4.0 && status != 0, "{metered}");
 }
 
 #[test]
 fn bad_schemas_and_bad_guesses() {
     let (site, plan) = (Site::empty(), "job plan @examples/jobs/warnings-by-region.sql");
-    site.fails(plan, "--schema");
+    site.fails(&format!("{plan} --dir elsewhere"), "elsewhere");
     site.fails(&format!("{plan} --schema @examples/schema.toml --warned 2"), "at most 1");
     let schema = "column = [{ name = 'model', of = 'phone', from = 1, to = 2 }]";
     fs::write(site.path("schema.toml"), schema.replace("to = 2", "to = 0")).unwrap();

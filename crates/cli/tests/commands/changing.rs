@@ -12,10 +12,10 @@ use crate::site::{Site, TALLY, eventually, has_row};
 const DAY: Day = Day(21_915);
 
 /// Nobody ever asks for its release.
-const UNREAD: &str = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, days = 1, start = 'next hour')
+const UNREAD: &str = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 0.3, days = 1, start = 'next hour')
                       COUNT(*) AS uploads FROM check_ins";
 const WEEKLY: &str =
-    "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 4, releases = '1d, 1w', start = 'next hour')
+    "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 3, releases = '1d, 1w', start = 'next hour')
                       action FROM warnings GROUP BY action";
 
 fn set_day(site: &Site, days: u32) {

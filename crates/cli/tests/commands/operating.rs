@@ -53,7 +53,7 @@ fn a_cluster_stops_at_ctrl_c_and_starts_again_with_its_data() {
     let ids = |list: String| list.lines().map(|line| line[..8].to_owned()).collect::<Vec<_>>();
     let jobs = ids(site.ok("job list"));
     assert_eq!(jobs.len(), 1 + 3);
-    assert!(has_row(&site.ok(&format!("job show {}", jobs[1])), "epsilon 0.00 spent, 4.00 left"));
+    assert!(has_row(&site.ok(&format!("job show {}", jobs[1])), "epsilon 0.00 spent, 3.20 left"));
     let json = |line| serde_json::from_str::<serde_json::Value>(&site.ok(line)).unwrap();
     assert_eq!(json("job list --json")[0]["id"], json("job show warnings-by-region --json")["summary"]["id"]);
     assert!(has_row(&site.ok("release list what-people-did"), "7d open"));

@@ -19,7 +19,7 @@ const HOUR: u64 = 3600;
 const CROWD: i64 = 300;
 const JOB: &str = "
     SELECT WITH DIFFERENTIAL_PRIVACY
-      OPTIONS (epsilon = 4, threshold = 50, start = '2030-01-01', days = 1, releases = '2h')
+      OPTIONS (epsilon = 0.75, noise = 'worst case', threshold = 50, start = '2030-01-01', days = 1, releases = '2h')
       model_version, site, COUNT(*, contribution_bounds_per_group => (0, 2)) AS warnings
     FROM warnings GROUP BY model_version, site";
 
@@ -165,7 +165,7 @@ async fn phones_are_counted_and_an_engineer_reads_the_release() {
     assert!(has_row(&site.ok("release list sites"), "02:00 2h released"));
     site.fails("release get sites 2", "still open");
     site.fails("release get sites 13", "numbered 1 to 12");
-    assert!(has_row(&site.ok("job show sites"), "4.00 spent"), "a phone uploads into one window a day");
+    assert!(has_row(&site.ok("job show sites"), "0.75 spent"), "a phone uploads into one window a day");
 
     cluster.leader(Some(GroupId(0))).await.unwrap().kill();
     cluster.with_role(Role::Ledger).chain(cluster.with_role(Role::Front)).for_each(|process| process.kill());

@@ -38,7 +38,7 @@ pub fn job(name: &str, slot: Slot, epsilon: f64) -> Job {
         max_cohorts: 1,
         k: 50,
         slots: Slots::starting(slot, 1),
-        budget: Some(Budget { epsilon, delta: 1e-9 }),
+        budget: Some(Budget { epsilon, delta: 2e-11 }),
         releases: vec![ReleaseKind::new(1, Fraction::ONE)],
     }
 }
@@ -59,8 +59,9 @@ async fn python_phones_are_counted_once_and_can_say_what_they_sent() {
     let options = Options { clock_plan: Some(clock.clone()), no_noise_jobs: true, ..Options::default() };
     let _cluster = start(&site, options).await;
     grow(&site, 1..3).await;
-    let [modest, greedy] =
-        [job("modest", slot, 4.0), job("greedy", slot, 9.0)].map(|it| it.calibrated().unwrap());
+    let modest = Job { slots: Slots::starting(slot, 28 * 24), ..job("modest", slot, 3.0) };
+    let modest = modest.with_noise(&[5.0, 10.0, 10.0]).unwrap();
+    let greedy = job("greedy", slot, 9.0).calibrated().unwrap();
     let entries = [Entry::Job(modest.clone()), Entry::Job(greedy)];
     log(&site, &entries).await;
     wait_until_offered(&site, entries[1].id()).await;
@@ -69,7 +70,7 @@ async fn python_phones_are_counted_once_and_can_say_what_they_sent() {
 
     ClockPlan::starting_now(slot.plus(2).time(), 10.0).write(&clock).unwrap();
     let api = site.deployment().api(api::Role::Reader).unwrap();
-    let report = persist(async || api.release(entries[0].id(), modest.slots).await).await;
+    let report = persist(async || api.release(entries[0].id(), Slots::starting(slot, 1)).await).await;
     let [row] = &report.rows[..] else { panic!("only the crowd's cohort is large enough: {report:?}") };
     let truths = [CROWD, 2 * CROWD, CROWD];
     for ((estimate, column), truth) in row.estimates.iter().zip(&report.columns).zip(truths) {

@@ -348,22 +348,29 @@ fn a6_a_manifest_that_only_a_fork_holds_does_not_load() {
 }
 
 #[test]
-fn a7_a_job_with_too_little_noise_spoils_the_whole_offer() {
-    for (variance, threshold) in [(1, 0), (0, 1)] {
+fn a7_a_job_with_no_noise_or_too_low_a_threshold_spoils_the_whole_offer() {
+    let cheats: [fn(&mut privacy::Calibration); 2] = [|it| it.variances[1] = 0, |it| it.threshold -= 1];
+    for change in cheats {
         let mut cheat = job("cheat");
-        let calibration = cheat.releases[0].calibrations.get_mut(&1).unwrap();
-        calibration.variances[1] -= variance;
-        calibration.threshold -= threshold;
+        change(cheat.releases[0].calibrations.get_mut(&1).unwrap());
         let mut world = World::new([job("honest"), cheat]);
         assert_eq!(world.refusal(&mut world.phone()), "bad-job");
     }
 }
 
 #[test]
+fn a7_a_job_with_too_little_noise_for_one_warning_is_told_nothing() {
+    let mut world = World::new([job("honest"), job("cheat").with_noise(&[1000.0, 10.0]).unwrap()]);
+    let mut phone = world.phone();
+    phone.record(warning(1)).unwrap();
+    assert_eq!(world.collect(&mut phone), [vec![(1, vec![1])], vec![]]);
+}
+
+#[test]
 fn a7_fresh_one_day_jobs_without_end_stay_under_the_daily_cap() {
     let mut world = World::new([]);
     let mut phone = world.phone();
-    let budget = privacy::Budget { epsilon: 2.0, delta: 1e-9 };
+    let budget = privacy::Budget { epsilon: 0.35, delta: 1e-12 };
     let affordable = (world.config().limits().max_daily_rho / budget.rho()) as usize;
     assert!((1..10).contains(&affordable));
     for day in 0..3 {

@@ -23,12 +23,12 @@ fn spending(epsilon: f64, delta: f64, first_day: u32, days: u32) -> Job {
 #[test]
 fn a_job_over_the_limits_gets_an_empty_section_and_costs_the_others_nothing() {
     let jobs = vec![
-        spending(8.1, 1e-9, 0, 28),
-        spending(1.0, 2e-8, 0, 28),
+        spending(8.1, 1e-11, 0, 399),
+        spending(1.0, 1.1e-8, 0, 399),
         job_with("small k", |job| job.k = 49),
         job_with("no noise", |job| job.budget = None),
-        spending(8.0, 1e-9, 0, 1),
-        spending(4.0, 1e-9, 0, 1),
+        spending(0.9, 1e-11, 0, 1),
+        spending(0.7, 1e-11, 0, 1),
     ];
     assert_eq!(answered(Limits::default(), jobs.clone()), [false, false, false, false, false, true]);
     assert_eq!(answered(Limits::for_tests(), jobs), [true; 6]);
@@ -36,14 +36,16 @@ fn a_job_over_the_limits_gets_an_empty_section_and_costs_the_others_nothing() {
 
 #[test]
 fn delta_adds_up_too() {
-    let jobs = [0.1, 0.2, 0.3].map(|epsilon| spending(epsilon, 4e-9, 0, 1));
+    let jobs = [0.1, 0.2, 0.3].map(|epsilon| spending(epsilon, 1.5e-11, 0, 1));
     assert_eq!(answered(Limits::default(), jobs.into()), [true, true, false]);
 }
 
 #[test]
-fn the_default_cap_fits_35_ordinary_jobs() {
-    let answered = answered(Limits::default(), (0..40).map(|n| job(&n.to_string())).collect());
-    assert_eq!(answered.iter().filter(|answered| **answered).count(), 35);
+fn the_default_cap_fits_sixteen_jobs_of_epsilon_1() {
+    let one =
+        |n: i32| job_with(&n.to_string(), |job| job.budget = Some(Budget { epsilon: 1.0, delta: 2e-11 }));
+    let answered = answered(Limits::default(), (0..20).map(one).collect());
+    assert_eq!(answered.iter().filter(|answered| **answered).count(), 16);
 }
 
 #[test]
@@ -63,8 +65,8 @@ fn would_accept_looks_at_the_busiest_slot() {
         Limits::default().would_accept(job, others.iter().map(|other| &***other))
     };
     // Each of the short ones takes about four fifths of a day's cap, and the long one about a third.
-    let [first, second] = [0, 1].map(|day| check(spending(4.0, 1e-9, day, 1)));
-    let (long, light) = (check(spending(4.5, 1e-9, 0, 3)), check(job("light")));
+    let [first, second] = [0, 1].map(|day| check(spending(0.7, 1e-11, day, 1)));
+    let (long, light) = (check(spending(0.8, 1e-11, 0, 3)), check(job("light")));
 
     assert_eq!(accepts(&first, &[&first, &second, &light]), Ok(()));
     assert_eq!(accepts(&light, &[&first, &second]), Ok(()));

@@ -332,7 +332,7 @@ pub fn job_with(name: &str, change: impl FnOnce(&mut Job)) -> Job {
         max_cohorts: 4,
         k: 100,
         slots: Slots::starting(FIRST_DAY.slots().start, 28 * 24),
-        budget: Some(Budget { epsilon: 4.0, delta: 1e-9 }),
+        budget: Some(Budget { epsilon: 0.5, delta: 2e-11 }),
         releases: vec![ReleaseKind::new(24, Fraction::ONE)],
     };
     change(&mut job);

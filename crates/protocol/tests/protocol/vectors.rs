@@ -31,6 +31,7 @@ fn release(job: Hash) -> Release {
 pub fn entries() -> Vec<Entry> {
     let region = Dimension { column: "region".into(), domain: Domain::Names(vec!["BR".into(), "PT".into()]) };
     let category = Domain::Listed { blob: Hash::of(&list()), count: 3, bytes: list().len() as u64 };
+    let budget = Some(privacy::Budget { epsilon: 0.5, delta: 2e-11 });
     let warnings = Entry::Job(job(|job| {
         job.question = concat!(
             r#"{"from":"warnings","where":{"between":[{"column":"score"},-1,100]},"#,
@@ -38,12 +39,14 @@ pub fn entries() -> Vec<Entry> {
         )
         .into();
         job.notes = r#"{"owner":"safety"}"#.into();
+        job.budget = budget;
         job.dimensions[0].domain = Domain::Range { first: 1, count: 4 };
         job.dimensions.extend([region.clone(), Dimension { column: "category".into(), domain: category }]);
         job.counters.push(counter("stopped", 1));
     }));
     let phones = Entry::Job(job(|job| {
         (job.name, job.max_cohorts) = ("phones".into(), 1);
+        job.budget = budget;
         job.question =
             r#"{"from":"check_ins","where":{"not":{"in":[{"column":"app_version"},[{"integer":0}]]}}}"#
                 .into();

@@ -1,5 +1,5 @@
 SELECT WITH DIFFERENTIAL_PRIVACY
-  OPTIONS (epsilon = 4, delta = 1e-6, threshold = 10, days = 2)
+  OPTIONS (epsilon = 4, delta = 1e-6, noise = 'worst case', threshold = 10, days = 2)
   model_version,
   COUNTIF(action = 'trusted', contribution_bounds_per_group => (0, 3)) AS trusted,
   COUNTIF(action IN ('blocked', 'reported'), contribution_bounds_per_group => (0, 3)) AS heeded

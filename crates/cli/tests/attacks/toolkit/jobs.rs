@@ -37,7 +37,7 @@ pub fn edited(edit: impl FnOnce(&mut Job)) -> Job {
 /// The census as a real phone would answer it.
 pub fn noisy(name: &str) -> Job {
     edited(|job| {
-        (job.name, job.k, job.budget) = (name.into(), 50, Some(Budget { epsilon: 4.0, delta: 1e-9 }))
+        (job.name, job.k, job.budget) = (name.into(), 50, Some(Budget { epsilon: 0.7, delta: 2e-11 }))
     })
 }
 

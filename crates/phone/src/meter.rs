@@ -1,0 +1,149 @@
+//! The privacy meter: the phone pays for each section that it sends, and holds back any that it cannot afford (P2).
+//!
+//! Nothing else keeps a job within its epsilon, since the engineer chooses the noise. `docs/privacy.md` gives the argument.
+//! A charge is final: it is stored with the sealed upload, and stays whatever the receipt says, because the operator may
+//! have kept a copy. The meter shows on which days there were warnings, so it has no `Debug` output.
+
+use privacy::METER_DAYS;
+use protocol::{Day, Hash, Slot, Slots};
+use serde::{Deserialize, Serialize};
+
+use crate::{Limits, Squares, Tariff, price::units};
+
+/// The most jobs that can have been charged and not yet ended. It bounds the meter's share of the state file.
+const MAX_ACCOUNTS: usize = 512;
+
+/// What one installation has spent.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Meter {
+    /// An account lasts until its job ends, even if the job leaves the offer: it may come back.
+    accounts: Vec<Account>,
+    /// For all jobs together, those that have ended included.
+    recent: Recent,
+    /// The last day on which the phone may have spent something that the meter has forgotten.
+    wiped_on: Option<Day>,
+}
+
+/// The limit for which a section is sent empty. Only the phone's owner may be told of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HeldBack {
+    /// The job's budget.
+    Job,
+    /// The part of a long job's budget that is due to 28 days.
+    Pace,
+    /// What the phone allows all jobs together in 28 days.
+    Phone,
+    /// An opt-out wiped the meter, so the phone cannot tell what is left.
+    Wiped,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Account {
+    job: Hash,
+    ends: Slot,
+    total: u64,
+    recent: Recent,
+    /// The releases that the job's last section went into.
+    releases: Vec<Contribution>,
+}
+
+/// The sections that the phone has sent into one release.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Contribution {
+    release: Slots,
+    sections: u32,
+    /// The sum of their prices.
+    prices: u64,
+}
+
+/// The charges of the last 28 days, by day.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Recent(Vec<(Day, u64)>);
+
+impl Meter {
+    /// What an opt-out leaves of the meter of a phone that last sealed on `last_day`. Since any budget may have been spent
+    /// by then, it sends nothing for 28 days, and never again answers a job that had started.
+    pub(crate) fn wiped(last_day: Option<Day>) -> Self {
+        Self { wiped_on: last_day, ..Self::default() }
+    }
+
+    /// Pays for `section` and returns the charge, or else changes nothing. Slots must never go back from call to call.
+    pub fn pay(&mut self, tariff: &Tariff, section: &Squares, limits: &Limits) -> Result<u64, HeldBack> {
+        if section.sums().is_empty() {
+            return Ok(0);
+        }
+        let today = tariff.slot.day();
+        if self.wiped_on.is_some_and(|day| is_recent(day, today) || tariff.runs.start.day() <= day) {
+            return Err(HeldBack::Wiped);
+        }
+        let place = self.accounts.iter().position(|account| account.job == tariff.job);
+        let account = place.map(|place| &self.accounts[place]);
+        let (charge, releases) = charge(tariff, section, account.map_or(&[], |it| &it.releases));
+        let fits = |spent: u64, limit: u64, otherwise| {
+            (u128::from(spent) + charge <= limit.into()).then_some(()).ok_or(otherwise)
+        };
+        fits(account.map_or(0, |it| it.total), tariff.budget, HeldBack::Job)?;
+        fits(account.map_or(0, |it| it.recent.sum(today)), tariff.pace, HeldBack::Pace)?;
+        fits(self.recent.sum(today), units(limits.max_rho()), HeldBack::Phone)?;
+        let place = place.map_or_else(|| self.open_account(tariff), Ok)?;
+
+        let (account, charge) = (&mut self.accounts[place], charge as u64);
+        (account.total, account.releases) = (account.total + charge, releases);
+        account.recent.add(today, charge);
+        self.recent.add(today, charge);
+        Ok(charge)
+    }
+
+    /// Forgets what can no longer limit anything at `slot`, so that the phone keeps no old trace of its warnings.
+    pub fn forget_before(&mut self, slot: Slot) {
+        self.accounts.retain(|account| account.ends > slot);
+        for recent in self.accounts.iter_mut().map(|account| &mut account.recent).chain([&mut self.recent]) {
+            recent.0.retain(|(day, _)| is_recent(*day, slot.day()));
+        }
+    }
+
+    fn open_account(&mut self, tariff: &Tariff) -> Result<usize, HeldBack> {
+        if self.accounts.len() == MAX_ACCOUNTS {
+            return Err(HeldBack::Phone);
+        }
+        let (job, ends) = (tariff.job, tariff.runs.end);
+        self.accounts.push(Account { job, ends, total: 0, recent: Recent::default(), releases: Vec::new() });
+        Ok(self.accounts.len() - 1)
+    }
+}
+
+/// The charge for `section`, and the phone's contributions once it is sent.
+///
+/// Sections that fall in one release add their shifts, so n of them can cost n times the sum of their prices. The charge
+/// is what this section adds to that product.
+fn charge(tariff: &Tariff, section: &Squares, earlier: &[Contribution]) -> (u128, Vec<Contribution>) {
+    let mut charge = 0;
+    let contributions = tariff.releases.iter().map(|(release, variances)| {
+        let same = earlier.iter().find(|earlier| earlier.release == *release);
+        let (sections, prices) = same.map_or((1, 0), |it| (it.sections + 1, u128::from(it.prices)));
+        let price = section.price(variances);
+        charge += u128::from(sections) * price + prices;
+        // The sum is at most the charge, so it fits in 64 bits whenever the charge is affordable.
+        Contribution { release: *release, sections, prices: (prices + price) as u64 }
+    });
+    let contributions = contributions.collect();
+    (charge, contributions)
+}
+
+impl Recent {
+    fn sum(&self, today: Day) -> u64 {
+        self.0.iter().filter(|(day, _)| is_recent(*day, today)).map(|(_, charge)| charge).sum()
+    }
+
+    fn add(&mut self, today: Day, charge: u64) {
+        match self.0.last_mut() {
+            Some((day, sum)) if *day == today => *sum += charge,
+            _ => self.0.push((today, charge)),
+        }
+    }
+}
+
+/// Whether `day` is one of the 28 that end with `today`.
+fn is_recent(day: Day, today: Day) -> bool {
+    today.0 < day.0.saturating_add(METER_DAYS)
+}

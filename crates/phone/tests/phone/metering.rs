@@ -1,0 +1,198 @@
+//! The meter's rules, one at a time. `docs/meter-vectors.json` holds the exact charges, for other phones to check.
+
+use std::{env, fs};
+
+use phone::{Config, Limits, MemoryStorage, Meter, Phone, Squares, Tariff, Verdict};
+use privacy::{Budget, Fraction};
+use protocol::{Entry, Job, ReleaseKind, Slot, Slots};
+use serde_json::{Value, json};
+
+use crate::world::{FIRST_DAY, World, drop_receipts, job_with, warning};
+
+const VECTORS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/meter-vectors.json");
+
+/// A section: the job's number, the day and hour counted from the first, and each cell's count.
+type Step<'a> = (usize, u32, u32, &'a [u64]);
+
+fn slot(day: u32, hour: u32) -> Slot {
+    FIRST_DAY.slots().start.plus(24 * day + hour)
+}
+
+fn metered(epsilon: f64, start: Slot, days: u32, lengths: &[u32], noise: [f64; 2]) -> Job {
+    let mut job = job_with(&format!("{epsilon} {start:?}"), |job| {
+        (job.slots, job.budget) = (Slots::starting(start, 24 * days), Some(Budget { epsilon, delta: 2e-11 }));
+        let share = Fraction::new(1, lengths.len() as u32).unwrap();
+        job.releases = lengths.iter().map(|length| ReleaseKind::new(*length, share)).collect();
+    });
+    job.counters[0].cap = 10_000;
+    job.with_noise(&noise).unwrap()
+}
+
+/// Its budget of ρ = 0.0118 buys two uploads of one warning, at 0.005 each.
+fn two_uploads(first_day: u32, days: u32) -> Job {
+    metered(1.0, slot(first_day, 0), days, &[24], [10.0, 1000.0])
+}
+
+/// Takes the steps on a new meter, and demands these outcomes.
+fn case(about: &str, jobs: &[Job], steps: &[Step<'_>], outcomes: &str) -> Value {
+    let trust = World::new([]).trust;
+    let (mut meter, mut written) = (Meter::default(), Vec::new());
+    for (&(job, day, hour, counts), expected) in steps.iter().zip(outcomes.split(' ')) {
+        let mut squares = Squares::default();
+        counts.iter().for_each(|count| squares.add(&[*count]));
+        meter.forget_before(slot(day, hour));
+        let tariff = Tariff::of(&jobs[job].clone().check(&trust).unwrap(), slot(day, hour)).unwrap();
+        let paid = meter.pay(&tariff, &squares, &Limits::default());
+        let outcome = paid.map_or_else(|limit| format!("{limit:?}").to_lowercase(), |_| "sent".into());
+        assert_eq!(outcome, expected, "{about} Day {day}");
+        written.push(json!({"job": job, "slot": slot(day, hour), "counts": counts, "outcome": outcome, "charge": paid.ok()}));
+    }
+    assert_eq!(written.len(), steps.len());
+    let terms = |job: &Job| json!({"slots": job.slots, "budget": job.budget, "releases": job.releases});
+    json!({"about": about, "jobs": jobs.iter().map(terms).collect::<Value>(), "steps": written})
+}
+
+#[test]
+fn the_vectors_are_what_the_meter_charges() {
+    let cases = [
+        case(
+            "A dear section is held back, a cheaper one still fits, and an empty one is free.",
+            &[metered(3.2, slot(0, 0), 28, &[6, 24], [6.5, 12.0])],
+            &[
+                (0, 0, 5, &[1]),
+                (0, 1, 5, &[4]),
+                (0, 2, 5, &[3]),
+                (0, 3, 5, &[1]),
+                (0, 4, 5, &[1]),
+                (0, 5, 5, &[]),
+            ],
+            "sent sent job sent job sent",
+        ),
+        case(
+            "Uploads to one release cost 1, 3 and 5 times the price. The next release starts again.",
+            &[metered(1.0, slot(0, 0), 28, &[168], [25.0, 50.0])],
+            &[(0, 0, 0, &[1]), (0, 3, 9, &[1]), (0, 6, 23, &[1]), (0, 7, 0, &[1]), (0, 8, 0, &[1])],
+            "sent sent sent sent job",
+        ),
+        case(
+            "A day that straddles midnight can hold two uploads, and each cohort is paid for.",
+            &[metered(3.0, slot(0, 9), 28, &[24], [20.0, 20.0])],
+            &[(0, 0, 23, &[1]), (0, 1, 8, &[1]), (0, 2, 9, &[1, 1, 2])],
+            "sent sent sent",
+        ),
+        case(
+            "A renewed job meets the phone's limit until the first charge is 28 days old.",
+            &[0, 28].map(|day| metered(4.0, slot(day, 0), 28, &[24], [3.0, 1000.0])),
+            &[
+                (0, 25, 0, &[1]),
+                (0, 26, 0, &[1]),
+                (0, 27, 0, &[1]),
+                (1, 28, 0, &[1]),
+                (1, 52, 23, &[1]),
+                (1, 53, 0, &[1]),
+            ],
+            "sent sent sent phone phone sent",
+        ),
+        case(
+            "A long job is paced, and then ends at its budget.",
+            &[two_uploads(0, 60)],
+            &[(0, 0, 0, &[1]), (0, 27, 0, &[1]), (0, 28, 0, &[1]), (0, 59, 0, &[1])],
+            "sent pace sent job",
+        ),
+        case(
+            "This price is 2^65 before it is divided, which is zero in 64 bits.",
+            &[metered(3.0, slot(0, 0), 28, &[24], [10.0, 1024.0])],
+            &[(0, 0, 0, &[8192])],
+            "job",
+        ),
+    ];
+    let text = format!("[\n{}\n]\n", cases.map(|case| case.to_string()).join(",\n"));
+    if env::var_os("UPDATE_VECTORS").is_some() {
+        fs::write(VECTORS, &text).unwrap();
+    }
+    assert!(
+        fs::read_to_string(VECTORS).unwrap() == text,
+        "run this with UPDATE_VECTORS=1, and read the change"
+    );
+}
+
+/// Records one warning, checks in and goes on to the next day. Returns which of the offer's jobs were told of it.
+fn a_day(world: &mut World, phone: &mut Phone<MemoryStorage>) -> Vec<bool> {
+    phone.record(warning(1)).unwrap();
+    world.check_in(phone).unwrap();
+    let told = world.read(world.posts().last().unwrap()).iter().map(|cells| !cells.is_empty()).collect();
+    world.pass(24);
+    told
+}
+
+#[test]
+fn no_receipt_brings_a_refund_and_holding_back_changes_nothing_that_the_operator_sees() {
+    let mut world = World::new([two_uploads(0, 28)]);
+    let config = Config::disclosing(world.trust.clone(), Limits::default()).unhidden();
+    let mut phone = Phone::open(config, MemoryStorage::default()).unwrap();
+    for verdict in [Verdict::Closed, Verdict::Refused] {
+        world.verdict = verdict;
+        assert_eq!(a_day(&mut world, &mut phone), [true]);
+    }
+    phone.record(warning(1)).unwrap();
+    assert_eq!(world.check_in_via(&mut phone, drop_receipts).unwrap_err().code(), "unanswered");
+    let posts = world.posts();
+    assert_eq!((world.read(&posts[2]), posts[2].len()), (vec![vec![]], posts[0].len()));
+    assert!(phone.disclosure().unwrap().read().unwrap().answers[0].held_back, "the owner is told");
+}
+
+#[test]
+fn what_was_held_back_is_not_kept_for_a_job_that_could_afford_it() {
+    let mut world = World::new([two_uploads(0, 28), two_uploads(3, 28)]);
+    let mut phone = world.phone();
+    assert_eq!([(); 3].map(|()| a_day(&mut world, &mut phone)[0]), [true, true, false]);
+    assert_eq!(world.collect(&mut phone), [[], []]);
+}
+
+#[test]
+fn a_job_that_leaves_the_offer_and_comes_back_has_the_same_total() {
+    let mut world = World::new([two_uploads(0, 28)]);
+    let mut phone = world.phone();
+    assert_eq!([(); 2].map(|()| a_day(&mut world, &mut phone)), [[true], [true]]);
+    let jobs = std::mem::take(&mut world.offer.jobs);
+    world.publish();
+    a_day(&mut world, &mut phone);
+    world.offer.jobs = jobs;
+    world.publish();
+    assert_eq!(a_day(&mut world, &mut phone), [false]);
+}
+
+#[test]
+fn after_an_opt_out_a_phone_is_silent_for_28_days_and_then_answers_only_newer_jobs() {
+    let mut world = World::new([0, 1].map(|day| metered(1.0, slot(day, 0), 60, &[24], [100.0, 100.0])));
+    let mut phone = world.phone();
+    assert_eq!(a_day(&mut world, &mut phone), [true, false]);
+    phone.opt_out().unwrap();
+    phone.opt_in().unwrap();
+    assert!((1..28).all(|_| a_day(&mut world, &mut phone) == [false, false]));
+    assert_eq!(a_day(&mut world, &mut phone), [false, true]);
+}
+
+#[test]
+fn noise_for_the_worst_case_holds_nothing_back() {
+    for (epsilon, start, lengths) in [(0.02, 0, &[24][..]), (1.0, 9, &[6, 24]), (4.0, 0, &[24, 168])] {
+        let mut job = metered(epsilon, slot(0, start), 28, lengths, [1.0, 1.0]);
+        job.counters[0].cap = 1;
+        let mut world = World::new([]);
+        world.offer.jobs = vec![world.log(Entry::Job(job.calibrated().unwrap()))];
+        world.publish();
+        let mut phone = world.phone();
+        for _ in 0..28 {
+            phone.record_all([1, 2, 3, 4].map(warning).into()).unwrap();
+            assert_eq!(world.collect(&mut phone)[0].len(), 4);
+            world.pass(24);
+        }
+    }
+}
+
+#[test]
+fn the_default_limit_is_epsilon_4_at_delta_1e_9() {
+    let limits = Limits::default();
+    let epsilon = Budget::from_rho(limits.max_rho(), 28.0 * limits.max_daily_delta).epsilon;
+    assert!((3.999..=4.0).contains(&epsilon), "{epsilon}");
+}

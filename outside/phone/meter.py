@@ -1,0 +1,66 @@
+"""The privacy meter (section 6, Metering). Amounts are in units of 2^-40 rho."""
+
+from collections import namedtuple
+
+from . import jobs
+from .messages import days_touched
+
+UNIT, PERIOD = 2**40, 28
+
+# `prices` is by the slots of each release that the section went into.
+Sent = namedtuple("Sent", "job day prices charge")
+
+
+class Meter:
+    """A list of every section sent. A real phone would keep only what can still matter."""
+
+    def __init__(self, sent=(), wiped_on=None):
+        self.sent, self.wiped_on = list(sent), wiped_on
+
+    def copy(self):
+        return type(self)(self.sent, self.wiped_on)
+
+    def pay(self, job_id, job, slot, counts, limit):
+        """For a section whose cells have these counts. Returns "sent", or the limit for which it is held back."""
+        if not counts or not job.budget:
+            return "sent"
+        day = slot // 24
+        if self.wiped_on is not None and (day - self.wiped_on < PERIOD or job.slots.start // 24 <= self.wiped_on):
+            return "wiped"
+        own = [sent for sent in self.sent if sent.job == job_id]
+        prices = {slots: self.price(counts, variances) for slots, variances in releases(job, slot).items()}
+        charge = self.charge(prices, own)
+        budget = int(UNIT * jobs.rho(job.budget.epsilon, job.budget.delta))
+        if self.total(own) + charge > budget:
+            return "job"
+        if self.recent(own, day) + charge > budget * PERIOD // max(days_touched(job.slots), PERIOD):
+            return "pace"
+        if self.recent(self.sent, day) + charge > UNIT * limit:
+            return "phone"
+        self.sent.append(Sent(job_id, day, prices, charge))
+        return "sent"
+
+    def price(self, counts, variances):
+        columns = zip(*([1, *cell] for cell in counts), strict=True)
+        squares = (sum(count**2 for count in column) for column in columns)
+        return sum(-(-square * UNIT // (2 * variance)) for square, variance in zip(squares, variances, strict=True))
+
+    def charge(self, prices, own):
+        earlier = {slots: [sent.prices[slots] for sent in own if slots in sent.prices] for slots in prices}
+        return sum((len(earlier[slots]) + 1) * price + sum(earlier[slots]) for slots, price in prices.items())
+
+    def total(self, sent):
+        return sum(each.charge for each in sent)
+
+    def recent(self, sent, day):
+        return sum(each.charge for each in sent if day - each.day < PERIOD)
+
+
+def releases(job, slot):
+    """The variances of each release that covers the slot. Where two kinds cut the same range, the shorter's."""
+    found = {}
+    for kind in job.releases:
+        first = (slot - job.slots.start) // kind.length * kind.length
+        slots = job.slots[first : first + kind.length]
+        found.setdefault(slots, kind.calibrations[days_touched(slots)].variances)
+    return found
