@@ -7,15 +7,14 @@
 use std::{array, collections::BTreeMap, sync::LazyLock};
 
 use anyhow::{Result, ensure};
-use aws_lc_rs::digest::{Digest, SHA384, digest};
 use deployment::Deployment;
+use fleet::encode_pss;
 use ledger_client::Directory;
 use num_bigint::BigUint;
 use protocol::{Day, IssuerKey, RSA_BYTES, TokenTerms};
 
 const PRIMES: usize = RSA_BYTES / 8;
 const EXPONENT: u64 = 65_537;
-const HASH_BYTES: usize = 48;
 
 /// The same for every run.
 pub(crate) static MINT: LazyLock<Mint> = LazyLock::new(Mint::new);
@@ -108,22 +107,6 @@ impl Mint {
         let (word, carried) = (folded as u64).overflowing_add((folded >> 64) as u64 * gap);
         word + u64::from(carried) * gap
     }
-}
-
-/// EMSA-PSS of RFC 8017, with SHA-384.
-fn encode_pss(message: &[u8]) -> [u8; RSA_BYTES] {
-    let hash = |parts: &[&[u8]]| -> Digest { digest(&SHA384, &parts.concat()) };
-    let salt: [u8; HASH_BYTES] = rand::random();
-    let seed = hash(&[&[0; 8], hash(&[message]).as_ref(), &salt]);
-    let mut encoded = [0; RSA_BYTES];
-    let tail = [&[1][..], &salt, seed.as_ref(), &[0xbc]].concat();
-    encoded[RSA_BYTES - tail.len()..].copy_from_slice(&tail);
-    for (block, counter) in encoded[..RSA_BYTES - HASH_BYTES - 1].chunks_mut(HASH_BYTES).zip(0u32..) {
-        let mask = hash(&[seed.as_ref(), &counter.to_be_bytes()]);
-        block.iter_mut().zip(mask.as_ref()).for_each(|(byte, mask)| *byte ^= mask);
-    }
-    encoded[0] &= 0x7f;
-    encoded
 }
 
 #[cfg(test)]

@@ -32,10 +32,10 @@ pub struct Args {
     #[arg(long)]
     fronts: Option<u8>,
     /// Whether there is an issuer, and uploads need its tokens
-    #[arg(long, default_value = "off")]
+    #[arg(long, default_value = "on")]
     tokens: Switch,
-    /// Send phones through relays, one for each front, by Oblivious HTTP
-    #[arg(long, default_value = "off")]
+    /// Whether phones go through relays, one for each front. With --deployment, through those that it has
+    #[arg(long, default_value = "on")]
     relay: Switch,
     /// The log that an aggregator writes between checkpoints [default: 64 MiB]
     #[arg(long, value_name = "BYTES")]

@@ -29,6 +29,8 @@ pub enum Purpose {
     Fault,
     /// What attackers try with tokens, and when.
     Stuffing,
+    /// Whether one phone has its token before the run.
+    Stock,
 }
 
 /// The stream numbered `number` among those for `purpose`.

@@ -73,6 +73,8 @@ pub async fn check_in(world: Arc<World>, number: u32, traits: Traits, arrival: u
     let trouble = dice(workload, Purpose::Trouble, arrival);
     let mut visit = Visit::begin(&world, &world.check_ins, number, &mut handset, traits.skew_s, trouble);
 
+    let give_tokens = world.stock.lock().unwrap().take(number);
+    give_tokens(&mut visit.phone);
     adopt_model(&world, &mut visit, &traits, at_s).await;
     let row = live_a_day(&world, &mut visit, traits.row, arrival, at_s);
     let outcome = upload(&world, &mut visit, &row).await;
@@ -132,7 +134,7 @@ fn live_a_day(world: &World, visit: &mut Visit<'_>, mut row: Vec<u64>, arrival: 
     row
 }
 
-/// A real phone does this hours ahead. Ours wake only for their turns, so its time is set aside as the network's is.
+/// A real phone does this days ahead. Ours wake only for their turns, so its time is set aside as the network's is.
 async fn fetch_tokens(visit: &mut Visit<'_>) -> Result<(), Refusal> {
     let (began, injected) = (Instant::now(), visit.injected);
     let outcome = visit.attempt(Goal::Tokens).await;

@@ -54,6 +54,8 @@ pub struct Report {
     pub server_cpu_us_per_checkin: Option<f64>,
     /// The same, by role.
     pub server_cpu_us_per_checkin_by_role: BTreeMap<&'static str, f64>,
+    /// The simulator's own, for each check-in offered. The set-up and the judging are left out.
+    pub simulator_cpu_us_per_checkin: f64,
     /// Of each role's largest node.
     pub peak_rss_mb: BTreeMap<&'static str, f64>,
     /// How late the simulator began check-ins. It is part of their latency.
@@ -194,6 +196,7 @@ impl fmt::Display for Report {
                 format!("{cpu:.0} µs per check-in: {}", list(&self.server_cpu_us_per_checkin_by_role)),
             )?;
         }
+        line("simulator CPU", format!("{:.0} µs per check-in", self.simulator_cpu_us_per_checkin))?;
         line("peak memory, MB", list(&self.peak_rss_mb))?;
         line("models", list(&self.models))?;
         line(

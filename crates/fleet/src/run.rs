@@ -13,6 +13,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use deployment::{Binaries, Deployment, Role, Shape};
 use host::real_ms;
 use protocol::{GroupId, Slot};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::{
     sync::watch,
     task::{JoinSet, block_in_place},
@@ -35,6 +36,7 @@ use crate::{
     recorder::Recorder,
     recovery,
     report::Score,
+    stock::Stock,
     timeline::{self, Timeline, agreed_plan, midnight, moment, seconds},
     turnstile::Turnstile,
     workload::{self, Action, Fault, PublishKind},
@@ -48,7 +50,7 @@ const NOTICE: Duration = Duration::from_millis(100);
 pub struct Options {
     /// On what.
     pub target: Target,
-    /// Whether phones go through the cluster's relays.
+    /// Whether phones go through the cluster's relays, if it has any.
     pub relay: bool,
     /// The programs of a local cluster. Any other is offered this aggregator, if it has logged no build.
     pub binaries: Binaries,
@@ -166,7 +168,6 @@ async fn run_in(
     let cluster = teardown.0.as_ref();
 
     let relays = if options.relay { deployment.relays()? } else { Vec::new() };
-    ensure!(options.relay != relays.is_empty(), "the deployment has no relay; add one, or give --relay off");
 
     let mirror = watch::Sender::new(Mirror::new(deployment.trust()?));
     let stale_views = workload.fault.iter().filter(|fault| fault.action == Action::StaleView);
@@ -174,7 +175,10 @@ async fn run_in(
     let mut following = JoinSet::new();
     following.spawn(Mirror::follow(mirror.clone(), deployment.ledger()?, memory));
     let starts = prepare(&workload, &jobs, first, &deployment, &mirror, share).await?;
+    let offer = mirror.borrow().catalog.current_offer(first).context("the ledger offers nothing")?.clone();
+    let stock = block_in_place(|| Stock::sign(&workload, share, &deployment, offer.offer(), jobs.end()))?;
 
+    let own_cpu_before = own_cpu();
     let cpu_before = cluster.map(|cluster| cluster.cpu_by_role()).unwrap_or_default();
     let (trust, tls) = (deployment.trust()?, deployment.tls()?);
     let checked = jobs.planned.iter().map(|planned| Ok(Arc::new(planned.job.clone().check(&trust)?)));
@@ -183,6 +187,7 @@ async fn run_in(
         jobs: checked.collect::<Result<_>>()?,
         population: Population::new(&workload)?,
         handsets: Handsets::new(starts),
+        stock: Mutex::new(stock),
         fronts: deployment.fronts()?,
         accounts: Accounts::of(&deployment)?,
         relays,
@@ -208,13 +213,14 @@ async fn run_in(
 
     let played = play(&world, &jobs, cluster, folder).await?;
     let cpu = cluster.map(|cluster| cluster.cpu_since(&cpu_before)).unwrap_or_default();
+    let own_cpu = own_cpu() - own_cpu_before;
     let peak_rss_mb = cluster.map(|cluster| peak_rss_mb_by_role(cluster)).unwrap_or_default();
     world.recorder.clock(&world.timeline.plan());
     world.recorder.finish(world.mirror.borrow().catalog.entries())?;
     drop((following, teardown));
 
     let judgement = if share == Share::WHOLE { Some(judge(history).await?) } else { None };
-    Ok(report(&world, played, jobs.skipped, &cpu, peak_rss_mb, judgement))
+    Ok(report(&world, played, jobs.skipped, &cpu, own_cpu, peak_rss_mb, judgement))
 }
 
 /// Fails if a fault could not strike a cluster of `shape`.
@@ -226,7 +232,7 @@ fn check_victims(workload: &Workload, shape: Shape) -> Result<()> {
     let uncut = |fault: &Fault| fault.group >= shape.groups && fault.action == Action::Isolate;
     ensure!(!workload.fault.iter().any(uncut), "a group that an upgrade adds cannot be isolated");
     let hits_issuer = workload.fault.iter().any(|fault| fault.role == workload::Role::Issuer);
-    ensure!(shape.tokens || !hits_issuer, "a fault names the issuer; add --tokens on");
+    ensure!(shape.tokens || !hits_issuer, "a fault names the issuer, which --tokens off leaves out");
     Ok(())
 }
 
@@ -264,6 +270,7 @@ fn report(
     played: Played,
     skipped_jobs: Vec<String>,
     cpu: &BTreeMap<&'static str, Duration>,
+    own_cpu: Duration,
     peak_rss_mb: BTreeMap<&'static str, f64>,
     judgement: Option<checker::Judgement>,
 ) -> Report {
@@ -302,6 +309,7 @@ fn report(
             .iter()
             .map(|(role, cpu)| (*role, per_check_in(*cpu)))
             .collect(),
+        simulator_cpu_us_per_checkin: own_cpu.as_micros() as f64 / total.offered.max(1) as f64,
         peak_rss_mb,
         simulator_lag_ms: meter.lag.spread(),
         retry_lag_ms: meter.retry_lag.spread(),
@@ -318,6 +326,11 @@ fn report(
             .collect(),
         judgement,
     }
+}
+
+/// The CPU time that this process has used.
+fn own_cpu() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
 fn peak_rss_mb_by_role(cluster: &TestCluster) -> BTreeMap<&'static str, f64> {

@@ -26,6 +26,7 @@ use crate::{
     population::Population,
     recorder::Recorder,
     share::Share,
+    stock::Stock,
     timeline::{Timeline, seconds},
     turnstile::Turnstile,
     workload::{Network, Workload},
@@ -46,6 +47,8 @@ pub struct World {
     pub population: Population,
     /// Its phones' memories.
     pub handsets: Handsets,
+    /// The tokens of those that have not had a turn yet.
+    pub stock: Mutex<Stock>,
     /// Its clocks.
     pub timeline: Timeline,
 

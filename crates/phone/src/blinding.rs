@@ -25,7 +25,7 @@ pub struct Blinding {
 
 /// A signed token. Whoever holds it can spend it.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Token(Vec<u8>);
+pub struct Token(pub(crate) Vec<u8>);
 
 impl Blinding {
     /// For the run that begins on the day `run`, in the deployment whose trust digest is `trust`. `None` if `key` turns out to be no RSA key.

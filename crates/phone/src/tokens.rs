@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 use protocol::{Day, IssuerKey, Offer, OfferError, RunLength, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::{Blinding, Outcome, Phone, Refusal, Request, Response, Storage, StorageError, Token, random};
+use crate::{
+    Blinding, MemoryStorage, Outcome, Phone, Refusal, Request, Response, Storage, StorageError, Token, random,
+};
 
 /// A token is due at least this many days before its run begins, which leaves two whole days for retries.
 const MARGIN_DAYS: u32 = 3;
@@ -130,6 +132,14 @@ impl<S: Storage> Phone<S> {
     /// Today, or tomorrow if today's upload has been sealed.
     fn first_unused_day(&self, now: u64) -> Day {
         self.state.last_day.map_or(Day(0), |used| Day(used.0 + 1)).max(self.today(now))
+    }
+}
+
+impl Phone<MemoryStorage> {
+    /// Has a simulated phone hold `token` for the run that begins on `run`, as if it had fetched it under `key`.
+    pub fn give_token(&mut self, run: Day, key: IssuerKey, token: Vec<u8>) {
+        let signed = (key, Progress::Signed(Token(token)));
+        self.commit(|state| drop(state.tokens.insert(run, signed))).expect("storage in memory never fails");
     }
 }
 

@@ -12,7 +12,7 @@ use checker::history::{Event, Logged, Sealed};
 use deployment::{Binaries, Deployment, Loopback, Survey};
 use host::{ClockPlan, real_ms};
 
-use crate::run::{Run, SMALL, folder_with, tally};
+use crate::run::{Run, SMALL, folder_with, plain_unless, tally};
 
 /// One exact release covers the whole run, and so spans every change.
 const WHOLE_RUN: &str = r#"job = [{ group_by = ["action"], k = 2, window_h = 12, audit = true },"#;
@@ -33,7 +33,7 @@ fn run_while(workload: &str, options: &str, operate: impl FnOnce(&dyn Fn(&str) -
         if output.status.success() { Ok(said) } else { Err(said) }
     };
     let run = scope(|scope| {
-        let run = scope.spawn(|| Run::within(folder, &format!("--keep kept {options}")));
+        let run = scope.spawn(|| Run::within(folder, &plain_unless(&format!("--keep kept {options}"))));
         let has_begun = |plan: ClockPlan| plan.at(real_ms()) % 86_400 >= 1800;
         while !ClockPlan::read(folder.join("kept/clock.json")).is_ok_and(has_begun) && !run.is_finished() {
             sleep(Duration::from_millis(100));

@@ -2,7 +2,7 @@
 
 use checker::history::{Event, Reply};
 
-use crate::run::{Run, SMALL, folder_with};
+use crate::run::{Run, SMALL, folder_with, plain_unless};
 
 fn workload(faults: &str) -> String {
     let phases =
@@ -11,7 +11,7 @@ fn workload(faults: &str) -> String {
 }
 
 fn run(faults: &str, options: &str) -> Run {
-    Run::of(&workload(faults), options)
+    Run::of(&workload(faults), &plain_unless(options))
 }
 
 fn sizes(run: &Run) -> Vec<usize> {
@@ -133,7 +133,7 @@ fn a_rollback_of_every_disk_with_no_close_in_between_is_reported_as_a_loss() {
     let fault =
         r#"{ at_s = 10, action = "restore-old-disk", role = "aggregator", count = 3, for_s = 1, age_s = 4 }"#;
     let small = SMALL.replace("phones = 2000", "phones = 20000");
-    let run = Run::of(&format!("{small}\n{phases}\nfault = [{fault}]"), "");
+    let run = Run::of(&format!("{small}\n{phases}\nfault = [{fault}]"), &plain_unless(""));
     assert_eq!(sizes(&run), [3]);
     assert!(run.count("/releases/lost") > 0 && run.count("/releases/released") > 0);
 }

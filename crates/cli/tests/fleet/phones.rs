@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use checker::history::{Contents, Event, Reply, Scheduled};
 
-use crate::run::{Run, SMALL, shipped};
+use crate::run::{Run, SMALL, plain_unless, shipped};
 
 #[test]
 fn the_smoke_workload_keeps_every_promise_and_would_show_half_the_noise() {
@@ -19,6 +19,11 @@ fn the_smoke_workload_keeps_every_promise_and_would_show_half_the_noise() {
     }
     assert!(run.count("/peak_rss_mb/aggregator") > 0);
     assert_eq!(run.report["phases"].as_array().unwrap().len(), 3);
+    assert_eq!((&run.report["relay"], &run.report["tokens"]), (&true.into(), &true.into()));
+    // One phone in sixteen fetches its token, and the others' are as good.
+    let fetched =
+        run.events.iter().filter(|event| matches!(event, Event::Issued(it) if it.account < 3000)).count();
+    assert!((1..run.sealed().count() / 4).contains(&fetched), "{fetched} tokens were fetched");
     assert!(run.summary.starts_with("saved  "), "the summary must lead with the share that was saved");
 
     for column in 0..2 {
@@ -49,7 +54,7 @@ fn a_bad_network_and_every_attack_change_no_total() {
             hostile = {{ rate = 20 }}
             analysts = {{ rate = 10, racers = 3, early = 0.5 }}"#
         ),
-        "--fronts 2 --groups 2",
+        &plain_unless("--fronts 2 --groups 2"),
     );
     for kind in
         ["garbage", "truncated", "oversized", "bit-flip", "unknown-job", "stall", "replay", "over-bounds"]
@@ -150,7 +155,7 @@ fn phones_refuse_what_the_witnessed_ledger_does_not_hold() {
             ]
             ledger = {{ poll_rate = 20 }}"#
         ),
-        "",
+        &plain_unless(""),
     );
     assert_eq!(run.victims().len(), 2);
     assert!(run.count("/failed_attempts/not-logged") > 0, "the unlogged build was never offered");

@@ -55,7 +55,8 @@ async fn roll(tokens: &str, attacks: &str, drains: usize) -> Run {
     }
     let deployment = Deployment::open(folder.path().join("there")).unwrap();
     let cluster = Cluster::start(deployment, Binaries::beside(env!("CARGO_BIN_EXE_tally"))).unwrap();
-    let (path, options) = (folder.path().to_owned(), format!("--deployment there --start-at {start_s}"));
+    let (path, options) =
+        (folder.path().to_owned(), format!("--deployment there --start-at {start_s} --relay off"));
     let fleet = thread::spawn(move || Run::within(&path, &options));
 
     tokio::time::sleep(Duration::from_millis(((start_s + 1) * 1000).saturating_sub(host::real_ms()))).await;

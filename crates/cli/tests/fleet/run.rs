@@ -12,7 +12,7 @@ use checker::history::{self, Event};
 use serde_json::Value;
 use tempfile::TempDir;
 
-/// A few phones and two jobs, one of them exact. A test adds `days`, its phases and whatever else it is about.
+/// A few phones and two jobs, one of them exact. Every phone calls the issuer, if there is one. A test adds `days`, its phases and whatever else it is about.
 pub const SMALL: &str = r#"
     phones = 2000
     dimension = [
@@ -25,7 +25,14 @@ pub const SMALL: &str = r#"
       { group_by = ["model_version"], metric = "uploads", k = 2, window_h = 3, max_cohorts = 1, epsilon = 8.0 },
     ]
     warnings = { zero_share = 0.3 }
+    tokens = { unstocked = 1.0 }
 "#;
+
+/// `options`, with the relay and tokens off unless it names them. That is a deployment too, and a cheaper one.
+pub fn plain_unless(options: &str) -> String {
+    let unnamed = ["--relay", "--tokens"].into_iter().filter(|switch| !options.contains(switch));
+    unnamed.fold(options.to_owned(), |options, switch| format!("{options} {switch} off"))
+}
 
 /// A run that passed.
 pub struct Run {
@@ -67,7 +74,7 @@ impl Run {
 
     /// The same, for a run that leaves the ledger beyond repair. It breaks no promise, but the command must fail.
     pub fn beyond_repair(folder: &Path) -> Self {
-        Self::ending(folder, "", false)
+        Self::ending(folder, &plain_unless(""), false)
     }
 
     fn ending(folder: &Path, options: &str, in_success: bool) -> Self {

@@ -3,14 +3,15 @@
 use checker::history::{Event, Reply};
 use serde_json::Value;
 
-use crate::run::{Run, shipped};
+use crate::run::{Run, plain_unless, shipped};
 
 /// Demands that the cluster came back: every node serves again, and every group gives a receipt after the last fault.
 /// Recovery usually takes under a second, so a stall of ten is a fault even if a later one happens to cure it.
 fn run(options: &str) -> Run {
     // On a slow machine, faults that wait for a release come late. The load then goes on until they are over.
-    let workload = format!("overtime_s = 300\n{}", shipped("random-faults.toml"));
-    let run = Run::of(&workload, &format!("--rate-scale 0.2 --recover-within 10 {options}"));
+    let workload =
+        format!("overtime_s = 300\ntokens = {{ unstocked = 1.0 }}\n{}", shipped("random-faults.toml"));
+    let run = Run::of(&workload, &plain_unless(&format!("--rate-scale 0.2 --recover-within 10 {options}")));
     assert!(run.report["unhealed"].is_null());
     assert_eq!(run.count("/refused/unfinished"), 0);
     let list = |name: &str| run.report[name].as_array().unwrap();

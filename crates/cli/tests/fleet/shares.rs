@@ -127,7 +127,7 @@ fn play(shares: &[u32], of: u32, tokens: &str, harm: impl FnOnce(&Path)) -> (Tem
     let _up = start("up --dir there", Stdio::null());
     let fleets = shares.iter().enumerate().map(|(n, share)| {
         let line = format!(
-            "{fleet} --deployment there --share {share} --shares {of} --history {n}.jsonl --report {n}.json"
+            "{fleet} --deployment there --relay off --share {share} --shares {of} --history {n}.jsonl --report {n}.json"
         );
         start(&line, if n == 0 { Stdio::piped() } else { Stdio::inherit() })
     });

@@ -83,6 +83,7 @@ fn check_clients(file: &File) -> Result<()> {
     ])?;
     shares([
         ("retry.jitter", retry.jitter),
+        ("tokens.unstocked", file.tokens.unstocked),
         ("retry.late", retry.late),
         ("clock.skewed", clock.skewed),
         ("ledger.old_checkpoint", ledger.old_checkpoint),

@@ -40,6 +40,8 @@ pub struct File {
     #[serde(default)]
     pub ledger: Ledger,
     #[serde(default)]
+    pub tokens: Tokens,
+    #[serde(default)]
     pub hostile: Hostile,
     #[serde(default)]
     pub analysts: Analysts,
@@ -309,6 +311,19 @@ pub struct Ledger {
 impl Default for Ledger {
     fn default() -> Self {
         Self { history: 100, old_checkpoint: 0.0, no_checkpoint: 0.0, poll_rate: 0.0 }
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tokens {
+    pub unstocked: f64,
+}
+
+impl Default for Tokens {
+    /// A phone fetches once in a run of days, so this gives the issuer its real share of the load.
+    fn default() -> Self {
+        Self { unstocked: 1.0 / f64::from(protocol::RunLength::DEFAULT.days()) }
     }
 }
 
