@@ -108,6 +108,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_key_is_unguessable() {
+        let wanted = Arc::new(());
+        entropy::assert_unguessable("the key of a sort's file", || {
+            let (mut scratch, mut tile) =
+                (ScratchFile::new(std::env::temp_dir(), 0, Arc::downgrade(&wanted)), [0; 32]);
+            scratch.write(0, &mut tile).unwrap();
+            ((), tile)
+        });
+    }
+
+    #[test]
     fn a_tile_is_sealed_and_is_refused_if_it_is_old_or_from_another_place() {
         let wanted = Arc::new(());
         let mut scratch = ScratchFile::new(std::env::temp_dir(), 0, Arc::downgrade(&wanted));

@@ -115,10 +115,14 @@ fn a_release_that_touches_several_days_has_the_noise_for_that_many() {
         r#"phones = 600
         days = 3
         phase = [{ duration_s = 9, rate = 200 }]
-        dimension = [{ name = "region", scope = "phone", cardinality = 16 }]
+        dimension = [
+          { name = "region", scope = "phone", cardinality = 16 },
+          { name = "nearly_constant", scope = "phone", cardinality = 1000000, zipf = 20.0 },
+        ]
+        # The releases of three days are counted in tables, and those of two by sorting.
         job = [
           { count = 24, group_by = ["region"], metric = "uploads", k = 1, window_h = 72, max_cohorts = 1, epsilon = 4.0 },
-          { count = 20, group_by = ["region"], metric = "uploads", k = 1, window_h = 36, max_cohorts = 1, epsilon = 4.0 },
+          { count = 20, group_by = ["region", "nearly_constant"], metric = "uploads", k = 1, window_h = 36, max_cohorts = 1, epsilon = 4.0 },
         ]
         retry = { timeout_ms = 10000 }"#,
         "--groups 2",
