@@ -178,7 +178,7 @@ impl Run {
         if self.rolled_back || job.budget.is_some() {
             return;
         }
-        let mut expected = BTreeMap::<u64, Vec<i64>>::new();
+        let mut expected = BTreeMap::<protocol::CohortKey, Vec<i64>>::new();
         for ((key, slot, _), (offer, record)) in &self.saved {
             let layout = self.operator.catalog.offer(offer).unwrap().layout();
             let Some(section) = layout.jobs().position(|each| each.id() == job.id()) else { continue };

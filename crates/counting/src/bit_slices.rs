@@ -82,13 +82,13 @@ pub(crate) fn is_above(a: &[Slice], b: impl IntoIterator<Item = Slice>) -> Slice
     a.iter().zip(b).fold(Slice::NONE, |so_far, (a, b)| *a & !b | !(*a ^ b) & so_far)
 }
 
-/// Sets `matches[value]` to those records of `among` in which `number` has that value.
-pub(crate) fn one_hot(number: &[Slice], among: Slice, matches: &mut [Slice]) {
+/// Sets `matches[value × stride]` to those records of `among` in which `number` has that value.
+pub(crate) fn one_hot(number: &[Slice], among: Slice, matches: &mut [Slice], stride: usize) {
     matches[0] = among;
     for (bit, slice) in number.iter().enumerate() {
-        let (without, with) = matches.split_at_mut(1 << bit);
-        for (without, with) in without.iter_mut().zip(with) {
-            (*without, *with) = (*without & !*slice, *without & *slice);
+        for without in (0..stride << bit).step_by(stride) {
+            matches[without + (stride << bit)] = matches[without] & *slice;
+            matches[without] = matches[without] & !*slice;
         }
     }
 }

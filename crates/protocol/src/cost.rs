@@ -17,6 +17,8 @@ const MAX_SMALL_JOB_WORK: u64 = 1 << 19;
 const UNPACKING_COHORTS: u64 = 64;
 /// Adding up a cohort's matches takes about as long as comparing this many more cells with it.
 const ADDING_CELLS: u64 = 4;
+/// Many cells outgrow the processor's nearest cache. With this many, each takes twice as long to compare.
+const CACHED_CELLS: u64 = 40;
 /// The work of copying one upload's cells aside, for a large job.
 const STORING_WORK: u64 = 1 << 14;
 /// Measured on one server core: see `docs/benchmarks.md`.
@@ -121,7 +123,8 @@ impl Job {
     /// A scan treats each bit of each column on its own.
     fn scanning_work(&self) -> u64 {
         let column_bits = 1 + self.counter_bits().sum::<usize>() as u64;
-        let per_cohort = column_bits * (u64::from(self.max_cohorts) + ADDING_CELLS);
+        let cells = u64::from(self.max_cohorts);
+        let per_cohort = column_bits.saturating_mul(cells + cells * cells / CACHED_CELLS + ADDING_CELLS);
         self.cohorts().saturating_add(UNPACKING_COHORTS).saturating_mul(per_cohort)
     }
 }

@@ -138,7 +138,7 @@ fn no_stretch_of_noise_comes_twice_in_a_large_release_or_in_two() {
     const STRETCH: usize = 20;
     let mut stretches = HashSet::new();
     for (cohorts, named) in
-        [(SPARSE, 320_000), (1 << 16, 1 << 16), (1 << 16, 1 << 12), (1 << 12, 1 << 12), (1 << 10, 1 << 10)]
+        [(SPARSE, 320_000), (1 << 16, 1 << 16), (1 << 16, 1 << 12), (1 << 12, 1 << 12), (1 << 9, 1 << 9)]
     {
         let noise = noise_of(wide_job(cohorts, &[CAP]), named);
         let noise: Vec<u64> = noise.iter().map(|row| row[0].to_bits()).collect();
