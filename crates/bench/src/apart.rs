@@ -170,7 +170,7 @@ impl Agreement {
             hour_s: f64::from(self.seconds) / HOURS,
             job_copies: self.jobs / 20,
             keys: Keys::Uneven,
-            million_cohorts: false,
+            large_job: false,
             ids: 0,
             across_checkpoint: false,
             fault: None,

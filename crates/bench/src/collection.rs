@@ -150,7 +150,8 @@ impl Collection {
         all.filter(|(_, release)| release.slots.overlaps(self.slots))
     }
 
-    async fn until(&self, what: &str, holds: impl FnMut(&Catalog) -> bool) -> Result<()> {
+    /// Waits until the ledger shows `what`.
+    pub async fn until(&self, what: &str, holds: impl FnMut(&Catalog) -> bool) -> Result<()> {
         let mut catalog = self.catalog.clone();
         let shown = timeout(PATIENCE, catalog.wait_for(holds)).await.map(drop);
         shown.with_context(|| format!("the ledger did not show {what} within {PATIENCE:?}"))

@@ -6,6 +6,7 @@
 //! [`overload()`] offers twice that rate, and [`pairs()`] compares the cost of two kinds of load.
 //! With tokens on, each upload carries one from the `mint`, and the real issuer serves the fetches (`issuing`).
 //! [`day()`] sends a whole fleet's day through the example jobs.
+//! [`large_release()`] times the release of a large job while check-ins go on.
 //! [`reads()`] has phones read the ledger through nginx.
 //! An [`Agreement`] offers the same load from several machines, to a deployment on others.
 
@@ -17,6 +18,7 @@ mod events;
 mod examples;
 mod floor;
 mod issuing;
+mod large_release;
 mod load;
 mod mint;
 mod nginx;
@@ -41,6 +43,7 @@ pub use cores::Cores;
 pub use day::{Day, day};
 pub use events::Event;
 pub use floor::Floor;
+pub use large_release::{LargeRelease, large_release};
 pub use overload::{Overload, overload};
 pub use pairs::{Pairs, pairs};
 pub use reads::{Reads, reads};

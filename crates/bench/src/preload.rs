@@ -9,7 +9,7 @@ use fleet::workload::Workload;
 use futures_util::future::try_join_all;
 use indicatif::ProgressBar;
 use protocol::{
-    Catalog, Cell, CheckedJob, Verdict, decode, encode,
+    Slots, Verdict, decode, encode,
     service::{Batch, Outcome, UPLOADS_PATH},
 };
 use tokio::time::sleep;
@@ -19,7 +19,7 @@ use crate::{
     Scenario,
     collection::{PATIENCE, patiently},
     cores::run_on,
-    scenario::SITE,
+    large_release::FILLED_HOURS,
     stage::{Stage, checkpointed_at},
     tally::Tally,
     traffic::{Sealed, Traffic},
@@ -30,8 +30,6 @@ const BATCH: u64 = 500;
 const STEP: u64 = 20;
 const STEP_PAUSE: Duration = Duration::from_millis(50);
 const MOST_STEPS: u64 = 1000;
-/// A prime. Multiplying by it shuffles the cohorts.
-const SCATTER: u64 = 611_953;
 
 struct Filling<'a> {
     stage: &'a Stage,
@@ -48,47 +46,23 @@ pub(crate) async fn preload(
     progress: &ProgressBar,
 ) -> Result<Tally> {
     let mut filling = Filling { stage, scenario, workload, tally: Tally::default() };
-    if scenario.million_cohorts {
-        filling.fill_every_cohort(progress).await?;
-    }
-    filling.send_ordinary(scenario.ids.div_ceil(BATCH), progress).await?;
+    filling.send(scenario.ids.div_ceil(BATCH), progress).await?;
     if let Some(rate) = scenario.rate.filter(|_| scenario.across_checkpoint) {
         progress.set_message("bringing a checkpoint near");
         filling.until_checkpoint().await?;
         let (between, ahead) = (filling.until_checkpoint().await?, rate * scenario.seconds / 3.0);
-        filling.send_ordinary(between.saturating_sub(ahead as u64 / BATCH), progress).await?;
+        filling.send(between.saturating_sub(ahead as u64 / BATCH), progress).await?;
     }
     Ok(filling.tally)
 }
 
 impl Filling<'_> {
-    /// Names each of the million cohorts so often that its noise is unlikely to have it withheld.
-    async fn fill_every_cohort(&mut self, progress: &ProgressBar) -> Result<()> {
-        let is_wide = |job: &CheckedJob| job.dimensions[0].column == SITE;
-        let job =
-            self.stage.jobs().iter().find(|job| is_wide(job)).context("no job has a million cohorts")?;
-        let calibration = job.schedule()[0].calibration;
-        let times = calibration.threshold + 4 * calibration.variances[0].isqrt();
-        let (width, slot) = (u64::from(job.max_cohorts), self.stage.slots.start);
-        let batches = (job.cohorts().div_ceil(width) * times).div_ceil(BATCH);
-        self.send(batches, progress, move |traffic, catalog, number| {
-            let first = number / times * width;
-            let cells = |job: &CheckedJob| {
-                let cell =
-                    |place: u64| Cell { cohort: (place * SCATTER % job.cohorts()).into(), counts: vec![1] };
-                is_wide(job).then(|| (first..first + width).map(cell).collect())
-            };
-            Some(traffic.next_with(catalog.current_offer(slot)?, slot, cells))
-        })
-        .await
-    }
-
     /// Returns how many batches it took for the leader to finish one.
     async fn until_checkpoint(&mut self) -> Result<u64> {
         let leader = self.stage.leader().await?;
         let before = checkpointed_at(leader);
         for steps in 1..=MOST_STEPS {
-            self.send_ordinary(STEP, &ProgressBar::hidden()).await?;
+            self.send(STEP, &ProgressBar::hidden()).await?;
             sleep(STEP_PAUSE).await;
             if checkpointed_at(leader) != before {
                 return Ok(steps * STEP);
@@ -97,24 +71,11 @@ impl Filling<'_> {
         bail!("the leader wrote no checkpoint in {} uploads", MOST_STEPS * STEP * BATCH)
     }
 
-    /// Spread evenly over the trial's slots.
-    async fn send_ordinary(&mut self, batches: u64, progress: &ProgressBar) -> Result<()> {
-        let slots = self.stage.slots;
-        self.send(batches, progress, move |traffic, catalog, number| {
-            let slot = slots.start.plus((number / BATCH % u64::from(slots.len())) as u32);
-            Some(traffic.next(catalog.current_offer(slot)?, slot))
-        })
-        .await
-    }
-
-    /// Sends `batches` of the uploads that `make` gives for the numbers from 0.
-    async fn send(
-        &mut self,
-        batches: u64,
-        progress: &ProgressBar,
-        make: impl Fn(&mut Traffic, &Catalog, u64) -> Option<Sealed> + Copy + Send + 'static,
-    ) -> Result<()> {
+    /// Sends `batches`, spread evenly over the slots that are to be filled.
+    async fn send(&mut self, batches: u64, progress: &ProgressBar) -> Result<()> {
         let Self { stage, scenario, workload, .. } = *self;
+        let slots =
+            if scenario.large_job { Slots::starting(stage.slots.start, FILLED_HOURS) } else { stage.slots };
         ensure!(batches == 0 || scenario.groups == 1, "slots can be filled beforehand only with one group");
         let (trust, token) = (stage.deployment.trust()?, stage.deployment.operator_token()?);
         let mut addresses: Vec<_> =
@@ -133,11 +94,10 @@ impl Filling<'_> {
             run_on(*core, async move || {
                 let (mut traffic, mut tally) = (Traffic::new(workload, trust, &scenario)?, Tally::default());
                 for batch in ours {
-                    let uploads = (batch * BATCH..(batch + 1) * BATCH)
-                        .map(|number| make(&mut traffic, &catalog.borrow(), number));
-                    let uploads: Vec<_> = uploads
-                        .collect::<Option<_>>()
-                        .context("some slots have no offer yet; shorten the trial")?;
+                    let slot = slots.start.plus((batch % u64::from(slots.len())) as u32);
+                    let offer = catalog.borrow().current_offer(slot).cloned();
+                    let offer = offer.context("some slots have no offer yet; shorten the trial")?;
+                    let uploads: Vec<_> = (0..BATCH).map(|_| traffic.next(&offer, slot)).collect();
                     save(&group, &uploads).await?;
                     uploads.iter().for_each(|upload| tally.add(upload, true));
                     progress.set_message(format!("filling the slots: {}%", 100 * batch / batches));

@@ -130,12 +130,7 @@ impl Trial {
             max_ms: all.ms(1.0),
             worst_second_p99_ms: p99_ms_by_s.iter().copied().fold(0.0, f64::max),
             p99_ms_by_s,
-            longest_gap_ms: results
-                .saved_by_ms
-                .split(|saved| *saved > 0)
-                .map(<[u32]>::len)
-                .max()
-                .unwrap_or(0),
+            longest_gap_ms: results.longest_gap_ms(),
             saved,
             refused: all.refused.count(),
             unanswered: all.unanswered,

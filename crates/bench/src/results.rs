@@ -40,6 +40,11 @@ pub(crate) struct Fates {
 pub(crate) struct Latencies(Histogram<u64>);
 
 impl Results {
+    /// The longest time without a receipt.
+    pub fn longest_gap_ms(&self) -> usize {
+        self.saved_by_ms.split(|saved| *saved > 0).map(<[u32]>::len).max().unwrap_or(0)
+    }
+
     pub fn absorb(&mut self, other: Self) {
         other.by_second.iter().enumerate().for_each(|(second, fates)| self.due_in(second).absorb(fates));
         other.saved_by_ms.iter().enumerate().for_each(|(ms, saved)| *at(&mut self.saved_by_ms, ms) += saved);

@@ -5,12 +5,10 @@ use fleet::{jobs::Jobs, workload::Workload};
 use protocol::{Job, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::{Cores, Tls, examples};
+use crate::{Cores, Tls, examples, large_release};
 
 /// The source of the jobs, and of how phones and warnings are distributed.
 const PEAK: &str = include_str!("../../../workloads/peak.toml");
-/// The dimension that has a million values.
-pub(crate) const SITE: &str = "site";
 
 /// The conditions of a measurement.
 #[derive(Clone, Debug)]
@@ -33,8 +31,8 @@ pub struct Scenario {
     pub job_copies: u32,
     /// How check-ins are spread over cohorts.
     pub keys: Keys,
-    /// Whether one of the jobs has a million cohorts, all filled before the trial begins.
-    pub million_cohorts: bool,
+    /// Whether there is one more job, with keys of 32 bytes, whose first release covers all the [`ids`](Self::ids).
+    pub large_job: bool,
     /// Uploads that the trial's slots hold before it begins.
     pub ids: u64,
     /// Whether the log is filled beforehand so that a checkpoint falls due a third of the way through.
@@ -125,26 +123,19 @@ impl Scenario {
             return examples::jobs(first);
         }
         // The first is the fleet's own job by serial number, which no real deployment has.
-        Ok(Jobs::compile(workload, first)?.planned.into_iter().skip(1).map(|planned| planned.job).collect())
+        let jobs = Jobs::compile(workload, first)?.planned.into_iter().skip(1).map(|planned| Ok(planned.job));
+        jobs.chain(self.large_job.then(|| large_release::job(first))).collect()
     }
 
     /// The peak workload, with a fresh seed, bent to this scenario for a trial of `seconds`.
     pub(crate) fn workload(&self, seconds: f64) -> Result<Workload> {
         let mut file: toml::Table = PEAK.parse()?;
-        let days = if self.whole_day { 1.0 } else { seconds / self.hour_s / 24.0 };
+        let days = if self.whole_day || self.large_job { 1.0 } else { seconds / self.hour_s / 24.0 };
         let seed = rand::random::<u32>();
         file.extend(
             format!("seed = {seed}\ndays = {days:?}\nphase = [{{ duration_s = {seconds:?}, rate = 1 }}]")
                 .parse::<toml::Table>()?,
         );
-        if self.million_cohorts {
-            array(&mut file, "dimension")?
-                .push(toml::toml! { name = SITE cardinality = 1_000_000 zipf = 0.8 }.into());
-            // Wide uploads and a generous epsilon, so that three million uploads fill it. It costs the same to release.
-            array(&mut file, "job")?[0] =
-                toml::toml! { group_by = [SITE] epsilon = 4.0 max_cohorts = 64 max_count = 1 window_h = 4 }
-                    .into();
-        }
         if self.keys == Keys::Even {
             for dimension in array(&mut file, "dimension")?.iter_mut().filter_map(toml::Value::as_table_mut) {
                 dimension.retain(|key, _| !["zipf", "weights"].contains(&key));

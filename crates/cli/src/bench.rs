@@ -3,7 +3,10 @@
 use std::{collections::BTreeMap, num::NonZeroU8, thread::available_parallelism, time::Duration};
 
 use anyhow::{Result, ensure};
-use bench::{Cores, Fault, Keys, Measured, Mode, Relay, Scenario, Tls, day, measure, overload, pairs, reads};
+use bench::{
+    Cores, Fault, Keys, Measured, Mode, Relay, Scenario, Tls, day, large_release, measure, overload, pairs,
+    reads,
+};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::{
@@ -43,9 +46,6 @@ pub struct Args {
     /// How check-ins are spread over cohorts
     #[arg(long, default_value = "uneven")]
     keys: Keys,
-    /// Give one job a million cohorts, and fill them all first
-    #[arg(long)]
-    million_cohorts: bool,
     /// Fill the trial's slots with this many uploads first
     #[arg(long, default_value_t = 0)]
     ids: u64,
@@ -76,6 +76,9 @@ pub struct Args {
     /// The size of that fleet
     #[arg(long, default_value_t = 40_000_000, requires = "day", value_parser = clap::value_parser!(u32).range(1000..))]
     phones: u32,
+    /// Release a job with 32-byte keys over --ids uploads, while --rate check-ins a second go on for --seconds
+    #[arg(long, group = "kind", requires = "rate", conflicts_with_all = ["fault", "hour_s"])]
+    large_release: bool,
     /// Have phones only read the ledger, through nginx, at each of these rates. A view is cached for 60 s
     #[arg(long, group = "kind", value_delimiter = ',', value_name = "RATES", conflicts_with_all = ["rate", "mode", "fault"])]
     reads: Vec<u32>,
@@ -103,6 +106,10 @@ pub async fn run(args: Args) -> Result<()> {
         let scenario = args.scenario(args.mode.unwrap_or(Mode::Pooled), cores);
         let live = async |progress: &_| day(&scenario, args.phones, progress).await;
         return print(&args, &watched("day".into(), live).await?);
+    }
+    if let Some(rate) = args.rate.filter(|_| args.large_release) {
+        let release = async |scenario: &_, progress: &_| large_release(scenario, rate, progress).await;
+        return print(&args, &each_mode(&args, &cores, release).await?);
     }
     if args.overload {
         return print(&args, &each_mode(&args, &cores, overload).await?);
@@ -171,7 +178,7 @@ impl Args {
             seconds: self.seconds,
             hour_s: self.hour_s,
             keys: self.keys,
-            million_cohorts: self.million_cohorts,
+            large_job: false,
             ids: self.ids,
             across_checkpoint: self.across_checkpoint,
             fault: self.fault,
