@@ -9,7 +9,7 @@ use std::{
 use axum::{body::Body, extract::State};
 use protocol::{
     Entry, Watermark, encode,
-    service::{MAX_WATERMARKS, Reminder},
+    service::{MAX_WATERMARKS, Reminder, ReminderAnswer},
 };
 use transport::Problem;
 
@@ -23,20 +23,27 @@ use crate::{
 const MAX_REMINDER_BYTES: usize = size_of::<Watermark>() * (MAX_WATERMARKS + 1);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
-/// Takes a front's reminder, and answers with a watermark that stands for all those in it. Nothing is proposed
-/// unless the reminder is news.
+/// Takes a front's reminder. Nothing is proposed unless it is news.
 pub(crate) async fn hear_front(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Problem> {
     let reminder: Reminder = read(body, MAX_REMINDER_BYTES).await?;
-    let reading = node.replica.read(|state| (state.is_news(&reminder), state.watermark()));
-    let (is_news, mut ours) = reading.map_err(unavailable)?;
-    if node.replica.status().in_touch {
+    let reading = node.replica.read(|state| {
+        let accounted_for = reminder.watermarks.iter().all(|shown| state.accounts_for(*shown));
+        (accounted_for, state.has_noted(reminder.front), state.watermark())
+    });
+    let (accounted_for, is_noted, mut watermark) = reading.map_err(unavailable)?;
+    let has_quorum = node.replica.has_quorum();
+    if has_quorum {
         node.contact().note(Instant::now());
     }
-    if is_news {
+    let command = Command::HearFront(reminder);
+    if !accounted_for {
         // This replica may only be behind, so the decision is made in the log's order.
-        ours = node.replica.propose(Command::HearFront(reminder)).await.map_err(unavailable)?.watermark;
+        watermark = node.replica.propose(command).await.map_err(unavailable)?.watermark;
+    } else if !is_noted && has_quorum {
+        // The front must not wait for this, or it would take slow disks for a dead replica. It will remind us again.
+        tokio::spawn(async move { node.replica.propose(command).await });
     }
-    Ok(encode(&ours))
+    Ok(encode(&ReminderAnswer { watermark, has_quorum }))
 }
 
 /// Logs each watermark that the state calls for. Runs until dropped, which is when this replica stops leading.

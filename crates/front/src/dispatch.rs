@@ -3,8 +3,9 @@
 //! A batch may be delivered any number of times. So rather than wait to learn that a replica has failed, we send
 //! the batch to another as well and take the first answer. This is called hedging.
 //!
-//! A hedged batch is logged twice, so hedging a group that is merely slow makes it slower still. Every wait here is
-//! therefore stretched in proportion to how long the group's commits have lately taken.
+//! A hedged batch is logged twice, so hedging a group that is merely slow makes it slower still. Silence alone cannot
+//! tell slow from dead, but the answers to our reminders can: they need no disk. So a batch stays with a replica for
+//! as long as that replica keeps saying that it has a quorum. See `journal/slow-disks.md`.
 
 use std::{
     sync::{
@@ -20,38 +21,36 @@ use protocol::{
     decode, encode,
     service::{Batch, FOLLOWER_HEADER, Outcome, UPLOADS_PATH, WATERMARK_HEADER},
 };
-use tokio::{task::JoinSet, time::sleep};
+use tokio::{
+    task::JoinSet,
+    time::{sleep, sleep_until},
+};
 use transport::{Client, Method};
 
-use crate::{
-    lateness::{CommitTime, Timings},
-    watermarks::Watermarks,
-};
+use crate::{lateness::Timings, watermarks::Watermarks};
 
-/// Long enough for an election. After it, phones are told to retry.
+/// Long enough for an election. After it, phones are told to retry, unless a live replica has their batch.
 const PATIENCE: Duration = Duration::from_millis(1500);
-/// However slow the group is, it has given up on a batch by then.
-const LONGEST_PATIENCE: Duration = Duration::from_secs(6);
-/// The patience is at least this many of the group's commits, and the silence below this many.
-const PATIENCE_IN_COMMITS: u32 = 4;
-const SILENCE_IN_COMMITS: u32 = 2;
-/// A replica that answers nothing at all for this long, while it has a batch, is passed over. One that is only
-/// busy keeps answering earlier batches, so overload does not double the work.
+/// A replica gives up on a batch sooner than this, however slow its disks.
+const LONGEST_CALL: Duration = Duration::from_secs(6);
+const REMIND_EVERY: Duration = Duration::from_millis(250);
+/// A replica counts as live for this long after it said that it has a quorum.
+const LIVE_FOR: Duration = Duration::from_millis(500);
+/// A replica that answers nothing at all for this long, while it has a batch, is passed over unless it is live. One that
+/// is only busy keeps answering earlier batches, so overload does not double the work.
 const SILENCE: Duration = Duration::from_millis(100);
 /// A replica answers in about the order in which it was asked. A batch that was overtaken by one sent this much
 /// later is stuck on its connection, where one lost packet can cost a second.
 const OVERTAKEN_BY: Duration = Duration::from_millis(75);
 /// Between rounds in which every replica refused.
 const REFUSAL_PAUSE: Duration = Duration::from_millis(25);
-/// How often a replica that was passed over is sent a spare copy of a batch, to see if it is back. A probe outlasts its
-/// batch, so it also finds out that commits have come to take longer than our patience.
+/// How often a replica that was passed over is sent a spare copy of a batch, to see if it is back.
 const PROBE_EVERY: Duration = Duration::from_millis(500);
 /// About how much answers vary anyway.
 const LATENESS_STEP: Duration = Duration::from_millis(10);
 
 pub struct Dispatcher {
     replicas: Vec<Arc<Replica>>,
-    commit_time: Arc<CommitTime>,
     turn: AtomicUsize,
     reminders: JoinSet<()>,
 }
@@ -60,10 +59,10 @@ struct Replica {
     client: Client,
     address: String,
     watermarks: Watermarks,
-    /// The whole group's.
-    commit_time: Arc<CommitTime>,
     health: Mutex<Health>,
     timings: Mutex<Timings>,
+    /// When it answered the last reminder, if it said then that it has a quorum.
+    had_quorum: Mutex<Option<Instant>>,
 }
 
 #[derive(Clone, Copy)]
@@ -91,20 +90,19 @@ impl Dispatcher {
     pub fn new(client: Client, addresses: Vec<String>) -> Self {
         let now = Instant::now();
         let health = || Mutex::new(Health::Answering { asked: now, last: now, follows: false });
-        let (watermarks, commit_time) = (Watermarks::default(), Arc::new(CommitTime::default()));
+        let watermarks = Watermarks::default();
         let replica = |address| {
             Arc::new(Replica {
                 client: client.clone(),
                 address,
                 watermarks: watermarks.clone(),
-                commit_time: commit_time.clone(),
                 health: health(),
                 timings: Mutex::default(),
+                had_quorum: Mutex::default(),
             })
         };
         Self {
             replicas: addresses.into_iter().map(replica).collect(),
-            commit_time,
             turn: AtomicUsize::new(0),
             reminders: JoinSet::new(),
         }
@@ -113,8 +111,7 @@ impl Dispatcher {
     /// Starts the tasks that show each replica how far the group had got when it answered us.
     pub fn with_reminders(mut self) -> Self {
         for replica in &self.replicas {
-            self.reminders
-                .spawn(replica.watermarks.clone().remind(replica.client.clone(), replica.address.clone()));
+            self.reminders.spawn(replica.clone().keep_reminding());
         }
         self
     }
@@ -125,37 +122,26 @@ impl Dispatcher {
         drop(batch);
         for replica in self.replicas.iter().filter(|replica| replica.is_due_a_probe()) {
             let (replica, body) = (replica.clone(), body.clone());
-            tokio::spawn(async move { replica.call(body).await });
+            tokio::spawn(async move { replica.call_until(body, Instant::now() + PATIENCE).await });
         }
-        let rounds = async {
-            loop {
-                if let Some(outcomes) = self.round(&body).await {
-                    return outcomes;
-                }
-                sleep(REFUSAL_PAUSE).await;
+        let deadline = Instant::now() + PATIENCE;
+        while Instant::now() < deadline {
+            if let Some(outcomes) = self.round(&body, deadline).await {
+                return Some(outcomes);
             }
-        };
-        tokio::select! {
-            outcomes = rounds => Some(outcomes),
-            () = self.loses_patience() => None,
+            sleep(REFUSAL_PAUSE).await;
         }
-    }
-
-    /// Resolves when a batch that is sent now should be given up. The group may prove slow in the meantime.
-    async fn loses_patience(&self) {
-        let sent = Instant::now();
-        let patience =
-            || (PATIENCE_IN_COMMITS * self.commit_time.get(Instant::now())).clamp(PATIENCE, LONGEST_PATIENCE);
-        while sent.elapsed() < patience() {
-            sleep(PATIENCE).await;
-        }
+        None
     }
 
     /// Offers `body` to each replica at most once. `None` if they all refuse.
-    async fn round(&self, body: &Bytes) -> Option<Vec<Outcome>> {
+    async fn round(&self, body: &Bytes, deadline: Instant) -> Option<Vec<Outcome>> {
         let mut calls = FuturesUnordered::new();
         for replica in self.in_order(Instant::now()) {
-            calls.push(replica.call(body.clone()));
+            if Instant::now() >= deadline {
+                break;
+            }
+            calls.push(replica.call_until(body.clone(), deadline));
             tokio::select! {
                 answer = calls.next() => if let Some(Some(outcomes)) = answer { return Some(outcomes) },
                 () = replica.fails_to_answer() => {}
@@ -185,11 +171,34 @@ impl Dispatcher {
 }
 
 impl Replica {
+    /// Each replica has a task of its own for this, so a frozen one delays nothing.
+    async fn keep_reminding(self: Arc<Self>) {
+        loop {
+            let has_quorum = self.watermarks.remind(&self.client, &self.address).await;
+            *self.had_quorum.lock().expect("no holder panics") = has_quorum.then(Instant::now);
+            sleep(REMIND_EVERY).await;
+        }
+    }
+
+    fn is_live(&self) -> bool {
+        self.had_quorum.lock().expect("no holder panics").is_some_and(|then| then.elapsed() < LIVE_FOR)
+    }
+
+    /// Waits past `deadline` only while the replica is live.
+    async fn call_until(&self, body: Bytes, deadline: Instant) -> Option<Vec<Outcome>> {
+        let give_up = async {
+            sleep_until(deadline.into()).await;
+            while self.is_live() {
+                sleep(SILENCE).await;
+            }
+        };
+        tokio::select! { outcomes = self.call(body) => outcomes, () = give_up => None }
+    }
+
     async fn call(&self, body: Bytes) -> Option<Vec<Outcome>> {
         let asked = Instant::now();
         let timed = self.timings().ask(asked);
-        let answer =
-            self.client.call(Method::POST, &self.address, UPLOADS_PATH, body, LONGEST_PATIENCE).await;
+        let answer = self.client.call(Method::POST, &self.address, UPLOADS_PATH, body, LONGEST_CALL).await;
         let answer = answer.inspect(|answer| self.watermarks.hear(&answer.headers));
         let says = |header| answer.as_ref().is_ok_and(|answer| answer.headers.contains_key(header));
         let (follows, committed) = (says(FOLLOWER_HEADER), says(WATERMARK_HEADER));
@@ -198,7 +207,6 @@ impl Replica {
         // An answer that needed no commit, as to a batch of junk, says nothing of how long the others take.
         if committed {
             self.timings().answered(timed, now);
-            self.commit_time.note(now - asked, now);
         }
         self.set(match &outcomes {
             Some(outcomes) if !(follows && is_behind(outcomes)) => {
@@ -214,11 +222,10 @@ impl Replica {
         let sent = Instant::now();
         loop {
             sleep(SILENCE).await;
-            let silence = SILENCE.max(SILENCE_IN_COMMITS * self.commit_time.get(Instant::now()));
             match self.health() {
                 Health::Answering { asked, .. } if asked > sent + OVERTAKEN_BY => return,
-                Health::Answering { last, .. } if last.elapsed() < silence => {}
-                _ if silence > SILENCE && sent.elapsed() < silence => {}
+                Health::Answering { last, .. } if last.elapsed() < SILENCE => {}
+                _ if self.is_live() => {}
                 // Its next probe must not be put off, or under a steady load none would ever be due.
                 Health::PassedOver { .. } => return,
                 Health::Answering { .. } => return self.set(Health::PassedOver { probed: Instant::now() }),

@@ -6,7 +6,7 @@
 
 use std::{
     collections::VecDeque,
-    sync::{Arc, Mutex, Weak},
+    sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 
@@ -33,26 +33,6 @@ struct Answer {
 /// When a batch was sent. It counts as unanswered until this is dropped.
 pub struct Asked(Arc<Instant>);
 
-/// How long the last batch that a group committed took, through whichever replica. It fades, like a replica's lateness.
-#[derive(Default)]
-pub struct CommitTime(Mutex<Option<Answer>>);
-
-impl CommitTime {
-    pub fn note(&self, took: Duration, now: Instant) {
-        *self.0.lock().expect("no holder panics") = Some(Answer { took, came: now });
-    }
-
-    pub fn get(&self, now: Instant) -> Duration {
-        self.0.lock().expect("no holder panics").map(|last| last.faded(now)).unwrap_or_default()
-    }
-}
-
-impl Answer {
-    fn faded(self, now: Instant) -> Duration {
-        self.took.saturating_sub((now - self.came) / CATCHES_UP_IN)
-    }
-}
-
 impl Timings {
     pub fn ask(&mut self, now: Instant) -> Asked {
         let asked = Arc::new(now);
@@ -76,7 +56,7 @@ impl Timings {
 
     /// How much longer than `usual` it would take.
     pub fn late_by(&self, usual: Duration, now: Instant) -> Duration {
-        let last = self.last.map(|last| last.faded(now));
+        let last = self.last.map(|Answer { took, came }| took.saturating_sub((now - came) / CATCHES_UP_IN));
         let oldest = self.unanswered.iter().find_map(Weak::upgrade).map(|asked| now - *asked);
         last.max(oldest).unwrap_or_default().saturating_sub(usual)
     }

@@ -13,11 +13,10 @@ use std::{
 
 use protocol::{
     Watermark, decode, encode,
-    service::{FrontId, MAX_WATERMARKS, Reminder, WATERMARK_HEADER, WATERMARKS_PATH},
+    service::{FrontId, MAX_WATERMARKS, Reminder, ReminderAnswer, WATERMARK_HEADER, WATERMARKS_PATH},
 };
 use transport::{Client, HeaderMap, Method};
 
-const REMIND_EVERY: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(1);
 
 /// Watermarks are kept in memory, so to a group each run of this process is another front.
@@ -36,17 +35,15 @@ impl Watermarks {
         }
     }
 
-    /// Shows them to one replica for ever. Each replica has a task of its own, so a frozen one delays nothing.
-    pub async fn remind(self, client: Client, address: String) {
-        loop {
-            let shown = Reminder { front: *FRONT_ID, watermarks: self.all() };
-            let answer =
-                client.call(Method::POST, &address, WATERMARKS_PATH, encode(&shown).into(), PATIENCE);
-            if let Some(theirs) = answer.await.ok().and_then(|answer| decode(&answer.ok().ok()?.body).ok()) {
-                self.replace(&shown.watermarks, theirs);
-            }
-            tokio::time::sleep(REMIND_EVERY).await;
-        }
+    /// Shows them to one replica. Returns whether it answered that it has a quorum.
+    pub async fn remind(&self, client: &Client, address: &str) -> bool {
+        let shown = Reminder { front: *FRONT_ID, watermarks: self.all() };
+        let answer =
+            client.call(Method::POST, address, WATERMARKS_PATH, encode(&shown).into(), PATIENCE).await;
+        let answer = answer.ok().and_then(|answer| decode(&answer.ok().ok()?.body).ok());
+        let Some(ReminderAnswer { watermark, has_quorum }) = answer else { return false };
+        self.replace(&shown.watermarks, watermark);
+        has_quorum
     }
 
     fn all(&self) -> Vec<Watermark> {

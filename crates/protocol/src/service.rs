@@ -15,7 +15,7 @@ pub const UPLOADS_PATH: &str = "/v1/uploads";
 pub const FOLLOWER_HEADER: &str = "tally-follower";
 /// `POST` a [`KeyRequest`]; the answer is a [`Key`](crate::Key).
 pub const KEYS_PATH: &str = "/v1/keys";
-/// `POST` a [`Reminder`]; the answer is one [`Watermark`] that stands for all those in it.
+/// `POST` a [`Reminder`]; the answer is a [`ReminderAnswer`].
 pub const WATERMARKS_PATH: &str = "/v1/watermarks";
 /// Comes with the answer to a batch that was committed: its [`Watermark`], encoded, in hex.
 pub const WATERMARK_HEADER: &str = "tally-watermark";
@@ -73,6 +73,15 @@ pub struct Reminder {
     pub front: FrontId,
     /// How far the group had got in its answers to this front.
     pub watermarks: Vec<Watermark>,
+}
+
+/// A replica's answer to a [`Reminder`]. It does not wait for the disk, unless the reminder reveals a rollback.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReminderAnswer {
+    /// Stands for all those in the reminder.
+    pub watermark: Watermark,
+    /// Whether the replica leads a quorum, or follows a leader, just now. If so its batches are in good hands.
+    pub has_quorum: bool,
 }
 
 /// The charged releases whose numbers a group has yet to hand to the blob store.

@@ -32,13 +32,12 @@ struct Front {
 }
 
 impl State {
-    /// Whether hearing `reminder` would change anything.
-    pub fn is_news(&self, Reminder { front, watermarks }: &Reminder) -> bool {
-        let is_noted = match self.fronts.0.get(front) {
+    /// Whether hearing from `front` again would change nothing that is noted of it.
+    pub fn has_noted(&self, front: FrontId) -> bool {
+        match self.fronts.0.get(&front) {
             Some(noted) => *noted == self.front_heard_now(),
             None => self.fronts.0.len() >= MAX_FRONTS,
-        };
-        !is_noted || !watermarks.iter().all(|shown| self.accounts_for(*shown))
+        }
     }
 
     pub(super) fn hear_front(&mut self, Reminder { front, watermarks }: Reminder) {

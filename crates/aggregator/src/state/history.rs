@@ -57,7 +57,7 @@ impl State {
     }
 
     /// Whether all that was acknowledged up to `shown` is still counted, or has been doubted already.
-    pub(super) fn accounts_for(&self, shown: Watermark) -> bool {
+    pub fn accounts_for(&self, shown: Watermark) -> bool {
         let covers = |end: &Watermark| end.generation == shown.generation && end.batches >= shown.batches;
         shown.generation == self.history.now.generation || self.history.past.iter().any(covers)
     }

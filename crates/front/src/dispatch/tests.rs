@@ -9,7 +9,7 @@ use axum::{
 };
 use protocol::{
     Watermark,
-    service::{MAX_BATCH_BYTES, MAX_BATCH_UPLOADS},
+    service::{MAX_BATCH_BYTES, MAX_BATCH_UPLOADS, ReminderAnswer, WATERMARKS_PATH},
 };
 use tokio::{sync::watch, task::JoinHandle, time::timeout};
 use transport::{Problem, listen, read_body, serve};
@@ -124,25 +124,29 @@ async fn a_batch_that_later_ones_overtake_goes_to_another_replica() {
 }
 
 #[tokio::test]
-async fn a_group_that_is_slow_throughout_is_waited_for_and_gets_each_batch_once() {
+async fn a_slow_replica_is_waited_for_and_not_hedged_for_as_long_as_it_has_a_quorum() {
     let fakes = Fake::group([Mood::Crawling; 3]).await;
-    let dispatcher = dispatcher(&fakes);
-    // The only batches of two uploads. Probes may still copy one, so we look for any that was not copied.
-    let copies = || {
-        fakes.iter().flat_map(|fake| fake.batches.lock().unwrap().clone()).filter(|size| *size == 2).count()
-    };
-    let steady = async {
-        let mut under_way = FuturesUnordered::new();
-        loop {
-            under_way.push(dispatcher.send(vec![upload(0)]));
-            _ = timeout(SILENCE, async { while under_way.next().await.is_some() {} }).await;
-        }
-    };
-    let sent_once = eventually(async || {
+    let copies = || fakes.iter().map(Fake::batches).sum::<usize>();
+    eventually(async || {
+        let dispatcher = dispatcher(&fakes).with_reminders();
+        eventually(async || dispatcher.replicas.iter().all(|replica| replica.is_live()).then_some(())).await;
         let before = copies();
-        dispatcher.send(vec![upload(1), upload(2)]).await.filter(|_| copies() == before + 1)
+        dispatcher.send(vec![upload(1)]).await.filter(|_| copies() == before + 1)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_batch_is_hedged_once_its_replica_has_lost_its_quorum() {
+    let fakes = Fake::group([Mood::Losing, Mood::Well]).await;
+    let outcomes = eventually(async || {
+        fakes[0].mood.send_replace(Mood::Losing);
+        let dispatcher = dispatcher(&fakes).with_reminders();
+        eventually(async || dispatcher.replicas[0].is_live().then_some(())).await;
+        fakes[0].mood.send_replace(Mood::Frozen);
+        dispatcher.send(vec![upload(0)]).await
     });
-    tokio::select! { _ = sent_once => {}, never = steady => never }
+    assert_eq!(outcomes.await, [receipt(&upload(0))]);
 }
 
 #[test]
@@ -209,7 +213,8 @@ impl Fake {
         let listener = listen("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let (mood, batches) = (watch::Sender::new(first), Arc::default());
-        let router = Router::new().route(UPLOADS_PATH, post(answer));
+        let router =
+            Router::new().route(UPLOADS_PATH, post(answer)).route(WATERMARKS_PATH, post(take_reminder));
         let router = router.with_state((mood.subscribe(), Arc::clone(&batches)));
         let server = tokio::spawn(async move {
             if first != Mood::Dead {
@@ -233,6 +238,10 @@ impl Drop for Fake {
 }
 
 type FakeState = State<(watch::Receiver<Mood>, Arc<Mutex<Vec<usize>>>)>;
+
+async fn take_reminder(State((mood, _)): FakeState, _reminder: Bytes) -> Vec<u8> {
+    encode(&ReminderAnswer { watermark: Watermark::default(), has_quorum: *mood.borrow() != Mood::Frozen })
+}
 
 async fn answer(State((mut mood, batches)): FakeState, body: Body) -> Result<Response, Problem> {
     let batch: Batch = decode(&read_body(body, MAX_BATCH_BYTES, DEADLINE).await?).unwrap();
