@@ -196,6 +196,35 @@ paths:
         "410": { $ref: "#/components/responses/Never" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
+  /api/jobs/{job}/held-back/{end}:
+    parameters:
+      - $ref: "#/components/parameters/job"
+      - $ref: "#/components/parameters/end"
+    get:
+      operationId: estimateHeldBack
+      summary: The share of a job's answers that phones' meters were holding back, as of a release's end
+      responses:
+        "200":
+          description: Unlike a release, this can change as other jobs' releases come out
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [share, margin, measured_in, is_large]
+                properties:
+                  share: { type: number, minimum: 0, maximum: 1 }
+                  margin: { type: number, description: Of a 95% interval }
+                  measured_in:
+                    description: The period measured, or null if this is only the plan's forecast
+                    oneOf: [{ $ref: "#/components/schemas/Slots" }, { type: "null" }]
+                  is_large: { type: boolean }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "409": { $ref: "#/components/responses/NotYet" }
+        "502": { $ref: "#/components/responses/Unfit" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
   /api/jobs/{job}/export/{format}:
     parameters:
       - $ref: "#/components/parameters/job"

@@ -124,10 +124,18 @@ async fn get(Get { job, number, format, compare, wait, target, .. }: Get) -> Res
     let job = client.job(id).await?.job;
     let title = format!("{}, {}", job.name, period(slots));
     let report = client.release(id, slots).await.with_context(|| format!("no numbers for {title}"))?;
+    // The numbers are worth having even if this fails.
+    let held_back = client.held_back(id, slots.end).await.ok();
+    if let Some(large) = held_back.filter(|it| it.is_large && !matches!(format, Format::Table)) {
+        eprintln!("{}", words::held_back(large));
+    }
     let format = match format {
         Format::Table => {
             let table = compare.map_or_else(|| Ok(as_table(&report)), |it| it.table(&report))?;
-            return print(format!("{title}\n\n{table}\n").as_bytes());
+            let note = held_back
+                .filter(|it| it.share > 0.0 || it.measured_in.is_some())
+                .map(|it| words::held_back(it) + "\n");
+            return print(format!("{title}\n\n{table}\n{}", note.unwrap_or_default()).as_bytes());
         }
         Format::Json => return output::json(&report),
         Format::Raw => return print_binary(&client.raw_release(id, slots).await?),
@@ -148,6 +156,14 @@ async fn export(Export { job, format, hours, from, to, target }: Export) -> Resu
     let hours = hours.or(job.job.releases.first().map(|kind| kind.length));
     let selection = Selection { hours, from, to };
     print_file(&client.export(&series, selection, format).await?, format)?;
+    let latest =
+        client.releases(&series).await?.into_iter().rfind(|it| it.standing == ReleaseStanding::Released);
+    if let Some(latest) = latest
+        && let Ok(held_back @ query::HeldBack { is_large: true, .. }) =
+            client.held_back(latest.job, latest.slots.end).await
+    {
+        eprintln!("{}", words::held_back(held_back));
+    }
     // A gap in a chart must not pass for a quiet hour.
     let mut gaps = client.releases(&series).await?;
     gaps.retain(|it| !matches!(it.standing, ReleaseStanding::Released | ReleaseStanding::Open));

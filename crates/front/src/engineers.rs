@@ -4,6 +4,7 @@ mod auth;
 mod create;
 mod export;
 mod health;
+mod held_back;
 mod jobs;
 mod publish;
 mod releases;
@@ -88,6 +89,7 @@ pub fn router(
         .route("/api/jobs", get(jobs::list))
         .route("/api/jobs/{job}", get(jobs::show))
         .route("/api/jobs/{job}/export/{format}", get(export::export))
+        .route("/api/jobs/{job}/held-back/{end}", get(held_back::estimate))
         .route("/api/jobs/{job}/releases", get(releases::list))
         .route("/api/jobs/{job}/releases/{start}/{end}", get(releases::labelled))
         .route("/api/jobs/{job}/releases/{start}/{end}/raw", get(releases::raw));

@@ -6,15 +6,12 @@ use privacy::METER_DAYS;
 use question::CHECK_INS;
 use serde::{Deserialize, Serialize};
 
-use crate::{Fleet, PhoneCost, Plan, ReleasePlan};
+use crate::{Fleet, PhoneCost, Plan, ReleasePlan, held_back::LARGE_SHARE};
 
 /// Below this share of rows, a plan says what would help.
 const POOR: f64 = 0.5;
 /// Below this share of rows, the bounds bias the totals enough to say what would help.
 const TIGHT: f64 = 0.85;
-
-/// Above this share of answers held back, plans and results warn that the counts are too low.
-pub const LARGE_SHARE_HELD_BACK: f64 = 0.05;
 
 /// A few sentences on one subject.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,7 +86,7 @@ impl Plan {
                 self.noun()
             )
         }));
-        if share_held_back > LARGE_SHARE_HELD_BACK {
+        if share_held_back > LARGE_SHARE {
             sentences
                 .push("That makes the counts too low. To hold back less, raise the noise or epsilon.".into());
         }

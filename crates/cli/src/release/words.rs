@@ -141,6 +141,22 @@ pub fn notes(report: &ReleaseReport) -> impl Iterator<Item = String> {
     withheld(report).into_iter().chain((missed > 0).then_some(partial)).chain(unconfirmed)
 }
 
+pub fn held_back(query::HeldBack { share, margin, measured_in, is_large }: query::HeldBack) -> String {
+    let (share, margin) = (100.0 * share, 100.0 * margin);
+    let estimate = match measured_in {
+        Some(slots) => format!(
+            "Phones held back about {share:.1}% ± {margin:.1} of their answers in {}.",
+            crate::output::period(slots)
+        ),
+        None => format!(
+            "The plan expects phones to hold back {share:.1}% of their answers. That is measured from the job's second day, \
+             if a job like warning-rate runs beside it."
+        ),
+    };
+    let warning = "Warning: these counts are too low, because phones have run out of privacy budget. Raise the job's noise.";
+    if is_large { format!("{warning}\n{estimate}") } else { estimate }
+}
+
 fn withheld(ReleaseReport { withheld, threshold, rows, totals, .. }: &ReleaseReport) -> Option<String> {
     let Some(withheld) = *withheld else {
         return Some(format!("Domains that under about {threshold} phones named are withheld."));

@@ -8,7 +8,7 @@ import { chip, describe } from "../results/states.js";
 import { breakdown, byRelease } from "../results/tables.js";
 import { size, total } from "../results/totals.js";
 import { load } from "../results/view.js";
-import { count, every, number, question, spaced, span, time, wait } from "../words.js";
+import { count, every, number, percent, question, spaced, span, time, wait } from "../words.js";
 
 export async function results({ id, query, signal }) {
   const jobs = await get("jobs");
@@ -184,7 +184,16 @@ function inOneRelease(view, choose) {
       ),
     ),
     release.report ? cohorts(view) : whyNot(view),
+    view.heldBack && heldBack(view.heldBack),
   );
+}
+
+function heldBack({ share, measured_in: measured, is_large: isLarge }) {
+  const estimate = measured
+    ? `Phones held back about ${percent(share)} of their answers in ${span(measured)}.`
+    : `The plan expects phones to hold back ${percent(share)} of their answers.`;
+  if (isLarge) return complaint(`These counts are too low, because phones have run out of privacy budget. ${estimate}`);
+  return (share > 0 || Boolean(measured)) && aside(estimate);
 }
 
 function cohorts({ job, release, column, series, filter, by }) {

@@ -29,7 +29,11 @@ export async function load(series, { summary, job }, query, fetched) {
     return { ...release, report: await once(`jobs/${release.job}/releases/${release.slots.start}/${release.slots.end}`) };
   };
   const releases = await Promise.all(begun.slice(Math.max(0, end - RELEASES_ON_A_PAGE), end).map(withReport));
-  return { job, now, length, back, pages, releases, ...choices(job, releases, query) };
+  const chosen = choices(job, releases, query);
+  // The numbers are worth showing even if this fails.
+  const { job: id, slots, report } = chosen.release;
+  const heldBack = report && (await get(`jobs/${id}/held-back/${slots.end}`).catch(() => null));
+  return { job, now, length, back, pages, releases, heldBack, ...chosen };
 }
 
 function choices(job, releases, query) {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt::Display, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use protocol::{Build, Hash, Job, Model, Slots};
+use protocol::{Build, Hash, Job, Model, Slot, Slots};
 use rustls::{
     ClientConfig, RootCertStore,
     crypto::aws_lc_rs::default_provider,
@@ -146,6 +146,11 @@ impl Client {
     /// One release's numbers.
     pub async fn release(&self, job: Hash, slots: Slots) -> Result<ReleaseReport, Error> {
         self.get(&release_path(job, slots)).await
+    }
+
+    /// How much of the job the phones' meters were holding back, as of the slot `end`.
+    pub async fn held_back(&self, job: Hash, end: Slot) -> Result<query::HeldBack, Error> {
+        self.get(&format!("{}/held-back/{}", job_path(job), end.0)).await
     }
 
     /// One encoded [`Release`](protocol::Release), exactly as the ledger's entry hashes it.

@@ -1,0 +1,116 @@
+//! How much of a job was held back. This is apart from a release's report, which never changes: the estimate improves
+//! as other jobs' releases come out.
+
+use std::sync::Arc;
+
+use axum::{
+    Json,
+    extract::{Path, State},
+};
+use protocol::{Catalog, CheckedJob, Release, ReleaseEntry, Slot, Slots, decode};
+use query::{Fleet, HeldBack, Total, Turnout};
+use question::{CHECK_INS, Question};
+use transport::{Problem, StatusCode};
+
+use super::{Shared, compute, releases::unfit};
+
+/// How many periods back to look for one whose releases are all out.
+const PERIODS_TRIED: usize = 3;
+
+/// One column of the releases that together cover a period.
+struct Tiling {
+    column: usize,
+    /// Each with the variance of that column.
+    releases: Vec<(ReleaseEntry, u64)>,
+}
+
+/// Where a period's [`Turnout`] is to be read.
+struct Sources {
+    slots: Slots,
+    answers: Tiling,
+    phones: Tiling,
+}
+
+/// For the job that ran in the slot before `end`, in its last whole period until then.
+pub(super) async fn estimate(
+    State(shared): State<Shared>,
+    Path((job, end)): Path<(String, String)>,
+) -> Result<Json<HeldBack>, Problem> {
+    let unknown = || Problem::not_found("unknown_release", "the job does not run until that slot");
+    let (end, reader) = (Slot(end.parse().map_err(|_| unknown())?), shared.clone());
+    let look = move || {
+        reader.read_series(&job, |catalog, series| {
+            let ran = series.jobs.iter().rfind(|it| it.job.slots.start < end && end <= it.job.slots.end);
+            let job = ran.ok_or_else(unknown)?.job.clone();
+            Ok((sources(catalog, &job, end), job))
+        })
+    };
+    let (sources, job) = compute(look).await?;
+    if let Some([first, later]) = sources
+        && let Some((first_turnout, turnout)) =
+            shared.turnout(&first).await?.zip(shared.turnout(&later).await?)
+        && let Some(measured) = HeldBack::measured(first_turnout, turnout, later.slots)
+    {
+        return Ok(Json(measured));
+    }
+    let plan = compute(move || {
+        let unplannable = |why| Problem::new(StatusCode::CONFLICT, "no_estimate", why);
+        query::plan(&job, &shared.schema, &Fleet::default()).map_err(unplannable)
+    });
+    Ok(Json(HeldBack::forecast(plan.await?.phone.share_held_back)))
+}
+
+/// Of the job's first period, and of the latest other one that ends by `end`.
+fn sources(catalog: &Catalog, job: &Arc<CheckedJob>, end: Slot) -> Option<[Sources; 2]> {
+    let table = job.question.parse::<Question>().ok().filter(|it| it.from != CHECK_INS)?.from;
+    let running = catalog.jobs().values().map(|logged| &logged.job).filter(|it| it.slots.overlaps(job.slots));
+    let mut references: Vec<_> =
+        running.filter_map(|it| Some((it, HeldBack::column_of_phones(it, &table)?))).collect();
+    // The job with fewest cohorts withholds least.
+    references.sort_by_key(|(job, _)| (job.cohorts(), job.id()));
+    let of = |slots| {
+        let phones = references.iter().find_map(|(job, column)| tiling(catalog, job, *column, slots))?;
+        Some(Sources { slots, answers: tiling(catalog, job, 0, slots)?, phones })
+    };
+    let mut periods = HeldBack::periods(job, end);
+    Some([of(periods.next()?)?, periods.rev().take(PERIODS_TRIED).find_map(of)?])
+}
+
+/// By the longest releases that fit. `None` unless all of them are charged, and phones were asked in every hour.
+fn tiling(catalog: &Catalog, job: &CheckedJob, column: usize, slots: Slots) -> Option<Tiling> {
+    if admission::hours_missed(catalog, &job.id(), slots) > 0 {
+        return None;
+    }
+    let (schedule, charged) = (job.schedule_during(slots), &catalog.jobs().get(&job.id())?.releases);
+    let (mut releases, mut covered) = (Vec::new(), slots.start);
+    while covered < slots.end {
+        let next = schedule.iter().rfind(|it| it.slots.start == covered && slots.covers(it.slots))?;
+        releases.push((*charged.get(&next.slots)?, next.calibration.variances[column]));
+        covered = next.slots.end;
+    }
+    Some(Tiling { column, releases })
+}
+
+impl Shared {
+    /// `None` if some of the numbers are not to be had.
+    async fn turnout(&self, sources: &Sources) -> Result<Option<Turnout>, Problem> {
+        let totals = self.total(&sources.answers).await?.zip(self.total(&sources.phones).await?);
+        Ok(totals.map(|(answers, phones)| Turnout { answers, phones }))
+    }
+
+    async fn total(&self, &Tiling { column, ref releases }: &Tiling) -> Result<Option<Total>, Problem> {
+        let mut total = Total { value: 0.0, variance: 0.0, cap: 1.0 };
+        for (entry, variance) in releases {
+            let Ok(blob) = self.numbers(entry).await? else { return Ok(None) };
+            let release: Release = compute(move || decode(&blob).map_err(|_| unfit())).await?;
+            total.value += release
+                .rows
+                .iter()
+                .filter_map(|row| row.values.get(column))
+                .map(|it| *it as f64)
+                .sum::<f64>();
+            total.variance += release.rows.len() as f64 * *variance as f64;
+        }
+        Ok(Some(total))
+    }
+}

@@ -1,0 +1,164 @@
+//! Releasing a job's sums, and comparing the releases with the truth.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use privacy::Noise;
+use protocol::{Hash, ReleaseKind, Slots};
+use query::{HeldBack, Total, Turnout};
+use question::WARNINGS;
+
+use crate::{
+    life::{CATEGORY_WAVE, Kind, REPORTED, World, slot},
+    totals::Series,
+};
+
+/// How far above its usual level a number must be for a wave to be plain, in standard deviations of the week before.
+const PLAIN: f64 = 6.0;
+/// From the end of a release's hours until it can be read: an hour of grace, and the witnesses' next signature.
+const DELAY_HOURS: f64 = 1.0 + 5.0 / 60.0;
+
+struct Release {
+    first_hour: u32,
+    cohorts: Vec<Cohort>,
+}
+
+/// A cohort's true columns and those that aggregators held, and then its numbers if it appeared.
+type Cohort = ([Vec<u64>; 2], Option<Vec<i64>>);
+
+pub fn print(series: &Series, world: &World, seed: u64) {
+    let held_back = |day: u32| {
+        let [all, held_back] = &series.sections[day as usize];
+        f64::from(held_back.load(Relaxed)) / f64::from(all.load(Relaxed).max(1))
+    };
+    let (mean, _, most) = spread(REPORTED.map(held_back));
+    println!(
+        "\n{}: held back {:.2}% of answers, and {:.2}% on the worst day",
+        series.job.name,
+        100.0 * mean,
+        100.0 * most
+    );
+    for kind in series.job.releases.iter().filter(|_| series.is_released()) {
+        let releases = release(series, kind, seed);
+        print_accuracy(series, kind, &releases);
+        if kind.length == 24
+            && series.question.from == WARNINGS
+            && series.job.slots.start == slot(0)
+            && series.job.slots.len() == 28 * 24
+        {
+            print_estimates(kind, &releases, world, held_back);
+        }
+        if kind.length == 1 && world.kind == Kind::Wave {
+            print_wave(series, &releases);
+        }
+    }
+}
+
+fn release(series: &Series, kind: &ReleaseKind, seed: u64) -> Vec<Release> {
+    let mut noise =
+        Noise::from_seed(Hash::of(format!("{seed} {} {}", series.job.name, kind.length).as_bytes()).0);
+    let calibration = &kind.calibrations[&kind.length.div_ceil(24)];
+    let release = |first_hour| {
+        let cohort = |cohort| {
+            let sums = series.sums(first_hour..first_hour + kind.length, cohort);
+            let numbers = if sums[0][0] > 0 { calibration.release(&sums[1], &mut noise) } else { None };
+            (sums, numbers)
+        };
+        Release { first_hour, cohorts: (0..series.job.cohorts()).map(cohort).collect() }
+    };
+    (24 * REPORTED.start..24 * REPORTED.end).step_by(kind.length as usize).map(release).collect()
+}
+
+/// Shares are of the first counter's true total, so they allow for bounds, meters and withheld cohorts.
+fn print_accuracy(series: &Series, kind: &ReleaseKind, releases: &[Release]) {
+    let column = series.job.counters.len().min(1);
+    let share = |side: usize| {
+        spread(releases.iter().map(|release| {
+            let shown = release.cohorts.iter().filter(|(_, numbers)| numbers.is_some());
+            let all: u64 = release.cohorts.iter().map(|(sums, _)| sums[0][column]).sum();
+            100.0 * shown.map(|(sums, _)| sums[side][column]).sum::<u64>() as f64 / all.max(1) as f64
+        }))
+    };
+    let ((released, ..), (counted, least, _)) = (share(0), share(1));
+    let errors = series.job.counters.iter().zip(1..).take(3).map(|(counter, column)| {
+        let cohorts = releases.iter().flat_map(|release| &release.cohorts);
+        let error =
+            |truth: u64, number: i64| 100.0 * number.abs_diff(truth as i64) as f64 / truth.max(1) as f64;
+        let mut errors: Vec<_> = cohorts
+            .filter_map(|(sums, numbers)| Some(error(sums[0][column], numbers.as_ref()?[column])))
+            .collect();
+        errors.sort_by(f64::total_cmp);
+        format!("{} {:.2}%", counter.name, errors.get(errors.len() / 2).unwrap_or(&f64::NAN))
+    });
+    println!(
+        "  every {} h: released {released:.2}%; counted and released {counted:.2}%, at least {least:.2}%; median errors: {}",
+        kind.length,
+        errors.collect::<Vec<_>>().join(", ")
+    );
+}
+
+/// What results would say was held back, beside the truth. The warned phones are counted without noise, which is negligible there.
+fn print_estimates(kind: &ReleaseKind, releases: &[Release], world: &World, held_back: impl Fn(u32) -> f64) {
+    let turnout = |release: &Release| {
+        let uploads = release.cohorts.iter().filter_map(|(_, numbers)| Some(numbers.as_ref()?[0] as f64));
+        let variance = uploads.clone().count() as f64 * kind.calibrations[&1].variances[0] as f64;
+        let warned = world.warned[release.first_hour as usize / 24].load(Relaxed).into();
+        Turnout {
+            answers: Total { value: uploads.sum(), variance, cap: 1.0 },
+            phones: Total { value: warned, variance: 0.0, cap: 1.0 },
+        }
+    };
+    let weekly = releases.iter().skip(6).step_by(7).filter_map(|release| {
+        let estimate = HeldBack::measured(
+            turnout(&releases[0]),
+            turnout(release),
+            Slots::starting(slot(release.first_hour), 24),
+        )?;
+        Some(format!("{:.1}% ({:.1}%)", 100.0 * estimate.share, 100.0 * held_back(release.first_hour / 24)))
+    });
+    println!(
+        "  estimate of the share held back, with the truth, each week: {}",
+        weekly.collect::<Vec<_>>().join(", ")
+    );
+}
+
+/// Finds the first release of the wave in which some cohort's first counter is plainly above those of the week before.
+fn print_wave(series: &Series, releases: &[Release]) {
+    let (column, start) = (series.job.counters.len().min(1), CATEGORY_WAVE.1.start);
+    let place =
+        releases.iter().position(|release| release.first_hour == start).expect("the wave is reported");
+    let (before, during) = (&releases[place - 168..place], &releases[place..place + 24]);
+    let number = |release: &Release, cohort: usize| Some(release.cohorts[cohort].1.as_ref()?[column] as f64);
+    let usual = |cohort| {
+        let numbers: Vec<_> = before.iter().filter_map(|release| number(release, cohort)).collect();
+        let (mean, ..) = spread(numbers.iter().copied());
+        let (variance, ..) = spread(numbers.iter().map(|number| (number - mean).powi(2)));
+        // A cohort that is often withheld has no usual level.
+        (numbers.len() > before.len() * 9 / 10).then_some((cohort, mean, variance.sqrt()))
+    };
+    let usual: Vec<_> = (0..series.job.cohorts() as usize).filter_map(usual).collect();
+    let highest = |release: &Release| {
+        let rises = usual.iter().filter_map(|&(cohort, mean, sd)| {
+            number(release, cohort).map(|it| ((it - mean) / sd, it / mean))
+        });
+        rises.max_by(|a, b| a.0.total_cmp(&b.0)).filter(|(deviations, _)| *deviations > PLAIN)
+    };
+    let false_alarms = before.iter().filter_map(highest).count();
+    match during.iter().find_map(|release| Some((release.first_hour, highest(release)?))) {
+        Some((hour, (deviations, ratio))) => println!(
+            "  the wave is plain {:.2} h after its start: {ratio:.2} times the usual, {deviations:.0} deviations up; {false_alarms} false alarms",
+            f64::from(hour + 1 - start) + DELAY_HOURS
+        ),
+        None => println!("  the wave is not plain"),
+    }
+}
+
+/// The mean, the least and the most.
+fn spread(values: impl Iterator<Item = f64>) -> (f64, f64, f64) {
+    let values: Vec<_> = values.collect();
+    let extreme = |pick| values.iter().copied().reduce(pick).unwrap_or(f64::NAN);
+    (
+        values.iter().sum::<f64>() / values.len() as f64,
+        extreme(f64::min as fn(f64, f64) -> f64),
+        extreme(f64::max),
+    )
+}
