@@ -91,7 +91,7 @@ fn released(job: &CheckedJob, totals: Totals) -> Vec<(CohortKey, Vec<i64>)> {
 fn totals_equal_a_plain_count() {
     let mut rng = StdRng::seed_from_u64(1);
     let (mut rows, mut tables, mut sorts_on_disk) = (0, 0, 0);
-    for _ in 0..120 {
+    for _ in 0..170 {
         let layout = Layout::new((0..3).map(|_| random_job(&mut rng)).collect()).unwrap();
         let uploads = near_a_power(&mut rng, 11) - 1;
         let records: Vec<_> = (0..uploads).map(|_| random_record(&mut rng, &layout)).collect();
