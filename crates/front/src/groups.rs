@@ -99,6 +99,10 @@ impl Groups {
 
     /// Takes in a copy of the directory that came from the ledger.
     pub fn learn(&self, copy: DirectoryCopy) {
+        // An empty directory has nothing that could need giving back.
+        if copy.directory == Directory::default() {
+            return;
+        }
         self.directory().merge(copy.directory.clone());
         let mut copies = self.copies();
         copies.retain(|held| !copy.directory.includes(&held.directory));

@@ -32,15 +32,14 @@ pub struct Group {
 pub struct Replica {
     pub process: Process,
     folder: MachineFolder,
+    operator: RoleToken,
     client: Client,
 }
 
 impl Group {
     /// Takes over machines that are not running, and routes their way to the ledger through a gateway.
     pub(super) fn of(machines: impl Iterator<Item = (Node, MachineFolder)>, operator: &RoleToken) -> Self {
-        let client = Client::plain().with_token(operator.shown_to(Party::Aggregator));
-        let replicas: Vec<_> =
-            machines.map(|(node, folder)| Replica::new(node, folder, client.clone())).collect();
+        let replicas: Vec<_> = machines.map(|(node, folder)| Replica::new(node, folder, operator)).collect();
         // The gateway passes requests on under the group's own token, so the ledger allows no more than it would.
         let host = replicas[0].host();
         let ledger =
@@ -56,7 +55,7 @@ impl Group {
             let folder = home.path().join(&node.machine);
             files::replace(&folder, &files::read(original.folder.path()));
             fs::remove_dir_all(folder.join("logs")).ok();
-            Replica::new(node, MachineFolder::at(folder).unwrap(), original.client.clone())
+            Replica::new(node, MachineFolder::at(folder).unwrap(), &original.operator)
         };
         let replicas: Vec<_> = self.replicas.iter().map(copy).collect();
         for replica in &replicas {
@@ -160,9 +159,10 @@ impl Group {
 }
 
 impl Replica {
-    fn new(node: Node, folder: MachineFolder, client: Client) -> Self {
+    fn new(node: Node, folder: MachineFolder, operator: &RoleToken) -> Self {
         let process = Process::new(node, folder.clone(), Binaries::beside(TALLY));
-        Self { process, folder, client }
+        let client = Client::plain().with_token(operator.shown_to(Party::Aggregator));
+        Self { process, folder, operator: operator.clone(), client }
     }
 
     pub fn address(&self, service: Service) -> String {
@@ -209,7 +209,7 @@ impl Replica {
 
     /// Its page of metrics.
     pub fn metrics(&self) -> String {
-        let client = Client::plain().with_token(self.host().token.for_metrics());
+        let client = Client::plain().with_token(self.operator.for_metrics());
         let page =
             wait(client.call(Method::GET, &self.address(Service::Main), "/metrics", Bytes::new(), TIMEOUT));
         String::from_utf8(page.unwrap().ok().unwrap().body.into()).unwrap()
