@@ -33,7 +33,7 @@ fn f7_a_power_cut_before_any_sync_damages_nothing_and_loses_nothing_acknowledged
     };
     // The runtime's threads must be started from the one that uses the disk.
     disk.run(|| Runtime::new().unwrap().block_on(write)).unwrap();
-    assert!(crash_points.len() > 3 * NOTES, "there were only {} crash points", crash_points.len());
+    let recorded = crash_points.len();
 
     let restart = async {
         disk.lose_unsynced(Survivors::Nothing).unwrap();
@@ -48,6 +48,7 @@ fn f7_a_power_cut_before_any_sync_damages_nothing_and_loses_nothing_acknowledged
         }
     };
     runtime.block_on(restart);
+    assert!(recorded > 3 * NOTES, "there were only {recorded} crash points");
 
     // A group that starts on empty disks always reports a possible loss, and so does one whose first start was cut short.
     for image in in_first_start {
