@@ -6,6 +6,8 @@ that merely crashes has caught nothing. The bugs are patches, so the shipped cod
 context lines, so they go stale only when the very line that they change does.
 
 ## A disk that forgets
+This rig has since been replaced by [a disk that needs no patch](a-disk-that-loses-writes.md).
+
 Killing a process does not lose its unsynced writes, so a receipt before fsync is invisible to `kill-all`.
 
 | Option | Verdict |

@@ -21,7 +21,7 @@ const RECORD_SLACK_BYTES: usize = 16;
 const SETBACKS: [&str; 2] = ["a release is delayed", "slots stay open"];
 /// The metrics whose values depend on timing. Any other, a new one too, must be the same whatever phones counted.
 const TIMED_METRICS: &[&str] = &[
-    // A key that is made before the group has first read the time belongs to no day.
+    // This depends on whether the group made its first keys before or after it first read the time.
     "tally_keys_made_today",
     "tally_ready",
     "tally_replica_applied_index",
