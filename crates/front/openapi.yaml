@@ -111,7 +111,7 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "409":
-          description: "`starts_in_past`; or `name_taken`, `phones_would_refuse` or `offer_too_large`, beside the jobs already logged"
+          description: "`starts_in_past`; or `name_taken`, `phones_would_refuse`, `too_costly` or `offer_too_large`, beside the jobs already logged"
           content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
         "413": { $ref: "#/components/responses/TooLarge" }
         "503": { $ref: "#/components/responses/Unavailable" }
@@ -300,7 +300,7 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "409":
-          description: "`name_taken`, `phones_would_refuse`, `starts_in_past` or `offer_too_large`"
+          description: "`name_taken`, `phones_would_refuse`, `too_costly`, `starts_in_past` or `offer_too_large`"
           content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
         "413": { $ref: "#/components/responses/TooLarge" }
         "503": { $ref: "#/components/responses/Unavailable" }
@@ -709,7 +709,7 @@ components:
             length: { type: integer }
     Plan:
       type: object
-      required: [table, slots, cohorts, fleet, share_within_bounds, releases, phone]
+      required: [table, slots, cohorts, fleet, share_within_bounds, releases, phone, servers]
       properties:
         table: { type: string }
         slots: { $ref: "#/components/schemas/Slots" }
@@ -735,6 +735,16 @@ components:
               room: { type: [integer, "null"], description: The most uploads that one release can cover }
               cohorts_released: { type: number }
               share_released: { type: number }
+        servers:
+          type: object
+          description: What it costs the aggregators, with 40 million uploads a day
+          required: [cpu_seconds, disk_bytes, share_of_work, share_of_disk, refusal]
+          properties:
+            cpu_seconds: { type: integer, description: Each day }
+            disk_bytes: { type: integer, description: On each replica }
+            share_of_work: { type: number }
+            share_of_disk: { type: number }
+            refusal: { type: [string, "null"], description: Why they would have no room for the job }
         phone:
           type: object
           required: [share_of_daily_cap, refusal]

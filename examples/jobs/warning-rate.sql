@@ -1,8 +1,9 @@
--- What share of phones see a warning? Divide warned by phones.
+-- What share of phones see a warning?
 SELECT WITH DIFFERENTIAL_PRIVACY
   OPTIONS (epsilon = 0.25)
   model_version,
   COUNT(*) AS phones,
-  COUNTIF(warnings_seen > 0) AS warned
+  COUNTIF(warnings_seen > 0) AS warned,
+  warned / phones AS share
 FROM check_ins
 GROUP BY model_version

@@ -61,7 +61,13 @@ def describe(tally, model):
 def warn(tally):
     """Nothing here touches the network: a request made now would tell the operator that there was a warning."""
     columns = {"link_category": Value.NAME("download"), "sender": Value.NAME("contact"), "score": Value.INTEGER(9)}
-    tally.record_action(tally.record_warning(columns), Action.REPORTED)
+    tally.record_event("links_scanned", {})
+    # The phone keeps only parcel-fee.example of this link, and only if the user has agreed to that.
+    tally.name_domains(True)
+    link = {"link_domain": Value.NAME("https://zoe.parcel-fee.example/pay"), "confidence": Value.INTEGER(934)}
+    tally.record_action(tally.record_warning(columns | link), Action.REPORTED)
+    del columns["score"]
+    tally.record_event("scam_reports", columns | {"warned": Value.NAME("yes")})
 
 
 def daily(tally, task):

@@ -89,7 +89,8 @@ browse("the numbers are the release's, side by side, and so is the CSV", async (
 browse("jobs without regions or without models have results too", async (page) => {
   await page.goto(link);
   for (const [job, title] of [
-    ["what-people-did", "Trusted in one release"],
+    ["what-people-did", "Overruled in one release"],
+    ["new-scam-domains", "Phones by link domain"],
     ["phones-by-region", "Phones by region"],
   ]) {
     await page.getByText("Other jobs").click();
@@ -98,6 +99,29 @@ browse("jobs without regions or without models have results too", async (page) =
     await page.locator(".chart .point circle").first().waitFor();
     await inspect(page, job);
   }
+});
+
+browse("models are compared by rate, with the front's own intervals", async (page) => {
+  const { rows } = await api(`jobs/what-people-did/releases/${slots.start}/${slots.start + 24}`);
+  await page.goto(link);
+  await page.goto(`${origin}/#/results/what-people-did`);
+  await see(page, "Overruled in one release");
+  const shown = await rowOf(page, "All phones").getByRole("cell").allInnerTexts();
+  const [old, young, change] = shown.map((text) => text.replaceAll("−", "-").match(/-?[\d.]+(?=%)/g).map(Number));
+  for (const [at, numbers] of [old, young].entries()) {
+    const { value, low, high } = rows[at].measures[0];
+    [value, low, high].forEach((rate, end) => assert.ok(Math.abs(100 * rate - numbers[end]) <= 0.051, shown));
+  }
+  assert.ok(Math.abs(change[0] - (young[0] - old[0])) <= 0.16 && change[1] < change[0] && change[0] < change[2], shown);
+});
+
+browse("the domains behind the warnings are listed, commonest first", async (page) => {
+  const { rows } = await api(`jobs/new-scam-domains/releases/${slots.start}/${slots.start + 24}`);
+  const most = Math.max(...rows.map(({ estimates }) => estimates[0].value));
+  await page.goto(link);
+  await page.goto(`${origin}/#/results/new-scam-domains`);
+  await see(page, "every other domain");
+  await see(page.locator(".breakdown tbody tr").first(), new RegExp(`[a-z]\\.[a-z]+\\s*${grouped(most)} ±`));
 });
 
 browse("anyone can read the public record", async (page) => {

@@ -39,6 +39,7 @@ function report(start) {
     threshold: 250,
     withheld: 31_999_200,
     rows,
+    totals: [],
   };
 }
 

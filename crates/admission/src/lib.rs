@@ -14,7 +14,7 @@ mod size;
 use std::{collections::BTreeSet, sync::Arc};
 
 use phone::{Excess, Limits};
-use protocol::{CheckedJob, Hash, Job, Slot, Slots, Trust};
+use protocol::{CheckedJob, CostError, Hash, Job, ServerCost, Slot, Slots, Trust};
 
 pub use crate::{
     missed::hours_missed,
@@ -30,19 +30,39 @@ pub enum Refusal {
     /// The offer would be too large on some day.
     #[error("with the jobs already logged, {0}; make it smaller, or start after some of them end")]
     OfferTooLarge(#[from] TooLarge),
+    /// The aggregators would have too much to do on some day.
+    #[error("the aggregators have no room for this job: {0}")]
+    TooCostly(#[from] CostError),
 }
 
 /// Whether `job` can be offered from its first hour to its last beside `others`, without harm to any of them.
 pub fn check(trust: &Trust, job: &Arc<CheckedJob>, others: &[Arc<CheckedJob>]) -> Result<(), Refusal> {
-    // An offer holds every job that runs at any time in its day, so sizes add up by the day.
-    let days = Slots { start: job.slots.start.day().slots().start, end: last_day(job).end };
-    let together: Vec<_> = others.iter().filter(|it| it.slots.overlaps(days)).chain([job]).cloned().collect();
-    let first_days: BTreeSet<_> = together.iter().map(|it| it.slots.start.max(days.start).day()).collect();
-    for day in first_days {
-        let offered: Vec<_> = together.iter().filter(|it| it.slots.overlaps(day.slots())).cloned().collect();
-        size::check_offer(&offered)?;
+    let mut together: Vec<_> = others.iter().filter(|it| it.slots.overlaps(days_of(job))).cloned().collect();
+    together.push(job.clone());
+    for day in busiest_days(job, together.iter().map(|it| it.slots)) {
+        size::check_offer(&together.iter().filter(|it| it.slots.overlaps(day)).cloned().collect::<Vec<_>>())?;
     }
-    Ok(expected_limits(trust, &together).would_accept(job, others.iter().map(|other| -> &Job { other }))?)
+    let others = || others.iter().map(|other| -> &Job { other });
+    // Costs are worked out for 40 million phones, which a test deployment does not have.
+    if !trust.no_noise_jobs {
+        check_cost(job, others())?;
+    }
+    Ok(expected_limits(trust, &together).would_accept(job, others())?)
+}
+
+/// The part of [`check`] that protects the aggregators: their processor time and their disks.
+pub fn check_cost<'a>(job: &'a Job, others: impl IntoIterator<Item = &'a Job>) -> Result<(), CostError> {
+    let together =
+        others.into_iter().filter(|other| *other != job && other.slots.overlaps(days_of(job))).chain([job]);
+    let costs: Vec<_> = together.map(|it| (it.slots, cost(it))).collect();
+    busiest_days(job, costs.iter().map(|(slots, _)| *slots)).try_for_each(|day| {
+        costs
+            .iter()
+            .filter(|(slots, _)| slots.overlaps(day))
+            .map(|(_, cost)| *cost)
+            .sum::<ServerCost>()
+            .check()
+    })
 }
 
 /// Splits `jobs`, which are oldest first, into those that an offer for `slots` holds and those that it leaves out.
@@ -56,7 +76,9 @@ pub fn select(
     let limits = expected_limits(trust, &jobs);
     let starts: BTreeSet<_> = jobs.iter().map(|job| job.slots.start.max(slots.start)).collect();
     let all_answered = |slot| limits.declined(&jobs, slot).is_empty();
-    if size::check_offer(&jobs).is_ok() && starts.into_iter().all(all_answered) {
+    let is_affordable =
+        trust.no_noise_jobs || jobs.iter().map(|job| cost(job)).sum::<ServerCost>().check().is_ok();
+    if is_affordable && size::check_offer(&jobs).is_ok() && starts.into_iter().all(all_answered) {
         return (jobs, Vec::new());
     }
     let (mut offered, mut left_out) = (Vec::new(), Vec::new());
@@ -77,6 +99,18 @@ fn expected_limits(trust: &Trust, jobs: &[Arc<CheckedJob>]) -> Limits {
     if is_simulated { Limits::for_tests() } else { real }
 }
 
-fn last_day(job: &Job) -> Slots {
-    Slot(job.slots.end.0 - 1).day().slots()
+/// A job without noise runs only in a test, and takes no room from those that are planned beside it.
+fn cost(job: &Job) -> ServerCost {
+    job.budget.map_or_else(ServerCost::default, |_| job.server_cost())
+}
+
+/// The whole days that `job` touches. An offer holds every job that runs at any time in its day.
+fn days_of(job: &Job) -> Slots {
+    Slots { start: job.slots.start.day().slots().start, end: Slot(job.slots.end.0 - 1).day().slots().end }
+}
+
+/// The days of `job` on which an offer may be at its largest: its first, and those on which another job starts.
+fn busiest_days(job: &Job, together: impl Iterator<Item = Slots>) -> impl Iterator<Item = Slots> {
+    let days: BTreeSet<_> = together.map(|slots| slots.start.max(job.slots.start).day()).collect();
+    days.into_iter().map(|day| day.slots())
 }

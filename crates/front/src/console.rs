@@ -37,6 +37,7 @@ const FILES: &[(&str, &[u8])] = files![
     "pages/sign-in.js",
     "pages/transparency.js",
     "results/chart.js",
+    "results/measures.js",
     "results/states.js",
     "results/style.css",
     "results/tables.js",

@@ -93,18 +93,18 @@ fn ratio(a: Total, b: Total, most_per_row: Option<u32>) -> Option<Interval> {
 /// Each edge is tested for having the share `quantile` of all values below it. The interval runs from the last edge that
 /// surely has less to the first that surely has more, so it assumes nothing of how values are spread inside a bucket.
 fn percentile(quantile: f64, buckets: &[Total], edges: &[i64]) -> Option<Interval> {
-    let (all, variance) = (buckets.iter().map(|it| it.value).sum::<f64>(), buckets.first()?.variance);
+    let all: f64 = buckets.iter().map(|it| it.value).sum();
+    let variance = |buckets: &[Total]| buckets.iter().map(|it| it.variance).sum::<f64>();
     let count = buckets.len();
-    if all <= Z_95 * (variance * count as f64).sqrt()
-        || edges.len() != count + 1
-        || !(0.0..=1.0).contains(&quantile)
+    if all <= Z_95 * variance(buckets).sqrt() || edges.len() != count + 1 || !(0.0..=1.0).contains(&quantile)
     {
         return None;
     }
-    let chance = buckets[0].cap * all * quantile * (1.0 - quantile);
+    let chance = buckets.first()?.cap * all * quantile * (1.0 - quantile);
     let margin = |below: usize| {
-        let weights = below as f64 * (1.0 - quantile).powi(2) + (count - below) as f64 * quantile.powi(2);
-        Z_95 * (variance * weights + chance).sqrt()
+        let noise = variance(&buckets[..below]) * (1.0 - quantile).powi(2)
+            + variance(&buckets[below..]) * quantile.powi(2);
+        Z_95 * (noise + chance).sqrt()
     };
     let mut excess: Vec<f64> = (0..=count)
         .map(|edge| buckets[..edge].iter().map(|it| it.value).sum::<f64>() - quantile * all)

@@ -41,6 +41,6 @@ pub use estimate::{Interval, Total, Z_95, estimate};
 pub use forecast::{Fleet, FleetError};
 pub use held_back::{HeldBack, Turnout};
 pub use phone::{Column, Schema, SchemaError, Subject, Values};
-pub use plan::{ColumnNoise, PhoneCost, Plan, ReleasePlan, plan};
+pub use plan::{ColumnNoise, PhoneCost, Plan, ReleasePlan, ServersCost, plan};
 pub use spending::{Together, together};
 pub use words::Section;

@@ -4,7 +4,7 @@ use std::f64::consts::SQRT_2;
 
 use phone::{Limits, UPLOADS};
 use privacy::Budget;
-use protocol::{Dimension, GRACE_SECONDS, Job, ReleaseKind, Slot, Slots};
+use protocol::{Dimension, GRACE_SECONDS, Job, ReleaseKind, ServerCost, Slot, Slots};
 use question::Question;
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,23 @@ pub struct Plan {
     pub releases: Vec<ReleasePlan>,
     /// What phones pay.
     pub phone: PhoneCost,
+    /// What the aggregators pay.
+    pub servers: ServersCost,
+}
+
+/// What a job costs the aggregators, with 40 million uploads a day. It does not depend on what phones report.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ServersCost {
+    /// An estimate of a day's processor time, on all replicas together.
+    pub cpu_seconds: u64,
+    /// The most disk that each replica needs for it at once. Only a job with very many cohorts needs any.
+    pub disk_bytes: u64,
+    /// The share that it takes of the processor time that all of an offer's jobs may have.
+    pub share_of_work: f64,
+    /// The same for the disk.
+    pub share_of_disk: f64,
+    /// Why aggregators would have no room for it.
+    pub refusal: Option<String>,
 }
 
 /// One kind of release, at its noisiest.
@@ -109,6 +126,7 @@ pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetErro
             .iter()
             .filter_map(|kind| release(job, kind, fleet, &forecast.cohorts))
             .collect(),
+        servers: ServersCost::of(job),
         phone: PhoneCost {
             life: job.budget,
             without_meter: job.budget.map(|life| Budget::from_rho(at_bounds, life.delta)),
@@ -120,9 +138,23 @@ pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetErro
     })
 }
 
+impl ServersCost {
+    fn of(job: &Job) -> Self {
+        let cost = job.server_cost();
+        Self {
+            cpu_seconds: cost.cpu_seconds,
+            disk_bytes: cost.disk_bytes,
+            share_of_work: cost.work as f64 / ServerCost::MAX_WORK as f64,
+            share_of_disk: cost.disk_bytes as f64 / ServerCost::MAX_DISK_BYTES as f64,
+            refusal: admission::check_cost(job, []).err().map(|why| why.to_string()),
+        }
+    }
+}
+
 impl Plan {
     /// The plan of `job` for phones that already answer `others`, and so may have no room for it.
     pub fn beside(mut self, job: &Job, others: &[Job]) -> Self {
+        self.servers.refusal = admission::check_cost(job, others).err().map(|why| why.to_string());
         self.phone.refusal =
             Limits::default().would_accept(job, others).err().map(|excess| excess.to_string());
         self

@@ -6,7 +6,7 @@ use privacy::METER_DAYS;
 use question::CHECK_INS;
 use serde::{Deserialize, Serialize};
 
-use crate::{Fleet, PhoneCost, Plan, ReleasePlan, held_back::LARGE_SHARE};
+use crate::{Fleet, PhoneCost, Plan, ReleasePlan, ServersCost, held_back::LARGE_SHARE};
 
 /// Below this share of rows, a plan says what would help.
 const POOR: f64 = 0.5;
@@ -26,7 +26,7 @@ impl Plan {
     /// The plan for someone who does not know what epsilon is.
     pub fn sections(&self) -> Vec<Section> {
         let releases = self.releases.iter().map(|release| self.release(release));
-        releases.chain([self.cost(), self.guesses()]).collect()
+        releases.chain([self.cost(), self.cost_to_servers(), self.guesses()]).collect()
     }
 
     fn release(&self, release: &ReleasePlan) -> Section {
@@ -92,6 +92,24 @@ impl Plan {
         }
         sentences.extend(self.phone.refusal.iter().map(|why| format!("Phones would refuse it: {why}.")));
         Section { title: "Cost to a phone".into(), sentences }
+    }
+
+    fn cost_to_servers(&self) -> Section {
+        let ServersCost { cpu_seconds, disk_bytes, share_of_work, share_of_disk, refusal } = &self.servers;
+        let mut sentences = vec![format!(
+            "Counting 40 million uploads a day takes about {} s of processor time, and {} of what all jobs may have.",
+            grouped(*cpu_seconds as f64),
+            percent(*share_of_work)
+        )];
+        sentences.push(match *disk_bytes as f64 / 1e9 {
+            0.0 => "It needs no disk to speak of.".into(),
+            gigabytes => format!(
+                "With so many cohorts, each replica stores every upload's part: {gigabytes:.1} GB, and {} of what all jobs may have.",
+                percent(*share_of_disk)
+            ),
+        });
+        sentences.extend(refusal.iter().map(|why| format!("It would be refused: {why}.")));
+        Section { title: "Cost to the servers".into(), sentences }
     }
 
     fn guesses(&self) -> Section {

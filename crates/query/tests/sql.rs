@@ -111,17 +111,20 @@ fn a_job_on_check_ins_is_never_held_back() {
 fn the_twenty_examples_fit_one_phone_together_and_each_shows_most_of_its_rows() {
     let jobs: Vec<_> =
         examples().iter().map(|(name, sql)| compile(name, sql, &schema(), MIDNIGHT).unwrap()).collect();
-    assert_eq!(jobs.len(), 20);
+    assert_eq!(jobs.len(), 23);
     let mut cap = 0.0;
     for job in &jobs {
         Limits::default().would_accept(job, &jobs).unwrap();
         let plan = plan(job, &schema(), &Fleet::default()).unwrap();
-        assert!(plan.releases.iter().all(|it| it.share_released > 0.6), "{}\n{plan}", job.name);
+        // Most domains are named by too few phones to appear.
+        let least = if job.is_opaque() { 0.3 } else { 0.6 };
+        assert!(plan.releases.iter().all(|it| it.share_released > least), "{}\n{plan}", job.name);
         cap += plan.phone.share_of_daily_cap;
     }
     let together = query::together(&jobs);
     assert!((cap - together.share_of_limit).abs() < 1e-9 && together.share_of_limit <= 1.0, "{together:?}");
     assert!(together.loss.epsilon <= 4.0 && together.loss.epsilon_without_meter > 8.0, "{together:?}");
+    assert_eq!(jobs.iter().map(Job::server_cost).sum::<protocol::ServerCost>().check(), Ok(()));
     let vectors: serde_json::Value =
         serde_json::from_str(include_str!("../../../docs/protocol-vectors.json")).unwrap();
     let trust = serde_json::from_value(vectors["trust"]["value"].clone()).unwrap();

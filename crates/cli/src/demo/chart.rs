@@ -1,8 +1,11 @@
-//! Warnings by region and model version, drawn in text.
+//! The day's releases, drawn in text.
+
+use std::cmp::Reverse;
 
 use console::{Style, style};
-use front::api::{Estimate, ReleaseReport};
+use front::api::{Estimate, LabelledRow, ReleaseReport};
 use phone::Value;
+use query::Interval;
 
 use super::{
     crowd::{REGIONS, Truth, VERSIONS},
@@ -11,6 +14,7 @@ use super::{
 use crate::output::table;
 
 const BAR_WIDTH: i64 = 34;
+const DOMAINS_SHOWN: usize = 4;
 /// After `uploads`.
 const WARNINGS_COLUMN: usize = 1;
 
@@ -46,6 +50,33 @@ pub fn grid(report: &ReleaseReport) -> String {
     let line =
         |(number, line)| format!("{MARGIN}{}", if number == 0 { style(line).dim() } else { style(line) });
     table.lines().enumerate().map(line).collect::<Vec<_>>().join("\n")
+}
+
+/// How often each model's warnings were overruled.
+pub fn overruled(report: &ReleaseReport) -> String {
+    let line = |row: &LabelledRow| {
+        let Interval { value, low, high } = (*row.measures.first()?)?;
+        let [value, low, high] = [value, low, high].map(|rate| format!("{:.1}%", 100.0 * rate));
+        Some(format!("\n{MARGIN}model v{:<13}{value:>6}  ({low} to {high})", row.labels.first()?))
+    };
+    let lines: String = report.rows.iter().filter_map(line).collect();
+    format!("{MARGIN}{}{}", style("warnings that people overruled").dim(), or_withheld(lines))
+}
+
+/// The domains that most phones named.
+pub fn domains(report: &ReleaseReport) -> String {
+    let mut found: Vec<_> =
+        report.rows.iter().filter_map(|row| row.labels.first().zip(row.estimates.first())).collect();
+    found.sort_by_key(|(_, phones)| Reverse(phones.value));
+    let line = |(domain, phones): &(&Value, &Estimate)| {
+        format!("\n{MARGIN}{domain:<24}{:>11} phones", cell(Some(**phones)))
+    };
+    let lines: String = found.iter().take(DOMAINS_SHOWN).map(line).collect();
+    format!("{MARGIN}{}{}", style("domains behind the warnings").dim(), or_withheld(lines))
+}
+
+fn or_withheld(lines: String) -> String {
+    if lines.is_empty() { format!("\n{MARGIN}too few phones to say") } else { lines }
 }
 
 /// `None` if the cohort was withheld.

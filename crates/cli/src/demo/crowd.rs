@@ -185,6 +185,7 @@ impl Shared {
         let (mut phone, mut dice) = (self.first.clone(), rand::rng());
         let (region, _) = *REGIONS.choose_weighted(&mut dice, |(_, weight)| *weight)?;
         phone.describe(Columns::default().name("region", region))?;
+        phone.name_domains(true)?;
         let version = VERSIONS[number as usize % VERSIONS.len()];
         let model =
             phone.load_model(version, |_, hash| self.downloads.get(hash).map(|file| file.to_vec()))?;
@@ -195,7 +196,9 @@ impl Shared {
             if classifier.warns(&link.url).is_some() {
                 let likely = if link.is_scam { Action::Blocked } else { Action::Trusted };
                 let actions = [likely, likely, likely, Action::Reported, Action::None];
-                let columns = Columns::default().integer("model_version", model.version().into());
+                let columns = Columns::default()
+                    .integer("model_version", model.version().into())
+                    .domain("link_domain", &link.url);
                 phone.record(Warning { columns, action: *actions.choose(&mut dice).unwrap_or(&likely) })?;
                 warnings += 1;
             }

@@ -101,7 +101,11 @@ async fn set_up(args: &Args, folder: &TempDir) -> Result<(Stage, Crowd)> {
         Crowd::gather(&stage).await
     });
     let crowd = crowd.await?;
-    done(format!("The public ledger lists build {}, 2 models and 3 jobs", stage.build()?.short()));
+    done(format!(
+        "The public ledger lists build {}, 2 models and {} jobs",
+        stage.build()?.short(),
+        stage.jobs.len()
+    ));
     Ok((stage, crowd))
 }
 
@@ -134,6 +138,13 @@ async fn show_numbers(stage: &Stage, truth: &Truth) -> Result<Numbers> {
     aside("± and ├─┤ are 95% intervals. Only the simulator knows the true counts.");
     aside(format!("The rate is inflated for so small a crowd: {warned}% of phones saw a warning."));
     aside("These phones also accept smaller cohorts (k = 10) than real ones would.");
+    let read = async |name| {
+        let release = async || Ok(stage.reader.release(stage.job(name), stage.day.slots()).await?);
+        screen::during("releasing", patiently("read the day's release", release)).await
+    };
+    say!("\n{}\n", chart::overruled(&read("what-people-did").await?));
+    say!("{}\n", chart::domains(&read("new-scam-domains").await?));
+    aside("Nobody listed these domains. Each phone named one, and never a subdomain or a path.");
     Ok(numbers)
 }
 
@@ -189,7 +200,7 @@ fn suggest_commands(stage: &Stage) -> Result<()> {
 }
 
 async fn read_numbers(stage: &Stage) -> Result<Numbers> {
-    let (job, slots) = (stage.warnings_job(), stage.day.slots());
+    let (job, slots) = (stage.job("warnings-by-region"), stage.day.slots());
     let read = async || {
         let (report, raw) =
             (stage.reader.release(job, slots).await?, stage.reader.raw_release(job, slots).await?);

@@ -16,11 +16,11 @@ use super::crowd::VERSIONS;
 use crate::files;
 
 const SCHEMA: &str = include_str!("jobs/schema.toml");
-/// The first is the one that is charted.
-const JOBS: [(&str, &str); 3] = [
+const JOBS: [(&str, &str); 4] = [
     ("warnings-by-region", include_str!("jobs/warnings-by-region.sql")),
     ("what-people-did", include_str!("jobs/what-people-did.sql")),
     ("phones-by-region", include_str!("jobs/phones-by-region.sql")),
+    ("new-scam-domains", include_str!("jobs/new-scam-domains.sql")),
 ];
 
 /// Ample for two busy cores.
@@ -125,8 +125,10 @@ impl Stage {
         Ok(Hash::of(&self.binary()?))
     }
 
-    pub fn warnings_job(&self) -> Hash {
-        Entry::Job(self.jobs[0].clone()).id()
+    /// The id of the job called `name`.
+    pub fn job(&self, name: &str) -> Hash {
+        Entry::Job(self.jobs.iter().find(|job| job.name == name).expect("the demo has such a job").clone())
+            .id()
     }
 
     fn jump(&self, protocol_s: u64, then_speed: f64) -> Result<()> {

@@ -83,6 +83,10 @@ pub async fn run(
             show_together(&report.together);
         }
     })?;
+    if let Some((name, why)) = jobs.iter().find_map(|job| Some((job.name, job.plan.servers.refusal.clone()?)))
+    {
+        return Err(anyhow!(why).context(format!("the aggregators have no room for {name}")));
+    }
     match jobs.iter().find_map(|job| Some((job.name, job.plan.phone.refusal.clone()?))) {
         Some((_, why)) if only.is_some() => Err(anyhow!(why).context("phones would refuse this job")),
         Some((name, why)) => Err(anyhow!(why).context(format!("phones would refuse {name}"))),

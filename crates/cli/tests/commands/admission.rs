@@ -205,3 +205,19 @@ async fn a_job_with_thousands_of_dimensions_is_refused_before_any_work_is_done_o
     assert_eq!(refusal, "job_too_large");
     eventually(|| stage.site.run("job list"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_offer_asks_no_more_of_the_aggregators_than_they_allow() {
+    let stage = Stage::start(Options::default()).await;
+    let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 0.2) link_domain FROM warnings GROUP BY 1";
+    let create = |number: u32| {
+        fs::write(stage.site.path(&format!("{number}.sql")), sql).unwrap();
+        stage.site.run(&format!("job create {number}.sql"))
+    };
+    eventually(|| create(0));
+    let plan: serde_json::Value = serde_json::from_str(&stage.site.ok("job plan 0.sql --json")).unwrap();
+    let room = (1.0 / plan["servers"]["share_of_disk"].as_f64().unwrap()) as u32;
+    assert!((1..room).all(|number| create(number).is_ok()));
+    assert!(create(room).unwrap_err().contains("the aggregators have no room"));
+    stage.site.fails(&format!("job plan {room}.sql"), "of the disk that aggregators allow");
+}

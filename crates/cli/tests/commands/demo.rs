@@ -30,6 +30,8 @@ fn the_demo_tells_its_story_and_ends_by_itself() {
         "asked for a second was refused",
         "antarctica v1 withheld",
         "rate is inflated",
+        "warnings that people overruled",
+        "domains behind the warnings",
         "took over",
         "200 more phones checked in",
         "antarctica withheld withheld",
@@ -38,6 +40,7 @@ fn the_demo_tells_its_story_and_ends_by_itself() {
     ] {
         assert!(has_row(&story, words), "{words:?} is not in: {story}");
     }
+    assert!(["redelivery.", "customs.", "depot."].iter().any(|domain| story.contains(domain)), "{story}");
     let (cohorts, again) = (charted(&story), story.split_once("Asking again").unwrap().1);
     assert!(cohorts.len() >= 6, "{story}");
     for [released, interval, truth] in cohorts {

@@ -15,6 +15,7 @@ mod monitoring;
 mod names;
 mod operating;
 mod outsiders;
+mod questions;
 mod relaying;
 mod releases;
 mod roles;

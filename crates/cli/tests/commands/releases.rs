@@ -45,6 +45,11 @@ impl Phones {
                 .record(Warning::new(Columns::default().integer("model_version", 2).name("site", site)))
                 .unwrap();
         }
+        self.upload(phone, now).await
+    }
+
+    /// `phone` checks in. Returns its upload.
+    pub async fn upload(&self, mut phone: Phone<MemoryStorage>, now: u64) -> Bytes {
         let (deadline, mut upload, mut step) = (Instant::now() + PATIENCE, None, phone.check_in(now));
         loop {
             step = match step {

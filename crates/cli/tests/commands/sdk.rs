@@ -117,6 +117,7 @@ async fn the_example_app_answers_the_example_jobs_once_it_has_a_token() {
     let said = until(&["check-in"], "saved").await;
     assert_eq!(said.matches("sent one encrypted").count(), 1, "{said}");
     assert!(said.contains("model_version 4, region PT: warnings 2, reported 2"), "{said}");
+    assert!(said.contains("link_domain parcel-fee.example: one phone") && !said.contains("zoe."), "{said}");
     // The app's warning is about a download, so it cannot also be about one of the app's own links.
     for Job { name, .. } in jobs.iter().filter(|job| job.name != "our-own-links") {
         let answers = |line: &str| line.contains(&format!("{name:?}")) && line.ends_with("it said:");

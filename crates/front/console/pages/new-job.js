@@ -35,7 +35,7 @@ export async function newJob() {
     const answer = await post("sql/plan", asked).catch((error) => ({ error }));
     if (asked !== latest) return;
     sql.ariaInvalid = Boolean(answer.mistake);
-    create.disabled = !answer.planned || answer.planned.plan.phone.refusal !== null;
+    create.disabled = !answer.planned || [answer.planned.plan.phone, answer.planned.plan.servers].some(({ refusal }) => refusal);
     redraw(mistake, answer.mistake && pointAt(answer.mistake, sql.value));
     redraw(
       plan,
@@ -123,11 +123,12 @@ GROUP BY ${by}
   return { name: "warnings-reported", sql, fleet: { phones: 40_000_000, warned: 0.02, skew: 1 } };
 }
 
-function planned({ job, plan: { releases, phone }, sections }) {
+function planned({ job, plan: { releases, phone, servers }, sections }) {
   const longest = releases.at(-1);
   const noise = longest.noise[1] ?? longest.noise[0];
   return [
     phone.refusal && complaint(`Phones would refuse this job: ${phone.refusal}.`),
+    servers.refusal && complaint(`The aggregators have no room for this job: ${servers.refusal}.`),
     h("p", {}, `${question(job)} It starts on ${time(job.slots.start * HOUR)} UTC.`),
     facts(
       fact("Released", percent(longest.share_released), every(longest.hours)),

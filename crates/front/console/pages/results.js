@@ -61,10 +61,10 @@ export async function results({ id, query, signal }) {
   return page(heading(report.job.name, question(report.job), names.length > 1 && others), trouble, body);
 }
 
-const measure = ({ columns, column }) => (column === 0 ? "phones" : spaced(columns[column]));
+const measure = ({ metric }) => (metric.column === 0 ? "phones" : spaced(metric.name));
 
 function controls(view, choose, save) {
-  const { job, columns, model, series, filter } = view;
+  const { job, metrics, model, series, filter } = view;
   const control = (label, key, options, chosen) =>
     options.length > 1 &&
     field(
@@ -77,10 +77,10 @@ function controls(view, choose, save) {
     "div",
     { class: "controls" },
     control(
-      "Count",
+      "Show",
       "count",
-      columns.map((name, column) => [name, measure({ columns, column })]),
-      columns[view.column],
+      metrics.map((metric) => [metric.name, measure({ metric })]),
+      view.metric.name,
     ),
     control(
       "Releases",
@@ -142,7 +142,7 @@ function overTime(view, choose) {
       "ul",
       { class: "legend" },
       totals.some(({ state }) => state === "released") &&
-        h("li", {}, h("i", { class: "swatch" }), "A band holds the true count 95 times in 100."),
+        h("li", {}, h("i", { class: "swatch" }), "A band holds the true value 95 times in 100."),
       totals.some(({ withheld }) => withheld > 0) &&
         h("li", {}, h("i", { class: "hollow" }), "A hollow point, or a +, leaves out withheld cohorts."),
       [...missing.values()].map((state) => h("li", {}, chip(state), describe(state).meaning)),
@@ -196,11 +196,11 @@ function heldBack({ share, measured_in: measured, is_large: isLarge }) {
   return (share > 0 || Boolean(measured)) && aside(estimate);
 }
 
-function cohorts({ job, release, column, series, filter, by }) {
+function cohorts({ job, release, metric, series, filter, by }) {
   const totals = (value) =>
-    series.map(({ wanted }) => total(job, release, column, by ? wanted.with(by.at, value) : wanted));
+    series.map(({ wanted }) => total(job, release, metric, by ? wanted.with(by.at, value) : wanted));
   const values = !by ? ["All phones"] : filter[by.at] === null ? by.values : [filter[by.at]];
-  const unnamed = by && filter[by.at] === null ? size(job.dimensions[by.at]) - values.length : 0;
+  const unnamed = by && filter[by.at] === null ? size(job, by.at) - values.length : 0;
   const { withheld, threshold } = release.report;
   return [
     breakdown(
@@ -208,11 +208,13 @@ function cohorts({ job, release, column, series, filter, by }) {
       series,
       values.map((name) => ({ name, totals: totals(name) })),
     ),
-    unnamed > 0 && aside(chip("withheld"), ` ${count(unnamed, "other value")}`),
+    unnamed > 0 && aside(chip("withheld"), ` ${unnamed === Infinity ? "every other domain" : count(unnamed, "other value")}`),
     aside(
-      withheld > 0 &&
+      withheld !== 0 &&
         `A cohort with under about ${number(threshold)} phones is withheld: its count is unknown, not zero. `,
-      series.length > 1 && "These are counts, not rates: a model that runs on more phones has more of everything.",
+      metric.measure
+        ? "An interval covers both the noise and the chance of which phones had anything to report."
+        : series.length > 1 && "These are counts, not rates: a model that runs on more phones has more of everything.",
     ),
   ];
 }

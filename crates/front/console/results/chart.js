@@ -37,7 +37,8 @@ function draw(title, releases, series, width) {
   );
   const [first, last] = [releases[0].slots.start, releases.at(-1).slots.end];
   const known = points.flat().filter(({ state }) => state === "released");
-  const [least, most] = d3.extent([0, 1, ...known.flatMap(({ value, margin }) => [value - margin, value + margin])]);
+  const isRate = known.some(({ isRate }) => isRate);
+  const [least, most] = d3.extent([0, isRate ? 0.01 : 1, ...known.flatMap(({ low, high }) => [low, high])]);
   const missing = releases.filter(({ standing }) => standing !== "released");
   const summary = (release) =>
     [
@@ -47,7 +48,7 @@ function draw(title, releases, series, width) {
   const plot = Plot.plot({
     width,
     height: HEIGHT,
-    marginTop: 12 + (points.flat().some(({ state }) => state === "withheld") ? LANE * series.length : 0),
+    marginTop: 12 + (points.flat().some(({ state }) => describe(state).look === "withheld") ? LANE * series.length : 0),
     marginLeft: 44,
     marginRight: 22,
     x: {
@@ -65,7 +66,7 @@ function draw(title, releases, series, width) {
       axis: known.length > 0 ? "left" : null,
       ticks: 5,
       tickSize: 0,
-      tickFormat: (count) => COMPACT.format(count),
+      tickFormat: (value) => (isRate ? `${COMPACT.format(100 * value)}%` : COMPACT.format(value)),
       grid: known.length > 0,
     },
     marks: [
@@ -104,8 +105,8 @@ function draw(title, releases, series, width) {
 function marksOf(points, colour, lane, lanes, room) {
   // Where it cannot be taken for a lag, two series stand a little apart, so that one interval does not hide the other.
   const shared = { x: "x", dx: room > TICK_SPACING ? 8 * (lane - (lanes - 1) / 2) : 0 };
-  const [low, high] = [({ value, margin }) => value - margin, ({ value, margin }) => value + margin];
-  const withheld = points.filter(({ state }) => state === "withheld");
+  const [low, high] = [({ low }) => low, ({ high }) => high];
+  const withheld = points.filter(({ state }) => describe(state).look === "withheld");
   const above = { x: "x", frameAnchor: "top", dy: -LANE * (lane + 1) };
   return [
     Plot.areaY(points, { ...shared, y1: low, y2: high, fill: colour, fillOpacity: 0.14, className: "band" }),

@@ -6,6 +6,7 @@ import { number } from "../words.js";
 const STATES = {
   released: ["released", "released", ""],
   withheld: ["withheld", "withheld", "Too few phones to release. The count is unknown, not zero."],
+  unknown: ["withheld", "unknown", "Too few to measure: the noise hides whether there were any."],
   open: ["pending", "pending", "Its window has not closed. It comes out about an hour after the window ends."],
   pending: ["pending", "pending", "Its window has closed, and the aggregators are at work on it."],
   lost: [
@@ -29,6 +30,14 @@ export function chip(state) {
   return h("span", { class: `chip ${look}`, title: meaning }, name);
 }
 
-/** A total in words. A plus marks one that leaves out withheld cohorts. */
-export const inWords = ({ state, value, margin, withheld }) =>
-  state === "released" ? `${number(value)}${withheld > 0 ? "+" : ""} ± ${number(margin)}` : describe(state).name;
+/** A released total's value and its interval, in words. A plus marks a count that leaves out withheld cohorts. */
+export function figures({ value, low, high, margin, withheld, isRate }) {
+  if (margin !== undefined) return [`${number(value)}${withheld > 0 ? "+" : ""}`, `± ${number(margin)}`];
+  const scale = isRate ? 100 : 1;
+  // Enough decimals to give the interval's width two digits.
+  const decimals = Math.max(0, Math.min(3, 1 - Math.floor(Math.log10(scale * (high - low) || 10))));
+  const words = (it) => (scale * it).toFixed(decimals).replace("-", "−") + (isRate ? "%" : "");
+  return [words(value), `(${words(low)}\u00a0to\u00a0${words(high)})`];
+}
+
+export const inWords = (total) => (total.state === "released" ? figures(total).join(" ") : describe(total.state).name);

@@ -2,7 +2,7 @@
 
 import { aside, h, table } from "../dom.js";
 import { number, span } from "../words.js";
-import { chip, inWords } from "./states.js";
+import { chip, figures, inWords } from "./states.js";
 import { difference } from "./totals.js";
 
 const MAX_ROWS = 30;
@@ -11,7 +11,7 @@ const MAX_ROWS = 30;
 export function breakdown(dimension, series, rows) {
   const weight = ({ totals }) => d3.max(totals, ({ value }) => value) ?? -Infinity;
   const shown = d3.sort(rows, (row) => -weight(row)).slice(0, MAX_ROWS);
-  const scale = d3.max([1, ...shown.flatMap(({ totals }) => totals.map(({ value, margin }) => value + margin))]);
+  const scale = d3.max([1e-9, ...shown.flatMap(({ totals }) => totals.map(({ high }) => high))]);
   const isPair = series.length === 2;
   const cells = ({ name, totals }) => [
     name,
@@ -38,31 +38,27 @@ export function byRelease(releases, series) {
 
 function bar(total, scale, colour) {
   if (total.state !== "released") return chip(total.state);
-  const { value, margin, withheld } = total;
+  const [{ value, low, high, withheld }, [figure, interval]] = [total, figures(total)];
   const at = (number) => (100 * Math.max(0, number)) / scale;
   return h(
     "div",
-    { class: "bar", style: `--colour: ${colour}`, title: withheld > 0 && `Leaves out ${number(withheld)} withheld` },
-    h(
-      "span",
-      {},
-      h("strong", {}, number(value), withheld > 0 && "+"),
-      h("span", { class: "aside" }, ` ± ${number(margin)}`),
-    ),
+    { class: "bar", style: `--colour: ${colour}`, title: withheld > 0 && "Leaves out withheld cohorts" },
+    h("span", {}, h("strong", {}, figure), h("span", { class: "aside" }, ` ${interval}`)),
     h(
       "div",
       {},
       h("i", { style: `width: ${at(value)}%` }),
-      h("b", { style: `left: ${at(value - margin)}%; right: ${100 - at(value + margin)}%` }),
+      h("b", { style: `left: ${at(low)}%; right: ${100 - at(high)}%` }),
     ),
   );
 }
 
 function change(first, second) {
-  const { value, margin } = difference(first, second) ?? {};
-  if (value === undefined) return h("span", { class: "aside" }, "unknown");
-  const words = `${value > 0 ? "+" : ""}${number(value)}`;
-  return Math.abs(value) > margin
-    ? [h("strong", {}, words), h("span", { class: "aside" }, ` ± ${number(margin)}`)]
-    : h("span", { class: "aside" }, `${words} ± ${number(margin)}, within noise`);
+  const found = difference(first, second);
+  if (!found) return h("span", { class: "aside" }, "unknown");
+  const [figure, interval] = figures(found);
+  const words = `${found.value > 0 ? "+" : ""}${figure}`;
+  return found.low > 0 || found.high < 0
+    ? [h("strong", {}, words), h("span", { class: "aside" }, ` ${interval}`)]
+    : h("span", { class: "aside" }, `${words} ${interval}, within noise`);
 }

@@ -1,13 +1,28 @@
 // Adds up released cohorts. It never turns what is unknown into zero.
 
-import { label } from "../words.js";
+import { label, parsed } from "../words.js";
+import { Z_95, estimate, isRate } from "./measures.js";
 
-/** A normal variable is within this many standard deviations of its mean 95 times in 100. */
-const Z_95 = 1.959964;
 /** A dimension with more values than this is known only by those that were released. */
 const MAX_SPELLED_OUT = 300;
 
-export const size = ({ domain }) => domain.names?.length ?? (domain.range ?? domain.listed).count;
+/** How many values the job's dimension number `at` has. `ROLLUP` adds one that stands for all the others. */
+export function size(job, at) {
+  const { domain } = job.dimensions[at];
+  if (domain === "opaque") return Infinity;
+  return (domain.names?.length ?? (domain.range ?? domain.listed).count) - (parsed(job.question).rollup ? 1 : 0);
+}
+
+/** What can be charted: the job's rates, averages and percentiles, its counts, and last its phones. */
+export function metrics(job) {
+  const { measures = [], parts = [] } = parsed(job.notes);
+  const counts = job.counters.map(({ name }, at) => ({ name, column: at + 1 }));
+  return [
+    ...measures.map((measure) => ({ name: measure.name, measure, isRate: isRate(measure) })),
+    ...counts.filter(({ name }) => !parts.includes(name)),
+    { name: "uploads", column: 0 },
+  ];
+}
 
 /** Whether this release of the job is one of those of `length` hours. The last of them may be cut short. */
 export const isOfLength = ({ slots: life, releases }, { slots: { start, end } }, length) =>
@@ -17,17 +32,16 @@ export const isOfLength = ({ slots: life, releases }, { slots: { start, end } },
 
 /** Whether two jobs of one name have the same columns, so that their releases can share a chart. */
 export function isComparable(first, second) {
-  const columns = (job) => String([job.dimensions.map(({ column }) => column), "", job.counters.map(({ name }) => name)]);
+  const columns = (job) =>
+    JSON.stringify([job.dimensions.map(({ column }) => column), job.counters.map(({ name }) => name), metrics(job)]);
   return columns(first) === columns(second);
 }
 
 /** The values of the job's dimension number `at` that are worth naming. */
 export function valuesOf(job, at, releases) {
-  const dimension = job.dimensions[at];
-  const { names, range } = dimension.domain;
-  if (size(dimension) <= MAX_SPELLED_OUT && names) return names;
-  if (size(dimension) <= MAX_SPELLED_OUT && range)
-    return Array.from({ length: range.count }, (_, n) => String(range.first + n));
+  const [{ names, range }, length] = [job.dimensions[at].domain, size(job, at)];
+  if (length <= MAX_SPELLED_OUT && names) return names.slice(0, length);
+  if (length <= MAX_SPELLED_OUT && range) return Array.from({ length }, (_, n) => String(range.first + n));
   return releasedValues(at, releases);
 }
 
@@ -40,28 +54,48 @@ export function releasedValues(at, releases) {
 const matches = (labels, wanted) => wanted.every((value, at) => value === null || value === labels[at]);
 
 /**
- * One column's total over the `wanted` cohorts. Only if `state` is "released" has it a `value`, a 95% `margin`,
- * and the number of its cohorts that it leaves out as `withheld`. Other states are "withheld" or the release's own.
+ * One of the `metrics` over the `wanted` cohorts. Only if `state` is "released" has it a `value`, a 95% interval from
+ * `low` to `high`, and the number of its cohorts that it leaves out as `withheld`. A count also has that interval's
+ * `margin`. Other states are "withheld", "unknown" or the release's own.
  */
-export function total(job, { standing, report }, column, wanted) {
+export function total(job, { standing, report }, metric, wanted) {
   if (!report) return { state: standing };
-  const rows = report.rows.filter((row) => matches(row.labels.map(label), wanted));
-  if (rows.length === 0) return { state: "withheld" };
-  const cohorts = job.dimensions.reduce(
-    (product, dimension, at) => product * (wanted[at] === null ? size(dimension) : 1),
-    1,
+  // A subtotal that phones counted themselves is better than a sum, since it includes the withheld cohorts.
+  const subtotal = report.totals.find(({ labels }) =>
+    wanted.every((value, at) => value === (at < labels.length ? label(labels[at]) : null)),
   );
-  return {
-    state: "released",
-    value: rows.reduce((sum, row) => sum + row.estimates[column].value, 0),
+  const rows = subtotal ? [subtotal] : report.rows.filter((row) => matches(row.labels.map(label), wanted));
+  if (rows.length === 0) return { state: "withheld" };
+  const cohorts = wanted.reduce((product, value, at) => product * (value === null && !subtotal ? size(job, at) : 1), 1);
+  const sum = (column) => ({
+    value: d3.sum(rows, (row) => row.estimates[column].value),
     // Each cohort has noise of its own, so variances add.
-    margin: Math.ceil(Z_95 * report.columns[column].standard_deviation * Math.sqrt(rows.length)),
-    withheld: cohorts - rows.length,
-  };
+    variance: report.columns[column].standard_deviation ** 2 * rows.length,
+    cap: job.counters[column - 1]?.cap ?? 1,
+  });
+  const found = { state: "released", withheld: cohorts - rows.length };
+  if (metric.measure) {
+    // One phone may be in several of the cohorts that are added up, and then weighs that much more.
+    const levels = parsed(job.question).rollup ? 1 + job.dimensions.length : 1;
+    const weight = Math.min(rows.length, job.max_cohorts / levels);
+    const columns = report.columns.map((_, column) => sum(column)).map((it) => ({ ...it, cap: it.cap * weight }));
+    const interval = estimate(metric.measure, columns);
+    return interval ? { ...found, ...interval, isRate: metric.isRate } : { state: "unknown" };
+  }
+  const { value, variance } = sum(metric.column);
+  const margin = Math.ceil(Z_95 * Math.sqrt(variance));
+  return { ...found, value, margin, low: value - margin, high: value + margin };
 }
 
-/** `second` less `first`. Null unless both are whole, since a withheld cohort could be all of the difference. */
+/** `second` less `first`. Null unless both are known. Counts must also be whole, or a withheld cohort could be all of it. */
 export function difference(first, second) {
-  if ([first, second].some(({ state, withheld }) => state !== "released" || withheld > 0)) return null;
-  return { value: second.value - first.value, margin: Math.ceil(Math.hypot(first.margin, second.margin)) };
+  if ([first, second].some(({ state }) => state !== "released")) return null;
+  const value = second.value - first.value;
+  if (first.margin === undefined) {
+    const low = value - Math.hypot(second.value - second.low, first.high - first.value);
+    const high = value + Math.hypot(second.high - second.value, first.value - first.low);
+    return { value, low, high, isRate: first.isRate };
+  }
+  const margin = Math.ceil(Math.hypot(first.margin, second.margin));
+  return first.withheld + second.withheld > 0 ? null : { value, margin, low: value - margin, high: value + margin };
 }

@@ -2,7 +2,7 @@
 
 import { get } from "../api.js";
 import { HOUR } from "../words.js";
-import { isComparable, isOfLength, releasedValues, total, valuesOf } from "./totals.js";
+import { isComparable, isOfLength, metrics, releasedValues, total, valuesOf } from "./totals.js";
 
 const RELEASES_ON_A_PAGE = 48;
 const COLOURS = ["var(--newer)", "var(--older)"];
@@ -37,10 +37,9 @@ export async function load(series, { summary, job }, query, fetched) {
 }
 
 function choices(job, releases, query) {
-  const columns = ["uploads", ...job.counters.map(({ name }) => name)];
-  const column = columns.includes(query.get("count"))
-    ? columns.indexOf(query.get("count"))
-    : Math.min(1, columns.length - 1);
+  // A rate comes first if the job has one, since a model that runs on more phones has more of every count.
+  const offered = metrics(job);
+  const metric = offered.find(({ name }) => name === query.get("count")) ?? offered[0];
   const all = job.dimensions.map(({ column: name }, at) => ({ name, at, values: valuesOf(job, at, releases) }));
   const model = all.find(({ name }) => name === "model_version");
   const dimensions = all.filter((dimension) => dimension !== model);
@@ -66,7 +65,7 @@ function choices(job, releases, query) {
       version,
       wanted,
       colour: COLOURS[versions.length - 1 - at],
-      totals: releases.map((release) => total(job, release, column, wanted)),
+      totals: releases.map((release) => total(job, release, metric, wanted)),
     };
   });
 
@@ -75,5 +74,5 @@ function choices(job, releases, query) {
     releases.find(({ slots }) => String(slots.start) === query.get("at")) ??
     releases.findLast(({ report }) => report) ??
     releases.at(-1);
-  return { columns, column, model, dimensions, filter, series, by, release };
+  return { metrics: offered, metric, model, dimensions, filter, series, by, release };
 }

@@ -164,6 +164,7 @@ impl Neighbours {
         }
         admission::check(&self.trust, job, &others).map_err(|refusal| match refusal {
             Refusal::Declined(_) => conflict("phones_would_refuse", refusal.to_string()),
+            Refusal::TooCostly(_) => conflict("too_costly", refusal.to_string()),
             Refusal::OfferTooLarge(_) => conflict("offer_too_large", refusal.to_string()),
         })
     }

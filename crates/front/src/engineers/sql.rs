@@ -23,14 +23,17 @@ pub(super) async fn plan(State(shared): State<Shared>, body: Body) -> Result<Jso
 pub(super) async fn create(State(shared): State<Shared>, body: Body) -> Result<Json<JobReport>, Problem> {
     match shared.prospect(read_document(body).await?).await? {
         Prospect::Mistake(mistake) => Err(Problem::bad_request("bad_sql", mistake)),
-        // A job in SQL is meant for real phones, even in a test deployment.
-        Prospect::Planned { job, plan, .. } => match plan.phone.refusal {
-            Some(why) => {
-                let detail = format!("phones would refuse this job: {why}");
-                Err(Problem::new(StatusCode::CONFLICT, "phones_would_refuse", detail))
+        // A job in SQL is meant for a real fleet, even in a test deployment.
+        Prospect::Planned { job, plan, .. } => {
+            let refuse = |code, who, why| {
+                Err(Problem::new(StatusCode::CONFLICT, code, format!("{who} this job: {why}")))
+            };
+            match (plan.phone.refusal, plan.servers.refusal) {
+                (Some(why), _) => refuse("phones_would_refuse", "phones would refuse", why),
+                (_, Some(why)) => refuse("too_costly", "the aggregators have no room for", why),
+                (None, None) => create::log(&shared, *job).await,
             }
-            None => create::log(&shared, *job).await,
-        },
+        }
     }
 }
 
@@ -53,8 +56,10 @@ fn prospect(query: &Query, schema: &Schema, neighbours: &Neighbours) -> Result<P
         query::plan(&job, schema, &query.fleet).map_err(|why| Problem::bad_request("bad_fleet", why))?;
     let plan = plan.beside(&as_logged, &others);
     match neighbours.admit(&as_logged) {
-        // The plan itself says when phones would decline the job.
-        Err(problem) if !is_logged && problem.code != "phones_would_refuse" => Err(problem),
+        // The plan itself says when phones or aggregators have no room for the job.
+        Err(problem) if !is_logged && !["phones_would_refuse", "too_costly"].contains(&&*problem.code) => {
+            Err(problem)
+        }
         _ => Ok(Prospect::Planned { job: job.into(), sections: plan.sections(), plan: plan.into() }),
     }
 }

@@ -1,0 +1,93 @@
+//! Rates, subtotals and domains, from phones through real aggregators to what an engineer reads.
+
+use deployment::Options;
+use phone::{Action, Columns, Config, Event, Limits, MemoryStorage, Phone, Schema, Warning};
+use protocol::{Hash, Job};
+
+use crate::{
+    admission::{START, Stage},
+    releases::Phones,
+    running::{persist, to_front, wait_until_offered},
+    site::has_row,
+};
+
+/// Without noise, so that every number can be checked. Cohorts of fewer than two phones are withheld.
+async fn create(stage: &Stage, name: &str, what: &str) -> Hash {
+    let options = "epsilon = 1, threshold = 2, days = 1, releases = '1h', start = '2030-01-01'";
+    let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS ({options}) {what}");
+    let job = query::compile(name, &sql, &Schema::EXAMPLE.parse().unwrap(), START).unwrap();
+    let exact = Job { budget: None, ..job }.calibrated().unwrap();
+    persist(async || stage.api.create_job(&exact).await).await.summary.id
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_engineer_reads_rates_subtotals_percentiles_and_domains() {
+    let stage = Stage::start(Options { no_noise_jobs: true, ..Options::default() }).await;
+    let rates = "model_version, CASE WHEN score >= 8 OR sender = 'contact' THEN 'sure' ELSE 'unsure' END AS band, \
+                 COUNT(*) AS warnings, COUNTIF(action = 'trusted') / COUNT(*) AS overruled \
+                 FROM warnings GROUP BY ROLLUP (1, band)";
+    create(&stage, "rates", rates).await;
+    create(
+        &stage,
+        "scores",
+        "SUM(score) AS total, AVG(score) AS mean, PERCENTILE_CONT(score, 0.5) AS median FROM warnings",
+    )
+    .await;
+    create(&stage, "reports", "hours_ago, COUNT(*) AS reports FROM scam_reports GROUP BY ALL").await;
+    let last = create(&stage, "domains", "link_domain, COUNT(*) AS uploads FROM warnings GROUP BY 1").await;
+    stage.advance_to(START).await;
+    wait_until_offered(&stage.site, last).await;
+
+    let (https, front) = to_front(&stage.site);
+    let config = Config::shared(stage.site.deployment().trust().unwrap(), Limits::for_tests());
+    let phones = Phones { config: config.clone(), https, front };
+    // How many phones; their model; and the score, action and link of their one warning.
+    let crowds = [
+        (20, 3, 9, Action::Trusted, "https://a.parcel-fee.co.uk/x"),
+        (20, 3, 9, Action::Blocked, "http://b.parcel-fee.co.uk"),
+        (4, 4, 9, Action::Trusted, "prize.top"),
+        (35, 4, 9, Action::Blocked, "http://10.0.0.1/"),
+        (1, 4, 5, Action::Blocked, "https://only-one-phone.com/"),
+    ];
+    for (count, model, score, action, link) in crowds {
+        for _ in 0..count {
+            let mut phone = Phone::open(config.clone(), MemoryStorage::default()).unwrap();
+            phone.name_domains(true).unwrap();
+            phone.describe(Columns::default().integer("model_version", model)).unwrap();
+            let columns = Columns::default().integer("score", score).name("sender", "group");
+            phone.record(Warning { columns: columns.domain("link_domain", link), action }).unwrap();
+            phone
+                .record(Event::new("scam_reports", Columns::default()).at(START.time() - 3600 * model as u64))
+                .unwrap();
+            phones.upload(phone, START.time()).await;
+        }
+    }
+    stage.advance_to(START.plus(2)).await;
+    let get = |job: &str| stage.site.ok(&format!("release get {job} 1 --wait"));
+
+    let table = get("rates");
+    for row in [
+        "3 sure 40 ± 0 40 ± 0 50% (",
+        "4 sure 39 ± 0 39 ± 0 10% (",
+        "4 (all) 40 ± 0 40 ± 0 10% (",
+        "(all) (all) 80 ± 0 80 ± 0 30% (",
+    ] {
+        assert!(has_row(&table, row), "{row:?} is not in {table}");
+    }
+    assert!(!table.contains("unsure") && table.contains("30 of 32 cohorts are withheld"), "{table}");
+    let difference = get("rates --compare model_version=3,4");
+    assert!(has_row(&difference, "(all) +0 ± 0 +0 ± 0 -40% ("), "{difference}");
+    let csv = stage.site.ok("release export rates");
+    assert!(csv.lines().next().unwrap().ends_with(",overruled,overruled_low,overruled_high"), "{csv}");
+    assert!(csv.contains(",4,,40,40,40,40,40,40,4,4,4,0.1,") && csv.contains(",,,80,80,80,"), "{csv}");
+    assert!(stage.site.output("release export rates --format parquet").0.starts_with(b"PAR1"));
+
+    let scores = get("scores");
+    assert!(has_row(&scores, "80 ± 0 716 ± 0 8.95 (") && scores.contains("(9.0000 to 9.0000)"), "{scores}");
+    let reports = get("reports");
+    assert!(has_row(&reports, "3 40 ± 0 40 ± 0") && has_row(&reports, "4 40 ± 0 40 ± 0"), "{reports}");
+    let domains = get("domains");
+    let rows: Vec<_> =
+        domains.lines().filter(|line| line.ends_with("± 0")).flat_map(str::split_whitespace).collect();
+    assert_eq!(rows, ["parcel-fee.co.uk", "40", "±", "0", "prize.top", "4", "±", "0"], "{domains}");
+}
