@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fs, path::Path, process::Command};
 
-const MEASURED: &str = "aggregator attest constant-time counting ledger-client privacy protocol replica tlog transport x25519-batch";
+const MEASURED: &str = "aggregator attest constant-time counting id-table ledger-client privacy protocol replica tlog transport x25519-batch";
 
 /// The libraries that a measured crate may name.
 const LIBRARIES: &str = "aws-lc-rs axum base64 bytes chacha20 futures-util hashbrown hex hmac http http-body-util \

@@ -92,7 +92,7 @@ impl<'a> Run<'a> {
         let (log_size, cpu_before) = (stage.log_size(), stage.cpu_by_role());
         let (mut results, outcome) = self.offer(phases, meanwhile).await?;
         let spent_tokens = match tokens {
-            true => Some(stage.metric(stage.leader().await?, "tally_spent_tokens").await?),
+            true => Some(stage.metric(stage.leader().await?, "tally_remembered_uploads").await?),
             false => None,
         };
         let checked = self.check([&mut results]).await?;

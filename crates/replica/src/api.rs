@@ -51,6 +51,10 @@ pub trait StateMachine: Send + Sync + Sized + 'static {
         false
     }
 
+    /// Shows the state each such part once, just after [`restore`](Self::restore) and before any command, so that it can
+    /// build an index. Several threads call this at once.
+    fn index_part(&self, _role: &str, _bytes: &[u8]) {}
+
     /// Says which such parts are on this machine's disk, where each stays while every checkpoint names it.
     fn shelved(&mut self, _is_on_disk: &dyn Fn(&str) -> bool) {}
 

@@ -77,6 +77,18 @@ impl ChunkLog {
         (self.pages.is_empty() && self.page.is_empty()).then_some(&self.chunks)
     }
 
+    /// All of it that is not on disk only, in pieces that split no item.
+    pub fn in_memory(&self) -> impl Iterator<Item = Bytes> {
+        let chunks = self.chunks.iter().filter_map(Chunk::in_memory);
+        chunks.chain(self.pages.iter().cloned()).chain([Bytes::copy_from_slice(&self.page)])
+    }
+
+    /// Whether one of its chunks has `role`.
+    pub fn holds(&self, role: &str) -> bool {
+        let name = role.strip_prefix(ROLE_PREFIX).and_then(|name| name.parse().ok());
+        self.chunks.iter().any(|chunk| Some(chunk.name) == name)
+    }
+
     pub fn takes_disk(&self) -> bool {
         self.chunks.iter().any(|chunk| chunk.pages.is_none())
     }

@@ -1,171 +1,148 @@
-//! The ids of one slot's uploads, or of one day's tokens: tens of millions, with no long pause to grow or to checkpoint.
+//! What makes uploads idempotent (P1): one table for each day, of the uploads that were counted and the tokens that they
+//! spent. It belongs to the group and not to a key, because a group can have two keys in one day.
 //!
-//! Ids are stored once, in order of arrival, in chunks that never change when full. Every replica has the same
-//! chunks, so a checkpoint writes each once. The index holds only positions, and is sharded so that it grows a
-//! thousandth at a time. Shards of equal size would all fill at once, so the largest takes twice the smallest's share.
+//! The table is in memory. Its fingerprints also go, in order of arrival, into a log whose chunks are kept only on disk.
+//! A checkpoint writes each chunk once, and a restore builds the table from them again.
 
-use std::hash::BuildHasher;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use hashbrown::{DefaultHashBuilder, HashTable, hash_table::Entry};
-use protocol::{Hash, UploadId};
+use id_table::{Fingerprint, IdTable, Use};
+use protocol::{Day, Hash, Malformed, Nullifier, Slot, UploadId, decode, encode};
+use replica::Part;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use zeroize::Zeroizing;
 
-const ID_BYTES: usize = size_of::<UploadId>();
-const CHUNK_BYTES: usize = 1 << 20;
-const SHARDS: usize = 1024;
-/// A set with more chunks than this takes milliseconds to free.
-const MAX_CHUNKS_FREED_IN_LINE: usize = 16;
+use super::{Secret, chunks::ChunkLog};
 
-pub(super) struct IdSet {
-    chunks: Chunks,
-    index: Vec<HashTable<u32>>,
-    /// Randomly keyed, because phones can grind the ids of uploads, and choose those of tokens.
-    hasher: DefaultHashBuilder,
-}
+/// A table with more fingerprints than this takes milliseconds to free.
+const MAX_FREED_IN_LINE: usize = 1 << 20;
 
 #[derive(Default)]
-struct Chunks {
-    full: Vec<(Hash, Bytes)>,
-    last: Vec<u8>,
+pub(super) struct Ids {
+    /// Earlier days have been forgotten, so they take no more uploads, even under a key made since.
+    first_day: Option<Day>,
+    days: BTreeMap<Day, DayIds>,
 }
 
-impl Default for IdSet {
-    fn default() -> Self {
-        Self {
-            chunks: Chunks::default(),
-            index: vec![HashTable::new(); SHARDS],
-            hasher: DefaultHashBuilder::default(),
-        }
-    }
+/// What a checkpoint's outline says of [`Ids`]. Each day is a part of its own, followed by its chunks.
+#[derive(Serialize, Deserialize)]
+pub(super) struct IdsOutline {
+    first_day: Option<Day>,
+    days: Vec<Day>,
 }
 
-impl IdSet {
-    /// The set whose chunks these were. Room is made for the ids that are there, never for a number claimed.
-    pub fn from_chunks(parts: &[Bytes]) -> Self {
-        let mut set = Self::default();
-        let Self { chunks, index, hasher } = &mut set;
-        parts.iter().for_each(|part| chunks.adopt(part));
-        let hash_at = |at: &u32| hash_of(hasher, chunks.get(*at));
-        for (shard, table) in index.iter_mut().enumerate() {
-            table.reserve(share_of(shard, chunks.len()), hash_at);
-        }
-        for at in 0..chunks.end() {
-            let hash = hash_at(&at);
-            index[shard_of(hash)].insert_unique(hash, at, hash_at);
-        }
-        set
+/// It encodes without its table, and without the chunks from which that is restored.
+#[derive(Serialize, Deserialize)]
+pub(super) struct DayIds {
+    /// The key of the fingerprints. It decides verdicts, so every replica has the same. It is secret, because phones
+    /// can grind the ids of uploads and choose the nonces of tokens.
+    key: [u8; 32],
+    count: usize,
+    log: ChunkLog,
+    #[serde(skip)]
+    table: IdTable,
+}
+
+impl Ids {
+    pub fn has_forgotten(&self, day: Day) -> bool {
+        Some(day) < self.first_day
     }
 
-    pub fn contains(&self, id: &UploadId) -> bool {
-        let hash = hash_of(&self.hasher, id);
-        self.index[shard_of(hash)].find(hash, |at| self.chunks.get(*at) == id).is_some()
-    }
-
-    /// Adds `id`, and says whether it was new.
-    pub fn insert(&mut self, id: &UploadId) -> bool {
-        let Self { chunks, index, hasher } = self;
-        let hash = hash_of(hasher, id);
-        let shard = &mut index[shard_of(hash)];
-        let Entry::Vacant(place) =
-            shard.entry(hash, |at| chunks.get(*at) == id, |at| hash_of(hasher, chunks.get(*at)))
-        else {
-            return false;
-        };
-        place.insert(chunks.end());
-        chunks.push(id);
-        true
-    }
-
-    /// Drops the set. A large one goes on a thread of its own, if one can be had, so that counting does not wait.
-    pub fn discard(self) {
-        if self.chunks.full.len() > MAX_CHUNKS_FREED_IN_LINE {
-            _ = std::thread::Builder::new().spawn(move || drop(self));
-        }
-    }
-
+    /// How many uploads it remembers.
     pub fn len(&self) -> usize {
-        self.chunks.len()
+        self.days.values().map(|day| day.count).sum()
     }
 
-    /// The chunks that will never change, each with its hash.
-    pub fn full_chunks(&self) -> &[(Hash, Bytes)] {
-        &self.chunks.full
+    /// The table of `day`, which must not have been forgotten. A new one derives its key from `secret`.
+    pub fn on(&mut self, day: Day, secret: &Secret) -> &mut DayIds {
+        self.days.entry(day).or_insert_with(|| DayIds {
+            key: secret.derive(b"tally id table\n"),
+            count: 0,
+            log: ChunkLog::new(&("ids", day)),
+            table: IdTable::default(),
+        })
     }
 
-    /// The ids after them.
-    pub fn last_chunk(&self) -> &[u8] {
-        &self.chunks.last
+    /// Says that every slot before `slot` is closed. Forgets the days that are over, and returns whether there were any.
+    pub fn close_before(&mut self, slot: Slot) -> bool {
+        self.first_day = self.first_day.max(Some(slot.day()));
+        let kept = self.days.split_off(&slot.day());
+        let forgotten = std::mem::replace(&mut self.days, kept);
+        // Until they are in a chunk, the newest fingerprints are written again by every checkpoint.
+        self.days.values_mut().for_each(|day| day.log.end_chunk());
+        let were_any = !forgotten.is_empty();
+        if forgotten.values().any(|day| day.count > MAX_FREED_IN_LINE) {
+            // On a thread of its own, if one can be had, so that counting does not wait.
+            _ = std::thread::Builder::new().spawn(move || drop(forgotten));
+        }
+        were_any
     }
-}
 
-impl Chunks {
-    fn len(&self) -> usize {
-        (self.full.len() * CHUNK_BYTES + self.last.len()) / ID_BYTES
+    pub fn write(&self, parts: &mut Vec<Part>) -> IdsOutline {
+        for (day, ids) in &self.days {
+            let copy = DayIds { log: ids.log.clone(), table: IdTable::default(), ..*ids };
+            let bytes = Box::new(move || Bytes::from_owner(Zeroizing::new(encode(&copy))));
+            parts.push(Part { role: format!("ids {}", day.0), frozen: false, bytes });
+            parts.extend(ids.log.parts());
+        }
+        IdsOutline { first_day: self.first_day, days: self.days.keys().copied().collect() }
     }
 
-    /// The position of the next id.
-    fn end(&self) -> u32 {
-        self.len().try_into().expect("memory runs out long before 2^32 ids")
+    /// Takes back its parts. Those that stayed on disk come empty, and are given to [`Self::index`] afterwards.
+    pub fn read(
+        outline: IdsOutline,
+        mut next: impl FnMut() -> Result<Bytes, Malformed>,
+    ) -> Result<Self, Malformed> {
+        let mut days = BTreeMap::new();
+        for day in outline.days {
+            let mut ids: DayIds = decode(&next()?)?;
+            ids.log.restore(&mut next)?;
+            ids.log.in_memory().for_each(|bytes| ids.table.restore(fingerprints(&bytes), 0));
+            days.insert(day, ids);
+        }
+        Ok(Self { first_day: outline.first_day, days })
     }
 
-    /// Appends the ids in `part`. A whole chunk is shared, so that a restore does not need its memory twice.
-    fn adopt(&mut self, part: &Bytes) {
-        if part.len() == CHUNK_BYTES && self.last.is_empty() {
-            self.full.push((Hash::of(part), part.clone()));
-        } else {
-            part.as_chunks().0.iter().for_each(|id| self.push(id));
+    /// Puts the fingerprints of the chunk `role` back into their table, if it is one of ours.
+    pub fn index(&self, role: &str, bytes: &[u8]) {
+        if let Some(day) = self.days.values().find(|day| day.log.holds(role)) {
+            day.table.restore(fingerprints(bytes), day.count);
         }
     }
 
-    fn get(&self, position: u32) -> &UploadId {
-        let at = position as usize * ID_BYTES;
-        let chunk = self.full.get(at / CHUNK_BYTES).map_or(&self.last[..], |(_, chunk)| chunk);
-        chunk[at % CHUNK_BYTES..].first_chunk().expect("the index holds only positions that were pushed")
-    }
-
-    fn push(&mut self, id: &UploadId) {
-        self.last.extend_from_slice(id);
-        if self.last.len() == CHUNK_BYTES {
-            let chunk = std::mem::replace(&mut self.last, Vec::with_capacity(CHUNK_BYTES));
-            self.full.push((Hash::of(&chunk), chunk.into()));
-        }
+    pub fn shelved(&mut self, is_on_disk: &dyn Fn(&str) -> bool) {
+        self.days.values_mut().for_each(|day| day.log.shelved(is_on_disk));
     }
 }
 
-fn hash_of(hasher: &DefaultHashBuilder, id: &UploadId) -> u64 {
-    hasher.hash_one(u128::from_ne_bytes(*id))
-}
-
-/// The root of a number drawn evenly from `SHARDS²` to `(2 SHARDS)²`, less `SHARDS`.
-fn shard_of(hash: u64) -> usize {
-    // The table itself uses the lowest bits and the highest seven.
-    let draw = (hash >> 32) as usize % (1 << 24);
-    let square = SHARDS * SHARDS + ((3 * SHARDS * SHARDS * draw) >> 24);
-    (square as f64).sqrt() as usize - SHARDS
-}
-
-/// How many of so many `ids` [`shard_of`] can be expected to give to `shard`.
-fn share_of(shard: usize, ids: usize) -> usize {
-    ids * (2 * (SHARDS + shard) + 1) / (3 * SHARDS * SHARDS)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_first_and_the_last_hash_have_a_shard() {
-        assert_eq!([shard_of(0), shard_of(u64::MAX)], [0, SHARDS - 1]);
+impl DayIds {
+    /// Remembers each of `uploads`, with its token's nullifier if it has one. Says of each, in order, whether it is the
+    /// first use of its token, a retry of that, or a second use. Without a token, an upload can only be new or a retry.
+    pub fn insert<'a>(
+        &mut self,
+        uploads: impl Iterator<Item = (&'a UploadId, Option<&'a Nullifier>)>,
+    ) -> Vec<Use> {
+        let hash = |label: u8, id: &[u8; 16]| {
+            Sha256::new().chain_update(self.key).chain_update([label]).chain_update(id).finalize()
+        };
+        let fingerprint = |(id, nullifier): (&UploadId, Option<&Nullifier>)| {
+            let name = nullifier.map_or_else(|| hash(b'u', id), |nullifier| hash(b't', nullifier));
+            Fingerprint::from_hashes(&name, &hash(b'c', id))
+        };
+        // All the hashing comes first, so that the processor can overlap the table's cache misses.
+        let fingerprints: Vec<_> = uploads.map(fingerprint).collect();
+        let uses: Vec<_> = fingerprints.iter().map(|fingerprint| self.table.insert(*fingerprint)).collect();
+        let new = fingerprints.iter().zip(&uses).filter(|(_, known)| **known == Use::First);
+        let new: Vec<_> = new.map(|(fingerprint, _)| fingerprint.to_bytes()).collect();
+        // A clone that took other uploads gives its chunks other names, so they cannot pass for ours (A26).
+        self.log.append(&Hash::of(new.as_flattened()), &new, |bytes, page| page.extend_from_slice(bytes));
+        self.count += new.len();
+        uses
     }
+}
 
-    /// Shards of equal size would double it within a fifth more ids.
-    #[test]
-    fn the_index_grows_in_step_with_the_ids() {
-        let (mut set, mut rooms) = (IdSet::default(), Vec::new());
-        for step in 0..20u128 {
-            (step << 16..(step + 1) << 16).for_each(|id| assert!(set.insert(&id.to_le_bytes())));
-            rooms.push(set.index.iter().map(HashTable::capacity).sum::<usize>() * 100 / set.len());
-        }
-        assert!(rooms[8..].iter().all(|percent| (130..160).contains(percent)), "{rooms:?}");
-    }
+fn fingerprints(bytes: &[u8]) -> impl Iterator<Item = Fingerprint> {
+    bytes.as_chunks().0.iter().map(Fingerprint::from_bytes)
 }

@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use protocol::{Closing, GroupId, KeyTerms, SecretKey, Slot, service::KeyRequest};
+use protocol::{Closing, GroupId, Hash, KeyTerms, SecretKey, Slot, service::KeyRequest};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::{Counts, State, ids::IdSet};
+use super::{Counts, State};
 use crate::node::random;
 
 /// A group needs one key a day, and one more for each change of readers. Each leaves a trace for good, so the
@@ -19,8 +19,8 @@ pub(super) struct HeldKey {
     pub secret: Option<Secret>,
     /// A slot is open until it is here.
     pub closings: BTreeMap<Slot, Closing>,
-    /// For open slots only.
-    pub ids: BTreeMap<Slot, IdSet>,
+    /// How many uploads were counted in each open slot that has been sent any.
+    pub uploads: BTreeMap<Slot, usize>,
     pub counts: Counts,
 }
 
@@ -56,7 +56,7 @@ impl State {
 
 impl HeldKey {
     pub fn new(terms: KeyTerms, secret: Option<Secret>, closings: BTreeMap<Slot, Closing>) -> Self {
-        Self { terms, secret, closings, ids: BTreeMap::new(), counts: Counts::default() }
+        Self { terms, secret, closings, uploads: BTreeMap::new(), counts: Counts::default() }
     }
 }
 
@@ -67,6 +67,11 @@ impl Secret {
 
     pub fn key(&self) -> &SecretKey {
         &self.0.1
+    }
+
+    /// A key for another `purpose`, which says nothing of this one.
+    pub fn derive(&self, purpose: &[u8]) -> [u8; 32] {
+        Hash::of_parts(&[purpose, &*self.0.0]).0
     }
 }
 

@@ -13,7 +13,6 @@ mod history;
 mod ids;
 mod keys;
 mod releases;
-mod spent;
 #[cfg(feature = "taint-check")]
 #[path = "tests"]
 #[allow(dead_code, missing_docs, reason = "the check borrows the tests' helpers")]
@@ -46,15 +45,15 @@ pub(crate) use self::{
     uploads::{Recipient, Records},
 };
 use self::{
-    closing::Doubt, counts::Counts, fronts::Fronts, grace::Grace, history::History, keys::HeldKey,
-    releases::HeldDraft, spent::Spent,
+    closing::Doubt, counts::Counts, fronts::Fronts, grace::Grace, history::History, ids::Ids, keys::HeldKey,
+    releases::HeldDraft,
 };
 
 pub(crate) struct State {
     group: GroupId,
     catalog: Catalog,
     keys: BTreeMap<PublicKey, HeldKey>,
-    spent: Spent,
+    ids: Ids,
     /// Keys made since witnessed time entered its day.
     minted_today: u32,
     /// By job and range.
@@ -83,7 +82,7 @@ pub(crate) enum Command {
     Follow(Advance),
     /// Makes a key from `secret`, unless one that answers `request` is held or today's are all made.
     Mint { group: GroupId, request: KeyRequest, secret: Secret },
-    /// Freezes every open slot before `before`, and drops its ids, and the spent tokens of days that are over.
+    /// Freezes every open slot before `before`, and forgets the ids of the days that are over.
     Close { before: Slot, mark: Hash },
     /// Rollback detection. If the state lacks one of this front's watermarks, the group was rolled back, and it
     /// stops counting until the slots that may be short are marked lost.
@@ -153,7 +152,7 @@ impl StateMachine for State {
             group: context.group,
             catalog,
             keys: BTreeMap::new(),
-            spent: Spent::default(),
+            ids: Ids::default(),
             minted_today: 0,
             drafts: BTreeMap::new(),
             doubt: Doubt::None,
@@ -209,6 +208,11 @@ impl StateMachine for State {
 
     fn shelved(&mut self, is_on_disk: &dyn Fn(&str) -> bool) {
         self.keys.values_mut().for_each(|key| key.counts.shelved(is_on_disk));
+        self.ids.shelved(is_on_disk);
+    }
+
+    fn index_part(&self, role: &str, bytes: &[u8]) {
+        self.ids.index(role, bytes);
     }
 
     fn take_checkpoint_request(&mut self) -> bool {

@@ -159,6 +159,11 @@ fn a27_a_token_pays_for_one_upload_in_any_slot_or_group_and_whatever_restarts() 
     group.holds(0);
     group.expect(&first, Verdict::Closed);
     group.expect(&others()[1..], Refused);
+
+    // The close put the token into a chunk, which a restart reads back from the disk.
+    group.kill();
+    group.start();
+    group.expect(&others()[1..], Refused);
     assert_eq!(counted(&operator), once_each([1]));
 }
 

@@ -12,7 +12,7 @@ use super::{
 use crate::state::{Command, Records};
 
 /// The ids in a frozen part.
-const CHUNK: u128 = 65_536;
+const CHUNK: u128 = 64 * 4682;
 
 #[test]
 fn an_upload_counts_once_however_often_it_is_sent_and_whatever_restarts() {
@@ -46,6 +46,7 @@ fn ids_are_remembered_across_the_chunks_of_a_checkpoint() {
     // Each round sends everything again, and stops just short of, at, or just past a chunk's end.
     for end in [CHUNK - 1, CHUNK, CHUNK + 1, 2 * CHUNK, 2 * CHUNK + 7] {
         group.apply(count(0..end));
+        group.shelve();
         group = group.copy();
         assert_eq!(group.state.open_ids() as u128, end);
         let frozen = group.checkpoint().iter().filter(|(_, frozen, _)| *frozen).count();

@@ -84,12 +84,9 @@ impl Group {
             (role.clone(), if disk.contains_key(&role) { Bytes::new() } else { bytes })
         };
         let parts = files.into_iter().map(part).collect();
-        Self {
-            id: self.id,
-            state: State::restore(&self.context, parts).unwrap(),
-            context: self.context.clone(),
-            disk,
-        }
+        let state = State::restore(&self.context, parts).unwrap();
+        disk.iter().for_each(|(role, bytes)| state.index_part(role, bytes));
+        Self { id: self.id, state, context: self.context.clone(), disk }
     }
 
     /// The command that would count `uploads`, and what is needed to answer them.

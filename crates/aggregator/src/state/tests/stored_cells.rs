@@ -22,7 +22,9 @@ fn count(group: &mut Group, world: &World, ids: std::ops::Range<u64>, cohort: u6
 }
 
 fn chunks(group: &Group) -> Vec<File> {
-    group.checkpoint().into_iter().filter(|(role, ..)| State::stays_on_disk(role)).collect()
+    // The chunks of ids come last.
+    let files = group.checkpoint().into_iter().take_while(|(role, ..)| !role.starts_with("ids "));
+    files.filter(|(role, ..)| State::stays_on_disk(role)).collect()
 }
 
 #[test]

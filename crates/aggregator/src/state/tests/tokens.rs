@@ -85,7 +85,7 @@ fn a_bad_token_is_refused_and_spends_nothing() {
     let tokens = bad.iter().chain([&good, &good[1..].to_vec()]).cloned().collect::<Vec<_>>();
     let batch: Vec<_> = tokens.iter().map(|token| spend(&world, group, 0, 1, token)).collect();
     assert_eq!(group.send_all(&batch), [Refused, Refused, Refused, Refused, Saved, Invalid]);
-    assert_eq!((group.state.open_ids(), group.state.spent_tokens()), (1, 1));
+    assert_eq!((group.state.open_ids(), group.state.remembered_ids()), (1, 1));
 }
 
 #[test]
@@ -113,7 +113,7 @@ fn a_day_s_tokens_are_kept_until_its_last_slot_closes_and_then_it_takes_no_more(
     assert_eq!(group.send(&spend(&world, group, 23, 1, &token)), Refused);
     world.pass(23);
     group.close(&mut world);
-    assert_eq!(group.state.spent_tokens(), 0);
+    assert_eq!(group.state.remembered_ids(), 0);
 
     // A key that is made afterwards has open slots, until the next close.
     world.log_build(ROGUE);
