@@ -141,13 +141,13 @@ fn a27_a_token_pays_for_one_upload_in_any_slot_or_group_and_whatever_restarts() 
     group.replicas[leader].process.kill();
     holds_firm((leader + 1) % 3);
 
-    // Once more to a group that has only its checkpoint to remember the token by. The parts are the outline, the log,
-    // three slots' ids, the counts and the tokens.
+    // Once more to a group that has only its checkpoint to remember the token by. The parts are the outline, the log
+    // and the day's ids.
     group.checkpoint_always();
     group.kill();
     group.start();
     for replica in &group.replicas {
-        files::checkpoint_parts(&replica.process.data_folder(), 7);
+        files::checkpoint_parts(&replica.process.data_folder(), 3);
     }
     group.kill();
     group.start();
@@ -160,7 +160,10 @@ fn a27_a_token_pays_for_one_upload_in_any_slot_or_group_and_whatever_restarts() 
     group.expect(&first, Verdict::Closed);
     group.expect(&others()[1..], Refused);
 
-    // The close put the token into a chunk, which a restart reads back from the disk.
+    // The close put the token into a chunk, which a restart reads back from the disk. The slot's cells are another.
+    for replica in &group.replicas {
+        files::checkpoint_parts(&replica.process.data_folder(), 5);
+    }
     group.kill();
     group.start();
     group.expect(&others()[1..], Refused);
