@@ -6,7 +6,7 @@ use protocol::Job;
 
 use crate::toolkit::{files::Files, jobs::*, *};
 
-/// The outline, the ledger's entries, the open slot's ids, and each of two small jobs' tables.
+/// The outline, the ledger's entries, the day's ids, and each of two small jobs' tables.
 const PARTS: usize = 5;
 /// Uploads that say nothing, and are enough for the tables to be made.
 const FIRST_BLOCK: usize = counting::Block::RECORDS;

@@ -154,7 +154,7 @@ fn a21_however_the_host_batches_and_races_an_upload_it_counts_once() {
     group
         .replicas
         .iter()
-        .for_each(|replica| drop(files::checkpoint_parts(&replica.process.data_folder(), 4)));
+        .for_each(|replica| drop(files::checkpoint_parts(&replica.process.data_folder(), 3)));
     group.kill();
     group.start();
     group.save(&sealed);
