@@ -16,9 +16,11 @@ SITES = [f"site-{number}.example" for number in range(3000)]
 # Some phones count this, sixteen bits to a counter. It must be seen nowhere outside an aggregator.
 SECRET = bytes.fromhex("9c41e7b25d08f36aa17cc4e9305b8fd2")
 
+# A phone can afford to tell it of one warning, once. So its meter holds back any other answer.
 SQL = """SELECT WITH DIFFERENTIAL_PRIVACY
-  OPTIONS (epsilon = 8, delta = 1e-8, threshold = 50, days = 4, releases = '2h, 6h', start = 'next hour')
-  platform, COUNT(*, contribution_bounds_per_group => (0, 2)) AS warnings
+  OPTIONS (epsilon = 1.48, delta = 1e-10, noise = 5, threshold = 50, days = 4,
+           releases = '2h, 6h', start = 'next hour')
+  platform, COUNT(*, contribution_bounds_per_group => (0, 2), noise => 15) AS warnings
 FROM warnings GROUP BY platform
 """
 
