@@ -3,6 +3,7 @@
 ## The problem
 An upload names nobody, so anyone could send a million. A token a day cures that only if a second upload with it is never counted,
 while a retry of the first still is `saved`; and groups must not have to talk to each other for each upload.
+The two sets described here were later replaced: see [one-table-of-ids.md](one-table-of-ids.md).
 The options below were weighed by argument. Only the figures at the end were measured.
 
 ## Where a token is spent

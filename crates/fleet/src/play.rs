@@ -12,6 +12,7 @@ use futures_util::{
     FutureExt,
     future::{join, try_join_all},
 };
+use protocol::Slot;
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep, timeout},
@@ -161,7 +162,12 @@ async fn drain(
     world.drained.cancel();
     world.senders.close();
     world.senders.wait().await;
-    cluster.map_or(Ok(()), |cluster| cluster.set_clock(&world.timeline.jump_past(jobs.end())))
+    let Some(cluster) = cluster else { return Ok(()) };
+    // The ledger offers tomorrow just after midnight. A jump at that moment would leave tomorrow's windows uncollected.
+    let (mut mirror, today) = (world.mirror.subscribe(), Slot::at(world.timeline.protocol_now()).day());
+    let offered = mirror.wait_for(|mirror| mirror.catalog.current_offer(today.slots().end).is_some());
+    _ = timeout(PATIENCE_WITHOUT_A_LOG, offered).await;
+    cluster.set_clock(&world.timeline.jump_past(jobs.end()))
 }
 
 async fn await_releases(world: &World, analysts: &Analysts, patience: Duration) {
