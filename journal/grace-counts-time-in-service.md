@@ -27,6 +27,10 @@ The minute was three seconds at first. Tests move the clock by hours and then le
 starved machine, would leave the slot open for a real hour. (We blamed one hanging test on this, wrongly: its job had not been offered.) The length is now the host's setting, which is safe since it cannot harm
 privacy. Only deployments whose clocks run fast use three seconds.
 
+At first any front that could commit counted. A second reader showed that this misses the relay: with the aggregators down for three hours and then the
+relay for three more, 46% of the check-ins of those hours were told `closed`. A front that is behind a relay now vouches only while a relay is reading its
+checkpoint. Committed uploads count as service too. They cannot be the only sign, since a quiet deployment would then hold its releases for a day.
+
 An outage of the ledger alone counts as service, since uploads are saved throughout.
 
 ## Measured
@@ -37,5 +41,6 @@ saved 558 and told 151 `closed`. Now all are saved and counted.
 My first version of that workload could not fail: the old code saved all 709 too. An hour there takes 4 s, so its two seconds of waiting
 were half an hour, and phones retried every second. They now wait 3.4 s.
 
-**Not covered.** A phone that is offline until its slot has closed still loses that upload. And if a group loses its key for good, its
+**Not covered.** A relay that runs but cannot be reached by phones is not noticed, nor is the outage of a standard Oblivious HTTP relay.
+A phone that is offline until its slot has closed still loses that upload. And if a group loses its key for good, its
 phones hold their dead upload for 24 hours, which can cost them the next day's check-in as well.

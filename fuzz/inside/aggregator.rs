@@ -53,7 +53,7 @@ impl Order {
     }
 
     pub fn hear_front(front: u8, shown: Watermark) -> Self {
-        Self(Command::HearFront(Reminder { front: [front; 8], watermarks: vec![shown] }))
+        Self(Command::HearFront(Reminder { front: [front; 8], watermarks: vec![shown], serves_phones: true }))
     }
 
     pub fn service(running: bool) -> Self {

@@ -19,7 +19,7 @@ use crate::{
     state::Command,
 };
 
-/// Room for [`MAX_WATERMARKS`], the front's id and their number.
+/// Room for [`MAX_WATERMARKS`], and for the rest.
 const MAX_REMINDER_BYTES: usize = size_of::<Watermark>() * (MAX_WATERMARKS + 1);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
@@ -32,7 +32,7 @@ pub(crate) async fn hear_front(State(node): State<Arc<Node>>, body: Body) -> Res
     });
     let (accounted_for, is_noted, mut watermark) = reading.map_err(unavailable)?;
     let has_quorum = node.replica.has_quorum();
-    if has_quorum {
+    if has_quorum && reminder.serves_phones {
         node.contact().note(Instant::now());
     }
     let command = Command::HearFront(reminder);

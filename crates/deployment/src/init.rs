@@ -267,6 +267,7 @@ impl<'a> Writer<'a, '_> {
             listen_status: listen(Service::Status),
             folder: MachineFolder::relative_data(node.role),
             certificates,
+            behind_relay: self.nodes.iter().any(|node| node.role == Role::Relay),
             gateway_seeds: self.secrets.gateway.iter().cloned().collect(),
             schema: self.options.schema.clone(),
             trust: self.secrets.trust.clone(),

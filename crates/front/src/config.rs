@@ -37,6 +37,10 @@ pub struct Config {
     /// The secret keys of its gateway for Oblivious HTTP, oldest first. With none, it opens nothing.
     #[serde(default)]
     pub gateway_seeds: Vec<Seed>,
+    /// Whether phones come through `tally`'s own relay. If so, time in which no relay is up is an outage, and slots
+    /// stay open that much longer.
+    #[serde(default)]
+    pub behind_relay: bool,
     /// Where uploads go. Groups that came later are found in the ledger's directory.
     pub groups: Vec<Group>,
     /// Who may use the engineers' API.

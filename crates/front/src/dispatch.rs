@@ -27,7 +27,7 @@ use tokio::{
 };
 use transport::{Client, Method};
 
-use crate::{lateness::Timings, watermarks::Watermarks};
+use crate::{entrance::Entrance, lateness::Timings, watermarks::Watermarks};
 
 /// Long enough for an election. After it, phones are told to retry, unless a live replica has their batch.
 const PATIENCE: Duration = Duration::from_millis(1500);
@@ -109,9 +109,9 @@ impl Dispatcher {
     }
 
     /// Starts the tasks that show each replica how far the group had got when it answered us.
-    pub fn with_reminders(mut self) -> Self {
+    pub fn with_reminders(mut self, entrance: &Entrance) -> Self {
         for replica in &self.replicas {
-            self.reminders.spawn(replica.clone().keep_reminding());
+            self.reminders.spawn(replica.clone().keep_reminding(entrance.clone()));
         }
         self
     }
@@ -172,9 +172,9 @@ impl Dispatcher {
 
 impl Replica {
     /// Each replica has a task of its own for this, so a frozen one delays nothing.
-    async fn keep_reminding(self: Arc<Self>) {
+    async fn keep_reminding(self: Arc<Self>, entrance: Entrance) {
         loop {
-            let has_quorum = self.watermarks.remind(&self.client, &self.address).await;
+            let has_quorum = self.watermarks.remind(&self.client, &self.address, entrance.is_open()).await;
             *self.had_quorum.lock().expect("no holder panics") = has_quorum.then(Instant::now);
             sleep(REMIND_EVERY).await;
         }

@@ -11,6 +11,7 @@ mod config;
 mod console;
 mod dispatch;
 mod engineers;
+mod entrance;
 mod entry_bundles;
 mod gateway;
 mod groups;

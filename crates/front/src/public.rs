@@ -12,13 +12,14 @@ use axum::{
 use bytes::Bytes;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use ledger_client::Shelf;
-use protocol::{Hash, encode};
+use protocol::{Hash, encode, service::RELAY_CHECKPOINT_PATH};
 use tlog::TilePath;
 use tokio::{sync::Semaphore, time::timeout};
 use transport::Problem;
 
 use crate::{
     blobs::Blobs,
+    entrance::Entrance,
     mirror::{Log, Mirror},
 };
 
@@ -30,23 +31,30 @@ const FETCH_WAIT: Duration = Duration::from_secs(2);
 struct Shared {
     mirror: Mirror,
     blobs: Blobs,
+    entrance: Entrance,
     fetches: Arc<Semaphore>,
 }
 
-pub fn router(mirror: Mirror, blobs: Blobs) -> Router {
+pub fn router(mirror: Mirror, blobs: Blobs, entrance: Entrance) -> Router {
     Router::new()
         .route("/log/checkpoint", get(checkpoint))
+        .route(RELAY_CHECKPOINT_PATH, get(checkpoint_for_relay))
         .route("/log/{*tile}", get(tile))
         .route("/v1/entry/{id}/{size}", get(entry))
         .route("/v1/blobs/{hash}", get(blob))
         .fallback(async || {
             Problem::not_found("no_such_path", "nothing is served at this path; see docs/protocol.md")
         })
-        .with_state(Shared { mirror, blobs, fetches: Semaphore::new(MAX_FETCHES).into() })
+        .with_state(Shared { mirror, blobs, entrance, fetches: Semaphore::new(MAX_FETCHES).into() })
 }
 
 async fn checkpoint(State(shared): State<Shared>) -> Result<Response, Problem> {
     shared.look(|log| Ok(([(CACHE_CONTROL, "no-cache")], log.note.clone()).into_response()))
+}
+
+async fn checkpoint_for_relay(shared: State<Shared>) -> Result<Response, Problem> {
+    shared.entrance.hear_relay();
+    checkpoint(shared).await
 }
 
 async fn tile(State(shared): State<Shared>, Path(path): Path<String>) -> Result<Response, Problem> {

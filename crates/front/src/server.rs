@@ -11,8 +11,8 @@ use serving::{Callers, Threads, Tls};
 use transport::{Client, Limits, Party, health_routes, listen, serve};
 
 use crate::{
-    Config, batcher::Batcher, blobs::Blobs, console, dispatch::Dispatcher, engineers, gateway::Gateway,
-    groups::Groups, mirror::Mirror, phones::Phones, public, spares::Spares,
+    Config, batcher::Batcher, blobs::Blobs, console, dispatch::Dispatcher, engineers, entrance::Entrance,
+    gateway::Gateway, groups::Groups, mirror::Mirror, phones::Phones, public, spares::Spares,
 };
 
 /// Serves until SIGTERM or SIGINT, and then drains.
@@ -30,12 +30,15 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let mirror = Mirror::follow(ledger.clone(), Arc::new(config.trust), clock);
 
     let client = Client::plain().with_token(config.token.shown_to(Party::Aggregator));
+    let entrance = Entrance::new(config.behind_relay);
+    let vouching = entrance.clone();
     // Here and not on the serving threads, where each step of a batch would wait for a round.
-    let batcher = |client, addresses| Batcher::start(Dispatcher::new(client, addresses).with_reminders());
+    let batcher =
+        move |client, addresses| Batcher::start(Dispatcher::new(client, addresses).with_reminders(&vouching));
     let groups =
         Groups::follow(config.groups, client, batcher, ledger.clone(), mirror.clone(), spares.clone()).await;
     let blobs = Blobs::start(ledger.clone(), spares, &mirror);
-    let others = public::router(mirror.clone(), blobs.clone())
+    let others = public::router(mirror.clone(), blobs.clone(), entrance)
         .merge(console::router())
         .merge(engineers::router(mirror.clone(), ledger, blobs, groups.clone(), schema, config.grants));
     let phones = Arc::new(Phones::new(mirror.clone(), groups, gateway, others));

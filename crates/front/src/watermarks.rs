@@ -36,8 +36,8 @@ impl Watermarks {
     }
 
     /// Shows them to one replica. Returns whether it answered that it has a quorum.
-    pub async fn remind(&self, client: &Client, address: &str) -> bool {
-        let shown = Reminder { front: *FRONT_ID, watermarks: self.all() };
+    pub async fn remind(&self, client: &Client, address: &str, serves_phones: bool) -> bool {
+        let shown = Reminder { front: *FRONT_ID, watermarks: self.all(), serves_phones };
         let answer =
             client.call(Method::POST, address, WATERMARKS_PATH, encode(&shown).into(), PATIENCE).await;
         let answer = answer.ok().and_then(|answer| decode(&answer.ok().ok()?.body).ok());

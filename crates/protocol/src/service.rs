@@ -25,6 +25,8 @@ pub const LOG_PATH: &str = "/v1/log";
 pub const UNPUBLISHED_PATH: &str = "/v1/unpublished";
 /// A relay `POST`s a bundle here, to a front: a [`Batch`] for one group. The answer is one [`Outcome`] for each upload.
 pub const BUNDLE_PATH: &str = "/v1/bundle";
+/// `GET` a front's `/log/checkpoint`. A relay asks here, which shows that it is up and that phones can get in.
+pub const RELAY_CHECKPOINT_PATH: &str = "/log/relay-checkpoint";
 /// `GET` the node's state as JSON. Every role answers it.
 pub const STATUS_PATH: &str = "/status";
 
@@ -73,6 +75,8 @@ pub struct Reminder {
     pub front: FrontId,
     /// How far the group had got in its answers to this front.
     pub watermarks: Vec<Watermark>,
+    /// Whether phones can reach this front. Only then does it show that the group is in service.
+    pub serves_phones: bool,
 }
 
 /// A replica's answer to a [`Reminder`]. It does not wait for the disk, unless the reminder reveals a rollback.

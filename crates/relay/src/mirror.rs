@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use protocol::{Hash, LogUpdate, Trust};
+use protocol::{Hash, LogUpdate, Trust, service::RELAY_CHECKPOINT_PATH};
 use tlog::{Ed25519, TileId, TilePath, decode_bundle};
 use tokio::{sync::Notify, time::sleep};
 
@@ -57,7 +57,7 @@ impl Mirror {
     }
 
     async fn catch_up(&self, fronts: &Fronts, turn: usize) -> Result<()> {
-        let note = fronts.get(turn, "/log/checkpoint").await?;
+        let note = fronts.get(turn, RELAY_CHECKPOINT_PATH).await?;
         if note == self.shown().log.note {
             self.change().hear(None, Instant::now());
             return Ok(());

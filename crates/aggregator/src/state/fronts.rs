@@ -40,7 +40,7 @@ impl State {
         }
     }
 
-    pub(super) fn hear_front(&mut self, Reminder { front, watermarks }: Reminder) {
+    pub(super) fn hear_front(&mut self, Reminder { front, watermarks, .. }: Reminder) {
         watermarks.into_iter().for_each(|shown| self.check_watermark(shown));
         if self.fronts.0.len() < MAX_FRONTS || self.fronts.0.contains_key(&front) {
             self.fronts.0.insert(front, self.front_heard_now());

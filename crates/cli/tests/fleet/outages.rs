@@ -2,7 +2,7 @@
 
 use checker::history::Event;
 
-use crate::run::{Run, shipped};
+use crate::run::{Run, SMALL, shipped};
 
 #[test]
 fn f14_check_ins_begun_in_a_six_hour_outage_across_midnight_are_saved_and_counted() {
@@ -18,4 +18,22 @@ fn f14_check_ins_begun_in_a_six_hour_outage_across_midnight_are_saved_and_counte
     let struck_ms = run.events.iter().find_map(struck).unwrap();
     let during = || run.sealed().filter(|sealed| (struck_ms..struck_ms + 23_000).contains(&sealed.at_ms));
     assert!([21, 23, 0, 2].iter().all(|hour| during().any(|sealed| sealed.slot % 24 == *hour)));
+}
+
+#[test]
+fn f14_slots_also_wait_while_the_only_relay_is_down() {
+    // The aggregators are down from 01:00 until 03:00, and the relay from just before then until 06:00.
+    let workload = r#"
+        days = 0.35
+        drain_s = 15
+        phase = [{ duration_s = 4, rate = 10 }, { duration_s = 7, rate = 40 }, { duration_s = 22.6, rate = 10 }]
+        retry = { attempts = 1000, backoff_ms = 2500, backoff_max_ms = 2500, jitter = 0.2 }
+        fault = [
+          { at_s = 4, action = "kill-all", role = "aggregator", for_s = 8 },
+          { at_s = 11, action = "kill-all", role = "relay", for_s = 13 },
+        ]"#;
+    let small = SMALL.replace("phones = 2000", "phones = 20000");
+    let run = Run::of(&format!("{small}\n{workload}"), "--relay on --tokens on");
+    assert!(run.count("/phases/1/offered") > 200);
+    assert_eq!(run.count("/refused/closed"), 0);
 }

@@ -125,7 +125,7 @@ impl Group {
 
     /// Takes a reminder from the front numbered `front`.
     pub fn hear(&mut self, front: u8, watermarks: Vec<Watermark>) {
-        self.apply(Command::HearFront(Reminder { front: [front; 8], watermarks }));
+        self.apply(Command::HearFront(Reminder { front: [front; 8], watermarks, serves_phones: true }));
     }
 
     /// Logs the watermark if that is due, and follows the ledger.
