@@ -271,6 +271,15 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
+  /api/schema.toml:
+    get:
+      operationId: getSchemaText
+      summary: The same, as the file that apps ship
+      responses:
+        "200": { description: The newest that `tally schema apply` was given, content: { application/toml: {} } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
   /api/sql/plan:
     post:
       operationId: planSqlJob
@@ -532,10 +541,14 @@ components:
 
     JobSummary:
       type: object
-      required: [id, name, slots, state, releases_scheduled, releases_charged, spending]
+      required: [id, name, owner, description, renews, renewal_of, slots, state, releases_scheduled, releases_charged, spending]
       properties:
         id: { $ref: "#/components/schemas/Hash" }
         name: { type: string, description: "It covers every job that has had it, one after another" }
+        owner: { type: string, description: "For a job in SQL that names nobody, the token that created it" }
+        description: { type: string }
+        renews: { type: boolean, description: Whether the last job of its name will be followed by another term }
+        renewal_of: { type: [string, "null"], description: "The id of the term before, if this one is a renewal" }
         slots: { $ref: "#/components/schemas/Slots" }
         state: { type: string, enum: [scheduled, running, ended, retired] }
         releases_scheduled: { $ref: "#/components/schemas/U64" }
@@ -553,6 +566,11 @@ components:
       required: [summary, job]
       properties:
         summary: { $ref: "#/components/schemas/JobSummary" }
+        running_cost:
+          type: [object, "null"]
+          description: What all the jobs that the path names have spent together
+          required: [epsilon, delta]
+          properties: { epsilon: { type: number }, delta: { type: number } }
         job: { $ref: "#/components/schemas/Job" }
 
     ReleaseSummary:

@@ -106,6 +106,7 @@ browse("models are compared by rate, with the front's own intervals", async (pag
   await page.goto(link);
   await page.goto(`${origin}/#/results/what-people-did`);
   await see(page, "Overruled in one release");
+  await see(page, /So far it has cost a phone at most ε \d/);
   const shown = await rowOf(page, "All phones").getByRole("cell").allInnerTexts();
   const [old, young, change] = shown.map((text) => text.replaceAll("−", "-").match(/-?[\d.]+(?=%)/g).map(Number));
   for (const [at, numbers] of [old, young].entries()) {
@@ -170,6 +171,7 @@ browse("a job is planned as it is typed, and created with the keyboard alone", a
   await tabTo(page, create);
   await page.keyboard.press("Enter");
   await see(page, `“${name}” is in the public ledger`);
+  await see(rowOf(page, name), "Owner: engineer.");
   await see(rowOf(page, name), "ε 0 spent, 1 left");
   await inspect(page, "jobs");
   const logged = (await api("jobs")).filter((job) => job.name === name);

@@ -4,11 +4,12 @@
 //! drops an offer that is too large. Neither shows in a release, so both must be prevented or reported. This crate
 //! applies the phones' own limits on the servers' side, in three places:
 //!
-//! - A front calls [`check`] before it logs a job, whichever route the job came by.
+//! - A front calls [`check_with_renewals`] before it logs a job, whichever route the job came by.
 //! - The ledger's planner calls [`select`], so a job that was logged behind the fronts' backs is not offered.
 //! - Reports call [`hours_missed`], so an offer that was written by hand does not pass for a whole answer.
 
 mod missed;
+mod renewal;
 mod size;
 
 use std::{collections::BTreeSet, sync::Arc};
@@ -18,6 +19,7 @@ use protocol::{CheckedJob, CostError, Hash, Job, ServerCost, Slot, Slots, Trust}
 
 pub use crate::{
     missed::hours_missed,
+    renewal::{can_renew, check_with_renewals, is_retired, renewals_due, renewing},
     size::{TooLarge, check_size},
 };
 

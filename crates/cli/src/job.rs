@@ -132,8 +132,8 @@ pub async fn find(client: &Client, wanted: &str) -> Result<String> {
 }
 
 async fn create(path: &Path, target: &Target) -> Result<()> {
-    let file = JobFile::read(path, &target.folder.open()?.schema_path())?;
     let client = target.client(Role::Engineer)?;
+    let file = JobFile::with_schema(path, crate::schema::current(&client).await?)?;
     // The front compiles it too, but only here can a mistake be shown in its file.
     let job = file.compile(Slot::at(client.time().await?.witnessed_time).plus(1))?;
     let before = client.jobs().await?;
@@ -167,7 +167,8 @@ fn list(jobs: &[JobSummary]) {
         vec![
             job.id.short(),
             job.name.clone(),
-            state(job).to_owned(),
+            job.owner.replace(char::is_control, " "),
+            state(job),
             date(job.slots.start.time()),
             length(job.slots.len()),
             format!("{} of {}", job.releases_charged, job.releases_scheduled),
@@ -175,11 +176,14 @@ fn list(jobs: &[JobSummary]) {
                 .map_or("no noise".into(), |it| format!("{:.2} of {}", it.epsilon_spent, it.budget.epsilon)),
         ]
     };
-    let heading = ["ID", "NAME", "STATE", "STARTS (UTC)", "LASTS", "RELEASES", "EPSILON SPENT"];
-    say!("{}", table(heading, jobs.iter().map(row)));
+    let heading = ["ID", "NAME", "OWNER", "STATE", "STARTS (UTC)", "LASTS", "RELEASES", "EPSILON SPENT"];
+    // A job that renews itself has one line, and `tally job show` has the cost of its earlier terms.
+    let is_renewed = |job: &JobSummary| jobs.iter().any(|later| later.renewal_of == Some(job.id));
+    let shown = jobs.iter().filter(|job| job.state != JobState::Ended || !is_renewed(job));
+    say!("{}", table(heading, shown.map(row)));
 }
 
-fn show(JobReport { summary, job }: &JobReport) {
+fn show(JobReport { summary, job, running_cost }: &JobReport) {
     say!("id         {}", summary.id);
     say!(
         "state      {}, {} of {} releases made",
@@ -189,6 +193,13 @@ fn show(JobReport { summary, job }: &JobReport) {
     );
     if let Some(spending) = summary.spending {
         say!("epsilon    {:.2} spent, {:.2} left", spending.epsilon_spent, spending.epsilon_left);
+        if let Some(cost) = running_cost.filter(|cost| cost.delta > spending.budget.delta) {
+            say!(
+                "so far     epsilon {:.2}, delta {:.1e}, to all the jobs of this name",
+                cost.epsilon,
+                cost.delta
+            );
+        }
     }
     show_question(job);
     show_noise(job);
@@ -196,11 +207,23 @@ fn show(JobReport { summary, job }: &JobReport) {
 
 fn show_question(job: &Job) {
     say!("name       {}", job.name);
+    let notes = Notes::of(job);
+    for (label, words) in [("owner", &notes.owner), ("about", &notes.description)] {
+        if !words.is_empty() {
+            say!("{label:<10} {}", words.replace(char::is_control, " "));
+        }
+    }
     say!("collects   {}", period(job.slots));
+    if notes.renews {
+        say!(
+            "renews     every {}, with a fresh budget, until it is retired or replaced",
+            length(job.slots.len())
+        );
+    }
     let Ok(question) = job.question.parse::<Question>() else {
         return say!("asks       something that this version of tally cannot read: {}", job.question);
     };
-    let (notes, expr) = (Notes::of(job), |name: &String| question.select.get(name));
+    let expr = |name: &String| question.select.get(name);
     let filter = question.filter.as_ref().map(|test| format!(", where {test}")).unwrap_or_default();
     say!("counts     {}{filter}", question.from.replace('_', " "));
     for Dimension { column, domain } in &job.dimensions {
@@ -257,12 +280,13 @@ fn noise_row(kind: &ReleaseKind) -> Option<Vec<String>> {
     Some(terms.into_iter().chain(noise).collect())
 }
 
-fn state(job: &JobSummary) -> &'static str {
+fn state(job: &JobSummary) -> String {
+    let renews = if job.renews { ", renews" } else { "" };
     match job.state {
-        JobState::Scheduled => "scheduled",
-        JobState::Running => "running",
-        JobState::Ended => "ended",
-        JobState::Retired => "retired",
+        JobState::Scheduled => format!("scheduled{renews}"),
+        JobState::Running => format!("running{renews}"),
+        JobState::Ended => "ended".into(),
+        JobState::Retired => "retired".into(),
     }
 }
 

@@ -16,10 +16,6 @@ pub struct JobFile {
 }
 
 impl JobFile {
-    pub fn read(path: &Path, schema: &Path) -> Result<Self> {
-        Self::with_schema(path, read_schema(schema)?.1)
-    }
-
     pub fn with_schema(path: &Path, schema: Schema) -> Result<Self> {
         Ok(Self { path: path.into(), sql: read_text(path)?, schema })
     }

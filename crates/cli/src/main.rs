@@ -23,6 +23,7 @@ mod output;
 mod relay;
 mod release;
 mod run;
+mod schema;
 mod status;
 mod switch;
 mod target;
@@ -71,6 +72,9 @@ enum Command {
     /// Plan, create, inspect and retire jobs
     #[command(subcommand)]
     Job(job::Command),
+    /// Show and add to the tables and columns that jobs may use
+    #[command(subcommand)]
+    Schema(schema::Command),
     /// Read a job's results
     #[command(subcommand)]
     Release(release::Command),
@@ -122,6 +126,7 @@ async fn main() -> ExitCode {
         Command::Status(args) => status::run(args).await,
         Command::Monitoring(args) => monitoring::run(&args),
         Command::Build(command) => build::run(command).await,
+        Command::Schema(command) => schema::run(command).await,
         Command::Model(command) => model::run(command).await,
         Command::Job(command) => job::run(command).await,
         Command::Release(command) => release::run(command).await,

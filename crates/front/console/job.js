@@ -1,6 +1,6 @@
 // How a job stands, as several pages show it.
 
-import { badge, h } from "./dom.js";
+import { aside, badge, h } from "./dom.js";
 import { HOUR, number } from "./words.js";
 
 /** An upload may arrive this long after its hour has ended. */
@@ -29,4 +29,15 @@ export function budget({ spending }) {
     h("div", { class: "meter" }, h("i", { style: `width: ${(100 * spent) / whole.epsilon}%` })),
     h("span", { class: "aside" }, `ε ${number(spent)} spent, ${number(left)} left`),
   );
+}
+
+/** Whose a job is, what it is for, and what its name has cost, as far as any of that is known. */
+export function about({ owner, description, renews }, runningCost) {
+  const sentences = [
+    description && description + (/[.?!]$/.test(description) ? "" : "."),
+    owner && `Owner: ${owner}.`,
+    renews && "It renews itself.",
+    runningCost?.epsilon > 0 && `So far it has cost a phone at most ε ${number(runningCost.epsilon)}.`,
+  ].filter(Boolean);
+  return sentences.length > 0 && aside(sentences.join(" "));
 }

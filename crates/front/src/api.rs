@@ -58,6 +58,14 @@ pub struct JobSummary {
     pub id: Hash,
     /// It covers every job that has had it, one after another.
     pub name: String,
+    /// Whom to ask about it. For a job in SQL that names nobody, the name of the token that created it.
+    pub owner: String,
+    /// What it is for. It may be empty.
+    pub description: String,
+    /// Whether the last job of its name will be followed by another term.
+    pub renews: bool,
+    /// The term before, if the ledger logged this one as a renewal.
+    pub renewal_of: Option<Hash>,
     /// When it collects.
     pub slots: Slots,
     /// Where witnessed time lies against those slots.
@@ -91,6 +99,8 @@ pub struct JobReport {
     pub summary: JobSummary,
     /// As logged, which differs from what was sent if long lists of names became blobs.
     pub job: Job,
+    /// What all the jobs that were asked about have spent together: for a name, every one that has had it.
+    pub running_cost: Option<privacy::Budget>,
 }
 
 /// One line about a scheduled release.

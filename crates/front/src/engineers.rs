@@ -9,6 +9,7 @@ mod jobs;
 mod publish;
 mod releases;
 pub(crate) mod report;
+mod schema;
 mod series;
 mod sql;
 mod transparency;
@@ -29,7 +30,6 @@ use axum::{
 use http::header::CONTENT_TYPE;
 use ledger_client::{Ledger, LedgerError};
 use protocol::{Catalog, Hash};
-use query::Schema;
 use serde::de::DeserializeOwned;
 use tokio::{sync::Semaphore, task::spawn_blocking};
 use transport::{Problem, read_body};
@@ -58,7 +58,8 @@ struct Shared {
     groups: Arc<Groups>,
     /// Releases known to be in the blob store. At most one for each entry.
     released: Arc<Mutex<HashSet<Hash>>>,
-    schema: Arc<Schema>,
+    /// The text of the schema in the configuration, which the directory may have replaced.
+    first_schema: Arc<str>,
     last_record: Arc<Mutex<Option<transparency::Kept>>>,
 }
 
@@ -68,7 +69,7 @@ pub fn router(
     ledger: Ledger,
     blobs: Blobs,
     groups: Arc<Groups>,
-    schema: Schema,
+    schema: String,
     tokens: Vec<TokenGrant>,
 ) -> Router {
     let tokens = Arc::new(auth::Tokens::new(tokens, groups.clone(), ledger.clone()));
@@ -84,7 +85,8 @@ pub fn router(
         .route("/api/jobs/{job}/retire", post(jobs::retire));
     let reading = Router::new()
         .route("/api/time", get(time))
-        .route("/api/schema", get(sql::schema))
+        .route("/api/schema", get(schema::described))
+        .route("/api/schema.toml", get(schema::text))
         .route("/api/sql/plan", post(sql::plan))
         .route("/api/jobs", get(jobs::list))
         .route("/api/jobs/{job}", get(jobs::show))
@@ -106,7 +108,7 @@ pub fn router(
             blobs,
             groups,
             released: Arc::default(),
-            schema: schema.into(),
+            first_schema: schema.into(),
             last_record: Arc::default(),
         })
 }
@@ -131,10 +133,7 @@ impl Shared {
         let unknown =
             || Problem::not_found("unknown_job", "no job has that name or id; see `tally job list`");
         self.read(|catalog| {
-            look(
-                catalog,
-                &Series::find(catalog, job, |job| self.groups.is_retired(&job.id())).ok_or_else(unknown)?,
-            )
+            look(catalog, &Series::find(catalog, job, |job| self.groups.is_retired(job)).ok_or_else(unknown)?)
         })
     }
 }

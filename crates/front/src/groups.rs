@@ -7,7 +7,7 @@ use std::{
 };
 
 use ledger_client::{Directory, DirectoryCopy, Ledger, LedgerError};
-use protocol::{GroupId, Hash};
+use protocol::{CheckedJob, GroupId};
 use tokio::time::timeout;
 use transport::{Client, Replicas};
 
@@ -111,8 +111,8 @@ impl Groups {
         }
     }
 
-    pub fn is_retired(&self, id: &Hash) -> bool {
-        self.directory().retired.contains(id)
+    pub fn is_retired(&self, job: &CheckedJob) -> bool {
+        admission::is_retired(job, &self.directory().retired)
     }
 
     /// The directory holds every change that was committed much before this.
@@ -153,6 +153,7 @@ impl Groups {
 #[cfg(test)]
 mod tests {
     use host::Clock;
+    use protocol::Hash;
 
     use super::*;
     use crate::{dispatch::Dispatcher, test_trust};

@@ -19,7 +19,7 @@ use crate::{
 pub async fn run(config: Config) -> anyhow::Result<()> {
     let tls = Tls::new(&config.certificates, Callers::Relays)
         .context("the front's certificate or key is unusable; run `tally init` for new ones")?;
-    let schema = config.schema.parse().context("the schema in the front's configuration is unusable")?;
+    config.schema.parse::<query::Schema>().context("the schema in the front's configuration is unusable")?;
     let gateway = Gateway::new(&config.gateway_seeds)?;
     let threads = Arc::new(Threads::start()?);
     let listener = threads.listen(&config.listen).await?;
@@ -38,9 +38,9 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let groups =
         Groups::follow(config.groups, client, batcher, ledger.clone(), mirror.clone(), spares.clone()).await;
     let blobs = Blobs::start(ledger.clone(), spares, &mirror);
-    let others = public::router(mirror.clone(), blobs.clone(), entrance)
-        .merge(console::router())
-        .merge(engineers::router(mirror.clone(), ledger, blobs, groups.clone(), schema, config.grants));
+    let others = public::router(mirror.clone(), blobs.clone(), entrance).merge(console::router()).merge(
+        engineers::router(mirror.clone(), ledger, blobs, groups.clone(), config.schema, config.grants),
+    );
     let phones = Arc::new(Phones::new(mirror.clone(), groups, gateway, others));
     let vitals = phones.vitals.clone();
 

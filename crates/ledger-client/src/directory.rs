@@ -30,6 +30,17 @@ pub struct Directory {
     pub revoked: BTreeSet<Hash>,
     /// The issuer's key for each run of days, which it sends well ahead.
     pub issuers: BTreeMap<Day, IssuerKey>,
+    /// The newest schema, if it has changed since the fronts were configured. Only fronts read this.
+    pub schema: Option<SchemaVersion>,
+}
+
+/// A schema that the operator applied. Of two, the greater holds.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SchemaVersion {
+    /// Above that of every earlier one.
+    pub serial: u64,
+    /// As in `public/schema.toml`.
+    pub text: String,
 }
 
 /// The whole directory as the ledger once had it, with the ledger's own proof of that.
@@ -109,6 +120,7 @@ impl Directory {
         self.retired.extend(other.retired);
         self.tokens.extend(other.tokens);
         self.revoked.extend(other.revoked);
+        self.schema = self.schema.take().max(other.schema);
         for (day, key) in other.issuers {
             self.issuers.entry(day).or_insert(key);
         }

@@ -25,7 +25,9 @@ use serde::{Deserialize, Serialize};
 use tlog::{Hash, Policy, Witnessed};
 use transport::{CallError, Client, Party, Problem, Replicas, RoleToken};
 
-pub use crate::directory::{Addresses, Directory, DirectoryCopy, Grant, Lineup, Replacement, Weighing};
+pub use crate::directory::{
+    Addresses, Directory, DirectoryCopy, Grant, Lineup, Replacement, SchemaVersion, Weighing,
+};
 
 /// How long a replica holds a follower's request when it has nothing new.
 pub const FOLLOW_WAIT: Duration = Duration::from_millis(500);

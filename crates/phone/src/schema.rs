@@ -160,6 +160,34 @@ impl Schema {
         })
     }
 
+    /// What this schema adds to an `earlier` one, in words. It fails if anything of that one is gone or has changed its
+    /// meaning, because jobs that are running and apps that are installed still rely on it.
+    pub fn additions_to(&self, earlier: &Self) -> Result<Vec<String>, SchemaError> {
+        if let Some(gone) = earlier.tables.iter().find(|table| self.table(&table.name).is_none()) {
+            return Err(SchemaError::Table(gone.name.clone(), "cannot be removed"));
+        }
+        let new_tables = self.tables.iter().filter(|table| earlier.table(&table.name).is_none());
+        let mut additions: Vec<_> = new_tables.map(|table| format!("table {}", table.name)).collect();
+        for old in &earlier.columns {
+            let new = self.columns.iter().find(|column| column.name == old.name);
+            let new = new.filter(|new| new.includes(old)).ok_or_else(|| {
+                SchemaError::Column(
+                    old.name.clone(),
+                    "cannot be removed, lose a value or a table, change its kind, or stop being optional",
+                )
+            })?;
+            additions
+                .extend((new.values.size() > old.values.size()).then(|| format!("values of {}", old.name)));
+            additions.extend(
+                (new.of != old.of && !new.is_built_in()).then(|| format!("{} in more tables", old.name)),
+            );
+        }
+        let is_new =
+            |new: &&Column| !new.is_built_in() && earlier.columns.iter().all(|old| old.name != new.name);
+        additions.extend(self.columns.iter().filter(is_new).map(|column| format!("column {}", column.name)));
+        Ok(additions)
+    }
+
     /// Whether `column` holds domains.
     pub fn holds_domains(&self, column: &str) -> bool {
         self.columns.iter().any(|it| it.name == column && it.values == Values::Domains)
@@ -237,6 +265,24 @@ fn built_in(tables: &[Table]) -> impl Iterator<Item = Column> {
 }
 
 impl Column {
+    /// Whether every row that `earlier` allowed is allowed still.
+    fn includes(&self, earlier: &Self) -> bool {
+        let has_its_tables = match (&self.of, &earlier.of) {
+            (Subject::Events(tables), Subject::Events(before)) => before.iter().all(|it| tables.contains(it)),
+            (of, before) => of == before,
+        };
+        let has_its_values = match (&self.values, &earlier.values) {
+            (Values::Names(names), Values::Names(before)) => {
+                names.iter().collect::<HashSet<_>>().is_superset(&before.iter().collect())
+            }
+            (Values::Range { from, to }, Values::Range { from: least, to: most }) => {
+                from <= least && most <= to
+            }
+            (values, before) => values == before,
+        };
+        has_its_tables && has_its_values && (self.optional || !earlier.optional)
+    }
+
     /// Whether the library fills it in, so that the app cannot give it.
     pub fn is_built_in(&self) -> bool {
         matches!(self.of, Subject::CheckIn(_)) || [HOURS_AGO, Action::COLUMN].contains(&self.name.as_str())

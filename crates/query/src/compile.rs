@@ -60,7 +60,7 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
     question.select.extend(conditional.map(|(name, count)| (name.clone(), count.adds.clone())));
 
     let parts = counters.counts[counters.selected..].iter().map(|(name, _)| name.clone()).collect();
-    let notes = Notes { measures: counters.measures, parts, ..Notes::default() };
+    let notes = Notes { measures: counters.measures, parts, ..options.notes };
     let levels = if question.rollup { 1 + keys.len() as u32 } else { 1 };
     let given: Vec<_> =
         [options.noise].into_iter().chain(counters.counts.iter().map(|(_, it)| it.noise)).collect();

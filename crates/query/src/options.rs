@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use privacy::{Budget, Fraction, METER_DAYS};
 use protocol::{ReleaseKind, Slot, Slots};
+use question::Notes;
 use sqlparser::{
     ast::{Expr, Ident, Spanned},
     tokenizer::Span,
@@ -15,11 +16,23 @@ use crate::{
     parse::{number, text},
 };
 
-const NAMES: [&str; 8] =
-    ["epsilon", "delta", "noise", "max_groups_contributed", "threshold", "days", "releases", "start"];
+const NAMES: [&str; 11] = [
+    "epsilon",
+    "delta",
+    "noise",
+    "max_groups_contributed",
+    "threshold",
+    "days",
+    "releases",
+    "start",
+    "renew",
+    "owner",
+    "description",
+];
 const DAY: u32 = 24;
 /// For 28 days or more. A shorter job gets less, so that fifty jobs fit in what a phone allows.
 const DELTA: f64 = 2e-11;
+const MAX_WORDS_BYTES: usize = 300;
 const WORST_CASE: &str = "worst case";
 
 /// The options, with defaults for those left out.
@@ -33,6 +46,8 @@ pub(crate) struct Options {
     pub k: u64,
     pub slots: Slots,
     pub releases: Vec<ReleaseKind>,
+    /// With the job's owner and description, and whether it renews itself.
+    pub notes: Notes,
 }
 
 impl Options {
@@ -60,7 +75,18 @@ impl Options {
             Some(value) => releases(value, hours)?,
             None => vec![ReleaseKind::new(DAY, Fraction::ONE)],
         };
-        let start = get("start").map_or(Ok(aligned(earliest, &releases)), |value| start(value, earliest))?;
+        let renews = get("renew").map_or(Ok(false), renew)?;
+        let suitable = if renews { next_midnight(earliest) } else { aligned(earliest, &releases) };
+        let start = get("start").map_or(Ok(suitable), |value| start(value, earliest))?;
+        if let Some(value) = get("start").filter(|_| renews && start != next_midnight(start)) {
+            let hint = "give a day, as '2030-01-31', or leave start out";
+            return Err(SqlError::new(
+                value.span(),
+                "a job that renews itself must start at midnight UTC",
+                hint,
+            ));
+        }
+        let words = |name| get(name).map_or(Ok(String::new()), |value| words(name, value));
         Ok(Self {
             budget,
             is_worst_case,
@@ -69,6 +95,12 @@ impl Options {
             k: whole("threshold", 100, 1..=u32::MAX)?.into(),
             slots: Slots::starting(start, hours),
             releases,
+            notes: Notes {
+                owner: words("owner")?,
+                description: words("description")?,
+                renews,
+                ..Notes::default()
+            },
         })
     }
 }
@@ -97,6 +129,25 @@ fn whole(name: &str, value: &Expr, range: RangeInclusive<u32>) -> Result<u32> {
             SqlError::new(value.span(), format!("{name} cannot be {value}"), hint)
         },
     )
+}
+
+fn renew(value: &Expr) -> Result<bool> {
+    let mistake = |_| SqlError::new(value.span(), format!("renew cannot be {value}"), "give TRUE or FALSE");
+    value.to_string().to_lowercase().parse().map_err(mistake)
+}
+
+fn words(name: &str, value: &Expr) -> Result<String> {
+    let words =
+        text(value).filter(|words| words.len() <= MAX_WORDS_BYTES && !words.contains(char::is_control));
+    words.map(str::to_owned).ok_or_else(|| {
+        let hint =
+            format!("give one line in quotes, of at most {MAX_WORDS_BYTES} bytes; it is logged in public");
+        SqlError::new(value.span(), format!("this cannot be the job's {name}"), hint)
+    })
+}
+
+fn next_midnight(earliest: Slot) -> Slot {
+    Slot(earliest.0.div_ceil(DAY).saturating_mul(DAY))
 }
 
 /// A standard deviation, as an option or as an argument of a count.

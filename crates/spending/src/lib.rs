@@ -81,6 +81,16 @@ pub fn spending(job: &CheckedJob, charged: impl Iterator<Item = (Slots, Fraction
     Some(Spending { budget, epsilon_spent, epsilon_left: budget.epsilon - epsilon_spent })
 }
 
+/// The most that one installation can have lost to these jobs together, such as all the terms of a job that renews
+/// itself. `None` if there are none.
+pub fn running_cost(jobs: impl Iterator<Item = Spending>) -> Option<Budget> {
+    let rho = |it: &Spending| {
+        if it.epsilon_spent > 0.0 { Budget { epsilon: it.epsilon_spent, ..it.budget }.rho() } else { 0.0 }
+    };
+    let (rho, delta) = jobs.map(|it| (rho(&it), it.budget.delta)).reduce(|a, b| (a.0 + b.0, a.1 + b.1))?;
+    Some(Budget { epsilon: epsilon(rho, delta), delta })
+}
+
 /// What each day costs a phone that reaches every bound of `job` on every day, and has no meter.
 pub fn daily_rho_at_bounds(job: &Job) -> f64 {
     let kinds =

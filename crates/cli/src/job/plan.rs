@@ -49,7 +49,10 @@ pub async fn run(
             );
             (Schema::EXAMPLE.parse()?, None)
         }
-        None => (read_schema(&target.folder.open()?.schema_path())?.1, Some(target.client(Role::Reader)?)),
+        None => {
+            let client = target.client(Role::Reader)?;
+            (crate::schema::current(&client).await?, Some(client))
+        }
     };
     let now = match &client {
         Some(client) => client.time().await?.witnessed_time,

@@ -65,7 +65,7 @@ impl Stage {
         deployment.fronts().unwrap().into_iter().map(client).collect()
     }
 
-    async fn offer(&self) -> Offer {
+    pub async fn offer(&self) -> Offer {
         let view: View = decode(&persist(async || fetch(&self.site, "/v1/view/0").await).await).unwrap();
         let Ok(Entry::Offer(offer)) = decode(&view.offer.entry) else { panic!("the view has no offer") };
         offer
@@ -104,7 +104,7 @@ fn job(name: &str, epsilon: f64) -> Job {
 }
 
 /// An epsilon at which a phone has room for one such job, and not for two.
-fn greedy() -> f64 {
+pub fn greedy() -> f64 {
     let mut epsilons = (1..800).map(|hundredths| f64::from(hundredths) / 100.0);
     epsilons.find(|epsilon| Limits::default().share_of_day(&job("any", *epsilon)) > 0.6).unwrap()
 }

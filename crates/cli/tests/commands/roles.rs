@@ -160,6 +160,10 @@ async fn cases(site: &Site) -> Vec<Case> {
         amend(|changes| changes.issuers = issuers.clone(), &[Issuer]),
         amend(|changes| changes.retired = [job.id()].into(), &[Front]),
         amend(|changes| changes.retired = [job.id(), nothing].into(), &[]),
+        amend(
+            |changes| changes.schema = Some(ledger_client::SchemaVersion { serial: 1, text: String::new() }),
+            &[],
+        ),
         amend(|changes| changes.revoked = [nothing].into(), &[]),
         amend(|changes| changes.drained = [GroupId(9)].into(), &[]),
         amend(|changes| changes.removed = [GroupId(9)].into(), &[]),

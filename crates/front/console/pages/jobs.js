@@ -2,7 +2,7 @@
 
 import { get } from "../api.js";
 import { aside, h, heading, notice, page, table } from "../dom.js";
-import { budget, nextRelease, stateBadge } from "../job.js";
+import { about, budget, nextRelease, stateBadge } from "../job.js";
 import { number, question, span, time, wait } from "../words.js";
 
 export async function jobs({ query }) {
@@ -21,6 +21,9 @@ export async function jobs({ query }) {
       ),
     );
   }
+  // A job that renews itself has one row. Its page of results has its earlier terms.
+  const renewed = new Set(jobs.map(({ summary }) => summary.renewal_of));
+  const current = jobs.filter(({ summary }) => summary.state !== "ended" || !renewed.has(summary.id));
   const created = jobs.find(({ summary }) => summary.id === query.get("created"));
   return page(
     heading("Jobs", lead, create),
@@ -35,7 +38,7 @@ export async function jobs({ query }) {
       { class: "card jobs" },
       table(
         ["Job", "State", "Budget", "Next release"],
-        jobs.toReversed().map((job) => row(job, now)),
+        current.toReversed().map((job) => row(job, now)),
       ),
     ),
   );
@@ -44,7 +47,7 @@ export async function jobs({ query }) {
 function row(report, now) {
   const [{ summary, job }, next] = [report, nextRelease(report, now)];
   return [
-    [h("a", { href: `#/results/${encodeURIComponent(job.name)}` }, job.name), aside(question(job))],
+    [h("a", { href: `#/results/${encodeURIComponent(job.name)}` }, job.name), aside(question(job)), about(summary)],
     [stateBadge(summary), aside(span(job.slots))],
     budget(summary),
     [

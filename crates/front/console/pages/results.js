@@ -2,7 +2,7 @@
 
 import { get, getFile } from "../api.js";
 import { aside, complaint, field, h, heading, notice, page, redraw, select } from "../dom.js";
-import { due } from "../job.js";
+import { about, due } from "../job.js";
 import { chart } from "../results/chart.js";
 import { chip, describe } from "../results/states.js";
 import { breakdown, byRelease } from "../results/tables.js";
@@ -58,7 +58,8 @@ export async function results({ id, query, signal }) {
     h("summary", { class: "button" }, "Other jobs"),
     h("ul", {}, names.map(link)),
   );
-  return page(heading(report.job.name, question(report.job), names.length > 1 && others), trouble, body);
+  const title = heading(report.job.name, question(report.job), names.length > 1 && others);
+  return page(title, about(report.summary, report.running_cost), trouble, body);
 }
 
 const measure = ({ metric }) => (metric.column === 0 ? "phones" : spaced(metric.name));

@@ -113,6 +113,12 @@ impl Client {
         self.post("/api/models", &model).await
     }
 
+    /// The text of the schema that jobs are compiled against.
+    pub async fn schema(&self) -> Result<String, Error> {
+        let text = self.call(Method::GET, "/api/schema.toml", Bytes::new()).await?;
+        String::from_utf8(text.into()).map_err(|error| Error::Garbled(error.to_string()))
+    }
+
     /// Logs a calibrated job, unless it is logged already.
     pub async fn create_job(&self, job: &Job) -> Result<JobReport, Error> {
         self.post("/api/jobs", job).await

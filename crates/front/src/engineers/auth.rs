@@ -34,6 +34,10 @@ pub(super) enum InDoubt {
     Admit,
 }
 
+/// The name of the token that a request showed.
+#[derive(Clone)]
+pub(super) struct Caller(pub String);
+
 pub(super) struct Tokens {
     first: Vec<TokenGrant>,
     groups: Arc<Groups>,
@@ -43,11 +47,14 @@ pub(super) struct Tokens {
 
 pub(super) async fn require(
     State((needed, in_doubt, tokens)): State<(Role, InDoubt, Arc<Tokens>)>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Response {
     match tokens.check(request.headers(), needed, in_doubt).await {
-        Ok(()) => next.run(request).await,
+        Ok(caller) => {
+            request.extensions_mut().insert(caller);
+            next.run(request).await
+        }
         Err(problem) => ([(WWW_AUTHENTICATE, "Bearer")], problem).into_response(),
     }
 }
@@ -57,7 +64,7 @@ impl Tokens {
         Self { first, groups, ledger: ledger.into() }
     }
 
-    async fn check(&self, headers: &HeaderMap, needed: Role, in_doubt: InDoubt) -> Result<(), Problem> {
+    async fn check(&self, headers: &HeaderMap, needed: Role, in_doubt: InDoubt) -> Result<Caller, Problem> {
         let refuse = |code, detail| Problem::new(StatusCode::UNAUTHORIZED, code, detail);
         let shown = bearer(headers)
             .ok_or_else(|| refuse("no_token", "this needs a token; send `Authorization: Bearer <token>`"))?;
@@ -83,7 +90,8 @@ impl Tokens {
                 format!("this needs the {}'s token, and that one is the {}'s", needed.name(), role.name());
             return Err(Problem::new(StatusCode::FORBIDDEN, "wrong_role", detail));
         }
-        Ok(())
+        // The first tokens are named after their roles.
+        Ok(Caller(self.groups.directory().tokens.get(&shown).map_or(role.name(), |grant| &grant.name).into()))
     }
 
     fn role(&self, token: &Hash) -> Option<Role> {

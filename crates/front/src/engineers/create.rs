@@ -3,10 +3,11 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use admission::Refusal;
-use axum::{Json, body::Body, extract::State};
+use axum::{Extension, Json, body::Body, extract::State};
 use bytes::Bytes;
 use ledger_client::Shelf;
 use protocol::{Catalog, CheckedJob, Domain, Entry, Hash, Job, Slot, Trust, decode};
+use question::{Notes, Question};
 use tokio::{
     sync::Semaphore,
     time::{sleep, timeout},
@@ -14,7 +15,9 @@ use tokio::{
 use transport::{Problem, StatusCode, read_body};
 
 use super::{
-    BODY_TIMEOUT, Shared, compute, ledger_down, parse_document,
+    BODY_TIMEOUT, Shared,
+    auth::Caller,
+    compute, ledger_down, parse_document,
     publish::{LOG_TIMEOUT, not_witnessed},
 };
 use crate::api::{JobReport, move_long_lists_out};
@@ -34,18 +37,28 @@ pub(super) struct Neighbours {
     pub now: Slot,
     /// Those that are not retired and did not end before today, oldest first.
     pub jobs: Vec<Arc<CheckedJob>>,
+    /// Those that will be followed by another term.
+    renewing: Vec<Arc<CheckedJob>>,
     /// How many jobs the log held, of any kind.
     logged: usize,
 }
 
-pub(super) async fn from_json(State(shared): State<Shared>, body: Body) -> Result<Json<JobReport>, Problem> {
+pub(super) async fn from_json(
+    State(shared): State<Shared>,
+    Extension(caller): Extension<Caller>,
+    body: Body,
+) -> Result<Json<JobReport>, Problem> {
     let _turn = ARRIVING.acquire().await;
     let body = read_body(body, MAX_JOB_BYTES, BODY_TIMEOUT).await?;
-    log(&shared, compute(move || parse_document(&body)).await?).await
+    log(&shared, compute(move || parse_document(&body)).await?, &caller).await
 }
 
 /// Checks `job`, and logs it unless it is logged already.
-pub(super) async fn log(shared: &Shared, job: Job) -> Result<Json<JobReport>, Problem> {
+pub(super) async fn log(
+    shared: &Shared,
+    job: Job,
+    Caller(token): &Caller,
+) -> Result<Json<JobReport>, Problem> {
     let trust = shared.read(|catalog| Ok(catalog.trust().clone()))?;
     let (job, lists) = compute(move || prepare(job, &trust)).await?;
     if let Ok(report) = shared.describe(&job.id().to_string()) {
@@ -58,6 +71,7 @@ pub(super) async fn log(shared: &Shared, job: Job) -> Result<Json<JobReport>, Pr
         shared.ledger.put_blob(Shelf::Public, list).await.map_err(ledger_down)?;
     }
     let mut obstacle = not_witnessed();
+    let (id, name) = (job.id().short(), &job.name);
     let logging = async {
         let entry = Entry::Job(Job::clone(&job));
         // Optimistic concurrency: the ledger refuses the job if another was logged since the check. So of two
@@ -68,19 +82,29 @@ pub(super) async fn log(shared: &Shared, job: Job) -> Result<Json<JobReport>, Pr
             }
             sleep(RETRY_PAUSE).await;
         }
+        tracing::info!(id, name, token, "created a job");
         shared.describe(&job.id().to_string())
     };
-    timeout(LOG_TIMEOUT, logging).await.unwrap_or(Err(obstacle))
+    timeout(LOG_TIMEOUT, logging).await.unwrap_or_else(|_| {
+        tracing::warn!(id, name, token, "a job is not witnessed yet, and may still be logged");
+        Err(obstacle)
+    })
 }
 
 /// The job as it would be logged, and the lists that were moved out of it. Sizes are checked first.
 pub(super) fn prepare(mut job: Job, trust: &Trust) -> Result<(Arc<CheckedJob>, Vec<Bytes>), Problem> {
     check_name(&job.name)?;
     admission::check_size(&job).map_err(|why| Problem::bad_request("job_too_large", why))?;
-    if let Err(why) = job.question.parse::<question::Question>() {
+    if let Err(why) = job.question.parse::<Question>() {
         return Err(Problem::bad_request(
             "bad_job",
             format!("phones could not read the job's question: {why}"),
+        ));
+    }
+    if Notes::of(&job).renews && !admission::can_renew(&job) {
+        return Err(Problem::bad_request(
+            "bad_job",
+            "a job that renews itself must start and end at midnight UTC",
         ));
     }
     let lists = move_long_lists_out(&mut job);
@@ -100,11 +124,12 @@ impl Shared {
     pub(super) fn neighbours(&self, catalog: &Catalog) -> Neighbours {
         let now = Slot::at(catalog.position().time());
         let jobs = catalog.in_log_order(catalog.jobs()).map(|(_, logged)| &logged.job);
-        let counts = |job: &&Arc<CheckedJob>| {
-            job.slots.end > now.day().slots().start && !self.groups.is_retired(&job.id())
-        };
+        let counts =
+            |job: &&Arc<CheckedJob>| job.slots.end > now.day().slots().start && !self.groups.is_retired(job);
         let jobs = jobs.filter(counts).cloned().collect();
-        Neighbours { trust: catalog.trust().clone(), now, jobs, logged: catalog.jobs().len() }
+        let renewing =
+            admission::renewing(catalog, &self.groups.directory().retired).into_iter().cloned().collect();
+        Neighbours { trust: catalog.trust().clone(), now, jobs, renewing, logged: catalog.jobs().len() }
     }
 
     /// Checks `job` against the log as it is now, and returns how many jobs that holds. `None` if it holds this one.
@@ -162,10 +187,12 @@ impl Neighbours {
             );
             return Err(conflict("name_taken", detail));
         }
-        admission::check(&self.trust, job, &others).map_err(|refusal| match refusal {
-            Refusal::Declined(_) => conflict("phones_would_refuse", refusal.to_string()),
-            Refusal::TooCostly(_) => conflict("too_costly", refusal.to_string()),
-            Refusal::OfferTooLarge(_) => conflict("offer_too_large", refusal.to_string()),
+        admission::check_with_renewals(&self.trust, job, &others, &self.renewing).map_err(|refusal| {
+            match refusal {
+                Refusal::Declined(_) => conflict("phones_would_refuse", refusal.to_string()),
+                Refusal::TooCostly(_) => conflict("too_costly", refusal.to_string()),
+                Refusal::OfferTooLarge(_) => conflict("offer_too_large", refusal.to_string()),
+            }
         })
     }
 }

@@ -53,9 +53,10 @@ pub(super) async fn estimate(
     {
         return Ok(Json(measured));
     }
+    let schema = shared.schema().await?;
     let plan = compute(move || {
         let unplannable = |why| Problem::new(StatusCode::CONFLICT, "no_estimate", why);
-        query::plan(&job, &shared.schema, &Fleet::default()).map_err(unplannable)
+        query::plan(&job, &schema, &Fleet::default()).map_err(unplannable)
     });
     Ok(Json(HeldBack::forecast(plan.await?.phone.share_held_back)))
 }

@@ -1,27 +1,34 @@
 //! Planning and creating jobs from SQL.
 
-use axum::{Json, body::Body, extract::State};
+use axum::{Extension, Json, body::Body, extract::State};
 use protocol::Job;
 use query::{Schema, SqlError};
+use question::Notes;
 use transport::{Problem, StatusCode};
 
 use super::{
-    Shared, compute,
+    Shared,
+    auth::Caller,
+    compute,
     create::{self, Neighbours, check_name, prepare},
     read_document,
 };
 use crate::api::{JobReport, Prospect, Query};
 
-pub(super) async fn schema(State(shared): State<Shared>) -> Json<Schema> {
-    Json(Schema::clone(&shared.schema))
+pub(super) async fn plan(
+    State(shared): State<Shared>,
+    Extension(caller): Extension<Caller>,
+    body: Body,
+) -> Result<Json<Prospect>, Problem> {
+    shared.prospect(read_document(body).await?, caller).await.map(Json)
 }
 
-pub(super) async fn plan(State(shared): State<Shared>, body: Body) -> Result<Json<Prospect>, Problem> {
-    shared.prospect(read_document(body).await?).await.map(Json)
-}
-
-pub(super) async fn create(State(shared): State<Shared>, body: Body) -> Result<Json<JobReport>, Problem> {
-    match shared.prospect(read_document(body).await?).await? {
+pub(super) async fn create(
+    State(shared): State<Shared>,
+    Extension(caller): Extension<Caller>,
+    body: Body,
+) -> Result<Json<JobReport>, Problem> {
+    match shared.prospect(read_document(body).await?, caller.clone()).await? {
         Prospect::Mistake(mistake) => Err(Problem::bad_request("bad_sql", mistake)),
         // A job in SQL is meant for a real fleet, even in a test deployment.
         Prospect::Planned { job, plan, .. } => {
@@ -31,22 +38,27 @@ pub(super) async fn create(State(shared): State<Shared>, body: Body) -> Result<J
             match (plan.phone.refusal, plan.servers.refusal) {
                 (Some(why), _) => refuse("phones_would_refuse", "phones would refuse", why),
                 (_, Some(why)) => refuse("too_costly", "the aggregators have no room for", why),
-                (None, None) => create::log(&shared, *job).await,
+                (None, None) => create::log(&shared, *job, &caller).await,
             }
         }
     }
 }
 
 impl Shared {
-    async fn prospect(&self, query: Query) -> Result<Prospect, Problem> {
+    async fn prospect(&self, query: Query, Caller(token): Caller) -> Result<Prospect, Problem> {
         check_name(&query.name)?;
-        let (schema, neighbours) = (self.schema.clone(), self.read(|catalog| Ok(self.neighbours(catalog)))?);
-        compute(move || prospect(&query, &schema, &neighbours)).await
+        let (schema, neighbours) = (self.schema().await?, self.read(|catalog| Ok(self.neighbours(catalog)))?);
+        compute(move || prospect(&query, &schema, &neighbours, &token)).await
     }
 }
 
-fn prospect(query: &Query, schema: &Schema, neighbours: &Neighbours) -> Result<Prospect, Problem> {
-    let (job, is_logged) = match compile(query, schema, neighbours) {
+fn prospect(
+    query: &Query,
+    schema: &Schema,
+    neighbours: &Neighbours,
+    token: &str,
+) -> Result<Prospect, Problem> {
+    let (job, is_logged) = match compile(query, schema, neighbours, token) {
         Ok(compiled) => compiled,
         Err(mistake) => return Ok(Prospect::Mistake(mistake)),
     };
@@ -54,25 +66,41 @@ fn prospect(query: &Query, schema: &Schema, neighbours: &Neighbours) -> Result<P
     let others: Vec<_> = neighbours.jobs.iter().map(|other| Job::clone(other)).collect();
     let plan =
         query::plan(&job, schema, &query.fleet).map_err(|why| Problem::bad_request("bad_fleet", why))?;
-    let plan = plan.beside(&as_logged, &others);
-    match neighbours.admit(&as_logged) {
-        // The plan itself says when phones or aggregators have no room for the job.
-        Err(problem) if !is_logged && !["phones_would_refuse", "too_costly"].contains(&&*problem.code) => {
-            Err(problem)
-        }
-        _ => Ok(Prospect::Planned { job: job.into(), sections: plan.sections(), plan: plan.into() }),
+    let mut plan = plan.beside(&as_logged, &others);
+    // The plan itself says when phones or aggregators have no room for the job. Only admission looks as far as renewals.
+    if let Some(problem) = neighbours.admit(&as_logged).err().filter(|_| !is_logged) {
+        let refusal = match &*problem.code {
+            "phones_would_refuse" => &mut plan.phone.refusal,
+            "too_costly" => &mut plan.servers.refusal,
+            _ => return Err(problem),
+        };
+        let why = problem.detail.split_once(": ").map_or(&*problem.detail, |(_, why)| why);
+        refusal.get_or_insert(format!("counting the jobs that renew themselves, {why}"));
     }
+    Ok(Prospect::Planned { job: job.into(), sections: plan.sections(), plan: plan.into() })
 }
 
 /// The job that `query` describes, and whether it is logged already. Asking twice must not spend phones' privacy
 /// twice, even if the day has turned in between, so the query is first tried at the start of each job of its name.
-fn compile(query: &Query, schema: &Schema, neighbours: &Neighbours) -> Result<(Job, bool), SqlError> {
-    let starting = |earliest| query::compile(&query.name, &query.sql, schema, earliest);
+/// Unless the query names an owner, the job belongs to the `token` that creates it.
+fn compile(
+    query: &Query,
+    schema: &Schema,
+    neighbours: &Neighbours,
+    token: &str,
+) -> Result<(Job, bool), SqlError> {
+    let starting = |earliest, owner: &str, renewal_of| {
+        let job = query::compile(&query.name, &query.sql, schema, earliest)?;
+        let notes = Notes::of(&job);
+        let owner = if notes.owner.is_empty() { owner.into() } else { notes.owner };
+        Ok(Job { notes: Notes { owner, renewal_of, ..notes }.text(), ..job })
+    };
     for twin in neighbours.jobs.iter().filter(|it| it.name == query.name && it.slots.end > neighbours.now) {
-        let Ok(job) = starting(twin.slots.start) else { continue };
+        let Notes { owner, renewal_of, .. } = Notes::of(twin);
+        let Ok(job) = starting(twin.slots.start, &owner, renewal_of) else { continue };
         if prepare(job.clone(), neighbours.trust()).is_ok_and(|(same, _)| same.id() == twin.id()) {
             return Ok((job, true));
         }
     }
-    Ok((starting(neighbours.now.plus(1))?, false))
+    Ok((starting(neighbours.now.plus(1), token, None)?, false))
 }

@@ -86,13 +86,15 @@ impl Shared {
                 .in_log_order(catalog.models())
                 .map(|(id, model)| PublishedModel { model: model.clone(), offered: offered(id) })
                 .collect(),
-            jobs: catalog
-                .in_log_order(catalog.jobs())
-                .map(|(_, logged)| JobReport {
-                    summary: self.summary(catalog, logged),
-                    job: Job::clone(&logged.job),
-                })
-                .collect(),
+            jobs: (self
+                .summaries(catalog, catalog.in_log_order(catalog.jobs()).map(|(_, it)| it))
+                .into_iter())
+            .map(|summary| JobReport {
+                job: Job::clone(&catalog.jobs()[&summary.id].job),
+                summary,
+                running_cost: None,
+            })
+            .collect(),
         }
     }
 }

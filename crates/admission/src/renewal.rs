@@ -1,0 +1,79 @@
+//! Jobs that renew themselves.
+//!
+//! A job's budget is for a fixed number of days, so a job that lasts is a run of *terms*: the same entry again, starting
+//! when the last one ends. The ledger's planner logs each term a day ahead. A renewing job holds its room in the offer
+//! for good, so no job that is admitted later can crowd out a renewal.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use protocol::{Catalog, CheckedJob, Day, Hash, Job, Slot, Slots, Trust};
+use question::Notes;
+
+use crate::{Refusal, check};
+
+/// Whether `job` is withdrawn. So is a renewal that was logged while the job before it was being retired.
+pub fn is_retired(job: &CheckedJob, retired: &BTreeSet<Hash>) -> bool {
+    retired.contains(&job.id()) || Notes::of(job).renewal_of.is_some_and(|earlier| retired.contains(&earlier))
+}
+
+/// Whether `job` asks to be renewed, and can be. Terms must meet at midnight, or one day's offer would hold two of them.
+pub fn can_renew(job: &Job) -> bool {
+    let is_midnight = |slot: Slot| slot == slot.day().slots().start;
+    Notes::of(job).renews && is_midnight(job.slots.start) && is_midnight(job.slots.end)
+}
+
+/// The jobs that will be followed by another term: those that ask for it, are not retired, and are the last of their name.
+pub fn renewing<'a>(catalog: &'a Catalog, retired: &BTreeSet<Hash>) -> Vec<&'a Arc<CheckedJob>> {
+    let mut last = BTreeMap::<&str, &Arc<CheckedJob>>::new();
+    for (_, logged) in catalog.in_log_order(catalog.jobs()) {
+        let known = last.entry(&logged.job.name).or_insert(&logged.job);
+        if logged.job.slots.start >= known.slots.start || is_retired(known, retired) {
+            *known = &logged.job;
+        }
+    }
+    last.into_values().filter(|job| can_renew(job) && !is_retired(job, retired)).collect()
+}
+
+/// The terms that must be logged now, so that the offers of `today` and tomorrow can hold them. After an outage of the
+/// ledger, terms that have gone by are left out.
+pub fn renewals_due(catalog: &Catalog, retired: &BTreeSet<Hash>, today: Day) -> Vec<Job> {
+    let due = renewing(catalog, retired).into_iter().filter(|job| job.slots.end <= today.slots().end);
+    let terms = due.filter_map(|job| term_on(catalog.trust(), job, today.max(job.slots.end.day())));
+    // An engineer can log a term himself and retire it. Asking for it again would hold up every offer.
+    terms.filter(|term| catalog.index_of(&term.id()).is_none()).map(|term| Job::clone(&term)).collect()
+}
+
+/// [`check`], which also keeps room for the terms to come: those of the `renewing` jobs, and those of `job` itself.
+pub fn check_with_renewals(
+    trust: &Trust,
+    job: &Arc<CheckedJob>,
+    others: &[Arc<CheckedJob>],
+    renewing: &[Arc<CheckedJob>],
+) -> Result<(), Refusal> {
+    // A job takes over from an earlier one of its name, which is then not renewed.
+    let renewing: Vec<_> =
+        renewing.iter().filter(|it| it.name != job.name || it.slots.start > job.slots.start).collect();
+    let renews = can_renew(job);
+    if renewing.is_empty() && !renews {
+        return check(trust, job, others);
+    }
+    // One term takes the place of another, so the offer grows only on a day when a job starts.
+    let starts = others.iter().chain([job]).map(|it| it.slots.start.max(job.slots.start));
+    let days: BTreeSet<_> = starts.filter(|start| renews || *start < job.slots.end).map(Slot::day).collect();
+    days.into_iter().try_for_each(|day| {
+        let later_terms = renewing.iter().filter_map(|it| term_on(trust, it, day));
+        let together: Vec<_> = others.iter().cloned().chain(later_terms).collect();
+        check(trust, &term_on(trust, job, day).unwrap_or_else(|| job.clone()), &together)
+    })
+}
+
+/// The later term of `job` that holds `day`. `None` if the job has not ended by then.
+fn term_on(trust: &Trust, job: &CheckedJob, day: Day) -> Option<Arc<CheckedJob>> {
+    let (length, since_end) = (job.slots.len(), day.slots().start.0.checked_sub(job.slots.end.0)?);
+    let slots = Slots::starting(job.slots.end.plus(since_end / length * length), length);
+    let notes = Notes { renewal_of: Some(job.id()), ..Notes::of(job) }.text();
+    Job { slots, notes, ..Job::clone(job) }.check(trust).ok().map(Arc::new)
+}

@@ -1,0 +1,134 @@
+//! Jobs that renew themselves, and a schema that grows.
+
+use std::fs;
+
+use deployment::{Options, Role};
+use phone::{Config, Limits, MemoryStorage, Phone, Schema};
+use protocol::Slot;
+
+use crate::{
+    admission::{START, Stage, greedy},
+    releases::Phones,
+    running::{persist, to_front, wait_until_offered},
+    site::{eventually, has_row},
+};
+
+fn write(stage: &Stage, name: &str, options: &str, what: &str) {
+    let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS ({options}) {what}");
+    fs::write(stage.site.path(&format!("{name}.sql")), sql).unwrap();
+}
+
+/// Waits until the job that is called `name` in the hour `slot` is on offer, and has enough phones answer it.
+async fn answer(stage: &Stage, name: &str, slot: Slot) {
+    stage.advance_to(slot).await;
+    let job = persist(async || stage.api.job(name).await).await.summary;
+    assert!(job.slots.contains(slot), "{job:?}");
+    wait_until_offered(&stage.site, job.id).await;
+    let (https, front) = to_front(&stage.site);
+    let config = Config::shared(stage.site.deployment().trust().unwrap(), Limits::default());
+    let phones = Phones { config: config.clone(), https, front };
+    for _ in 0..300 {
+        phones.upload(Phone::open(config.clone(), MemoryStorage::default()).unwrap(), slot.time()).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_renews_itself_under_one_name_until_it_is_retired() {
+    let stage = Stage::start(Options::default()).await;
+    let (site, phones) = (&stage.site, "COUNT(*) AS uploads FROM check_ins");
+    let token = site.ok("token create zoe --role engineer");
+    let options = format!("epsilon = {}, threshold = 50, delta = 1e-12, days = 1", greedy());
+    write(&stage, "phones", &format!("{options}, renew = TRUE, description = 'How many check in?'"), phones);
+    eventually(|| site.run(&format!("job create phones.sql --token {}", token.trim())));
+    let logs: String =
+        stage.cluster.with_role(Role::Front).map(|it| fs::read_to_string(it.log_path()).unwrap()).collect();
+    assert!(
+        logs.lines().any(|it| it.contains("created a job") && it.contains(r#"name="phones" token="zoe""#)),
+        "{logs}"
+    );
+    write(&stage, "later", &format!("{options}, start = '2030-02-01'"), phones);
+    site.fails("job create later.sql", "phones would refuse");
+
+    answer(&stage, "phones", START).await;
+    // Its next term needs nothing that the ledger's leader knew.
+    stage.cluster.leader(None).await.unwrap().restart().unwrap();
+    answer(&stage, "phones", START.plus(24)).await;
+    assert!(eventually(|| site.run("job create phones.sql")).contains("logged already"));
+    stage.advance_to(START.plus(49)).await;
+    for number in [1, 2] {
+        site.ok(&format!("release get phones {number} --wait"));
+    }
+    let export = site.ok("release export phones");
+    let days: Vec<_> =
+        export.lines().skip(1).map(|row| (&row[..10], row.split(',').nth(2).unwrap())).collect();
+    assert_eq!(days, [("2030-01-01", "0"), ("2030-01-02", "0")], "no hour is missed between terms: {export}");
+
+    let (shown, report) = (site.ok("job show phones"), persist(async || stage.api.job("phones").await).await);
+    for words in ["owner zoe", "about How many check in?", "renews every", "so far epsilon"] {
+        assert!(has_row(&shown, words), "{words:?} is not in {shown}");
+    }
+    let so_far = report.running_cost.unwrap().epsilon;
+    assert!(
+        1.3 * greedy() < so_far && so_far < 1.5 * greedy(),
+        "two terms cost about √2 times one: {so_far}"
+    );
+
+    site.ok("job retire phones");
+    let logged = stage.api.jobs().await.unwrap().len();
+    eventually(|| site.run("job create later.sql"));
+    stage.advance_to(START.plus(24 * 6)).await;
+    // An offer for the new day shows that the planner has been through it.
+    persist(async || {
+        anyhow::ensure!(stage.offer().await.slots.contains(START.plus(24 * 6)), "the offer is an old one");
+        Ok(())
+    })
+    .await;
+    assert_eq!(stage.api.jobs().await.unwrap().len(), logged + 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_schema_grows_while_the_deployment_runs_and_never_shrinks() {
+    let stage = Stage::start(Options::default()).await;
+    let site = &stage.site;
+    write(
+        &stage,
+        "calls",
+        "epsilon = 0.2",
+        "platform, kind, COUNT(*) AS calls FROM calls WHERE platform <> 'web' GROUP BY ALL",
+    );
+    let first = eventually(|| site.run("schema show"));
+    assert_eq!(first, Schema::EXAMPLE);
+    site.fails("job create calls.sql", "there is no table calls");
+
+    let more =
+        "[[table]]\nname = 'calls'\n[[column]]\nname = 'kind'\nof = 'calls'\nvalues = ['voice', 'video']\n";
+    let grown = first.replace("[\"android\", \"ios\"]", "[\"android\", \"ios\", \"web\"]") + more;
+    fs::write(site.path("grown.toml"), &grown).unwrap();
+    let said = site.ok("schema apply grown.toml");
+    assert!(
+        ["table calls", "column kind", "values of platform"].iter().all(|it| said.contains(it)),
+        "{said}"
+    );
+    assert!(site.ok("schema apply grown.toml").contains("adds no"));
+    assert_eq!(fs::read_to_string(site.deployment().schema_path()).unwrap(), grown);
+    // As an engineer's own copy of the folder would be.
+    fs::write(site.deployment().schema_path(), &first).unwrap();
+    site.ok("job create calls.sql");
+
+    for (right, wrong, complaint) in [
+        (more, "", "table calls"),
+        (", \"web\"]", "]", "column platform"),
+        ("to = 64", "to = 63", "column app_version"),
+        ("values = ['voice', 'video']", "from = 0\nto = 1", "column kind"),
+    ] {
+        fs::write(site.path("shrunk.toml"), grown.replace(right, wrong)).unwrap();
+        site.fails("schema apply shrunk.toml", complaint);
+    }
+    // The fronts' configuration still has the first schema.
+    for front in stage.cluster.with_role(Role::Front) {
+        front.kill();
+        fs::remove_dir_all(front.data_folder()).unwrap();
+        front.start().unwrap();
+    }
+    assert_eq!(eventually(|| site.run("schema show")), grown);
+}
