@@ -45,12 +45,12 @@ def seal_and_send(phone, new_route, verified, token, kind):
 
 
 def replay(phone, new_route):
-    send(new_route, phone.sealed.upload.body)
+    send(new_route, phone.saved.upload.body)
 
 
 def junk(phone, new_route):
-    body, chance = phone.sealed.upload.body, phone.chance
-    at, next_slot = chance.randrange(len(body)), (phone.sealed.upload.slot + 1).to_bytes(4, "little")
+    body, chance = phone.saved.upload.body, phone.chance
+    at, next_slot = chance.randrange(len(body)), (phone.saved.upload.slot + 1).to_bytes(4, "little")
     flipped = body[:at] + bytes([body[at] ^ 1 << chance.randrange(8)]) + body[at + 1 :]
     relabelled = body[:65] + next_slot + body[69:]
     low_order = body[:69] + bytes(32) + body[101:]
@@ -80,13 +80,11 @@ def out_of_bounds(phone, new_route):
 
 
 def spent_token(phone, new_route):
-    verified = refreshed(phone, new_route, phone.sealed.token)
-    day, first_day = verified.slot // 24, phone.sealed.verified.slot // 24
+    verified = refreshed(phone, new_route, phone.saved.token)
+    day, first_day = verified.slot // 24, phone.saved.verified.slot // 24
     # On another day of its run, the token is as good as new.
     if day == first_day or phone.run_of(day) != phone.run_of(first_day):
-        seal_and_send(
-            phone, new_route, verified, phone.sealed.token, "spent-token" if day == first_day else "bad-token"
-        )
+        seal_and_send(phone, new_route, verified, phone.saved.token, "spent-token" if day == first_day else "bad-token")
 
 
 def racing_token(phone, new_route):

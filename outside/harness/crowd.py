@@ -69,6 +69,7 @@ class Street:
             outcome = phone.wake(route)
         (self.done if outcome in ("saved", "closed", "refused", "day-used") else self.waiting).append(phone)
         if outcome == "saved":
+            phone.saved = phone.sealed
             self.saved.append(phone)
         with self.progress.streak.get_lock():
             self.progress.tried.value += 1

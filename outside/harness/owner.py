@@ -29,7 +29,8 @@ class OwnedPhone(Phone):
         self.site, self.chance, self.account = site, chance, f"{accounts.PREFIX}{unique_number()}"
         # Checking the same jobs for every phone would leave little time to send anything.
         self.shelf.good_jobs, self.shelf.blobs = shelf.good_jobs, shelf.blobs
-        self.sealed = None
+        # Its last honest upload, and the last that was saved. Only a saved upload's token is known to be spent.
+        self.sealed = self.saved = None
 
     def wake(self, route):
         """One attempt at today's check-in. Returns the receipt's meaning, or the refusal's code."""
