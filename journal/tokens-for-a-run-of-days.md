@@ -71,3 +71,6 @@ The fastest of 200 rounds of 50, in µs, on a busy Xeon:
 No library is faster than the one that we have. An exponent of 3 would save 9 µs, and we know of no attack on it with PSS. We kept 65,537, because FIPS 186 forbids
 anything smaller and standard Privacy Pass clients expect it. Intel's multi-buffer library checks eight signatures at once, but it would add C and `unsafe` calls
 to the measured binary, and we did not try it.
+
+One profile of an aggregator that was opening batches as fast as it could, for 8 s, shows what is left. RSA with its SHA-384 took 46% of the samples, X25519 and
+SHA-256 took 12%, the table of ids 7%, counting 20 jobs 6% and the kernel 6%. So the check is now the largest cost, and it lies inside the library.
