@@ -2,7 +2,7 @@
 
 Five bars could not be read from `tally bench`: it either did not measure them, or could not have shown a miss. All
 figures here are single runs on a 32-core Xeon that was busy with other work (a load average of 20 to 110). They
-explain choices, and are not results; those are in `docs/benchmarks.md`.
+explain choices, and are not results; those are in [earlier-benchmarks.md](earlier-benchmarks.md).
 
 ## Overload: the generator was the queue
 

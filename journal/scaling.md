@@ -1,6 +1,6 @@
 # Measuring scale
 
-The figures are in [the benchmarks](../docs/benchmarks.md#scale). Unless it says otherwise, each run was made once, on shared virtual
+The figures are in [the earlier benchmarks](earlier-benchmarks.md#scale). Unless it says otherwise, each run was made once, on shared virtual
 machines whose network tunnel uses their own cores.
 
 ## Which generator
@@ -99,7 +99,7 @@ Our script also gave each trial the next one's binary. That touched only the col
 
 ## A stricter yardstick
 
-Taking each row's best trial rewards luck. So for `a1058b2` we fixed [a search and a rule](../docs/benchmarks.md#from-1-to-8-groups) beforehand, and
+Taking each row's best trial rewards luck. So for `a1058b2` we fixed [a search and a rule](earlier-benchmarks.md#from-1-to-8-groups) beforehand, and
 it gave 63%. We had also meant to report the highest rate that held twice, but three sets held none twice. The trials of turns ran between
 the search's third pair and its fourth.
 
@@ -110,7 +110,7 @@ machine, a longer wait in fronts that serve many groups, or fronts on their own 
 ## Relief and weights
 
 We then let [followers relieve a late leader](relieving-the-leader.md), and gave groups [weights](weights.md). Three more searches followed, each
-with its rules written first. [Their figures](../docs/benchmarks.md#from-1-to-8-groups) are in the benchmarks. **The bar is still missed.**
+with its rules written first. [Their figures](earlier-benchmarks.md#from-1-to-8-groups) are in the earlier benchmarks. **The bar is still missed.**
 
 1. **Machines of one core, a front beside each aggregator.** Eight groups missed four times, from 432,000/s down to 322,000, and we stopped two pairs short
    of the six planned. The hosts took 3 to 3.8 cores from the 24 servers, against 0.6 to 1.4 when the same machines ran as single sets. We suppose that they

@@ -1,7 +1,7 @@
 # A round's handshakes and writes are done together
 
 Figures are from a Xeon with IFMA that was busy with other work, where the same binary varies by a tenth between runs.
-Shares of a profile are steadier than microseconds there. [The benchmarks](../docs/benchmarks.md) have quiet runs.
+Shares of a profile are steadier than microseconds there. [The earlier benchmarks](earlier-benchmarks.md) have quiet runs.
 
 ## Every direct check-in shook hands twice
 
