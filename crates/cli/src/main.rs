@@ -116,10 +116,6 @@ enum Command {
     Run(run::Args),
 }
 
-/// A TLS handshake makes hundreds of small allocations, and the system's allocator took an eighth of a relay's time.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 #[tokio::main]
 async fn main() -> ExitCode {
     let outcome = match Command::parse() {
