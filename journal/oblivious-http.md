@@ -43,6 +43,8 @@ Two later pairs cost more all round (`off` 49 and 58 µs, `on` 84 and 99); `on` 
 One overload run there (`--overload --rate 12000`, 2 cores) answered every check-in and released the right numbers, but with a p99 of seconds, and
 was not back under 100 ms by its end. A front's refusal now comes after the phone has sealed, since the relay goes on serving views.
 
+(Bare forwarding has since [become the default](bundles.md).)
+
 **Bare forwarding is the way round the second exchange**, and we kept it. An upload is already sealed, of a fixed size, with a receipt that only the
 aggregator can write, and what hides the phone from the front is the relay, not the wrapping. The relay then also learns the offer, key and slot, the
 verdict, and that a retry is one; from the view that it served and the caller's address it could guess most of that. The default is still
