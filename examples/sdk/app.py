@@ -56,6 +56,7 @@ def describe(tally, model):
             "region": Value.NAME("PT"),
         }
     )
+    tally.name_domains(True)  # only if the user has agreed
 
 
 def warn(tally):
@@ -63,7 +64,6 @@ def warn(tally):
     columns = {"link_category": Value.NAME("download"), "sender": Value.NAME("contact"), "score": Value.INTEGER(9)}
     tally.record_event("links_scanned", {})
     # The phone keeps only parcel-fee.example of this link, and only if the user has agreed to that.
-    tally.name_domains(True)
     link = {"link_domain": Value.NAME("https://zoe.parcel-fee.example/pay"), "confidence": Value.INTEGER(934)}
     tally.record_action(tally.record_warning(columns | link), Action.REPORTED)
     del columns["score"]

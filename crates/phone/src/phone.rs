@@ -48,7 +48,7 @@ impl<S: Storage> Phone<S> {
     /// Sets the columns that describe the phone, such as its region. Jobs that count check-ins see them, and
     /// warnings recorded from now on take from them any column that they lack.
     pub fn describe(&mut self, columns: Columns) -> Result<(), StorageError> {
-        self.note(|state| state.columns = columns)
+        self.configure(|state| state.columns = columns)
     }
 
     /// The columns that describe the phone.
@@ -84,7 +84,7 @@ impl<S: Storage> Phone<S> {
     /// opt-out. Turning it off wipes the domains that have not been sealed yet.
     pub fn name_domains(&mut self, is_on: bool) -> Result<(), StorageError> {
         let config = self.config.clone();
-        self.note(|state| {
+        self.configure(|state| {
             state.names_domains = is_on;
             state.keep_to_consent(&config);
         })
@@ -174,6 +174,11 @@ impl<S: Storage> Phone<S> {
         }
         self.config.in_fixed_time(WIPE_TIME, |_| drop(state));
         written
+    }
+
+    /// Writes a setting. An app may well do that between two requests, so it takes a fixed time too.
+    fn configure(&mut self, change: impl FnOnce(&mut State)) -> Result<(), StorageError> {
+        if self.state.opted_out { Ok(()) } else { self.commit(change) }
     }
 
     /// Writes what the app recorded. No request follows from that, so it need not wait.

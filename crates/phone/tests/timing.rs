@@ -105,7 +105,7 @@ fn heavy_jobs() -> Vec<Job> {
     (0..80).map(|number| job_with(&number.to_string(), |job| job.budget = negligible)).collect()
 }
 
-/// The phone wakes, fetches tokens, checks in, loses its receipt and tries again. Returns what the operator saw of
+/// The phone wakes, fetches tokens, is set up, checks in, loses its receipt and tries again. Returns what the operator saw of
 /// that, and what the aggregator saw.
 fn a_day(mut world: World, warnings: Vec<Warning>, glance: Duration) -> (Vec<Event>, Sections) {
     let config = Config::disclosing(world.trust.clone(), Limits::default()).with_clock(Arc::new(Ticking));
@@ -127,6 +127,8 @@ fn a_day(mut world: World, warnings: Vec<Warning>, glance: Duration) -> (Vec<Eve
     see("opened", 0);
     phone.fetch_tokens_with(now, &mut answer).unwrap();
     see("stocked", 0);
+    phone.describe(Columns::default().name("region", "PT")).unwrap();
+    phone.name_domains(false).unwrap();
     phone.check_in_with(now, |request| drop_receipts(request, answer(request))).unwrap_err();
     see("failed", 0);
     let outcome = phone.check_in_with(now, &mut answer).unwrap();

@@ -79,7 +79,7 @@ impl Plan {
         };
         sentences.extend(uploads_afforded.map(|uploads| {
             format!(
-                "A phone can afford {uploads} typical answers in {} days, and holds back the rest. Expect {} of all answers to \
+                "In {} days a phone can afford {uploads} of its typical answers, and holds back the rest. Expect {} of all answers to \
                  be held back, if a tenth of the phones have a third of the {}.",
                 self.slots.len().div_ceil(24).min(METER_DAYS),
                 percent(share_held_back),

@@ -88,7 +88,7 @@ impl Tally {
     /// It throws, and changes nothing, if a column is unknown or missing, or holds what the schema does not allow.
     pub fn describe(&self, columns: HashMap<String, Value>) -> Result<(), TallyError> {
         let columns = self.schema.check_description(&to_pairs(columns))?;
-        Ok(self.phone().describe(columns)?)
+        Ok(self.phone_in_fixed_time().describe(columns)?)
     }
 
     /// Keeps a warning for the next upload, and returns a number for it that never leaves the phone.
@@ -112,7 +112,7 @@ impl Tally {
     /// Says whether this phone may report the domains of links, such as `example.com`. Ask the user first. While it is
     /// off, as it is at first and after an opt-out, a column of domains is not kept and jobs that read one get no answer.
     pub fn name_domains(&self, on: bool) -> Result<(), TallyError> {
-        Ok(self.phone().name_domains(on)?)
+        Ok(self.phone_in_fixed_time().name_domains(on)?)
     }
 
     /// Whether it may.

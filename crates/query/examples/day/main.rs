@@ -1,5 +1,5 @@
 //! Lives a day of a whole fleet, phone by phone, releases it with the aggregators' own calibration and noise, and
-//! sets the outcome beside the plan. The figures in `docs/jobs.md` come from here.
+//! sets the outcome beside the plan. No phone here holds anything back: `month` has the meters.
 //!
 //! ```sh
 //! cargo run --release -p query --example day -- [NAME=VALUE]... examples/jobs/*.sql

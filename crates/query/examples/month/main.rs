@@ -14,6 +14,7 @@ mod totals;
 use std::{env, error::Error, fs, path::Path, thread};
 
 use phone::Limits;
+use protocol::Job;
 use query::{Crowd, Fleet, Schema, compile};
 use question::{CHECK_INS, Question};
 
@@ -44,6 +45,24 @@ fn main() -> Result<(), Box<dyn Error>> {
             }
         }
     }
+    let (world, epsilon) = simulate(kind, jobs, &schema, &fleet, seed, threads)?;
+    println!(
+        "{kind:?} fleet of {} phones, seed {seed}. The most that one was charged in 28 days: epsilon {epsilon:.3}",
+        fleet.phones
+    );
+    world.series.iter().for_each(|series| report::print(series, &world, seed));
+    Ok(())
+}
+
+/// Returns the world after its eight weeks, and the most epsilon that any phone was charged in 28 days.
+fn simulate(
+    kind: Kind,
+    jobs: Vec<Job>,
+    schema: &Schema,
+    fleet: &Fleet,
+    seed: u64,
+    threads: u64,
+) -> Result<(World, f64), Box<dyn Error>> {
     // Jobs on check-ins cost every phone the same each day, so they are charged once, by lowering its limit.
     let (mut limits, mut series) = (Limits::default(), Vec::new());
     for job in jobs {
@@ -55,7 +74,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             series.push(Series::new(job, question, weeks_in)?);
         }
     }
-    let world = World::new(kind, Crowd::new(&schema, &fleet), &schema, &fleet, series, limits);
+    let world = World::new(kind, Crowd::new(schema, fleet), schema, fleet, series, limits);
     let most = thread::scope(|scope| {
         let share = |thread| (fleet.phones + thread) / threads;
         let world = &world;
@@ -66,10 +85,21 @@ fn main() -> Result<(), Box<dyn Error>> {
     });
     let steady = Limits::default().max_rho() - limits.max_rho();
     let epsilon = privacy::Budget::from_rho(most + steady, 1e-9).epsilon;
-    println!(
-        "{kind:?} fleet of {} phones, seed {seed}. The most that one lost in 28 days: epsilon {epsilon:.3}",
-        fleet.phones
+    Ok((world, epsilon))
+}
+
+#[test]
+fn the_plan_forecasts_what_an_uneven_fleet_holds_back() {
+    let (schema, fleet) = (Schema::EXAMPLE.parse().unwrap(), Fleet { phones: 100_000, ..Fleet::default() });
+    let sql = include_str!("../../../../examples/jobs/warnings-by-region.sql")
+        .replace("noise = 6.5", "noise = 3.5");
+    let job = compile("warnings-by-region", &sql, &schema, FIRST_DAY.slots().start).unwrap();
+    let planned = query::plan(&job, &schema, &fleet).unwrap().phone.share_held_back;
+    let (world, epsilon) = simulate(Kind::Uneven, vec![job], &schema, &fleet, 1, 1).unwrap();
+    let lived = life::REPORTED.map(|day| world.series[0].share_held_back(day)).sum::<f64>() / 28.0;
+    assert!(planned > 0.03 && (lived / planned - 1.0).abs() < 0.25, "{lived} is not {planned}");
+    assert!(
+        (3.9..=4.0).contains(&epsilon),
+        "a renewal takes some phone to its limit, and none beyond: {epsilon}"
     );
-    world.series.iter().for_each(|series| report::print(series, &world, seed));
-    Ok(())
 }

@@ -26,10 +26,7 @@ struct Release {
 type Cohort = ([Vec<u64>; 2], Option<Vec<i64>>);
 
 pub fn print(series: &Series, world: &World, seed: u64) {
-    let held_back = |day: u32| {
-        let [all, held_back] = &series.sections[day as usize];
-        f64::from(held_back.load(Relaxed)) / f64::from(all.load(Relaxed).max(1))
-    };
+    let held_back = |day| series.share_held_back(day);
     let (mean, _, most) = spread(REPORTED.map(held_back));
     println!(
         "\n{}: held back {:.2}% of answers, and {:.2}% on the worst day",

@@ -19,7 +19,7 @@ pub struct Series {
     /// By hour.
     pub tariffs: Vec<Tariff>,
     /// By day: the sections that were not empty, and those of them that were held back.
-    pub sections: Vec<[AtomicU32; 2]>,
+    sections: Vec<[AtomicU32; 2]>,
     /// By reported hour, cohort and column: the truth with no bounds, and what aggregators hold.
     sums: Vec<[AtomicU32; 2]>,
 }
@@ -39,6 +39,11 @@ impl Series {
         let zeros = |count| (0..count).map(|_| Default::default()).collect();
         let sums = zeros(24 * REPORTED.len() * cohorts * job.columns());
         Ok(Self { job, question, tariffs, sections: zeros(DAYS as usize), sums })
+    }
+
+    pub fn share_held_back(&self, day: u32) -> f64 {
+        let [all, held_back] = &self.sections[day as usize];
+        f64::from(held_back.load(Relaxed)) / f64::from(all.load(Relaxed).max(1))
     }
 
     pub fn is_released(&self) -> bool {
