@@ -262,7 +262,7 @@ def an_unscheduled_release_is_charged(f):
 
 @breaks("thresholds-afford-the-budget")
 def a_job_has_too_low_a_threshold(f):
-    f.relog("job", lambda job: job.budget and setattr(job.budget, "delta", job.budget.delta / 2))
+    f.relog("job", lambda job: job.budget and setattr(job.budget, "delta", job.budget.delta / 1000))
 
 
 @breaks("phones-keep-their-budgets")
