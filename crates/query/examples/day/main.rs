@@ -83,8 +83,9 @@ fn checked(job: Job) -> CheckedJob {
 
 #[test]
 fn plans_agree_with_a_simulated_week() {
-    let schema: Schema = Schema::EXAMPLE.parse().unwrap();
-    // Few phones, often warned, put as many cohorts near the threshold in a fraction of the time.
+    // Few phones, often warned, put as many cohorts near the threshold in a fraction of the time. Reports of scams are
+    // made more common by the same factor of 40. Otherwise one cohort decides that job's share, and a week is too few draws.
+    let schema: Schema = Schema::EXAMPLE.replace("share = 0.005,", "share = 0.2,").parse().unwrap();
     let fleet = Fleet { phones: 150_000, warned: 0.8, ..Fleet::default() };
     let folder = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/jobs")).unwrap();
     let job =
