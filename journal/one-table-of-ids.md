@@ -39,6 +39,10 @@ The top 12 bits of the name pick one of 4,096 shards, so a cell has 96 bits. We 
 `cargo run --release -p id-table --example fill 40000000`, three times, on a Xeon with twice as much work as cores: 579 MB of cells and 574 MB resident, which is 14.5 bytes an id.
 An insert took 677, 842 and 878 ns, and the slowest 512 in a row took 1.9, 3.3 and 2.1 ms. That is slower than the old sets, and under 3 µs of a check-in on three replicas.
 
+**One day's measurement hid a leak.** We assumed that the allocator would give yesterday's blocks to today's table. It keeps them for the thread that first asked, and commands are applied
+on a pool of threads. In the worst case, with each day of 20 million filled by another thread, the peak was 299, 577 and 769 MB on three days. A dropped table now leaves its blocks in a
+list from which the next one draws, and the same three days peak at 300, 307 and 308 MB.
+
 ## On disk
 A checkpoint cannot write a table that changes everywhere. So fingerprints also go, in order of arrival, into the same kind of chunk log that holds large jobs' cells, at 14 bytes each. Full chunks
 are on disk only. A restore reads them on up to eight threads, which insert into the shards at once, and it holds one chunk for each thread. A replica that has not caught up yet drops its

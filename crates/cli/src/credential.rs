@@ -6,7 +6,7 @@ use crate::{output::say, target::Folder};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Any name. Each gets one token a day
+    /// Any name. Each gets tokens for one upload a day
     account: String,
     #[command(flatten)]
     folder: Folder,

@@ -136,6 +136,14 @@ mod tests {
     }
 
     #[test]
+    fn a_table_knows_nothing_of_the_one_whose_memory_it_takes_over() {
+        for _ in 0..3 {
+            let mut table = IdTable::default();
+            assert!((0..100_000).all(|number| table.insert(fingerprint(number, 1)) == Use::First));
+        }
+    }
+
+    #[test]
     fn a_table_that_several_threads_restore_knows_everything() {
         let mut table = IdTable::default();
         std::thread::scope(|scope| {

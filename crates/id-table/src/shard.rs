@@ -3,14 +3,21 @@
 //! Its cells lie in blocks of one size, and it grows by gaining blocks. So it never frees memory, and leaves the
 //! allocator no holes that are too small to use again.
 
+use parking_lot::Mutex;
+
 use crate::{Fingerprint, SHARD_BITS, Use};
 
 const BLOCK_CELLS: usize = 256;
 
+type Block = Box<[Cell; BLOCK_CELLS]>;
+
+/// The blocks of tables that were dropped. The allocator would keep them for the thread that first asked for them, and a
+/// later table that grew on another thread would then need as much memory again.
+static SPARE_BLOCKS: Mutex<Vec<Block>> = Mutex::new(Vec::new());
+
 #[derive(Default)]
 pub(crate) struct Shard {
-    #[expect(clippy::vec_box, reason = "blocks must not move when the shard grows")]
-    blocks: Vec<Box<[Cell; BLOCK_CELLS]>>,
+    blocks: Vec<Block>,
     len: usize,
 }
 
@@ -51,7 +58,7 @@ impl Shard {
             cells.extend(block.iter().filter(|cell| !cell.is_empty()));
             block.fill(Cell::EMPTY);
         }
-        self.blocks.resize_with(needed.max(held + held / 8), || Box::new([Cell::EMPTY; BLOCK_CELLS]));
+        self.blocks.resize_with(needed.max(held + held / 8), empty_block);
         cells.into_iter().for_each(|cell: Cell| *self.place_of(cell) = cell);
     }
 
@@ -72,6 +79,18 @@ impl Shard {
             (block, start) = ((block + 1) % self.blocks.len(), 0);
         }
     }
+}
+
+impl Drop for Shard {
+    fn drop(&mut self) {
+        self.blocks.iter_mut().for_each(|block| block.fill(Cell::EMPTY));
+        SPARE_BLOCKS.lock().append(&mut self.blocks);
+    }
+}
+
+fn empty_block() -> Block {
+    let spare = SPARE_BLOCKS.lock().pop();
+    spare.unwrap_or_else(|| Box::new([Cell::EMPTY; BLOCK_CELLS]))
 }
 
 impl Cell {
