@@ -33,6 +33,12 @@ stale disk loses acknowledged entries. None was seen in a run; each now has a de
 A promise binds the *id*, not the machine. A machine that promised while the others were really fine (F2) just joins them under yet another
 id. Were the machine bound, it would have to force a cold start on a healthy group in order to return.
 
+**A disk from an abandoned history.** This one was found in a run, by a second reader. All three disks were wiped, so the group began again at
+generation 1. Later a single replica was restored to before the wipe, and won the next cold start against two good disks. The loss was reported, but
+one bad disk must lose nothing. Preferring the history that most disks share would fail when the old disk's membership excuses a good machine. So a
+generation's number is now at least the time in milliseconds, which also covers a group that was rolled back. Safety within one history does not depend on
+the clock; only this defence does.
+
 ## Never disturbing a quorum
 A cold start opens with a poll that changes nothing and needs an answer from every member, so a working leader is always seen. If the
 answers show that too many voters' ids have stopped, it proceeds at once; otherwise Raft gets 4 s to elect. Coordinators take turns by

@@ -29,7 +29,7 @@ impl fmt::Display for NodeId {
 /// The life of a group from one cold start to the next.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Generation {
-    /// Higher than any that the cold start heard of.
+    /// Higher than any that the cold start heard of, and usually its time in Unix milliseconds.
     pub number: u64,
     /// Drawn at random, to tell apart coordinators that chose the same number.
     pub tag: u64,

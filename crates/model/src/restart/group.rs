@@ -166,7 +166,7 @@ impl Group {
         let report = |at: MachineId| (!self.machine(at).dead).then(|| (at, self.machine(at).report()));
         let polled = answering.into_iter().map(report).collect::<Option<_>>()?;
         let Decision::Start(_) = decide(SIZE, &polled) else { return None };
-        let generation = next_generation(&polled, tag);
+        let generation = next_generation(&polled, 0, tag);
         let start = ColdStart { generation, polled, promised: BTreeMap::new(), begun: Machines::new() };
         self.cold_starts.push(Arc::new(start));
         Some(())

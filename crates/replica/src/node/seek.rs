@@ -129,7 +129,7 @@ async fn join<S: StateMachine>(node: &Arc<Node<S>>, leader: MachineId, generatio
     if let Answer::Joined(lineage) = node.call(leader, Request::Join(target), JOIN_TIMEOUT).await
         && running.is_none()
     {
-        tracing::info!("joining generation {} as a learner", generation.number);
+        tracing::info!("joining generation {} as a learner", lineage.ordinal());
         node.join(asked_from, target, &lineage).await;
     }
 }
@@ -137,7 +137,8 @@ async fn join<S: StateMachine>(node: &Arc<Node<S>>, leader: MachineId, generatio
 /// Steps 2 and 3 of [`crate::cold_start`]. Giving up at any point is safe: each machine that has
 /// promised goes back to polling, and joins or starts whatever it then finds.
 async fn coordinate<S: StateMachine>(node: &Arc<Node<S>>, polled: Reports) -> Option<()> {
-    let generation = next_generation(&polled, u64::from_le_bytes(random()));
+    let unix_ms = std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
+    let generation = next_generation(&polled, unix_ms, u64::from_le_bytes(random()));
     let invited: Machines = polled.keys().copied().collect();
     let promises = polled.into_iter().map(|(machine, polled)| {
         let request = Request::Promise { generation, invited: invited.clone(), polled: polled.into() };
@@ -165,7 +166,7 @@ async fn coordinate<S: StateMachine>(node: &Arc<Node<S>>, polled: Reports) -> Op
     join_all(losers.map(begin)).await.into_iter().collect::<Option<()>>()?;
     begin(plan.winner).await?;
 
-    let (number, winner) = (generation.number, node.peers.name(plan.winner));
+    let (number, winner) = (plan.lineage.ordinal(), node.peers.name(plan.winner));
     if plan.may_have_lost && !plan.lineage.0.is_empty() {
         tracing::error!(
             "generation {number} starts from the log of {winner}; acknowledged commands may be lost"

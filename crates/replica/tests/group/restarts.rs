@@ -277,3 +277,35 @@ async fn a_loser_fetches_only_the_frozen_parts_that_it_lacks() {
     assert!((PART..3 * PART).contains(&(fetched as usize)), "fetched {fetched} bytes");
     group.check_nothing_lost().await;
 }
+
+#[tokio::test]
+async fn p6_one_disk_from_a_history_that_the_group_has_abandoned_does_not_win_a_cold_start() {
+    for is_wiped in [true, false] {
+        let group = Group::running(3, RARELY).await;
+        group.kill_all().await;
+        let early = [0, 1, 2].map(|machine| group.back_up(machine));
+        // This history gets further, by any count, than the one that will replace it.
+        for _ in 0..3 {
+            group.start_all().await;
+            group.write(0, 5).await;
+            group.until_voters(&[0, 1, 2]).await;
+            group.kill_all().await;
+        }
+        let abandoned = group.back_up(0);
+        for (machine, backup) in early.iter().enumerate() {
+            if is_wiped { group.wipe(machine) } else { group.restore(machine, backup) }
+        }
+        group.acknowledged.lock().clear();
+        group.start_all().await;
+        group.write(0, 5).await;
+        group.until_voters(&[0, 1, 2]).await;
+
+        group.kill_all().await;
+        group.restore(0, &abandoned);
+        group.start_all().await;
+        let acknowledged = group.acknowledged.lock().clone();
+        for machine in 0..3 {
+            assert!(group.read(machine, |it| it.lacks(&acknowledged)).await.is_empty());
+        }
+    }
+}
