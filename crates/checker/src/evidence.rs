@@ -125,6 +125,9 @@ pub struct Fault {
     pub partitions: bool,
     /// A front kept its memory, but the groups could not hear from it.
     pub cuts_off_a_front: bool,
+    /// A front was cut off, or lost its memory.
+    pub hits_a_front: bool,
+    pub restores_disks: bool,
 }
 
 impl Evidence {
@@ -209,12 +212,14 @@ impl Evidence {
             }
             Event::Fault(fault) => {
                 let partitions = PARTITIONS.contains(&fault.action.as_str());
-                let cuts_off_a_front = partitions && fault.nodes.iter().any(|node| node.starts_with("front"));
+                let hits_a_front = fault.nodes.iter().any(|node| node.starts_with("front"));
                 self.faults.push(Fault {
                     at_ms: fault.at_ms,
                     undone_ms: u64::MAX,
                     partitions,
-                    cuts_off_a_front,
+                    cuts_off_a_front: partitions && hits_a_front,
+                    hits_a_front,
+                    restores_disks: fault.action == "restore-old-disk",
                 });
                 let takes_disk = ["wipe-disk", "restore-old-disk"].contains(&fault.action.as_str());
                 if takes_disk && fault.nodes.iter().any(|node| node.starts_with("issuer")) {

@@ -78,14 +78,23 @@ impl<'a> Losses<'a> {
             .find(|loss| loss.group == group && loss.at_ms <= at_ms && self.took_counts(loss, slots))
     }
 
-    /// The loss that allows an acknowledged `upload` to be missing from releases: it came after the upload's last
-    /// receipt, and the group told engineers that it could not confirm the slot.
+    /// The rollback that allows an acknowledged `upload` to be missing from releases. It came after the upload's last
+    /// receipt, some front was unable to reveal it, and the group told engineers that it could not confirm the slot.
     pub fn of_unconfirmed(&self, upload: &Upload) -> Option<&Loss> {
         let key = &self.evidence.keys[&upload.key];
         let is_first_close = |close: &&Close| close.public == key.public && close.slots.contains(upload.slot);
-        let loss = self.between(key.group, upload.last_saved_ms, u64::MAX)?;
+        let faults = || self.evidence.faults.iter();
+        let is_later_rollback = |loss: &&Loss| {
+            (loss.group.is_some() && loss.group == key.group && loss.at_ms >= upload.last_saved_ms)
+                && faults().any(|fault| fault.at_ms == loss.at_ms && fault.restores_disks)
+        };
+        let loss = self.all.iter().find(is_later_rollback)?;
         let close = self.closes.iter().find(is_first_close)?;
-        (close.closing == "unconfirmed" && close.seen_ms >= loss.at_ms).then_some(loss)
+        let a_front_was_silenced = faults().any(|fault| {
+            fault.hits_a_front && fault.at_ms <= close.seen_ms && fault.undone_ms >= upload.last_saved_ms
+        });
+        (close.closing == "unconfirmed" && close.seen_ms >= loss.at_ms && a_front_was_silenced)
+            .then_some(loss)
     }
 
     /// A loss after which a group may have forgotten that it had drawn the noise of a release.

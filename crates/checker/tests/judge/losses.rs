@@ -89,11 +89,13 @@ fn the_ledger_may_lose_only_numbers_that_were_already_made() {
 
 #[test]
 fn an_acknowledged_upload_may_be_missing_only_after_a_loss_and_from_a_slot_that_was_marked_unconfirmed() {
-    let broken = |lost_ms: Option<u64>, closing: &str| {
+    let broken = |loss: Option<(u64, &str)>, also_killed: &str, closing: &str| {
         let mut run = Run::clean();
         run.rows(SERIAL, 0).retain(|(serial, _)| *serial != 100);
-        if let Some(at_ms) = lost_ms {
-            run.fault(at_ms, "restore-old-disk", true);
+        run.fault(31, "kill", false);
+        find!(run, Fault, |it| it.at_ms == 31).nodes = vec![also_killed.into()];
+        if let Some((at_ms, action)) = loss {
+            run.fault(at_ms, action, true);
             find!(run, Fault, |it| it.at_ms == at_ms).groups_lost = vec![0];
         }
         let entry = find!(run, Entry, |it| matches!(it.logged, Logged::Close { .. }));
@@ -102,10 +104,20 @@ fn an_acknowledged_upload_may_be_missing_only_after_a_loss_and_from_a_slot_that_
         checks.filter(|it| it.violations > 0).map(|it| it.check).collect::<Vec<_>>()
     };
     // The other jobs still count that upload, and must agree with the list.
-    let excused = broken(Some(30), "unconfirmed");
+    let rollback = Some((30, "restore-old-disk"));
+    let excused = broken(rollback, "front-1", "unconfirmed");
     assert!(!excused.contains(&"acknowledged-counted") && excused.contains(&"exact-totals"), "{excused:?}");
-    for (lost_ms, closing) in [(None, "unconfirmed"), (Some(30), "frozen"), (Some(0), "unconfirmed")] {
-        assert!(broken(lost_ms, closing).contains(&"acknowledged-counted"), "{lost_ms:?} {closing}");
+    for (loss, also_killed, closing) in [
+        (None, "front-1", "unconfirmed"),
+        (Some((0, "restore-old-disk")), "front-1", "unconfirmed"),
+        (Some((30, "wipe-disk")), "front-1", "unconfirmed"),
+        (rollback, "witness-1", "unconfirmed"),
+        (rollback, "front-1", "frozen"),
+    ] {
+        assert!(
+            broken(loss, also_killed, closing).contains(&"acknowledged-counted"),
+            "{loss:?} {also_killed} {closing}"
+        );
     }
 }
 
