@@ -31,6 +31,9 @@ The first design had two runs. Each spell lasts 15 s.
 Asking wins, and has no estimate to tune. Its price is that a batch in the hands of a frozen replica is hedged after 250 to 600 ms, where it was 100.
 No receipt comes later for that when the replica is the leader, since the election takes as long, and new batches turn away from a late replica at once.
 
+At the full 3,000 a second we have one run, on eight virtual cores that the simulator had already saturated before any disk was slowed. No gap was longer than
+a sync (146, 285 and 859 ms), but its latencies say nothing, and a fifth of its check-ins never finished.
+
 **A bug that the first design found.** A replica that was passed over is probed every half second, but each batch that it ignored put the next probe off.
 Under a steady load it was never probed.
 

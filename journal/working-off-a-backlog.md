@@ -67,3 +67,14 @@ had 830 phones waiting before any fault, against 99. We did not run both builds 
 - **Chosen:** a retry must first make one trip through the simulator's own queue of tasks, and only 16 for each thread may be doing so. An idle
   simulator adds a millisecond or two, and a full one lets through what it can finish. First attempts never wait. The report's `retry_lag_ms` says how
   much was held back: a median of about 4 s in these runs, so the servers met a smaller storm than real phones on that schedule would make.
+
+## Fast retries through the relay: still not shown at full rate
+`workloads/retry-storm.toml` stops every aggregator for 30 s at 3,000 a second, while phones retry every few seconds without end. `tools/bars retry-storm` demands that the
+backlog be gone within 60 s, and that the simulator held no retry back.
+
+| Where | Result |
+|---|---|
+| All servers on one virtual machine, and three generators of eight cores | **Not cleared**: 55% saved by the end. The servers' machine was half idle, but the tunnel that carries its traffic had a full core throughout, and the generators held retries back by 2 to 4 s |
+| One machine with three times as much work as cores, at a third of the rate | Cleared 16 s after the aggregators returned, with every check-in saved. Retries were held back by 6 s at the median |
+
+Neither run tests the bar: the first measured the tunnel, and the second met a smaller storm.
