@@ -24,3 +24,5 @@ integers are false spoils the whole offer: no honest operator logs one.
 
 `Limits::would_accept` asks for the whole sum to fit in the job's busiest slot. That is stricter than the phone's rule, and so
 holds in whatever order an offer lists the jobs.
+
+**Later.** The daily cap remains, but fell to 0.007125, and each phone now also has a meter: see [metering.md](metering.md).
