@@ -85,14 +85,14 @@ impl<S: StateMachine> RaftSnapshotBuilder<Types> for Builder<S> {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let taken = self.taken.get_mut().take();
         let (progress, parts) = taken.ok_or_else(|| io::Error::other("taking a checkpoint panicked"))?;
-        let store = self.store.clone();
+        let (store, meta) = (self.store.clone(), progress.meta());
         let written = self.store.shelve(move |shelf| {
-            let manifest = shelf.write(progress, parts)?;
-            store.adopt(&manifest);
-            // A later checkpoint may have come from the leader meanwhile, and it is the newest that stays.
-            shelf.newest().inspect(|newest| store.note_shelved(newest));
-            Ok(manifest)
+            let newest = shelf.write(progress, parts)?;
+            store.adopt(&newest);
+            store.note_shelved(&newest);
+            Ok(newest)
         });
-        written.await.map(snapshot)
+        // Raft reads only `meta` here. It learns of a later checkpoint from the leader when that one is installed.
+        Ok(Snapshot { meta, snapshot: written.await? })
     }
 }
