@@ -1,5 +1,7 @@
 # Releases that are too large, and too many keys
 
+*The sparse table and its limit of 1 GiB were later replaced: see [oblivious-counting.md](oblivious-counting.md).*
+
 **Problem.** Review found that a partial over 1 GiB, or a release over the 64 MiB of a blob, was retried for ever.
 Sparse counts are padded as if every upload named new cohorts, so with one counter and four cohorts an upload, 11
 million uploads get there. The same padding made checkpoints grow without limit.

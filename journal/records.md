@@ -1,5 +1,7 @@
 # Bounds are applied by reading a record
 
+*Aggregators now apply the same rules without branches, and have no sparse counts: see [oblivious-counting.md](oblivious-counting.md).*
+
 **Problem.** The design had the replica that opens an upload merge repeated cohorts, clamp the counts and pack a
 new record for Raft. That is a second encoder in the measured code, and a pass over every job for every upload.
 

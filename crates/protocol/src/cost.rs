@@ -21,7 +21,7 @@ const ADDING_CELLS: u64 = 4;
 const CACHED_CELLS: u64 = 40;
 /// The work of copying one upload's cells aside, for a large job.
 const STORING_WORK: u64 = 1 << 14;
-/// Measured on one server core: see `docs/benchmarks.md`.
+/// Measured on one server core: see `journal/oblivious-counting.md`.
 const WORK_PER_SECOND: u64 = 500_000_000_000;
 const SORTED_BYTES_PER_SECOND: u64 = 30_000_000;
 const REPLICAS: u64 = 3;
