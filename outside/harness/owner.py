@@ -31,6 +31,7 @@ class OwnedPhone(Phone):
         self.shelf.good_jobs, self.shelf.blobs = shelf.good_jobs, shelf.blobs
         # Its last honest upload, and the last that was saved. Only a saved upload's token is known to be spent.
         self.sealed = self.saved = None
+        self.names_domains = True
 
     def wake(self, route):
         """One attempt at today's check-in. Returns the receipt's meaning, or the refusal's code."""

@@ -52,6 +52,7 @@ def first_jobs(start):
         job("sites", "warnings", slots, [names("site", SITES)], by_action, {2: "1/3", 24: "2/3"}, cohorts=3, k=4),
         job("scores", "warnings", slots, [numbers("score", -3, 12), names("action", ACTIONS)], [], {1: "1"}, 5, k=6),
         job("noisy", "warnings", slots, [numbers("shard", 0, 6)], by_score, {1: "1/2", 4: "1/2"}, k=3, epsilon=900),
+        job("domains", "warnings", slots, [{"column": "site", "domain": "opaque"}], [], {2: "1"}, cohorts=2, k=3),
     ]
 
 

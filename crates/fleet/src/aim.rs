@@ -105,7 +105,12 @@ impl Bits {
     fn section(&mut self, job: &CheckedJob, mut cohorts: std::ops::Range<u64>) {
         for _ in 0..job.max_cohorts {
             let cohort = cohorts.next();
-            self.put(width(job.cohorts()), cohort.map_or(0, |cohort| cohort + 1));
+            if job.is_opaque() {
+                let key = cohort.map(crate::columns::domain_key).unwrap_or_default();
+                key.0.into_iter().rev().for_each(|word| self.put(u64::BITS, word));
+            } else {
+                self.put(width(job.cohorts()), cohort.map_or(0, |cohort| cohort + 1));
+            }
             for counter in &job.counters {
                 self.put(width(counter.cap.into()), cohort.map_or(0, |_| u64::MAX));
             }

@@ -124,6 +124,9 @@ fn live_a_day(world: &World, visit: &mut Visit<'_>, mut row: Vec<u64>, arrival: 
     for &(dimension, value) in model.iter().chain(pin) {
         warnings.iter_mut().chain([&mut row]).for_each(|row| row[dimension] = value);
     }
+    if workload.dimension.iter().any(|dimension| dimension.domains) {
+        visit.phone.name_domains(true).expect(MEMORY_NEVER_FAILS);
+    }
     if !warnings.is_empty() {
         let recorded = warnings.iter().map(|warning| columns::warning(workload, warning)).collect();
         visit.phone.record_all(recorded).expect(MEMORY_NEVER_FAILS);

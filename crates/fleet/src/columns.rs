@@ -6,7 +6,8 @@ use anyhow::{Result, ensure};
 use checker::history::{Contents, SERIAL_COLUMN, Share, Start};
 use phone::Value;
 use phone::{Action, Columns, Warning};
-use protocol::Domain;
+use protocol::{CohortKey, Domain};
+use question::domain_name;
 
 use crate::workload::{Dimension, MODEL_VERSION, Scope, Workload};
 
@@ -17,9 +18,10 @@ const LONGEST_NAME_BYTES: usize = 32;
 /// What a job groups by.
 pub fn dimension(workload: &Workload, dimension: &Dimension) -> protocol::Dimension {
     let range = Domain::Range { first: 0, count: workload.final_size(dimension) };
+    let unnamed = if dimension.domains { Domain::Opaque } else { range };
     protocol::Dimension {
         column: column(dimension).into(),
-        domain: names(dimension).cloned().map_or(range, Domain::Names),
+        domain: names(dimension).cloned().map_or(unnamed, Domain::Names),
     }
 }
 
@@ -34,6 +36,23 @@ pub fn warning(workload: &Workload, row: &[u64]) -> Warning {
     let action = acted.and_then(|(dimension, index)| action(&names(dimension)?[*index as usize]));
     let columns = columns(workload, row, |dimension| !is_action(dimension));
     Warning { columns, action: action.unwrap_or(Action::None) }
+}
+
+/// The key of the domain that has this index in a dimension of `domains`.
+pub fn domain_key(index: u64) -> CohortKey {
+    domain_name::pack(&link(index)).expect("it is a link")
+}
+
+/// What the history calls a released cohort: its number, or the index of the domain that it spells. A key that is
+/// neither gets a number that no phone can have named.
+pub fn cohort_number(key: CohortKey) -> u64 {
+    let index = || domain_name::unpack(key)?.strip_suffix(".example")?.parse().ok();
+    key.number().or_else(index).unwrap_or(u64::MAX)
+}
+
+/// The phone has to cut it down to its registrable domain. The zeros make domains sort as their indexes do.
+fn link(index: u64) -> String {
+    format!("https://www.{index:020}.example/pay")
 }
 
 /// The history's first line.
@@ -74,7 +93,8 @@ pub fn check_size(workload: &Workload) -> Result<()> {
 }
 
 fn columns(workload: &Workload, row: &[u64], wanted: impl Fn(&Dimension) -> bool) -> Columns {
-    let value = |dimension, index: u64| match names(dimension) {
+    let value = |dimension: &Dimension, index: u64| match names(dimension) {
+        None if dimension.domains => Value::Name(link(index)),
         Some(names) => Value::Name(names[index as usize].clone()),
         None => Value::Integer(index as i64),
     };

@@ -130,7 +130,7 @@ impl Recorder {
         self.number(&self.numbers, hash, |numbers| {
             let rows = decode::<Release>(raw).map(|release| release.rows).unwrap_or_default();
             let rows =
-                rows.into_iter().map(|row| (row.cohort.number().unwrap_or(u64::MAX), row.values)).collect();
+                rows.into_iter().map(|row| (crate::columns::cohort_number(row.cohort), row.values)).collect();
             Event::Numbers(history::Numbers { numbers, hash: hash.to_string(), rows })
         })
     }

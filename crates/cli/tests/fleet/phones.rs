@@ -171,3 +171,31 @@ fn phones_refuse_what_the_witnessed_ledger_does_not_hold() {
     };
     assert!(run.sealed().any(|sealed| behind(&sealed)), "no phone took a stale view");
 }
+
+#[test]
+fn domains_that_nobody_listed_are_counted_exactly_though_a_leader_dies() {
+    let run = Run::of(
+        r#"phones = 2000
+        days = 0.25
+        drain_s = 30
+        phase = [{ duration_s = 10, rate = 60 }]
+        dimension = [{ name = "site", cardinality = 5000, zipf = 1.2, domains = true }]
+        job = [
+          { group_by = ["site"], k = 3, window_h = 2, max_cohorts = 2, audit = true },
+          { group_by = ["site"], k = 3, window_h = 6, max_cohorts = 1, epsilon = 8.0 },
+        ]
+        warnings = { zero_share = 0.3 }
+        hostile = { rate = 10 }
+        fault = [{ at_s = 4, action = "kill", role = "aggregator-leader", for_s = 2 }]"#,
+        "",
+    );
+    assert!(run.jobs().skip(1).all(|job| job.dimensions[0].size == u64::MAX), "they have no list of values");
+    // Only these jobs' rows have a counter.
+    let has_domains = |event: &Event| matches!(event, Event::Numbers(it) if it.rows.len() > 3 && it.rows.iter().all(|(_, values)| values.len() == 2));
+    assert!(run.any(has_domains));
+    let broken = run.broken_once_edited(|event| {
+        let Event::Numbers(numbers) = event else { return };
+        numbers.rows.iter_mut().filter(|(_, values)| values.len() == 2).for_each(|(domain, _)| *domain += 1);
+    });
+    assert!(!broken.is_empty(), "the judge passes counts that are given to the wrong domains");
+}

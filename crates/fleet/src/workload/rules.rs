@@ -109,6 +109,10 @@ fn check_dimension(dimension: &Dimension) -> Result<()> {
     ensure!(size > 0, "it needs a `cardinality` of at least 1, or some `values`");
     ensure!(dimension.cardinality.is_none_or(|count| count == size), "`cardinality` and `values` disagree");
     ensure!(distinct(dimension.values.iter().flatten()), "`values` repeats a name");
+    ensure!(
+        !dimension.domains || dimension.values.is_none(),
+        "`domains` are made up, so give only a `cardinality`"
+    );
     if let Some(weights) = &dimension.weights {
         ensure!(weights.len() as u64 == size, "it has {size} values but {} `weights`", weights.len());
         weights.iter().try_for_each(|weight| amounts([("weights", *weight)]))?;
@@ -119,7 +123,11 @@ fn check_dimension(dimension: &Dimension) -> Result<()> {
 
 fn check_job(file: &File, job: &Job) -> Result<()> {
     for name in &job.group_by {
-        let scope = file.dimension[file.dimension_named(name)?].scope;
+        let Dimension { scope, domains, .. } = file.dimension[file.dimension_named(name)?];
+        ensure!(
+            !domains || job.group_by.len() == 1,
+            "{name:?} holds domains, so nothing else can be grouped by with it"
+        );
         ensure!(
             job.metric == Metric::Warnings || scope == Scope::Phone,
             "the metric \"uploads\" takes only dimensions whose scope is \"phone\", which {name:?} is not"

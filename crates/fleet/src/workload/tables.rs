@@ -83,6 +83,8 @@ pub struct Dimension {
     #[serde(default)]
     pub zipf: f64,
     pub weights: Option<Vec<f64>>,
+    #[serde(default)]
+    pub domains: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
