@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use privacy::Fraction;
 use protocol::{service::*, *};
+use question::{Question, Value, domain_name};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -61,10 +62,31 @@ pub fn jobs(input: &[u8]) -> bool {
     _ = phone::Limits::default().would_accept(&job, []);
     let layout = Layout::new(vec![job.clone()]).expect("one job always fits");
     let cells = cells(&layout, record, 0);
+    if let Ok(question) = job.question.parse::<Question>() {
+        let rows = [
+            Value::Integer(i64::MIN),
+            Value::Integer(1),
+            Value::Name(String::from_utf8_lossy(record).into()),
+        ];
+        let counted = question.cells(&job, rows.into_iter().map(EveryColumn), &());
+        assert!(
+            counted.len() <= job.max_cohorts as usize && counted.iter().all(|it| job.has_cohort(it.cohort))
+        );
+    }
+    cells.iter().for_each(|cell| drop(domain_name::unpack(cell.cohort)));
     let mut numbers = cells.iter().filter(|_| !job.is_opaque()).map(|cell| cell.cohort.number().unwrap());
     assert!(numbers.all(|number| job.cohort(&job.positions(number)) == number));
     assert!(self::cells(&layout, &layout.pack(|_| cells.clone()), 0) == cells);
     true
+}
+
+/// A row whose columns all hold the same.
+struct EveryColumn(Value);
+
+impl question::Row for EveryColumn {
+    fn get(&self, _: &str) -> Option<&Value> {
+        Some(&self.0)
+    }
 }
 
 pub fn job_seeds() -> Vec<Vec<u8>> {

@@ -19,7 +19,8 @@ const job = {
   releases: [{ length: 6 }],
 };
 const releases = Array.from({ length: HOURS / 6 }, (_, n) => ({
-  job: "large",
+  // Two terms of one name share the chart.
+  job: n < 80 ? "earlier" : "large",
   slots: { start: START + 6 * n, end: START + 6 * n + 6 },
   standing: { 90: "lost", 100: "not_collected", 111: "pending" }[n] ?? "released",
 }));
@@ -48,7 +49,9 @@ browse("a month of releases, with a million sites", async (page) => {
   await page.route("**/api/jobs", (route) => route.fulfill({ json: [summary] }));
   await page.route("**/api/jobs/large", (route) => route.fulfill({ json: { summary, job } }));
   await page.route("**/api/jobs/large/releases", (route) => route.fulfill({ json: releases }));
-  await page.route("**/api/jobs/large/releases/*/*", (route) =>
+  const earlier = { ...job, slots: { start: START, end: START + 6 * 80 } };
+  await page.route("**/api/jobs/earlier", (route) => route.fulfill({ json: { job: earlier } }));
+  await page.route("**/api/jobs/*/releases/*/*", (route) =>
     route.fulfill({ json: report(route.request().url().split("/").at(-2)) }),
   );
   await page.goto(link);
