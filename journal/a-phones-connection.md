@@ -30,7 +30,7 @@ which the old build was refusing, had 358 and 200.
 
 ## What we left
 
-- **mimalloc**, for the third time, and for C's allocations too (the commit "Try mimalloc as the allocator of tally"). Side by side it took 165 and 194 µs against 171 and 200. On
+- **mimalloc**, for the third time, and for C's allocations too (`1e1a89f`, removed in the commit after it). Side by side it took 165 and 194 µs against 171 and 200. On
   a quiet EPYC without IFMA, in overload, it took 251, 191 and 250 against 243, 268 and 221. A front's memory went from 43 MB to about 80. Allocation was still 9% of
   the profile, so we think that the cost is first touching cold memory, whoever hands it out.
 - **Our own HTTP/1.1 and event loop.** hyper and tokio are now 8% together. The enclave needs hyper anyway, so we would add a parser's worth of risk and delete

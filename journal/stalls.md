@@ -29,6 +29,12 @@ little else meanwhile, it refuses nothing for twice that long. That covers its o
 
 On two cores at 4,000 and 12,000 a second, which was well over half of what they could do, the same six had 0, 273, 10 and 0, 0, 0.
 
+We put the 21 down to the receipts. When the *next* server stalls, a thread goes on serving views and sees no gap, and then has 200 ms of receipts to send at once.
+So a silence of the next servers of 120 to 500 ms now excuses every thread too. At 18,000 a second, in turn, a front's stall left 0, 19 and 0 unsaved before, and
+0, 0 and 0 after. That is too few runs to prove the cause. The other five cases then had none, in one run each.
+
+Overload is still shed. With `--overload --seconds 5` on two cores, once each, refusals had a p99 of 72 ms in `direct` and 69 in `pooled`, and saved check-ins 295 and 313.
+
 ## The front's own rule, and the check-ins that went unsaved
 
 One benchmark at a third of the capacity had left 22,936 check-ins unsaved, and [nobody knew why](refusing-quickly.md#refusals-below-capacity). Besides the thread's rule, a front

@@ -32,6 +32,8 @@ struct Counts {
     waiting: usize,
     /// When the newest upload that has been answered was sent.
     answered_up_to: Option<Instant>,
+    /// When that answer, or a later one, came.
+    last_answer: Option<Instant>,
     /// The shortest wait of late, which is mostly distance, and when it ended.
     quickest: Option<(Duration, Instant)>,
     /// When the present queue was first seen.
@@ -80,12 +82,18 @@ impl Counts {
 
 impl Place<'_> {
     /// Notes their receipts. Not for a refusal, which is quick however long the queue.
-    pub fn answered(self, now: Instant) {
+    ///
+    /// Returns for how long they had waited with no answer coming for anyone: see [`expect_burst`](crate::expect_burst).
+    pub fn answered(self, now: Instant) -> Duration {
         let (mut counts, wait) = (self.backlog.counts(), now - self.sent);
         counts.answered_up_to = counts.answered_up_to.max(Some(self.sent));
         if counts.quickest.is_none_or(|(quickest, at)| wait <= quickest || now > at + QUICKEST_KEPT_FOR) {
             counts.quickest = Some((wait, now));
         }
+        counts
+            .last_answer
+            .replace(now)
+            .map_or(Duration::ZERO, |last| wait.min(now.saturating_duration_since(last)))
     }
 }
 
@@ -135,6 +143,17 @@ mod tests {
     fn under_overload_only_the_excess_is_refused_and_the_wait_comes_back_down() {
         let (refused, longest) = offer(100, 50, |_| false);
         assert!((0.45..=0.5).contains(&refused) && longest < 3 * LATE_BY, "{refused}, {longest:?}");
+    }
+
+    #[test]
+    fn a_silence_is_neither_a_lull_nor_a_long_queue() {
+        let (backlog, start) = (Backlog::default(), Instant::now());
+        let silence = |sent, answered| {
+            let [sent, answered] = [sent, answered].map(|ms| start + Duration::from_millis(ms));
+            backlog.join(1, sent).answered(answered).as_millis()
+        };
+        silence(0, 10);
+        assert_eq!([silence(1000, 1010), silence(1020, 1220), silence(1040, 1225)], [10, 200, 5]);
     }
 
     #[test]

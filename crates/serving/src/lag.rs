@@ -9,6 +9,7 @@
 use std::{
     cell::RefCell,
     ops::Range,
+    sync::Mutex,
     time::{Duration, Instant},
 };
 
@@ -30,10 +31,15 @@ const WAIT_PER_WORK: u32 = 3;
 const STALL: Range<Duration> = Duration::from_millis(50)..Duration::from_millis(500);
 /// It then refuses nothing for this many times the gap. At half the capacity, once would just do.
 const CATCH_UP: u32 = 2;
+/// A shorter silence of the next servers may be only the time that they take over a large batch.
+const SILENCE: Duration = Duration::from_millis(120);
 /// The timer's length, and how long a share stands.
 const TICK: Duration = Duration::from_millis(1);
 
 thread_local!(static LAG: RefCell<Lag> = RefCell::default());
+
+/// Until when every thread is catching up, because the next servers have stalled.
+static BURST_UNTIL: Mutex<Option<Instant>> = Mutex::new(None);
 
 #[derive(Default)]
 struct Lag {
@@ -75,11 +81,20 @@ pub(crate) fn refuses() -> bool {
             if STALL.contains(&passed) && look.worked.saturating_sub(last.worked) < passed / 2 {
                 lag.catching_up_until = lag.catching_up_until.max(Some(now + CATCH_UP * passed));
             }
+            lag.catching_up_until = lag.catching_up_until.max(*BURST_UNTIL.lock().expect("no holder panics"));
             let wait = if lag.is_catching_up(now) { Duration::ZERO } else { lag.wait(now) };
             lag.valve.adjust(wait, passed);
         }
         lag.valve.refuses()
     })
+}
+
+/// Tells the serving threads that the next servers have answered again after `silence`. If that was a stall, its
+/// receipts now come all at once, and the threads shed no load while they send them.
+pub fn expect_burst(silence: Duration) {
+    if (SILENCE..STALL.end).contains(&silence) {
+        *BURST_UNTIL.lock().expect("no holder panics") = Some(Instant::now() + CATCH_UP * silence);
+    }
 }
 
 /// Whether the calling thread is working off what piled up during a stall.
