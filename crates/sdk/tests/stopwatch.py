@@ -14,7 +14,7 @@ import statistics
 import sys
 import tempfile
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from multiprocessing import get_context
 from pathlib import Path
 
@@ -119,7 +119,8 @@ def main():
     table = "\n".join([*table, f"{sum(told for _, _, told in days)} of {sum(kinds)} warned phones counted in time"])
     print(table)
     assert not leaks, f"the phone's warnings show in {leaks}:\n{table}"
-    assert all(sizes == days[0][1] for _, sizes, _ in days), "the sizes of the phone's files show its warnings"
+    seen = Counter((kind, str(sorted(sizes.items()))) for kind, (_, sizes, _) in zip(kinds, days))
+    assert len({sizes for _, sizes in seen}) == 1, f"the sizes of the phones' files differ: {seen}"
 
 
 if __name__ == "__main__":
