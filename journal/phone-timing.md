@@ -52,3 +52,8 @@ takes on. Each figure is the median pause in milliseconds, for phones with no wa
 
 All 200 warned phones finished counting in time: the heaviest offer took about a quarter of a second of the 1.9 s that it is given before
 the cutoff. The largest of eleven z values, 2.2, is what chance gives about one time in four. Nothing has been measured on a real phone.
+
+**An open question.** After the meter and tables of events were added, the run with 400 phones was made three times. The first failed, and its
+message was not kept. The second passed every comparison of times, and failed because the phones' files were not all of one size. The test did not
+yet say which file differed, or whether that followed the warnings. The third, which would have said so, passed: the pause before the upload was 2759.81
+and 2759.64 ms, with no z beyond 2.2. **The cause is not known.** The runs with 48 phones and the deterministic test have not shown it.
