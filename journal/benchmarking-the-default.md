@@ -34,3 +34,15 @@ now ends with "a release is wrong: … says 167, not 164". The copies' cost is c
 ## The floor
 The old floor was a bare hyper server that did its X25519 one at a time. Our servers do eight at once, so they could beat it, and a ratio near 1
 flattered them. The floor is now a sum of parts that no design avoids, each timed alone with the fastest code that we have. It has no HTTP in it.
+
+## The bars on a quiet machine
+`tools/bars` ran once on `0e669de`, on 32 idle cores of an EPYC without AVX-512 IFMA. [The manual](../docs/benchmarks.md#the-bars) has the verdicts.
+
+- **Fronts.** The aggregators spent 127.0, 124.6 and 125.5 µs on a check-in behind twelve fronts, and 121.9, 119.3 and 113.3 behind one, in turn. All servers together spent 279 to 283, and 240 to 258.
+- **8,000 a second.** The simulator took 1,221 µs for each check-in and the servers 385. It began check-ins 6 ms late at the p99.
+- **Slow disks.** The longest gaps were 180, 2,341 and 2,089 ms, and the p99s 438, 12,026 and 15,385. So [what held at 900 a second](slow-disks.md) does not hold at 3,000.
+  253,732 attempts failed as unreachable. We suspect the relay's refusal of views while many uploads wait, and have not traced it.
+- **The retry storm.** 601,575 attempts failed as unreachable and 65,236 as unanswered. The simulator held retries back by 5,149 ms at the p99, so the storm was smaller than the bar asks for.
+- **100 jobs.** The five pairs cost 171 and 188, 193 and 194, 192 and 194, 170 and 191, and 169 and 181 µs. The bar's rate of 10,000 a second was a third of the capacity when it
+  was chosen. With the relay and tokens it takes nine tenths of the two cores, and 1,797 check-ins were not saved. We did not lower the rate and try again.
+- **The stall.** Its search found a capacity of 3,363 a second on two cores, `direct`, at 486 µs each.
