@@ -18,7 +18,7 @@ const PEAK_HOUR: u32 = 19;
 /// The peak lies this share above the mean rate, and the small hours as far below it.
 const SWING: f64 = 0.6;
 /// Unless it is given, the peak rate is this much for each server core. Slow processors hold it with room to spare.
-const PEAK_PER_CORE: f64 = 5000.0;
+const PEAK_PER_CORE: f64 = 3500.0;
 /// The killed leader starts again after this long, so that its memory while it catches up is measured too.
 const DOWN_FOR: Duration = Duration::from_secs(5);
 
