@@ -39,6 +39,11 @@ one bad disk must lose nothing. Preferring the history that most disks share wou
 generation's number is now at least the time in milliseconds, which also covers a group that was rolled back. Safety within one history does not depend on
 the clock; only this defence does.
 
+That was half of the fix, and its test looked only at the data. The good disks now won, but the old one held commits that their history lacked, so the
+group still reported a loss and gave up its open slots. A commit from before the history's first generation now counts for nothing, since that
+generation's own cold start reported it lost. One case remains. If the whole group was restored, and not wiped, a disk from the branch that it abandoned
+looks exactly like the only witness of an unnoticed rollback. If such a disk is present at a cold start, the open slots are reported lost.
+
 ## Never disturbing a quorum
 A cold start opens with a poll that changes nothing and needs an answer from every member, so a working leader is always seen. If the
 answers show that too many voters' ids have stopped, it proceeds at once; otherwise Raft gets 4 s to elect. Coordinators take turns by

@@ -36,3 +36,17 @@ fn f13_retries_for_hours_that_are_out_are_not_told_saved_by_a_group_that_was_rol
         ]"#);
     assert!(run.count("/releases/lost") > 0 && run.count("/releases/released") > 0);
 }
+
+/// The wipe loses the hours that were open then. The judge fails the run if the one old disk loses any more.
+#[test]
+fn p6_one_disk_from_before_the_whole_group_was_wiped_loses_nothing_further() {
+    let run = run(r#"
+        days = 0.5
+        phase = [{ duration_s = 36, rate = 40 }]
+        fault = [
+          { at_s = 16, action = "wipe-disk", role = "aggregator", count = 3, for_s = 1 },
+          { at_s = 26, action = "restore-old-disk", role = "aggregator-follower", for_s = 1, age_s = 11 },
+          { at_s = 26.2, action = "kill-all", role = "aggregator", for_s = 1.5 },
+        ]"#);
+    assert!(run.count("/releases/lost") > 0 && run.count("/releases/released") > 0);
+}
