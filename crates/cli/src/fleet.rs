@@ -40,6 +40,9 @@ pub struct Args {
     /// The log that an aggregator writes between checkpoints [default: 64 MiB]
     #[arg(long, value_name = "BYTES")]
     checkpoint_bytes: Option<u64>,
+    /// For how many days a token is good [default: 16]
+    #[arg(long, value_name = "DAYS")]
+    days_per_token: Option<protocol::RunLength>,
     /// Leave the cluster's files and logs in this new folder
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,
@@ -72,7 +75,7 @@ struct Faults {
 #[command(group = clap::ArgGroup::new("agreed").requires("start_at"))]
 struct Elsewhere {
     /// Start no cluster: drive this one, which was made with `tally init --test-clock` and is up
-    #[arg(long, value_name = "DIR", group = "agreed", conflicts_with_all = ["groups", "replicas", "fronts", "tokens", "checkpoint_bytes"])]
+    #[arg(long, value_name = "DIR", group = "agreed", conflicts_with_all = ["groups", "replicas", "fronts", "tokens", "checkpoint_bytes", "days_per_token"])]
     deployment: Option<PathBuf>,
     /// Run nothing: write the clock plan that every machine of that deployment is to follow
     #[arg(long, value_name = "FILE", group = "agreed")]
@@ -89,7 +92,7 @@ struct Elsewhere {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let Args { groups, replicas, fronts, checkpoint_bytes, history, keep, .. } = args;
+    let Args { groups, replicas, fronts, checkpoint_bytes, days_per_token, history, keep, .. } = args;
     let Faults {
         random_faults,
         fault_every: every_s,
@@ -123,7 +126,7 @@ pub async fn run(args: Args) -> Result<()> {
                 ensure!(shape.groups > 0 && shape.replicas > 0, "there must be some aggregators");
                 workload = workload.with_faults(schedule, shape)?;
             }
-            Target::Local { shape, checkpoint_bytes: checkpoint_bytes.or(drawn_bytes) }
+            Target::Local { shape, checkpoint_bytes: checkpoint_bytes.or(drawn_bytes), days_per_token }
         }
     };
     let write_report = |json: &[u8]| args.report.iter().try_for_each(|path| files::write(path, json));

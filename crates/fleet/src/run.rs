@@ -68,6 +68,8 @@ pub enum Target {
         shape: Shape,
         /// How much log its aggregators write between checkpoints, if not the usual amount.
         checkpoint_bytes: Option<u64>,
+        /// For how many days a token is good, if not for the usual number.
+        days_per_token: Option<protocol::RunLength>,
     },
     /// A new test deployment that is already up, and follows the [`agreed_plan`] for `start_s`.
     Running {
@@ -137,7 +139,7 @@ async fn run_in(
     };
     let recorder = Recorder::create(&history, columns::start(&workload, label), began.into())?;
     let (deployment, teardown) = match &options.target {
-        &Target::Local { shape, checkpoint_bytes } => {
+        &Target::Local { shape, checkpoint_bytes, days_per_token } => {
             check_victims(&workload, shape)?;
             eprintln!("starting a cluster");
             let has = |action| workload.fault.iter().any(|fault| fault.action == action);
@@ -154,6 +156,7 @@ async fn run_in(
                 between_sites,
                 short_outages: true,
                 checkpoint_bytes,
+                days_per_token,
             };
             let cluster =
                 TestCluster::start(folder, options.binaries.clone(), &timeline::stopped(first), kind).await?;

@@ -10,6 +10,7 @@ use anyhow::Result;
 use deployment::{Binaries, Cluster, Link, Loopback, Node, Options, Process, Role, Shape, Topology, init};
 use host::ClockPlan;
 use power_cut::SlowDisk;
+use protocol::RunLength;
 
 use crate::{VolatileDisks, links::Links};
 
@@ -47,6 +48,8 @@ pub struct ClusterOptions<'a> {
     pub short_outages: bool,
     /// How much log aggregators write between checkpoints, if not the usual amount.
     pub checkpoint_bytes: Option<u64>,
+    /// For how many days a token is good, if not for the usual number.
+    pub days_per_token: Option<RunLength>,
 }
 
 impl TestCluster {
@@ -66,6 +69,7 @@ impl TestCluster {
             between_sites,
             short_outages,
             checkpoint_bytes,
+            days_per_token,
         } = options;
         let (loopback, clock) = (Loopback::reserve()?, folder.join("clock.json"));
         plan.write(&clock)?;
@@ -86,6 +90,7 @@ impl TestCluster {
             clock_plan: Some(clock.clone()),
             dial: if proxied { Some(&mut dial) } else { None },
             checkpoint_every_bytes: checkpoint_bytes.unwrap_or(Options::default().checkpoint_every_bytes),
+            days_per_token: days_per_token.unwrap_or(RunLength::DEFAULT),
             outage_after_ms: if short_outages {
                 Options::SHORT_OUTAGE_MS
             } else {

@@ -457,10 +457,14 @@ fn a32_all_that_issuer_and_front_see_fits_any_account_to_any_upload() {
 fn a33_two_days_without_the_issuer_stop_no_phone_that_fetched_ahead() {
     let operator = start(1);
     let (mut ahead, mut late) = (operator.phone(&[1]), operator.phone(&[2]));
+    // The third day begins a new run, so it needs a token that was fetched ahead.
+    let first_day = run(1).0 - DAY.0 - 2;
+    let log = operator.advance_to(24 * first_day);
+    find("the day's offer", || Some(operator.catalog().current_offer(protocol::Slot::at(log.time))?.id()));
     stock(&operator, &mut ahead, "alice");
     let issuer = operator.cluster.with_role(Role::Issuer).next().unwrap();
     issuer.kill();
-    for day in 0..3 {
+    for day in first_day..first_day + 3 {
         let log = operator.advance_to(24 * day + 1);
         let offer =
             |catalog: protocol::Catalog| Some(catalog.current_offer(protocol::Slot::at(log.time))?.id());

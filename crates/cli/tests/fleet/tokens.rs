@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use checker::history::{Answer, Event, SLOTS_PER_DAY};
-use protocol::{Day, RunLength};
 
 use crate::run::{Run, SMALL, shipped};
 
@@ -22,7 +21,7 @@ fn no_token_counts_twice_across_failovers_power_cuts_and_crashes_of_the_issuer()
     }
 }
 
-/// Every phone has a turn on each of three days.
+/// Every phone has a turn on each of three days, and needs another token for each.
 #[test]
 fn phones_that_fetched_ahead_carry_on_through_a_day_without_the_issuer() {
     let days = r#"
@@ -30,7 +29,7 @@ fn phones_that_fetched_ahead_carry_on_through_a_day_without_the_issuer() {
         phase = [{ duration_s = 30, rate = 28 }]
         fault = [{ at_s = 16, action = "kill", role = "issuer", for_s = 12 }]
     "#;
-    let run = Run::of(&format!("{}{days}", SMALL.replace("2000", "300")), "--relay off");
+    let run = Run::of(&format!("{}{days}", SMALL.replace("2000", "300")), "--relay off --days-per-token 1");
     let find = |pick: fn(&Event) -> Option<u64>| run.events.iter().find_map(pick).unwrap();
     let down_ms = find(|event| if let Event::Fault(fault) = event { Some(fault.at_ms) } else { None });
     let up_ms = find(|event| if let Event::Undone(undone) = event { Some(undone.at_ms) } else { None });
@@ -48,7 +47,7 @@ fn phones_that_fetched_ahead_carry_on_through_a_day_without_the_issuer() {
         }
     }
     let first_day = run.jobs().next().unwrap().slots.start / SLOTS_PER_DAY;
-    let holds = |phone: u64, day: u32| stock.contains(&(phone, RunLength::DEFAULT.run_of(Day(day)).0));
+    let holds = |phone: u64, day: u32| stock.contains(&(phone, day));
     let is_stocked = |phone: &u64| (first_day..first_day + 3).all(|day| holds(*phone, day));
     // A phone has at most three turns. Unless the machine is too slow for its first, it lacks a token in none.
     let unstocked = 300 - (0..300).filter(is_stocked).count() as u64;
