@@ -9,7 +9,7 @@ use ledger_client::Shelf;
 use phone::{Expr, Limits, Question, Schema, WARNINGS};
 use power_cut::{Disk, Survivors};
 use privacy::{Budget, Fraction};
-use protocol::{Counter, Dimension, Domain, Entry, Job, ReleaseKind, Slot, Slots};
+use protocol::{Counter, Dimension, Domain, Entry, Hash, Job, ReleaseKind, Slot, Slots};
 use transport::{Bytes, Client, Method};
 
 use crate::{
@@ -85,18 +85,7 @@ async fn the_example_app_answers_the_example_jobs_once_it_has_a_token() {
     let jobs = example_jobs(slot.day().slots().start);
     let entries: Vec<_> = jobs.iter().cloned().map(Entry::Job).collect();
     log(&site, &entries).await;
-    wait_until_offered(&site, entries.last().unwrap().id()).await;
-    // A view would start the minute for which the relay keeps its offer, so its status is asked.
-    let checkpoint = String::from_utf8(fetch(&site, "/log/checkpoint").await.unwrap().into()).unwrap();
-    let size: u64 = checkpoint.lines().nth(1).unwrap().parse().unwrap();
-    let status = site.node("relay-1").address(Service::Status);
-    persist(async || {
-        let answer = Client::plain().call(Method::GET, &status, "/status", Bytes::new(), PATIENCE).await?;
-        let report: serde_json::Value = serde_json::from_slice(&answer.body)?;
-        anyhow::ensure!(report["log_size"].as_u64() >= Some(size), "the relay is behind");
-        Ok(())
-    })
-    .await;
+    wait_until_the_relay_offers(&site, entries.last().unwrap().id()).await;
 
     // The phone loses power after each task, so only what the SDK has synced carries over to the next.
     let disk = Disk::holding(&site.path("phone")).unwrap();
@@ -123,6 +112,7 @@ async fn the_example_app_answers_the_example_jobs_once_it_has_a_token() {
         let answers = |line: &str| line.contains(&format!("{name:?}")) && line.ends_with("it said:");
         assert!(said.lines().any(answers), "the example adds nothing to {name}: {said}");
     }
+    let status = site.node("relay-1").address(Service::Status);
     let metrics =
         Client::plain().call(Method::GET, &status, "/metrics", Bytes::new(), PATIENCE).await.unwrap();
     assert!(!String::from_utf8_lossy(&metrics.body).contains("outcome=\"answered\"} 0"));
@@ -160,7 +150,7 @@ async fn p7_a_stopwatch_cannot_tell_a_phone_with_no_warnings_from_one_with_a_tho
     assert!(jobs.iter().map(phone::work).sum::<u64>() > Limits::default().max_work * 98 / 100);
     let entries: Vec<_> = jobs.into_iter().map(Entry::Job).collect();
     log(&site, &entries).await;
-    wait_until_offered(&site, entries.last().unwrap().id()).await;
+    wait_until_the_relay_offers(&site, entries.last().unwrap().id()).await;
 
     let phones = std::env::var("STOPWATCH_PHONES").map_or(48, |phones| phones.parse().unwrap());
     let credential =
@@ -176,6 +166,28 @@ fn the_manuals_example_gives_every_column_that_the_schema_requires() {
     for column in schema.columns(WARNINGS).filter(|it| !it.optional && !it.is_built_in()) {
         assert!(manual.contains(&format!("{:?} to Value.", column.name)), "{}", column.name);
     }
+}
+
+/// Waits until phones that ask the relay get an offer that names the entry `id`.
+async fn wait_until_the_relay_offers(site: &Site, id: Hash) {
+    wait_until_offered(site, id).await;
+    // A view starts the minute for which the relay keeps its offer. So its status is asked first, which usually saves that wait.
+    let checkpoint = String::from_utf8(fetch(site, "/log/checkpoint").await.unwrap().into()).unwrap();
+    let (size, relay) = (checkpoint.lines().nth(1).unwrap().parse().unwrap(), site.node("relay-1"));
+    persist(async || {
+        let status = relay.address(Service::Status);
+        let answer = Client::plain().call(Method::GET, &status, "/status", Bytes::new(), PATIENCE).await?;
+        let report: serde_json::Value = serde_json::from_slice(&answer.body)?;
+        anyhow::ensure!(report["log_size"].as_u64() >= Some(size), "the relay is behind");
+        let (https, public) = (Client::tls(site.deployment().tls()?), relay.address(Service::Main));
+        let view = https.call(Method::GET, &public, "/v1/view/0", Bytes::new(), PATIENCE).await?.ok()?.body;
+        anyhow::ensure!(
+            view.windows(id.0.len()).any(|named| named == id.0),
+            "the relay keeps an older offer"
+        );
+        Ok(())
+    })
+    .await;
 }
 
 fn build_bindings() {
