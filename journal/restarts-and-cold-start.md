@@ -41,8 +41,9 @@ the clock; only this defence does.
 
 That was half of the fix, and its test looked only at the data. The good disks now won, but the old one held commits that their history lacked, so the
 group still reported a loss and gave up its open slots. A commit from before the history's first generation now counts for nothing, since that
-generation's own cold start reported it lost. One case remains. If the whole group was restored, and not wiped, a disk from the branch that it abandoned
-looks exactly like the only witness of an unnoticed rollback. If such a disk is present at a cold start, the open slots are reported lost.
+generation's own cold start reported it lost. The same reader then broke it again, with a group that was restored and not wiped. A disk from
+the branch that it abandoned looks like the only witness of an unnoticed rollback. It is no such witness if its machine has voted in a later generation, so
+that is now checked too. One case remains: if the machine had been dropped from the membership when it returned to a cold start, the open slots are still reported lost.
 
 ## Never disturbing a quorum
 A cold start opens with a poll that changes nothing and needs an answer from every member, so a working leader is always seen. If the
