@@ -53,7 +53,10 @@ takes on. Each figure is the median pause in milliseconds, for phones with no wa
 All 200 warned phones finished counting in time: the heaviest offer took about a quarter of a second of the 1.9 s that it is given before
 the cutoff. The largest of eleven z values, 2.2, is what chance gives about one time in four. Nothing has been measured on a real phone.
 
-**An open question.** After the meter and tables of events were added, the run with 400 phones was made three times. The first failed, and its
-message was not kept. The second passed every comparison of times, and failed because the phones' files were not all of one size. The test did not
-yet say which file differed, or whether that followed the warnings. The third, which would have said so, passed: the pause before the upload was 2759.81
-and 2759.64 ms, with no z beyond 2.2. **The cause is not known.** The runs with 48 phones and the deterministic test have not shown it.
+**Two false alarms.** With 400 phones the test later failed in about half of its runs, in two ways. Both were faults in its set-up.
+
+- The phones' files were not all of one size. The test had waited for the front to offer the heavy jobs, and not for the relay, which keeps an offer for a
+  minute. Forcing that race reproduced it: 53 quiet and 43 warned phones had the earlier, empty offer, and within each offer all sizes were equal.
+- The pause before a request for a token differed by 0.6 ms (z = −9.3), in one run of three. That is the time of one RSA blinding. Each half was copied from a
+  phone of its own, and each of those had drawn its own day for fetching the next token, so we infer that one half blinded two tokens and the other one.
+  Both halves now descend from one phone.

@@ -65,13 +65,17 @@ def until_done(call):
     return result.code
 
 
-def prepared(warnings):
-    folder = tempfile.mkdtemp()
-    tally = Tally.through_relay(folder, TRUST, SCHEMA, Server(PUBLIC, "relays.txt", {}))
+def prepared():
+    """The folders of a quiet phone and a warned one. The second begins as a copy of the first, because a new phone draws
+    the day on which it will fetch its next token. Two draws would make the halves differ in more than their warnings."""
+    quiet, warned = tempfile.mkdtemp(), tempfile.mkdtemp()
+    tally = Tally.through_relay(quiet, TRUST, SCHEMA, Server(PUBLIC, "relays.txt", {}))
     describe(tally, tally.update_model())
-    for _ in range(warnings):
+    shutil.copytree(quiet, warned, dirs_exist_ok=True)
+    tally = Tally.through_relay(warned, TRUST, SCHEMA, Server(PUBLIC, "relays.txt", {}))
+    for _ in range(1000):
         warn(tally)
-    return folder
+    return [quiet, warned]
 
 
 def live_a_day(template, credential):
@@ -100,7 +104,7 @@ def rank_sum(quiet, warned):
 
 
 def main():
-    templates = [prepared(0), prepared(1000)]
+    templates = prepared()
     kinds = [number % 2 for number in range(len(CREDENTIALS))]
     random.shuffle(kinds)
     with get_context("spawn").Pool(12) as pool:
