@@ -82,7 +82,7 @@ pub fn chip_seeds() -> Vec<Vec<u8>> {
     }
     let host = r#"{"group":0,"machine":"a","machines":[{"name":"a","address":"a:1"}],"folder":"f",
         "listen_host":"a:2","listen_peers":"a:1","listen_partials":"a:3","ledger":["l:1"],"groups":{"0":["a:3"]},
-        "token":"0123456789abcdef","callers":{"front":"00"},"checkpoint_every_bytes":1}"#;
+        "token":"0123456789abcdef","callers":{"front":"00"},"checkpoint_every_bytes":1,"outage_after_ms":1}"#;
     let launch =
         Launch { identity: Identity { measurement: BUILD, trust: *DIGEST }, trust: vec![1], host: vec![2] };
     numbered([sent(&launch), sent(&Request::Quote(BUILD)), sent(&KEY.quote), host.into()])
