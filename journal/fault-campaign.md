@@ -1,6 +1,6 @@
 # Breaking the system at random
 
-The figures are in [docs/reliability.md](../docs/reliability.md). This is how they were got, and what went wrong.
+The figures are in [earlier-fault-runs.md](earlier-fault-runs.md). This is how they were got, and what went wrong.
 
 ## A pass was not enough
 An early run gave no receipt for 38 s, and passed: refusing is never wrong. So a run can now demand recovery too.
