@@ -60,3 +60,6 @@ the cutoff. The largest of eleven z values, 2.2, is what chance gives about one 
 - The pause before a request for a token differed by 0.6 ms (z = −9.3), in one run of three. That is the time of one RSA blinding. Each half was copied from a
   phone of its own, and each of those had drawn its own day for fetching the next token, so we infer that one half blinded two tokens and the other one.
   Both halves now descend from one phone.
+
+Four runs of 400 phones then passed. The pause before the upload was within 0.2 ms of 2759.1 in both halves, and no z in any comparison passed 2.8.
+Before the request for a token, the warned half's median was later by up to 0.15 ms in three of the four. That is within chance at this size, and we did not take a larger sample.
