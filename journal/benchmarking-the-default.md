@@ -46,3 +46,27 @@ flattered them. The floor is now a sum of parts that no design avoids, each time
 - **100 jobs.** The five pairs cost 171 and 188, 193 and 194, 192 and 194, 170 and 191, and 169 and 181 µs. The bar's rate of 10,000 a second was a third of the capacity when it
   was chosen. With the relay and tokens it takes nine tenths of the two cores, and 1,797 check-ins were not saved. We did not lower the rate and try again.
 - **The stall.** Its search found a capacity of 3,363 a second on two cores, `direct`, at 486 µs each.
+
+## The headline
+`tally bench --json --mode direct --seconds 8` ran on `e72b7f2` and `b857bea` in turn, on two cores of the same kind of machine. These are all the runs that we made, in order. None refused a
+check-in or left one unanswered, each checked 41 to 46 exact numbers, and no thread of phones was over 20% busy. The columns from CPU to the floor are µs for each check-in.
+
+| TLS | Commit | A second, for each core | CPU | Operator | Relay | Issuer | Aggregators | Front | Ledger, witnesses | Floor | p99, ms | Saved |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Light | `e72b7f2` | 451 | 1,782 | 1,371 | 412 | 1,053 | 174 | 84 | 60 | 823 | 56 | 7,238 |
+| | `b857bea` | 2,114 | 404 | 198 | 206 | 78 | 90 | 9 | 20 | 145 | 99.8 | 33,957 |
+| | `e72b7f2` | 488 | 1,739 | 1,333 | 406 | 1,037 | 162 | 78 | 56 | 834 | 59 | 7,830 |
+| | `b857bea` | 1,895 | 368 | 187 | 180 | 73 | 86 | 9 | 19 | 145 | 57 | 30,422 |
+| | `e72b7f2` | 396 | 2,156 | 1,657 | 499 | 1,233 | 236 | 109 | 79 | 819 | 59 | 6,350 |
+| | `b857bea` | 2,012 | 415 | 208 | 207 | 83 | 95 | 10 | 21 | 157 | 84 | 32,301 |
+| Phone | `e72b7f2` | 358 | 2,254 | 1,593 | 661 | 1,194 | 219 | 97 | 82 | 876 | 56 | 5,745 |
+| | `b857bea` | 1,719 | 493 | 231 | 262 | 90 | 106 | 11 | 24 | 169 | 90 | 27,581 |
+| | `e72b7f2` | 346 | 2,469 | 1,753 | 717 | 1,329 | 234 | 103 | 87 | 872 | 61 | 5,552 |
+| | `b857bea` | 2,012 | 420 | 193 | 227 | 79 | 86 | 9 | 19 | 168 | 78 | 32,325 |
+| | `e72b7f2` | 367 | 2,282 | 1,608 | 673 | 1,245 | 197 | 90 | 76 | 968 | 62 | 5,895 |
+| | `b857bea` | 1,695 | 489 | 230 | 259 | 91 | 103 | 11 | 25 | 170 | 76 | 27,226 |
+
+During the second turn of `b857bea` the machine's cores waited 60 s in all for the host's, and in no other turn over 11 s.
+
+The operator's sixth has little margin. Each commit ran at its own capacity, so the old one spread its fixed costs over a fifth as many check-ins. Had all its roles but the issuer
+cost what the new ones do, the first pair's ratio would be 5.9 and not 6.9. Most of the gain is the issuer's, and the relay is now half of all the CPU.
