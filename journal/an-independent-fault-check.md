@@ -1,7 +1,7 @@
 # An independent check under faults
 
-Someone who had written none of the code listed what the documents promise, wrote workloads against those sentences, and played them three times.
-[The page on reliability](../docs/reliability.md) has the last round. The first was on `ce4a236`: 94 runs, with about 2,200 faults and 2.9 million saved uploads.
+Someone who had written none of the code listed what the documents promise, wrote workloads against those sentences, and played them twice.
+[The page on reliability](../docs/reliability.md) has the second round. The first was on `ce4a236`: 94 runs, with about 2,200 faults and 2.9 million saved uploads.
 
 | Found | Cause | Now |
 |---|---|---|
@@ -13,7 +13,7 @@ Someone who had written none of the code listed what the documents promise, wrot
 
 Random schedules found the last three. The first two came from asking what a sentence takes for granted: that phones can reach a front, and that the ledger is up.
 
-**The second round**, on `b857bea`, passed both judges in all 113 runs, and yet held one more fault. `5edfc6b` knew a disk from before a wipe, but not one from a history that a rollback abandoned. These faults showed it, in a run of 36 s and half a day:
+**Still open.** `5edfc6b` knows a disk from before a wipe, but not one from a history that a rollback abandoned. These faults show it, in a run of 36 s and half a day:
 
 ```toml
 fault = [
@@ -23,10 +23,12 @@ fault = [
 ]
 ```
 
-The ledger got two `lost` closes, and only one if the second fault was left out. The judge passed both runs: `last_slot_held` ends a loss's excuse at the group's next close of a newer slot,
+The ledger gets two `lost` closes, and only one if the second fault is left out. The judge passes both runs: `last_slot_held` ends a loss's excuse at the group's next close of a newer slot,
 even if that close is itself a loss.
 
-`b0b43fc` mended that run. **Still open:** give the second fault `for_s = 5` and the third `at_s = 30.5`, so that the replica is dropped meanwhile, and the second loss returns.
+`b0b43fc` mended that run, and the whole check was played a third time, on `3002859`. Of 115 runs one failed: the same faults, with the replica down for long enough to be dropped from the
+membership (`for_s = 5`, and the kill at 30.5 s). A script that compared each ledger's losses with the faults found no other second loss. But the change also let a clone's disk go unreported,
+which attack A22 forbids, so it was taken back.
 
 **My own mistakes.**
 - The first run on separate machines gave the issuer two cores for 1,600 new phones a second. Only 37% were saved, so it proved little.
