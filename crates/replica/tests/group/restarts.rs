@@ -306,7 +306,9 @@ async fn p6_one_disk_from_a_history_that_the_group_has_abandoned_does_not_win_a_
         let acknowledged = group.acknowledged.lock().clone();
         for machine in 0..3 {
             assert!(group.read(machine, |it| it.lacks(&acknowledged)).await.is_empty());
-            // After a restore, the old disk could as well be a clone's, which acknowledged what the others lack (A22).
+            // After a wipe, no loss is reported. After a restore one is, and that is a known bug which breaks P1 and P6:
+            // see "Misses" in docs/reliability.md. The group cannot yet tell the old disk from a clone's (A22).
+            // Once it can, this must be `Some(false)` in both cases.
             let reported_a_loss = group.read(machine, |it| it.cold_starts.last().copied()).await;
             assert_eq!(reported_a_loss, Some(!is_wiped));
         }
