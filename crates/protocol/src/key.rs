@@ -6,7 +6,7 @@ use attest::{Quote, QuoteError};
 use serde::{Deserialize, Serialize};
 use tlog::{Hash, SignatureCheck};
 
-use crate::{PublicKey, Slots, Trust, encode};
+use crate::{PublicKey, Slots, Subject, Trust, encode};
 
 /// A group of aggregator replicas. It says where to send things, and is never a reason to trust them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -81,6 +81,11 @@ impl CheckedKey {
     /// The measurement of the build that holds the secret.
     pub fn build(&self) -> Hash {
         self.build
+    }
+
+    /// All that must be endorsed, through the key's day, before a phone seals anything to it.
+    pub fn subjects(&self) -> impl Iterator<Item = Subject> {
+        self.terms.readers.iter().copied().map(Subject::Build)
     }
 }
 
