@@ -156,6 +156,13 @@ pub(crate) fn seen_column(table: &str) -> String {
     format!("{table}_seen")
 }
 
+impl WarningId {
+    /// A name for an event that is about to be recorded.
+    pub fn random() -> Self {
+        Self(u64::from_le_bytes(*crate::random()))
+    }
+}
+
 impl Warning {
     /// A warning on which the user has not acted yet.
     pub fn new(columns: Columns) -> Self {

@@ -30,6 +30,7 @@
 mod agenda;
 mod blinding;
 mod cache;
+mod change;
 mod check_in;
 mod config;
 mod count;
@@ -58,6 +59,7 @@ mod upload;
 mod validation;
 
 pub use blinding::{Blinding, Token};
+pub use change::Change;
 pub use check_in::{Outcome, Step};
 pub use config::Config;
 pub use disclosure::{Answer, Cohort, Disclosure, PaddedDisclosure};

@@ -11,14 +11,13 @@ use protocol::Day;
 use tlog::Checkpoint;
 
 use crate::{
-    Action, Columns, Config, Event, Evidence, File, MemoryStorage, Meter, PaddedDisclosure, Storage,
+    Action, Change, Columns, Config, Event, Evidence, File, MemoryStorage, Meter, PaddedDisclosure, Storage,
     StorageError, Warning, WarningId,
     check_in::Waiting,
     evidence,
     head::Head,
     known::{Known, Sources},
     pace::{STATE_TIME, WIPE_TIME},
-    random,
     state::State,
 };
 
@@ -68,16 +67,25 @@ impl<S: Storage> Phone<S> {
 
     /// Keeps `events`, in order, with one write.
     pub fn record_events(&mut self, events: Vec<Event>) -> Result<Vec<WarningId>, StorageError> {
-        let ids: Vec<_> = events.iter().map(|_| WarningId(u64::from_le_bytes(*random()))).collect();
+        let ids: Vec<_> = events.iter().map(|_| WarningId::random()).collect();
+        self.apply(ids.iter().zip(events).map(|(id, event)| Change::Record(*id, event)).collect())?;
+        Ok(ids)
+    }
+
+    /// Makes `changes`, in order, with one write. After an error the phone has made none of them, and the call can be
+    /// repeated. Its time depends on the changes, so no request may wait for it.
+    pub fn apply(&mut self, changes: Vec<Change>) -> Result<(), StorageError> {
         let config = self.config.clone();
         self.note(|state| {
-            for (id, event) in ids.iter().zip(events) {
-                state.events.push((*id, Event { columns: event.columns.or(&state.columns), ..event }));
-            }
+            changes.into_iter().for_each(|change| change.apply_to(state));
             state.keep_to_consent(&config);
             state.make_way();
-        })?;
-        Ok(ids)
+        })
+    }
+
+    /// The events that wait for the next upload, oldest first.
+    pub fn events(&self) -> impl Iterator<Item = &Event> {
+        self.state.events.iter().map(|(_, event)| event)
     }
 
     /// Says whether the phone may keep the domains of links, and name them to jobs. It is off on a new phone, and after an
@@ -98,12 +106,10 @@ impl<S: Storage> Phone<S> {
     /// Sets what the user did about a warning. Returns false if that is too late, because the warning has been
     /// sealed with its earlier action, or dropped.
     pub fn record_action(&mut self, warning: WarningId, action: Action) -> Result<bool, StorageError> {
-        let Some(place) =
-            self.state.events.iter().position(|(id, it)| *id == warning && it.table == crate::WARNINGS)
-        else {
+        if !self.state.events.iter().any(|(id, it)| *id == warning && it.table == crate::WARNINGS) {
             return Ok(false);
-        };
-        self.note(|state| state.events[place].1.set_action(action))?;
+        }
+        self.apply(vec![Change::Act(warning, action)])?;
         Ok(true)
     }
 
