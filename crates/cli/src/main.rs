@@ -1,32 +1,22 @@
-//! `tally`: every untrusted role, and every command of operators and engineers. Each command has a file.
+//! `tally`: every untrusted role, and every command of operators and engineers. Each command has a file,
+//! except those that simulate, attack or judge, which `lab.rs` hands over to `tally-lab`.
 
 mod audit;
-mod bench;
 mod build;
-mod check;
 mod completions;
 mod credential;
-mod demo;
-mod door;
-mod files;
-mod fleet;
 mod gateway;
 mod group;
 mod init;
 mod job;
-mod job_file;
-mod load;
 mod machine;
 mod model;
 mod monitoring;
-mod output;
 mod relay;
 mod release;
 mod run;
 mod schema;
 mod status;
-mod switch;
-mod target;
 mod token;
 mod up;
 mod upgrade;
@@ -35,6 +25,7 @@ mod witness;
 use std::process::ExitCode;
 
 use clap::Parser;
+use cli::{door, files, job_file, lab, output, switch, target};
 
 /// Counts what happens on phones without anyone seeing one phone's counts.
 #[derive(Parser)]
@@ -51,8 +42,8 @@ use clap::Parser;
 TALLY_DIR names the deployment's folder, and TALLY_TOKEN a token. Commands that read take --json."
 )]
 enum Command {
-    /// See it all work: a cluster, a day of phones, a crash and a cheat
-    Demo(demo::Args),
+    #[command(about = lab::DEMO)]
+    Demo(lab::Args),
     /// Make a deployment: its keys, and a folder for each machine
     Init(init::Args),
     /// Run a deployment's machines here, until Ctrl-C
@@ -101,14 +92,14 @@ enum Command {
     /// Tell replicas about their machines
     #[command(subcommand)]
     Machine(machine::Command),
-    /// Run simulated phones, analysts and faults against a test cluster
-    Fleet(fleet::Args),
-    /// Judge the history of a run against the promises
-    Check(check::Args),
-    /// Measure check-ins per second per server core
-    Bench(bench::Args),
-    /// Offer the benchmark's load from several machines to a test deployment on others, and check the counts
-    Load(load::Args),
+    #[command(about = lab::FLEET)]
+    Fleet(lab::Args),
+    #[command(about = lab::CHECK)]
+    Check(lab::Args),
+    #[command(about = lab::BENCH)]
+    Bench(lab::Args),
+    #[command(about = lab::LOAD)]
+    Load(lab::Args),
     /// Print a script that completes these commands in your shell
     Completions(completions::Args),
     /// Run one role in the foreground
@@ -118,8 +109,15 @@ enum Command {
 
 #[tokio::main]
 async fn main() -> ExitCode {
+    if lab::is_asked_for_help()
+        && let Err(error) = lab::hand_over()
+    {
+        return output::fail(&error);
+    }
     let outcome = match Command::parse() {
-        Command::Demo(args) => demo::run(args).await,
+        Command::Demo(_) | Command::Fleet(_) | Command::Check(_) | Command::Bench(_) | Command::Load(_) => {
+            lab::hand_over()
+        }
         Command::Init(args) => init::run(args),
         Command::Up(args) => up::run(args).await,
         Command::Console(args) => door::run(args).await,
@@ -139,11 +137,7 @@ async fn main() -> ExitCode {
         Command::Gateway(command) => gateway::run(command).await,
         Command::Relay(args) => relay::run(args).await,
         Command::Machine(command) => machine::run(command).await,
-        Command::Fleet(args) => fleet::run(args).await,
-        Command::Check(args) => check::run(&args),
-        Command::Bench(args) => bench::run(args).await,
         Command::Completions(args) => completions::run(&args),
-        Command::Load(args) => load::run(args).await,
         Command::Run(args) => run::run(args).await,
     };
     outcome.map_or_else(|error| output::fail(&error), |()| ExitCode::SUCCESS)

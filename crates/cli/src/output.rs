@@ -9,13 +9,14 @@ use phone::Value;
 use protocol::Slots;
 
 /// `println!` that does not panic when the reader has gone, as `head` does.
+#[macro_export]
 macro_rules! say {
     ($($text:tt)*) => {{
         use std::io::Write as _;
         writeln!(std::io::stdout(), $($text)*).ok();
     }};
 }
-pub(crate) use say;
+pub use crate::say;
 
 /// What `--json` prints.
 pub fn json(document: &impl serde::Serialize) -> anyhow::Result<()> {

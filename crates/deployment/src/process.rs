@@ -64,6 +64,8 @@ struct Running {
     _parent_thread: mpsc::Sender<()>,
 }
 
+const LAB: &str = "tally-lab";
+
 impl Binaries {
     /// `tally`, and the `tally-aggregator` in the same folder.
     pub fn beside(tally: impl Into<PathBuf>) -> Self {
@@ -71,9 +73,15 @@ impl Binaries {
         Self { aggregator: tally.with_file_name("tally-aggregator"), tally }
     }
 
-    /// For when this program is `tally`.
+    /// For when this program is `tally` or `tally-lab`.
     pub fn current() -> Result<Self> {
-        env::current_exe().map(Self::beside).context("cannot tell where this program is")
+        let program = env::current_exe().context("cannot tell where this program is")?;
+        Ok(Self::beside(if program.ends_with(LAB) { program.with_file_name("tally") } else { program }))
+    }
+
+    /// Where `tally-lab` is, if it is installed. Servers do not need it.
+    pub fn lab(&self) -> PathBuf {
+        self.tally.with_file_name(LAB)
     }
 }
 

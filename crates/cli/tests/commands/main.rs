@@ -10,6 +10,7 @@ mod clocks;
 mod console;
 mod demo;
 mod issuing;
+mod lab;
 mod lasting;
 mod metering;
 mod monitoring;

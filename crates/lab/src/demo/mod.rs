@@ -11,7 +11,7 @@ use std::{env, time::Instant};
 
 use anyhow::{Result, ensure};
 use console::style;
-use deployment::Shape;
+use deployment::{Binaries, Shape};
 use front::api::ReleaseReport;
 use protocol::{GroupId, Hash};
 use tempfile::TempDir;
@@ -187,7 +187,7 @@ async fn offer_a_tampered_build(stage: &Stage, crowd: &Crowd) -> Result<()> {
 }
 
 fn suggest_commands(stage: &Stage) -> Result<()> {
-    let (program, here) = (env::current_exe()?, env::current_dir()?);
+    let (program, here) = (Binaries::current()?.tally, env::current_dir()?);
     let tally = program.strip_prefix(&here).ok().filter(|path| path.components().count() > 1);
     let tally = tally.unwrap_or(&program).display();
     say!("\n{} Ctrl-C stops it. In another terminal, try:\n", style("The cluster is still up.").bold());

@@ -1,0 +1,43 @@
+//! `tally-lab`: the commands that simulate phones, attack a cluster or judge a run.
+//!
+//! They are a program of their own so that servers, which run `tally`, hold none of that code. People still type
+//! `tally demo` and so on: `tally` passes such a command line to this program unchanged.
+
+mod bench;
+mod check;
+mod demo;
+mod fleet;
+mod load;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use cli::{door, files, lab, output, switch, target};
+
+/// Simulates, attacks and judges. `tally` runs this program for the commands below.
+#[derive(Parser)]
+#[command(name = "tally-lab", bin_name = "tally", version)]
+enum Command {
+    #[command(about = lab::DEMO)]
+    Demo(demo::Args),
+    #[command(about = lab::FLEET)]
+    Fleet(fleet::Args),
+    #[command(about = lab::CHECK)]
+    Check(check::Args),
+    #[command(about = lab::BENCH)]
+    Bench(bench::Args),
+    #[command(about = lab::LOAD)]
+    Load(load::Args),
+}
+
+#[tokio::main]
+async fn main() -> ExitCode {
+    let outcome = match Command::parse() {
+        Command::Demo(args) => demo::run(args).await,
+        Command::Fleet(args) => fleet::run(args).await,
+        Command::Check(args) => check::run(&args),
+        Command::Bench(args) => bench::run(args).await,
+        Command::Load(args) => load::run(args).await,
+    };
+    outcome.map_or_else(|error| output::fail(&error), |()| ExitCode::SUCCESS)
+}
