@@ -121,7 +121,9 @@ pub fn files(input: &[u8]) -> bool {
     };
     let checksum = Hash::of_parts(&[file.name().as_bytes(), b"\n", body]);
     let mut storage = PHONE.clone().into_storage();
-    storage.write(file, [&[1], body, &checksum.0].concat().into()).unwrap();
+    let frame = [&[1], body, &checksum.0].concat();
+    let length = &(frame.len() as u32).to_le_bytes()[..length_bytes(file)];
+    storage.write(file, [length, &frame].concat().into()).unwrap();
     let Ok(mut phone) = Phone::open(CONFIG.clone(), storage) else { return false };
     let evidence = phone.evidence().unwrap();
     let dropped = (file == File::Evidence && evidence.is_empty()) || phone.models().is_empty();
@@ -131,9 +133,16 @@ pub fn files(input: &[u8]) -> bool {
     !dropped
 }
 
+/// Only the state's frame has its length before it.
+fn length_bytes(file: File) -> usize {
+    if file == File::State { 4 } else { 0 }
+}
+
 pub fn file_seeds() -> Vec<Vec<u8>> {
     let mut storage = PHONE.clone().into_storage();
-    let mut body = |file| storage.read(file).unwrap().map(|bytes| bytes[1..bytes.len() - 32].to_vec());
+    let mut body = |file| {
+        storage.read(file).unwrap().map(|bytes| bytes[length_bytes(file) + 1..bytes.len() - 32].to_vec())
+    };
     let evidence = Evidence { ours: FRONT.note.clone(), theirs: String::new(), proof: vec![] };
     numbered(FILES.map(|file| body(file).unwrap_or_else(|| encode(&vec![(Finding::Fork, &evidence)]))))
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, Columns, Event, WARNINGS, WarningId, state::State};
+use crate::{Action, Columns, Config, Event, WARNINGS, WarningId, state::State};
 
 /// What [`Phone::apply`](crate::Phone::apply) takes.
 #[derive(Clone, Serialize, Deserialize)]
@@ -16,6 +16,12 @@ pub enum Change {
 }
 
 impl Change {
+    pub(crate) fn wipe_domains(&mut self, config: &Config) {
+        if let Self::Record(_, event) = self {
+            event.wipe_domains(config);
+        }
+    }
+
     pub(crate) fn apply_to(self, state: &mut State) {
         match self {
             Self::Describe(columns) => state.columns = columns,

@@ -5,6 +5,8 @@ use question::{Value, WARNINGS, domain_name};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
 
+use crate::Config;
+
 /// The most warnings kept between uploads, and the most events of any other table. Beyond it the oldest make way.
 pub const MAX_WARNINGS: usize = 1000;
 /// The most that all events take up in the state file. Beyond it the oldest of the largest table make way.
@@ -134,6 +136,12 @@ impl Event {
     /// The same, at this time by the phone's clock, in Unix seconds. Only the hour is kept.
     pub fn at(self, time: u64) -> Self {
         Self { hour: Some(Slot::at(time)), ..self }
+    }
+
+    pub(crate) fn wipe_domains(&mut self, config: &Config) {
+        if let Some(schema) = config.schema() {
+            self.columns.remove(|column| schema.holds_domains(column));
+        }
     }
 
     pub(crate) fn set_action(&mut self, action: Action) {

@@ -31,6 +31,7 @@ mod agenda;
 mod blinding;
 mod cache;
 mod change;
+mod change_log;
 mod check_in;
 mod config;
 mod count;

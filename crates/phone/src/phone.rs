@@ -1,8 +1,8 @@
 //! A phone's memory, and the calls that need no network.
 //!
 //! One rule makes crashes and failed writes harmless: a change is written first and believed afterwards, and
-//! every write replaces a whole file. A write that failed may have landed, but the phone acted on neither
-//! version, so a restart may find either.
+//! every write replaces a whole file or fills one block of the change log. A write that failed may have landed, but
+//! the phone acted on neither version, so a restart may find either.
 
 use std::{mem, sync::Arc};
 
@@ -13,6 +13,7 @@ use tlog::Checkpoint;
 use crate::{
     Action, Change, Columns, Config, Event, Evidence, File, MemoryStorage, Meter, PaddedDisclosure, Storage,
     StorageError, Warning, WarningId,
+    change_log::FreeBlocks,
     check_in::Waiting,
     evidence,
     head::Head,
@@ -26,6 +27,8 @@ pub struct Phone<S> {
     pub(crate) config: Config,
     pub(crate) storage: S,
     pub(crate) state: State,
+    /// In the state file's change log.
+    free_blocks: FreeBlocks,
     pub(crate) head: Option<Arc<Head>>,
     pub(crate) known: Arc<Known>,
     pub(crate) waiting: Option<Box<Waiting>>,
@@ -35,13 +38,15 @@ impl<S: Storage> Phone<S> {
     /// Carries on from `storage`, which is empty on a new phone.
     pub fn open(config: Config, mut storage: S) -> Result<Self, StorageError> {
         let state = File::State.read(&mut storage)?;
-        let state =
-            state.map(|file| config.in_fixed_time(STATE_TIME, |_| State::from_file(&file))).transpose()?;
+        let state = state
+            .map(|file| config.in_fixed_time(STATE_TIME, |_| State::from_file(&file, &config)))
+            .transpose()?;
         let head = File::Checkpoint.read(&mut storage)?.map(|file| Head::load(file, &config)).transpose()?;
         // Entries can be fetched again, and are worth nothing without the checkpoint that they were proven in.
         let entries = File::Entries.read(&mut storage)?.filter(|_| head.is_some());
         let known = entries.and_then(|file| Known::load(file, &config).ok()).unwrap_or_default();
-        Ok(Self { config, storage, state: state.unwrap_or_default(), head, known, waiting: None })
+        let (state, free_blocks) = state.unwrap_or_default();
+        Ok(Self { config, storage, state, free_blocks, head, known, waiting: None })
     }
 
     /// Sets the columns that describe the phone, such as its region. Jobs that count check-ins see them, and
@@ -74,13 +79,23 @@ impl<S: Storage> Phone<S> {
 
     /// Makes `changes`, in order, with one write. After an error the phone has made none of them, and the call can be
     /// repeated. Its time depends on the changes, so no request may wait for it.
-    pub fn apply(&mut self, changes: Vec<Change>) -> Result<(), StorageError> {
-        let config = self.config.clone();
-        self.note(|state| {
-            changes.into_iter().for_each(|change| change.apply_to(state));
-            state.keep_to_consent(&config);
-            state.make_way();
-        })
+    pub fn apply(&mut self, mut changes: Vec<Change>) -> Result<(), StorageError> {
+        if self.state.opted_out {
+            return Ok(());
+        }
+        if !self.state.names_domains {
+            changes.iter_mut().for_each(|change| change.wipe_domains(&self.config));
+        }
+        if let Some((offset, block)) = self.free_blocks.block_for(&changes) {
+            File::State.overwrite(&mut self.storage, offset, block)?;
+            self.free_blocks.use_first();
+            self.state.apply(changes, &self.config);
+        } else {
+            let (state, file) = self.changed(|state| state.apply(changes, &self.config));
+            self.replace_file(file)?;
+            self.state = state;
+        }
+        Ok(())
     }
 
     /// The events that wait for the next upload, oldest first.
@@ -174,7 +189,7 @@ impl<S: Storage> Phone<S> {
     /// of tokens goes through here, since the operator sees how long those take.
     pub(crate) fn commit(&mut self, change: impl FnOnce(&mut State)) -> Result<(), StorageError> {
         let (mut state, file) = self.config.in_fixed_time(STATE_TIME, |_| self.changed(change));
-        let written = File::State.write(&mut self.storage, file);
+        let written = self.replace_file(file);
         if written.is_ok() {
             mem::swap(&mut self.state, &mut state);
         }
@@ -187,17 +202,15 @@ impl<S: Storage> Phone<S> {
         if self.state.opted_out { Ok(()) } else { self.commit(change) }
     }
 
-    /// Writes what the app recorded. No request follows from that, so it need not wait.
-    fn note(&mut self, change: impl FnOnce(&mut State)) -> Result<(), StorageError> {
-        if !self.state.opted_out {
-            let (state, file) = self.changed(change);
-            File::State.write(&mut self.storage, file)?;
-            self.state = state;
-        }
+    fn replace_file(&mut self, (file, free_blocks): (Bytes, FreeBlocks)) -> Result<(), StorageError> {
+        // After a failure the disk may hold either file, so the next change must not be logged in it.
+        self.free_blocks = FreeBlocks::default();
+        File::State.write(&mut self.storage, file)?;
+        self.free_blocks = free_blocks;
         Ok(())
     }
 
-    fn changed(&self, change: impl FnOnce(&mut State)) -> (State, Bytes) {
+    fn changed(&self, change: impl FnOnce(&mut State)) -> (State, (Bytes, FreeBlocks)) {
         let mut state = self.state.clone();
         change(&mut state);
         let file = state.to_file(&self.config);
@@ -213,6 +226,7 @@ impl Clone for Phone<MemoryStorage> {
             config: self.config.clone(),
             storage: self.storage.clone(),
             state: self.state.clone(),
+            free_blocks: self.free_blocks.clone(),
             head: self.head.clone(),
             known: self.known.clone(),
             waiting: None,

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::{
-    Columns, Config, Event, File, MAX_WARNINGS, MAX_WARNINGS_BYTES, Meter, StorageError, WarningId,
+    Change, Columns, Config, Event, File, MAX_WARNINGS, MAX_WARNINGS_BYTES, Meter, StorageError, WarningId,
+    change_log::FreeBlocks,
     padding::{encoded_len, pad, unpad},
     tokens::Tokens,
     upload::Pending,
@@ -34,19 +35,41 @@ pub(crate) struct State {
 }
 
 impl State {
-    pub fn from_file(file: &[u8]) -> Result<Self, StorageError> {
-        let padded = Zeroizing::new(Vec::from(File::State.unframe::<Bytes>(file)?));
-        unpad(&padded).ok_or(StorageError::Damaged(File::State))
+    /// The state with the file's change log replayed, and the blocks of that log which are still free.
+    pub fn from_file(file: &[u8], config: &Config) -> Result<(Self, FreeBlocks), StorageError> {
+        let damaged = || StorageError::Damaged(File::State);
+        let (length, rest) = file.split_first_chunk().ok_or_else(damaged)?;
+        let frame = rest.get(..u32::from_le_bytes(*length) as usize).ok_or_else(damaged)?;
+        let padded = Zeroizing::new(Vec::from(File::State.unframe::<Bytes>(frame)?));
+        let mut state: Self = unpad(&padded).ok_or_else(damaged)?;
+        let (changes, free) = FreeBlocks::read(file, length.len() + frame.len());
+        state.apply(changes, config);
+        Ok((state, free))
     }
 
-    pub fn to_file(&self, config: &Config) -> Bytes {
+    /// The file: the length of the state's frame, that frame, and on a real phone an empty change log.
+    pub fn to_file(&self, config: &Config) -> (Bytes, FreeBlocks) {
         let room = config.clock().map_or(0, |_| ROOM + encoded_len(&self.pending));
-        File::State.frame(&pad(self, room))
+        let frame = File::State.frame(&pad(self, room));
+        let length = (frame.len() as u32).to_le_bytes();
+        let used = length.len() + frame.len();
+        let free = config.clock().map_or_else(FreeBlocks::default, |_| FreeBlocks::after(used));
+        let mut file = Zeroizing::new(vec![0; free.end().max(used)]);
+        file[..length.len()].copy_from_slice(&length);
+        file[length.len()..used].copy_from_slice(&frame);
+        (Bytes::from_owner(file), free)
+    }
+
+    /// Takes in what the app recorded, in order.
+    pub fn apply(&mut self, changes: Vec<Change>, config: &Config) {
+        changes.into_iter().for_each(|change| change.apply_to(self));
+        self.keep_to_consent(config);
+        self.make_way();
     }
 
     /// Drops events until the rest are within their bounds. The oldest of the largest table go first, so that a flood of
     /// one kind of event cannot push out a rare kind.
-    pub fn make_way(&mut self) {
+    fn make_way(&mut self) {
         let mut tables = BTreeMap::<&str, (usize, VecDeque<(usize, usize)>)>::new();
         for (place, event) in self.events.iter().enumerate() {
             let ((bytes, rows), size) = (tables.entry(&event.1.table).or_default(), encoded_len(event));
@@ -67,8 +90,8 @@ impl State {
 
     /// Wipes every domain, unless the app has turned them on.
     pub fn keep_to_consent(&mut self, config: &Config) {
-        if let Some(schema) = config.schema().filter(|_| !self.names_domains) {
-            self.events.iter_mut().for_each(|(_, event)| event.columns.remove(|it| schema.holds_domains(it)));
+        if !self.names_domains {
+            self.events.iter_mut().for_each(|(_, event)| event.wipe_domains(config));
         }
     }
 }

@@ -18,12 +18,16 @@ pub trait Storage {
     /// Replaces the file atomically. After `Ok` the new bytes survive a power cut. After an error or a crash,
     /// the file holds either all the old bytes or all the new.
     fn write(&mut self, file: File, bytes: Bytes) -> io::Result<()>;
+
+    /// Replaces some bytes inside a file that exists, and leaves its length as it is. After `Ok` the file survives a power
+    /// cut as it can now be read. After an error or a crash, those bytes may hold anything, but the others are unharmed.
+    fn overwrite(&mut self, file: File, offset: usize, bytes: Bytes) -> io::Result<()>;
 }
 
 /// One of a phone's files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum File {
-    /// Warnings, tokens, the pending upload and the last day used. Private, often rewritten, and padded to half a megabyte.
+    /// Warnings, tokens, the pending upload and the last day used. Private, and padded to three quarters of a megabyte.
     State,
     /// The latest checkpoint and its time.
     Checkpoint,
@@ -67,6 +71,15 @@ impl File {
         storage.write(self, bytes).map_err(|error| StorageError::Failed(self, error))
     }
 
+    pub(crate) fn overwrite(
+        self,
+        storage: &mut impl Storage,
+        offset: usize,
+        bytes: Bytes,
+    ) -> Result<(), StorageError> {
+        storage.overwrite(self, offset, bytes).map_err(|error| StorageError::Failed(self, error))
+    }
+
     /// The file's bytes: a format number, `value` and a checksum.
     pub(crate) fn frame(self, value: &impl Serialize) -> Bytes {
         let body = Zeroizing::new(protocol::encode(value));
@@ -92,5 +105,14 @@ impl Storage for MemoryStorage {
     fn write(&mut self, file: File, bytes: Bytes) -> io::Result<()> {
         self.0[file as usize] = Some(bytes);
         Ok(())
+    }
+
+    fn overwrite(&mut self, file: File, offset: usize, bytes: Bytes) -> io::Result<()> {
+        let mut whole = Zeroizing::new(self.read(file)?.ok_or(io::ErrorKind::NotFound)?.to_vec());
+        whole
+            .get_mut(offset..offset + bytes.len())
+            .ok_or(io::ErrorKind::UnexpectedEof)?
+            .copy_from_slice(&bytes);
+        self.write(file, Bytes::from_owner(whole))
     }
 }

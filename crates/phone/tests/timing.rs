@@ -85,6 +85,11 @@ impl Storage for Disk {
         NOW.set(NOW.get() + Duration::from_nanos(bytes.len() as u64));
         self.0.write(file, bytes)
     }
+
+    fn overwrite(&mut self, file: File, offset: usize, bytes: Bytes) -> io::Result<()> {
+        see("a block", bytes.len());
+        self.0.overwrite(file, offset, bytes)
+    }
 }
 
 /// Stops the phone's clock for the operator's own work.
@@ -110,9 +115,12 @@ fn heavy_jobs() -> Vec<Job> {
 fn a_day(mut world: World, warnings: Vec<Warning>, glance: Duration) -> (Vec<Event>, Sections) {
     let config = Config::disclosing(world.trust.clone(), Limits::default()).with_clock(Arc::new(Ticking));
     let mut phone = Phone::open(config.clone(), Disk(MemoryStorage::default())).unwrap();
-    phone.record_all(warnings).unwrap();
+    let (earlier, latest) = warnings.split_at(warnings.len().saturating_sub(60));
+    phone.record_all(earlier.into()).unwrap();
     // Blinding a token allocates more or less by chance, so the requests are made now, and sent again below.
     world.fetch_tokens_via(&mut phone, drop_tokens).unwrap_err();
+    // These stay in the change log, which the phone must replay when it wakes.
+    latest.iter().for_each(|warning| _ = phone.record(warning.clone()).unwrap());
     let (disk, now) = (phone.into_storage(), world.time);
 
     let mut answer = |request: &Request| {

@@ -8,10 +8,13 @@ use std::{
 };
 
 use bytes::Bytes;
-use phone::{Config, File, Limits, MemoryStorage, Phone, Refusal, Storage, StorageError};
+use phone::{Action, Config, File, Limits, MemoryStorage, Phone, Refusal, Storage, StorageError};
 use protocol::{Entry, Upload};
 
-use crate::world::{World, drop_receipts, drop_tokens, job, warning};
+use crate::{
+    change_log::real,
+    world::{World, drop_receipts, drop_tokens, job, warning},
+};
 
 /// What becomes of a write that reports failure.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -61,6 +64,18 @@ impl Storage for Flaky {
             disk.durable.write(file, bytes)?;
         }
         fault.map_or(Ok(()), |_| Err(io::Error::other("injected")))
+    }
+
+    /// A block whose write is lost is torn: it holds neither its old bytes nor the new.
+    fn overwrite(&mut self, file: File, offset: usize, bytes: Bytes) -> io::Result<()> {
+        let mut changed = self.0.borrow().visible.clone();
+        changed.overwrite(file, offset, bytes.clone())?;
+        let mut disk = self.0.borrow_mut();
+        if disk.faults.iter().any(|fault| (fault.write, fault.fate) == (disk.writes, Fate::Lost)) {
+            disk.visible.overwrite(file, offset, bytes.slice(..40))?;
+        }
+        drop(disk);
+        self.write(file, changed.read(file)?.expect("it was just changed"))
     }
 }
 
@@ -159,6 +174,39 @@ fn any_write_may_fail_or_be_the_last_and_so_may_one_of_the_next_three() {
         live(&world, &config, &[first]);
         for second in (first.write + 1..=first.write + 3).flat_map(faults_at) {
             live(&world, &config, &[first, second]);
+        }
+    }
+}
+
+#[test]
+fn no_failed_write_nor_the_next_loses_a_warning_that_is_in_the_change_log() {
+    let world = World::new([job("a")]);
+    let config = real(&world);
+    for first in (0..live(&world, &config, &[])).flat_map(faults_at) {
+        live(&world, &config, &[first]);
+        live(&world, &config, &[first, Fault { write: first.write + 1, ..first }]);
+    }
+}
+
+#[test]
+fn a_warning_outlives_a_power_cut_though_the_write_before_it_failed() {
+    let world = World::new([job("a")]);
+    let config = real(&world);
+    // The second write is a block, and the third is the whole file.
+    for fault in [1, 2].into_iter().flat_map(faults_at) {
+        let disk = Flaky(Rc::new(RefCell::new(Disk { faults: vec![fault], ..Disk::default() })));
+        let phone = Phone::open(config.clone(), disk.clone()).unwrap();
+        let mut life = Life { world: world.clone(), config: config.clone(), disk, phone };
+        let first = life.phone.record(warning(0)).unwrap();
+        _ = life.phone.record(warning(1));
+        life.restart_if_killed();
+        let has_domains_on = life.phone.name_domains(true).is_ok();
+        life.restart_if_killed();
+        let last = life.phone.record(warning(2)).unwrap();
+        life.cut_power();
+        assert!(fault.killed || life.phone.names_domains() == has_domains_on, "{fault:?}");
+        for warning in [first, last] {
+            assert!(life.phone.record_action(warning, Action::Blocked).unwrap(), "lost after {fault:?}");
         }
     }
 }

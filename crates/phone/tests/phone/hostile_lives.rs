@@ -36,6 +36,10 @@ impl Storage for Flaky {
         }
         if fails { Err(io::Error::other("injected")) } else { Ok(()) }
     }
+
+    fn overwrite(&mut self, _: File, _: usize, _: Bytes) -> io::Result<()> {
+        unreachable!("a simulated phone has no change log")
+    }
 }
 
 /// It reserves up to all that a phone allows in a day, and has far too little noise for a busy phone.

@@ -1,6 +1,7 @@
 //! The phone against a ledger, a front and an aggregator that all live in memory, and lie on demand.
 
 mod attacks;
+mod change_log;
 mod counting;
 mod crashes;
 mod events;

@@ -1,0 +1,95 @@
+//! What recording costs a real phone's flash, and what it leaves there.
+
+use std::{io, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use phone::{Action, Columns, Config, File, Limits, MemoryStorage, Phone, Storage, Warning};
+
+use crate::world::{World, job, job_with, warning};
+
+/// A clock under which a phone keeps a real phone's files, and never waits.
+struct Stopped;
+
+impl phone::Clock for Stopped {
+    fn now(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    fn sleep_until(&self, _: Duration) {}
+}
+
+#[derive(Default)]
+struct Flash {
+    files: MemoryStorage,
+    bytes_written: usize,
+}
+
+impl Storage for Flash {
+    fn read(&mut self, file: File) -> io::Result<Option<Bytes>> {
+        self.files.read(file)
+    }
+
+    fn write(&mut self, file: File, bytes: Bytes) -> io::Result<()> {
+        self.bytes_written += bytes.len();
+        self.files.write(file, bytes)
+    }
+
+    fn overwrite(&mut self, file: File, offset: usize, bytes: Bytes) -> io::Result<()> {
+        self.bytes_written += bytes.len();
+        self.files.overwrite(file, offset, bytes)
+    }
+}
+
+pub fn real(world: &World) -> Config {
+    Config::shared(world.trust.clone(), Limits::default()).with_clock(Arc::new(Stopped))
+}
+
+#[test]
+fn recording_writes_little_and_never_changes_the_file_s_size_though_the_app_restarts_each_time() {
+    const CALLS: usize = 260;
+    let (config, mut flash) = (real(&World::new([job("a")])), Flash::default());
+    let (mut ids, mut sizes) = (Vec::new(), Vec::new());
+    for _ in 0..CALLS {
+        let mut phone = Phone::open(config.clone(), flash).unwrap();
+        ids.push(phone.record(warning(1)).unwrap());
+        flash = phone.into_storage();
+        sizes.push(flash.read(File::State).unwrap().unwrap().len());
+    }
+    assert!(flash.bytes_written / CALLS < 17 << 10, "{} bytes a call", flash.bytes_written / CALLS);
+    assert!(sizes.iter().all(|size| *size == sizes[0]));
+    let mut phone = Phone::open(config, flash).unwrap();
+    assert!(ids.into_iter().all(|id| phone.record_action(id, Action::Blocked).unwrap()));
+}
+
+#[test]
+fn an_action_in_the_change_log_is_counted_after_a_restart() {
+    let blocked = phone::Expr::column(Action::COLUMN).is_one_of(&["blocked"]);
+    let question = phone::Question::of(phone::WARNINGS).filtered(blocked).text();
+    let mut world = World::new([job_with("a", |job| job.question = question)]);
+    let mut phone = Phone::open(real(&world), MemoryStorage::default()).unwrap();
+    let ids = [1, 2, 3].map(|cohort| phone.record(warning(cohort)).unwrap());
+    phone.record_action(ids[1], Action::Blocked).unwrap();
+    let mut phone = Phone::open(real(&world), phone.into_storage()).unwrap();
+    assert_eq!(world.collect(&mut phone), [[(2, vec![1])]]);
+}
+
+#[test]
+fn sealing_and_opting_out_each_wipe_the_change_log() {
+    let mut world = World::new([job("a")]);
+    let mut phone = Phone::open(real(&world), MemoryStorage::default()).unwrap();
+    let holds_a_warning = |phone: &Phone<MemoryStorage>| {
+        let file = phone.clone().into_storage().read(File::State).unwrap().unwrap();
+        file.windows(8).any(|bytes| bytes == b"telltale")
+    };
+    phone.describe(Columns::default()).unwrap();
+    for opts_out in [false, true] {
+        phone.record(Warning::new(Columns::default().name("note", "telltale"))).unwrap();
+        assert!(holds_a_warning(&phone));
+        if opts_out {
+            phone.opt_out().unwrap();
+        } else {
+            world.collect(&mut phone);
+        }
+        assert!(!holds_a_warning(&phone));
+    }
+}
