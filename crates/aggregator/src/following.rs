@@ -87,6 +87,9 @@ async fn step(node: &Node, steadiness: &mut Steadiness, last_look: &mut LastLook
     {
         node.replica.propose(Command::Close { before, mark: Hash(*random()) }).await?;
     }
+    while node.replica.read(|state| state.has_leftovers())? {
+        node.replica.propose(Command::CountLeftovers).await?;
+    }
     let closes = node.replica.read(|state| state.unlogged_closes(node.group))?;
     if !closes.is_empty() {
         node.ledger.append(&closes.into_iter().map(Entry::Close).collect::<Vec<_>>()).await?;

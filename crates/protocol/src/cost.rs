@@ -64,7 +64,7 @@ pub enum CostError {
 }
 
 impl ServerCost {
-    /// The most [`work`](Self::work) in one offer. It bounds the pause in which a batch of uploads is counted.
+    /// The most [`work`](Self::work) in one offer. It bounds the pause in which a block of uploads is counted.
     pub const MAX_WORK: u64 = 1 << 21;
     /// The most [`disk_bytes`](Self::disk_bytes) in one offer.
     pub const MAX_DISK_BYTES: u64 = 32 << 30;

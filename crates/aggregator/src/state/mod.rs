@@ -1,5 +1,6 @@
 //! What a group's replicas agree on. Every change is a [`Command`], applied in Raft's order. No I/O.
 
+mod budget;
 mod checkpoint;
 mod chunks;
 mod closing;
@@ -37,6 +38,7 @@ use replica::{Part, StateMachine};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
+    budget::work_of,
     chunks::Chunk,
     counts::Partial,
     grace::Service,
@@ -97,6 +99,8 @@ pub(crate) enum Command {
     Draft(Piece),
     /// Forgets a release that the blob store now holds.
     Published(ReleaseEntry),
+    /// Counts more of the records that were waiting for a block when their slots closed, if there were too many for one command.
+    CountLeftovers,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -174,7 +178,11 @@ impl StateMachine for State {
             }
             Command::Follow(advance) => self.follow(advance),
             Command::Mint { group, request, secret } => self.mint(group, request, secret),
-            Command::Close { before, mark } => self.close(before, mark),
+            Command::Close { before, mark } => {
+                self.close(before, mark);
+                self.count_leftovers();
+            }
+            Command::CountLeftovers => self.count_leftovers(),
             Command::HearFront(reminder) => self.hear_front(reminder),
             Command::InterruptService => self.grace.service = Service::Interrupted,
             Command::ResumeService => self.resume_service(),

@@ -158,6 +158,7 @@ impl State {
             self.has_stale_files |= key.counts.retain(needed);
             if outstanding.is_empty()
                 && key.open_slots().next().is_none()
+                && !key.has_leftovers()
                 && now >= key.terms.slots.end.plus(KEPT_FOR_SLOTS)
             {
                 key.secret = None;

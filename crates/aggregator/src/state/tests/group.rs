@@ -139,6 +139,9 @@ impl Group {
         self.catch_up(world);
         self.apply(Command::GiveUpDoubtfulSlots);
         self.apply(self.closing());
+        while self.state.has_leftovers() {
+            self.apply(Command::CountLeftovers);
+        }
         self.log_closes(world);
         self.follow(world);
     }

@@ -86,7 +86,8 @@ pub fn check() {
         for batch in [&uploads[..15], &uploads[10..]] {
             let (count, opened) = step("opening", || group.open(batch));
             let Command::Count(records) = &count else { unreachable!() };
-            assert_still_secret("the records", &records[0].bytes, batch.len() * layout.bytes());
+            let records: Vec<_> = records.iter().map(|records| &records.bytes[..]).collect();
+            assert_still_secret("the records", &records.concat(), batch.len() * layout.bytes());
             let verdicts = step("counting", || group.apply(count));
             step("receipts", || opened.answer(verdicts));
             let files = step("checkpoint", || group.checkpoint());

@@ -1,0 +1,57 @@
+//! A bound on the work of one command, and so on the pause in which no other upload is applied.
+//!
+//! Work is reckoned from public facts alone: the offer's [`ServerCost`], and how many uploads there are. A round of uploads
+//! is spread over as many commands as it needs, and so is the counting that is left when slots close.
+
+use counting::Block;
+use protocol::{CheckedOffer, ServerCost};
+
+use super::{Command, Records};
+
+/// Hashing an upload's id and looking it up takes up to a microsecond, in a table that has outgrown the caches.
+const ID_WORK: u64 = 500_000;
+/// Enough for one block of uploads under the heaviest offer that is admitted.
+const COMMAND_WORK: u64 = Block::RECORDS as u64 * (ServerCost::MAX_WORK + ID_WORK);
+
+/// The work that one command has been given so far.
+#[derive(Default)]
+pub(super) struct Budget {
+    used: u64,
+}
+
+impl Budget {
+    /// Takes on `work` if it fits. The first piece of work always does, so that an offer which was never admitted only
+    /// slows a group, and cannot stop it.
+    pub fn take(&mut self, work: u64) -> bool {
+        let total = self.used.saturating_add(work);
+        let fits = self.used == 0 || total <= COMMAND_WORK;
+        if fits {
+            self.used = total;
+        }
+        fits
+    }
+}
+
+/// The most work that up to a block of `uploads` can cause. Even one may complete a block that was waiting.
+pub(crate) fn work_of(offer: &CheckedOffer, uploads: usize) -> u64 {
+    let cost: ServerCost = offer.layout().jobs().map(|job| job.server_cost()).sum();
+    cost.work.saturating_mul(Block::RECORDS as u64).saturating_add(ID_WORK * uploads as u64)
+}
+
+impl Command {
+    /// The commands that count `records`, in order. Each comes with its [`work_of`].
+    pub fn counting(records: impl IntoIterator<Item = (Records, u64)>) -> Vec<Self> {
+        let (mut commands, mut budget) = (Vec::new(), Budget::default());
+        for (records, work) in records {
+            let fits = budget.take(work);
+            match commands.last_mut() {
+                Some(Self::Count(last)) if fits => last.push(records),
+                _ => {
+                    commands.push(Self::Count(vec![records]));
+                    budget = Budget { used: work };
+                }
+            }
+        }
+        commands
+    }
+}
