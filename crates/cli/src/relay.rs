@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use serving::Certificate;
 
-use crate::{files::read_text, target::Folder};
+use crate::target::Folder;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -18,10 +18,10 @@ pub struct Args {
     /// Where it serves /livez, /readyz and /metrics
     #[arg(long, default_value = "127.0.0.1:7451")]
     listen_status: String,
-    /// Its own certificate chain, in PEM
+    /// Its own certificate chain, in PEM. It is read again when it changes
     #[arg(long, value_name = "FILE")]
     certificate: PathBuf,
-    /// That certificate's key, in PEM and PKCS #8
+    /// That certificate's key, in PEM
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
 }
@@ -32,9 +32,9 @@ pub async fn run(Args { folder, listen, listen_status, certificate, key }: Args)
         listen,
         listen_status,
         fronts: deployment.fronts()?,
-        fronts_ca_pem: read_text(&deployment.ca_path())?,
+        fronts_ca: deployment.ca_path(),
         trust: deployment.trust()?,
-        certificates: vec![Certificate::from_pem(&read_text(&certificate)?, &read_text(&key)?)?],
+        certificates: vec![Certificate { chain: certificate, key }],
     };
     host::init_logging();
     relay::run(config).await

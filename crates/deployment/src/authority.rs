@@ -2,10 +2,14 @@
 //! tokens and credentials from eavesdroppers; no promise rests on it.
 
 use anyhow::Result;
+use host::replace_file;
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa, KeyPair,
     KeyUsagePurpose,
 };
+use serving::Certificate;
+
+use crate::{MachineFolder, Node};
 
 pub(crate) struct Authority(CertifiedIssuer<'static, KeyPair>);
 
@@ -31,22 +35,28 @@ impl Authority {
         self.0.key().serialize_pem()
     }
 
-    /// For a server at `host`, which may also be reached through a tunnel or proxy on the caller's machine.
-    /// Ed25519 signs fastest. P-256 is for clients that lack it, such as browsers.
-    pub fn issue(&self, host: &str) -> Result<Vec<serving::Certificate>> {
-        [KeyPair::generate_for(&rcgen::PKCS_ED25519)?, new_key()?]
-            .iter()
-            .map(|key| self.certify(host, key))
-            .collect()
+    /// Writes certificates for `node` into its machine's `folder`, in place of any that were issued before. Ed25519 signs
+    /// fastest. P-256 is for clients that lack it, such as browsers.
+    pub fn issue(&self, node: &Node, folder: &MachineFolder) -> Result<Vec<Certificate>> {
+        let issue = |(kind, key): (&str, KeyPair)| {
+            let file = |ending| format!("{}-{kind}.{ending}", node.role).into();
+            let files = Certificate { chain: file("pem"), key: file("key") };
+            let written = files.within(folder.path());
+            replace_file(written.key, key.serialize_pem().as_bytes())?;
+            replace_file(written.chain, self.certify(&node.host, &key)?.as_bytes())?;
+            Ok(files)
+        };
+        let keys = [("ed25519", KeyPair::generate_for(&rcgen::PKCS_ED25519)?), ("p256", new_key()?)];
+        keys.into_iter().map(issue).collect()
     }
 
-    fn certify(&self, host: &str, key: &KeyPair) -> Result<serving::Certificate> {
+    /// In PEM. The server may also be reached through a tunnel or proxy on the caller's machine.
+    fn certify(&self, host: &str, key: &KeyPair) -> Result<String> {
         let mut params = CertificateParams::new([host, "localhost", "127.0.0.1"].map(str::to_owned))?;
         params.distinguished_name.push(DnType::CommonName, "Tally front");
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         params.use_authority_key_identifier_extension = true;
-        let chain_der_hex = vec![hex::encode(params.signed_by(key, &self.0)?.der())];
-        Ok(serving::Certificate { chain_der_hex, key_der_hex: hex::encode(key.serialized_der()) })
+        Ok(params.signed_by(key, &self.0)?.pem())
     }
 }
 

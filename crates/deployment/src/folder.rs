@@ -14,6 +14,7 @@ use front::api;
 use host::Seed;
 use ledger_client::Ledger;
 use protocol::Trust;
+use serving::Certificates;
 use transport::{BearerToken, NotABearerToken, RoleToken};
 
 use crate::{
@@ -95,7 +96,7 @@ impl Deployment {
         self.read_addresses(RELAYS)
     }
 
-    /// The certificate of the authority that vouches for its fronts, its issuer and its own relays.
+    /// The certificate authorities that may vouch for its fronts, its issuer and its own relays.
     pub fn ca_path(&self) -> PathBuf {
         self.path.join(CA)
     }
@@ -107,8 +108,14 @@ impl Deployment {
 
     /// TLS for reaching its fronts, its issuer and its own relays.
     pub fn tls(&self) -> Result<Arc<rustls::ClientConfig>> {
-        api::tls_client(&read(&self.ca_path())?)
-            .with_context(|| format!("{} is not a certificate", self.ca_path().display()))
+        api::tls_client(&self.ca_path())
+    }
+
+    /// The certificates of the front on `machine`, for a server that is to pass for it.
+    pub fn front_certificates(&self, machine: &str) -> Result<Arc<Certificates>> {
+        let folder = self.machine(machine);
+        let config: front::Config = read_toml(&folder.config(Role::Front))?;
+        Certificates::watch(&Vec::from_iter(config.certificates.iter().map(|it| it.within(folder.path()))))
     }
 
     /// Its machines.

@@ -191,9 +191,9 @@ impl<'a> Writer<'a, '_> {
                 Role::Witness => write_toml(&path, &self.witness(node, listen)?),
                 Role::Ledger => write_toml(&path, &self.ledger(node, listen)?),
                 Role::Aggregator => write_toml(&path, &self.chip(node, listen, folder)?),
-                Role::Front => write_toml(&path, &self.front(node, listen)?),
-                Role::Issuer => write_toml(&path, &self.issuer(node, listen)?),
-                Role::Relay => write_toml(&path, &self.relay(node, listen)?),
+                Role::Front => write_toml(&path, &self.front(node, listen, folder)?),
+                Role::Issuer => write_toml(&path, &self.issuer(node, listen, folder)?),
+                Role::Relay => write_toml(&path, &self.relay(node, listen, folder)?),
             }?;
         }
         Ok(())
@@ -259,8 +259,13 @@ impl<'a> Writer<'a, '_> {
         write_chip(folder, &Vendor::from_seed(self.secrets.vendor.bytes()), &self.secrets.trust, &host)
     }
 
-    fn front(&mut self, node: &Node, listen: impl Fn(Service) -> String) -> Result<front::Config> {
-        let certificates = self.secrets.authority.issue(&node.host)?;
+    fn front(
+        &mut self,
+        node: &Node,
+        listen: impl Fn(Service) -> String,
+        folder: &MachineFolder,
+    ) -> Result<front::Config> {
+        let certificates = self.secrets.authority.issue(node, folder)?;
         let groups = self.groups(node, Service::Main).into_iter();
         Ok(front::Config {
             listen: listen(Service::Main),
@@ -280,7 +285,12 @@ impl<'a> Writer<'a, '_> {
         })
     }
 
-    fn issuer(&mut self, node: &Node, listen: impl Fn(Service) -> String) -> Result<issuer::Config> {
+    fn issuer(
+        &mut self,
+        node: &Node,
+        listen: impl Fn(Service) -> String,
+        folder: &MachineFolder,
+    ) -> Result<issuer::Config> {
         let seed = self.secrets.accounts.clone().expect("it was made for this issuer");
         Ok(issuer::Config {
             listen: listen(Service::Main),
@@ -292,19 +302,26 @@ impl<'a> Writer<'a, '_> {
             seeds: vec![Seed::generate()],
             accounts: issuer::Accounts::Signed { seed },
             trust: self.secrets.trust.clone(),
-            certificates: self.secrets.authority.issue(&node.host)?,
+            certificates: self.secrets.authority.issue(node, folder)?,
         })
     }
 
-    fn relay(&mut self, node: &Node, listen: impl Fn(Service) -> String) -> Result<relay::Config> {
+    fn relay(
+        &mut self,
+        node: &Node,
+        listen: impl Fn(Service) -> String,
+        folder: &MachineFolder,
+    ) -> Result<relay::Config> {
         let fronts = self.dial(node, Service::Main, |to| to.role == Role::Front);
+        let fronts_ca = PathBuf::from("ca.pem");
+        write(&folder.path().join(&fronts_ca), SECRET, self.secrets.authority.certificate_pem())?;
         Ok(relay::Config {
             listen: listen(Service::Main),
             listen_status: listen(Service::Status),
             fronts: fronts.into_iter().map(|(_, address)| address).collect(),
-            fronts_ca_pem: self.secrets.authority.certificate_pem(),
+            fronts_ca,
             trust: self.secrets.trust.clone(),
-            certificates: self.secrets.authority.issue(&node.host)?,
+            certificates: self.secrets.authority.issue(node, folder)?,
         })
     }
 

@@ -93,10 +93,10 @@ impl Moves {
 fn listen_anew(deployment: &Deployment, machine: &Machine, node: &Node) -> Result<()> {
     let (folder, at) = (deployment.machine(&machine.name), |service| machine.listens_at(node, service));
     let path = folder.config(node.role);
-    let certificates = || {
+    if matches!(node.role, Role::Front | Role::Issuer | Role::Relay) {
         let key = fs::read_to_string(deployment.path().join(CA_KEY)).context(CA_KEY)?;
-        Authority::with_key(&deployment.trust()?.deployment, &key)?.issue(&node.host)
-    };
+        Authority::with_key(&deployment.trust()?.deployment, &key)?.issue(node, &folder)?;
+    }
     match node.role {
         Role::Witness => edit(&path, |old| Ok(witness::Config { listen: at(Service::Main), ..old })),
         Role::Ledger => edit(&path, |old| {
@@ -104,15 +104,15 @@ fn listen_anew(deployment: &Deployment, machine: &Machine, node: &Node) -> Resul
         }),
         Role::Front => edit(&path, |old| {
             let (listen, listen_status) = (at(Service::Main), at(Service::Status));
-            Ok(front::Config { listen, listen_status, certificates: certificates()?, ..old })
+            Ok(front::Config { listen, listen_status, ..old })
         }),
         Role::Issuer => edit(&path, |old| {
             let (listen, listen_status) = (at(Service::Main), at(Service::Status));
-            Ok(issuer::Config { listen, listen_status, certificates: certificates()?, ..old })
+            Ok(issuer::Config { listen, listen_status, ..old })
         }),
         Role::Relay => edit(&path, |old| {
             let (listen, listen_status) = (at(Service::Main), at(Service::Status));
-            Ok(relay::Config { listen, listen_status, certificates: certificates()?, ..old })
+            Ok(relay::Config { listen, listen_status, ..old })
         }),
         Role::Aggregator => {
             let path = folder.path().join(read_toml::<chip::Config>(&path)?.host);

@@ -53,7 +53,10 @@ fn each_secret_is_only_where_it_is_needed() {
     assert_eq!(holders_of("machines/witness-2/witness.toml", &["seed"]), ["witness-2"]);
     let front: front::Config = read_toml(&root.join("machines/front-1/front.toml")).unwrap();
     assert!(!front.certificates.is_empty());
-    front.certificates.iter().for_each(|it| assert_eq!(holders(root, &it.key_der_hex), ["front-1"]));
+    for certificate in &front.certificates {
+        let key = fs::read_to_string(root.join("machines/front-1").join(&certificate.key)).unwrap();
+        assert_eq!(holders(root, &key), ["front-1"]);
+    }
     assert_eq!(
         holders_of("machines/aggregator-0-3/aggregator.toml", &["chip", "secret"]),
         ["aggregator-0-3"]

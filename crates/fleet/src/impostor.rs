@@ -50,8 +50,8 @@ struct Liar {
 impl Impostor {
     /// Starts one.
     pub async fn start(world: &Arc<World>, lie: Lie, share: f64) -> Result<Self> {
-        let front: front::Config = config_of(&world.deployment, Role::Front)?;
-        let tls = serving::server_config(&front.certificates, default_provider())?;
+        let front = machine_of(&world.deployment, Role::Front)?;
+        let tls = serving::server_config(world.deployment.front_certificates(&front)?, default_provider())?;
         let ledger: ledger::Config = config_of(&world.deployment, Role::Ledger)?;
         let log = Signer::log(world.trust.ledger.log.name(), ledger.log_seed.bytes());
         let chip = config_of::<chip::Config>(&world.deployment, Role::Aggregator)?.chip;
@@ -159,6 +159,10 @@ impl Liar {
 }
 
 fn config_of<T: DeserializeOwned>(deployment: &Deployment, role: Role) -> Result<T> {
+    read_toml(&deployment.machine(&machine_of(deployment, role)?).config(role))
+}
+
+fn machine_of(deployment: &Deployment, role: Role) -> Result<String> {
     let node = deployment.topology()?.nodes().into_iter().find(|node| node.role == role);
-    read_toml(&deployment.machine(&node.with_context(|| format!("there is no {role}"))?.machine).config(role))
+    Ok(node.with_context(|| format!("there is no {role}"))?.machine)
 }

@@ -32,7 +32,7 @@ pub struct Config {
     pub schema: String,
     /// What the ledger is checked against.
     pub trust: Trust,
-    /// In order of preference.
+    /// Its PEM files, in order of preference. They are read again when they change.
     pub certificates: Vec<Certificate>,
     /// The secret keys of its gateway for Oblivious HTTP, oldest first. With none, it opens nothing.
     #[serde(default)]

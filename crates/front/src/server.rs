@@ -7,7 +7,7 @@ use axum::{Json, Router, routing::get};
 use host::Clock;
 use ledger_client::Ledger;
 use protocol::{PublicKey, service::STATUS_PATH};
-use serving::{Callers, Threads, Tls};
+use serving::{Callers, Certificates, Threads, Tls};
 use transport::{Client, Limits, Party, health_routes, listen, serve};
 
 use crate::{
@@ -17,8 +17,8 @@ use crate::{
 
 /// Serves until SIGTERM or SIGINT, and then drains.
 pub async fn run(config: Config) -> anyhow::Result<()> {
-    let tls = Tls::new(&config.certificates, Callers::Relays)
-        .context("the front's certificate or key is unusable; run `tally init` for new ones")?;
+    let certificates = Certificates::watch(&config.certificates)?;
+    let tls = Tls::new(&certificates, Callers::Relays)?;
     config.schema.parse::<query::Schema>().context("the schema in the front's configuration is unusable")?;
     let gateway = Gateway::new(&config.gateway_seeds)?;
     let threads = Arc::new(Threads::start()?);
@@ -44,10 +44,10 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let phones = Arc::new(Phones::new(mirror.clone(), groups, gateway, others));
     let vitals = phones.vitals.clone();
 
-    let health = health_routes(vitals.clone(), Some(&config.callers));
+    let health = health_routes(certificates.monitored_with(vitals.clone()), Some(&config.callers));
     tokio::spawn(serve(
         status_listener,
-        config.callers.guard(&[], status(mirror, phones.gateway.keys())).merge(health),
+        config.callers.guard(&[], status(mirror, phones.gateway.keys(), certificates)).merge(health),
     ));
     threads.first().spawn(serving::serve(listener, tls, phones, Limits::default(), threads.clone()));
     tracing::info!(listen = config.listen, "started");
@@ -56,7 +56,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn status(mirror: Mirror, gateway_keys: Vec<PublicKey>) -> Router {
+fn status(mirror: Mirror, gateway_keys: Vec<PublicKey>, certificates: Arc<Certificates>) -> Router {
     let report = move || async move {
         let position = mirror.read(|catalog| catalog.position().clone());
         Json(serde_json::json!({
@@ -64,6 +64,7 @@ fn status(mirror: Mirror, gateway_keys: Vec<PublicKey>) -> Router {
             "witnessed_time": position.as_ref().map(|position| position.time()),
             "gateway_keys": gateway_keys,
             "has_offer": mirror.look(|log| log.views.is_some()).unwrap_or(false),
+            "problems": certificates.problems(),
         }))
     };
     Router::new().route(STATUS_PATH, get(report))

@@ -2,6 +2,7 @@
 //!
 //! No aggregator links this crate. They take their time from the witnesses, not from a host.
 
+mod authorities;
 mod clock;
 mod folder;
 mod logging;
@@ -11,6 +12,7 @@ mod process;
 mod seed;
 mod steady;
 
+pub use authorities::{read_authorities, system_authorities};
 pub use clock::{Clock, real_ms};
 pub use folder::{DataFolder, create_folder, replace_file};
 pub use logging::init_logging;

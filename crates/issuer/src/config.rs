@@ -32,6 +32,6 @@ pub struct Config {
     pub accounts: Accounts,
     /// What the ledger is checked against.
     pub trust: Trust,
-    /// In order of preference.
+    /// Its PEM files, in order of preference. They are read again when they change.
     pub certificates: Vec<Certificate>,
 }

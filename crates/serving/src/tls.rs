@@ -7,7 +7,6 @@ use std::{
     sync::{Arc, LazyLock},
 };
 
-use anyhow::Context;
 use futures_util::future::OptionFuture;
 use rustls::{
     CipherSuiteCommon, NamedGroup, ServerConfig, SupportedCipherSuite, Tls13CipherSuite,
@@ -16,16 +15,14 @@ use rustls::{
         aws_lc_rs::{cipher_suite, default_provider, kx_group},
         tls13::HkdfUsingHmac,
     },
-    pki_types::{CertificateDer, PrivatePkcs8KeyDer, pem::PemObject},
-    server::{Acceptor, ClientHello, NoServerSessionStorage, ResolvesServerCert},
-    sign::CertifiedKey,
+    server::{Acceptor, NoServerSessionStorage},
 };
-use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake, server::TlsStream};
 use tokio_util::io::InspectReader;
 
 use crate::{
+    Certificates,
     exchanges::{HybridTogether, Together, announce, guess_share},
     hmac_sha256::HmacSha256,
 };
@@ -42,16 +39,6 @@ static AES_128_GCM_SHA256: LazyLock<Tls13CipherSuite> = LazyLock::new(|| {
     }
 });
 
-/// A certificate chain and its key.
-#[derive(Clone, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Certificate {
-    /// The server's own first.
-    pub chain_der_hex: Vec<String>,
-    /// In PKCS #8.
-    pub key_der_hex: String,
-}
-
 /// A configuration for each key exchange. Given them all at once, rustls would insist on the strongest that the
 /// client knows, and send it back for another share.
 #[derive(Clone)]
@@ -66,13 +53,9 @@ pub enum Callers {
     Relays,
 }
 
-/// Shows a client the first certificate whose signatures it can check.
-#[derive(Debug)]
-struct FirstUsable(Vec<Arc<CertifiedKey>>);
-
 impl Tls {
-    /// `certificates` are in order of preference.
-    pub fn new(certificates: &[Certificate], callers: Callers) -> anyhow::Result<Self> {
+    /// Each handshake uses `certificates` as they are at that moment.
+    pub fn new(certificates: &Arc<Certificates>, callers: Callers) -> anyhow::Result<Self> {
         // Processors have instructions for SHA-256, and none for SHA-384.
         let cipher_suites = vec![
             SupportedCipherSuite::Tls13(&AES_128_GCM_SHA256),
@@ -82,7 +65,7 @@ impl Tls {
         let config = |group: &'static dyn SupportedKxGroup| {
             let (cipher_suites, kx_groups) = (cipher_suites.clone(), vec![group]);
             let provider = CryptoProvider { cipher_suites, kx_groups, ..default_provider() };
-            let mut config = server_config(certificates, provider)?;
+            let mut config = server_config(certificates.clone(), provider)?;
             config.alpn_protocols = match callers {
                 Callers::Phones => vec![b"http/1.1".to_vec(), b"h2".to_vec()],
                 Callers::Relays => vec![b"h2".to_vec(), b"http/1.1".to_vec()],
@@ -121,45 +104,17 @@ impl Tls {
 }
 
 /// TLS 1.3 with `provider`'s algorithms, in its order.
-pub fn server_config(certificates: &[Certificate], provider: CryptoProvider) -> anyhow::Result<ServerConfig> {
-    anyhow::ensure!(!certificates.is_empty(), "there is no certificate");
-    let keys =
-        certificates.iter().map(|certificate| certificate.load(&provider)).collect::<Result<_, _>>()?;
+pub fn server_config(
+    certificates: Arc<Certificates>,
+    provider: CryptoProvider,
+) -> anyhow::Result<ServerConfig> {
     let mut tls = ServerConfig::builder_with_provider(provider.into())
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_no_client_auth()
-        .with_cert_resolver(Arc::new(FirstUsable(keys)));
+        .with_cert_resolver(certificates);
     tls.ignore_client_order = true;
     // A resumed session would link one day's check-in to the next.
     tls.session_storage = Arc::new(NoServerSessionStorage {});
     tls.send_tls13_tickets = 0;
     Ok(tls)
-}
-
-impl Certificate {
-    /// From the texts of the two usual files.
-    pub fn from_pem(chain: &str, key: &str) -> anyhow::Result<Self> {
-        let chain = CertificateDer::pem_slice_iter(chain.as_bytes()).map(|der| der.map(hex::encode));
-        let key = PrivatePkcs8KeyDer::from_pem_slice(key.as_bytes())
-            .context("the key is not in PKCS #8; convert it with `openssl pkey`")?;
-        Ok(Self {
-            chain_der_hex: chain.collect::<Result<_, _>>().context("the certificate is not in PEM")?,
-            key_der_hex: hex::encode(key.secret_pkcs8_der()),
-        })
-    }
-
-    fn load(&self, provider: &CryptoProvider) -> anyhow::Result<Arc<CertifiedKey>> {
-        let chain = self.chain_der_hex.iter().map(|der| hex::decode(der).map(CertificateDer::from));
-        let key = PrivatePkcs8KeyDer::from(hex::decode(&self.key_der_hex)?);
-        Ok(Arc::new(CertifiedKey::from_der(chain.collect::<Result<_, _>>()?, key.into(), provider)?))
-    }
-}
-
-impl ResolvesServerCert for FirstUsable {
-    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        self.0
-            .iter()
-            .find(|certified| certified.key.choose_scheme(hello.signature_schemes()).is_some())
-            .cloned()
-    }
 }

@@ -23,7 +23,7 @@ use rustls::{
         aws_lc_rs::{default_provider, kx_group::*},
     },
 };
-use serving::{Callers, Certificate, RequestBody, Site, Threads, Tls};
+use serving::{Callers, Certificate, Certificates, RequestBody, Site, Threads, Tls};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -60,12 +60,13 @@ impl Server {
 
     async fn within(limits: Limits) -> Self {
         let made = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
-        let certificate = Certificate {
-            chain_der_hex: vec![hex::encode(made.cert.der())],
-            key_der_hex: hex::encode(made.signing_key.serialize_der()),
-        };
+        let folder = tempfile::tempdir().unwrap();
+        let files = Certificate { chain: "chain.pem".into(), key: "key.pem".into() }.within(folder.path());
+        std::fs::write(&files.chain, made.cert.pem()).unwrap();
+        std::fs::write(&files.key, made.signing_key.serialize_pem()).unwrap();
+        let certificates = Certificates::watch(&[files]).unwrap();
         let (tls, threads) =
-            (Tls::new(&[certificate], Callers::Phones).unwrap(), Arc::new(Threads::start().unwrap()));
+            (Tls::new(&certificates, Callers::Phones).unwrap(), Arc::new(Threads::start().unwrap()));
         let listener = threads.first().spawn(listen("127.0.0.1:0")).await.unwrap().unwrap();
         let (address, mut roots) = (listener.local_addr().unwrap().to_string(), RootCertStore::empty());
         roots.add(made.cert.der().clone()).unwrap();

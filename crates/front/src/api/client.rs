@@ -1,15 +1,11 @@
 //! Calling the engineers' API.
 
-use std::{collections::BTreeMap, fmt::Display, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, fmt::Display, path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use protocol::{Build, Hash, Job, Model, Slot, Slots};
-use rustls::{
-    ClientConfig, RootCertStore,
-    crypto::aws_lc_rs::default_provider,
-    pki_types::{CertificateDer, pem::PemObject},
-};
+use rustls::{ClientConfig, crypto::aws_lc_rs::default_provider};
 use serde::{Serialize, de::DeserializeOwned};
 use transport::{BearerToken, CallError, Method, Problem, Replicas};
 
@@ -61,10 +57,9 @@ impl Error {
     }
 }
 
-/// TLS that trusts one certificate authority, given as PEM, and no other.
-pub fn tls_client(ca_pem: &str) -> anyhow::Result<Arc<ClientConfig>> {
-    let mut roots = RootCertStore::empty();
-    roots.add(CertificateDer::from_pem_slice(ca_pem.as_bytes())?)?;
+/// TLS that trusts the certificate authorities in a PEM file, and no others.
+pub fn tls_client(authorities: &Path) -> anyhow::Result<Arc<ClientConfig>> {
+    let roots = host::read_authorities(authorities)?;
     // Uploads are sealed with X25519, so a post-quantum exchange around them would hide nothing from the operator.
     let mut provider = default_provider();
     provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);

@@ -62,12 +62,10 @@ impl Cheat {
             .route("/v1/view/{since}", get(async move |Path(since): Path<u64>| encode(&view_since(since))))
             .fallback(post(async move || _ = counter.fetch_add(1, Relaxed)));
         let honest = first(stage, Role::Front)?;
-        let config: front::Config =
-            read_toml(&stage.deployment().machine(&honest.machine).config(Role::Front))?;
+        let certificates = stage.deployment().front_certificates(&honest.machine)?;
         let listener = transport::listen(&format!("{}:0", honest.host)).await?;
         let (front, mut server) = (listener.local_addr()?.to_string(), JoinSet::new());
-        let tls =
-            serving::server_config(&config.certificates, rustls::crypto::aws_lc_rs::default_provider())?;
+        let tls = serving::server_config(certificates, rustls::crypto::aws_lc_rs::default_provider())?;
         server.spawn(transport::serve_tls(listener, Arc::new(tls), router));
         Ok(Self { build, front, uploads, _server: server, _aggregator: aggregator })
     }
