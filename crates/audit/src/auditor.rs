@@ -98,7 +98,8 @@ impl Auditor {
         self.check_prefix(signed, head.note(), &self.tree)
     }
 
-    async fn catch_up(&mut self) -> Result<Witnessed, Error> {
+    /// Reads the log into the [catalog](Self::catalog), and checks it against its checkpoint and the one before.
+    pub async fn catch_up(&mut self) -> Result<Witnessed, Error> {
         for _ in 0..SECOND_CHANCES {
             match self.read().await {
                 Err(Error::Caught(Finding { fault: Fault::Missing | Fault::Rollback, .. })) => {}

@@ -1,5 +1,6 @@
 //! `tally audit`. It reads no secret, and no file of a deployment but those in `public/`.
 
+mod entries;
 mod print;
 
 use std::{
@@ -17,10 +18,7 @@ use host::Clock;
 use indicatif::ProgressBar;
 use phone::Evidence;
 use protocol::{Domain, Hash, Trust, decode};
-use rustls::{
-    ClientConfig, RootCertStore,
-    pki_types::{CertificateDer, pem::PemObject},
-};
+use rustls::ClientConfig;
 use serde_json::json;
 use tlog::{Ed25519, Signed};
 
@@ -48,7 +46,7 @@ pub struct Args {
     /// Where the last checkpoint is remembered [default: beside the policy, as NAME.checkpoint]
     #[arg(long, global = true, value_name = "FILE")]
     state: Option<PathBuf>,
-    /// A TLS authority to accept besides the system's [default: any ca.pem beside the policy]
+    /// TLS authorities to accept besides the system's [default: any ca.pem beside the policy]
     #[arg(long, global = true, value_name = "FILE")]
     ca: Option<PathBuf>,
     /// Keep watching until Ctrl-C, or until the log itself fails a check
@@ -61,6 +59,21 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Subject {
+    /// List the log's entries
+    Entries,
+    /// Print one entry of the log in full
+    Entry {
+        /// Its index, or at least 8 digits of its id
+        entry: String,
+    },
+    /// Download a logged build of the aggregator, and check it against its measurement
+    Build {
+        /// The first digits of its measurement [default: the newest]
+        measurement: Option<String>,
+        /// Where to save it
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
     /// Check a release against its entry in the ledger, and print its numbers
     Release {
         /// As `tally release get --format raw` writes it
@@ -84,13 +97,22 @@ enum Verdict {
 
 pub async fn run(args: Args) -> ExitCode {
     let printer = Printer::new(args.json);
-    let outcome = match &args.subject {
-        None if args.follow => follow(&args, &printer).await,
-        None => audit_once(&args, &printer).await,
-        Some(Subject::Release { file }) => check_release(&args, file, &printer).await,
-        Some(Subject::Evidence { file }) => check_evidence(&args, file, &printer).await,
-    };
-    ExitCode::from(outcome.unwrap_or_else(|error| printer.error(&error)) as u8)
+    ExitCode::from(carry_out(&args, &printer).await.unwrap_or_else(|error| printer.error(&error)) as u8)
+}
+
+async fn carry_out(args: &Args, printer: &Printer) -> Result<Verdict> {
+    let auditor = || args.auditor(printer.spinner());
+    match &args.subject {
+        None if args.follow => follow(args, printer).await,
+        None => audit_once(args, printer).await,
+        Some(Subject::Entries) => entries::list(auditor()?, printer).await,
+        Some(Subject::Entry { entry }) => entries::show(auditor()?, entry, printer).await,
+        Some(Subject::Build { measurement, output }) => {
+            entries::download_build(auditor()?, measurement.as_deref(), output, printer).await
+        }
+        Some(Subject::Release { file }) => check_release(args, file, printer).await,
+        Some(Subject::Evidence { file }) => check_evidence(args, file, printer).await,
+    }
 }
 
 async fn audit_once(args: &Args, printer: &Printer) -> Result<Verdict> {
@@ -207,15 +229,8 @@ impl Args {
     }
 
     fn tls(&self) -> Result<Arc<ClientConfig>> {
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
         let beside = Some(self.policy().with_file_name("ca.pem")).filter(|path| path.exists());
-        if let Some(path) = self.ca.clone().or(beside) {
-            let not_one = || format!("{} is not a certificate", path.display());
-            roots
-                .add(CertificateDer::from_pem_slice(&read(&path)?).with_context(not_one)?)
-                .with_context(not_one)?;
-        }
+        let roots = host::system_authorities(self.ca.clone().or(beside).as_deref())?;
         let builder =
             ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
         Ok(builder

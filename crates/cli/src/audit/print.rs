@@ -168,6 +168,6 @@ fn newest(all: Vec<String>) -> String {
 }
 
 /// The operator writes names, and could write one that redraws the terminal or passes for a verdict.
-fn harmless(text: &str) -> String {
+pub fn harmless(text: &str) -> String {
     text.replace(char::is_control, "\u{fffd}")
 }

@@ -1,6 +1,6 @@
 //! `tally audit`, against an honest cluster and a lying one.
 
-use std::{fs, time::Duration};
+use std::{collections::BTreeMap, fs, time::Duration};
 
 use deployment::{Options, Role};
 use fleet::https::Dialer;
@@ -69,6 +69,32 @@ fn flipped(bytes: &[u8], at: usize) -> Vec<u8> {
     bytes
 }
 
+/// The log must hold `job`, and a release entry that has no effect.
+fn reads_entries_and_downloads_the_build(outsider: &Outsider, job: Hash) {
+    let listed = outsider.expect(0, "audit entries");
+    let listed = listed["entries"].as_array().unwrap();
+    let one_of_each_kind: BTreeMap<_, _> =
+        listed.iter().map(|it| (it["kind"].as_str().unwrap(), it)).collect();
+    assert!(one_of_each_kind.len() >= 7, "{listed:?}");
+    for (kind, line) in one_of_each_kind {
+        let entry = outsider.expect(0, &format!("audit entry {}", line["index"]));
+        let bytes = hex::decode(entry["hex"].as_str().unwrap()).unwrap();
+        assert_eq!(line["id"], Hash::leaf(&bytes).to_string());
+        assert!(entry["entry"][kind].is_object(), "{entry}");
+    }
+    assert!(listed.iter().any(|it| it["kind"] == "release" && it["no_effect"].is_string()), "{listed:?}");
+    for command in ["audit entries".to_owned(), format!("audit entry {}", job.short())] {
+        let text = outsider.home.ok(&format!("{command} {}", outsider.options));
+        assert!(text.contains("phones") && !text.contains('\u{1b}'), "{text}");
+    }
+    outsider.expect(2, "audit entry 999999");
+
+    let binary = fs::read(deployment::Binaries::beside(crate::site::TALLY).aggregator).unwrap();
+    outsider.expect(0, &format!("audit build {} --output build", Hash::of(&binary).short()));
+    assert!(fs::read(outsider.home.path("build")).unwrap() == binary);
+    outsider.expect(2, &format!("audit build {} --output build", job.short()));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_outsider_accounts_for_budgets_and_checks_a_release() {
     let site = Site::empty();
@@ -121,6 +147,7 @@ async fn an_outsider_accounts_for_budgets_and_checks_a_release() {
         assert_eq!(check(1, &bytes)["findings"][0]["fault"], "unlogged-release");
     }
 
+    reads_entries_and_downloads_the_build(&outsider, job);
     outsider.expect(2, "audit release no-such-file");
     fs::write(outsider.home.path("trust.checkpoint"), "damaged").unwrap();
     outsider.expect(2, "audit");
@@ -147,6 +174,10 @@ async fn forged_files_a_rollback_and_false_entries_are_caught() {
         let truth = fetch(&site, &path).await.unwrap();
         between.lie(&path, StatusCode::OK, flipped(&truth, truth.len() - 1));
         outsider.catches(&[fault]);
+        if path.ends_with(build) {
+            outsider.expect(1, "audit build --output forged");
+            assert!(!outsider.home.path("forged").exists());
+        }
         between.stop_lying();
     }
     for path in ["/log/tile/entries/000", &format!("/v1/blobs/{build}")] {
