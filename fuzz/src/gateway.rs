@@ -3,7 +3,10 @@
 use std::sync::LazyLock;
 
 use oblivious::{Gateway, KeyConfig, Request, Response};
-use protocol::{SecretKey, hpke::Schedule};
+use protocol::{
+    SecretKey,
+    hpke::{Kem, Schedule, dhkem_secret},
+};
 
 use crate::{numbered, operator::secret};
 
@@ -41,7 +44,7 @@ fn encapsulate(plaintext: &[u8]) -> Vec<u8> {
     static EPHEMERAL: LazyLock<SecretKey> = LazyLock::new(|| SecretKey::new(&secret(2)));
     let key = GATEWAY.keys().next().unwrap();
     let header = [KeyConfig::of(key).id(), 0, 0x20, 0, 1, 0, 1];
-    let schedule = Schedule::new(&[&b"message/bhttp request\0"[..], &header].concat());
-    let context = schedule.context(&EPHEMERAL.agree(&key).unwrap(), &EPHEMERAL.public(), &key);
+    let schedule = Schedule::new(Kem::X25519, &[&b"message/bhttp request\0"[..], &header].concat());
+    let context = schedule.context(&dhkem_secret(&EPHEMERAL.agree(&key).unwrap(), &EPHEMERAL.public(), &key));
     [&header[..], &EPHEMERAL.public().0, &context.seal(plaintext)].concat()
 }

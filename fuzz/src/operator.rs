@@ -186,9 +186,21 @@ pub fn secret(number: u8) -> [u8; 32] {
     Hash::of(&[number]).0
 }
 
+/// What the phone with this number would send.
+pub fn upload(phone: u8, catalog: &Catalog, header: &Header, plaintext: &[u8]) -> (Vec<u8>, ReceiptKey) {
+    let (key, _) = catalog.key(&header.key).unwrap();
+    seal(&DIGEST, header, &key.ml_kem, plaintext, &[phone; 64]).unwrap()
+}
+
 pub fn key(number: u8, slots: Slots) -> Key {
-    let public = SecretKey::new(&secret(number)).public();
-    let terms = KeyTerms { public, group: GroupId(0), slots, readers: [BUILD].into() };
+    let secret = UploadSecret::new(&secret(number));
+    let terms = KeyTerms {
+        public: secret.public(),
+        ml_kem: secret.ml_kem(),
+        group: GroupId(0),
+        slots,
+        readers: [BUILD].into(),
+    };
     Key { quote: quote(&terms.digest()), terms }
 }
 

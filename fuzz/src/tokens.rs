@@ -5,14 +5,14 @@ use std::{cell::RefCell, sync::LazyLock};
 use aggregator::fuzzing::{Group, Order};
 use phone::Blinding;
 use protocol::{
-    Entry, Header, IssuerKey, Offer, RSA_BYTES, TokenRequest, TokenTerms, Verdict, decode, encode, seal,
+    Entry, Header, IssuerKey, Offer, RSA_BYTES, TokenRequest, TokenTerms, Verdict, decode, encode,
     service::Outcome,
 };
 use serde_json::Value;
 
 use crate::{
     numbered,
-    operator::{BUILD, DIGEST, OPERATOR, TODAY, secret},
+    operator::{self, BUILD, DIGEST, OPERATOR, TODAY, secret},
 };
 
 static VECTORS: LazyLock<Value> =
@@ -68,7 +68,7 @@ fn upload(token: &[u8]) -> bool {
     thread_local!(static GUARDED: RefCell<(Group, Header, usize)> = RefCell::new(guarded()));
     GUARDED.with_borrow_mut(|(group, header, record_bytes)| {
         let plaintext = [&vec![0x55; *record_bytes], token].concat();
-        let (upload, receipts) = seal(&DIGEST, header, &plaintext, &secret(1)).unwrap();
+        let (upload, receipts) = operator::upload(1, &OPERATOR.catalog, header, &plaintext);
         let outcome = group.take(&[upload.into()])[0];
         assert!([Outcome::Invalid, Outcome::Receipt(receipts.write(Verdict::Refused))].contains(&outcome));
         assert_eq!(group.open_ids(), 0);

@@ -5,19 +5,19 @@ use std::{cell::RefCell, sync::LazyLock};
 use aggregator::fuzzing::{self, Group, Order};
 use bytes::Bytes;
 use protocol::{
-    Layout, decode, encode, seal,
+    Layout, decode, encode,
     service::{Batch, Outcome},
 };
 
 use crate::{
     entries::cells,
     numbered,
-    operator::{BUILD, DIGEST, OPERATOR, TODAY, secret},
+    operator::{BUILD, OPERATOR, TODAY, secret, upload},
 };
 
 static GENUINE: LazyLock<Batch> = LazyLock::new(|| {
     let record = vec![0x55; layout().bytes()];
-    [1, 2].map(|phone| seal(&DIGEST, &OPERATOR.header(), &record, &secret(phone)).unwrap().0.into()).into()
+    [1, 2].map(|phone| upload(phone, &OPERATOR.catalog, &OPERATOR.header(), &record).0.into()).into()
 });
 
 /// A group that has read the [`OPERATOR`]'s ledger, and holds the key on offer.

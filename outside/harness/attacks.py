@@ -53,7 +53,7 @@ def junk(phone, new_route):
     at, next_slot = chance.randrange(len(body)), (phone.saved.upload.slot + 1).to_bytes(4, "little")
     flipped = body[:at] + bytes([body[at] ^ 1 << chance.randrange(8)]) + body[at + 1 :]
     relabelled = body[:65] + next_slot + body[69:]
-    low_order = body[:69] + bytes(32) + body[101:]
+    low_order = body[:1157] + bytes(32) + body[1189:]
     send(new_route, chance.choice([flipped, relabelled, low_order, body[:at], body + b"\0", chance.randbytes(at)]))
 
 

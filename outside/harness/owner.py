@@ -64,7 +64,7 @@ class OwnedPhone(Phone):
         return super().count(verified)
 
     def seal(self, verified, record, token, kind="honest"):
-        upload = sealing.seal(self.digest, verified.id, verified.key.public, verified.slot, record + token)
+        upload = sealing.seal(self.digest, verified.id, verified.key, verified.slot, record + token)
         self.site.record(
             "sealed",
             upload=routes.name_of(upload.body),

@@ -53,7 +53,7 @@ JOB = fields(
     releases=list_of(fields(length=U32, share=FRACTION, calibrations=map_of(U32, CALIBRATION))),
 )
 
-KEY_TERMS = fields(public=B32, group=U32, slots=SLOTS, readers=set_of(B32))
+KEY_TERMS = fields(public=B32, ml_kem=BYTES, group=U32, slots=SLOTS, readers=set_of(B32))
 QUOTE = fields(chip_key=B32, vendor_signature=B64, measurement=B32, trust=B32, signature=B64)
 # In the offer's order. One that repeats an id does not encode to the same bytes, and so is refused.
 KEYS = converted(list_of(tuple_of(B32, U8)), weights_by_id, dict.items)

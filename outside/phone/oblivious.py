@@ -4,11 +4,28 @@ import io
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from pyhpke import AEADId, CipherSuite, KDFId, KEMId
 
 from .postcard import Malformed, take
-from .sealing import SUITE, sender
+from .refusal import Refusal
 
 PATH, CONTENT_TYPE = "/.well-known/ohttp-gateway", "message/ohttp-req"
+SUITE = CipherSuite.new(KEMId.DHKEM_X25519_HKDF_SHA256, KDFId.HKDF_SHA256, AEADId.AES128_GCM)
+
+
+def sender(public, info, ephemeral=None):
+    try:
+        return SUITE.create_sender_context(SUITE.kem.deserialize_public_key(public), info, eks=ephemeral)
+    except ValueError as error:
+        raise Refusal("bad-offer", "a key of low order") from error
+
+
+def has_low_order(public):
+    try:
+        sender(public, b"")
+    except Refusal:
+        return True
+    return False
 
 
 def prefixed(data):

@@ -5,7 +5,7 @@ encapsulates if it is given a key. An `issuer` is a function of a run's first da
 the body of a 200, and otherwise None.
 """
 
-from . import checkpoints, counting, merkle, questions, sealing, tokens
+from . import checkpoints, counting, merkle, oblivious, questions, sealing, tokens
 from .jobs import is_opaque
 from .messages import TRUST, VIEW, sha256
 from .meter import PERIOD, Meter
@@ -60,7 +60,7 @@ class Phone:
             require(not blinding or blinding.modulus == verified.offer.issuers[0], "issuer-key-changed")
             require(token, "no-token")
         if self.is_relayed:
-            require(verified.offer.gateway and not sealing.has_low_order(verified.offer.gateway), "no-gateway")
+            require(verified.offer.gateway and not oblivious.has_low_order(verified.offer.gateway), "no-gateway")
             self.gateway = verified.offer.gateway
         self.use_the_day(verified, token if verified.offer.issuers else b"")
         return self.send(front)
@@ -152,7 +152,7 @@ class Phone:
         return cells
 
     def seal(self, verified, record, token):
-        return sealing.seal(self.digest, verified.id, verified.key.public, verified.slot, record + token)
+        return sealing.seal(self.digest, verified.id, verified.key, verified.slot, record + token)
 
     def send(self, front):
         receipt = front.upload(self.pending.body, self.gateway)

@@ -1,35 +1,45 @@
 """Sealing an upload, and reading its receipt (section 7)."""
 
 from collections import namedtuple
+from hashlib import sha3_256
+from types import SimpleNamespace
 
-from pyhpke import AEADId, CipherSuite, KDFId, KEMId
+from cryptography.hazmat.primitives.asymmetric.mlkem import MLKEM768PublicKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+from pyhpke import CipherSuite
 
+from .oblivious import SUITE as CLASSICAL
 from .refusal import Refusal
 
-SUITE = CipherSuite.new(KEMId.DHKEM_X25519_HKDF_SHA256, KDFId.HKDF_SHA256, AEADId.AES128_GCM)
+LABEL = bytes.fromhex("5c2e2f2f5e5c")
 
 # `receipts` maps each of the three genuine receipts to its meaning.
 Upload = namedtuple("Upload", "body slot receipts")
 
 
-def sender(public, info, ephemeral=None):
+class XWing:
+    """MLKEM768-X25519, as a KEM for pyhpke, which lacks it. The HPKE of `cryptography` has it, but no exporter."""
+
+    id = SimpleNamespace(value=0x647A)
+
+    def encap(self, key, _sender, chosen):
+        """A test may choose the ML-KEM secret, its ciphertext and the ephemeral X25519 key."""
+        fresh = *MLKEM768PublicKey.from_public_bytes(key.ml_kem).encapsulate(), X25519PrivateKey.generate()
+        ml_kem_secret, ciphertext, ephemeral = chosen or fresh
+        agreed = ephemeral.exchange(X25519PublicKey.from_public_bytes(key.public))
+        public = ephemeral.public_key().public_bytes_raw()
+        return sha3_256(ml_kem_secret + agreed + public + key.public + LABEL).digest(), ciphertext + public
+
+
+HYBRID = CipherSuite(XWing(), CLASSICAL.kdf, CLASSICAL.aead)
+
+
+def seal(trust_digest, offer_id, key, slot, message, chosen=None):
+    header = b"\1" + offer_id + key.public + slot.to_bytes(4, "little")
     try:
-        return SUITE.create_sender_context(SUITE.kem.deserialize_public_key(public), info, eks=ephemeral)
+        enc, context = HYBRID.create_sender_context(key, b"tally upload\n" + trust_digest + header, eks=chosen)
     except ValueError as error:
-        raise Refusal("bad-offer", "a key of low order") from error
-
-
-def has_low_order(public):
-    try:
-        sender(public, b"")
-    except Refusal:
-        return True
-    return False
-
-
-def seal(trust_digest, offer_id, public, slot, message, ephemeral=None):
-    header = b"\1" + offer_id + public + slot.to_bytes(4, "little")
-    enc, context = sender(public, b"tally upload\n" + trust_digest + header, ephemeral)
+        raise Refusal("bad-offer", "an invalid key") from error
     meanings = enumerate(["saved", "closed", "refused"])
     receipts = {bytes([tag]) + context.export(meaning.encode(), 16): meaning for tag, meaning in meanings}
     return Upload(header + enc + context.seal(message), slot, receipts)

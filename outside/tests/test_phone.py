@@ -2,10 +2,14 @@
 
 import json
 import re
+from hashlib import shake_256
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+from cryptography.hazmat.primitives import hpke
+from cryptography.hazmat.primitives.asymmetric.mlkem import MLKEM768PrivateKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from pyhpke import KEMKey, KEMKeyPair
 
 from phone import counting, merkle, oblivious, postcard, questions, sealing, tokens
@@ -31,6 +35,11 @@ class Front:
         self.uploads.append(body)
 
 
+def recipient_secrets():
+    seeds = shake_256(unhex(VECTORS["upload"]["recipient_secret"])).digest(96)
+    return MLKEM768PrivateKey.from_seed_bytes(seeds[:64]), X25519PrivateKey.from_private_bytes(seeds[64:])
+
+
 def new_phone():
     phone = Phone(
         postcard.decode(TRUST, unhex(VECTORS["trust"]["bytes"])), VECTORS["phone"]["columns"], counting.Limits()
@@ -41,7 +50,7 @@ def new_phone():
 
 
 def key_pair(secret):
-    secret = sealing.SUITE.kem.deserialize_private_key(unhex(secret))
+    secret = oblivious.SUITE.kem.deserialize_private_key(unhex(secret))
     return KEMKeyPair(secret, KEMKey.from_pyca_cryptography_key(secret.raw.public_key()))
 
 
@@ -66,10 +75,22 @@ def test_the_upload_is_the_vectors(earlier):
     verified = phone.refresh(Front(VECTORS["responses"]), NOW)
     record = phone.count(verified)
     assert (phone.checkpoint.time, record.hex()) == (NOW, expected["record"])
-    ephemeral = key_pair(expected["ephemeral_secret"])
-    upload = sealing.seal(phone.digest, verified.id, verified.key.public, verified.slot, record, ephemeral)
+    # The library's ML-KEM takes no randomness from its caller, so that half is read back from the vector.
+    ciphertext = unhex(expected["bytes"])[69 : 69 + 1088]
+    ephemeral = X25519PrivateKey.from_private_bytes(unhex(expected["random"])[32:])
+    chosen = recipient_secrets()[0].decapsulate(ciphertext), ciphertext, ephemeral
+    upload = sealing.seal(phone.digest, verified.id, verified.key, verified.slot, record, chosen)
     assert upload.body.hex() == expected["bytes"]
     assert upload.receipts == {unhex(expected[meaning]): meaning for meaning in ["saved", "closed", "refused"]}
+
+
+def test_what_the_phone_seals_opens_under_another_implementation_of_the_hybrid():
+    phone = new_phone()
+    verified = phone.refresh(Front(VECTORS["responses"]), NOW)
+    body = sealing.seal(phone.digest, verified.id, verified.key, verified.slot, b"counts").body
+    suite = hpke.Suite(hpke.KEM.MLKEM768_X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_128_GCM)
+    secret = hpke.MLKEM768X25519PrivateKey(*recipient_secrets())
+    assert suite.decrypt(body[69:], secret, b"tally upload\n" + phone.digest + body[:69]) == b"counts"
 
 
 def test_the_token_is_the_vectors():

@@ -1,8 +1,9 @@
-"""Seals uploads with pyhpke, following docs/protocol.md and sharing no code with Tally.
+"""Seals uploads with the HPKE of `cryptography`, following docs/protocol.md and sharing no code with Tally.
 
 usage: upload.py URL CA_FILE TRUST_DIGEST SLOT RECORD...    (digest and records in hex)
 
-Each record is sealed once and sent twice, and both answers must be its `saved` receipt.
+Each record is sealed once and sent twice, and both answers must be the same `saved` receipt.
+That HPKE has no exporter, so the receipt's tag is left for the phone in outside/ to check.
 This is no phone: it believes the view without checking it.
 """
 
@@ -13,9 +14,11 @@ import time
 import urllib.request
 from hashlib import sha256
 
-from pyhpke import AEADId, CipherSuite, KDFId, KEMId
+from cryptography.hazmat.primitives import hpke
+from cryptography.hazmat.primitives.asymmetric.mlkem import MLKEM768PublicKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PublicKey
 
-SUITE = CipherSuite.new(KEMId.DHKEM_X25519_HKDF_SHA256, KDFId.HKDF_SHA256, AEADId.AES128_GCM)
+SUITE = hpke.Suite(hpke.KEM.MLKEM768_X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_128_GCM)
 KEY_ENTRY = 3
 PATIENCE_SECONDS = 120
 
@@ -54,16 +57,17 @@ def main(url, ca_file, trust_digest, slot, *records):
     view = Postcard(call("/v1/view/0"))
     _checkpoint, _consistency, offer = view.bytes(), view.hashes(), view.proven_entry()
     entries = [view.proven_entry() for _ in range(view.number())]
-    public = next(entry[1:33] for entry in entries if entry[0] == KEY_ENTRY)
+    terms = Postcard(next(entry[1:] for entry in entries if entry[0] == KEY_ENTRY))
+    public, ml_kem = terms.read(32), MLKEM768PublicKey.from_public_bytes(terms.bytes())
+    key = hpke.MLKEM768X25519PublicKey(ml_kem, X25519PublicKey.from_public_bytes(public))
 
     header = b"\x01" + sha256(b"\x00" + offer).digest() + public + int(slot).to_bytes(4, "little")
     info = b"tally upload\n" + bytes.fromhex(trust_digest) + header
     for record in records:
-        enc, context = SUITE.create_sender_context(SUITE.kem.deserialize_public_key(public), info)
-        upload = header + enc + context.seal(bytes.fromhex(record))
-        for _ in range(2):
-            if call("/v1/upload", upload) != b"\x00" + context.export(b"saved", 16):
-                sys.exit("the answer is not this upload's `saved` receipt")
+        upload = header + SUITE.encrypt(bytes.fromhex(record), key, info)
+        receipt = call("/v1/upload", upload)
+        if len(receipt) != 17 or receipt[0] != 0 or call("/v1/upload", upload) != receipt:
+            sys.exit("the answers are not one `saved` receipt")
 
 
 if __name__ == "__main__":

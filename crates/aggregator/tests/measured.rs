@@ -6,7 +6,7 @@ const MEASURED: &str = "aggregator attest constant-time counting id-table ledger
 
 /// The libraries that a measured crate may name.
 const LIBRARIES: &str = "aws-lc-rs axum base64 bytes chacha20 futures-util hashbrown hex hmac http http-body-util \
-    hyper hyper-util openraft parking_lot postcard rustix rustls serde serde_json sha2 thiserror tokio \
+    hyper hyper-util ml-kem openraft parking_lot postcard rustix rustls serde serde_json sha2 shake thiserror tokio \
     tokio-rustls tracing zeroize";
 
 /// Where `unsafe` is allowed: starting a process, the issuer's calls to AWS-LC, the processor's vector instructions,

@@ -14,7 +14,10 @@ use rustls::{
         Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     },
-    crypto::aws_lc_rs::{default_provider, sign::any_eddsa_type},
+    crypto::{
+        CryptoProvider,
+        aws_lc_rs::{default_provider, kx_group::X25519MLKEM768, sign::any_eddsa_type},
+    },
     pki_types::{CertificateDer, ServerName, UnixTime},
     server::{
         NoServerSessionStorage,
@@ -90,7 +93,8 @@ impl RaTls {
         let credential = postcard::to_stdvec(&credential).expect("arrays always encode");
         let shown = Arc::new(SingleCertAndKey::from(CertifiedKey::new(vec![credential.into()], signer)));
         let verifier = Arc::new(Verifier { vendor, ours: hardware.identity(), peers });
-        let provider = Arc::new(default_provider());
+        // Upload keys and counts cross these links, and the host can record them and wait for a quantum computer.
+        let provider = Arc::new(CryptoProvider { kx_groups: vec![X25519MLKEM768], ..default_provider() });
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])

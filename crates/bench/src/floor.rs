@@ -18,7 +18,10 @@ use aws_lc_rs::{
 };
 use host::Seed;
 use issuer::RunKey;
-use protocol::{Day, Hash, Header, Opener, RSA_BYTES, SecretKey, Slot, TokenTerms, Upload, Verdict, seal};
+use protocol::{
+    Day, Hash, Header, Opener, RSA_BYTES, SecretKey, Slot, TokenTerms, UPLOAD_OVERHEAD_BYTES, Upload,
+    UploadSecret, Verdict, seal,
+};
 use serde::Serialize;
 
 use crate::{
@@ -129,10 +132,11 @@ fn handshake_us(tls: Tls) -> Result<f64> {
 }
 
 fn open_us(sizes: Sizes) -> Result<f64> {
-    let (key, trust) = (SecretKey::new(&rand::random()), Hash(rand::random()));
+    let (key, trust) = (UploadSecret::new(&rand::random()), Hash(rand::random()));
     let header = Header { offer: Hash(rand::random()), key: key.public(), slot: Slot(1) };
     let (sealed, _) =
-        seal(&trust, &header, &vec![0; sizes.upload], &rand::random()).expect("the key is honest");
+        seal(&trust, &header, &key.ml_kem(), &vec![0; sizes.upload - UPLOAD_OVERHEAD_BYTES], &rand::random())
+            .expect("the key is honest");
     let uploads = (0..BATCH).map(|_| Upload::parse(&sealed)).collect::<Result<Vec<_>, _>>()?;
     let opener = Opener::new(&key, &trust, &header);
     fastest(|| {

@@ -6,10 +6,17 @@ use attest::{PeerError, Peers, QuoteError, RaTls};
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use chip::Vendor;
 use rustls::{
-    CertificateError, ClientConfig, ClientConnection, Connection, Error, HandshakeKind, ProtocolVersion,
-    ServerConfig, ServerConnection, SignatureScheme,
+    CertificateError, ClientConfig, ClientConnection, Connection, Error, HandshakeKind, NamedGroup,
+    PeerIncompatible, ProtocolVersion, RootCertStore, ServerConfig, ServerConnection, SignatureScheme,
     client::{ResolvesClientCert, Resumption},
-    crypto::aws_lc_rs::sign::any_eddsa_type,
+    crypto::{
+        CryptoProvider,
+        aws_lc_rs::{
+            default_provider,
+            kx_group::{SECP256R1, X25519},
+            sign::any_eddsa_type,
+        },
+    },
     sign::{CertifiedKey, SingleCertAndKey},
 };
 use tlog::Hash;
@@ -103,6 +110,18 @@ fn two_builds_that_allow_it_learn_each_others_measurements() {
     assert_eq!(client.protocol_version(), Some(ProtocolVersion::TLSv1_3));
     assert_eq!(old.peer(&client.peer_certificates().unwrap()[0]).unwrap().measurement(), Hash::of(b"new"));
     assert_eq!(new.peer(&server.peer_certificates().unwrap()[0]).unwrap().measurement(), Hash::of(b"old"));
+}
+
+#[test]
+fn a_peer_without_the_post_quantum_exchange_is_refused() {
+    let classical = CryptoProvider { kx_groups: vec![X25519, SECP256R1], ..default_provider() };
+    let builder = ClientConfig::builder_with_provider(classical.into()).with_safe_default_protocol_versions();
+    let client = builder.unwrap().with_root_certificates(RootCertStore::empty()).with_no_client_auth();
+    let refusal = handshake(client.into(), genuine().server()).unwrap_err();
+    assert_eq!(refusal, PeerIncompatible::NoKxGroupsInCommon.into());
+
+    let offered = genuine().client().crypto_provider().kx_groups.clone();
+    assert_eq!(offered.iter().map(|group| group.name()).collect::<Vec<_>>(), [NamedGroup::X25519MLKEM768]);
 }
 
 #[test]

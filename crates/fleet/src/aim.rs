@@ -18,7 +18,7 @@ use crate::{
 pub struct Aim {
     checkpoint: Checkpoint,
     pub offer: Arc<CheckedOffer>,
-    key: Arc<CheckedKey>,
+    pub key: Arc<CheckedKey>,
     slot: Slot,
 }
 
@@ -78,8 +78,13 @@ impl Aim {
             record.section(job, cohorts);
         }
         let plaintext = [&record.bytes().repeat(copies), token].concat();
-        let (bytes, receipt_key) =
-            protocol::seal(&world.trust.digest(), &self.header(), &plaintext, &rand::random())?;
+        let (bytes, receipt_key) = protocol::seal(
+            &world.trust.digest(),
+            &self.header(),
+            &self.key.ml_kem,
+            &plaintext,
+            &rand::random(),
+        )?;
         recorder.record(Event::Sealed(Sealed {
             serial,
             at_ms: recorder.now_ms(),

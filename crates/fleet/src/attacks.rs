@@ -92,7 +92,9 @@ async fn attack(world: &World, kind: Attack, dice: &mut Dice) -> Option<Answer> 
             let aim = Aim::now(world, dice)?;
             let header = Header { offer: Hash(dice.random()), ..aim.header() };
             let record = vec![0; aim.offer.plaintext_bytes()];
-            protocol::seal(&world.trust.digest(), &header, &record, &rand::random())?.0.into()
+            protocol::seal(&world.trust.digest(), &header, &aim.key.ml_kem, &record, &rand::random())?
+                .0
+                .into()
         }
     };
     let at_ms = world.recorder.now_ms();

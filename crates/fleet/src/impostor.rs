@@ -12,7 +12,7 @@ use http::{Method, Request, Response, StatusCode};
 use http_body_util::Full;
 use hyper::service::service_fn;
 use protocol::{
-    Build, CheckedOffer, Entry, Hash, Key, KeyTerms, Offer, ProvenEntry, SecretKey, View, encode,
+    Build, CheckedOffer, Entry, Hash, Key, KeyTerms, Offer, ProvenEntry, UploadSecret, View, encode,
 };
 use rustls::crypto::aws_lc_rs::default_provider;
 use serde::de::DeserializeOwned;
@@ -141,8 +141,10 @@ impl Liar {
     fn forge(&self, offer: &CheckedOffer) -> [Bytes; 3] {
         let measurement = Hash::of(b"an aggregator that keeps what it is sent");
         let build = Entry::Build(Build { measurement, commit: "unknown".into() });
+        let secret = UploadSecret::new(&measurement.0);
         let terms = KeyTerms {
-            public: SecretKey::new(&measurement.0).public(),
+            public: secret.public(),
+            ml_kem: secret.ml_kem(),
             readers: [measurement].into(),
             ..KeyTerms::clone(&offer.keys()[0])
         };

@@ -8,7 +8,7 @@ use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use hmac::{Hmac, KeyInit, Mac};
 use protocol::{
     PublicKey,
-    hpke::{Context, TAG_BYTES},
+    hpke::{Context, Kem, TAG_BYTES},
 };
 use sha2::Sha256;
 use zeroize::Zeroizing;
@@ -25,7 +25,10 @@ pub struct Exchange {
 
 impl Exchange {
     pub(crate) fn new(ephemeral: PublicKey, context: &Context) -> Self {
-        Self { ephemeral, secret: Zeroizing::new(context.exporter.export(b"message/bhttp response")) }
+        Self {
+            ephemeral,
+            secret: Zeroizing::new(context.exporter.export(Kem::X25519, b"message/bhttp response")),
+        }
     }
 
     /// The gateway's answer. A request that is replayed gets a new nonce, and so a new key.

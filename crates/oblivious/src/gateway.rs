@@ -1,6 +1,9 @@
 //! Opening requests, many at a time, so that their X25519 is computed together in vector lanes.
 
-use protocol::{PublicKey, SecretKey, hpke::Schedule};
+use protocol::{
+    PublicKey, SecretKey,
+    hpke::{Schedule, dhkem_secret},
+};
 
 use crate::{Exchange, KeyConfig, Request, key::Header};
 
@@ -77,7 +80,7 @@ impl Gateway {
 
 impl Key {
     fn open(&self, peer: PublicKey, dh: &[u8; 32], sealed: &[u8]) -> Option<Opened> {
-        let context = self.schedule.context(dh, &peer, &self.secret.public());
+        let context = self.schedule.context(&dhkem_secret(dh, &peer, &self.secret.public()));
         let request = Request::decode(&context.open(sealed)?);
         Some(Opened { request, exchange: Exchange::new(peer, &context) })
     }

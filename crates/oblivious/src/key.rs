@@ -4,7 +4,10 @@
 //! request = key id (1) | suite (6) | ephemeral key (32) | sealed request
 //! ```
 
-use protocol::{PublicKey, SecretKey, hpke::Schedule};
+use protocol::{
+    PublicKey, SecretKey,
+    hpke::{Kem, Schedule, dhkem_secret},
+};
 
 use crate::{Exchange, Request, random};
 
@@ -56,7 +59,7 @@ impl KeyConfig {
     }
 
     pub(crate) fn seal(&self, plaintext: &[u8], ephemeral: PublicKey, dh: &[u8; 32]) -> (Vec<u8>, Exchange) {
-        let context = self.schedule().context(dh, &ephemeral, &self.public);
+        let context = self.schedule().context(&dhkem_secret(dh, &ephemeral, &self.public));
         let sealed = [&self.header()[..], &ephemeral.0, &context.seal(plaintext)].concat();
         (sealed, Exchange::new(ephemeral, &context))
     }
@@ -68,6 +71,6 @@ impl KeyConfig {
     }
 
     pub(crate) fn schedule(&self) -> Schedule {
-        Schedule::new(&[&b"message/bhttp request\0"[..], &self.header()].concat())
+        Schedule::new(Kem::X25519, &[&b"message/bhttp request\0"[..], &self.header()].concat())
     }
 }

@@ -1,7 +1,7 @@
 //! Oblivious HTTP (RFC 9458): what a phone and a gateway say to each other through a relay. No I/O.
 //!
 //! A phone [encapsulates](KeyConfig::encapsulate) a [`Request`] to the key in its offer. The [`Gateway`] opens many
-//! at once, and each [`Exchange`] then protects one [`Response`]. The only suite is that of uploads, X25519 with
+//! at once, and each [`Exchange`] then protects one [`Response`]. The only suite is X25519 with
 //! HKDF-SHA256 and AES-128-GCM, so HPKE is [`protocol::hpke`]. See `journal/oblivious-http.md`.
 
 mod exchange;

@@ -38,7 +38,8 @@ impl<S: Storage> Phone<S> {
         }
         let token = self.token_for(verified.offer.offer())?.map_or(&[][..], |(token, _)| token.bytes());
         let gateway = verified.offer.offer().gateway;
-        let header = Header { offer: verified.offer.id(), key: verified.offer.keys()[0].public, slot };
+        let key = &verified.offer.keys()[0];
+        let header = Header { offer: verified.offer.id(), key: key.public, slot };
         let agenda = Agenda::of(verified, &self.config, self.state.names_domains);
         let (record, meter, disclosure) = self.config.in_fixed_time(agenda.time, |cutoff| {
             let counted = count::record(verified, &agenda, &self.state, cutoff);
@@ -48,7 +49,7 @@ impl<S: Storage> Phone<S> {
             (metered.record, metered.meter, disclosure)
         });
         let plaintext = Zeroizing::new([&record, token].concat());
-        let sealed = protocol::seal(self.config.digest(), &header, &plaintext, &random());
+        let sealed = protocol::seal(self.config.digest(), &header, &key.ml_kem, &plaintext, &random());
         let (upload, receipt_key) = sealed.ok_or(OfferError::Keys)?;
         let pending = Pending { slot, upload: upload.into(), receipt_key, gateway, disclosure };
         let first_try = relayed::wrap(&self.config, &pending)?;

@@ -4,19 +4,19 @@
 
 use std::{hint::black_box, time::Instant};
 
-use protocol::{Hash, Header, Opener, SecretKey, Slot, Upload, Verdict, seal};
+use protocol::{Hash, Header, Opener, Slot, Upload, UploadSecret, Verdict, seal};
 
 const BATCHES: [usize; 5] = [1, 8, 30, 100, 512];
-/// Makes uploads of 250 bytes.
+/// Makes uploads of 1,338 bytes.
 const RECORD_BYTES: usize = 133;
 const UPLOADS: usize = 512;
 const ROUNDS: usize = 21;
 
 fn main() {
-    let (key, trust) = (SecretKey::new(&Hash::of(b"key").0), Hash::of(b"trust"));
+    let (key, trust) = (UploadSecret::new(&Hash::of(b"key").0), Hash::of(b"trust"));
     let header = Header { offer: Hash::of(b"offer"), key: key.public(), slot: Slot(1) };
     let sealed: Vec<_> = (0..UPLOADS)
-        .map(|n| seal(&trust, &header, &[7; RECORD_BYTES], &Hash::of(&n.to_le_bytes()).0))
+        .map(|_| seal(&trust, &header, &key.ml_kem(), &[7; RECORD_BYTES], &rand::random()))
         .map(|sealed| sealed.expect("the key is honest").0)
         .collect();
     let uploads: Vec<_> = sealed.iter().map(|bytes| Upload::parse(bytes).expect("it is whole")).collect();

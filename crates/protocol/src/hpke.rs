@@ -1,4 +1,7 @@
-//! HPKE (RFC 9180) in base mode, for one message, with DHKEM(X25519, HKDF-SHA256), HKDF-SHA256 and AES-128-GCM.
+//! HPKE (RFC 9180) in base mode, for one message, with HKDF-SHA256 and AES-128-GCM.
+//!
+//! Uploads use the hybrid KEM of [`xwing`](crate::xwing). Oblivious HTTP, which wraps an upload that is sealed already,
+//! uses DHKEM(X25519, HKDF-SHA256), which is here.
 //!
 //! The key schedule is written out because we need its exporter, which rustls's HPKE does not offer, and because
 //! all uploads with one header share the hash of their `info`. HMAC is RustCrypto's, which is quicker on short
@@ -14,13 +17,20 @@ use tlog::Hash;
 use x25519_batch::{Secret, Shared};
 use zeroize::Zeroizing;
 
-const KEM: &[u8] = b"KEM\x00\x20";
-const SUITE: &[u8] = b"HPKE\x00\x20\x00\x01\x00\x01";
 /// What sealing adds to a message.
 pub const TAG_BYTES: usize = 16;
 
-/// HMAC under the empty salt, which every upload needs once.
+/// HMAC under the empty salt.
 static UNSALTED: LazyLock<Keyed> = LazyLock::new(|| Keyed::new(b""));
+
+/// The key encapsulation mechanism. Its id goes into every secret that is derived.
+#[derive(Clone, Copy)]
+pub enum Kem {
+    /// DHKEM(X25519, HKDF-SHA256), 0x0020.
+    X25519,
+    /// MLKEM768-X25519, 0x647a.
+    XWing,
+}
 
 /// An X25519 public key.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -34,7 +44,10 @@ pub struct SecretKey {
 }
 
 /// `key_schedule_context` of section 5.1: the part of the key schedule that depends only on `info`.
-pub struct Schedule([u8; 65]);
+pub struct Schedule {
+    kem: Kem,
+    context: [u8; 65],
+}
 
 /// The secrets that a sender and a recipient share.
 pub struct Context {
@@ -51,6 +64,23 @@ pub struct Exporter(Zeroizing<[u8; 32]>);
 
 /// HMAC-SHA256 that has taken in its key. That is half the cost of a short message, so it is worth reusing.
 struct Keyed(Hmac<Sha256>);
+
+impl Kem {
+    /// `suite_id` of section 5.1.
+    fn suite(self) -> &'static [u8] {
+        match self {
+            Self::X25519 => b"HPKE\x00\x20\x00\x01\x00\x01",
+            Self::XWing => b"HPKE\x64\x7a\x00\x01\x00\x01",
+        }
+    }
+}
+
+/// The shared secret of DHKEM (section 4.1), from the X25519 result `dh`.
+pub fn dhkem_secret(dh: &[u8; 32], ephemeral: &PublicKey, recipient: &PublicKey) -> Shared {
+    const SUITE: &[u8] = b"KEM\x00\x20";
+    let prk = Keyed::new(&*UNSALTED.extract(SUITE, b"eae_prk", dh));
+    prk.expand(SUITE, b"shared_secret", [ephemeral.0, recipient.0].as_flattened())
+}
 
 impl SecretKey {
     /// The key whose scalar is `secret`, which must be 32 random bytes.
@@ -77,23 +107,22 @@ impl SecretKey {
 
 impl Schedule {
     /// For messages that are bound to `info`.
-    pub fn new(info: &[u8]) -> Self {
+    pub fn new(kem: Kem, info: &[u8]) -> Self {
         let mut context = [0; 65];
-        context[1..33].copy_from_slice(&*UNSALTED.extract(SUITE, b"psk_id_hash", b""));
-        context[33..].copy_from_slice(&*UNSALTED.extract(SUITE, b"info_hash", info));
-        Self(context)
+        context[1..33].copy_from_slice(&*UNSALTED.extract(kem.suite(), b"psk_id_hash", b""));
+        context[33..].copy_from_slice(&*UNSALTED.extract(kem.suite(), b"info_hash", info));
+        Self { kem, context }
     }
 
-    /// Sections 4.1 and 5.1, from the X25519 result `dh`.
-    pub fn context(&self, dh: &[u8; 32], ephemeral: &PublicKey, recipient: &PublicKey) -> Context {
-        let prk = Keyed::new(&*UNSALTED.extract(KEM, b"eae_prk", dh));
-        let shared = prk.expand::<32>(KEM, b"shared_secret", [ephemeral.0, recipient.0].as_flattened());
-        let secret = Keyed::new(&*Keyed::new(&*shared).extract(SUITE, b"secret", b""));
-        let key = secret.expand::<16>(SUITE, b"key", &self.0);
+    /// Section 5.1, from the KEM's `shared` secret.
+    pub fn context(&self, shared: &[u8; 32]) -> Context {
+        let suite = self.kem.suite();
+        let secret = Keyed::new(&*Keyed::new(shared).extract(suite, b"secret", b""));
+        let key = secret.expand::<16>(suite, b"key", &self.context);
         Context {
             key: LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &*key).expect("the key has 16 bytes")),
-            nonce: *secret.expand(SUITE, b"base_nonce", &self.0),
-            exporter: Exporter(secret.expand(SUITE, b"exp", &self.0)),
+            nonce: *secret.expand(suite, b"base_nonce", &self.context),
+            exporter: Exporter(secret.expand(suite, b"exp", &self.context)),
         }
     }
 }
@@ -119,9 +148,9 @@ impl Context {
 }
 
 impl Exporter {
-    /// The secret that is named `context`.
-    pub fn export(&self, context: &[u8]) -> [u8; 16] {
-        *Keyed::new(&*self.0).expand(SUITE, b"sec", context)
+    /// The secret that is named `context`. `kem` is that of the [`Schedule`] that the exporter came from.
+    pub fn export(&self, kem: Kem, context: &[u8]) -> [u8; 16] {
+        *Keyed::new(&*self.0).expand(kem.suite(), b"sec", context)
     }
 }
 

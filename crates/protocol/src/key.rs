@@ -6,7 +6,7 @@ use attest::{Quote, QuoteError};
 use serde::{Deserialize, Serialize};
 use tlog::{Hash, SignatureCheck};
 
-use crate::{PublicKey, Slots, Subject, Trust, encode};
+use crate::{MlKemKey, PublicKey, Slots, Subject, Trust, encode};
 
 /// A group of aggregator replicas. It says where to send things, and is never a reason to trust them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -15,8 +15,10 @@ pub struct GroupId(pub u32);
 /// What is fixed about a key when it is born.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyTerms {
-    /// What phones seal to. It also names the key.
+    /// The X25519 half of what phones seal to. It also names the key.
     pub public: PublicKey,
+    /// The post-quantum half.
+    pub ml_kem: MlKemKey,
     /// Who holds the secret.
     pub group: GroupId,
     /// When it may be used: within one day.

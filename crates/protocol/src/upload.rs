@@ -1,7 +1,7 @@
 //! An upload and its receipt.
 //!
 //! ```text
-//! upload    = version (1) | offer (32) | key (32) | slot (4, little-endian) | ephemeral key (32) | sealed plaintext
+//! upload    = version (1) | offer (32) | key (32) | slot (4, little-endian) | encapsulation (1,120) | sealed plaintext
 //! plaintext = record | token (354, if the offer has issuer keys)
 //! receipt   = verdict (1) | tag (16)
 //! ```
@@ -15,22 +15,24 @@ use x25519_batch::{Exchange, Shared};
 use zeroize::{Zeroizing, zeroize_stack};
 
 use crate::{
-    MAX_RECORD_BYTES, Malformed, PublicKey, SecretKey, Slot, TOKEN_BYTES,
-    hpke::{Exporter, Schedule, TAG_BYTES},
+    MAX_RECORD_BYTES, Malformed, MlKemKey, PublicKey, Slot, TOKEN_BYTES, UploadSecret,
+    hpke::{Exporter, Kem, Schedule, TAG_BYTES},
+    xwing::{Encapsulation, Recipient},
 };
 
 const VERSION: u8 = 1;
-const OVERHEAD_BYTES: usize = 1 + 32 + 32 + 4 + 32 + TAG_BYTES;
+/// What an upload has besides its plaintext.
+pub const UPLOAD_OVERHEAD_BYTES: usize = 1 + 32 + 32 + 4 + size_of::<Encapsulation>() + TAG_BYTES;
 
 /// The largest upload that an offer may call for.
-pub const MAX_UPLOAD_BYTES: usize = OVERHEAD_BYTES + MAX_RECORD_BYTES + TOKEN_BYTES;
+pub const MAX_UPLOAD_BYTES: usize = UPLOAD_OVERHEAD_BYTES + MAX_RECORD_BYTES + TOKEN_BYTES;
 
 /// The part of an upload that is in the clear. It is bound into the encryption, so it cannot be changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Header {
     /// The offer that gives the record its meaning.
     pub offer: Hash,
-    /// The key that it is sealed to.
+    /// Names the key that it is sealed to.
     pub key: PublicKey,
     /// When it was sealed.
     pub slot: Slot,
@@ -41,7 +43,7 @@ pub struct Header {
 pub struct Upload<'a> {
     /// See [`Header`].
     pub header: Header,
-    ephemeral: PublicKey,
+    encapsulation: &'a Encapsulation,
     sealed: &'a [u8],
 }
 
@@ -49,9 +51,16 @@ pub struct Upload<'a> {
 /// make a second upload with the same id.
 pub type UploadId = [u8; 16];
 
+/// Seals uploads that share a header. A phone has only one, and calls [`seal`].
+pub struct Sealer {
+    recipient: Recipient,
+    header: Header,
+    schedule: Schedule,
+}
+
 /// Opens uploads that share a header.
 pub struct Opener<'a> {
-    key: &'a SecretKey,
+    key: &'a UploadSecret,
     header: Header,
     schedule: Schedule,
 }
@@ -90,29 +99,40 @@ pub type Receipt = [u8; 17];
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ReceiptKey(Exporter);
 
-/// Seals `plaintext` for the deployment whose trust digest is `trust`. `random` must be fresh and secret.
-/// `None` if the header's key has low order.
+/// Seals `plaintext` to the key whose halves are `header.key` and `ml_kem`, for the deployment whose trust digest is
+/// `trust`. `random` must be fresh and secret. `None` if either half of the key is invalid.
 pub fn seal(
     trust: &Hash,
     header: &Header,
+    ml_kem: &MlKemKey,
     plaintext: &[u8],
-    random: &[u8; 32],
+    random: &[u8; 64],
 ) -> Option<(Vec<u8>, ReceiptKey)> {
-    let ephemeral = SecretKey::new(random);
-    let exchange = Exchange { public: ephemeral.public().0, shared: ephemeral.agree(&header.key)? };
-    Some(seal_with(trust, header, plaintext, exchange))
+    let sealer = Sealer::new(trust, header, ml_kem)?;
+    Some(sealer.finish(plaintext, sealer.recipient.encapsulate(random)?))
 }
 
-/// As [`seal`], given a fresh `exchange` with the header's key. Those cost less when they are made many at a time.
-pub fn seal_with(
-    trust: &Hash,
-    header: &Header,
-    plaintext: &[u8],
-    exchange: Exchange,
-) -> (Vec<u8>, ReceiptKey) {
-    let context = header.schedule(trust).context(&exchange.shared, &PublicKey(exchange.public), &header.key);
-    let upload = [&header.bytes()[..], &exchange.public, &context.seal(plaintext)].concat();
-    (upload, ReceiptKey(context.exporter))
+impl Sealer {
+    /// See [`seal`].
+    pub fn new(trust: &Hash, header: &Header, ml_kem: &MlKemKey) -> Option<Self> {
+        let recipient = Recipient::new(ml_kem, header.key)?;
+        Some(Self { recipient, header: *header, schedule: header.schedule(trust) })
+    }
+
+    /// `exchange` is a fresh one with the header's key. Those cost less when they are made many at a time.
+    pub fn seal(&self, plaintext: &[u8], random: &[u8; 32], exchange: &Exchange) -> (Vec<u8>, ReceiptKey) {
+        self.finish(plaintext, self.recipient.encapsulate_with(random, exchange))
+    }
+
+    fn finish(
+        &self,
+        plaintext: &[u8],
+        (shared, encapsulation): (Shared, Encapsulation),
+    ) -> (Vec<u8>, ReceiptKey) {
+        let context = self.schedule.context(&shared);
+        let upload = [&self.header.bytes()[..], &encapsulation, &context.seal(plaintext)].concat();
+        (upload, ReceiptKey(context.exporter))
+    }
 }
 
 impl Header {
@@ -121,7 +141,7 @@ impl Header {
     }
 
     fn schedule(&self, trust: &Hash) -> Schedule {
-        Schedule::new(&[b"tally upload\n", &trust.0[..], &self.bytes()].concat())
+        Schedule::new(Kem::XWing, &[b"tally upload\n", &trust.0[..], &self.bytes()].concat())
     }
 }
 
@@ -132,12 +152,12 @@ impl<'a> Upload<'a> {
             let (offer, rest) = bytes.strip_prefix(&[VERSION])?.split_first_chunk()?;
             let (key, rest) = rest.split_first_chunk()?;
             let (slot, rest) = rest.split_first_chunk()?;
-            let (ephemeral, sealed) = rest.split_first_chunk()?;
+            let (encapsulation, sealed) = rest.split_first_chunk()?;
             let header =
                 Header { offer: Hash(*offer), key: PublicKey(*key), slot: Slot(u32::from_le_bytes(*slot)) };
-            Some(Self { header, ephemeral: PublicKey(*ephemeral), sealed })
+            Some(Self { header, encapsulation, sealed })
         };
-        let fits = (OVERHEAD_BYTES..=MAX_UPLOAD_BYTES).contains(&bytes.len());
+        let fits = (UPLOAD_OVERHEAD_BYTES..=MAX_UPLOAD_BYTES).contains(&bytes.len());
         split().filter(|_| fits).ok_or(Malformed("upload"))
     }
 
@@ -149,32 +169,37 @@ impl<'a> Upload<'a> {
 
 impl<'a> Opener<'a> {
     /// For uploads with `header`, in the deployment whose trust digest is `trust`.
-    pub fn new(key: &'a SecretKey, trust: &Hash, header: &Header) -> Self {
+    pub fn new(key: &'a UploadSecret, trust: &Hash, header: &Header) -> Self {
         Self { key, header: *header, schedule: header.schedule(trust) }
     }
 
     /// Opens each of `uploads`, in order. One with another header does not open.
     ///
-    /// A batch costs about a quarter of opening its uploads singly with AVX-512 IFMA, and half with AVX2.
+    /// A batch costs less than opening its uploads singly, because their X25519 is computed together.
     pub fn open_all(&self, uploads: &[Upload<'_>]) -> Vec<Result<Opened, Unreadable>> {
-        let agreed = self.key.agree_all(uploads.iter().map(|upload| upload.ephemeral));
-        let open = |upload, dh: &Option<Shared>| self.open(upload, dh.as_deref()?);
-        let opened = zip(uploads, &agreed).map(|(upload, dh)| open(upload, dh).ok_or(Unreadable)).collect();
-        // The HMAC library zeroes its state, but not the padded keys that it makes on the way.
-        zeroize_stack::<{ 16 * 1024 }>();
+        let opened = self.open_each(uploads);
+        // The libraries zero their keys, but not the polynomials and padded keys that they make on the way.
+        zeroize_stack::<{ 64 * 1024 }>();
         opened
     }
 
     #[inline(never)] // So that its stack is the one that `open_all` wipes.
-    fn open(&self, upload: &Upload<'_>, dh: &[u8; 32]) -> Option<Opened> {
+    fn open_each(&self, uploads: &[Upload<'_>]) -> Vec<Result<Opened, Unreadable>> {
+        let encapsulations: Vec<_> = uploads.iter().map(|upload| upload.encapsulation).collect();
+        let secrets = self.key.decapsulate_all(&encapsulations);
+        let open = |upload, shared: &Option<Shared>| self.open(upload, shared.as_deref()?);
+        zip(uploads, &secrets).map(|(upload, shared)| open(upload, shared).ok_or(Unreadable)).collect()
+    }
+
+    fn open(&self, upload: &Upload<'_>, shared: &[u8; 32]) -> Option<Opened> {
         // The schedule binds the opener's header. Without this, an upload could open under one label and wear another.
         if upload.header != self.header || self.header.key != self.key.public() {
             return None;
         }
-        let context = self.schedule.context(dh, &upload.ephemeral, &self.key.public());
+        let context = self.schedule.context(shared);
         let plaintext = context.open(upload.sealed)?;
         Some(Opened {
-            id: context.exporter.export(b"id"),
+            id: context.exporter.export(Kem::XWing, b"id"),
             plaintext,
             receipt_key: ReceiptKey(context.exporter),
         })
@@ -190,7 +215,7 @@ impl ReceiptKey {
             Verdict::Refused => (2, &b"refused"[..]),
         };
         let mut receipt = [code; 17];
-        receipt[1..].copy_from_slice(&self.0.export(context));
+        receipt[1..].copy_from_slice(&self.0.export(Kem::XWing, context));
         receipt
     }
 

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use protocol::{Closing, GroupId, Hash, KeyTerms, SecretKey, Slot, service::KeyRequest};
+use protocol::{Closing, GroupId, Hash, KeyTerms, Slot, UploadSecret, service::KeyRequest};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -27,7 +27,7 @@ pub(super) struct HeldKey {
 /// An upload key's secret. It is encoded only into Raft's messages and sealed files.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(from = "[u8; 32]", into = "[u8; 32]")]
-pub(crate) struct Secret(Arc<(Zeroizing<[u8; 32]>, SecretKey)>);
+pub(crate) struct Secret(Arc<(Zeroizing<[u8; 32]>, UploadSecret)>);
 
 impl State {
     /// The key that answers `request`, if one is held and can still be used.
@@ -47,8 +47,8 @@ impl State {
     pub(super) fn mint(&mut self, group: GroupId, request: KeyRequest, secret: Secret) {
         if self.key_for(group, &request).is_none() && self.minted_today < MAX_MINTS_PER_DAY {
             self.minted_today += 1;
-            let public = secret.key().public();
-            let terms = KeyTerms { public, group, slots: request.slots, readers: request.readers };
+            let (public, ml_kem) = (secret.key().public(), secret.key().ml_kem());
+            let terms = KeyTerms { public, ml_kem, group, slots: request.slots, readers: request.readers };
             self.keys.entry(public).or_insert(HeldKey::new(terms, Some(secret), BTreeMap::new()));
         }
     }
@@ -65,7 +65,7 @@ impl Secret {
         Self::from(*random())
     }
 
-    pub fn key(&self) -> &SecretKey {
+    pub fn key(&self) -> &UploadSecret {
         &self.0.1
     }
 
@@ -77,7 +77,7 @@ impl Secret {
 
 impl From<[u8; 32]> for Secret {
     fn from(bytes: [u8; 32]) -> Self {
-        Self(Arc::new((Zeroizing::new(bytes), SecretKey::new(&bytes))))
+        Self(Arc::new((Zeroizing::new(bytes), UploadSecret::new(&bytes))))
     }
 }
 

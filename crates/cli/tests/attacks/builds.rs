@@ -7,7 +7,7 @@ use deployment::{Service, Shape};
 use host::Seed;
 use protocol::service::{KeyRequest, Outcome};
 use protocol::{
-    Entry, GroupId, Hash, Key, KeyTerms, Offer, PublicKey, SecretKey, Slots, Trust, Upload, encode,
+    Entry, GroupId, Hash, Key, KeyTerms, Offer, PublicKey, Slots, Trust, Upload, UploadSecret, encode,
 };
 use rustls::{
     ClientConfig, SignatureScheme,
@@ -57,9 +57,12 @@ fn a3_a_genuine_quote_is_refused_with_another_key_on_another_connection_or_after
     let genuine = operator.key();
     let requoted = |terms| Key { terms, quote: genuine.quote.clone() };
     assert_eq!(offer_key(&operator, genuine.clone(), DAY.slots()), Ok(()));
-    let own = SecretKey::new(Seed::generate().bytes()).public();
-    let swapped = requoted(KeyTerms { public: own, ..genuine.terms.clone() });
-    assert_eq!(offer_key(&operator, swapped, DAY.slots()), Err("bad-key"));
+    let (own, terms) = (UploadSecret::new(Seed::generate().bytes()), || genuine.terms.clone());
+    for swapped in
+        [KeyTerms { public: own.public(), ..terms() }, KeyTerms { ml_kem: own.ml_kem(), ..terms() }]
+    {
+        assert_eq!(offer_key(&operator, requoted(swapped), DAY.slots()), Err("bad-key"));
+    }
 
     // A program of his own is let in, and so is shown the aggregator's quote. With that quote it is not.
     let replica = &operator.group().replicas[0];

@@ -141,7 +141,11 @@ fn run(k: u64, is_one_garbled: bool, sites: impl Fn(u64) -> Vec<u64>) -> Run {
 fn garbled(operator: &Operator, honest: &[u8]) -> Bytes {
     let honest = Upload::parse(honest).unwrap();
     let record = vec![0xff; honest.plaintext_bytes()];
-    protocol::seal(&operator.trust.digest(), &honest.header, &record, &rand::random()).unwrap().0.into()
+    let ml_kem = operator.catalog().key(&honest.header.key).unwrap().0.ml_kem.clone();
+    protocol::seal(&operator.trust.digest(), &honest.header, &ml_kem, &record, &rand::random())
+        .unwrap()
+        .0
+        .into()
 }
 
 /// The lines that any of the group's replicas shows, since only the leader may have something to show.

@@ -168,12 +168,17 @@ fn a7_a_job_with_too_little_noise_is_refused_by_phones_and_aggregators() {
         job
     };
     let try_job = |job: Job| {
-        let (job, key) = (Entry::Job(job), operator.key().terms.public);
+        let (job, key) = (Entry::Job(job), operator.key().terms);
         let offer = Offer { jobs: vec![job.id()], ..operator.offer() };
-        let header = Header { offer: Entry::Offer(offer.clone()).id(), key, slot: Slot::at(operator.now()) };
+        let header = Header {
+            offer: Entry::Offer(offer.clone()).id(),
+            key: key.public,
+            slot: Slot::at(operator.now()),
+        };
         let phone = operator.push(&[job], offer).map(drop);
         // His own phone, which checks nothing.
-        let (upload, _) = protocol::seal(&operator.trust.digest(), &header, &[0; 33], &[7; 32]).unwrap();
+        let (upload, _) =
+            protocol::seal(&operator.trust.digest(), &header, &key.ml_kem, &[0; 33], &[7; 64]).unwrap();
         operator.group().follow(&operator.log());
         (phone, operator.group().deliver(&[upload.into()])[0])
     };

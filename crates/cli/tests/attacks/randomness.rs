@@ -19,7 +19,7 @@ use deployment::{Options, Shape, Topology, init};
 use entropy::{ENOUGH_BYTES, Tape, assert_unguessable, hidden_bytes};
 use host::Seed;
 use num_bigint::BigUint;
-use protocol::{Day, Hash, RSA_BYTES, SecretKey, TokenRequest, encode, service::KeyRequest};
+use protocol::{Day, Hash, RSA_BYTES, SecretKey, TokenRequest, UploadSecret, encode, service::KeyRequest};
 use serde_json::Value;
 use transport::BearerToken;
 
@@ -190,7 +190,7 @@ fn clones_that_are_asked_for_the_same_key_make_different_ones() {
     for entry in &operator.log().entries {
         let values = entry.array_windows::<32>().map(|value| Hash(*value)).chain([Hash::of(entry)]);
         let mut guesses = values.flat_map(|value| [value, Hash::of(&value.0)]);
-        assert!(!guesses.any(|guess| publics.contains(&SecretKey::new(&guess.0).public())));
+        assert!(!guesses.any(|guess| publics.contains(&UploadSecret::new(&guess.0).public())));
     }
 }
 

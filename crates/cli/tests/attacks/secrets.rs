@@ -5,7 +5,7 @@ use std::{fmt::Debug, fs, marker::PhantomData, os::unix::fs::FileExt};
 use attest::Identity;
 use deployment::{Role, Service, Shape, read_toml};
 use host::Seed;
-use protocol::{Cell, Header, Opener, PublicKey, SecretKey, Slot, Upload, encode};
+use protocol::{Cell, Header, Opener, PublicKey, SecretKey, Slot, Upload, UploadSecret, encode};
 use transport::BearerToken;
 
 use crate::toolkit::{jobs::*, *};
@@ -70,9 +70,9 @@ fn p7_planted_counts_and_keys_are_in_no_file_link_or_log() {
     // An upload key is born inside and cannot be planted, so every 32 bytes of a disk are tried as one.
     let is_secret_of = |bytes: &[u8], publics: &[PublicKey]| {
         let mut candidates = bytes.array_windows::<32>().filter(|window| window[..8] != [0; 8]);
-        candidates.any(|window| publics.contains(&SecretKey::new(window).public()))
+        candidates.any(|window| publics.contains(&UploadSecret::new(window).public()))
     };
-    assert!(is_secret_of(&[&[1; 9][..], &[7; 32]].concat(), &[SecretKey::new(&[7; 32]).public()]));
+    assert!(is_secret_of(&[&[1; 9][..], &[7; 32]].concat(), &[UploadSecret::new(&[7; 32]).public()]));
     let publics: Vec<_> = operator.catalog().keys().map(|key| key.public).collect();
     for (path, bytes) in operator.group().replicas[0].disk() {
         assert!(!is_secret_of(&bytes, &publics), "{}", path.display());
@@ -121,6 +121,7 @@ fn p7_secrets_and_counts_cannot_be_printed() {
         );
         assert!(
             !Type::<SecretKey>::IS_DEBUG
+                && !Type::<UploadSecret>::IS_DEBUG
                 && !Type::<protocol::ReceiptKey>::IS_DEBUG
                 && !Type::<Seed>::IS_DEBUG
         );
@@ -138,9 +139,10 @@ fn p7_secrets_and_counts_cannot_be_printed() {
 #[test]
 fn p7_secrets_and_counts_are_zeroed_when_dropped() {
     const SECRET: [u8; 32] = *b"a recognisable secret, 32 bytes.";
-    let (key, record) = (SecretKey::new(&SECRET), SECRET.repeat(2));
+    let (key, record) = (UploadSecret::new(&SECRET), SECRET.repeat(2));
     let header = Header { offer: protocol::Hash::default(), key: key.public(), slot: Slot(0) };
-    let (upload, receipt_key) = protocol::seal(&header.offer, &header, &record, &[9; 32]).unwrap();
+    let (upload, receipt_key) =
+        protocol::seal(&header.offer, &header, &key.ml_kem(), &record, &[9; 64]).unwrap();
     let opened = Opener::new(&key, &header.offer, &header)
         .open_all(&[Upload::parse(&upload).unwrap()])
         .remove(0)

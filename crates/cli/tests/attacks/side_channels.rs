@@ -119,7 +119,10 @@ impl Attack {
         let header =
             Header { offer: self.offer.id(), key: self.offer.keys()[0].public, slot: hours(0, 1).start };
         let (trust, record) = (self.operator.trust.digest(), self.offer.layout().pack(cells));
-        protocol::seal(&trust, &header, &record, host::Seed::generate().bytes()).unwrap().0.into()
+        protocol::seal(&trust, &header, &self.offer.keys()[0].ml_kem, &record, &rand::random())
+            .unwrap()
+            .0
+            .into()
     }
 
     /// Delivers `uploads`, and returns the page faults of all three replicas until each has taken them in.

@@ -44,8 +44,8 @@ fn p1_stored_cells_outlive_every_disk_in_turn_are_summed_exactly_and_are_then_de
 
     let mut expected = BTreeMap::<CohortKey, Vec<i64>>::new();
     for (number, group) in (0..).zip(&operator.groups) {
-        let key = offer.keys().iter().find(|key| u64::from(key.group.0) == number).unwrap().public;
-        let header = Header { offer: offer.id(), key, slot: hours(0, 1).start };
+        let key = offer.keys().iter().find(|key| u64::from(key.group.0) == number).unwrap();
+        let header = Header { offer: offer.id(), key: key.public, slot: hours(0, 1).start };
         let mut seal = |upload: u64| {
             let count = 1 + upload % 3;
             for key in keys_of(upload) {
@@ -54,8 +54,11 @@ fn p1_stored_cells_outlive_every_disk_in_turn_are_summed_exactly_and_are_then_de
             }
             let cell = |cohort| Cell { cohort, counts: vec![count as u32] };
             let record = offer.layout().pack(|_| keys_of(upload).map(cell).collect());
-            let seed = host::Seed::generate();
-            Bytes::from(protocol::seal(&operator.trust.digest(), &header, &record, seed.bytes()).unwrap().0)
+            Bytes::from(
+                protocol::seal(&operator.trust.digest(), &header, &key.ml_kem, &record, &rand::random())
+                    .unwrap()
+                    .0,
+            )
         };
         let uploads: Vec<_> =
             (number * UPLOADS_PER_GROUP..).take(UPLOADS_PER_GROUP as usize).map(&mut seal).collect();

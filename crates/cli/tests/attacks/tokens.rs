@@ -77,11 +77,11 @@ impl<'a> Stuffer<'a> {
 
     /// One warning about `site`, and then `token`.
     fn seal(&self, group: usize, hour: u32, site: u64, token: &[u8]) -> Bytes {
-        let key = self.offer.keys().iter().find(|key| key.group.0 as usize == group).unwrap().public;
-        let header = Header { offer: self.offer.id(), key, slot: hours(hour, hour + 1).start };
+        let key = self.offer.keys().iter().find(|key| key.group.0 as usize == group).unwrap();
+        let header = Header { offer: self.offer.id(), key: key.public, slot: hours(hour, hour + 1).start };
         let record = self.offer.layout().pack(|_| vec![Cell { cohort: site.into(), counts: vec![1] }]);
         let plaintext = [&record, token].concat();
-        protocol::seal(&self.operator.trust.digest(), &header, &plaintext, Seed::generate().bytes())
+        protocol::seal(&self.operator.trust.digest(), &header, &key.ml_kem, &plaintext, &rand::random())
             .unwrap()
             .0
             .into()

@@ -5,7 +5,7 @@ use std::{fs, process::Command};
 use host::Seed;
 use ledger_client::Shelf;
 use phone::Request;
-use protocol::{Build, Entry, GroupId, Hash, Job, Key, KeyTerms, Model, Offer, SecretKey};
+use protocol::{Build, Entry, GroupId, Hash, Job, Key, KeyTerms, Model, Offer, UploadSecret};
 use serde_json::Value;
 
 use crate::toolkit::{jobs::*, *};
@@ -105,9 +105,15 @@ fn publish_rogue(operator: &Operator, program: &str) -> (Build, Hash) {
 
 /// A key that `build` holds, on a genuine chip. The build could be any program at all, so the test speaks for it.
 fn key_for(operator: &Operator, build: &Build, secret: Seed) -> Key {
-    let public = SecretKey::new(secret.bytes()).public();
-    let terms =
-        KeyTerms { public, group: GroupId(9), slots: DAY.slots(), readers: [build.measurement].into() };
+    let secret = UploadSecret::new(secret.bytes());
+    let (public, ml_kem) = (secret.public(), secret.ml_kem());
+    let terms = KeyTerms {
+        public,
+        ml_kem,
+        group: GroupId(9),
+        slots: DAY.slots(),
+        readers: [build.measurement].into(),
+    };
     let identity = attest::Identity { measurement: build.measurement, trust: operator.trust.digest() };
     let quote = operator.group().replicas[0].chip().chip.quote(identity, &terms.digest());
     Key { terms, quote }

@@ -44,7 +44,7 @@ fn a8_a_relabelled_or_reframed_upload_does_not_open() {
     };
     let mut same_point = target.to_vec();
     // X25519 ignores this bit, so the shared secret stays the same.
-    same_point[HEADER_BYTES + 31] ^= 0x80;
+    same_point[HEADER_BYTES + size_of::<protocol::xwing::Encapsulation>() - 1] ^= 0x80;
     let forgeries = [
         relabel(Header { offer: exact.id(), ..header }),
         relabel(Header { slot: header.slot.plus(1), ..header }),

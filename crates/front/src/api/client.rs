@@ -60,7 +60,7 @@ impl Error {
 /// TLS that trusts the certificate authorities in a PEM file, and no others.
 pub fn tls_client(authorities: &Path) -> anyhow::Result<Arc<ClientConfig>> {
     let roots = host::read_authorities(authorities)?;
-    // Uploads are sealed with X25519, so a post-quantum exchange around them would hide nothing from the operator.
+    // The operator is at the other end, so a post-quantum exchange would hide nothing from him. Uploads carry their own.
     let mut provider = default_provider();
     provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
     let builder = ClientConfig::builder_with_provider(Arc::new(provider));

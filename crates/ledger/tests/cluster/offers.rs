@@ -24,7 +24,13 @@ fn start_group(cluster: &Cluster, port: &Port, group: u32, disk: u8) -> Process 
         let KeyRequest { slots, mut readers } = decode(&body).unwrap();
         readers.insert(BUILD);
         let public = PublicKey(Hash::of(&encode(&(group, disk, slots, &readers))).0);
-        let terms = KeyTerms { public, group: GroupId(group), slots, readers };
+        let terms = KeyTerms {
+            public,
+            ml_kem: protocol::MlKemKey([0; _].into()),
+            group: GroupId(group),
+            slots,
+            readers,
+        };
         encode(&Key { quote: chip.quote(identity, &terms.digest()), terms })
     };
     let callers = cluster.token.callers_of(Party::Aggregator);

@@ -2,7 +2,7 @@
 
 use num_bigint::BigUint;
 use phone::{Action, Columns, Config, Destination, Limits, MemoryStorage, Phone, Value, Warning};
-use protocol::{Opener, SecretKey, TOKEN_BYTES, Trust, Upload, decode};
+use protocol::{Opener, TOKEN_BYTES, Trust, Upload, UploadSecret, decode};
 use serde_json::Value as Json;
 
 fn bytes(hex: &Json) -> Vec<u8> {
@@ -37,7 +37,7 @@ fn the_vectors_warnings_and_responses_give_the_vectors_record() {
     let (ours, theirs) =
         (Upload::parse(phone.pending().unwrap()).unwrap(), bytes(&vectors["upload"]["bytes"]));
     assert_eq!(ours.header, Upload::parse(&theirs).unwrap().header);
-    let key = SecretKey::new(&bytes(&vectors["upload"]["recipient_secret"]).try_into().unwrap());
+    let key = UploadSecret::new(&bytes(&vectors["upload"]["recipient_secret"]).try_into().unwrap());
     let opened = Opener::new(&key, &trust.digest(), &ours.header).open_all(&[ours]).remove(0).unwrap();
     assert_eq!(*opened.plaintext, bytes(&vectors["upload"]["record"]));
 }
@@ -66,7 +66,7 @@ fn the_vectors_issuer_signs_a_token_that_picks_its_key() {
 
     let upload = Upload::parse(phone.pending().unwrap()).unwrap();
     let secrets = [&vectors["upload"], &tokens["upload"]].map(|upload| bytes(&upload["recipient_secret"]));
-    let keys = secrets.map(|secret| SecretKey::new(&secret.try_into().unwrap()));
+    let keys = secrets.map(|secret| UploadSecret::new(&secret.try_into().unwrap()));
     let place = keys.iter().position(|key| key.public() == upload.header.key).unwrap();
     let opened =
         Opener::new(&keys[place], &trust.digest(), &upload.header).open_all(&[upload]).remove(0).unwrap();

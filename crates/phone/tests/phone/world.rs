@@ -15,7 +15,7 @@ use phone::{
 use privacy::{Budget, Fraction};
 use protocol::{
     Build, Catalog, Counter, Day, Dimension, Domain, Entry, GroupId, Job, Key, KeyTerms, Model, Offer,
-    Opener, ProvenEntry, PublicKey, ReleaseKind, SecretKey, Slot, Slots, Trust, Upload, Verdict, View,
+    Opener, ProvenEntry, PublicKey, ReleaseKind, Slot, Slots, Trust, Upload, UploadSecret, Verdict, View,
     encode,
 };
 use tlog::{Checkpoint, Hash, Policy, Signer, Tree};
@@ -149,10 +149,11 @@ impl World {
     /// A new key for today, held by `BUILD`.
     pub fn key(&mut self) -> Key {
         let secret = Hash::of(&self.secrets.len().to_le_bytes()).0;
-        let public = SecretKey::new(&secret).public();
+        let key = UploadSecret::new(&secret);
+        let (public, ml_kem) = (key.public(), key.ml_kem());
         self.secrets.insert(public, secret);
         let slots = Slot::at(self.time).day().slots();
-        self.quoted(KeyTerms { public, group: GroupId(0), slots, readers: [BUILD].into() }, BUILD)
+        self.quoted(KeyTerms { public, ml_kem, group: GroupId(0), slots, readers: [BUILD].into() }, BUILD)
     }
 
     pub fn quoted(&self, terms: KeyTerms, measurement: Hash) -> Key {
@@ -286,7 +287,7 @@ impl World {
 
     pub fn open(&self, upload: &[u8]) -> protocol::Opened {
         let upload = Upload::parse(upload).unwrap();
-        let key = SecretKey::new(&self.secrets[&upload.header.key]);
+        let key = UploadSecret::new(&self.secrets[&upload.header.key]);
         Opener::new(&key, &self.trust.digest(), &upload.header).open_all(&[upload]).remove(0).unwrap()
     }
 

@@ -1,19 +1,20 @@
 //! Uploads are opened together, but each stands or falls alone.
 
-use protocol::{Hash, Header, Opener, SecretKey, Slot, Upload, Verdict, seal};
+use protocol::{Hash, Header, Opener, Slot, Upload, UploadSecret, Verdict, seal};
 
-const EPHEMERAL_KEY: std::ops::Range<usize> = 69..101;
+const EPHEMERAL_KEY: std::ops::Range<usize> = 1157..1189;
 
 #[test]
 fn a_bad_upload_spoils_no_other_wherever_it_is_in_the_batch() {
-    let (key, trust) = (SecretKey::new(&[1; 32]), Hash::of(b"trust"));
+    let (key, trust) = (UploadSecret::new(&[1; 32]), Hash::of(b"trust"));
     let header = Header { offer: Hash::of(b"offer"), key: key.public(), slot: Slot(1) };
     let opener = Opener::new(&key, &trust, &header);
     let (honest, receipt_keys): (Vec<_>, Vec<_>) =
-        (0..17).map(|n| seal(&trust, &header, &[n; 40], &Hash::of(&[n]).0).unwrap()).unzip();
+        (0..17).map(|n| seal(&trust, &header, &key.ml_kem(), &[n; 40], &[n + 1; 64]).unwrap()).unzip();
     let id_alone = |bytes: &[u8]| opener.open_all(&[Upload::parse(bytes).unwrap()]).remove(0).unwrap().id;
 
-    let damages: [fn(&mut [u8]); 3] = [
+    let damages: [fn(&mut [u8]); 4] = [
+        |upload| upload[EPHEMERAL_KEY.start - 1] ^= 1,
         |upload| upload[EPHEMERAL_KEY].fill(0),
         // The same point, spelled differently. If this opened, anyone could make one upload count twice.
         |upload| upload[EPHEMERAL_KEY.end - 1] ^= 0x80,

@@ -4,8 +4,8 @@ use attest::{ChipCertificate, Identity, Quote, Signature, VendorKey};
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use privacy::{Budget, Fraction};
 use protocol::{
-    Counter, Day, Dimension, Domain, GroupId, Hash, Job, Key, KeyTerms, ReleaseKind, SecretKey, Slot, Slots,
-    Trust,
+    Counter, Day, Dimension, Domain, GroupId, Hash, Job, Key, KeyTerms, ReleaseKind, Slot, Slots, Trust,
+    UploadSecret,
 };
 use tlog::{Checkpoint, Policy, Signer};
 
@@ -43,8 +43,14 @@ pub fn hour(hour: u32) -> Slot {
 }
 
 pub fn terms(secret: u8) -> KeyTerms {
-    let public = SecretKey::new(&[secret; 32]).public();
-    KeyTerms { public, group: GroupId(0), slots: DAY.slots(), readers: [BUILD].into() }
+    let secret = UploadSecret::new(&[secret; 32]);
+    KeyTerms {
+        public: secret.public(),
+        ml_kem: secret.ml_kem(),
+        group: GroupId(0),
+        slots: DAY.slots(),
+        readers: [BUILD].into(),
+    }
 }
 
 /// As `BUILD` would have it quoted by the chip with this seed.

@@ -11,3 +11,4 @@ mod tokens;
 mod uploads;
 mod vectors;
 mod weights;
+mod xwing;

@@ -1,22 +1,26 @@
 //! Sealing and opening, against an independent HPKE and against a meddling host.
 
+use std::sync::LazyLock;
+
 use hpke::{
-    Deserializable, Kem, OpModeR, OpModeS, Serializable, aead::AesGcm128, kdf::HkdfSha256,
-    kem::X25519HkdfSha256,
+    Deserializable, Kem, OpModeR, OpModeS, Serializable, aead::AesGcm128, kdf::HkdfSha256, kem::XWing,
 };
 use protocol::{
-    Hash, Header, MAX_RECORD_BYTES, MAX_UPLOAD_BYTES, Opened, Opener, PublicKey, SecretKey, Slot, Upload,
-    Verdict, seal,
+    Hash, Header, MAX_RECORD_BYTES, MAX_UPLOAD_BYTES, MlKemKey, Opened, Opener, PublicKey, Slot, Upload,
+    UploadSecret, Verdict, seal,
 };
-
-type X25519 = X25519HkdfSha256;
 
 const TRUST: Hash = Hash([1; 32]);
 const SECRET: [u8; 32] = [2; 32];
 const HEADER_BYTES: usize = 69;
+const ENCAPSULATION_BYTES: usize = 1120;
 
 fn header() -> Header {
-    Header { offer: Hash([3; 32]), key: SecretKey::new(&SECRET).public(), slot: Slot(0x0102_0304) }
+    Header { offer: Hash([3; 32]), key: UploadSecret::new(&SECRET).public(), slot: Slot(0x0102_0304) }
+}
+
+fn ml_kem() -> MlKemKey {
+    UploadSecret::new(&SECRET).ml_kem()
 }
 
 fn header_bytes() -> Vec<u8> {
@@ -28,13 +32,14 @@ fn info() -> Vec<u8> {
 }
 
 fn sealed(record: &[u8]) -> Vec<u8> {
-    seal(&TRUST, &header(), record, &[4; 32]).unwrap().0
+    seal(&TRUST, &header(), &ml_kem(), record, &[4; 64]).unwrap().0
 }
 
 /// As an aggregator does: under the header that the upload claims.
 fn open(bytes: &[u8]) -> Option<Opened> {
+    static KEY: LazyLock<UploadSecret> = LazyLock::new(|| UploadSecret::new(&SECRET));
     let upload = Upload::parse(bytes).ok()?;
-    Opener::new(&SecretKey::new(&SECRET), &TRUST, &upload.header).open_all(&[upload]).remove(0).ok()
+    Opener::new(&KEY, &TRUST, &upload.header).open_all(&[upload]).remove(0).ok()
 }
 
 fn assert_exports(opened: &Opened, export: impl Fn(&[u8], &mut [u8])) {
@@ -53,13 +58,14 @@ fn another_hpke_opens_what_we_seal() {
     for length in [0, 1, 100, MAX_RECORD_BYTES] {
         let record: Vec<u8> = (0..length).map(|n| n as u8).collect();
         let upload = sealed(&record);
-        let (ephemeral, ciphertext) = upload.strip_prefix(&header_bytes()[..]).unwrap().split_at(32);
-        let secret = <X25519 as Kem>::PrivateKey::from_bytes(&SECRET).unwrap();
-        let ephemeral = <X25519 as Kem>::EncappedKey::from_bytes(ephemeral).unwrap();
-        let mut context = hpke::setup_receiver::<AesGcm128, HkdfSha256, X25519>(
+        let (encapsulation, ciphertext) =
+            upload.strip_prefix(&header_bytes()[..]).unwrap().split_at(ENCAPSULATION_BYTES);
+        let secret = <XWing as Kem>::PrivateKey::from_bytes(&SECRET).unwrap();
+        let encapsulation = <XWing as Kem>::EncappedKey::from_bytes(encapsulation).unwrap();
+        let mut context = hpke::setup_receiver::<AesGcm128, HkdfSha256, XWing>(
             &OpModeR::Base,
             &secret,
-            &ephemeral,
+            &encapsulation,
             &info(),
         )
         .unwrap();
@@ -70,11 +76,11 @@ fn another_hpke_opens_what_we_seal() {
 
 #[test]
 fn we_open_what_another_hpke_seals() {
-    let public = <X25519 as Kem>::PublicKey::from_bytes(&header().key.0).unwrap();
-    let (ephemeral, mut context) =
-        hpke::setup_sender::<AesGcm128, HkdfSha256, X25519>(&OpModeS::Base, &public, &info()).unwrap();
+    let public = <XWing as Kem>::PublicKey::from_bytes(&[&ml_kem().0[..], &header().key.0].concat()).unwrap();
+    let (encapsulation, mut context) =
+        hpke::setup_sender::<AesGcm128, HkdfSha256, XWing>(&OpModeS::Base, &public, &info()).unwrap();
     let upload =
-        [&header_bytes()[..], &ephemeral.to_bytes(), &context.seal(b"counts", b"").unwrap()].concat();
+        [&header_bytes()[..], &encapsulation.to_bytes(), &context.seal(b"counts", b"").unwrap()].concat();
     let opened = open(&upload).unwrap();
     assert_eq!(*opened.plaintext, b"counts");
     assert_exports(&opened, |label, out| context.export(label, out).unwrap());
@@ -94,9 +100,12 @@ fn points_of_low_order_are_refused() {
     for (point, top_bit) in points.into_iter().flat_map(|point| [(point, 0), (point, 0x80)]) {
         let mut point = point.parse::<Hash>().unwrap().0;
         point[31] |= top_bit;
-        assert!(seal(&TRUST, &Header { key: PublicKey(point), ..header() }, b"counts", &[4; 32]).is_none());
+        assert!(
+            seal(&TRUST, &Header { key: PublicKey(point), ..header() }, &ml_kem(), b"counts", &[4; 64])
+                .is_none()
+        );
         let mut upload = sealed(b"counts");
-        upload[HEADER_BYTES..][..32].copy_from_slice(&point);
+        upload[HEADER_BYTES + ENCAPSULATION_BYTES - 32..][..32].copy_from_slice(&point);
         assert!(open(&upload).is_none());
     }
 }
@@ -105,7 +114,7 @@ fn points_of_low_order_are_refused() {
 fn a8_no_changed_bit_and_no_other_framing_opens() {
     let upload = sealed(b"counts");
     assert_eq!(open(&upload).unwrap().id, open(&upload).unwrap().id);
-    // This includes the ephemeral key's top bit, which X25519 itself ignores.
+    // This includes the ephemeral key's top bit, which X25519 ignores, and the low bits that ML-KEM's decryption corrects.
     for bit in 0..upload.len() * 8 {
         let mut changed = upload.clone();
         changed[bit / 8] ^= 1 << (bit % 8);
@@ -119,7 +128,8 @@ fn a8_no_changed_bit_and_no_other_framing_opens() {
 
 #[test]
 fn a8_a_relabelled_upload_opens_under_neither_label() {
-    let (bytes, key, other_key) = (sealed(b"counts"), SecretKey::new(&SECRET), SecretKey::new(&[5; 32]));
+    let (bytes, key, other_key) =
+        (sealed(b"counts"), UploadSecret::new(&SECRET), UploadSecret::new(&[5; 32]));
     let genuine = Upload::parse(&bytes).unwrap();
     let opens = |key, trust, header, upload| Opener::new(key, trust, &header).open_all(&[upload])[0].is_ok();
     assert!(opens(&key, &TRUST, header(), genuine));
@@ -140,8 +150,8 @@ fn a8_a_relabelled_upload_opens_under_neither_label() {
 
 #[test]
 fn a9_a_receipt_says_one_thing_about_one_upload() {
-    let (upload, ours) = seal(&TRUST, &header(), b"counts", &[4; 32]).unwrap();
-    let (other, others) = seal(&TRUST, &header(), b"counts", &[5; 32]).unwrap();
+    let (upload, ours) = seal(&TRUST, &header(), &ml_kem(), b"counts", &[4; 64]).unwrap();
+    let (other, others) = seal(&TRUST, &header(), &ml_kem(), b"counts", &[5; 64]).unwrap();
     assert_ne!(open(&upload).unwrap().id, open(&other).unwrap().id);
     for verdict in [Verdict::Saved, Verdict::Closed, Verdict::Refused] {
         let receipt = open(&upload).unwrap().receipt_key.write(verdict);

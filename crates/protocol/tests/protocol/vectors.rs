@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
 
 use protocol::{
     Build, Catalog, Cell, Close, Closing, Dimension, Domain, Entry, Hash, Header, Model, Offer, OfferedKey,
-    Opener, ProvenEntry, Release, ReleaseEntry, Row, SecretKey, TokenTerms, Upload, Verdict, View, Weight,
+    Opener, ProvenEntry, Release, ReleaseEntry, Row, TokenTerms, Upload, UploadSecret, Verdict, View, Weight,
     encode, pick, seal, token_challenge,
 };
 use serde_json::json;
@@ -16,7 +16,7 @@ use crate::{
 };
 
 const RECIPIENT: u8 = 0x40;
-const EPHEMERAL: [u8; 32] = [0x50; 32];
+const RANDOM: [u8; 64] = [0x50; 64];
 
 fn list() -> Vec<u8> {
     encode(&vec!["parcel", "bank", "prize"])
@@ -113,9 +113,9 @@ fn vectors() -> serde_json::Value {
             .map(|(cohort, counts)| Cell { cohort: cohort.into(), counts })
             .collect()
     });
-    let key = SecretKey::new(&[RECIPIENT; 32]);
+    let key = UploadSecret::new(&[RECIPIENT; 32]);
     let header = Header { offer: offer.id(), key: key.public(), slot: hour(10) };
-    let (upload, receipts) = seal(&trust.digest(), &header, &record, &EPHEMERAL).unwrap();
+    let (upload, receipts) = seal(&trust.digest(), &header, &key.ml_kem(), &record, &RANDOM).unwrap();
     let opened = Opener::new(&key, &trust.digest(), &header).open_all(&[Upload::parse(&upload).unwrap()]);
 
     let warning = |version, category, score, action| json!({"model_version": version, "category": category, "score": score, "action": action});
@@ -141,7 +141,7 @@ fn vectors() -> serde_json::Value {
         },
         "upload": {
             "recipient_secret": hex::encode([RECIPIENT; 32]),
-            "ephemeral_secret": hex::encode(EPHEMERAL),
+            "random": hex::encode(RANDOM),
             "record": hex::encode(&*record),
             "bytes": hex::encode(&upload),
             "id": hex::encode(opened[0].as_ref().unwrap().id),
@@ -192,12 +192,10 @@ fn with_tokens(earlier: &[Entry], time: u64, record: &[u8]) -> serde_json::Value
     let checked = token_terms.check(&issued.token).unwrap();
     let place = pick(&keys, checked.lot(DAY)).unwrap();
     let secret = [RECIPIENT + place as u8; 32];
-    let header = Header {
-        offer: entries[size as usize - 1].id(),
-        key: SecretKey::new(&secret).public(),
-        slot: hour(10),
-    };
-    let (upload, receipts) = seal(&trust, &header, &[record, &issued.token].concat(), &EPHEMERAL).unwrap();
+    let key = UploadSecret::new(&secret);
+    let header = Header { offer: entries[size as usize - 1].id(), key: key.public(), slot: hour(10) };
+    let (upload, receipts) =
+        seal(&trust, &header, &key.ml_kem(), &[record, &issued.token].concat(), &RANDOM).unwrap();
     json!({
         "entries": entries[earlier.len()..].iter().map(describe).collect::<Vec<_>>(),
         "responses": responses,
@@ -221,7 +219,7 @@ fn with_tokens(earlier: &[Entry], time: u64, record: &[u8]) -> serde_json::Value
         "place": place,
         "upload": {
             "recipient_secret": hex::encode(secret),
-            "ephemeral_secret": hex::encode(EPHEMERAL),
+            "random": hex::encode(RANDOM),
             "bytes": hex::encode(upload),
             "saved": hex::encode(receipts.write(Verdict::Saved)),
             "refused": hex::encode(receipts.write(Verdict::Refused)),

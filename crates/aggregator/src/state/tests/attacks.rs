@@ -1,7 +1,7 @@
 //! The operator tries to have an upload counted twice, or released twice, or read by a build of his own.
 
 use protocol::{
-    Close, Closing, Entry, GroupId, Hash, KeyTerms, ReleaseEntry, SecretKey, Slots, Standing,
+    Close, Closing, Entry, GroupId, Hash, KeyTerms, ReleaseEntry, Slots, Standing, UploadSecret,
     service::KeyRequest,
 };
 
@@ -36,11 +36,13 @@ fn a8_an_upload_that_is_relabelled_or_reframed_does_not_open() {
         with(&under_both_keys, 33, &other_key.0),
         with(&upload, 65, &slot(1).0.to_le_bytes()),
         // X25519 ignores this bit, so the shared secret stays the same.
-        with(&upload, 100, &[upload.bytes[100] ^ 0x80]),
+        with(&upload, 1188, &[upload.bytes[1188] ^ 0x80]),
+        // The lowest bit of a coefficient is within the error that ML-KEM's decryption corrects.
+        with(&upload, 69, &[upload.bytes[69] ^ 1]),
         with(&upload, upload.bytes.len(), &[0]),
         with(&upload, 0, &[2]),
     ];
-    assert_eq!(group.send_all(&forgeries), [Invalid; 6]);
+    assert_eq!(group.send_all(&forgeries), [Invalid; 7]);
     assert_eq!((group.send(&upload), group.state.open_ids()), (Saved, 1));
     world.pass(0);
     world.settle(&mut [group]);
@@ -169,9 +171,15 @@ fn a18_a_build_logged_later_gets_nothing_that_was_sent_to_earlier_keys() {
     group.save(&world, 0, &[(0, 1)]);
     world.log_build(ROGUE);
     let naming_rogue = world.log_key_of(&mut group, &[ROGUE]);
-    let public = SecretKey::new(&[9; 32]).public();
-    let terms =
-        KeyTerms { public, group: GroupId(1), slots: TODAY.slots(), readers: [GENUINE, ROGUE].into() };
+    let secret = UploadSecret::new(&[9; 32]);
+    let (public, ml_kem) = (secret.public(), secret.ml_kem());
+    let terms = KeyTerms {
+        public,
+        ml_kem,
+        group: GroupId(1),
+        slots: TODAY.slots(),
+        readers: [GENUINE, ROGUE].into(),
+    };
     let rogue_s_own = world.log_key(ROGUE, terms);
     world.log_offer(&[naming_rogue, rogue_s_own], &[&job]);
     let new = world.terms(&group).public;
@@ -196,10 +204,16 @@ fn a18_logging_a_group_s_key_first_under_other_terms_does_not_change_its_readers
     let (mut group, secret) = (world.group(0), [7; 32]);
     let request = KeyRequest { slots: TODAY.slots(), readers: [GENUINE].into() };
     group.apply(Command::Mint { group: group.id, request, secret: secret.into() });
-    let key = SecretKey::new(&secret).public();
+    let secret = UploadSecret::new(&secret);
+    let (key, ml_kem) = (secret.public(), secret.ml_kem());
     world.log_build(ROGUE);
-    let terms =
-        KeyTerms { public: key, group: group.id, slots: TODAY.slots(), readers: [GENUINE, ROGUE].into() };
+    let terms = KeyTerms {
+        public: key,
+        ml_kem,
+        group: group.id,
+        slots: TODAY.slots(),
+        readers: [GENUINE, ROGUE].into(),
+    };
     let (entry, job) = (world.log_key(ROGUE, terms), world.log_job(job(DENSE)));
     world.log_offer(&[entry], &[&job]);
     world.pass(0);

@@ -4,7 +4,7 @@
 use std::{collections::HashSet, sync::Arc};
 
 use privacy::{Budget, Fraction};
-use protocol::{Cell, CheckedJob, Counter, Job, ReleaseKind, encode, seal};
+use protocol::{Cell, CheckedJob, Counter, Job, ReleaseKind, encode};
 use replica::StateMachine;
 
 use super::{
@@ -12,7 +12,6 @@ use super::{
     tokens::Issuer,
     world::*,
 };
-use crate::node::random;
 
 /// With fewer bits, two of a day's 40 million uploads would pass for each other more than once in a billion days.
 const ID_BITS: usize = 80;
@@ -36,16 +35,14 @@ impl Forge {
         let [group] = groups;
         let header = world.header(&group, 0);
         let token = || issuer.as_ref().map_or(Vec::new(), |issuer| issuer.token(&world, TODAY, 0));
-        let command = |token: &[u8], ephemeral: &[u8; 32]| {
+        let command = |token: &[u8], ephemeral: &[u8; 64]| {
             let plaintext = [&world.record(&header, &[(1, 1)]), token].concat();
-            let (bytes, receipt_key) =
-                seal(&world.catalog.trust().digest(), &header, &plaintext, ephemeral).unwrap();
-            encode(&group.open(&[Sealed { bytes: bytes.into(), receipt_key }]).0)
+            encode(&group.open(&[world.seal_with(&header, &plaintext, ephemeral)]).0)
         };
-        let (first_token, first_key) = (token(), random());
+        let (first_token, first_key) = (token(), rand::random());
         let example = command(&first_token, &first_key);
         let of_token = varying_bits(&example, || command(&token(), &first_key));
-        let of_upload = varying_bits(&example, || command(&first_token, &random()));
+        let of_upload = varying_bits(&example, || command(&first_token, &rand::random()));
         let (id_bits, retry_bits) = if has_tokens { (of_token, of_upload) } else { (of_upload, Vec::new()) };
         (Self { example, id_bits, retry_bits }, world, group, job)
     }

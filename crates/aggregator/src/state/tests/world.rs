@@ -206,7 +206,15 @@ impl World {
     }
 
     pub fn seal(&self, header: &Header, record: &[u8]) -> Sealed {
-        let (bytes, receipt_key) = seal(&self.catalog.trust().digest(), header, record, &random()).unwrap();
+        self.seal_with(header, record, &rand::random())
+    }
+
+    /// A key that is not logged is given some other ML-KEM half.
+    pub fn seal_with(&self, header: &Header, record: &[u8], random: &[u8; 64]) -> Sealed {
+        let logged = self.catalog.key(&header.key).map(|(key, _)| key.ml_kem.clone());
+        let ml_kem = logged.unwrap_or_else(|| protocol::UploadSecret::new(&[0; 32]).ml_kem());
+        let (bytes, receipt_key) =
+            seal(&self.catalog.trust().digest(), header, &ml_kem, record, random).unwrap();
         Sealed { bytes: bytes.into(), receipt_key }
     }
 
