@@ -65,6 +65,26 @@ paths:
         "413": { $ref: "#/components/responses/TooLarge" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
+  /api/endorsements:
+    post:
+      operationId: logEndorsement
+      summary: Log an endorsement
+      description: >-
+        Needs no token. The body is an `Endorsement` as `docs/protocol.md` encodes it, signed by one of the deployment's
+        endorsers. `tally endorse` makes this call.
+      security: []
+      requestBody:
+        required: true
+        content: { application/octet-stream: { schema: { type: string, format: binary } } }
+      responses:
+        "200": { $ref: "#/components/responses/Published" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "403":
+          description: "`unknown_endorser`: the key is not among this deployment's endorsers"
+          content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
   /api/models:
     post:
       operationId: publishModel
@@ -441,6 +461,11 @@ components:
       properties:
         measurement: { $ref: "#/components/schemas/Hash", description: The hash of the stored binary }
         commit: { type: string, minLength: 1, description: From which auditors can build the same bytes }
+        compilers:
+          type: array
+          items: { type: string }
+          readOnly: true
+          description: The compilers and the linker that the binary names. The front fills them in
     Model:
       type: object
       required: [version, files]

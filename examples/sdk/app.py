@@ -40,10 +40,10 @@ class Issuer(Server):
 
 def open_tally(public, folder):
     """Through the relay, if the deployment has one. A real app decides that when it is built."""
-    trust, schema = (public / "trust.toml").read_text(), (public / "schema.toml").read_text()
+    trust, endorsers, schema = ((public / f"{name}.toml").read_text() for name in ["trust", "endorsers", "schema"])
     if (public / "relays.txt").read_text().split():
-        return Tally.through_relay(folder, trust, schema, Server(public, "relays.txt", {}))
-    return Tally(folder, trust, schema, Front(public))
+        return Tally.through_relay(folder, trust, endorsers, schema, Server(public, "relays.txt", {}))
+    return Tally(folder, trust, endorsers, schema, Front(public))
 
 
 def describe(tally, model):

@@ -24,6 +24,8 @@ pub const ORIGIN: &str = "log";
 pub static LOG: LazyLock<Signer> = LazyLock::new(|| Signer::log(ORIGIN, &[9; 32]));
 pub static WITNESSES: LazyLock<[Signer; 4]> =
     LazyLock::new(|| [1, 2, 3, 4].map(|n| Signer::witness(&format!("w{n}"), &[n; 32])));
+pub static ENDORSERS: LazyLock<[endorsing::Signer; 3]> =
+    LazyLock::new(|| [0xe1, 0xe2, 0xe3].map(|seed| endorsing::Signer::new(&[seed; 32])));
 static VENDOR: LazyLock<Ed25519KeyPair> = LazyLock::new(|| pair(0x20));
 static CHIP: LazyLock<Ed25519KeyPair> = LazyLock::new(|| pair(0x21));
 pub static TRUST: LazyLock<Arc<Trust>> = LazyLock::new(|| {
@@ -42,12 +44,18 @@ pub static DIGEST: LazyLock<Hash> = LazyLock::new(|| TRUST.digest());
 /// The one list of names that the blob store holds.
 pub static LIST: LazyLock<Bytes> = LazyLock::new(|| encode(&vec!["PT", "BR"]).into());
 
-/// At the start of [`TODAY`], with a build, a model, key 0, the three [`jobs`] and an offer of them all.
+/// At the start of [`TODAY`], with an endorsed build, a model, key 0, the three [`jobs`] and an offer of them all.
 pub static OPERATOR: LazyLock<Operator> = LazyLock::new(|| {
     let mut operator = Operator { catalog: Catalog::new(TRUST.clone()), logged: Default::default() };
     let offer = Move::Offer { slots: TODAY, keys: vec![0], jobs: vec![0, 1, 2], models: vec![0] };
     let moves = [Move::Time(24), Move::Build(0xb1), Move::Model(1), Move::Key { secret: 0, slots: TODAY }];
-    moves.into_iter().chain(jobs().map(Move::Job)).chain([offer]).for_each(|it| _ = operator.make(it));
+    let endorsements = [0, 1].map(|endorser| Move::Endorse { endorser, build: 0xb1, day: 1 });
+    moves
+        .into_iter()
+        .chain(endorsements)
+        .chain(jobs().map(Move::Job))
+        .chain([offer])
+        .for_each(|it| _ = operator.make(it));
     operator
 });
 
@@ -61,6 +69,7 @@ pub struct Operator {
 #[derive(Clone, Default)]
 pub struct Logged {
     builds: Vec<Hash>,
+    endorsements: Vec<Hash>,
     models: Vec<Hash>,
     pub keys: Vec<(Hash, PublicKey)>,
     pub jobs: Vec<Hash>,
@@ -96,6 +105,11 @@ pub enum Move {
         share: Fraction,
     },
     Raw(Bytes),
+    Endorse {
+        endorser: u8,
+        build: u8,
+        day: u32,
+    },
 }
 
 impl Operator {
@@ -107,7 +121,16 @@ impl Operator {
                 return false;
             }
             Move::Raw(bytes) => return self.catalog.push(bytes).is_ok(),
-            Move::Build(name) => Entry::Build(Build { measurement: Hash([name; 32]), commit: String::new() }),
+            Move::Build(name) => Entry::Build(Build {
+                measurement: Hash([name; 32]),
+                commit: String::new(),
+                compilers: Vec::new(),
+            }),
+            Move::Endorse { endorser, build, day } => {
+                let (signer, build) =
+                    (pick(&*ENDORSERS, endorser).unwrap(), Subject::Build(Hash([build; 32])));
+                Entry::Endorsement(signer.endorse(&TRUST, [build].into(), Day(day)))
+            }
             Move::Model(version) => {
                 Entry::Model(Model { version, files: [("list".into(), Hash::of(&LIST))].into() })
             }
@@ -119,6 +142,7 @@ impl Operator {
                 issuers: Vec::new(),
                 slots,
                 builds: self.logged.builds.clone(),
+                endorsements: self.logged.endorsements.clone(),
                 keys: named(&self.logged.keys, &keys).zip(&keys).map(weighed).collect(),
                 jobs: named(&self.logged.jobs, &jobs).collect(),
                 models: named(&self.logged.models, &models).collect(),
@@ -150,6 +174,7 @@ impl Operator {
         }
         match entry {
             Entry::Build(_) => self.logged.builds.push(id),
+            Entry::Endorsement(_) => self.logged.endorsements.push(id),
             Entry::Model(_) => self.logged.models.push(id),
             Entry::Job(_) => self.logged.jobs.push(id),
             Entry::Key(key) => self.logged.keys.push((id, key.terms.public)),

@@ -16,7 +16,9 @@ use crate::{
 const FILES: [File; 4] = [File::State, File::Checkpoint, File::Entries, File::Evidence];
 
 /// Shared, so that a signature that the input leaves alone is checked only once.
-static CONFIG: LazyLock<Config> = LazyLock::new(|| Config::shared((**TRUST).clone(), Limits::for_tests()));
+static CONFIG: LazyLock<Config> = LazyLock::new(|| {
+    Config::shared((**TRUST).clone(), endorsing::policy_of(&*crate::operator::ENDORSERS), Limits::for_tests())
+});
 
 /// It has one warning, and has verified the first offer.
 static PHONE: LazyLock<Phone<MemoryStorage>> = LazyLock::new(|| {

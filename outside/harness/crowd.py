@@ -6,6 +6,7 @@ import time
 from collections import deque
 from concurrent.futures import ThreadPoolExecutor
 
+from phone.endorsements import read_endorsers
 from phone.offers import Shelf
 from phone.refusal import Refusal
 
@@ -29,7 +30,7 @@ class Progress:
 
 def play(site, stopping, progress, seed, rate):
     with ThreadPoolExecutor(THREADS) as pool:
-        shelf, pause_s = Shelf(site.trust()), THREADS / rate
+        shelf, pause_s = Shelf(site.trust(), read_endorsers(site.endorsers())), THREADS / rate
         streets = [Street(site, progress, shelf, random.Random(f"{seed} {number}")) for number in range(THREADS)]
         list(pool.map(lambda street: street.live(stopping, pause_s), streets))
 

@@ -35,7 +35,12 @@ class Run:
         self.rush = rush.Signals(self.processes)
 
     def play(self):
-        self.site.record("run", schedule=self.schedule._asdict(), trust=TRUST.write(self.site.trust()))
+        self.site.record(
+            "run",
+            schedule=self.schedule._asdict(),
+            trust=TRUST.write(self.site.trust()),
+            endorsers=self.site.endorsers(),
+        )
         try:
             self.set_up()
             self.start_clients()

@@ -10,6 +10,7 @@ import time
 from collections import Counter, deque, namedtuple
 
 from phone import oblivious
+from phone.endorsements import read_endorsers
 from phone.offers import Shelf
 from phone.refusal import Refusal
 
@@ -50,7 +51,7 @@ class Rush:
     def __init__(self, site, signals, chance):
         self.site, self.signals, self.chance = site, signals, chance
         self.context, self.connections = multiplexed.tls(site.deployment / "public/ca.pem"), {}
-        self.phone = OwnedPhone(site, site.trust(), Shelf(site.trust()), chance)
+        self.phone = OwnedPhone(site, site.trust(), Shelf(site.trust(), read_endorsers(site.endorsers())), chance)
         self.new, self.saved = deque(), deque(maxlen=32)
 
     def new_route(self):

@@ -29,6 +29,9 @@ class Site:
         trust = tomllib.loads((self.deployment / "public/trust.toml").read_text())
         return SimpleNamespace(**trust | trust["ledger"] | {"vendor": bytes.fromhex(trust["vendor"])})
 
+    def endorsers(self):
+        return tomllib.loads((self.deployment / "public/endorsers.toml").read_text())
+
     def addresses(self, name):
         path = self.deployment / f"public/{name}.txt"
         return path.read_text().split() if path.exists() else []

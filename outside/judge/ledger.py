@@ -1,5 +1,7 @@
 """P3 and P4: there is one public history, and all that phones were led to is in it."""
 
+from phone import endorsements
+
 from .record import grouped
 from .rules import EXCUSED, rule
 
@@ -18,6 +20,21 @@ def uploads_go_to_what_is_logged(record):
             builds = {held[name.hex()].measurement for name in held[offer].builds if name.hex() in held}
             is_logged = held.keys() >= set(named) and builds >= held[key].terms.readers
         yield is_logged, f"the offer {offer} and key {key}, at size {size}"
+
+
+@rule("P3")
+def uploads_go_to_what_is_endorsed(record):
+    endorsers = endorsements.read_endorsers(record.events["run"][0].endorsers)
+    honest = (upload for upload in record.uploads.values() if upload.kind == "honest")
+    for offer, key in {(upload.offer, upload.key) for upload in honest}:
+        if offer in record.logged and key in record.logged:
+            named = (record.logged.get(name.hex()) for name in record.logged[offer].value.endorsements)
+            signed = [entry.value for entry in named if entry and entry.kind == "endorsement"]
+            genuine = [each for each in signed if endorsements.is_genuine(each, record.trust)]
+            yield (
+                endorsements.vouch_for(record.logged[key].value, genuine, endorsers),
+                f"the offer {offer} and key {key}",
+            )
 
 
 @rule("P3")

@@ -33,6 +33,12 @@ def weights_by_id(pairs):
     return dict(pairs)
 
 
+def subject(pair):
+    if pair[0] not in (BUILD, CHIP):
+        raise postcard.Malformed("a subject is a build or a chip")
+    return tuple(pair)
+
+
 SLOTS = converted(tuple_of(U32, U32), lambda ends: range(*ends), lambda slots: (slots.start, slots.stop))
 FRACTION = converted(tuple_of(U32, U32), proper_fraction, Fraction.as_integer_ratio)
 IDS = list_of(B32)
@@ -58,11 +64,24 @@ QUOTE = fields(chip_key=B32, vendor_signature=B64, measurement=B32, trust=B32, s
 # In the offer's order. One that repeats an id does not encode to the same bytes, and so is refused.
 KEYS = converted(list_of(tuple_of(B32, U8)), weights_by_id, dict.items)
 OFFER = fields(
-    serial=U64, slots=SLOTS, builds=IDS, keys=KEYS, jobs=IDS, models=IDS, gateway=optional(B32), issuers=list_of(BYTES)
+    serial=U64,
+    slots=SLOTS,
+    builds=IDS,
+    endorsements=IDS,
+    keys=KEYS,
+    jobs=IDS,
+    models=IDS,
+    gateway=optional(B32),
+    issuers=list_of(BYTES),
+)
+# A subject is its kind and its hash, and sorts as that pair does.
+BUILD, CHIP = 0, 1
+ENDORSEMENT_TERMS = fields(
+    endorser=B32, subjects=set_of(converted(tuple_of(U32, B32), subject, tuple)), first_day=U32, last_day=U32
 )
 CLOSING = choice(frozen=fields(mark=B32, confirmed=BOOL), lost=NOTHING, unused=NOTHING)
 ENTRY = choice(
-    build=fields(measurement=B32, commit=STRING),
+    build=fields(measurement=B32, commit=STRING, compilers=list_of(STRING)),
     model=fields(version=U32, files=map_of(STRING, B32)),
     job=JOB,
     key=fields(terms=KEY_TERMS, quote=QUOTE),
@@ -70,6 +89,7 @@ ENTRY = choice(
     close=fields(key=B32, slots=SLOTS, closing=CLOSING),
     release=fields(job=B32, slots=SLOTS, share=FRACTION, numbers=B32),
     watermark=fields(group=U32, generation=fixed(8), batches=fixed(8)),
+    endorsement=fields(terms=ENDORSEMENT_TERMS, signature=B64),
 )
 
 TRUST = fields(

@@ -3,7 +3,7 @@
 from collections import namedtuple
 from functools import lru_cache
 
-from . import counting, jobs, merkle, postcard, tokens
+from . import counting, endorsements, jobs, merkle, postcard, tokens
 from .checkpoints import is_signed
 from .messages import KEY_TERMS, NAMES, PROVEN_ENTRY, TRUST, days_touched, decode_entry, entry_id, sha256
 from .refusal import Refusal, require
@@ -14,9 +14,9 @@ Verified = namedtuple("Verified", "id offer slot key_id key jobs lists")
 class Shelf:
     """The entries that a phone has proven, and the lists that it has fetched."""
 
-    def __init__(self, trust):
+    def __init__(self, trust, endorsers):
         self.trust, self.entries, self.blobs, self.good_jobs = trust, {}, {}, set()
-        self.indexes = {}
+        self.endorsers, self.indexes, self.genuine = endorsers, {}, set()
 
     def verify(self, view, checkpoint, front, pick_key):
         slot, offer_id = checkpoint.time // 3600, entry_id(view.offer.entry)
@@ -27,7 +27,7 @@ class Shelf:
         key_id = pick_key(offer)
 
         at_hand = {entry_id(proven.entry): proven for proven in view.entries}
-        named = [key_id, *offer.builds, *offer.jobs, *offer.models]
+        named = [key_id, *offer.builds, *offer.endorsements, *offer.jobs, *offer.models]
         for wanted in named:
             if wanted not in self.entries:
                 path = f"/v1/entry/{wanted.hex()}/{checkpoint.size}"
@@ -46,6 +46,8 @@ class Shelf:
         size = sum(len(self.entries[entry]) for entry in named) + sum(len(self.blobs[blob]) for blob in lists)
         require(size <= 32 << 20 and counting.record_length(its_jobs) <= 16_384, "bad-offer", "too large")
         check_offer(offer, key.terms, builds)
+        its_endorsements = [self.endorsement(each) for each in offer.endorsements]
+        require(endorsements.vouch_for(key, its_endorsements, self.endorsers), "unendorsed")
         return Verified(offer_id, offer, slot, key_id, key.terms, its_jobs, lists)
 
     def prove(self, wanted, proven, checkpoint):
@@ -67,6 +69,13 @@ class Shelf:
             jobs.check(job, self.trust)
             self.good_jobs.add(wanted)
         return job
+
+    def endorsement(self, wanted):
+        endorsement = self.read(wanted, "endorsement")
+        if wanted not in self.genuine:
+            require(endorsements.is_genuine(endorsement, self.trust), "bad-endorsement")
+            self.genuine.add(wanted)
+        return endorsement
 
     def blob(self, digest, front):
         if digest not in self.blobs:
@@ -114,6 +123,7 @@ def check_key(key, trust):
 def check_offer(offer, key, builds):
     within = days_touched(offer.slots) == 1 and offer.slots[0] in key.slots and offer.slots[-1] in key.slots
     require(within, "bad-offer", "its slots")
-    require(jobs.distinct([*offer.builds, *offer.keys, *offer.jobs, *offer.models]), "bad-offer", "an id is repeated")
+    named = [*offer.builds, *offer.endorsements, *offer.keys, *offer.jobs, *offer.models]
+    require(jobs.distinct(named), "bad-offer", "an id is repeated")
     require(len(offer.issuers) <= 3 and all(map(tokens.is_modulus, offer.issuers)), "bad-offer", "its issuers")
     require(key.readers <= {build.measurement for build in builds}, "unlogged-build")

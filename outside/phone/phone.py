@@ -16,10 +16,10 @@ CLOCK_SKEW_S = 36 * 3600
 
 
 class Phone:
-    def __init__(self, trust, columns, limits, is_relayed=False):
+    def __init__(self, trust, endorsers, columns, limits, is_relayed=False):
         self.trust, self.columns, self.limits, self.is_relayed = trust, columns, limits, is_relayed
         self.digest = sha256(TRUST.write(trust))
-        self.shelf = Shelf(trust)
+        self.shelf = Shelf(trust, endorsers)
         self.note = self.checkpoint = self.pending = self.gateway = None
         self.last_day = -1
         # By run: the key and the day on which to ask under it, and later the request that was made.

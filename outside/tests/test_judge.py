@@ -311,6 +311,11 @@ def an_offer_is_not_in_the_checkpoint(f):
     f.one("sealed", kind="honest").offer = f.all("sealed", kind="honest")[-1].offer
 
 
+@breaks("uploads-go-to-what-is-endorsed")
+def the_app_trusts_other_endorsers(f):
+    f.one("run").endorsers = {"quorum": 2, "keys": {"a": "aa" * 32, "b": "bb" * 32}}
+
+
 @breaks("logged-files-are-served")
 def a_blob_is_swapped(f):
     f.one("blob", status=200).got = "00" * 32

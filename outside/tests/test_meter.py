@@ -93,7 +93,7 @@ def life(seed, phone_class=Recorded, meter_class=Meter):
         jobs.check(job, trust)
     log = [ENTRY.write(Chosen("job", job)) for job in all_jobs]
     by_id = dict(zip(map(entry_id, log), all_jobs, strict=True))
-    phone, events = phone_class(trust, {}, counting.Limits()), [dict(event="run", trust=TRUST_BYTES)]
+    phone, events = phone_class(trust, None, {}, counting.Limits()), [dict(event="run", trust=TRUST_BYTES)]
     phone.meter = meter_class()
     for day in range(100):
         slot, ids = 24 * day + chance.randrange(24), [it for it in by_id if chance.random() < 0.7]

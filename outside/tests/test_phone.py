@@ -14,6 +14,7 @@ from pyhpke import KEMKey, KEMKeyPair
 
 from phone import counting, merkle, oblivious, postcard, questions, sealing, tokens
 from phone.checkpoints import witnessed
+from phone.endorsements import read_endorsers
 from phone.messages import ENTRY, TRUST, VIEW, entry_id
 from phone.phone import Phone
 from phone.refusal import Refusal
@@ -42,7 +43,10 @@ def recipient_secrets():
 
 def new_phone():
     phone = Phone(
-        postcard.decode(TRUST, unhex(VECTORS["trust"]["bytes"])), VECTORS["phone"]["columns"], counting.Limits()
+        postcard.decode(TRUST, unhex(VECTORS["trust"]["bytes"])),
+        read_endorsers(VECTORS["endorsers"]),
+        VECTORS["phone"]["columns"],
+        counting.Limits(),
     )
     for warning in VECTORS["phone"]["warnings"]:
         phone.warn(warning)
@@ -141,6 +145,15 @@ def test_nothing_is_sent_after_a_changed_bit_in_the_offer_or_its_proof():
         with pytest.raises(Refusal):
             new_phone().check_in(front, NOW)
         assert not front.uploads
+
+
+def test_nothing_is_sent_if_the_app_trusts_only_one_of_those_who_signed():
+    for name in ["trial-1", "trial-3"]:
+        phone, front = new_phone(), Front(VECTORS["responses"])
+        phone.shelf.endorsers.keys.remove(unhex(VECTORS["endorsers"]["keys"][name]))
+        with pytest.raises(Refusal) as refusal:
+            phone.check_in(front, NOW)
+        assert (refusal.value.code, front.uploads) == ("unendorsed", [])
 
 
 def test_lots_pick_keys_as_the_protocol_says():

@@ -91,6 +91,7 @@ mod tests {
                 serial: index,
                 slots: Day(*day).slots(),
                 builds: vec![],
+                endorsements: vec![],
                 keys: vec![],
                 jobs: vec![],
                 models: vec![],

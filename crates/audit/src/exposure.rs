@@ -60,7 +60,10 @@ pub(crate) fn readers_under_ignored_offer(catalog: &Catalog, index: u64) -> BTre
         _ => return BTreeSet::new(),
     };
     let earlier = |id: &Hash| entry_at(catalog, catalog.index_of(id).filter(|at| *at < index)?);
-    if !offer.models.iter().all(|id| matches!(earlier(id), Some(Entry::Model(_)))) {
+    let is_genuine = |id: &Hash| earlier(id).is_some() && catalog.endorsements().contains_key(id);
+    if !offer.models.iter().all(|id| matches!(earlier(id), Some(Entry::Model(_))))
+        || !offer.endorsements.iter().all(is_genuine)
+    {
         return BTreeSet::new();
     }
     let build = |id: &Hash| if let Entry::Build(build) = earlier(id)? { Some(build) } else { None };

@@ -48,7 +48,9 @@ impl Review {
             Ignored::Conflict(_) => return self.notes.push(format!("entry {index} has no effect: {why}")),
             Ignored::Offer(OfferError::UnloggedReader(_)) => Fault::UnloggedBuild,
             Ignored::Key(_) => Fault::BadKey,
-            Ignored::Malformed(_) | Ignored::Job(_) | Ignored::Offer(_) => Fault::BadEntry,
+            Ignored::Malformed(_) | Ignored::Job(_) | Ignored::Endorsement(_) | Ignored::Offer(_) => {
+                Fault::BadEntry
+            }
         };
         self.findings.push(fault.because(why).at(index));
     }

@@ -94,9 +94,8 @@ impl Agreement {
         let workload = Arc::new(scenario.workload(scenario.seconds)?);
         let collection = Collection::watch(deployment, &scenario, &workload, self.first())?;
         if share.leads() {
-            let api = collection.deployment.api(front::api::Role::Publisher)?;
             patiently("a front to log the build", async || {
-                api.publish_build(build.clone(), "test").await.ok()
+                collection.deployment.publish_build(build.clone(), "test").await.ok()
             })
             .await?;
             if scenario.tokens {

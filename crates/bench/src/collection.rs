@@ -86,7 +86,13 @@ impl Collection {
 
     /// Logs as many entries as a day would, none of which any offer names, and waits until a front serves them.
     pub async fn log_a_day(&self) -> Result<()> {
-        let unused = |_| Entry::Build(Build { measurement: Hash(rand::random()), commit: "unused".into() });
+        let unused = |_| {
+            Entry::Build(Build {
+                measurement: Hash(rand::random()),
+                commit: "unused".into(),
+                compilers: Vec::new(),
+            })
+        };
         let (day, deployment): (Vec<_>, _) = ((0..ENTRIES_IN_A_DAY).map(unused).collect(), &self.deployment);
         let size = self.catalog.borrow().position().size() + ENTRIES_IN_A_DAY;
         deployment.ledger()?.append(&day).await?;

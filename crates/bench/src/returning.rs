@@ -20,7 +20,7 @@ pub(crate) async fn returning_phone(stage: &Stage, relay: Relay) -> Result<(Phon
     let deployment = stage.cluster.deployment();
     // Not by way of the relay, whose view may be a minute old. The bytes are the same.
     let mut connection = Dialer::new(&*deployment.tls()?).open(&deployment.fronts()?[0]).await?;
-    let config = Config::new(deployment.trust()?, Limits::for_tests()).unhidden();
+    let config = Config::new(deployment.trust()?, deployment.endorsers()?, Limits::for_tests()).unhidden();
     let config =
         if matches!(relay, Relay::Encapsulated | Relay::Whole) { config.encapsulating() } else { config };
     let mut phone = Phone::open(config, MemoryStorage::default())?;

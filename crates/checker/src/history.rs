@@ -479,6 +479,7 @@ pub enum Logged {
     Offer {
         slots: Slots,
         builds: Vec<String>,
+        endorsements: Vec<String>,
         keys: Vec<String>,
         jobs: Vec<String>,
         models: Vec<String>,
@@ -496,6 +497,13 @@ pub enum Logged {
         numbers: String,
     },
     Watermark,
+    /// `endorser` is its name in the phones' policy. It is `None` for any other key, and if the signature is false.
+    Endorsement {
+        endorser: Option<String>,
+        builds: Vec<String>,
+        first_day: u32,
+        last_day: u32,
+    },
     Malformed,
 }
 

@@ -9,6 +9,9 @@ use crate::{
     ledger::Ledger,
 };
 
+const ENDORSERS_NEEDED: usize = 2;
+const MAX_ENDORSED_DAYS: u32 = 45;
+
 pub fn judge(evidence: &Evidence, ledger: &Ledger, findings: &mut Findings) {
     checkpoints(evidence, ledger, findings);
     models(evidence, findings);
@@ -104,7 +107,7 @@ fn uploads(evidence: &Evidence, ledger: &Ledger, findings: &mut Findings) {
 fn destination(evidence: &Evidence, ledger: &Ledger, upload: &Upload) -> Result<(), &'static str> {
     let (offer, key) = (&evidence.offers[&upload.offer], &evidence.keys[&upload.key]);
     let find = |id: &String| ledger.find(id, evidence.checkpoints[&upload.checkpoint].size);
-    let Some(Logged::Offer { slots, builds, keys, jobs, .. }) = find(&offer.id) else {
+    let Some(Logged::Offer { slots, builds, endorsements, keys, jobs, .. }) = find(&offer.id) else {
         return Err("its offer is not in its checkpoint");
     };
     let is_key = |id| matches!(find(id), Some(Logged::Key { public, slots, .. }) if *public == key.public && slots.contains(upload.slot));
@@ -112,6 +115,10 @@ fn destination(evidence: &Evidence, ledger: &Ledger, upload: &Upload) -> Result<
         builds
             .iter()
             .any(|id| matches!(find(id), Some(Logged::Build { measurement }) if measurement == build))
+    };
+    let is_endorsed = |build: &String| {
+        let endorsers = endorsements.iter().filter_map(|id| endorser_of(find(id)?, build, upload.slot));
+        endorsers.collect::<HashSet<_>>().len() >= ENDORSERS_NEEDED
     };
     let rules = [
         (ledger.extends(upload.checkpoint), "its checkpoint is not one of the ledger's"),
@@ -122,9 +129,22 @@ fn destination(evidence: &Evidence, ledger: &Ledger, upload: &Upload) -> Result<
             "a build that is not logged can read it",
         ),
         (
+            is_endorsed(&key.build) && key.readers.iter().all(is_endorsed),
+            "a build that too few endorsers vouch for can read it",
+        ),
+        (
             *jobs == offer.jobs && jobs.iter().all(|id| find(id) == Some(&Logged::Job)),
             "a job of its is not logged",
         ),
     ];
     rules.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, broken)| Err(broken))
+}
+
+/// The endorser who vouches for `build` in `entry`, if that holds on the day of `slot`.
+fn endorser_of<'a>(entry: &'a Logged, build: &String, slot: u32) -> Option<&'a String> {
+    let Logged::Endorsement { endorser, builds, first_day, last_day } = entry else { return None };
+    let is_current = (*first_day..=*last_day).contains(&(slot / SLOTS_PER_DAY));
+    endorser
+        .as_ref()
+        .filter(|_| is_current && last_day - first_day < MAX_ENDORSED_DAYS && builds.contains(build))
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use deployment::{Binaries, Survey};
 use front::api::Role;
-use protocol::Hash;
+use protocol::{Endorsers, Hash, Subject};
 
 use crate::{
     files, group,
@@ -15,7 +15,7 @@ use crate::{
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Log an aggregator binary, for good. Phones send nothing to a build that is not logged
+    /// Log an aggregator binary, for good. Phones send nothing to a build that is not logged and endorsed
     Publish {
         /// The binary [default: the tally-aggregator beside this program]
         binary: Option<PathBuf>,
@@ -55,5 +55,13 @@ async fn publish(binary: Option<PathBuf>, commit: &str, target: &Target) -> Resu
     let measurement = Hash::of(&binary);
     let published = client.publish_build(binary.into(), commit).await?;
     say!("Build {measurement} is entry {} of the ledger.", published.index);
+    let deployment = target.folder.open()?;
+    if deployment.endorse_on_trial(&client, [Subject::Build(measurement)].into()).await? {
+        say!("The trial endorsers have endorsed it. Their keys are yours, and they did not rebuild it.");
+    } else {
+        let Endorsers { quorum, keys } = deployment.endorsers()?;
+        say!("Phones send it nothing until {quorum} of its {} endorsers have run:", keys.len());
+        say!("  tally endorse build {} --source REPOSITORY", measurement.short());
+    }
     Ok(())
 }

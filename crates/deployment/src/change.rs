@@ -66,10 +66,9 @@ impl Survey {
     pub async fn begin_upgrade(&mut self, binary: Bytes, commit: &str) -> Result<Upgrade> {
         let build = Hash::of(&binary);
         ensure!(!self.directory.retired.contains(&build), "build {} is retired for good", build.short());
-        let api = self.deployment.api(api::Role::Publisher)?;
         let publish = || async {
-            match api.publish_build(binary.clone(), commit).await {
-                Err(error) if error.is_transient() => Err(error),
+            match self.deployment.publish_build(binary.clone(), commit).await {
+                Err(error) if error.downcast_ref().is_some_and(api::Error::is_transient) => Err(error),
                 outcome => Ok(outcome),
             }
         };

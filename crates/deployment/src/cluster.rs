@@ -152,11 +152,11 @@ impl Cluster {
         self.present().try_for_each(Process::check_alive)
     }
 
-    /// Logs the binary that the aggregators run. Until then phones are offered nothing.
+    /// Logs the binary that the aggregators run, and has any trial endorsers endorse it. Until then phones are offered nothing.
     pub async fn publish_build(&self, commit: &str) -> Result<api::Published> {
         let path = &self.binaries.aggregator;
         let binary = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(self.deployment.api(api::Role::Publisher)?.publish_build(binary.into(), commit).await?)
+        self.deployment.publish_build(binary.into(), commit).await
     }
 
     /// Waits until every front has an offer for phones.

@@ -10,13 +10,14 @@ use anyhow::{Context, Result, ensure};
 use chip::Vendor;
 use front::api::{self, TokenGrant};
 use host::Seed;
-use protocol::{GroupId, RunLength, Trust, encode};
+use protocol::{Endorsers, GroupId, RunLength, Trust, encode};
 use tlog::{Policy, Signer};
 use transport::{BearerToken, Party, RoleToken};
 
 use crate::{
     Binaries, Deployment, Machine, MachineFolder, Node, Role, Service, Topology,
     authority::Authority,
+    endorsers::{ENDORSERS, TRIAL_ENDORSERS, TrialEndorsers},
     files::{PUBLIC, SECRET, write, write_toml},
     folder::{ACCOUNTS, CA, CA_KEY, FRONTS, ISSUER, OPERATOR, RELAYS, TOPOLOGY, TRUST, VENDOR, WITNESSES},
     outside_witness::Witnesses,
@@ -100,6 +101,8 @@ pub fn init(topology: &Topology, folder: impl AsRef<Path>, options: Options<'_>)
 /// Every secret that more than one file depends on.
 struct Secrets {
     trust: Trust,
+    endorsers: Endorsers,
+    trial_endorsers: TrialEndorsers,
     vendor: Seed,
     log: Seed,
     ledger_peers: Seed,
@@ -135,7 +138,16 @@ impl Secrets {
             quorum: WITNESS_QUORUM,
         };
         ledger.check().context("a witness_key is unusable")?;
+        let (endorsers, trial_endorsers) = match topology.endorsers.clone() {
+            Some(other_parties) => (other_parties, TrialEndorsers::default()),
+            None => {
+                let trial = TrialEndorsers::generate();
+                (endorsing::policy_of(&trial.signers()), trial)
+            }
+        };
         Ok(Self {
+            endorsers,
+            trial_endorsers,
             authority: Authority::generate(&deployment)?,
             trust: Trust {
                 deployment,
@@ -162,6 +174,9 @@ impl Secrets {
         }
         let path = |name| deployment.path().join(name);
         write_toml(&path(VENDOR), &BTreeMap::from([("seed", &self.vendor)]))?;
+        if topology.endorsers.is_none() {
+            write_toml(&path(TRIAL_ENDORSERS), &self.trial_endorsers)?;
+        }
         if let Some(seed) = &self.accounts {
             write_toml(&path(ACCOUNTS), &BTreeMap::from([("seed", seed)]))?;
         }
@@ -176,6 +191,7 @@ impl Secrets {
         }
         write(&path(CA), PUBLIC, self.authority.certificate_pem())?;
         write(&path("public/policy.txt"), PUBLIC, self.trust.ledger.text())?;
+        write(&path(ENDORSERS), PUBLIC, toml::to_string_pretty(&self.endorsers)?)?;
         // Last, since it is what makes the folder a deployment.
         write(&path(TRUST), PUBLIC, toml::to_string_pretty(&self.trust)?)
     }
@@ -223,6 +239,8 @@ impl<'a> Writer<'a, '_> {
             clock_plan: self.clock_plan()?,
             token: self.secrets.operator.for_role(Party::Ledger),
             callers: self.secrets.operator.callers_of(Party::Ledger),
+            endorsers: self.secrets.endorsers.clone(),
+            trial_endorsers: self.secrets.trial_endorsers.seeds.clone(),
             log_seed: self.secrets.log.clone(),
             peer_seed: self.secrets.ledger_peers.clone(),
             witnesses: self.witnesses(node),
@@ -275,6 +293,7 @@ impl<'a> Writer<'a, '_> {
             behind_relay: self.nodes.iter().any(|node| node.role == Role::Relay),
             gateway_seeds: self.secrets.gateway.iter().cloned().collect(),
             schema: self.options.schema.clone(),
+            endorsers: self.secrets.endorsers.clone(),
             trust: self.secrets.trust.clone(),
             clock_plan: self.clock_plan()?,
             ledger: self.ledger_replicas(node),

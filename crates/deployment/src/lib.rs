@@ -4,8 +4,9 @@
 //!
 //! ```text
 //! public/          for phones, auditors and witnesses: trust.toml, policy.txt, ca.pem, fronts.txt, issuer.txt,
-//!                  relays.txt, witnesses.toml, schema.toml
-//! admin/           for the operator: topology.toml, the tokens, the vendor's and the TLS authority's keys
+//!                  relays.txt, witnesses.toml, endorsers.toml, schema.toml
+//! admin/           for the operator: topology.toml, the tokens, the keys of the vendor, the TLS authority
+//!                  and any trial endorsers
 //! machines/NAME/   for that machine alone: its roles' configurations and keys, data/ and logs/
 //! ```
 //!
@@ -30,6 +31,7 @@
 mod authority;
 mod change;
 mod cluster;
+mod endorsers;
 mod extend;
 mod files;
 mod folder;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
-use protocol::{GroupId, Hash, Weight};
+use protocol::{Endorsers, GroupId, Hash, Weight};
 use serde::{Deserialize, Serialize};
 use tlog::VerifierKey;
 
@@ -28,6 +28,9 @@ pub struct Topology {
     /// Groups take uploads in proportion to these. One that is not named has the default weight.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub weights: BTreeMap<GroupId, Weight>,
+    /// The other parties whose endorsements a build needs. Without them, the deployment gets trial endorsers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub endorsers: Option<Endorsers>,
     /// Its machines.
     #[serde(rename = "machine")]
     pub machines: Vec<Machine>,
@@ -132,7 +135,13 @@ impl Topology {
         (0..shape.groups).for_each(|group| add(Role::Aggregator, group, shape.replicas.into()));
         add(Role::Issuer, 0, shape.tokens.into());
         add(Role::Relay, 0, shape.relays.into());
-        Self { name: "local".to_owned(), gateway: shape.relays > 0, weights: BTreeMap::new(), machines }
+        Self {
+            name: "local".to_owned(),
+            gateway: shape.relays > 0,
+            weights: BTreeMap::new(),
+            endorsers: None,
+            machines,
+        }
     }
 
     /// Every node, by role and then in the order of the machines.
@@ -172,6 +181,7 @@ impl Topology {
             );
         }
         self.machines.iter().try_for_each(check_witness_key)?;
+        self.endorsers.iter().try_for_each(check_endorsers)?;
         let nodes = self.nodes();
         if let Some(relay) = nodes.iter().find(|node| node.role == Role::Relay && !self.gateway) {
             bail!("{} is a relay, which needs a gateway; remove it, or `gateway = false`", relay.name);
@@ -233,6 +243,16 @@ fn check_witness_key(machine: &Machine) -> Result<()> {
     ensure!(
         machine.nodes().iter().all(|node| node.role == Role::Witness),
         "{name} has a witness_key, so it is another party's and can only be a witness"
+    );
+    Ok(())
+}
+
+fn check_endorsers(Endorsers { quorum, keys }: &Endorsers) -> Result<()> {
+    let distinct = keys.values().collect::<BTreeSet<_>>().len();
+    ensure!(distinct == keys.len(), "two endorsers have the same key; each needs one of its own");
+    ensure!(
+        (2..=distinct).contains(quorum),
+        "the endorsers' quorum must be at least 2, and at most the {distinct} that are listed"
     );
     Ok(())
 }

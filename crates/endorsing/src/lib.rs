@@ -2,6 +2,12 @@
 //!
 //! The check that phones make is in `protocol`. Nothing here is needed inside an enclave.
 
+mod choice;
+mod compilers;
+mod expiry;
 mod signer;
 
+pub use choice::choose;
+pub use compilers::compilers_of;
+pub use expiry::{WARN_BELOW_DAYS, days_endorsed, first_to_expire};
 pub use signer::{RENEW_AFTER_DAYS, Signer, policy_of};

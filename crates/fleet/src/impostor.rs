@@ -140,7 +140,7 @@ impl Liar {
     /// Another binary, a key that a genuine chip says it holds, and last an offer of that key alone.
     fn forge(&self, offer: &CheckedOffer) -> [Bytes; 3] {
         let measurement = Hash::of(b"an aggregator that keeps what it is sent");
-        let build = Entry::Build(Build { measurement, commit: "unknown".into() });
+        let build = Entry::Build(Build { measurement, commit: "unknown".into(), compilers: Vec::new() });
         let secret = UploadSecret::new(&measurement.0);
         let terms = KeyTerms {
             public: secret.public(),

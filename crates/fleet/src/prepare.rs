@@ -67,7 +67,7 @@ pub async fn prepare(
     let early = || jobs.planned.iter().filter(|planned| planned.publish_h == 0.0);
     let ids = early().map(|planned| Ok(planned.job.clone().check(&trust)?.id()));
     let ids = ids.collect::<Result<Vec<_>>>()?;
-    let config = phone::Config::shared(trust, Limits::for_tests());
+    let config = phone::Config::shared(trust, deployment.endorsers()?, Limits::for_tests());
     let site = Site {
         dialer: Dialer::new(&*deployment.tls()?),
         fronts: deployment.fronts()?,
@@ -119,12 +119,10 @@ pub async fn join(deployment: &Deployment, first: Slot, binaries: &Binaries, sha
         first.time()
     );
     if share.leads() && !log.entries().iter().any(|entry| matches!(decode(entry), Ok(Entry::Build(_)))) {
-        let (api, path) = (deployment.api(api::Role::Publisher)?, &binaries.aggregator);
+        let path = &binaries.aggregator;
         let binary = Bytes::from(fs::read(path).with_context(|| format!("cannot read {}", path.display()))?);
-        persist("log the aggregators' build", async || {
-            Ok(api.publish_build(binary.clone(), TEST_COMMIT).await?)
-        })
-        .await?;
+        persist("log the aggregators' build", || deployment.publish_build(binary.clone(), TEST_COMMIT))
+            .await?;
     }
     Ok(())
 }

@@ -10,11 +10,14 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use bytes::Bytes;
 use checker::history::{self, Event, Logged};
 use host::{ClockPlan, real_ms};
-use protocol::{CheckedJob, CheckedKey, Closing, Entry, Hash, PublicKey, Release, Slots, decode};
+use protocol::{
+    Catalog, CheckedJob, CheckedKey, Closing, Endorsement, Endorsers, Entry, Hash, PublicKey, Release, Slots,
+    Subject, Trust, decode,
+};
 use tlog::Checkpoint;
+use tlog::{Ed25519, SignatureCheck};
 
 const BUFFER_BYTES: usize = 1 << 20;
 
@@ -145,10 +148,11 @@ impl Recorder {
         }
     }
 
-    /// Ends the history with the ledger's `entries`.
-    pub fn finish(&self, entries: &[Bytes]) -> Result<()> {
-        for (entry, index) in entries.iter().zip(0..) {
-            let logged = decode(entry).map_or(Logged::Malformed, logged);
+    /// Ends the history with the ledger's entries. `endorsers` are those whom the phones trust.
+    pub fn finish(&self, catalog: &Catalog, endorsers: &Endorsers) -> Result<()> {
+        for (entry, index) in catalog.entries().iter().zip(0..) {
+            let logged =
+                decode(entry).map_or(Logged::Malformed, |entry| logged(entry, catalog.trust(), endorsers));
             self.record(Event::Entry(history::Entry { index, id: Hash::leaf(entry).to_string(), logged }));
         }
         self.record(Event::End(history::End { at_ms: self.now_ms() }));
@@ -189,7 +193,7 @@ pub fn texts<'a>(hashes: impl IntoIterator<Item = &'a Hash>) -> Vec<String> {
     hashes.into_iter().map(Hash::to_string).collect()
 }
 
-fn logged(entry: Entry) -> Logged {
+fn logged(entry: Entry, trust: &Trust, endorsers: &Endorsers) -> Logged {
     match entry {
         Entry::Build(build) => Logged::Build { measurement: build.measurement.to_string() },
         Entry::Model(model) => Logged::Model { version: model.version, files: texts(model.files.values()) },
@@ -202,6 +206,7 @@ fn logged(entry: Entry) -> Logged {
         Entry::Offer(offer) => Logged::Offer {
             slots: slots(offer.slots),
             builds: texts(&offer.builds),
+            endorsements: texts(&offer.endorsements),
             keys: offer.key_ids().map(Hash::to_string).collect(),
             jobs: texts(&offer.jobs),
             models: texts(&offer.models),
@@ -220,6 +225,21 @@ fn logged(entry: Entry) -> Logged {
             }
         }
         Entry::Watermark(_) => Logged::Watermark,
+        Entry::Endorsement(Endorsement { terms, signature }) => {
+            let message = terms.message(&trust.digest());
+            let is_genuine = Ed25519.is_valid(&terms.endorser.0.0, &message, signature.as_flattened());
+            let endorser = endorsers.keys.iter().find(|(_, key)| **key == terms.endorser && is_genuine);
+            let builds = terms.subjects.iter().filter_map(|subject| match subject {
+                Subject::Build(measurement) => Some(measurement),
+                Subject::Chip(_) => None,
+            });
+            Logged::Endorsement {
+                endorser: endorser.map(|(name, _)| name.clone()),
+                builds: texts(builds),
+                first_day: terms.first_day.0,
+                last_day: terms.last_day.0,
+            }
+        }
         Entry::Release(release) => Logged::Release {
             job: release.job.to_string(),
             slots: slots(release.slots),

@@ -219,7 +219,7 @@ async fn run_in(
     let own_cpu = own_cpu() - own_cpu_before;
     let peak_rss_mb = cluster.map(|cluster| peak_rss_mb_by_role(cluster)).unwrap_or_default();
     world.recorder.clock(&world.timeline.plan());
-    world.recorder.finish(world.mirror.borrow().catalog.entries())?;
+    world.recorder.finish(&world.mirror.borrow().catalog, &world.deployment.endorsers()?)?;
     drop((following, teardown));
 
     let judgement = if share == Share::WHOLE { Some(judge(history).await?) } else { None };

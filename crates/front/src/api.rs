@@ -42,6 +42,15 @@ pub struct Stored {
     pub hash: Hash,
 }
 
+/// A build to be logged. The front adds the compilers that the binary names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewBuild {
+    /// The hash of the binary, which is stored already.
+    pub measurement: Hash,
+    /// The source commit from which it can be built again.
+    pub commit: String,
+}
+
 /// An entry is in the witnessed ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Published {

@@ -166,6 +166,7 @@ fn blobs_named_by(entry: Entry) -> Vec<Name> {
         | Entry::Key(_)
         | Entry::Offer(_)
         | Entry::Close(_)
+        | Entry::Endorsement(_)
         | Entry::Watermark(_) => Vec::new(),
     }
 }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use host::Seed;
-use protocol::{GroupId, Trust};
+use protocol::{Endorsers, GroupId, Trust};
 use serde::{Deserialize, Serialize};
 use serving::Certificate;
 use transport::{Callers, RoleToken};
@@ -32,6 +32,8 @@ pub struct Config {
     pub schema: String,
     /// What the ledger is checked against.
     pub trust: Trust,
+    /// Whose endorsements it logs, and demands of the build behind any numbers that it serves.
+    pub endorsers: Endorsers,
     /// Its PEM files, in order of preference. They are read again when they change.
     pub certificates: Vec<Certificate>,
     /// The secret keys of its gateway for Oblivious HTTP, oldest first. With none, it opens nothing.

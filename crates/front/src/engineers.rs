@@ -29,7 +29,7 @@ use axum::{
 };
 use http::header::CONTENT_TYPE;
 use ledger_client::{Ledger, LedgerError};
-use protocol::{Catalog, Hash};
+use protocol::{Catalog, Endorsers, Hash};
 use serde::de::DeserializeOwned;
 use tokio::{sync::Semaphore, task::spawn_blocking};
 use transport::{Problem, read_body};
@@ -56,6 +56,7 @@ struct Shared {
     ledger: Ledger,
     blobs: Blobs,
     groups: Arc<Groups>,
+    endorsers: Arc<Endorsers>,
     /// Releases known to be in the blob store. At most one for each entry.
     released: Arc<Mutex<HashSet<Hash>>>,
     /// The text of the schema in the configuration, which the directory may have replaced.
@@ -71,6 +72,7 @@ pub fn router(
     groups: Arc<Groups>,
     schema: String,
     tokens: Vec<TokenGrant>,
+    endorsers: Endorsers,
 ) -> Router {
     let tokens = Arc::new(auth::Tokens::new(tokens, groups.clone(), ledger.clone()));
     let guard = |role, in_doubt| from_fn_with_state((role, in_doubt, tokens.clone()), auth::require);
@@ -100,6 +102,7 @@ pub fn router(
         .merge(creating.route_layer(only(Role::Engineer)))
         .merge(reading.route_layer(only(Role::Reader)))
         .route("/api/health", get(health::cluster).route_layer(guard(Role::Reader, auth::InDoubt::Admit)))
+        .route("/api/endorsements", post(publish::endorsement))
         .route("/api/transparency", get(transparency::record))
         .route("/api/openapi.yaml", get(([(CONTENT_TYPE, "application/yaml")], DESCRIPTION)))
         .with_state(Shared {
@@ -107,6 +110,7 @@ pub fn router(
             ledger,
             blobs,
             groups,
+            endorsers: endorsers.into(),
             released: Arc::default(),
             first_schema: schema.into(),
             last_record: Arc::default(),

@@ -39,7 +39,15 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
         Groups::follow(config.groups, client, batcher, ledger.clone(), mirror.clone(), spares.clone()).await;
     let blobs = Blobs::start(ledger.clone(), spares, &mirror);
     let others = public::router(mirror.clone(), blobs.clone(), entrance).merge(console::router()).merge(
-        engineers::router(mirror.clone(), ledger, blobs, groups.clone(), config.schema, config.grants),
+        engineers::router(
+            mirror.clone(),
+            ledger,
+            blobs,
+            groups.clone(),
+            config.schema,
+            config.grants,
+            config.endorsers,
+        ),
     );
     let phones = Arc::new(Phones::new(mirror.clone(), groups, gateway, others));
     let vitals = phones.vitals.clone();

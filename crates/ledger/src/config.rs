@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use host::Seed;
-use protocol::{GroupId, PublicKey, Trust, Weight};
+use protocol::{Endorsers, GroupId, PublicKey, Trust, Weight};
 use replica::Machine;
 use serde::{Deserialize, Serialize};
 use tlog::Signer;
@@ -45,6 +45,9 @@ pub struct Config {
     pub log_seed: Seed,
     /// A secret that the replicas share, by which they know each other and seal their files.
     pub peer_seed: Seed,
+    /// The secrets of any trial endorsers. The ledger renews their endorsements for them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub trial_endorsers: Vec<Seed>,
     /// Where each witness is dialled, by its name in `trust.ledger`.
     pub witnesses: BTreeMap<String, String>,
     /// Every replica, this one included, and where this one dials its `listen_peers`.
@@ -53,6 +56,8 @@ pub struct Config {
     pub groups: Vec<Group>,
     /// The deployment's roots of trust.
     pub trust: Trust,
+    /// Whose endorsements a build needs before phones are offered it.
+    pub endorsers: Endorsers,
 }
 
 /// A group of aggregators.

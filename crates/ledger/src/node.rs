@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::Result;
 use host::{Clock, SteadyClock};
-use protocol::{Hash, Weight};
+use protocol::{Endorsers, Hash, Weight};
 use replica::{Replica, Unavailable};
 use tokio::sync::watch;
 use zeroize::Zeroizing;
@@ -31,6 +31,7 @@ pub(crate) struct Node {
     pub replica: Replica<State>,
     pub clock: SteadyClock,
     pub copy_key: CopyKey,
+    pub endorsers: Endorsers,
     first_groups: Vec<Group>,
     /// While this replica leads: what keeps its checkpoints from being witnessed.
     pub stalled: watch::Sender<Option<String>>,
@@ -56,6 +57,7 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
     let node = Arc::new(Node {
         changes: context.changes.clone(),
         replica: Replica::start(replica_config(&config), peers, context).await?,
+        endorsers: config.endorsers.clone(),
         first_groups: config.groups.clone(),
         clock,
         copy_key: CopyKey::new(&config.peer_seed),

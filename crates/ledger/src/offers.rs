@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
+use endorsing::Signer;
 use futures_util::{FutureExt, future::join_all};
 use protocol::{
     GroupId, Hash, Key, PublicKey, Trust, Weight, decode, encode,
@@ -41,6 +42,7 @@ pub(crate) struct Offering {
     client: Client,
     gateway: Option<PublicKey>,
     tokens: bool,
+    trial_endorsers: Vec<Signer>,
 }
 
 /// Where the planner and those who call the groups leave things for each other.
@@ -53,7 +55,14 @@ struct Desk {
 impl Offering {
     pub fn new(config: &Config) -> Self {
         let client = config.aggregator_client().with_response_limit(MAX_ANSWER_BYTES);
-        Self { trust: config.trust.clone(), client, gateway: config.gateway, tokens: config.tokens }
+        let trial_endorsers = config.trial_endorsers.iter().map(|seed| Signer::new(seed.bytes())).collect();
+        Self {
+            trust: config.trust.clone(),
+            client,
+            gateway: config.gateway,
+            tokens: config.tokens,
+            trial_endorsers,
+        }
     }
 
     /// Runs for as long as this replica leads.
@@ -73,8 +82,12 @@ impl Offering {
             node.replica.read(|state| (node.running_groups(state), state.directory.clone()))?;
         let undrained = groups.iter().filter(|group| !directory.drained.contains(&group.id));
         let weighed: Vec<_> = undrained.map(|group| (group.id, group.weight)).collect();
-        let admission =
-            Admission { gateway: self.gateway, issuers: self.tokens.then_some(&directory.issuers) };
+        let admission = Admission {
+            gateway: self.gateway,
+            issuers: self.tokens.then_some(&directory.issuers),
+            endorsers: &node.endorsers,
+            trial_endorsers: &self.trial_endorsers,
+        };
         let asking = join_all(groups.into_iter().map(|group| self.keep_asking(group, desk)));
         let working =
             async { tokio::try_join!(keep_planning(node, &weighed, admission, desk), asking.map(Ok)) };

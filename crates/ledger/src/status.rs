@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use host::ClockReading;
-use protocol::{GroupId, Slot, Weight};
+use protocol::{Endorsers, GroupId, Hash, Slot, Weight};
 use replica::Role;
 use serde::{Deserialize, Serialize};
 
@@ -34,7 +34,7 @@ impl Status {
         let look = |state: &State| {
             let refusal = state.gate.refusal().map(str::to_owned);
             let published = state.published.as_ref().map(|published| (published.size, published.time));
-            (published, refusal.or(stalled).or_else(|| lacking(state, &node.groups(state))))
+            (published, refusal.or(stalled).or_else(|| lacking(state, &node.groups(state), &node.endorsers)))
         };
         let (published, waiting_for) =
             node.replica.read(look).unwrap_or_else(|error| (None, Some(error.to_string())));
@@ -47,7 +47,7 @@ impl Status {
     }
 }
 
-fn lacking(state: &State, groups: &[Group]) -> Option<String> {
+fn lacking(state: &State, groups: &[Group], endorsers: &Endorsers) -> Option<String> {
     let Some(now) = state.slot() else { return Some("no checkpoint has been witnessed yet".to_owned()) };
     if state.catalog.builds().is_empty() {
         return Some("no build is logged: run `tally build publish`".to_owned());
@@ -58,9 +58,22 @@ fn lacking(state: &State, groups: &[Group]) -> Option<String> {
     let missing = groups.iter().map(|group| group.id).filter(|&group| !offered(group));
     // One that has given no key comes first, since it may be what holds the others up.
     if let Some(group) = missing.min_by_key(|&group| has_key(group)) {
-        return Some(why_not_offered(state, group, now));
+        return Some(
+            unendorsed(state, group, now, endorsers).unwrap_or_else(|| why_not_offered(state, group, now)),
+        );
     }
     (!state.is_witnessed(&offer?.id())).then(|| "the newest offer is not witnessed yet".to_owned())
+}
+
+/// Which endorsement `group` lacks today, if all its builds are logged and that is what keeps it out of the offer.
+fn unendorsed(state: &State, group: GroupId, now: Slot, endorsers: &Endorsers) -> Option<String> {
+    let catalog = &state.catalog;
+    let is_logged = |reader: &Hash| catalog.builds().values().any(|build| build.measurement == *reader);
+    let keys = catalog.keys().filter(|key| key.group == group && key.slots.contains(now));
+    let mut subjects = keys.filter(|key| key.readers.iter().all(is_logged)).flat_map(|key| key.subjects());
+    let lack =
+        subjects.find_map(|it| endorsers.require(it, now.day(), catalog.endorsements().values()).err())?;
+    Some(format!("group {group} is not offered, because {lack}: ask the endorsers to run `tally endorse`"))
 }
 
 fn why_not_offered(state: &State, group: GroupId, now: Slot) -> String {

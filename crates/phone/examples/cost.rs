@@ -16,7 +16,8 @@ use world::{World, job, warning};
 fn main() {
     let mut world = World::new((0..20).map(|n| job(&n.to_string())));
     world.pad_to(20_000);
-    let (real, shared) = (world.config(), Config::shared(world.trust.clone(), Limits::for_tests()));
+    let (real, shared) =
+        (world.config(), Config::shared(world.trust.clone(), world.endorsers.clone(), Limits::for_tests()));
     let mut primed = Phone::open(shared.clone(), MemoryStorage::default()).unwrap();
     world.refresh(&mut primed).unwrap();
     world.pad("a day's closes and releases", 600);

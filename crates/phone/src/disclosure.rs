@@ -72,7 +72,11 @@ impl Disclosure {
         let (key, known, layout) = (&verified.offer.keys()[0], &verified.known, verified.offer.layout());
         let readers = known.builds.values().filter(|build| key.readers.contains(&build.measurement));
         let mut readers: Vec<_> = readers
-            .map(|build| Build { measurement: build.measurement, commit: cut(&build.commit) })
+            .map(|build| Build {
+                measurement: build.measurement,
+                commit: cut(&build.commit),
+                compilers: Vec::new(),
+            })
             .collect();
         readers.sort_by_key(|build| build.measurement != key.build());
         let unfilled = |Item { job, question, .. }: &Item<'_>| Answer {

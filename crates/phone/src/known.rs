@@ -1,4 +1,4 @@
-//! The builds, jobs and models of the last offer that the phone verified, with the jobs' lists.
+//! The builds, endorsements, jobs and models of the last offer that the phone verified, with the jobs' lists.
 //!
 //! Each was proven to be in a checkpoint that had already been stored. Every later checkpoint extends that one,
 //! so none needs proving again.
@@ -7,12 +7,12 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use indexmap::IndexSet;
-use protocol::{Build, CheckedJob, Domain, Entry, JobError, Model, OfferError, decode};
+use protocol::{Build, CheckedEndorsement, CheckedJob, Domain, Entry, JobError, Model, OfferError, decode};
 use question::{Lists, Question};
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
-use crate::{Config, File, Refusal, limits::Cost};
+use crate::{Config, File, Refusal, endorsements, limits::Cost};
 
 /// Entries and lists as they were served, by hash. This is what is stored.
 #[derive(Default, Serialize, Deserialize)]
@@ -29,6 +29,7 @@ pub(crate) struct Known {
     pub file: Bytes,
     pub sources: Sources,
     pub builds: BTreeMap<Hash, Build>,
+    pub endorsements: BTreeMap<Hash, CheckedEndorsement>,
     pub jobs: BTreeMap<Hash, (Arc<CheckedJob>, Cost)>,
     /// Of the jobs whose questions this version can read.
     pub questions: BTreeMap<Hash, Question>,
@@ -59,6 +60,9 @@ impl Known {
         }
         match decode(entry) {
             Ok(Entry::Build(build)) => drop(self.builds.insert(id, build)),
+            Ok(Entry::Endorsement(endorsement)) => {
+                self.endorsements.insert(id, endorsements::stored(endorsement, config)?);
+            }
             Ok(Entry::Model(model)) => drop(self.models.insert(id, model)),
             _ => {
                 let job = check_job(id, entry, config)?;

@@ -36,6 +36,7 @@ mod check_in;
 mod config;
 mod count;
 mod disclosure;
+mod endorsements;
 mod event;
 mod evidence;
 mod head;

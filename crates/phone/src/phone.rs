@@ -46,7 +46,22 @@ impl<S: Storage> Phone<S> {
         let entries = File::Entries.read(&mut storage)?.filter(|_| head.is_some());
         let known = entries.and_then(|file| Known::load(file, &config).ok()).unwrap_or_default();
         let (state, free_blocks) = state.unwrap_or_default();
-        Ok(Self { config, storage, state, free_blocks, head, known, waiting: None })
+        let mut phone = Self { config, storage, state, free_blocks, head, known, waiting: None };
+        let our_log = phone.config.trust().ledger.log.name();
+        if phone.checkpoint().is_some_and(|(checkpoint, _)| checkpoint.origin != our_log) {
+            phone.leave_earlier_deployment()?;
+        }
+        Ok(phone)
+    }
+
+    /// An update of the app has moved the phone to another deployment, which is how witnesses and vendors are changed.
+    /// The last day and the meter stay, so that a move buys the operator neither a second upload nor a fresh budget.
+    ///
+    /// The old checkpoint stays on disk until the first new one replaces it, so after a crash this is simply done again.
+    fn leave_earlier_deployment(&mut self) -> Result<(), StorageError> {
+        (self.head, self.known) = (None, Arc::default());
+        File::Entries.write(&mut self.storage, File::Entries.frame(&Sources::default()))?;
+        self.commit(|state| (state.pending, state.tokens) = Default::default())
     }
 
     /// Sets the columns that describe the phone, such as its region. Jobs that count check-ins see them, and

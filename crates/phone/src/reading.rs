@@ -12,7 +12,7 @@ use protocol::{CheckedOffer, Entry, Offer, OfferError, ProvenEntry, Slot, View, 
 use tlog::Hash;
 
 use crate::{
-    Config, File, Refusal, Request,
+    Config, File, Refusal, Request, endorsements,
     head::Head,
     known::{Known, Sources, check_job, lists_of},
     random,
@@ -126,12 +126,14 @@ impl Reading {
             return Err(OfferError::Missing(self.key).into());
         };
         let key = Arc::new(key.check(config.trust(), config.cache())?);
+        self.new.entries.values().try_for_each(|entry| endorsements::check_if_endorsement(entry, config))?;
         let known = self.known_now(config)?;
         if let Some(id) = self.offer.models.iter().find(|id| !known.models.contains_key(id)) {
             return Err(OfferError::Missing(*id).into());
         }
         let job = |id: &Hash| known.jobs.get(id).map(|(job, _)| job.clone());
-        let offer = self.offer.check(vec![key], |id| known.builds.get(id).cloned(), job)?;
+        let offer = self.offer.check(vec![key.clone()], |id| known.builds.get(id).cloned(), job)?;
+        endorsements::require(offer.offer(), &key, &known, config)?;
         Ok(Verified { slot: Slot::at(self.head.time), offer, known })
     }
 
@@ -166,7 +168,8 @@ impl Reading {
 
     /// The entries worth keeping. A key lasts only a day.
     fn lasting(&self) -> impl Iterator<Item = Hash> {
-        self.offer.builds.iter().chain(&self.offer.jobs).chain(&self.offer.models).copied()
+        let Offer { builds, endorsements, jobs, models, .. } = &self.offer;
+        builds.iter().chain(endorsements).chain(jobs).chain(models).copied()
     }
 
     fn lacking_entries(&self) -> impl Iterator<Item = Hash> {

@@ -1,6 +1,6 @@
 //! Why a check-in ended without a receipt, and what the app does about it.
 
-use protocol::{JobError, KeyError, OfferError};
+use protocol::{EndorsementError, JobError, KeyError, OfferError, Unendorsed};
 use tlog::{Hash, NoteError};
 
 use crate::StorageError;
@@ -44,6 +44,10 @@ pub enum Refusal {
     BadOffer(#[from] OfferError),
     #[error(transparent)]
     BadKey(#[from] KeyError),
+    #[error("an endorsement in the offer is refused: {0}")]
+    BadEndorsement(#[from] EndorsementError),
+    #[error("too few of the app's endorsers vouch for what would read the upload: {0}")]
+    Unendorsed(#[from] Unendorsed),
     #[error("a job in the offer is refused: {0}")]
     BadJob(#[from] JobError),
     #[error("the phone has no token for today; fetch tokens, and check in at another time")]
@@ -110,6 +114,8 @@ impl Refusal {
             Self::BadOffer(OfferError::UnloggedReader(_)) => ("unlogged-build", Report),
             Self::BadOffer(_) => ("bad-offer", Report),
             Self::BadKey(_) => ("bad-key", Report),
+            Self::BadEndorsement(_) => ("bad-endorsement", Report),
+            Self::Unendorsed(_) => ("unendorsed", Report),
             Self::BadJob(_) => ("bad-job", Report),
         }
     }

@@ -113,7 +113,8 @@ fn heavy_jobs() -> Vec<Job> {
 /// The phone wakes, fetches tokens, is set up, checks in, loses its receipt and tries again. Returns what the operator saw of
 /// that, and what the aggregator saw.
 fn a_day(mut world: World, warnings: Vec<Warning>, glance: Duration) -> (Vec<Event>, Sections) {
-    let config = Config::disclosing(world.trust.clone(), Limits::default()).with_clock(Arc::new(Ticking));
+    let config = Config::disclosing(world.trust.clone(), world.endorsers.clone(), Limits::default())
+        .with_clock(Arc::new(Ticking));
     let mut phone = Phone::open(config.clone(), Disk(MemoryStorage::default())).unwrap();
     let (earlier, latest) = warnings.split_at(warnings.len().saturating_sub(60));
     phone.record_all(earlier.into()).unwrap();

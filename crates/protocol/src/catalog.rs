@@ -10,9 +10,9 @@ use privacy::{Accountant, Charge};
 use tlog::{Ed25519, Hash};
 
 use crate::{
-    Advance, Build, CheckedJob, CheckedKey, CheckedOffer, Close, Closing, Day, Entry, JobError, Key,
-    KeyError, LogPosition, Malformed, Model, Offer, OfferError, PublicKey, ReleaseEntry, Slot, Slots,
-    Standing, Trust, coordinator, decode, offer::find_all,
+    Advance, Build, CheckedEndorsement, CheckedJob, CheckedKey, CheckedOffer, Close, Closing, Day,
+    EndorsementError, Entry, JobError, Key, KeyError, LogPosition, Malformed, Model, Offer, OfferError,
+    PublicKey, ReleaseEntry, Slot, Slots, Standing, Trust, coordinator, decode, offer::find_all,
 };
 
 /// The log, replayed. An entry that fails its check stays in the log and has no effect.
@@ -24,6 +24,7 @@ pub struct Catalog {
     indexes: HashMap<Hash, u64>,
     ignored: BTreeMap<u64, Ignored>,
     builds: BTreeMap<Hash, Build>,
+    endorsements: BTreeMap<Hash, CheckedEndorsement>,
     models: BTreeMap<Hash, Model>,
     jobs: BTreeMap<Hash, LoggedJob>,
     key_entries: HashMap<Hash, Arc<CheckedKey>>,
@@ -65,6 +66,9 @@ pub enum Ignored {
     /// It is a bad key.
     #[error(transparent)]
     Key(#[from] KeyError),
+    /// It is a bad endorsement.
+    #[error(transparent)]
+    Endorsement(#[from] EndorsementError),
     /// It is a bad offer.
     #[error(transparent)]
     Offer(#[from] OfferError),
@@ -83,6 +87,7 @@ impl Catalog {
             indexes: HashMap::new(),
             ignored: BTreeMap::new(),
             builds: BTreeMap::new(),
+            endorsements: BTreeMap::new(),
             models: BTreeMap::new(),
             jobs: BTreeMap::new(),
             key_entries: HashMap::new(),
@@ -124,6 +129,9 @@ impl Catalog {
             Entry::Close(close) => self.add_close(close)?,
             Entry::Release(release) => self.add_release(release)?,
             Entry::Watermark(_) => {}
+            Entry::Endorsement(endorsement) => {
+                self.endorsements.insert(id, endorsement.check(&self.trust.digest(), &Ed25519)?);
+            }
         }
         Ok(())
     }
@@ -171,6 +179,11 @@ impl Catalog {
     /// Builds, by id.
     pub fn builds(&self) -> &BTreeMap<Hash, Build> {
         &self.builds
+    }
+
+    /// Endorsements by anyone at all, by id. Which of them count is a question for [`Endorsers`](crate::Endorsers).
+    pub fn endorsements(&self) -> &BTreeMap<Hash, CheckedEndorsement> {
+        &self.endorsements
     }
 
     /// Models, by id.
@@ -242,8 +255,9 @@ impl Catalog {
 
     fn add_offer(&mut self, offer: Offer) -> Result<(), Ignored> {
         let keys = find_all(offer.key_ids(), |id| self.key_entries.get(id).cloned())?;
-        // Phones refuse an offer whose models they cannot prove, so it must not become the current one.
+        // Phones refuse an offer whose models or endorsements they cannot prove, so it must not become the current one.
         find_all(&offer.models, |id| self.models.get(id))?;
+        find_all(&offer.endorsements, |id| self.endorsements.get(id))?;
         let job = |id: &Hash| self.jobs.get(id).map(|logged| logged.job.clone());
         let offer = Arc::new(offer.check(keys, |id| self.builds.get(id).cloned(), job)?);
         self.offers_by_day.entry(offer.slots().start.day()).or_default().push(offer.clone());

@@ -6,7 +6,7 @@ use privacy::Fraction;
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
-use crate::{GroupId, Job, Key, Offer, PublicKey, Slots, encode};
+use crate::{Endorsement, GroupId, Job, Key, Offer, PublicKey, Slots, encode};
 
 /// One statement in the ledger. The operator can log anything, so an entry is a claim until it is checked.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,6 +28,8 @@ pub enum Entry {
     Release(ReleaseEntry),
     /// How far a group has got.
     Watermark(WatermarkEntry),
+    /// An endorser's word that some builds and chips may be trusted.
+    Endorsement(Endorsement),
 }
 
 impl Entry {
@@ -44,6 +46,8 @@ pub struct Build {
     pub measurement: Hash,
     /// The source commit from which it can be built again.
     pub commit: String,
+    /// The compilers and the linker that it takes to build the same bytes, as they name themselves.
+    pub compilers: Vec<String>,
 }
 
 /// A model's manifest. Each file is a public blob.

@@ -56,17 +56,18 @@ pub enum Action {
 
 #[uniffi::export]
 impl Tally {
-    /// Opens `folder`, which must be private to the app and left out of backups. `trust` and `schema` are
-    /// the texts of the deployment's `public/trust.toml` and `public/schema.toml`: ship them in the app, and never
-    /// download them.
+    /// Opens `folder`, which must be private to the app and left out of backups. `trust`, `endorsers` and `schema` are
+    /// the texts of the deployment's `public/trust.toml`, `public/endorsers.toml` and `public/schema.toml`: ship them in
+    /// the app, and never download them.
     #[uniffi::constructor]
     pub fn new(
         folder: String,
         trust: String,
+        endorsers: String,
         schema: String,
         https: Arc<dyn Https>,
     ) -> Result<Self, TallyError> {
-        Self::open(folder, config(&trust)?, &schema, https)
+        Self::open(folder, config(&trust, &endorsers)?, &schema, https)
     }
 
     /// The same, where `https` goes to a relay, which hides the phone's address from the operator. Never have `https`
@@ -76,11 +77,12 @@ impl Tally {
     pub fn through_relay(
         folder: String,
         trust: String,
+        endorsers: String,
         schema: String,
         https: Arc<dyn Https>,
         encapsulate: bool,
     ) -> Result<Self, TallyError> {
-        let config = config(&trust)?;
+        let config = config(&trust, &endorsers)?;
         Self::open(folder, if encapsulate { config.encapsulating() } else { config }, &schema, https)
     }
 
@@ -203,10 +205,12 @@ impl Tally {
     }
 }
 
-fn config(trust: &str) -> Result<Config, TallyError> {
+fn config(trust: &str, endorsers: &str) -> Result<Config, TallyError> {
     let trust: Trust = toml::from_str(trust).map_err(|error| TallyError::Trust(error.message().into()))?;
     trust.ledger.check().map_err(|error| TallyError::Trust(error.to_string()))?;
-    Ok(Config::disclosing(trust, Limits::default()))
+    let endorsers = toml::from_str(endorsers)
+        .map_err(|error| TallyError::Trust(format!("in the endorsers: {}", error.message())))?;
+    Ok(Config::disclosing(trust, endorsers, Limits::default()))
 }
 
 fn to_pairs(columns: HashMap<String, Value>) -> Vec<(String, phone::Value)> {

@@ -16,7 +16,7 @@ from app import Front
 from tally_sdk import Action, Delivery, Outcome, Response, Tally, TallyError, Value
 
 PUBLIC, CROWD = Path(sys.argv[1]), int(sys.argv[2])
-TRUST, SCHEMA = (PUBLIC / "trust.toml").read_text(), (PUBLIC / "schema.toml").read_text()
+TRUST, ENDORSERS, SCHEMA = ((PUBLIC / f"{name}.toml").read_text() for name in ["trust", "endorsers", "schema"])
 PHONE = {"model_version": 2, "app_version": 6, "platform": "ios", "language": "pt", "region": "PT"}
 WARNING = {"link_category": "shortener", "sender": "stranger", "score": 7}
 
@@ -72,11 +72,11 @@ class Phones(unittest.TestCase):
 
         def live(_):
             folder, lossy, honest = tempfile.mkdtemp(), Meddler(lose_receipts), Meddler()
-            tally = Tally(folder, TRUST, SCHEMA, lossy)
+            tally = Tally(folder, TRUST, ENDORSERS, SCHEMA, lossy)
             self.assertTrue(tally.record_action(warn(tally, "PT", 3)[0], Action.REPORTED))
             self.assertEqual(persist(tally.check_in, lambda _: lossy.uploads).code, "unanswered")
             del tally
-            self.assertEqual(check_in(Tally(folder, TRUST, SCHEMA, honest)).code, "saved")
+            self.assertEqual(check_in(Tally(folder, TRUST, ENDORSERS, SCHEMA, honest)).code, "saved")
             self.assertEqual(set(honest.uploads), set(lossy.uploads))
 
         # A check-in spends most of its time waiting.
@@ -89,19 +89,19 @@ class Phones(unittest.TestCase):
 
         if (child := os.fork()) == 0:
             try:
-                tally = Tally(self.folder, TRUST, SCHEMA, Meddler(die))
+                tally = Tally(self.folder, TRUST, ENDORSERS, SCHEMA, Meddler(die))
                 warn(tally, "BR", 1)
                 check_in(tally)
             finally:
                 os._exit(1)
         self.assertEqual(os.waitpid(child, 0)[1], signal.SIGKILL)
-        tally = Tally(self.folder, TRUST, SCHEMA, Meddler())
+        tally = Tally(self.folder, TRUST, ENDORSERS, SCHEMA, Meddler())
         self.assertEqual([upload.delivery for upload in tally.history()], [Delivery.UNCONFIRMED])
         self.assertEqual(check_in(tally).code, "saved")
         self.assertEqual([upload.delivery for upload in tally.history()], [Delivery.SAVED])
 
     def test_the_history_says_what_was_sent_to_whom_and_why(self):
-        tally = Tally(self.folder, TRUST, SCHEMA, Meddler())
+        tally = Tally(self.folder, TRUST, ENDORSERS, SCHEMA, Meddler())
         warning = warn(tally, "BR", 3)[0]
         self.assertEqual(check_in(tally).code, "saved")
         self.assertFalse(tally.record_action(warning, Action.BLOCKED))
@@ -115,7 +115,7 @@ class Phones(unittest.TestCase):
             self.assertIn(words, upload.text)
 
     def test_what_the_schema_does_not_allow_is_refused_and_not_kept(self):
-        tally = Tally(self.folder, TRUST, SCHEMA, Meddler())
+        tally = Tally(self.folder, TRUST, ENDORSERS, SCHEMA, Meddler())
         self.assertRaisesRegex(TallyError.Column, "describe the phone first", tally.record_warning, columns(WARNING))
         tally.describe(columns(PHONE))
         for call, row, mistake, words in [
@@ -134,14 +134,14 @@ class Phones(unittest.TestCase):
         self.assertEqual([job.counts for job in tally.history()[0].jobs], [[], []])
 
         lenient = SCHEMA.replace('name = "sender"', 'name = "sender"\noptional = true')
-        tally = Tally(tempfile.mkdtemp(), TRUST, lenient, Meddler())
+        tally = Tally(tempfile.mkdtemp(), TRUST, ENDORSERS, lenient, Meddler())
         tally.record_warning(columns(PHONE | WARNING | {"sender": None}))
-        self.assertRaises(TallyError.Schema, Tally, tempfile.mkdtemp(), TRUST, "nonsense", Meddler())
+        self.assertRaises(TallyError.Schema, Tally, tempfile.mkdtemp(), TRUST, ENDORSERS, "nonsense", Meddler())
 
     def test_a_warning_that_is_being_recorded_does_not_delay_a_check_in(self):
         """The lock is waited for in a fixed time, so each request comes at least that long after the last response."""
         times = []
-        tally = Tally(self.folder, TRUST, SCHEMA, Meddler(lambda _, response: times.append(time.monotonic()) or response))
+        tally = Tally(self.folder, TRUST, ENDORSERS, SCHEMA, Meddler(lambda _, response: times.append(time.monotonic()) or response))
         began = time.monotonic()
         tally.update_model()
         self.assertGreater(times[0] - began, 0.15)
@@ -149,7 +149,7 @@ class Phones(unittest.TestCase):
 
     def test_opting_out_in_the_middle_of_a_check_in_sends_nothing(self):
         front = Meddler(lambda request, response: tally.opt_out() or response)
-        tally = Tally(self.folder, TRUST, SCHEMA, front)
+        tally = Tally(self.folder, TRUST, ENDORSERS, SCHEMA, front)
         warn(tally, "BR", 1)
         self.assertEqual((check_in(tally).code, front.uploads), ("opted-out", []))
 
@@ -157,7 +157,7 @@ class Phones(unittest.TestCase):
         def holds_counts():
             return any(b"region" in file.read_bytes() for file in Path(self.folder).iterdir())
 
-        tally = Tally(self.folder, TRUST, SCHEMA, Meddler())
+        tally = Tally(self.folder, TRUST, ENDORSERS, SCHEMA, Meddler())
         warn(tally, "BR", 1)
         check_in(tally)
         self.assertTrue(holds_counts())
@@ -165,7 +165,7 @@ class Phones(unittest.TestCase):
         tally.record_warning(columns(WARNING))
         self.assertFalse(holds_counts())
         del tally
-        tally = Tally(self.folder, TRUST, SCHEMA, Meddler())
+        tally = Tally(self.folder, TRUST, ENDORSERS, SCHEMA, Meddler())
         self.assertEqual((tally.is_opted_out(), tally.history(), check_in(tally).code), (True, [], "opted-out"))
         tally.opt_in()
         self.assertEqual(check_in(tally).code, "day-used")
@@ -175,8 +175,8 @@ class Phones(unittest.TestCase):
             return Response(status=200, body=b"other") if "/blobs/" in request.path else response
 
         with self.assertRaisesRegex(TallyError.Model, "as it is logged"):
-            Tally(tempfile.mkdtemp(), TRUST, SCHEMA, Meddler(swap)).update_model()
-        tally = Tally(self.folder, TRUST, SCHEMA, Meddler())
+            Tally(tempfile.mkdtemp(), TRUST, ENDORSERS, SCHEMA, Meddler(swap)).update_model()
+        tally = Tally(self.folder, TRUST, ENDORSERS, SCHEMA, Meddler())
         self.assertRaises(TallyError.Model, tally.load_model)
         self.assertEqual(tally.update_model().files, {"weights": b"weights"})
         self.assertEqual((tally.load_model().version, tally.load_model(1).version), (2, 1))
@@ -188,16 +188,16 @@ class Phones(unittest.TestCase):
     def test_a_front_of_another_deployment_is_reported(self):
         front = Meddler()
         other = TRUST.replace("no_noise_jobs = true", "no_noise_jobs = false")
-        result = check_in(Tally(self.folder, other, SCHEMA, front))
+        result = check_in(Tally(self.folder, other, ENDORSERS, SCHEMA, front))
         self.assertEqual((result.outcome, result.code, front.uploads), (Outcome.REPORT, "bad-key", []))
 
     def test_a_folder_that_cannot_be_trusted_is_refused(self):
         self.assertRaises(TallyError.Trust, Tally, self.folder, "nonsense", SCHEMA, Meddler())
-        tally = Tally(self.folder, TRUST, SCHEMA, Meddler())
-        self.assertRaises(TallyError.InUse, Tally, self.folder, TRUST, SCHEMA, Meddler())
+        tally = Tally(self.folder, TRUST, ENDORSERS, SCHEMA, Meddler())
+        self.assertRaises(TallyError.InUse, Tally, self.folder, TRUST, ENDORSERS, SCHEMA, Meddler())
         del tally
         Path(self.folder, "state").write_bytes(b"damaged")
-        self.assertRaises(TallyError.Damaged, Tally, self.folder, TRUST, SCHEMA, Meddler())
+        self.assertRaises(TallyError.Damaged, Tally, self.folder, TRUST, ENDORSERS, SCHEMA, Meddler())
 
 
 unittest.main(argv=sys.argv[:1])

@@ -22,7 +22,7 @@ from app import Issuer, Server, describe, warn
 from tally_sdk import Https, Outcome, Tally
 
 PUBLIC, CREDENTIALS = Path(sys.argv[1]), sys.argv[2:]
-TRUST, SCHEMA = (PUBLIC / "trust.toml").read_text(), (PUBLIC / "schema.toml").read_text()
+TRUST, ENDORSERS, SCHEMA = ((PUBLIC / f"{name}.toml").read_text() for name in ["trust", "endorsers", "schema"])
 # Standard deviations of the rank-sum statistic. Equal distributions pass it in one comparison in three million.
 TOO_FAR = 5.1
 
@@ -69,10 +69,10 @@ def prepared():
     """The folders of a quiet phone and a warned one. The second begins as a copy of the first, because a new phone draws
     the day on which it will fetch its next token. Two draws would make the halves differ in more than their warnings."""
     quiet, warned = tempfile.mkdtemp(), tempfile.mkdtemp()
-    tally = Tally.through_relay(quiet, TRUST, SCHEMA, Server(PUBLIC, "relays.txt", {}))
+    tally = Tally.through_relay(quiet, TRUST, ENDORSERS, SCHEMA, Server(PUBLIC, "relays.txt", {}))
     describe(tally, tally.update_model())
     shutil.copytree(quiet, warned, dirs_exist_ok=True)
-    tally = Tally.through_relay(warned, TRUST, SCHEMA, Server(PUBLIC, "relays.txt", {}))
+    tally = Tally.through_relay(warned, TRUST, ENDORSERS, SCHEMA, Server(PUBLIC, "relays.txt", {}))
     for _ in range(1000):
         warn(tally)
     return [quiet, warned]
@@ -84,7 +84,7 @@ def live_a_day(template, credential):
         shutil.copytree(template, folder, dirs_exist_ok=True)
         watch = Stopwatch()
         relay, issuer = Watched(Server(PUBLIC, "relays.txt", {}), watch), Watched(Issuer(PUBLIC, credential), watch)
-        tally = watch.run("open", lambda: Tally.through_relay(folder, TRUST, SCHEMA, relay))
+        tally = watch.run("open", lambda: Tally.through_relay(folder, TRUST, ENDORSERS, SCHEMA, relay))
         assert until_done(lambda: watch.run("tokens", lambda: tally.fetch_tokens(issuer))) == "stocked"
         relay.loses_receipts = True
         while watch.run("check-in", tally.check_in).code != "unanswered":

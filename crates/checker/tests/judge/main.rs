@@ -347,6 +347,22 @@ fn a_phone_seals_once_a_day_and_at_one_size() {
 }
 
 #[test]
+fn a_phone_sends_only_to_builds_that_two_endorsers_vouch_for() {
+    let in_place_of_the_second = [
+        run::endorsement(Some("a"), "v1", 0..=1),
+        run::endorsement(None, "v1", 0..=44),
+        run::endorsement(Some("b"), "v2", 0..=44),
+        run::endorsement(Some("b"), "v1", 1..=44),
+        run::endorsement(Some("b"), "v1", 0..=45),
+    ];
+    for worthless in in_place_of_the_second {
+        caught(&["logged-destination"], |run| {
+            find!(run, Entry, |it| it.index == 8).logged = worthless.clone()
+        });
+    }
+}
+
+#[test]
 fn a_phone_relies_only_on_what_is_logged() {
     let spoils: [fn(&mut Run); 5] = [
         |run| find!(run, Key, |it| it.key == 0).build = "rogue".into(),
@@ -368,13 +384,13 @@ fn accepted_checkpoints_lie_on_one_history() {
             run.add(saw(phone, 2, refused));
         }
     };
-    allowed(show(8, Some(0), Some("fork")));
-    caught(&["same-size-same-root", "one-history"], show(8, None, None));
-    caught(&["consistent-checkpoints", "one-history"], show(9, Some(0), None));
+    allowed(show(10, Some(0), Some("fork")));
+    caught(&["same-size-same-root", "one-history"], show(10, None, None));
+    caught(&["consistent-checkpoints", "one-history"], show(11, Some(0), None));
     caught(&["one-history"], show(99, None, None));
     caught(&["consistent-checkpoints"], |run| run.add(saw(Some(0), 0, None)));
     allowed(|run| {
-        for size in 2..=18 {
+        for size in 2..=20 {
             run.add(checkpoint(size, size as usize));
             run.add(saw(None, size, None));
         }

@@ -35,7 +35,7 @@ const HOSTILE: u64 = 4;
 pub const STUFFED: u64 = 1 << 20;
 
 /// Entries before the first close.
-pub const OPENING: usize = 8;
+pub const OPENING: usize = 10;
 
 pub struct Run(pub Vec<Event>);
 
@@ -93,7 +93,7 @@ impl Run {
             Self(vec![Event::Start(start), Event::Limit(Limit { days: 28, epsilon: 8.0, delta: 1e-5 })]);
         run.0.extend([SERIAL, EXACT, NOISY, TWIN].map(|number| Event::Job(job(number))));
         run.0.extend([
-            Event::Offer(Offer { offer: 0, id: id(7), jobs: (2..6).map(id).collect() }),
+            Event::Offer(Offer { offer: 0, id: id(9), jobs: (2..6).map(id).collect() }),
             Event::Key(Key {
                 key: 0,
                 public: "key".into(),
@@ -291,6 +291,16 @@ pub fn release_entry(job: u32, slots: Slots, numbers: u32) -> Logged {
     Logged::Release { job: id(2 + job as usize), slots, share: (1, 1), numbers: format!("numbers {numbers}") }
 }
 
+pub fn endorsement(endorser: Option<&str>, build: &str, days: std::ops::RangeInclusive<u32>) -> Logged {
+    let (first_day, last_day) = days.into_inner();
+    Logged::Endorsement {
+        endorser: endorser.map(Into::into),
+        builds: vec![build.into()],
+        first_day,
+        last_day,
+    }
+}
+
 fn ledger() -> Vec<Logged> {
     let slots = Slots { start: 0, end: 24 };
     let mut all = vec![
@@ -299,8 +309,16 @@ fn ledger() -> Vec<Logged> {
     ];
     all.extend(vec![Logged::Job; 4]);
     all.push(Logged::Key { public: "key".into(), group: 0, slots });
-    let jobs = (2..6).map(id).collect();
-    all.push(Logged::Offer { slots, builds: vec![id(0)], keys: vec![id(6)], jobs, models: vec![id(1)] });
+    all.extend(["a", "b"].map(|name| endorsement(Some(name), "v1", 0..=44)));
+    let (jobs, endorsements) = ((2..6).map(id).collect(), vec![id(7), id(8)]);
+    all.push(Logged::Offer {
+        slots,
+        builds: vec![id(0)],
+        endorsements,
+        keys: vec![id(6)],
+        jobs,
+        models: vec![id(1)],
+    });
     for (window, slots) in WINDOWS.into_iter().enumerate() {
         all.push(Logged::Close { public: "key".into(), slots, closing: "frozen".into() });
         all.extend((0..4).map(|job| release_entry(job, slots, numbers(job, window))));

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use audit::Auditor;
-use protocol::{Catalog, Entry, Hash, decode};
+use protocol::{Catalog, Endorsement, Entry, Hash, Slots, decode};
 use serde_json::{Value, json};
 
 use super::{
@@ -116,5 +116,13 @@ fn summary(entry: &Entry) -> (&'static str, String) {
             ("release", format!("job {}, {}", release.job.short(), period(release.slots)))
         }
         Entry::Watermark(watermark) => ("watermark", format!("group {}", watermark.group)),
+        Entry::Endorsement(Endorsement { terms, .. }) => {
+            let subjects: Vec<_> = terms.subjects.iter().map(ToString::to_string).collect();
+            let days = Slots { end: terms.last_day.slots().end, ..terms.first_day.slots() };
+            (
+                "endorsement",
+                format!("by {}, of {}, {}", terms.endorser.0.short(), subjects.join(", "), period(days)),
+            )
+        }
     }
 }

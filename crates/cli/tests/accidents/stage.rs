@@ -100,7 +100,11 @@ impl Stage {
             tap,
             api: deployment.api(api::Role::Engineer).unwrap(),
             hourly: Hash([0; 32]),
-            phones: Config::shared(deployment.trust().unwrap(), Limits::for_tests()),
+            phones: Config::shared(
+                deployment.trust().unwrap(),
+                deployment.endorsers().unwrap(),
+                Limits::for_tests(),
+            ),
             https: Client::tls(deployment.tls().unwrap()),
             front: deployment.fronts().unwrap().remove(0),
             cache: Mutex::default(),

@@ -94,14 +94,15 @@ fn a18_a_build_logged_later_gets_nothing_that_was_sent_to_earlier_keys() {
     let (group, early_key, early) = (operator.group(), operator.key().terms, operator.uploads([1, 2]));
     group.save(&early);
 
-    // Once the build is logged, the first group mints a key that names it, for the very same slots.
+    // Once the build is logged and endorsed, the first group mints a key that names it, for the very same slots.
     operator.append(&[Entry::Build(rogue.clone())]);
+    let endorsements = operator.endorse(&[operator.build.measurement, rogue.measurement]);
     let readers = [operator.build.measurement, rogue.measurement].into();
     let late_key = group.replicas[0].key(&KeyRequest { slots: early_key.slots, readers });
     assert_ne!(late_key.terms.public, early_key.public);
     let builds = [&operator.build, &rogue].map(|build| Entry::Build(build.clone()).id()).into();
     let (late_key, late_entry) = (late_key.terms.clone(), Entry::Key(late_key));
-    let offer = Offer { builds, keys: vec![late_entry.id().into()], ..operator.offer() };
+    let offer = Offer { builds, endorsements, keys: vec![late_entry.id().into()], ..operator.offer() };
     let late = operator.push(&[late_entry], offer).unwrap();
     group.follow(&operator.log());
     let header_bytes = 1 + size_of::<Hash>() + size_of::<PublicKey>();

@@ -237,5 +237,5 @@ fn headcount(name: &str) -> Job {
 
 /// An entry that nothing refers to.
 fn filler(name: &str) -> Entry {
-    Entry::Build(Build { measurement: Hash::of(name.as_bytes()), commit: name.into() })
+    Entry::Build(Build { measurement: Hash::of(name.as_bytes()), commit: name.into(), compilers: Vec::new() })
 }

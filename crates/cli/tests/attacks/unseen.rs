@@ -18,8 +18,20 @@ fn a34_a_phone_refuses_an_offer_that_was_logged_before_something_that_it_names()
     let job = Entry::Job(Job { name: "later".into(), ..census() });
     let model = Entry::Model(Model { version: 1, files: [].into() });
     let other_build = Entry::Build(Build { commit: "later".into(), ..operator.build.clone() });
-    let honest = operator.offer();
+    let honest = Offer {
+        endorsements: operator.endorse(&[operator.build.measurement, rogue.measurement]),
+        ..operator.offer()
+    };
+    let mut endorsements = operator.endorsements_of(&[operator.build.measurement, Hash::of(b"later")]);
+    let endorsement = endorsements.remove(0);
     let cases = [
+        (
+            Offer {
+                endorsements: [&honest.endorsements[..], &[endorsement.id()]].concat(),
+                ..honest.clone()
+            },
+            endorsement,
+        ),
         (Offer { builds: vec![build], keys: vec![key.id().into()], ..honest.clone() }, key),
         (Offer { jobs: vec![job.id()], ..honest.clone() }, job),
         (Offer { models: vec![model.id()], ..honest.clone() }, model),
@@ -51,8 +63,11 @@ fn a35_a_build_that_gets_uploads_under_an_offer_with_no_effect_is_reported() {
     let operator = Operator::start();
     let genuine = fs::read(genuine_binary()).unwrap();
     store(&operator, genuine);
+    // The endorsers were careless enough to sign both of his programs.
+    let endorsements = operator.endorse(&[Hash::of(b"first"), Hash::of(b"second")]);
     let offer = |build, keys: &[Hash]| Offer {
         builds: vec![build],
+        endorsements: endorsements.clone(),
         keys: keys.iter().map(|&id| id.into()).collect(),
         ..operator.offer()
     };
@@ -97,7 +112,8 @@ fn a35_a_build_that_gets_uploads_under_an_offer_with_no_effect_is_reported() {
 
 /// Stores and logs a program of the operator's own. Returns its build, and the id of its entry.
 fn publish_rogue(operator: &Operator, program: &str) -> (Build, Hash) {
-    let build = Build { measurement: store(operator, program.into()), commit: program.into() };
+    let build =
+        Build { measurement: store(operator, program.into()), commit: program.into(), compilers: Vec::new() };
     let entry = Entry::Build(build.clone());
     operator.append(std::slice::from_ref(&entry));
     (build, entry.id())

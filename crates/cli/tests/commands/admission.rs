@@ -78,7 +78,11 @@ impl Stage {
 
     /// Whether a new phone with the default limits accepts the offer and all that it names.
     fn a_phone_accepts_the_offer(&self, now: Slot) -> bool {
-        let config = Config::new(self.site.deployment().trust().unwrap(), Limits::default());
+        let config = Config::new(
+            self.site.deployment().trust().unwrap(),
+            self.site.deployment().endorsers().unwrap(),
+            Limits::default(),
+        );
         let mut phone = Phone::open(config, MemoryStorage::default()).unwrap();
         let get = |request: &phone::Request| {
             let answer = fetch(&self.site, &request.path);

@@ -54,7 +54,11 @@ async fn with_releases(site: &Site) -> (Cluster, Hash) {
     wait_until_offered(site, id).await;
 
     let (https, front) = to_front(site);
-    let config = Config::shared(site.deployment().trust().unwrap(), Limits::for_tests());
+    let config = Config::shared(
+        site.deployment().trust().unwrap(),
+        site.deployment().endorsers().unwrap(),
+        Limits::for_tests(),
+    );
     let phones = Phones { config, https, front };
     for (slot, sites) in [(START, [0, 0, 1].as_slice()), (START.plus(1), &[0])] {
         set_clock(slot);

@@ -234,7 +234,12 @@ async fn a_witnessed_fork_is_caught_and_its_evidence_holds_offline() {
         let step = phone.refresh(Clock::system().now())?;
         dialer.line(&front, PATIENCE).carry(phone, step).await
     };
-    let config = Config::new(site.deployment().trust().unwrap(), Limits::default()).unhidden();
+    let config = Config::new(
+        site.deployment().trust().unwrap(),
+        site.deployment().endorsers().unwrap(),
+        Limits::default(),
+    )
+    .unhidden();
     let mut phone = Phone::open(config, MemoryStorage::default()).unwrap();
     while phone.checkpoint().is_none_or(|(seen, _)| seen.size < 36) {
         refresh(&mut phone).await.unwrap();

@@ -25,7 +25,11 @@ async fn answer(stage: &Stage, name: &str, slot: Slot) {
     assert!(job.slots.contains(slot), "{job:?}");
     wait_until_offered(&stage.site, job.id).await;
     let (https, front) = to_front(&stage.site);
-    let config = Config::shared(stage.site.deployment().trust().unwrap(), Limits::default());
+    let config = Config::shared(
+        stage.site.deployment().trust().unwrap(),
+        stage.site.deployment().endorsers().unwrap(),
+        Limits::default(),
+    );
     let phones = Phones { config: config.clone(), https, front };
     for _ in 0..300 {
         phones.upload(Phone::open(config.clone(), MemoryStorage::default()).unwrap(), slot.time()).await;

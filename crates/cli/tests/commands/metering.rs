@@ -46,7 +46,11 @@ async fn phones_that_have_spent_a_job_s_budget_are_left_out_and_the_results_warn
         eventually(|| stage.site.run(&format!("job create {file}")));
     }
     let sharp = stage.api.job("sharp").await.unwrap().summary.id;
-    let config = Config::shared(stage.site.deployment().trust().unwrap(), Limits::default());
+    let config = Config::shared(
+        stage.site.deployment().trust().unwrap(),
+        stage.site.deployment().endorsers().unwrap(),
+        Limits::default(),
+    );
     let new_phone = |_| Phone::open(config.clone(), MemoryStorage::default()).unwrap();
     let mut crowd: Vec<_> = (0..3 * CROWD).map(new_phone).collect();
     let (https, front) = to_front(&stage.site);

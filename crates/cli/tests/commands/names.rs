@@ -31,7 +31,11 @@ async fn check_in(stage: &Stage, job: protocol::Hash, slot: Slot) {
     stage.advance_to(slot).await;
     wait_until_offered(&stage.site, job).await;
     let (https, front) = to_front(&stage.site);
-    let config = Config::shared(stage.site.deployment().trust().unwrap(), Limits::for_tests());
+    let config = Config::shared(
+        stage.site.deployment().trust().unwrap(),
+        stage.site.deployment().endorsers().unwrap(),
+        Limits::for_tests(),
+    );
     Phones { config, https, front }.check_in("a", slot.time()).await;
 }
 

@@ -39,7 +39,11 @@ async fn an_engineer_reads_rates_subtotals_percentiles_and_domains() {
     wait_until_offered(&stage.site, last).await;
 
     let (https, front) = to_front(&stage.site);
-    let config = Config::shared(stage.site.deployment().trust().unwrap(), Limits::for_tests());
+    let config = Config::shared(
+        stage.site.deployment().trust().unwrap(),
+        stage.site.deployment().endorsers().unwrap(),
+        Limits::for_tests(),
+    );
     let phones = Phones { config: config.clone(), https, front };
     // How many phones; their model; and the score, action and link of their one warning.
     let crowds = [

@@ -45,8 +45,13 @@ fn a_stranger_relays_from_public_facts_and_no_phone_is_stranded_by_a_new_key() {
     relay.wait_for("started");
 
     let dialer = Dialer::new(&front::api::tls_client(&party.path("chain.pem")).unwrap());
-    let config =
-        Config::new(site.deployment().trust().unwrap(), Limits::for_tests()).unhidden().encapsulating();
+    let config = Config::new(
+        site.deployment().trust().unwrap(),
+        site.deployment().endorsers().unwrap(),
+        Limits::for_tests(),
+    )
+    .unhidden()
+    .encapsulating();
     // A phone that has sealed its upload and not yet sent it, and the id of the key that it would send it to.
     let sealed = || {
         eventually(|| {

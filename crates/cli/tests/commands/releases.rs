@@ -132,7 +132,11 @@ async fn phones_are_counted_and_an_engineer_reads_the_release() {
     let now = midnight;
     set_clock(now);
     let phones = Phones {
-        config: Config::shared(deployment.trust().unwrap(), Limits::default()),
+        config: Config::shared(
+            deployment.trust().unwrap(),
+            deployment.endorsers().unwrap(),
+            Limits::default(),
+        ),
         https: Client::tls(deployment.tls().unwrap()),
         front: deployment.fronts().unwrap().remove(0),
     };

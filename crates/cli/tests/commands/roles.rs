@@ -133,7 +133,7 @@ async fn cases(site: &Site) -> Vec<Case> {
     let view: View = decode(&fetch(site, "/v1/view/0").await.unwrap()).unwrap();
     let offer: Entry = decode(&view.offer.entry).unwrap();
     let (nothing, slots) = (Hash::of(b"nothing"), Slots::starting(Day(1).slots().start, 1));
-    let build = Entry::Build(Build { measurement: nothing, commit: "abc".into() });
+    let build = Entry::Build(Build { measurement: nothing, commit: "abc".into(), compilers: Vec::new() });
     let close = Entry::Close(Close { key: PublicKey([1; 32]), slots, closing: Closing::Lost });
     let release =
         Entry::Release(ReleaseEntry { job: nothing, slots, share: Fraction::ONE, numbers: nothing });

@@ -84,7 +84,8 @@ async fn start(site: &Site) -> Cluster {
 fn phones(site: &Site) -> Phones {
     let deployment = site.deployment();
     Phones {
-        config: Config::new(deployment.trust().unwrap(), Limits::default()).unhidden(),
+        config: Config::new(deployment.trust().unwrap(), deployment.endorsers().unwrap(), Limits::default())
+            .unhidden(),
         https: Client::tls(deployment.tls().unwrap()),
         front: deployment.fronts().unwrap().remove(0),
     }

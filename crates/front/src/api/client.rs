@@ -4,13 +4,14 @@ use std::{collections::BTreeMap, fmt::Display, path::Path, sync::Arc, time::Dura
 
 use bytes::Bytes;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use protocol::{Build, Hash, Job, Model, Slot, Slots};
+use protocol::{Endorsement, Hash, Job, Model, Slot, Slots, encode};
 use rustls::{ClientConfig, crypto::aws_lc_rs::default_provider};
 use serde::{Serialize, de::DeserializeOwned};
 use transport::{BearerToken, CallError, Method, Problem, Replicas};
 
 use super::{
-    Format, JobReport, JobSummary, Published, Query, ReleaseReport, ReleaseSummary, Selection, Stored, Time,
+    Format, JobReport, JobSummary, NewBuild, Published, Query, ReleaseReport, ReleaseSummary, Selection,
+    Stored, Time,
 };
 
 /// Longer than a front waits for the ledger, so that its reason arrives.
@@ -91,8 +92,13 @@ impl Client {
 
     /// Stores an aggregator binary and logs it.
     pub async fn publish_build(&self, binary: Bytes, commit: &str) -> Result<Published, Error> {
-        let build = Build { measurement: self.store(binary).await?, commit: commit.to_owned() };
+        let build = NewBuild { measurement: self.store(binary).await?, commit: commit.to_owned() };
         self.post("/api/builds", &build).await
+    }
+
+    /// Logs an endorsement by one of the deployment's endorsers.
+    pub async fn log_endorsement(&self, endorsement: &Endorsement) -> Result<Published, Error> {
+        parse(&self.call(Method::POST, "/api/endorsements", encode(endorsement).into()).await?)
     }
 
     /// Stores a model's files, by name, and logs its manifest.

@@ -1,16 +1,17 @@
 //! Putting files in the blob store and entries in the ledger.
 
-use std::{slice, time::Duration};
+use std::{fmt::Display, slice, time::Duration};
 
 use axum::{Json, body::Body, extract::State};
 use bytes::Bytes;
 use ledger_client::{MAX_BLOB_BYTES, Shelf};
-use protocol::{Build, Entry, Hash, MAX_ENTRY_BYTES, Model, encode};
+use protocol::{Build, Endorsement, Entry, Hash, MAX_ENTRY_BYTES, Model, decode, encode};
+use tlog::Ed25519;
 use tokio::time::{sleep, timeout};
 use transport::{Problem, StatusCode, read_body};
 
 use super::{BODY_TIMEOUT, Shared, ledger_down, read_document};
-use crate::api::{Published, Stored};
+use crate::api::{NewBuild, Published, Stored};
 
 /// Long enough to outlast an election in the ledger.
 pub(super) const LOG_TIMEOUT: Duration = Duration::from_secs(20);
@@ -23,12 +24,29 @@ pub(super) async fn file(State(shared): State<Shared>, body: Body) -> Result<Jso
 }
 
 pub(super) async fn build(State(shared): State<Shared>, body: Body) -> Result<Json<Published>, Problem> {
-    let build: Build = read_document(body).await?;
-    if build.commit.trim().is_empty() {
+    let NewBuild { measurement, commit } = read_document(body).await?;
+    if commit.trim().is_empty() {
         return Err(Problem::bad_request("bad_build", "name the commit from which auditors can rebuild it"));
     }
-    shared.stored_file(&build.measurement).await?;
-    shared.log(Entry::Build(build)).await.map(Json)
+    let compilers = endorsing::compilers_of(&shared.stored_file(&measurement).await?);
+    shared.log(Entry::Build(Build { measurement, commit, compilers })).await.map(Json)
+}
+
+/// It takes no token, since endorsers are other parties: the signature of one of the deployment's endorsers admits it.
+pub(super) async fn endorsement(
+    State(shared): State<Shared>,
+    body: Body,
+) -> Result<Json<Published>, Problem> {
+    let bad = |why: &dyn Display| Problem::bad_request("bad_endorsement", why);
+    let body = read_body(body, MAX_ENTRY_BYTES, BODY_TIMEOUT).await?;
+    let endorsement: Endorsement = decode(&body).map_err(|why| bad(&why))?;
+    if !shared.endorsers.includes(&endorsement.terms.endorser) {
+        let detail = "that key is not among this deployment's endorsers; ask its operator to add it";
+        return Err(Problem::new(StatusCode::FORBIDDEN, "unknown_endorser", detail));
+    }
+    let trust = shared.read(|catalog| Ok(catalog.trust().digest()))?;
+    endorsement.clone().check(&trust, &Ed25519).map_err(|why| bad(&why))?;
+    shared.log(Entry::Endorsement(endorsement)).await.map(Json)
 }
 
 pub(super) async fn model(State(shared): State<Shared>, body: Body) -> Result<Json<Published>, Problem> {

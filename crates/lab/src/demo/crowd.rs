@@ -96,7 +96,7 @@ impl Crowd {
             max_daily_delta: 1e-5,
             ..Limits::default()
         };
-        let config = Config::shared(deployment.trust()?, limits);
+        let config = Config::shared(deployment.trust()?, deployment.endorsers()?, limits);
         let front = match deployment.relays()?.pop() {
             Some(relay) => relay,
             None => deployment.fronts()?.remove(0),

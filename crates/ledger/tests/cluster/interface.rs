@@ -28,7 +28,9 @@ async fn entries_are_appended_once_through_any_replica_and_served_by_all() {
 #[tokio::test]
 async fn a_long_log_comes_in_pages() {
     let cluster = Cluster::new().started();
-    let large = |n| Entry::Build(Build { measurement: Hash([n; 32]), commit: "x".repeat(60_000) });
+    let large = |n| {
+        Entry::Build(Build { measurement: Hash([n; 32]), commit: "x".repeat(60_000), compilers: Vec::new() })
+    };
     let all: Vec<_> = (0..50).map(large).collect();
     cluster.append(&all).await;
     cluster.assert_serves(1, &all).await;

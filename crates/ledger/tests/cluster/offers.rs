@@ -7,7 +7,7 @@ use axum::{Router, routing::post};
 use bytes::Bytes;
 use ledger::Group;
 use protocol::{
-    Build, Catalog, Entry, GroupId, Hash, Key, KeyTerms, Model, PublicKey, Slot, decode, encode,
+    Build, Catalog, Entry, GroupId, Hash, Key, KeyTerms, Model, PublicKey, Slot, Subject, decode, encode,
     service::{KEYS_PATH, KeyRequest},
 };
 use transport::Party;
@@ -56,7 +56,14 @@ async fn offers_follow_groups_builds_models_and_days_across_a_change_of_leader()
     let (ledger, now, tomorrow) = (cluster.ledger(), Slot::at(START), Slot::at(START + 86_400));
 
     cluster.is_waiting_for("no build is logged").await;
-    cluster.append(&[Entry::Build(Build { measurement: BUILD, commit: "first".into() })]).await;
+    cluster
+        .append(&[Entry::Build(Build { measurement: BUILD, commit: "first".into(), compilers: Vec::new() })])
+        .await;
+    let endorse = |signer: endorsing::Signer| {
+        Entry::Endorsement(signer.endorse(&cluster.trust, [Subject::Build(BUILD)].into(), now.day()))
+    };
+    let [one, another, _] = crate::rig::endorsers().map(endorse);
+    cluster.append(&[one, another]).await;
     cluster.log(&ledger, |log| keys(log, now).len() == 1 && keys(log, tomorrow).len() == 1).await;
     cluster.is_waiting_for("group 0 has given no usable key").await;
 

@@ -164,6 +164,8 @@ impl Cluster {
             machines: self.peer_ports.iter().enumerate().map(machine).collect(),
             groups: self.groups.clone(),
             trust: self.trust.clone(),
+            endorsers: endorsing::policy_of(&endorsers()),
+            trial_endorsers: Vec::new(),
         }
     }
 
@@ -318,7 +320,11 @@ pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<
 
 /// Distinct entries, by number.
 pub fn entries(numbers: impl IntoIterator<Item = u32>) -> Vec<Entry> {
-    let build = |n: u32| Build { measurement: Hash::of(&n.to_be_bytes()), commit: n.to_string() };
+    let build = |n: u32| Build {
+        measurement: Hash::of(&n.to_be_bytes()),
+        commit: n.to_string(),
+        compilers: Vec::new(),
+    };
     numbers.into_iter().map(build).map(Entry::Build).collect()
 }
 
@@ -332,4 +338,8 @@ pub fn copy_folder(from: &Path, to: &Path) {
             false => drop(fs::copy(entry.path(), to.join(entry.file_name())).unwrap()),
         }
     }
+}
+
+pub fn endorsers() -> [endorsing::Signer; 3] {
+    [0xe1, 0xe2, 0xe3].map(|seed| endorsing::Signer::new(&[seed; 32]))
 }

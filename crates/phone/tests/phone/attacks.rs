@@ -89,7 +89,7 @@ fn a4_a_flood_cannot_push_out_a_proven_fork_or_keep_one_out() {
 fn an_honest_log_cannot_be_framed() {
     let mut world = World::new([job("a")]);
     let mut notes = Vec::new();
-    for size in 5..24 {
+    for size in 7..26 {
         world.pad_to(size);
         notes.push((size, world.view(0).checkpoint));
     }
@@ -101,7 +101,7 @@ fn an_honest_log_cannot_be_framed() {
             assert_eq!(evidence.verify(&world.trust.ledger), Ok(Finding::Undecided));
         }
     }
-    let unsigned = Evidence { ours: notes[1].1.replacen("\n6\n", "\n23\n", 1), theirs, proof: vec![] };
+    let unsigned = Evidence { ours: notes[1].1.replacen("\n8\n", "\n25\n", 1), theirs, proof: vec![] };
     assert!(unsigned.verify(&world.trust.ledger).is_err());
 }
 
@@ -212,8 +212,13 @@ fn a1_a_build_without_an_entry_gets_nothing() {
         world.publish_key(world.quoted(terms.clone(), holder));
         assert_eq!(world.refusal(&mut world.phone()), "unlogged-build");
     }
-    let logged = world.log(Entry::Build(Build { measurement: tampered, commit: "for all to see".into() }));
+    let logged = world.log(Entry::Build(Build {
+        measurement: tampered,
+        commit: "for all to see".into(),
+        compilers: Vec::new(),
+    }));
     world.offer.builds.push(logged);
+    world.offer.endorsements = [0, 1].map(|n| world.endorse(n, &[BUILD, tampered])).into();
     world.publish();
     world.check_in(&mut world.phone()).unwrap();
 }

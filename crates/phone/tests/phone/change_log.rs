@@ -41,7 +41,8 @@ impl Storage for Flash {
 }
 
 pub fn real(world: &World) -> Config {
-    Config::shared(world.trust.clone(), Limits::default()).with_clock(Arc::new(Stopped))
+    Config::shared(world.trust.clone(), world.endorsers.clone(), Limits::default())
+        .with_clock(Arc::new(Stopped))
 }
 
 #[test]

@@ -162,10 +162,11 @@ fn lists_cannot_fill_a_phone_at_once_or_little_by_little() {
 /// Otherwise whether a phone uploads would tell the operator which lists it had been given before.
 #[test]
 fn an_offer_at_the_limit_passes_whatever_the_phone_holds_already() {
+    const ENDORSEMENT_BYTES: usize = 137;
     let mut world = World::new([]);
     let mut regular = world.phone();
     for letter in ["a", "b"] {
-        let list = encode(&vec![letter.repeat(phone::MAX_OFFER_BYTES / 2 - 200)]);
+        let list = encode(&vec![letter.repeat(phone::MAX_OFFER_BYTES / 2 - 200 - ENDORSEMENT_BYTES)]);
         let (blob, bytes) = (world.blob(&list), list.len() as u64);
         let listed =
             job_with(letter, |job| job.dimensions[0].domain = Domain::Listed { blob, count: 1, bytes });

@@ -167,7 +167,7 @@ fn faults_at(write: usize) -> impl Iterator<Item = Fault> {
 #[test]
 fn any_write_may_fail_or_be_the_last_and_so_may_one_of_the_next_three() {
     let world = World::new([job("a")]);
-    let config = Config::shared(world.trust.clone(), Limits::default());
+    let config = Config::shared(world.trust.clone(), world.endorsers.clone(), Limits::default());
     let writes = live(&world, &config, &[]);
     assert!(writes > 20, "only {writes} writes");
     for first in (0..writes).flat_map(faults_at) {
@@ -215,7 +215,7 @@ fn a_warning_outlives_a_power_cut_though_the_write_before_it_failed() {
 #[test]
 fn no_failed_write_nor_the_next_loses_a_token() {
     let world = World::new([job("a")]).with_tokens();
-    let config = Config::shared(world.trust.clone(), Limits::default());
+    let config = Config::shared(world.trust.clone(), world.endorsers.clone(), Limits::default());
     for first in (0..live(&world, &config, &[])).flat_map(faults_at) {
         live(&world, &config, &[first]);
         faults_at(first.write + 1).for_each(|second| _ = live(&world, &config, &[first, second]));

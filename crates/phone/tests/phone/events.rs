@@ -18,8 +18,9 @@ fn schema() -> Schema {
 }
 
 fn app(world: &World) -> Phone<MemoryStorage> {
-    let config =
-        Config::disclosing(world.trust.clone(), Limits::for_tests()).unhidden().with_schema(schema());
+    let config = Config::disclosing(world.trust.clone(), world.endorsers.clone(), Limits::for_tests())
+        .unhidden()
+        .with_schema(schema());
     Phone::open(config, MemoryStorage::default()).unwrap()
 }
 

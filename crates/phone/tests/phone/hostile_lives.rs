@@ -60,7 +60,7 @@ fn live(seed: u64) -> (World, Vec<CheckedJob>) {
     let mut dice = ChaCha8Rng::seed_from_u64(seed);
     let jobs: Vec<_> = (0..dice.random_range(1..8)).map(|number| hostile_job(number, &mut dice)).collect();
     let mut world = World::new(jobs.clone());
-    let config = Config::shared(world.trust.clone(), Limits::default());
+    let config = Config::shared(world.trust.clone(), world.endorsers.clone(), Limits::default());
     let disk = Flaky(Rc::new(RefCell::new((MemoryStorage::default(), ChaCha8Rng::seed_from_u64(!seed)))));
     let restart = || Phone::open(config.clone(), disk.clone()).unwrap();
     let (mut phone, opts_out) = (restart(), [0.0, 0.03][seed as usize % 2]);

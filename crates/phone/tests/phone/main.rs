@@ -4,6 +4,7 @@ mod attacks;
 mod change_log;
 mod counting;
 mod crashes;
+mod endorsements;
 mod events;
 mod hostile_lives;
 mod issuer;

@@ -29,7 +29,7 @@ fn metered(epsilon: f64, start: Slot, days: u32, lengths: &[u32], noise: [f64; 2
 }
 
 /// Its budget of ρ = 0.0118 buys two uploads of one warning, at 0.005 each.
-fn two_uploads(first_day: u32, days: u32) -> Job {
+pub fn two_uploads(first_day: u32, days: u32) -> Job {
     metered(1.0, slot(first_day, 0), days, &[24], [10.0, 1000.0])
 }
 
@@ -128,7 +128,8 @@ fn a_day(world: &mut World, phone: &mut Phone<MemoryStorage>) -> Vec<bool> {
 #[test]
 fn no_receipt_brings_a_refund_and_holding_back_changes_nothing_that_the_operator_sees() {
     let mut world = World::new([two_uploads(0, 28)]);
-    let config = Config::disclosing(world.trust.clone(), Limits::default()).unhidden();
+    let config =
+        Config::disclosing(world.trust.clone(), world.endorsers.clone(), Limits::default()).unhidden();
     let mut phone = Phone::open(config, MemoryStorage::default()).unwrap();
     for verdict in [Verdict::Closed, Verdict::Refused] {
         world.verdict = verdict;

@@ -16,13 +16,17 @@ fn columns(object: &Json) -> Columns {
     object.as_object().unwrap().iter().map(|(name, json)| (name, value(json))).collect()
 }
 
+fn new_phone(trust: &Trust, vectors: &Json) -> Phone<MemoryStorage> {
+    let endorsers = serde_json::from_value(vectors["endorsers"].clone()).unwrap();
+    let config = Config::new(trust.clone(), endorsers, Limits::default());
+    Phone::open(config.unhidden(), MemoryStorage::default()).unwrap()
+}
+
 #[test]
 fn the_vectors_warnings_and_responses_give_the_vectors_record() {
     let vectors: Json = serde_json::from_str(include_str!("../../../../docs/protocol-vectors.json")).unwrap();
     let trust: Trust = decode(&bytes(&vectors["trust"]["bytes"])).unwrap();
-    let mut phone =
-        Phone::open(Config::new(trust.clone(), Limits::default()).unhidden(), MemoryStorage::default())
-            .unwrap();
+    let mut phone = new_phone(&trust, &vectors);
     phone.describe(columns(&vectors["phone"]["columns"])).unwrap();
     for warning in vectors["phone"]["warnings"].as_array().unwrap() {
         let action = Action::ALL.into_iter().find(|action| warning["action"] == action.name()).unwrap();
@@ -47,9 +51,7 @@ fn the_vectors_issuer_signs_a_token_that_picks_its_key() {
     let vectors: Json = serde_json::from_str(include_str!("../../../../docs/protocol-vectors.json")).unwrap();
     let (trust, tokens): (Trust, _) =
         (decode(&bytes(&vectors["trust"]["bytes"])).unwrap(), &vectors["tokens"]);
-    let mut phone =
-        Phone::open(Config::new(trust.clone(), Limits::default()).unhidden(), MemoryStorage::default())
-            .unwrap();
+    let mut phone = new_phone(&trust, &vectors);
     let [n, d] =
         ["modulus", "private_exponent"].map(|name| BigUint::from_bytes_be(&bytes(&tokens["issuer"][name])));
     let served = |request: &phone::Request| match (request.to, &request.body) {

@@ -14,9 +14,9 @@ use phone::{
 };
 use privacy::{Budget, Fraction};
 use protocol::{
-    Build, Catalog, Counter, Day, Dimension, Domain, Entry, GroupId, Job, Key, KeyTerms, Model, Offer,
-    Opener, ProvenEntry, PublicKey, ReleaseKind, Slot, Slots, Trust, Upload, UploadSecret, Verdict, View,
-    encode,
+    Build, Catalog, Counter, Day, Dimension, Domain, Endorsers, Entry, GroupId, Job, Key, KeyTerms, Model,
+    Offer, Opener, ProvenEntry, PublicKey, ReleaseKind, Slot, Slots, Subject, Trust, Upload, UploadSecret,
+    Verdict, View, encode,
 };
 use tlog::{Checkpoint, Hash, Policy, Signer, Tree};
 
@@ -33,6 +33,7 @@ pub type Sections = Vec<Vec<(u64, Vec<u64>)>>;
 #[derive(Clone)]
 pub struct World {
     pub trust: Trust,
+    pub endorsers: Endorsers,
     pub chip: Chip,
     pub catalog: Catalog,
     tree: Tree,
@@ -57,9 +58,18 @@ impl World {
     }
 
     pub fn with_runs_of(days_per_token: protocol::RunLength, jobs: impl IntoIterator<Item = Job>) -> Self {
+        Self::with_origin(ORIGIN, days_per_token, jobs)
+    }
+
+    /// `origin` is the name of its log.
+    pub fn with_origin(
+        origin: &str,
+        days_per_token: protocol::RunLength,
+        jobs: impl IntoIterator<Item = Job>,
+    ) -> Self {
         let vendor = Vendor::generate();
         let witnesses = (0..4).map(|n| witness(n).vkey()).collect();
-        let ledger = Policy { log: log().vkey(), witnesses, quorum: 3 };
+        let ledger = Policy { log: log(origin).vkey(), witnesses, quorum: 3 };
         let trust = Trust {
             deployment: "test".into(),
             no_noise_jobs: true,
@@ -71,6 +81,7 @@ impl World {
         let mut world = Self {
             catalog: Catalog::new(Arc::new(trust.clone())),
             trust,
+            endorsers: endorsing::policy_of(&[0, 1, 2].map(endorser)),
             chip: vendor.make_chip(),
             tree: Tree::default(),
             time: slots.start.time() + 10 * HOUR,
@@ -79,6 +90,7 @@ impl World {
                 serial: 0,
                 slots,
                 builds: vec![],
+                endorsements: vec![],
                 keys: vec![],
                 jobs: vec![],
                 models: vec![],
@@ -93,8 +105,11 @@ impl World {
             requests: Vec::new(),
             bytes_served: 0,
         };
-        world.offer.builds =
-            vec![world.log(Entry::Build(Build { measurement: BUILD, commit: "abc".into() }))];
+        world.offer.builds = vec![world.log(Entry::Build(Build {
+            measurement: BUILD,
+            commit: "abc".into(),
+            compilers: Vec::new(),
+        }))];
         world.offer.jobs = jobs.into_iter().map(|job| world.log(Entry::Job(job))).collect();
         world.renew();
         world
@@ -107,7 +122,7 @@ impl World {
     }
 
     pub fn config(&self) -> Config {
-        Config::new(self.trust.clone(), Limits::default()).unhidden()
+        Config::new(self.trust.clone(), self.endorsers.clone(), Limits::default()).unhidden()
     }
 
     pub fn phone(&self) -> Phone<MemoryStorage> {
@@ -115,7 +130,11 @@ impl World {
     }
 
     pub fn phone_with(&self, limits: Limits) -> Phone<MemoryStorage> {
-        Phone::open(Config::new(self.trust.clone(), limits).unhidden(), MemoryStorage::default()).unwrap()
+        Phone::open(
+            Config::new(self.trust.clone(), self.endorsers.clone(), limits).unhidden(),
+            MemoryStorage::default(),
+        )
+        .unwrap()
     }
 
     /// Logs `entry`, valid or not.
@@ -125,9 +144,19 @@ impl World {
         entry.id()
     }
 
+    /// Logs that endorser number `n` vouches for `builds`, from today on.
+    pub fn endorse(&mut self, n: u8, builds: &[Hash]) -> Hash {
+        let subjects = builds.iter().copied().map(Subject::Build).collect();
+        self.log(Entry::Endorsement(endorser(n).endorse(&self.trust, subjects, Slot::at(self.time).day())))
+    }
+
     pub fn pad(&mut self, label: &str, entries: u64) {
         for n in 0..entries {
-            self.log(Entry::Build(Build { measurement: Hash::default(), commit: format!("{label} {n}") }));
+            self.log(Entry::Build(Build {
+                measurement: Hash::default(),
+                commit: format!("{label} {n}"),
+                compilers: Vec::new(),
+            }));
         }
     }
 
@@ -183,6 +212,10 @@ impl World {
 
     fn renew(&mut self) {
         self.offer.slots = Slot::at(self.time).day().slots();
+        let named = self.offer.endorsements.iter().filter_map(|id| self.catalog.endorsements().get(id));
+        if self.endorsers.require(Subject::Build(BUILD), self.offer.slots.start.day(), named).is_err() {
+            self.offer.endorsements = [0, 1].map(|n| self.endorse(n, &[BUILD])).into();
+        }
         if self.issuer.is_some() {
             self.offer.issuers = self
                 .trust
@@ -197,7 +230,7 @@ impl World {
 
     pub fn checkpoint(&self) -> Checkpoint {
         let size = self.tree.size();
-        Checkpoint { origin: ORIGIN.into(), size, root: self.tree.root(size).unwrap() }
+        Checkpoint { origin: self.trust.ledger.log.name().into(), size, root: self.tree.root(size).unwrap() }
     }
 
     pub fn proven(&self, id: &Hash, size: u64) -> Option<ProvenEntry> {
@@ -211,7 +244,7 @@ impl World {
         let head = self.checkpoint();
         let cosignatures: String = (0..self.cosigners).map(|n| witness(n).cosign(&head, self.time)).collect();
         View {
-            checkpoint: log().sign(&head) + &cosignatures,
+            checkpoint: log(&head.origin).sign(&head) + &cosignatures,
             consistency: self.tree.consistency(since, head.size).unwrap_or_default(),
             offer: self.proven(&self.current, head.size).unwrap(),
             entries: self.offer.key_ids().filter_map(|id| self.proven(id, head.size)).collect(),
@@ -364,10 +397,15 @@ pub fn edit_view(change: impl Fn(&mut View)) -> impl FnMut(&Request, Response) -
     }
 }
 
-fn log() -> Signer {
-    Signer::log(ORIGIN, &[9; 32])
+fn log(origin: &str) -> Signer {
+    Signer::log(origin, &[9; 32])
 }
 
 fn witness(n: u8) -> Signer {
     Signer::witness(&format!("tally.test/w{n}"), &[n; 32])
+}
+
+/// The app's endorsers are numbers 0 to 2.
+pub fn endorser(n: u8) -> endorsing::Signer {
+    endorsing::Signer::new(&[0xe0 + n; 32])
 }

@@ -22,8 +22,10 @@ struct Log {
 impl Log {
     /// With one build and one job, whose day is over.
     fn new() -> Self {
-        let (build, job) =
-            (Entry::Build(Build { measurement: BUILD, commit: "abc".into() }), Entry::Job(job(|_| ())));
+        let (build, job) = (
+            Entry::Build(Build { measurement: BUILD, commit: "abc".into(), compilers: Vec::new() }),
+            Entry::Job(job(|_| ())),
+        );
         let mut log = Self { catalog: Catalog::new(Arc::new(trust())), build: build.id(), job: job.id() };
         log.push(build).unwrap();
         log.push(job).unwrap();
@@ -42,6 +44,7 @@ impl Log {
     fn offer(&mut self, keys: &[Hash], change: impl FnOnce(&mut Offer)) -> Result<Hash, Ignored> {
         let (serial, builds, jobs) = (self.catalog.offer_count(), vec![self.build], vec![self.job]);
         let mut offer = Offer {
+            endorsements: Vec::new(),
             serial,
             slots: DAY.slots(),
             builds,

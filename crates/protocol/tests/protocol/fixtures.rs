@@ -118,3 +118,7 @@ fn pair(seed: u8) -> Ed25519KeyPair {
 fn public(seed: u8) -> [u8; 32] {
     pair(seed).public_key().as_ref().try_into().unwrap()
 }
+
+pub fn endorsers() -> [endorsing::Signer; 3] {
+    [0xe1, 0xe2, 0xe3].map(|seed| endorsing::Signer::new(&[seed; 32]))
+}

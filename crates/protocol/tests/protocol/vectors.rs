@@ -1,17 +1,22 @@
 //! Keeps `docs/protocol-vectors.json` true. Its bytes are pinned: phones in the field depend on them.
 
-use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::Path,
+    sync::Arc,
+};
 
 use protocol::{
-    Build, Catalog, Cell, Close, Closing, Dimension, Domain, Entry, Hash, Header, Model, Offer, OfferedKey,
-    Opener, ProvenEntry, Release, ReleaseEntry, Row, TokenTerms, Upload, UploadSecret, Verdict, View, Weight,
-    encode, pick, seal, token_challenge,
+    Build, Catalog, Cell, Close, Closing, Day, Dimension, Domain, Entry, Hash, Header, MAX_ENDORSED_DAYS,
+    Model, Offer, OfferedKey, Opener, ProvenEntry, Release, ReleaseEntry, Row, Subject, TokenTerms, Upload,
+    UploadSecret, Verdict, View, Weight, encode, pick, seal, token_challenge,
 };
 use serde_json::json;
 use tlog::{Checkpoint, Tree};
 
 use crate::{
-    fixtures::{BUILD, DAY, ORIGIN, counter, hour, hours, job, kind, note, quoted, terms, trust},
+    fixtures::{BUILD, DAY, ORIGIN, counter, endorsers, hour, hours, job, kind, note, quoted, terms, trust},
     tokens,
 };
 
@@ -53,7 +58,15 @@ pub fn entries() -> Vec<Entry> {
         (job.dimensions, job.counters) = (vec![region.clone()], vec![]);
         (job.slots, job.releases) = (hours(0, 72), vec![kind(36, "1")]);
     }));
-    let build = Entry::Build(Build { measurement: BUILD, commit: "0123abc".into() });
+    let build = Entry::Build(Build {
+        measurement: BUILD,
+        commit: "0123abc".into(),
+        compilers: vec!["rustc version 1.95.0 (59807616e 2026-04-14)".into()],
+    });
+    let subjects = BTreeSet::from([Subject::Build(BUILD)]);
+    let [one, another] = [(0, 0), (2, MAX_ENDORSED_DAYS - 1)].map(|(endorser, days_ago)| {
+        Entry::Endorsement(endorsers()[endorser].endorse(&trust(), subjects.clone(), Day(DAY.0 - days_ago)))
+    });
     let files = ["model.toml", "weights.bin"].map(|name| (name.into(), Hash::of(name.as_bytes())));
     let model = Entry::Model(Model { version: 2, files: files.into() });
     let key = Entry::Key(quoted(terms(RECIPIENT), 0x30));
@@ -61,6 +74,7 @@ pub fn entries() -> Vec<Entry> {
         serial: 0,
         slots: DAY.slots(),
         builds: vec![build.id()],
+        endorsements: vec![one.id(), another.id()],
         keys: vec![key.id().into()],
         jobs: vec![warnings.id(), phones.id()],
         models: vec![model.id()],
@@ -71,7 +85,7 @@ pub fn entries() -> Vec<Entry> {
     let close = Entry::Close(Close { key: terms(RECIPIENT).public, slots: hours(0, 6), closing });
     let (job, share) = (warnings.id(), "1/2".parse().unwrap());
     let release = ReleaseEntry { job, slots: hours(0, 6), share, numbers: Hash::of(&encode(&release(job))) };
-    vec![build, model, warnings, phones, key, offer, close, Entry::Release(release)]
+    vec![build, model, warnings, phones, key, one, another, offer, close, Entry::Release(release)]
 }
 
 fn vectors() -> serde_json::Value {
@@ -94,11 +108,14 @@ fn vectors() -> serde_json::Value {
     for since in [0, 3] {
         let consistency = tree.consistency(since, size).unwrap();
         let view =
-            View { checkpoint: signed(size, time), consistency, offer: proven(5), entries: vec![proven(4)] };
+            View { checkpoint: signed(size, time), consistency, offer: proven(7), entries: vec![proven(4)] };
         responses.insert(format!("/v1/view/{since}"), hex::encode(encode(&view)));
     }
-    for (index, entry) in (0..4).zip(&entries) {
-        responses.insert(format!("/v1/entry/{}/{size}", entry.id()), hex::encode(encode(&proven(index))));
+    for index in [0, 1, 2, 3, 5, 6] {
+        responses.insert(
+            format!("/v1/entry/{}/{size}", entries[index as usize].id()),
+            hex::encode(encode(&proven(index))),
+        );
     }
 
     // Worked out by hand from the warnings below. The phone's own tests arrive at them by counting.
@@ -121,6 +138,7 @@ fn vectors() -> serde_json::Value {
     let warning = |version, category, score, action| json!({"model_version": version, "category": category, "score": score, "action": action});
     json!({
         "trust": {"value": trust, "bytes": hex::encode(encode(&trust)), "digest": trust.digest()},
+        "endorsers": endorsing::policy_of(&endorsers()),
         "entries": entries.iter().map(describe).collect::<Vec<_>>(),
         "key_digest": terms(RECIPIENT).digest(),
         "earlier_checkpoint": signed(3, time - 86_400),
@@ -158,7 +176,7 @@ fn vectors() -> serde_json::Value {
 fn with_tokens(earlier: &[Entry], time: u64, record: &[u8]) -> serde_json::Value {
     let run = trust().days_per_token.run_of(DAY);
     let (trust, (issuer, exponent)) = (trust().digest(), tokens::key_pair());
-    let Entry::Offer(free) = &earlier[5] else { panic!("it is the offer") };
+    let Entry::Offer(free) = &earlier[7] else { panic!("it is the offer") };
     let key = Entry::Key(quoted(terms(RECIPIENT + 1), 0x30));
     let keys = vec![free.keys[0], OfferedKey { id: key.id(), weight: Weight::new(201).unwrap() }];
     let issuers = vec![issuer.clone(), tokens::rfc_key()];
@@ -180,7 +198,7 @@ fn with_tokens(earlier: &[Entry], time: u64, record: &[u8]) -> serde_json::Value
             ),
             consistency: vec![],
             offer: proven(size - 1),
-            entries: [0, 1, 2, 3, 4, size - 2].map(proven).into(),
+            entries: [0, 1, 2, 3, 4, 5, 6, size - 2].map(proven).into(),
         };
         responses.insert(format!("/v1/view/{since}"), hex::encode(encode(&view)));
     }

@@ -132,7 +132,7 @@ impl World {
     }
 
     pub fn log_build(&mut self, measurement: Hash) -> Hash {
-        self.log(Entry::Build(Build { measurement, commit: "unknown".into() }))
+        self.log(Entry::Build(Build { measurement, commit: "unknown".into(), compilers: Vec::new() }))
     }
 
     pub fn log_job(&mut self, job: Job) -> Arc<CheckedJob> {
@@ -158,6 +158,7 @@ impl World {
     /// Offers `jobs` under `keys` for all of today, and names every build.
     pub fn log_offer(&mut self, keys: &[Hash], jobs: &[&CheckedJob]) -> Hash {
         self.log(Entry::Offer(Offer {
+            endorsements: Vec::new(),
             serial: self.catalog.offer_count(),
             gateway: None,
             issuers: self.issuers.clone(),

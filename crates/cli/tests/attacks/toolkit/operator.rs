@@ -12,8 +12,8 @@ use front::api::{self, ReleaseStanding};
 use host::ClockPlan;
 use phone::{Columns, Limits, MemoryStorage, Refusal, Request, Response, Warning};
 use protocol::{
-    Build, Catalog, Entry, GroupId, Hash, Job, Key, LogPosition, Offer, Release, Slot, Slots, Trust, Upload,
-    decode,
+    Build, Catalog, Endorsers, Entry, GroupId, Hash, Job, Key, LogPosition, Offer, Release, Slot, Slots,
+    Subject, Trust, Upload, decode,
 };
 use tempfile::TempDir;
 use tlog::{Checkpoint, Signer};
@@ -43,6 +43,7 @@ pub struct Operator {
     /// Runs every role but the aggregators.
     pub cluster: Cluster,
     pub trust: Trust,
+    pub endorsers: Endorsers,
     pub wiretap: Wiretap,
     /// The genuine build.
     pub build: Build,
@@ -89,9 +90,11 @@ impl Setup {
         Operator {
             groups: (0..self.shape.groups).map(group).collect(),
             trust: deployment.trust().unwrap(),
+            endorsers: deployment.endorsers().unwrap(),
             build: Build {
                 measurement: Hash::of(&fs::read(genuine_binary()).unwrap()),
                 commit: "test".into(),
+                compilers: Vec::new(),
             },
             https: Client::tls(deployment.tls().unwrap()),
             cluster: Cluster::new(deployment, Binaries::beside(TALLY)).unwrap(),
@@ -126,6 +129,7 @@ impl Operator {
         self.groups.iter().for_each(Group::launch);
         until("two days' keys", || self.catalog().keys().count() >= 2 * self.groups.len());
         let jobs = self.jobs.iter().cloned().map(Entry::Job);
+        let jobs = jobs.chain(self.endorsements_of(&[self.build.measurement]));
         self.append(&jobs.chain([Entry::Build(self.build.clone())]).collect::<Vec<_>>());
         until("two days' offers", || self.catalog().current_offer(DAY.slots().end).is_some());
         let log = self.log();
@@ -151,7 +155,7 @@ impl Operator {
         binary[at] = b'A';
         let path = self.folder.path().join("altered");
         fs::write(&path, &binary).unwrap();
-        (path, Build { measurement: Hash::of(&binary), commit: "altered".into() })
+        (path, Build { measurement: Hash::of(&binary), commit: "altered".into(), compilers: Vec::new() })
     }
 
     /// Sets every server's clock, the witnesses' too, to `hour` hours into [`DAY`]. Phones' clocks stay.
@@ -200,6 +204,20 @@ impl Operator {
         let ledger = self.cluster.deployment().ledger().unwrap();
         persist("an append", || wait(ledger.append(entries)));
         find("the entries", || Some(self.log()).filter(|log| entries.iter().all(|entry| log.has(entry))))
+    }
+
+    /// What each of the trial endorsers would sign for `builds` on the first day. Nothing is logged.
+    pub fn endorsements_of(&self, builds: &[Hash]) -> Vec<Entry> {
+        let subjects = || builds.iter().copied().map(Subject::Build).collect();
+        let signers = self.cluster.deployment().trial_endorsers().unwrap();
+        signers.iter().map(|it| Entry::Endorsement(it.endorse(&self.trust, subjects(), DAY))).collect()
+    }
+
+    /// Logs those, and returns their ids.
+    pub fn endorse(&self, builds: &[Hash]) -> Vec<Hash> {
+        let endorsements = self.endorsements_of(builds);
+        self.append(&endorsements);
+        endorsements.iter().map(Entry::id).collect()
     }
 
     /// Puts `blob` on the ledger's public shelf, and returns its name.
@@ -269,7 +287,7 @@ impl Operator {
     }
 
     pub fn phone_with(&self, limits: Limits, sites: &[u64]) -> Phone {
-        let config = phone::Config::new(self.trust.clone(), limits).unhidden();
+        let config = phone::Config::new(self.trust.clone(), self.endorsers.clone(), limits).unhidden();
         let mut phone = Phone::open(config, MemoryStorage::default()).unwrap();
         let warning = |site: &u64| Warning::new(Columns::default().integer("site", site.cast_signed()));
         phone.record_all(sites.iter().map(warning).collect()).unwrap();

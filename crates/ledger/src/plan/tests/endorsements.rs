@@ -1,0 +1,83 @@
+//! Offers name only what phones would accept, and change their endorsements as seldom as they can.
+
+use super::*;
+
+const THIRD: Hash = Hash([3; 32]);
+
+impl World {
+    fn go_to_day(&mut self, ahead: u32) {
+        self.now = hour(24 * ahead);
+        self.settle();
+    }
+
+    fn has_offer(&self) -> bool {
+        self.catalog.current_offer(self.now).is_some()
+    }
+
+    fn days_left(&self) -> u32 {
+        let endorsers = endorsing::policy_of(&self.endorsers);
+        endorsing::first_to_expire(&self.catalog, &endorsers, self.now.day()).unwrap().1
+    }
+}
+
+#[test]
+fn a_new_build_reads_nothing_until_two_endorsers_have_signed_and_the_old_one_goes_on_serving() {
+    for mut world in [World::new(&[OLD]), World::with_tokens(&[OLD])] {
+        world.settle();
+        world.log(Entry::Build(Build { measurement: THIRD, commit: "third".into(), compilers: Vec::new() }));
+        world.add_group(THIRD);
+        world.overdue = (0..9).map(|ahead| Day(TODAY.0 + ahead)).collect();
+        let is_a_reader = |world: &World| {
+            let keys = world.keys(world.now.plus(24));
+            keys.iter().any(|key| key.readers.contains(&THIRD))
+        };
+
+        world.endorse(0, &[THIRD]);
+        world.endorse(0, &[OLD, THIRD]);
+        world.go_to_day(1);
+        assert!(!is_a_reader(&world));
+
+        world.endorse(2, &[THIRD]);
+        world.go_to_day(2);
+        assert!(is_a_reader(&world));
+        let named = world.offer(world.now.plus(24)).endorsements.iter();
+        let named: Vec<_> = named.map(|id| &world.catalog.endorsements()[id]).collect();
+        for build in [OLD, THIRD] {
+            let endorsers = endorsing::policy_of(&world.endorsers);
+            assert!(
+                endorsers.require(Subject::Build(build), Day(TODAY.0 + 3), named.iter().copied()).is_ok()
+            );
+        }
+    }
+}
+
+#[test]
+fn offers_stop_when_the_endorsements_run_out_and_return_with_new_ones() {
+    let mut world = World::new(&[OLD]);
+    world.go_to_day(44);
+    assert_eq!((world.has_offer(), world.days_left()), (true, 1));
+    world.go_to_day(45);
+    assert_eq!((world.has_offer(), world.days_left()), (false, 0));
+
+    world.endorse(1, &[OLD]);
+    world.endorse(2, &[OLD]);
+    world.settle();
+    assert_eq!((world.has_offer(), world.days_left()), (true, 45));
+}
+
+#[test]
+fn trial_endorsers_renew_weekly_and_phones_are_shown_new_endorsements_only_every_six_weeks() {
+    let mut world = World { is_trial: true, ..World::new(&[OLD]) };
+    let mut named = Vec::new();
+    for day in 0..100 {
+        world.go_to_day(day);
+        assert!(world.days_left() >= 39);
+        named.push(world.offer(world.now).endorsements.clone());
+    }
+    assert_eq!(world.catalog.endorsements().len(), 2 * 15);
+    named.dedup();
+    assert_eq!(named.iter().map(Vec::len).collect::<Vec<_>>(), [2, 2, 2]);
+
+    world.go_to_day(500);
+    assert!(world.has_offer(), "a simulated clock may jump past the end of every endorsement");
+}
