@@ -30,6 +30,16 @@ The slot is past its grace or was lost, the ledger has its close, and no upload 
 We had also wanted "an upload that was only ever told `closed` is not counted". That is false: a front may send one batch
 to two replicas, and pass on the answer to the copy that came just after the close.
 
+## Two excuses were still too wide
+An independent check found a run in which a group lost its open slots a second time, and the judge passed it. The excuse ended at the first close of a
+newer slot, and there that close was the second, false report itself. It now ends at the group's first report of a loss too. The extension for a front that was
+cut off is gone, since [late evidence no longer costs later slots](one-rollback-costs-slots-once.md). With the bug planted again (`loss-reported-twice`), the same
+workload breaks `releases-arrive` 7 times and `closed-was-true` 453 times.
+
+An upload was allowed to be missing from an unconfirmed slot if any one front had been silenced. The promise is narrower: every front that knew must have been silenced,
+and the group must have logged nothing since. The judge now demands both, with two allowances, since it sees only what clients see. For two seconds after a receipt, perhaps only
+one front knows of it. And the first watermark to appear after a receipt may have been taken before it, so it takes two to prove that the ledger knew.
+
 ## Left open
 A group that acknowledges uploads for a long time before it notices a rollback is excused for those slots too. With a slow
 clock the excuse can also reach two slots beyond the last that was really lost, if the group logs them as lost.

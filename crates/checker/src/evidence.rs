@@ -24,6 +24,7 @@ pub struct Evidence {
     /// The phone's columns, then a warning's own.
     pub columns: Vec<String>,
     pub phone_columns: usize,
+    pub fronts: usize,
     pub limit: Option<history::Limit>,
     pub jobs: BTreeMap<u32, Job>,
     pub offers: BTreeMap<u32, history::Offer>,
@@ -123,10 +124,8 @@ pub struct Fault {
     pub at_ms: u64,
     pub undone_ms: u64,
     pub partitions: bool,
-    /// A front kept its memory, but the groups could not hear from it.
-    pub cuts_off_a_front: bool,
-    /// A front was cut off, or lost its memory.
-    pub hits_a_front: bool,
+    /// The fronts that it cut off, or whose memory it took.
+    pub fronts: Vec<String>,
     pub restores_disks: bool,
 }
 
@@ -172,8 +171,9 @@ impl Evidence {
 
     fn take(&mut self, event: Event) -> Result<(), &'static str> {
         match event {
-            Event::Start(Start { phone_columns, warning_columns, share }) => {
+            Event::Start(Start { phone_columns, warning_columns, fronts, share }) => {
                 require(share.is_none(), "one share cannot be judged without the others")?;
+                self.fronts = fronts.unwrap_or(1);
                 self.phone_columns = phone_columns.len();
                 self.columns = [phone_columns, warning_columns].concat();
             }
@@ -212,13 +212,11 @@ impl Evidence {
             }
             Event::Fault(fault) => {
                 let partitions = PARTITIONS.contains(&fault.action.as_str());
-                let hits_a_front = fault.nodes.iter().any(|node| node.starts_with("front"));
                 self.faults.push(Fault {
                     at_ms: fault.at_ms,
                     undone_ms: u64::MAX,
                     partitions,
-                    cuts_off_a_front: partitions && hits_a_front,
-                    hits_a_front,
+                    fronts: fault.nodes.iter().filter(|node| node.starts_with("front")).cloned().collect(),
                     restores_disks: fault.action == "restore-old-disk",
                 });
                 let takes_disk = ["wipe-disk", "restore-old-disk"].contains(&fault.action.as_str());

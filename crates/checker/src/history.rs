@@ -74,6 +74,9 @@ pub struct Start {
     pub phone_columns: Vec<String>,
     /// The columns that each warning adds to those.
     pub warning_columns: Vec<String>,
+    /// How many fronts the deployment has, if that is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fronts: Option<usize>,
     /// Which part of a run this is, if it is not all of one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub share: Option<Share>,
@@ -496,7 +499,9 @@ pub enum Logged {
         share: (u32, u32),
         numbers: String,
     },
-    Watermark,
+    Watermark {
+        group: u32,
+    },
     /// `endorser` is its name in the phones' policy. It is `None` for any other key, and if the signature is false.
     Endorsement {
         endorser: Option<String>,

@@ -3,15 +3,21 @@
 //! Such a loss excuses only what those disks held. A group's disks held the counts of the slots that had begun, and the
 //! numbers of releases that it had drawn. The ledger's disks held the numbers of releases that were already made.
 
-use std::{collections::HashMap, fmt};
+use std::{
+    collections::{BTreeSet, HashMap},
+    fmt,
+};
 
 use crate::{
     evidence::{Evidence, Upload},
-    history::{GRACE_SECONDS, Job, Logged, SLOT_SECONDS, Slots},
+    history::{Entry, GRACE_SECONDS, Job, Logged, SLOT_SECONDS, Slots},
 };
 
 /// A group cannot be sure of the time that phones saw, so it also gives up a slot that begins this soon.
 const LOOK_AHEAD_SECONDS: u64 = 600;
+/// Within this long, every front has heard from a group how far it has got. Until then only the one that passed on a
+/// receipt may know of it.
+const WATERMARK_SPREADS_MS: u64 = 2000;
 
 /// Every loss of a majority in a history, with the ledger's closes, which show how far each loss reached.
 pub struct Losses<'a> {
@@ -19,6 +25,8 @@ pub struct Losses<'a> {
     all: Vec<Loss>,
     /// In the ledger's order.
     closes: Vec<Close<'a>>,
+    /// For each entry, when a client first saw it.
+    first_seen: Vec<u64>,
 }
 
 /// One loss of a majority of disks.
@@ -44,12 +52,13 @@ pub struct Close<'a> {
 
 impl<'a> Losses<'a> {
     pub fn new(evidence: &'a Evidence) -> Self {
-        let closes = closes(evidence);
+        let first_seen = first_seen(evidence);
+        let closes = closes(evidence, &first_seen);
         let loss = |group, at_ms, last_slot| Loss { group, at_ms, time: evidence.time_at(at_ms), last_slot };
         let of_groups = (evidence.groups_lost.iter())
             .map(|&(group, at_ms)| loss(Some(group), at_ms, last_slot_held(evidence, &closes, group, at_ms)));
         let of_ledger = evidence.ledger_lost_ms.iter().map(|&at_ms| loss(None, at_ms, 0));
-        Self { evidence, all: of_groups.chain(of_ledger).collect(), closes }
+        Self { evidence, all: of_groups.chain(of_ledger).collect(), closes, first_seen }
     }
 
     /// Every close on the ledger.
@@ -79,7 +88,8 @@ impl<'a> Losses<'a> {
     }
 
     /// The rollback that allows an acknowledged `upload` to be missing from releases. It came after the upload's last
-    /// receipt, some front was unable to reveal it, and the group told engineers that it could not confirm the slot.
+    /// receipt, neither the ledger nor any front was able to reveal it, and the group told engineers that it could not
+    /// confirm the slot.
     pub fn of_unconfirmed(&self, upload: &Upload) -> Option<&Loss> {
         let key = &self.evidence.keys[&upload.key];
         let is_first_close = |close: &&Close| close.public == key.public && close.slots.contains(upload.slot);
@@ -90,11 +100,23 @@ impl<'a> Losses<'a> {
         };
         let loss = self.all.iter().find(is_later_rollback)?;
         let close = self.closes.iter().find(is_first_close)?;
-        let a_front_was_silenced = faults().any(|fault| {
-            fault.hits_a_front && fault.at_ms <= close.seen_ms && fault.undone_ms >= upload.last_saved_ms
-        });
-        (close.closing == "unconfirmed" && close.seen_ms >= loss.at_ms && a_front_was_silenced)
-            .then_some(loss)
+        let meanwhile =
+            faults().filter(|it| it.at_ms <= close.seen_ms && it.undone_ms >= upload.last_saved_ms);
+        let silenced: BTreeSet<_> = meanwhile.flat_map(|fault| &fault.fronts).collect();
+        let has_spread = upload.done_ms.saturating_add(WATERMARK_SPREADS_MS) < loss.at_ms;
+        let fronts_that_knew = if has_spread { self.evidence.fronts } else { 1 };
+        let could_go_unseen = silenced.len() >= fronts_that_knew && !self.was_logged_before(upload, loss);
+        (close.closing == "unconfirmed" && close.seen_ms >= loss.at_ms && could_go_unseen).then_some(loss)
+    }
+
+    /// Whether the ledger held a watermark that covers `upload` by the time of `loss`. The first one to appear after its
+    /// receipt may have been on its way already, but a group takes the next only after it has read that one back.
+    fn was_logged_before(&self, upload: &Upload, loss: &Loss) -> bool {
+        let is_in_between = |(entry, seen_ms): &(&Entry, &u64)| {
+            matches!(entry.logged, Logged::Watermark { group } if Some(group) == loss.group)
+                && (upload.done_ms..loss.at_ms).contains(seen_ms)
+        };
+        self.evidence.entries.iter().zip(&self.first_seen).filter(is_in_between).count() >= 2
     }
 
     /// A loss after which a group may have forgotten that it had drawn the noise of a release.
@@ -139,32 +161,28 @@ impl fmt::Display for Loss {
 
 /// The last slot that `group` may give up after it lost its disks at `lost_ms`.
 ///
-/// A group that comes back cannot tell when the loss happened, so it gives up every slot that has begun. It does so
-/// before it closes any newer slot, and so its first such close ends the excuse. The exception is a front that was cut
-/// off meanwhile: it may be the only one that can reveal a rollback, and the group cannot know until it is back.
+/// A group that comes back cannot tell when the loss happened, so it gives up every slot that has begun. The ledger shows
+/// that it was back as soon as it logs either a loss or the close of a newer slot. Evidence of the same loss may reach the
+/// group later still, from a front or on an old disk, but that excuses no slot which began after it was back.
 fn last_slot_held(evidence: &Evidence, closes: &[Close], group: u32, lost_ms: u64) -> u32 {
     let slot_at = |at_ms| {
         let slot = evidence.time_at(at_ms).saturating_add(LOOK_AHEAD_SECONDS) / SLOT_SECONDS;
         u32::try_from(slot).unwrap_or(u32::MAX)
     };
-    let recovered_after = |calm_ms| {
-        let is_newer = |close: &&Close| {
-            close.group == Some(group) && close.closing != "unused" && close.slots.end - 1 > slot_at(calm_ms)
-        };
-        closes.iter().find(is_newer).map_or(u64::MAX, |close| close.seen_ms)
-    };
     let own = evidence.faults.iter().filter(|fault| fault.at_ms == lost_ms);
-    let mut calm_ms = own.map(|fault| fault.undone_ms).max().unwrap_or(lost_ms);
-    for fault in evidence.faults.iter().filter(|fault| fault.cuts_off_a_front) {
-        if fault.at_ms <= recovered_after(calm_ms) {
-            calm_ms = calm_ms.max(fault.undone_ms);
-        }
-    }
-    slot_at(recovered_after(calm_ms).max(calm_ms))
+    let undone_ms = own.map(|fault| fault.undone_ms).max().unwrap_or(lost_ms);
+    let shows_it_is_back = |close: &&Close| match close.closing {
+        _ if close.group != Some(group) => false,
+        "unused" => false,
+        "lost" => close.seen_ms >= undone_ms,
+        _ => close.slots.end - 1 > slot_at(undone_ms),
+    };
+    let back_ms = closes.iter().find(shows_it_is_back).map_or(u64::MAX, |close| close.seen_ms);
+    slot_at(back_ms.max(undone_ms))
 }
 
-fn closes(evidence: &Evidence) -> Vec<Close<'_>> {
-    // `first_seen[n]` is when a client first accepted a checkpoint of more than n entries.
+/// For each entry, when a client first accepted a checkpoint that holds it.
+fn first_seen(evidence: &Evidence) -> Vec<u64> {
     let mut first_seen = vec![u64::MAX; evidence.entries.len()];
     for sighting in &evidence.sightings {
         let size = evidence.checkpoints[&sighting.checkpoint].size as usize;
@@ -175,8 +193,12 @@ fn closes(evidence: &Evidence) -> Vec<Close<'_>> {
     for index in (1..first_seen.len()).rev() {
         first_seen[index - 1] = first_seen[index - 1].min(first_seen[index]);
     }
+    first_seen
+}
+
+fn closes<'a>(evidence: &'a Evidence, first_seen: &[u64]) -> Vec<Close<'a>> {
     let (mut groups, mut closes) = (HashMap::new(), Vec::new());
-    for (entry, seen_ms) in evidence.entries.iter().zip(first_seen) {
+    for (entry, &seen_ms) in evidence.entries.iter().zip(first_seen) {
         match &entry.logged {
             Logged::Key { public, group, .. } => {
                 groups.entry(public).or_insert(*group);

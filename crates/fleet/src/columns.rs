@@ -56,12 +56,17 @@ fn link(index: u64) -> String {
 }
 
 /// The history's first line.
-pub fn start(workload: &Workload, share: Option<Share>) -> Start {
+pub fn start(workload: &Workload, fronts: usize, share: Option<Share>) -> Start {
     let names = |scope| {
         let within = workload.dimension.iter().filter(|dimension| dimension.scope == scope);
         within.map(|dimension| column(dimension).to_owned()).collect()
     };
-    Start { phone_columns: names(Scope::Phone), warning_columns: names(Scope::Warning), share }
+    Start {
+        phone_columns: names(Scope::Phone),
+        warning_columns: names(Scope::Warning),
+        fronts: Some(fronts),
+        share,
+    }
 }
 
 /// What the history says that an upload was made from.

@@ -224,7 +224,7 @@ fn logged(entry: Entry, trust: &Trust, endorsers: &Endorsers) -> Logged {
                 closing: closing.into(),
             }
         }
-        Entry::Watermark(_) => Logged::Watermark,
+        Entry::Watermark(entry) => Logged::Watermark { group: entry.group.0 },
         Entry::Endorsement(Endorsement { terms, signature }) => {
             let message = terms.message(&trust.digest());
             let is_genuine = Ed25519.is_valid(&terms.endorser.0.0, &message, signature.as_flattened());

@@ -129,15 +129,19 @@ async fn run_in(
 ) -> Result<Report> {
     let history = options.history.clone().unwrap_or_else(|| folder.join("history.jsonl"));
     let share = options.target.share();
-    let (label, began) = match &options.target {
-        Target::Local { .. } => (None, Instant::now()),
+    let (fronts, label, began) = match &options.target {
+        Target::Local { shape, .. } => (shape.fronts.into(), None, Instant::now()),
         Target::Running { deployment, start_s, .. } => {
             ensure!(workload.overtime_s == 0.0, "`overtime_s` needs a cluster whose clock is ours to set");
             let label = share.label(&(&workload, start_s), &deployment.trust()?);
-            ((share != Share::WHOLE).then_some(label), moment(start_s.saturating_mul(1000)))
+            (
+                deployment.fronts()?.len(),
+                (share != Share::WHOLE).then_some(label),
+                moment(start_s.saturating_mul(1000)),
+            )
         }
     };
-    let recorder = Recorder::create(&history, columns::start(&workload, label), began.into())?;
+    let recorder = Recorder::create(&history, columns::start(&workload, fronts, label), began.into())?;
     let (deployment, teardown) = match &options.target {
         &Target::Local { shape, checkpoint_bytes, days_per_token } => {
             check_victims(&workload, shape)?;

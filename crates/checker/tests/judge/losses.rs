@@ -16,12 +16,17 @@ fn lose_group(run: &mut Run, group: u32) {
 /// Has group 0 log these slots as lost, before its other closes. A client sees that entry at `seen_ms`.
 fn report_lost(run: &mut Run, start: u32, end: u32, seen_ms: u64) {
     let close = Logged::Close { public: "key".into(), slots: Slots { start, end }, closing: "lost".into() };
+    log_early(run, close, seen_ms);
+}
+
+/// Puts `logged` before all closes and releases, and before whatever was put there earlier.
+fn log_early(run: &mut Run, logged: Logged, seen_ms: u64) {
     run.log(Logged::Malformed);
     let entries = run.0.iter_mut().filter_map(|event| match event {
         Event::Entry(entry) => Some(&mut entry.logged),
         _ => None,
     });
-    entries.skip(OPENING).fold(close, |moved, place| std::mem::replace(place, moved));
+    entries.skip(OPENING).fold(logged, |moved, place| std::mem::replace(place, moved));
     run.0.insert(1, checkpoint(seen_ms as u32, OPENING + 1));
     run.add(saw(None, seen_ms as u32, None));
     find!(run, Saw, |it| it.shown == seen_ms as u32).at_ms = seen_ms;
@@ -56,21 +61,21 @@ fn a_group_may_lose_only_the_slots_that_had_begun_when_it_came_back() {
 }
 
 #[test]
-fn a_front_that_was_cut_off_may_reveal_a_loss_when_it_returns() {
-    let lose_late = |action| {
-        move |run: &mut Run| {
+fn a_second_report_of_the_same_loss_excuses_no_further_slot() {
+    for front_was_cut_off in [false, true] {
+        caught(&["releases-arrive"], |run| {
             lose_group(run, 0);
-            run.fault(LOSS_MS - 1, action, false);
-            find!(run, Fault, |it| it.at_ms == LOSS_MS - 1).nodes = vec!["front-1".into()];
-            run.add(Event::Undone(Undone { at_ms: 14 * HOUR_MS, began_ms: LOSS_MS - 1 }));
-            report_lost(run, 0, 9, 8 * HOUR_MS);
-            let slots = Slots { start: 9, end: 15 };
-            run.log(Logged::Close { public: "key".into(), slots, closing: "lost".into() });
+            if front_was_cut_off {
+                run.fault(LOSS_MS - 1, "isolate", false);
+                find!(run, Fault, |it| it.at_ms == LOSS_MS - 1).nodes = vec!["front-1".into()];
+                run.add(Event::Undone(Undone { at_ms: 14 * HOUR_MS, began_ms: LOSS_MS - 1 }));
+            }
+            // Neither report names a slot that began after the fault and before the second report.
+            report_lost(run, 7, 15, 14 * HOUR_MS);
+            report_lost(run, 0, 7, 7 * HOUR_MS - 20);
             run.answer(EXACT, 1, &Reply::Lost);
-        }
-    };
-    allowed(lose_late("isolate"));
-    caught(&["releases-arrive"], lose_late("kill"));
+        });
+    }
 }
 
 #[test]
@@ -89,8 +94,9 @@ fn the_ledger_may_lose_only_numbers_that_were_already_made() {
 
 #[test]
 fn an_acknowledged_upload_may_be_missing_only_after_a_loss_and_from_a_slot_that_was_marked_unconfirmed() {
-    let broken = |loss: Option<(u64, &str)>, also_killed: &str, closing: &str| {
+    let broken_after = |edit: fn(&mut Run), loss: Option<(u64, &str)>, also_killed: &str, closing: &str| {
         let mut run = Run::clean();
+        edit(&mut run);
         run.rows(SERIAL, 0).retain(|(serial, _)| *serial != 100);
         run.fault(31, "kill", false);
         find!(run, Fault, |it| it.at_ms == 31).nodes = vec![also_killed.into()];
@@ -103,6 +109,7 @@ fn an_acknowledged_upload_may_be_missing_only_after_a_loss_and_from_a_slot_that_
         let checks = run.judge().promises.into_iter().flat_map(|promise| promise.checks);
         checks.filter(|it| it.violations > 0).map(|it| it.check).collect::<Vec<_>>()
     };
+    let broken = |loss, also_killed, closing| broken_after(|_| {}, loss, also_killed, closing);
     // The other jobs still count that upload, and must agree with the list.
     let rollback = Some((30, "restore-old-disk"));
     let excused = broken(rollback, "front-1", "unconfirmed");
@@ -119,6 +126,25 @@ fn an_acknowledged_upload_may_be_missing_only_after_a_loss_and_from_a_slot_that_
             "{loss:?} {also_killed} {closing}"
         );
     }
+
+    let is_caught = |edit, at_ms| {
+        broken_after(edit, Some((at_ms, "restore-old-disk")), "front-1", "unconfirmed")
+            .contains(&"acknowledged-counted")
+    };
+    // A second front that stayed in touch reveals the rollback, once it has had time to hear of the upload.
+    let two_fronts: fn(&mut Run) = |run| find!(run, Start, |it| it.share.is_none()).fronts = Some(2);
+    assert_eq!(
+        [is_caught(two_fronts, 30), is_caught(two_fronts, 5000), is_caught(|_| {}, 5000)],
+        [false, true, false]
+    );
+    // So does the ledger, once the group has logged its progress.
+    let logged_twice: fn(&mut Run) = |run| {
+        [29, 28].into_iter().for_each(|seen_ms| log_early(run, Logged::Watermark { group: 0 }, seen_ms));
+        run.0.insert(1, checkpoint(27, OPENING + 2));
+        run.add(saw(None, 27, None));
+        find!(run, Saw, |it| it.shown == 27).at_ms = 29;
+    };
+    assert_eq!([is_caught(logged_twice, 28), is_caught(logged_twice, 30)], [false, true]);
 }
 
 #[test]

@@ -88,7 +88,12 @@ impl Run {
     }
 
     pub fn with_noise(noise: impl Fn(Place) -> i64) -> Self {
-        let start = Start { phone_columns: vec!["region".into()], warning_columns: vec![], share: None };
+        let start = Start {
+            phone_columns: vec!["region".into()],
+            warning_columns: vec![],
+            fronts: Some(1),
+            share: None,
+        };
         let mut run =
             Self(vec![Event::Start(start), Event::Limit(Limit { days: 28, epsilon: 8.0, delta: 1e-5 })]);
         run.0.extend([SERIAL, EXACT, NOISY, TWIN].map(|number| Event::Job(job(number))));

@@ -97,7 +97,12 @@ fn live(seed: u64) -> (World, Vec<CheckedJob>) {
 }
 
 fn history(world: &World, jobs: &[CheckedJob]) -> Vec<Event> {
-    let start = history::Start { phone_columns: vec![], warning_columns: vec!["n".into()], share: None };
+    let start = history::Start {
+        phone_columns: vec![],
+        warning_columns: vec!["n".into()],
+        fronts: None,
+        share: None,
+    };
     let key =
         history::Key { key: 0, public: String::new(), group: None, build: String::new(), readers: vec![] };
     let mut events = vec![
