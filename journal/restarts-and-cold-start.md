@@ -42,10 +42,10 @@ the clock; only this defence does.
 That was half of the fix, and its test looked only at the data. The good disks now won, but the old one held commits that their history lacked, so the
 group still reported a loss and gave up its open slots. A commit from before the history's first generation now counts for nothing, since that
 generation's own cold start reported it lost. The same reader then broke it again, with a group that was restored and not wiped: one disk from
-the branch that it had abandoned made it report a second loss, of 808 saved uploads that two good disks held. **That is not mended.** We tried (`b0b43fc`) to ignore a
+the branch that it had abandoned made it report a second loss, of 808 saved uploads that two good disks held. We first tried (`b0b43fc`) to ignore a
 disk whose machine has voted in a later generation. The workload's lost releases fell from 35 to 15, but the attack A22 then failed: a disk from a clone looks
 exactly the same, and there the other disks really do lack acknowledged uploads. A needless report of loss is better than a short total, so we took it out again.
-To tell the two apart, a group would have to remember which branches it has already reported lost.
+[One rollback costs slots once](one-rollback-costs-slots-once.md) has the fix that stayed.
 
 ## Never disturbing a quorum
 A cold start opens with a poll that changes nothing and needs an answer from every member, so a working leader is always seen. If the

@@ -88,8 +88,9 @@ impl Group {
         self.state.checkpoint().into_iter().map(|part| (part.bytes)()).collect()
     }
 
-    pub fn cold_started(&mut self, generation: u64, may_have_lost: bool) {
-        self.state.cold_started(generation, may_have_lost);
+    pub fn cold_started(&mut self, number: u64, may_have_lost: bool) {
+        let generation = replica::Generation { number, tag: number };
+        self.state.cold_started(generation, may_have_lost.then_some(replica::Loss::Anything));
     }
 
     pub fn apply(&mut self, order: &Order) -> Vec<Vec<Verdict>> {

@@ -88,7 +88,7 @@ ENTRY = choice(
     offer=OFFER,
     close=fields(key=B32, slots=SLOTS, closing=CLOSING),
     release=fields(job=B32, slots=SLOTS, share=FRACTION, numbers=B32),
-    watermark=fields(group=U32, generation=fixed(8), batches=fixed(8)),
+    watermark=fields(group=U32, generation=fixed(16), batches=fixed(8)),
     endorsement=fields(terms=ENDORSEMENT_TERMS, signature=B64),
 )
 

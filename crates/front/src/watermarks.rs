@@ -12,7 +12,7 @@ use std::{
 };
 
 use protocol::{
-    Watermark, decode, encode,
+    Generation, Watermark, decode, encode,
     service::{FrontId, MAX_WATERMARKS, Reminder, ReminderAnswer, WATERMARK_HEADER, WATERMARKS_PATH},
 };
 use transport::{Client, HeaderMap, Method};
@@ -24,7 +24,7 @@ static FRONT_ID: LazyLock<FrontId> = LazyLock::new(|| RandomState::new().hash_on
 
 /// For each generation of one group, the furthest watermark that no later generation has answered for.
 #[derive(Clone, Default)]
-pub struct Watermarks(Arc<Mutex<BTreeMap<u64, u64>>>);
+pub struct Watermarks(Arc<Mutex<BTreeMap<Generation, u64>>>);
 
 impl Watermarks {
     /// Keeps the watermark that came with an answer to a batch.
@@ -61,7 +61,7 @@ impl Watermarks {
         *batches = theirs.batches.max(*batches);
     }
 
-    fn held(&self) -> MutexGuard<'_, BTreeMap<u64, u64>> {
+    fn held(&self) -> MutexGuard<'_, BTreeMap<Generation, u64>> {
         self.0.lock().expect("no holder panics")
     }
 }
@@ -72,8 +72,8 @@ mod tests {
 
     #[test]
     fn a_watermark_is_kept_until_a_later_generation_has_seen_that_very_one() {
-        let (at, watermarks) =
-            (|generation, batches| Watermark { generation, batches }, Watermarks::default());
+        let at = |number, batches| Watermark { generation: Generation { number, nonce: 0 }, batches };
+        let watermarks = Watermarks::default();
         watermarks.replace(&[], at(1, 9));
         watermarks.replace(&[at(1, 9)], at(1, 5));
         assert_eq!(watermarks.all(), [at(1, 9)], "a follower that is behind takes nothing back");

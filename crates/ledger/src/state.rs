@@ -201,7 +201,7 @@ impl StateMachine for State {
         true
     }
 
-    fn cold_started(&mut self, _generation: u64, _may_have_lost: bool) {
+    fn cold_started(&mut self, _: replica::Generation, _: Option<replica::Loss>) {
         // Three old disks look as whole as three current ones, so the witnesses are asked either way.
         self.gate = Gate::Unchecked;
     }

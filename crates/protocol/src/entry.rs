@@ -103,14 +103,24 @@ pub struct ReleaseEntry {
     pub numbers: Hash,
 }
 
+/// The life of a group from one cold start to the next.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Generation {
+    /// Usually the time of the cold start, so that it orders generations even across a rollback.
+    #[serde(with = "postcard::fixint::le")]
+    pub number: u64,
+    /// Drawn at random by the cold start.
+    #[serde(with = "postcard::fixint::le")]
+    pub nonce: u64,
+}
+
 /// A position in a group's history. A group that is shown one which it lacks was rolled back.
 ///
 /// Its size is fixed, so that a checkpoint which holds one has the same size in every run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Watermark {
-    /// Drawn at random by each cold start.
-    #[serde(with = "postcard::fixint::le")]
-    pub generation: u64,
+    /// The generation that reached it.
+    pub generation: Generation,
     /// Rises whenever that generation commits a batch of uploads, and a few times besides.
     #[serde(with = "postcard::fixint::le")]
     pub batches: u64,

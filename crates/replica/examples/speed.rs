@@ -36,7 +36,7 @@ impl StateMachine for Sink {
 
     fn apply(&mut self, _: Bytes) {}
 
-    fn cold_started(&mut self, _: u64, _: bool) {}
+    fn cold_started(&mut self, _: replica::Generation, _: Option<replica::Loss>) {}
 
     fn checkpoint(&self) -> Vec<Part> {
         Vec::new()

@@ -10,6 +10,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use crate::cold_start::{Generation, Loss};
+
 /// The most that one command, or one reply, may take once encoded.
 pub const MAX_COMMAND_BYTES: usize = 32 << 20;
 
@@ -30,11 +32,9 @@ pub trait StateMachine: Send + Sync + Sized + 'static {
 
     /// Applied in log order at the start of each generation, the very first included.
     ///
-    /// `may_have_lost` is true if empty and lost machines were a majority. That is so at a group's
-    /// first start too, which nothing here can tell from the loss of every disk.
-    ///
-    /// `generation` is drawn at random, so it differs even between two starts from the same backup.
-    fn cold_started(&mut self, generation: u64, may_have_lost: bool);
+    /// The tag of `generation` is drawn at random, so it differs even between two starts from the same backup.
+    /// `loss` says which acknowledged commands the state may lack.
+    fn cold_started(&mut self, generation: Generation, loss: Option<Loss>);
 
     /// Must be quick: the slow work goes in [`Part::bytes`], which runs in the background.
     fn checkpoint(&self) -> Vec<Part>;

@@ -31,6 +31,7 @@ mod store;
 pub use api::{
     Config, Failure, MAX_COMMAND_BYTES, Machine, Part, Role, StartError, StateMachine, Status, Unavailable,
 };
+pub use cold_start::{Generation, Loss};
 #[cfg(fuzzing)]
 pub use disk::fuzzing;
 pub use handle::Replica;

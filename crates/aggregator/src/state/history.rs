@@ -6,13 +6,16 @@
 //!
 //! A generation's first watermark is also its nonce. The generation is named at random, so a witnessed checkpoint
 //! that holds this watermark is newer than the cold start, and holds all that was closed or released before it.
+//!
+//! That checkpoint's time also bounds what a rollback can have cost. A generation that was abandoned had ended by the
+//! time the next of ours started, so it cannot have counted for any slot that began later.
 
 use std::collections::VecDeque;
 
-use protocol::{Entry, Watermark, WatermarkEntry};
+use protocol::{Entry, Generation, Watermark, WatermarkEntry};
 use serde::{Deserialize, Serialize};
 
-use super::{Doubt, Service, State};
+use super::{Service, State};
 
 /// A watermark that was not shown for this many cold starts is taken for a loss.
 const MAX_PAST_GENERATIONS: usize = 256;
@@ -27,9 +30,27 @@ pub(super) struct History {
     past: VecDeque<Watermark>,
     /// The witnessed time at which this generation's first watermark was read back from the ledger.
     pub started_at: Option<u64>,
+    /// The same for every generation that got so far, oldest first.
+    starts: VecDeque<Start>,
+    /// What generations with a lower number than this may have lost has been marked lost already.
+    pub reported_before: Number,
     /// The last of this generation's watermarks that the ledger holds, and the witnessed time when it was read.
     logged: (Watermark, u64),
 }
+
+/// When a generation started.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Start {
+    /// The generation's number.
+    pub number: Number,
+    /// A witnessed time that is no earlier than its cold start.
+    #[serde(with = "postcard::fixint::le")]
+    pub time: u64,
+}
+
+/// The number of a generation, in a fixed size.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Number(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl State {
     /// Where the group's history has got to.
@@ -69,7 +90,7 @@ impl State {
             self.history.remember(Watermark { batches: u64::MAX, ..shown });
             // So that a rollback to before this doubt is noticed in its turn.
             self.history.step();
-            self.doubt(Doubt::SlotsBeforeStart);
+            self.doubt_generations_up_to(shown.generation.number);
         }
     }
 
@@ -90,7 +111,7 @@ impl State {
             state.catalog.index_of(&entry.id()).is_some()
         };
         if self.awaits_ledger() && is_logged(self, self.history.first()) {
-            self.history.started_at = Some(self.catalog.position().time());
+            self.history.note_start(self.catalog.position().time());
             self.fronts.note_start(self.last_slot_in_use());
         }
         if matches!(self.service(), Service::Resuming(awaited) if is_logged(self, awaited)) {
@@ -102,7 +123,14 @@ impl State {
 impl Default for History {
     fn default() -> Self {
         let none = Watermark::default();
-        Self { now: none, past: [none; MAX_PAST_GENERATIONS].into(), started_at: Some(0), logged: (none, 0) }
+        Self {
+            now: none,
+            past: [none; MAX_PAST_GENERATIONS].into(),
+            started_at: Some(0),
+            starts: [Start::default(); MAX_PAST_GENERATIONS].into(),
+            reported_before: Number(0),
+            logged: (none, 0),
+        }
     }
 }
 
@@ -111,10 +139,22 @@ impl History {
         self.now.batches += 1;
     }
 
-    pub fn begin(&mut self, generation: u64) {
+    pub fn begin(&mut self, generation: Generation) {
         let ended = std::mem::replace(&mut self.now, Watermark { generation, batches: 0 });
         self.remember(ended);
         self.started_at = None;
+    }
+
+    /// The first start after the generation numbered `number`, or the latest start if none is known to be after it.
+    pub fn start_after(&self, number: u64) -> Start {
+        let latest = self.starts[MAX_PAST_GENERATIONS - 1];
+        self.starts.iter().copied().find(|start| start.number.0 > number).unwrap_or(latest)
+    }
+
+    fn note_start(&mut self, time: u64) {
+        self.started_at = Some(time);
+        self.starts.pop_front();
+        self.starts.push_back(Start { number: Number(self.now.generation.number), time });
     }
 
     fn first(&self) -> Watermark {

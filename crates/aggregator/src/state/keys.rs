@@ -15,8 +15,10 @@ pub(crate) const MAX_MINTS_PER_DAY: u32 = 64;
 
 pub(super) struct HeldKey {
     pub terms: KeyTerms,
-    /// Erased once nothing can need it. The rest stays, so that the key is not taken for one that was lost.
+    /// Erased once the key has expired, whatever releases are still to come. They need only the counts.
     pub secret: Option<Secret>,
+    /// It has expired, and no release needs its counts. It stays, so that it is not taken for a key that was lost.
+    pub is_finished: bool,
     /// A slot is open until it is here.
     pub closings: BTreeMap<Slot, Closing>,
     /// How many uploads were counted in each open slot that has been sent any.
@@ -44,6 +46,16 @@ impl State {
         self.minted_today
     }
 
+    /// Erases the secret of each key whose last slot ended longer ago than any phone goes on resending. So an intruder
+    /// who comes later, with old disks and recorded uploads, finds an enclave that will not open them.
+    pub(super) fn erase_expired_secrets(&mut self) {
+        let oldest_in_use = Slot::first_not_overdue(self.catalog.position().time());
+        for key in self.keys.values_mut().filter(|key| key.terms.slots.end <= oldest_in_use) {
+            // The next snapshot takes the place of the files that hold it.
+            self.has_stale_files |= key.secret.take().is_some();
+        }
+    }
+
     pub(super) fn mint(&mut self, group: GroupId, request: KeyRequest, secret: Secret) {
         if self.key_for(group, &request).is_none() && self.minted_today < MAX_MINTS_PER_DAY {
             self.minted_today += 1;
@@ -56,7 +68,14 @@ impl State {
 
 impl HeldKey {
     pub fn new(terms: KeyTerms, secret: Option<Secret>, closings: BTreeMap<Slot, Closing>) -> Self {
-        Self { terms, secret, closings, uploads: BTreeMap::new(), counts: Counts::default() }
+        Self {
+            terms,
+            secret,
+            is_finished: false,
+            closings,
+            uploads: BTreeMap::new(),
+            counts: Counts::default(),
+        }
     }
 }
 

@@ -30,11 +30,11 @@ use std::{collections::BTreeMap, error::Error, sync::Arc};
 
 use bytes::Bytes;
 use protocol::{
-    Advance, Catalog, Entry, GroupId, Hash, PublicKey, ReleaseEntry, Slot, Slots, Trust, Verdict, Watermark,
-    decode,
+    Advance, Catalog, Entry, Generation, GroupId, Hash, PublicKey, ReleaseEntry, Slot, Slots, Trust, Verdict,
+    Watermark, decode,
     service::{KeyRequest, Reminder},
 };
-use replica::{Part, StateMachine};
+use replica::{Loss, Part, StateMachine};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
@@ -125,6 +125,7 @@ impl State {
         if today(&self.catalog) > before {
             self.minted_today = 0;
         }
+        self.erase_expired_secrets();
         if taken && !entries.is_empty() {
             self.compare_closes_with_ledger();
             for entry in entries {
@@ -193,12 +194,14 @@ impl StateMachine for State {
         Reply { verdicts, watermark: self.watermark() }
     }
 
-    fn cold_started(&mut self, generation: u64, may_have_lost: bool) {
-        self.history.begin(generation);
+    fn cold_started(&mut self, generation: replica::Generation, loss: Option<Loss>) {
+        self.history.begin(Generation { number: generation.number, nonce: generation.tag });
         self.fronts.await_all();
         self.grace.service = Service::Resuming(self.watermark());
-        if may_have_lost {
-            self.doubt(Doubt::SlotsBeforeStart);
+        match loss {
+            Some(Loss::UpTo(newest)) => self.doubt_generations_up_to(newest.number),
+            Some(Loss::Anything) => self.doubt_generations_up_to(u64::MAX),
+            None => {}
         }
     }
 

@@ -7,16 +7,13 @@ use std::{
 
 use bytes::Bytes;
 use protocol::{
-    Catalog, CheckedJob, CheckedKey, Closing, GroupId, Hash, PublicKey, ReleaseEntry, Scheduled, Slot, Slots,
+    Catalog, CheckedJob, CheckedKey, Closing, GroupId, Hash, PublicKey, ReleaseEntry, Scheduled, Slots,
     Standing, coordinator,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{Partial, State};
 use crate::draft::reveal;
-
-/// How long after its last slot a key is kept, so that late retries can still be told `closed`.
-const KEPT_FOR_SLOTS: u32 = 24;
 
 /// A release that this group coordinates and has no draft of.
 pub(crate) struct Due {
@@ -149,20 +146,16 @@ impl State {
             Some(winner) => winner == draft.entry && draft.is_whole(),
             None => may_yet_be_charged(catalog, &draft.entry),
         });
-        let now = Slot::at(catalog.position().time());
-        for key in self.keys.values_mut().filter(|key| key.secret.is_some() && !key.closings.is_empty()) {
+        for key in self.keys.values_mut().filter(|key| !key.is_finished && !key.closings.is_empty()) {
             let outstanding = outstanding(catalog, key.terms.slots);
             let needed = |job: &Hash, window: &Slots| {
                 outstanding.keys().any(|(j, slots)| j == job && slots.covers(*window))
             };
             self.has_stale_files |= key.counts.retain(needed);
-            if outstanding.is_empty()
+            key.is_finished = key.secret.is_none()
                 && key.open_slots().next().is_none()
                 && !key.has_leftovers()
-                && now >= key.terms.slots.end.plus(KEPT_FOR_SLOTS)
-            {
-                key.secret = None;
-            }
+                && outstanding.is_empty();
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, path::Path};
 
-use protocol::Job;
+use protocol::{Job, service::Outcome};
 
 use crate::toolkit::{files::Files, jobs::*, *};
 
@@ -13,6 +13,36 @@ const FIRST_BLOCK: usize = counting::Block::RECORDS;
 
 /// Changes a disk, given an older copy of it.
 type Tampering = fn(&mut Files, &Files);
+
+/// A damaged upload shows whether the enclave tried to open it, since only then can it be called invalid.
+#[test]
+fn a_recorded_upload_is_not_opened_by_old_disks_under_the_old_ledger_or_the_present_one() {
+    let operator = Operator::start();
+    let (group, recorded) = (operator.group(), operator.uploads([1]).remove(0));
+    let mut damaged = recorded.to_vec();
+    *damaged.last_mut().unwrap() ^= 1;
+    let batch = [recorded, damaged.into()];
+    assert!(matches!(group.deliver(&batch)[..], [Outcome::Receipt(_), Outcome::Invalid]));
+    let old_disks = group.back_up();
+    // The old ledger holds the nonces of two earlier starts, one of them from these very disks.
+    group.start();
+    let old_ledger = operator.log();
+    group.kill();
+    operator.advance_to(48);
+
+    operator.roll_back(&old_disks);
+    group.gateway.show(Some(old_ledger));
+    group.start();
+    until("the old ledger to be read", || group.gateway.times_shown() > 1);
+    for (replica, upload) in group.replicas.iter().flat_map(|it| batch.iter().map(move |upload| (it, upload)))
+    {
+        assert!(replica.try_deliver(std::slice::from_ref(upload)).is_err());
+    }
+
+    group.gateway.show(None);
+    group.start();
+    assert_eq!(group.deliver(&batch), [Outcome::Unknown; 2]);
+}
 
 #[test]
 fn a16_repeated_omitted_or_swapped_files_and_records_are_detected_and_rebuilt() {

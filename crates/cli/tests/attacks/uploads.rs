@@ -122,12 +122,13 @@ fn a10_an_upload_replayed_after_the_clocks_have_expired_its_id_is_not_counted_ag
     group.gateway.show(Some(morning));
     group.start();
     until("the group to be shown the morning", || group.gateway.times_shown() > 1);
-    group.expect(&upload, Verdict::Closed);
+    assert!(group.replicas.iter().all(|replica| replica.try_deliver(&upload).is_err()), "it opens nothing");
 
     group.gateway.show(None);
     operator.advance_to(3);
     // The window's last slot has its grace only once the group is in service again.
     group.start();
+    group.expect(&upload, Verdict::Closed);
     operator.advance_to(5);
     assert_eq!(uploads(&operator.release(&dense(), dense().slots).unwrap()), once_each([1]));
 }

@@ -50,3 +50,17 @@ fn p6_one_disk_from_before_the_whole_group_was_wiped_loses_nothing_further() {
         ]"#);
     assert!(run.count("/releases/lost") > 0 && run.count("/releases/released") > 0);
 }
+
+/// The rollback loses the hours that were open then. One disk from the history that it abandoned must lose no more.
+#[test]
+fn p6_one_disk_from_the_history_that_a_rollback_abandoned_loses_nothing_further() {
+    let run = run(r#"
+        days = 0.5
+        phase = [{ duration_s = 36, rate = 100 }]
+        fault = [
+          { at_s = 16, action = "restore-old-disk", role = "aggregator", count = 3, for_s = 1, age_s = 6 },
+          { at_s = 26, action = "restore-old-disk", role = "aggregator-follower", for_s = 1, age_s = 11 },
+          { at_s = 26.2, action = "kill-all", role = "aggregator", for_s = 1.5 },
+        ]"#);
+    assert!(run.count("/releases/lost") > 0 && run.count("/releases/released") > 0);
+}

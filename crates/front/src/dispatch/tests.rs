@@ -260,7 +260,8 @@ async fn answer(State((mut mood, batches)): FakeState, body: Body) -> Result<Res
         Mood::Losing if batch[0] == upload(0) => std::future::pending().await,
         _ => {}
     }
-    let watermark = [(WATERMARK_HEADER, hex::encode(encode(&Watermark { generation: 1, batches: 1 })))];
+    let watermark =
+        [(WATERMARK_HEADER, hex::encode(encode(&Watermark { batches: 1, ..Default::default() })))];
     Ok((watermark, encode(&batch.iter().map(|upload| receipt(upload)).collect::<Vec<_>>())).into_response())
 }
 

@@ -203,7 +203,7 @@ impl Group {
         if !polled.is_empty() || !holds_promise {
             return None;
         }
-        let Decision::Start(Plan { winner, voters, lineage, may_have_lost }) = decide(SIZE, promised) else {
+        let Decision::Start(Plan { winner, voters, lineage, loss }) = decide(SIZE, promised) else {
             return None;
         };
         if at != winner {
@@ -214,7 +214,7 @@ impl Group {
             let voters: BTreeSet<_> = voters.into_iter().map(seat).collect();
             let roster = Roster { members: voters.clone(), voters: vec![voters] };
             let founder = Member { target, vote: (0, target.id), leads: false };
-            self.machine_mut(at).append(founder, Some(roster), Some((lineage.clone(), may_have_lost)));
+            self.machine_mut(at).append(founder, Some(roster), Some((lineage.clone(), loss.is_some())));
         } else {
             return None;
         }

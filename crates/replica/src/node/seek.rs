@@ -167,7 +167,7 @@ async fn coordinate<S: StateMachine>(node: &Arc<Node<S>>, polled: Reports) -> Op
     begin(plan.winner).await?;
 
     let (number, winner) = (plan.lineage.ordinal(), node.peers.name(plan.winner));
-    if plan.may_have_lost && !plan.lineage.0.is_empty() {
+    if plan.loss.is_some() && !plan.lineage.0.is_empty() {
         tracing::error!(
             "generation {number} starts from the log of {winner}; acknowledged commands may be lost"
         );

@@ -39,7 +39,7 @@ impl StateMachine for Stateless {
 
     fn apply(&mut self, (): ()) {}
 
-    fn cold_started(&mut self, _: u64, _: bool) {}
+    fn cold_started(&mut self, _: crate::Generation, _: Option<crate::Loss>) {}
 
     fn checkpoint(&self) -> Vec<Part> {
         Vec::new()

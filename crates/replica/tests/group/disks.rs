@@ -116,7 +116,7 @@ async fn f11_a_damaged_log_counts_as_empty_rather_than_short() {
         edit(&segments(&group.folder(machine))[0], |bytes| bytes[30] ^= 1);
     }
     group.start_all().await;
-    assert_eq!(group.read(0, |it| it.cold_starts.last().copied()).await, Some(true));
+    assert_eq!(group.read(0, |it| it.losses().pop()).await, Some(Some(replica::Loss::Anything)));
     assert_eq!((group.set_aside(0), group.set_aside(1), group.set_aside(2)), (1, 1, 0));
 }
 

@@ -286,7 +286,10 @@ impl Group {
             let (lacking, notes, cold_starts) = self.read(machine, look).await;
             assert_eq!(lacking, BTreeSet::new(), "machine {machine} lacks acknowledged notes");
             assert!(notes.starts_with(&previous), "machine {machine} has another history");
-            assert!(!cold_starts[1..].contains(&true), "a loss was reported: {cold_starts:?}");
+            assert!(
+                cold_starts[1..].iter().all(|(_, loss)| loss.is_none()),
+                "a loss was reported: {cold_starts:?}"
+            );
             previous = notes;
         }
     }

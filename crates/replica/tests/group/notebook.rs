@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::error::Error;
 
 use bytes::Bytes;
-use replica::{Part, StateMachine};
+use replica::{Generation, Loss, Part, StateMachine};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -19,12 +19,17 @@ pub enum Command {
 pub struct Notebook {
     /// In the order applied, repeats included.
     pub notes: Vec<u64>,
-    /// What each cold start said about losses.
-    pub cold_starts: Vec<bool>,
+    /// The generation that each cold start began, and the loss that it reported.
+    pub cold_starts: Vec<(Generation, Option<Loss>)>,
     pub frozen: Vec<Bytes>,
 }
 
 impl Notebook {
+    /// What each cold start said about losses.
+    pub fn losses(&self) -> Vec<Option<Loss>> {
+        self.cold_starts.iter().map(|(_, loss)| *loss).collect()
+    }
+
     pub fn lacks(&self, wanted: &BTreeSet<u64>) -> BTreeSet<u64> {
         wanted - &self.notes.iter().copied().collect()
     }
@@ -49,8 +54,8 @@ impl StateMachine for Notebook {
         self.notes.len()
     }
 
-    fn cold_started(&mut self, _: u64, may_have_lost: bool) {
-        self.cold_starts.push(may_have_lost);
+    fn cold_started(&mut self, generation: Generation, loss: Option<Loss>) {
+        self.cold_starts.push((generation, loss));
     }
 
     fn checkpoint(&self) -> Vec<Part> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use replica::{Role, Unavailable};
+use replica::{Loss, Role, Unavailable};
 use tokio::time::sleep;
 
 use crate::harness::{Group, OFTEN, RARELY};
@@ -96,7 +96,7 @@ async fn f7_a_first_start_waits_for_every_machine() {
     group.until_waiting_for(0, 2).await;
     assert_eq!(group.status(0).role, Role::Starting);
     group.start(2).await;
-    assert_eq!(group.read(2, |it| it.cold_starts.clone()).await, [true]);
+    assert_eq!(group.read(2, |it| it.losses()).await, [Some(Loss::Anything)]);
 }
 
 #[tokio::test]
@@ -225,7 +225,7 @@ async fn losing_a_majority_is_reported_and_a_disk_from_before_is_set_aside() {
     group.until_waiting_for(b, a).await;
     group.until_waiting_for(c, a).await;
     group.replica(c).declare_lost(&group.name(a)).await.unwrap();
-    assert_eq!(group.read(b, |it| it.cold_starts.last().copied()).await, Some(true));
+    assert_eq!(group.read(b, |it| it.losses().pop()).await, Some(Some(Loss::Anything)));
     group.write(b, 5).await;
 
     group.start(a).await;
@@ -299,6 +299,7 @@ async fn p6_one_disk_from_a_history_that_the_group_has_abandoned_does_not_win_a_
         group.start_all().await;
         group.write(0, 5).await;
         group.until_voters(&[0, 1, 2]).await;
+        let (recovery, _) = group.read(0, |it| *it.cold_starts.last().unwrap()).await;
 
         group.kill_all().await;
         group.restore(0, &abandoned);
@@ -306,11 +307,9 @@ async fn p6_one_disk_from_a_history_that_the_group_has_abandoned_does_not_win_a_
         let acknowledged = group.acknowledged.lock().clone();
         for machine in 0..3 {
             assert!(group.read(machine, |it| it.lacks(&acknowledged)).await.is_empty());
-            // After a wipe, no loss is reported. After a restore one is, and that is a known bug which breaks P1 and P6:
-            // see "Misses" in docs/reliability.md. The group cannot yet tell the old disk from a clone's (A22).
-            // Once it can, this must be `Some(false)` in both cases.
-            let reported_a_loss = group.read(machine, |it| it.cold_starts.last().copied()).await;
-            assert_eq!(reported_a_loss, Some(!is_wiped));
+            // The state is told that only what came before its recovery is missing, which it has dealt with already.
+            let loss = group.read(machine, |it| it.losses().pop().flatten()).await;
+            assert!(matches!(loss, Some(Loss::UpTo(newest)) if newest.number < recovery.number), "{loss:?}");
         }
     }
 }

@@ -1,10 +1,11 @@
 //! P1: each upload counts once, within its bounds.
 
-use protocol::{Entry, Hash, Job, Slots, Standing, UploadId};
+use privacy::Fraction;
+use protocol::{Entry, Hash, Job, ReleaseKind, Slots, Standing, UploadId};
 
 use super::{
     group::{
-        Answer::{Closed, Invalid, Saved},
+        Answer::{Closed, Invalid, Retry, Saved},
         Group,
     },
     world::*,
@@ -172,6 +173,24 @@ fn counts_and_then_the_key_are_erased_once_nothing_needs_them() {
         groups[0].copy().state.unlogged_closes(groups[0].id).is_empty(),
         "an erased key is not a lost one"
     );
+}
+
+#[test]
+fn a_key_opens_nothing_a_day_after_its_last_slot_though_a_long_release_still_needs_its_counts() {
+    let week = Slots::starting(slot(0), 7 * 24);
+    let releases = vec![ReleaseKind::new(week.len(), Fraction::new(1, 1).unwrap())];
+    let (mut world, mut groups, job) = World::collecting::<1>(Job { slots: week, releases, ..job(DENSE) });
+    let upload = groups[0].save(&world, 0, &[(0, 1)]);
+    for (time, answer) in [(slot(48).time() - 1, Closed), (slot(48).time(), Retry)] {
+        world.catalog.witness(time);
+        world.settle(&mut groups);
+        assert_eq!(groups[0].copy().send(&upload), answer);
+    }
+    assert!(groups[0].state.keys.values().all(|key| key.secret.is_none()));
+
+    world.pass(7 * 24);
+    world.settle(&mut groups);
+    assert_eq!(world.released(&job, week).unwrap(), [(0, [1, 1])].into());
 }
 
 #[test]

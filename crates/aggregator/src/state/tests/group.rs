@@ -1,6 +1,12 @@
 //! One group's state, driven a step at a time as its leader would drive it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
 
 use bytes::Bytes;
 use privacy::Calibration;
@@ -8,7 +14,7 @@ use protocol::{
     CheckedJob, Entry, GroupId, Hash, Release, Scheduled, Verdict, Watermark, decode, encode,
     service::{Outcome, Reminder},
 };
-use replica::{Part, StateMachine};
+use replica::{Generation, Loss, Part, StateMachine};
 
 use super::world::{GENUINE, Sealed, World};
 use crate::{
@@ -56,7 +62,16 @@ impl Group {
     }
 
     pub fn cold_start(&mut self, may_have_lost: bool) {
-        self.state.cold_started(u64::from_le_bytes(*random().first_chunk().unwrap()), may_have_lost);
+        self.cold_start_with(may_have_lost.then_some(Loss::Anything));
+    }
+
+    /// Returns the new generation, whose number is above that of every earlier one, as the clock would make it.
+    pub fn cold_start_with(&mut self, loss: Option<Loss>) -> Generation {
+        static CLOCK: AtomicU64 = AtomicU64::new(1);
+        let tag = u64::from_le_bytes(*random().first_chunk().unwrap());
+        let generation = Generation { number: CLOCK.fetch_add(1, Ordering::Relaxed), tag };
+        self.state.cold_started(generation, loss);
+        generation
     }
 
     pub fn checkpoint(&self) -> Vec<File> {

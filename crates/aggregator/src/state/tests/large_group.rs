@@ -42,7 +42,7 @@ impl StateMachine for OnlyIds {
         self.insert(numbers);
     }
 
-    fn cold_started(&mut self, _: u64, _: bool) {}
+    fn cold_started(&mut self, _: replica::Generation, _: Option<replica::Loss>) {}
 
     fn checkpoint(&self) -> Vec<Part> {
         let mut parts = Vec::new();

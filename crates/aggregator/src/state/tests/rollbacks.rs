@@ -1,6 +1,7 @@
 //! Every disk goes back, and the ledger or a front shows it.
 
 use protocol::{Entry, Standing};
+use replica::Loss;
 
 use super::{
     group::{
@@ -105,6 +106,58 @@ fn f13_a_front_that_speaks_hours_late_costs_only_slots_that_were_open_at_the_col
     world.settle(&mut restored);
     assert!(matches!(world.standing(&job, hour(0)), Standing::Lost));
     assert_eq!(world.released(&job, hour(1)).unwrap(), [(0, [1, 2])].into());
+}
+
+/// The group is rolled back in hour 0, and cold-starts again in hour 1 with nothing lost. Only then does evidence of the
+/// abandoned history turn up, on one old disk or from a front.
+#[test]
+fn p6_late_evidence_of_a_rollback_costs_only_the_slots_that_the_abandoned_history_could_have_counted() {
+    for (was_reported, is_on_a_disk) in [(true, true), (true, false), (false, true), (false, false)] {
+        let (mut world, [mut abandoned], job) = World::collecting(job(DENSE));
+        let mut restored = [abandoned.copy()];
+        let [earlier, later] = [(); 2].map(|()| {
+            let generation = abandoned.cold_start_with(None);
+            abandoned.catch_up(&mut world);
+            abandoned.save(&world, 0, &[(0, 1)]);
+            (generation, abandoned.state.watermark())
+        });
+
+        restored[0].cold_start(false);
+        if was_reported {
+            restored[0].hear(1, vec![earlier.1]);
+        }
+        restored[0].close(&mut world);
+        world.catalog.witness(slot(1).time());
+        restored[0].follow(&world);
+        restored[0].save(&world, 1, &[(0, 2)]);
+
+        restored[0].cold_start_with(is_on_a_disk.then_some(Loss::UpTo(later.0)));
+        restored[0].catch_up(&mut world);
+        restored[0].hear(1, if is_on_a_disk { vec![] } else { vec![later.1] });
+        assert_eq!(restored[0].state.is_in_doubt(), !was_reported);
+        world.pass(2);
+        world.settle(&mut restored);
+        assert!(matches!(world.standing(&job, hour(0)), Standing::Lost));
+        assert_eq!(world.released(&job, hour(1)).unwrap(), [(0, [1, 2])].into());
+    }
+}
+
+#[test]
+fn f13_a_second_rollback_is_not_taken_for_the_first() {
+    let (mut world, [mut group], job) = World::collecting(job(DENSE));
+    group.cold_start(true);
+    group.close(&mut world);
+    world.catalog.witness(slot(1).time());
+    group.follow(&world);
+    let mut restored = [group.copy()];
+    group.save(&world, 1, &[(0, 1)]);
+
+    restored[0].cold_start(false);
+    restored[0].hear(1, vec![group.state.watermark()]);
+    restored[0].catch_up(&mut world);
+    world.pass(1);
+    world.settle(&mut restored);
+    assert!(matches!(world.standing(&job, hour(1)), Standing::Lost));
 }
 
 /// It has two fronts, and lost power twenty minutes before its first slot was due.
