@@ -18,7 +18,7 @@ impl Chip {
     }
 
     /// A socket on which the chip answers for one identity, until its other end is closed.
-    pub(crate) fn attach(&self, measurement: Hash, trust: Vec<u8>, host: Vec<u8>) -> io::Result<UnixStream> {
+    pub fn attach(&self, measurement: Hash, trust: Vec<u8>, host: Vec<u8>) -> io::Result<UnixStream> {
         let launch = Launch { identity: Identity { measurement, trust: Hash::of(&trust) }, trust, host };
         let (ours, theirs) = UnixStream::pair()?;
         let chip = self.clone();

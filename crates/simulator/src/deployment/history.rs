@@ -1,0 +1,48 @@
+//! Adding the faults to the fleet's history, and having it judged.
+
+use std::{fs, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use checker::history::{Event, Fault, Undone, read};
+
+use crate::faults::{Peers, Record};
+
+/// Fails if the history at `path`, whose times count from `began`, breaks a promise.
+pub fn judge(path: &str, faults: &[Record], began: Duration) -> Result<()> {
+    let history = fs::read(path).context("the fleet left no history")?;
+    let mut events = read(&history[..]);
+    let start = events.next();
+    let faults = faults.iter().flat_map(|fault| events_of(fault, began)).map(Ok);
+    let judgement = checker::judge(start.into_iter().chain(faults).chain(events))?;
+    eprintln!("{judgement}");
+    let findings = judgement.promises.iter().flat_map(|promise| &promise.checks);
+    let mut broken = findings.filter(|finding| finding.violations > 0).map(|finding| {
+        format!(
+            "{} is broken {} times: {}",
+            finding.check,
+            finding.violations,
+            finding.examples.first().map_or("", |it| it)
+        )
+    });
+    ensure!(judgement.ok(), "{}", broken.next().unwrap_or_else(|| judgement.gaps.join("; ")));
+    Ok(())
+}
+
+fn events_of(fault: &Record, began: Duration) -> impl Iterator<Item = Event> {
+    let ms = move |time: Duration| time.saturating_sub(began).as_millis() as u64;
+    let struck = Event::Fault(Fault {
+        at_ms: ms(fault.at),
+        action: fault.action.to_owned(),
+        nodes: fault.servers.clone(),
+        majority_of_disks_lost: fault.majority_lost.is_some(),
+        groups_lost: if let Some(Peers::Group(group)) = fault.majority_lost {
+            vec![group]
+        } else {
+            Vec::new()
+        },
+        every_disk_lost: false,
+    });
+    let undone =
+        fault.undone.map(|undone| Event::Undone(Undone { at_ms: ms(undone), began_ms: ms(fault.at) }));
+    [struck].into_iter().chain(undone)
+}

@@ -1,0 +1,192 @@
+//! The scenario with a whole deployment: every role, and the `fleet` crate's phones and analysts.
+//!
+//! The fleet sees a cluster that is already running, and records what its clients send and get back. The faults are
+//! added to that history, and `checker` judges it as it would a run of real processes.
+
+mod history;
+mod roles;
+mod workload;
+
+use std::{cell::RefCell, fs, rc::Rc, thread::sleep, time::Duration};
+
+use ::deployment::{Binaries, Deployment, Node, Operator, Options, Role, Topology, init};
+use anyhow::{Context, Result, bail};
+use host::ClockPlan;
+use tokio::runtime::{Builder, Runtime};
+
+use self::workload::Setting;
+use crate::{
+    faults::{Faults, Peers, Server, System},
+    kernel::{MachineId, Random, kernel},
+};
+
+const FOLDER: &str = "/deployment";
+const HISTORY: &str = "/history.jsonl";
+
+/// Every server runs in its machine's folder, so this gives each machine a clock of its own.
+const CLOCK: &str = "/proc/self/cwd/clock.json";
+
+/// The servers have this long to start, and the fleet to log its jobs, before the load begins.
+const SET_UP_S: u64 = 8;
+
+/// No fault begins this close to the end of the load, so that receipts can be seen to resume.
+const CALM: Duration = Duration::from_secs(8);
+
+const SUPERVISE_EVERY: Duration = Duration::from_millis(250);
+
+struct Cluster {
+    deployment: Deployment,
+    plan: ClockPlan,
+    operator: Operator,
+    runtime: Runtime,
+}
+
+/// Plays rounds of faults for as long as phones check in, waits for the last releases, and judges the history.
+pub fn play(random: &mut Random) -> Result<String> {
+    let setting = Setting::draw(random)?;
+    eprintln!("{setting}");
+    let start_s = host::real_ms() / 1000 + SET_UP_S;
+    let until_start = Duration::from_millis(start_s * 1000 - host::real_ms());
+    let began = kernel().now + until_start;
+    let cluster = Cluster::new(&setting, start_s)?;
+    let calm = began + Duration::from_secs_f64(setting.workload.duration_s()) - CALM;
+    let report = start_fleet(&setting, &cluster.deployment, start_s);
+
+    let mut faults = Faults::start(&cluster, random)?;
+    let until_start = began.saturating_sub(kernel().now);
+    sleep(until_start);
+    while kernel().now < calm && report.borrow().is_none() {
+        faults.play_round(calm)?;
+    }
+    let report = loop {
+        match report.take() {
+            Some(report) => break report.context("the fleet failed")?,
+            None => sleep(SUPERVISE_EVERY),
+        }
+        faults.supervise()?;
+    };
+    faults.end_round()?;
+
+    history::judge(HISTORY, &faults.records, began)?;
+    if let Some(why) = report.unhealed {
+        bail!(why);
+    }
+    let (saved, offered) = (report.check_ins.acknowledged, report.check_ins.offered);
+    Ok(format!("{setting}; {saved} of {offered} check-ins saved; releases {:?}; {faults}", report.releases))
+}
+
+/// Starts the phones and analysts, on a machine that no fault strikes. Their report appears when they are done.
+fn start_fleet(
+    setting: &Setting,
+    deployment: &Deployment,
+    start_s: u64,
+) -> Rc<RefCell<Option<Result<fleet::Report>>>> {
+    let options = fleet::Options {
+        target: fleet::Target::Running {
+            deployment: deployment.clone(),
+            start_s,
+            share: fleet::Share::WHOLE,
+        },
+        relay: true,
+        binaries: Binaries { tally: "/tally".into(), aggregator: roles::FIRST_BUILD.into() },
+        history: Some(HISTORY.into()),
+        keep: Some("/fleet".into()),
+    };
+    let (workload, report) = (setting.workload.clone(), Rc::new(RefCell::new(None)));
+    let (machine, reported) = (kernel().add_machine("fleet"), report.clone());
+    kernel().start(machine, move || {
+        let outcome = roles::run_to_exit(Builder::new_multi_thread(), fleet::run(workload, options));
+        reported.replace(Some(outcome));
+        Ok(())
+    });
+    report
+}
+
+impl Cluster {
+    /// Makes the deployment's keys and folders, as `tally init` does.
+    fn new(setting: &Setting, start_s: u64) -> Result<Self> {
+        let options = Options {
+            no_noise_jobs: true,
+            clock_plan: Some(CLOCK.into()),
+            checkpoint_every_bytes: setting.checkpoint_every_bytes,
+            outage_after_ms: Options::SHORT_OUTAGE_MS,
+            ..Options::default()
+        };
+        let deployment = init(&Topology::local(setting.shape, "127.0.0.1"), FOLDER, options)?;
+        fs::write(roles::FIRST_BUILD, "an aggregator")?;
+        let plan = fleet::agreed_plan(&setting.workload, start_s)?;
+        for machine in deployment.topology()?.machines {
+            fs::write(
+                deployment.machine(&machine.name).path().join("clock.json"),
+                serde_json::to_vec(&plan)?,
+            )?;
+        }
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        Ok(Self { operator: Operator::new(&deployment)?, deployment, plan, runtime })
+    }
+
+    fn nodes(&self) -> Vec<Node> {
+        self.deployment.topology().expect("the topology can be read").nodes()
+    }
+}
+
+impl System for Cluster {
+    fn servers(&self) -> Result<Vec<Server>> {
+        let server = |node: Node| {
+            let machine = self.deployment.machine(&node.machine);
+            let (folder, data) = (machine.path().to_owned(), machine.path().join("data"));
+            let (peers, role) = (peers_of(&node), node.role);
+            Server { name: node.name, peers, folder, data, main: Rc::new(move || roles::run(role, &machine)) }
+        };
+        Ok(self.nodes().into_iter().map(server).collect())
+    }
+
+    fn leader(&self, peers: Peers) -> Option<String> {
+        let ask = |node: Node| {
+            let soon =
+                async { tokio::time::timeout(Duration::from_millis(100), self.operator.status(&node)).await };
+            self.runtime.block_on(soon).ok()?.ok()?.replica.filter(|status| status.in_touch)?.leader
+        };
+        self.nodes()
+            .into_iter()
+            .filter(|node| node.role.is_replicated() && peers_of(node) == peers)
+            .find_map(ask)
+    }
+
+    fn set_clock_error(&self, server: &Server, machine: MachineId, error_s: i64) -> Result<()> {
+        // Written by the kernel, so that it works on a disk that is full or slow.
+        let plan = serde_json::to_vec(&ClockPlan { error_s, ..self.plan.clone() })?;
+        kernel().restore(machine, &server.folder.join("clock.json"), &crate::kernel::Image::file(&plan));
+        Ok(())
+    }
+
+    fn until_next_close(&self) -> Option<Duration> {
+        let slot_at = |ms| protocol::Slot::at(self.plan.at(ms));
+        let now_ms = host::real_ms();
+        let wait_ms = (0..5000).step_by(5).find(|wait_ms| slot_at(now_ms + wait_ms) != slot_at(now_ms));
+        wait_ms.map(Duration::from_millis)
+    }
+
+    fn detects_rollbacks(&self) -> bool {
+        true
+    }
+
+    fn complaint(&self) -> Option<String> {
+        let nodes = self.nodes();
+        let statuses = self.runtime.block_on(self.operator.statuses(&nodes));
+        let complaints = nodes.iter().zip(statuses).filter_map(|(node, status)| match status {
+            Ok(status) => status.waiting_for().map(|what| format!("{} waits for {what}", node.name)),
+            Err(error) => Some(format!("{} does not answer: {error:#}", node.name)),
+        });
+        complaints.reduce(|all, next| format!("{all}; {next}"))
+    }
+}
+
+fn peers_of(node: &Node) -> Peers {
+    match (node.role, node.group) {
+        (_, Some(group)) => Peers::Group(group.0),
+        (Role::Ledger, _) => Peers::Ledger,
+        (Role::Witness, _) => Peers::Witnesses,
+        _ => Peers::Others,
+    }
+}

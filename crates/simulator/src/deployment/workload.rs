@@ -1,0 +1,68 @@
+//! The shape of a deployment and the load on it, drawn from the seed.
+
+use std::fmt;
+
+use anyhow::Result;
+use deployment::Shape;
+use fleet::Workload;
+use rand::RngExt;
+
+use crate::{kernel::Random, pick};
+
+/// How long phones check in, in simulated seconds.
+const LOAD_S: u32 = 32;
+
+/// What one run deploys and plays.
+pub struct Setting {
+    pub shape: Shape,
+    pub checkpoint_every_bytes: u64,
+    pub workload: Workload,
+    days: f64,
+    upgrades: bool,
+}
+
+impl Setting {
+    pub fn draw(random: &mut Random) -> Result<Self> {
+        let shape = Shape {
+            groups: pick(random, &[1, 1, 2]),
+            replicas: pick(random, &[3, 3, 3, 5]),
+            fronts: pick(random, &[1, 2]),
+            tokens: random.random_ratio(1, 4),
+            relays: pick(random, &[0, 1]),
+        };
+        // From a checkpoint every few commands, so that whoever returns is sent one, to none in the whole run.
+        let checkpoint_every_bytes = pick(random, &[2 << 10, 16 << 10, 64 << 20]);
+        // From slots that outlast a restart, to runs that cross midnight.
+        let days = pick(random, &[0.1, 0.25, 0.5, 1.25]);
+        let window_h = if days < 1.0 { 1 } else { 3 };
+        let upgrades = shape.groups == 1 && random.random_ratio(1, 6);
+        let upgrade = format!("{{ at_s = {}, kind = 'aggregator' }}", random.random_range(1..LOAD_S / 2));
+        let workload = Workload::parse(&format!(
+            "seed = {seed}
+             phones = 2000
+             days = {days}
+             drain_s = 4
+             phase = [{{ duration_s = {LOAD_S}, rate = 10 }}]
+             network = {{ lost_ack = 0.05, duplicate = 0.1, late = 0.3, late_h = {late_h} }}
+             ledger = {{ history = 4 }}
+             analysts = {{ rate = 1, racers = 2 }}
+             hostile = {{ rate = 1, kinds = ['replay'] }}
+             dimension = [{{ name = 'region', scope = 'phone', cardinality = 3, zipf = 1.2 }}]
+             job = [{{ group_by = ['region'], metric = 'uploads', k = 2, max_cohorts = 1, window_h = {window_h} }}]
+             publish = [{publish}]",
+            seed = random.random::<u32>(),
+            late_h = pick(random, &[0.25, 1.0, 4.0]),
+            publish = if upgrades { &upgrade } else { "" },
+        ))?;
+        Ok(Self { shape, checkpoint_every_bytes, workload, days, upgrades })
+    }
+}
+
+impl fmt::Display for Setting {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Shape { groups, replicas, fronts, tokens, relays } = self.shape;
+        write!(f, "{groups}×{replicas} aggregators, {fronts} fronts, {} days", self.days)?;
+        let extras = [(tokens, "tokens"), (relays > 0, "a relay"), (self.upgrades, "an upgrade")];
+        extras.iter().filter(|(has, _)| *has).try_for_each(|(_, extra)| write!(f, ", {extra}"))
+    }
+}

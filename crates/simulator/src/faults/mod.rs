@@ -1,0 +1,311 @@
+//! Faults, in rounds.
+//!
+//! A round is a few random [faults](kinds::Fault) that overlap, most of them aimed at one set of peers. Then everything
+//! is repaired, and the system must recover by itself. Only a minority of each set may lose its disk in one round, except
+//! in the rounds that take a majority on purpose.
+
+mod aim;
+mod kinds;
+
+use std::{fmt, path::PathBuf, rc::Rc, thread::sleep, time::Duration};
+
+use anyhow::{Result, bail};
+use rand::{
+    RngExt, SeedableRng,
+    seq::{IndexedRandom, SliceRandom},
+};
+
+use self::kinds::Fault;
+use crate::{
+    kernel::{DiskHealth, Ending, Image, MachineId, Random, kernel},
+    pick, pick_ms,
+};
+
+/// How soon after a round every server must be serving again.
+const RECOVERS_WITHIN: Duration = Duration::from_secs(20);
+
+const LOOK_EVERY: Duration = Duration::from_millis(10);
+const ASK_EVERY: Duration = Duration::from_millis(200);
+
+/// What a scenario runs, as far as faults need to know.
+pub trait System {
+    /// The servers that should be running now.
+    fn servers(&self) -> Result<Vec<Server>>;
+
+    /// The name of the server that leads these peers, if one does.
+    fn leader(&self, peers: Peers) -> Option<String>;
+
+    /// Makes a machine's wall clock wrong by so many seconds.
+    fn set_clock_error(&self, server: &Server, machine: MachineId, error_s: i64) -> Result<()>;
+
+    /// How long it is until the next slot is due to close, if the system has slots.
+    fn until_next_close(&self) -> Option<Duration> {
+        None
+    }
+
+    /// Whether it promises anything once most of a group's disks are put back to old copies.
+    fn detects_rollbacks(&self) -> bool {
+        false
+    }
+
+    /// Called just before a majority of some peers' disks is lost.
+    fn expect_loss(&self) {}
+
+    /// Called when a round's faults have been repaired.
+    fn begin_recovery(&self) {}
+
+    /// What some server is waiting for, until the system has recovered.
+    fn complaint(&self) -> Option<String>;
+
+    /// Called when it has recovered.
+    fn check(&self) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// One program, on a machine of its own.
+#[derive(Clone)]
+pub struct Server {
+    pub name: String,
+    pub peers: Peers,
+    /// All that is on the machine's disk.
+    pub folder: PathBuf,
+    /// The part of that which the program writes, and which faults may take.
+    pub data: PathBuf,
+    pub main: Rc<dyn Fn() -> Result<()>>,
+}
+
+/// A set of servers that stand in for each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Peers {
+    Group(u32),
+    Ledger,
+    Witnesses,
+    /// Fronts, relays and the issuer. They need no quorum.
+    Others,
+}
+
+/// A fault that struck, for the judge.
+pub struct Record {
+    /// Its name in a history.
+    pub action: &'static str,
+    pub servers: Vec<String>,
+    /// Those that lost a majority of their disks by it.
+    pub majority_lost: Option<Peers>,
+    pub at: Duration,
+    /// When its round was repaired.
+    pub undone: Option<Duration>,
+}
+
+/// The faults of one run, and the servers that they strike.
+pub struct Faults<'a> {
+    system: &'a dyn System,
+    random: Random,
+    /// The kinds that this run draws from. Leaving some out lets the others pile up.
+    kinds: Vec<Fault>,
+    usual_sync: Duration,
+    hosts: Vec<Host>,
+    pub records: Vec<Record>,
+    slowest_recovery: Duration,
+}
+
+/// A server, and what has been done to it.
+struct Host {
+    server: Server,
+    machine: MachineId,
+    /// Copies of its data, oldest first.
+    backups: Vec<Image>,
+    may_lose_its_disk: bool,
+    /// Its disk has been full or failing in this round, which is a reason for its process to exit.
+    may_exit: bool,
+    has_wrong_clock: bool,
+    /// An upgrade has removed it.
+    is_retired: bool,
+}
+
+/// Waits until `holds`, and returns whether it did within `limit`.
+pub fn wait_until(limit: Duration, mut holds: impl FnMut() -> bool) -> bool {
+    let deadline = kernel().now + limit;
+    while !holds() {
+        if kernel().now >= deadline {
+            return false;
+        }
+        sleep(LOOK_EVERY);
+    }
+    true
+}
+
+impl<'a> Faults<'a> {
+    /// Draws the hardware and the kinds of fault, starts the system, and waits until it serves.
+    pub fn start(system: &'a dyn System, random: &mut Random) -> Result<Self> {
+        let mut random = Random::from_rng(random);
+        kernel().slowest_packet = pick_ms(&mut random, &[1, 8, 40]);
+        kernel().slowest_wake = pick_ms(&mut random, &[0, 2, 20]);
+        kernel().cores = pick(&mut random, &[1, 1, 2]);
+        let usual_sync = pick_ms(&mut random, &[2, 8, 40]);
+        let kinds = Fault::draw_kinds(&mut random);
+        let (hosts, records, slowest_recovery) = (Vec::new(), Vec::new(), Duration::ZERO);
+        let mut faults = Self { system, random, kinds, usual_sync, hosts, records, slowest_recovery };
+        faults.end_round()?;
+        faults.slowest_recovery = Duration::ZERO;
+        Ok(faults)
+    }
+
+    /// Every server's machine.
+    pub fn machines(&self) -> Vec<MachineId> {
+        self.hosts.iter().map(|host| host.machine).collect()
+    }
+
+    /// Plays one round, in which no fault begins after `deadline`.
+    pub fn play_round(&mut self, deadline: Duration) -> Result<()> {
+        let focus = self.choose_focus();
+        for _ in 0..self.random.random_range(2..=8) {
+            let fault = pick(&mut self.random, &self.kinds);
+            let target = self.aim(focus);
+            if kernel().now >= deadline {
+                break;
+            }
+            self.back_up();
+            self.strike(fault, target)?;
+            self.follow_servers()?;
+        }
+        sleep(pick_ms(&mut self.random, &[0, 100, 1000, 3500]));
+        self.end_round()
+    }
+
+    /// Repairs everything, and waits for the system to recover.
+    pub fn end_round(&mut self) -> Result<()> {
+        eprintln!("FAULTS END");
+        self.follow_servers()?;
+        self.heal()?;
+        let repaired = kernel().now;
+        self.records.iter_mut().for_each(|record| _ = record.undone.get_or_insert(repaired));
+        self.system.begin_recovery();
+        loop {
+            self.supervise()?;
+            let took = kernel().now - repaired;
+            match self.system.complaint() {
+                Some(complaint) if took > RECOVERS_WITHIN => {
+                    bail!("no recovery after {took:.1?}: {complaint}")
+                }
+                Some(_) => sleep(ASK_EVERY),
+                None if self
+                    .hosts
+                    .iter()
+                    .any(|host| !host.is_retired && !kernel().is_running(host.machine)) => {}
+                None => {
+                    eprintln!("RECOVERED after {took:.1?}");
+                    self.slowest_recovery = self.slowest_recovery.max(took);
+                    self.hosts.iter_mut().for_each(|host| host.may_exit = false);
+                    return self.system.check();
+                }
+            }
+        }
+    }
+
+    /// As a service manager would: starts every server that is not running.
+    pub fn supervise(&mut self) -> Result<()> {
+        self.follow_servers()?;
+        (0..self.hosts.len()).try_for_each(|host| self.start_server(host))
+    }
+
+    /// Ends every fault that leaves a process running.
+    fn heal(&mut self) -> Result<()> {
+        kernel().cuts.clear();
+        for host in &mut self.hosts {
+            if std::mem::take(&mut host.has_wrong_clock) {
+                self.system.set_clock_error(&host.server, host.machine, 0)?;
+            }
+            let mut kernel = kernel();
+            kernel.resume(host.machine);
+            let machine = &mut kernel.machines[host.machine];
+            (machine.slowest_sync, machine.disk_health) = (self.usual_sync, DiskHealth::Good);
+            machine.crash_countdown = None;
+        }
+        Ok(())
+    }
+
+    /// Starts it unless it is running. Fails if its last process had no reason to exit.
+    fn start_server(&self, host: usize) -> Result<()> {
+        let (Host { server, machine, may_exit, is_retired, .. }, mut kernel) = (&self.hosts[host], kernel());
+        if let (Some(Ending::Failed(why)), false) = (kernel.ending(*machine), may_exit) {
+            bail!("{} exited: {why}", server.name);
+        }
+        if !is_retired && !kernel.is_running(*machine) {
+            let main = server.main.clone();
+            kernel.start(*machine, move || main());
+        }
+        Ok(())
+    }
+
+    /// Gives each new server a machine and starts it, and stops those that have been removed.
+    fn follow_servers(&mut self) -> Result<()> {
+        let mut servers = self.system.servers()?;
+        for host in &mut self.hosts {
+            host.is_retired = !servers.iter().any(|server| server.name == host.server.name);
+            if host.is_retired {
+                kernel().terminate(host.machine);
+            }
+        }
+        servers.retain(|server| self.hosts.iter().all(|host| host.server.name != server.name));
+        for server in servers {
+            let machine = {
+                let mut kernel = kernel();
+                let (machine, files) = (kernel.add_machine(&server.name), kernel.back_up(&server.folder));
+                kernel.restore(machine, &server.folder, &files);
+                kernel.machines[machine].slowest_sync = self.usual_sync;
+                machine
+            };
+            self.hosts.push(Host {
+                server,
+                machine,
+                backups: Vec::new(),
+                may_lose_its_disk: false,
+                may_exit: false,
+                has_wrong_clock: false,
+                is_retired: false,
+            });
+            self.start_server(self.hosts.len() - 1)?;
+        }
+        Ok(())
+    }
+
+    /// Chooses the peers at whom this round's faults are mostly aimed, and which disks of each set may be lost in it.
+    fn choose_focus(&mut self) -> Peers {
+        self.hosts.iter_mut().for_each(|host| host.may_lose_its_disk = false);
+        let mut order: Vec<_> = (0..self.hosts.len()).collect();
+        order.shuffle(&mut self.random);
+        for host in order {
+            let peers = self.among(self.hosts[host].server.peers);
+            let chosen = peers.iter().filter(|peer| self.hosts[**peer].may_lose_its_disk).count();
+            self.hosts[host].may_lose_its_disk =
+                self.hosts[host].server.peers == Peers::Others || 2 * (chosen + 1) < peers.len();
+        }
+        let weight = |host: &Host| match host.server.peers {
+            _ if host.is_retired => 0,
+            Peers::Group(_) => 6,
+            Peers::Ledger => 4,
+            Peers::Witnesses | Peers::Others => 1,
+        };
+        self.hosts.choose_weighted(&mut self.random, weight).expect("some server is running").server.peers
+    }
+
+    fn back_up(&mut self) {
+        self.hosts.iter_mut().for_each(|host| host.backups.push(kernel().back_up(&host.server.data)));
+    }
+
+    fn among(&self, peers: Peers) -> Vec<usize> {
+        (0..self.hosts.len()).filter(|host| self.hosts[*host].server.peers == peers).collect()
+    }
+}
+
+impl fmt::Display for Faults<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "{} faults; the slowest recovery took {:.1} s",
+            self.records.len(),
+            self.slowest_recovery.as_secs_f64()
+        )
+    }
+}

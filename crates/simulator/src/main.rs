@@ -1,0 +1,124 @@
+//! Deterministic simulation: the production code runs in one process, on simulated time, network and disks, while
+//! faults strike it. Everything follows from a seed, so any failure can be replayed. See `docs/simulator.md`.
+//!
+//! [`kernel`] is the simulated operating system, and knows nothing of Tally. [`faults`] strikes whatever runs on it.
+//! There are two [scenarios](Scenario), [`deployment`] and [`replicas`], and [`campaign`] plays many seeds of them.
+
+#[cfg(not(all(target_arch = "x86_64", target_os = "linux", target_env = "gnu")))]
+compile_error!("the simulator runs only on x86-64 Linux with glibc; build with `--exclude simulator`");
+
+mod campaign;
+mod deployment;
+mod faults;
+mod kernel;
+mod notebook;
+mod replicas;
+
+use std::{fmt, io, process::ExitCode, time::Duration};
+
+use anyhow::Result;
+use clap::{Parser, ValueEnum};
+use rand::{SeedableRng, seq::IndexedRandom};
+use tracing::Level;
+use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
+
+use crate::kernel::{Random, kernel};
+
+/// Plays fault schedules on simulated machines.
+#[derive(Parser)]
+enum Command {
+    /// Play a range of seeds, each in a process of its own
+    Run(campaign::Args),
+    /// Play one seed, and print its log
+    Replay {
+        seed: u64,
+        /// What to run [default: it follows from the seed]
+        #[arg(long)]
+        scenario: Option<Scenario>,
+        /// Print only the verdict
+        #[arg(long)]
+        quiet: bool,
+        /// What to log besides, such as replica=debug,openraft=info. This changes the run
+        #[arg(long, value_name = "FILTER")]
+        log: Option<Targets>,
+    },
+}
+
+/// What runs in a simulation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+enum Scenario {
+    /// Every role, with phones and analysts, judged by `checker`
+    Deployment,
+    /// One group of replicas, which is cheaper and so can be given many more faults
+    Replicas,
+    /// One group of three, one of which is always cut off. It must resume within two seconds each time the cut moves
+    MovingCut,
+}
+
+fn main() -> Result<ExitCode> {
+    match Command::parse() {
+        Command::Run(args) => campaign::run(&args),
+        Command::Replay { seed, scenario, quiet, log } => {
+            let scenario = scenario.unwrap_or(Scenario::of(seed));
+            match kernel::simulate(seed, move || play(seed, scenario, quiet, log))? {}
+        }
+    }
+}
+
+/// Plays one seed, prints its verdict on one line and exits.
+fn play(seed: u64, scenario: Scenario, quiet: bool, log: Option<Targets>) {
+    // A release build ends at any panic, so none is harmless.
+    std::panic::set_hook(Box::new(|panic| conclude(Err(anyhow::anyhow!("{panic}")))));
+    let usual = Targets::new().with_default(Level::INFO).with_target("openraft", None::<Level>);
+    let lines = tracing_subscriber::fmt::layer().without_time().with_target(false).with_writer(io::stderr);
+    tracing_subscriber::registry().with(lines).with(usual.with_targets(log.unwrap_or_default())).init();
+    kernel().prints_log = !quiet;
+
+    // The schedule has a generator of its own, so that a seed keeps its faults when the code under test changes.
+    let mut random = Random::seed_from_u64(!seed);
+    conclude(match scenario {
+        Scenario::Deployment => deployment::play(&mut random),
+        Scenario::Replicas => replicas::play(&mut random),
+        Scenario::MovingCut => replicas::play_moving_cut(&mut random),
+    })
+}
+
+/// Ends the simulation at once. Any simulated process may call it.
+fn conclude(verdict: Result<String>) -> ! {
+    let (now, fingerprint) = kernel::progress();
+    let (word, details) = match &verdict {
+        Ok(summary) => ("passed", summary.clone()),
+        Err(error) => ("FAILED", format!("{error:#}").replace('\n', " ")),
+    };
+    kernel::print(&format!(
+        "{word} at {:.1} s, fingerprint {fingerprint:016x}: {details}\n",
+        now.as_secs_f64()
+    ));
+    kernel::exit(verdict.is_err().into())
+}
+
+/// One of `choices`.
+fn pick<T: Clone>(random: &mut Random, choices: &[T]) -> T {
+    choices.choose(random).expect("there is a choice").clone()
+}
+
+/// One of `choices`, in milliseconds.
+fn pick_ms(random: &mut Random, choices: &[u64]) -> Duration {
+    Duration::from_millis(pick(random, choices))
+}
+
+impl Scenario {
+    fn of(seed: u64) -> Self {
+        match seed % 10 {
+            0 => Self::MovingCut,
+            1 | 3 | 5 | 7 | 9 => Self::Deployment,
+            _ => Self::Replicas,
+        }
+    }
+}
+
+impl fmt::Display for Scenario {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.to_possible_value().expect("none is hidden").get_name())
+    }
+}

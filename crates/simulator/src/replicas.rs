@@ -1,0 +1,243 @@
+//! The scenarios with one group of replicas, each of whose processes is also a client that keeps writing.
+//!
+//! They demand what the `replica` crate promises: an acknowledged command stays where it was put, a read is never
+//! older than its process or its barrier, a loss is reported only after most disks were lost, and the group recovers.
+
+use std::{cell::RefCell, fs, path::PathBuf, rc::Rc, thread::sleep, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use rand::RngExt;
+use replica::{Config, Generation, Machine, Replica, Status};
+
+use crate::{
+    conclude,
+    faults::{Faults, Peers, Server, System, wait_until},
+    kernel::{MachineId, Random, kernel},
+    notebook::{Notebook, Receipt},
+    pick, pick_ms,
+};
+
+const ROUNDS: usize = 4;
+const FIRST_PORT: usize = 7000;
+const LOOK_EVERY: Duration = Duration::from_millis(25);
+
+/// How soon a group must acknowledge again after a cut has moved.
+const RESUMES_WITHIN: Duration = Duration::from_secs(2);
+
+/// A receipt that comes this soon after a cut may have been earned before it.
+const IN_FLIGHT: Duration = Duration::from_millis(150);
+
+/// The group's settings, and all that its processes have seen.
+struct Group {
+    size: usize,
+    checkpoint_every_bytes: u64,
+    /// The longest that a client pauses between two commands.
+    pause: Duration,
+    seen: RefCell<Seen>,
+}
+
+#[derive(Default)]
+struct Seen {
+    notes_sent: u64,
+    /// Every receipt that must still be honoured.
+    receipts: Vec<Receipt>,
+    /// When the latest came.
+    last_receipt: Duration,
+    /// While this is set, most disks are gone, and receipts need not be honoured.
+    majority_is_lost: bool,
+    /// The report of a loss that the group had made by the end of the last round.
+    reported_loss: Option<Generation>,
+    /// By machine: its latest status.
+    statuses: Vec<Option<Status>>,
+    /// By machine: its state after a barrier. A process fills in its own whenever it is missing.
+    states: Vec<Option<Notebook>>,
+}
+
+/// Plays a few rounds of random faults.
+pub fn play(random: &mut Random) -> Result<String> {
+    let size = pick(random, &[3, 3, 5]);
+    let group = Group::new(size, random);
+    let mut faults = Faults::start(&group, random)?;
+    for _ in 0..ROUNDS {
+        faults.play_round(Duration::MAX)?;
+    }
+    Ok(format!("{size} replicas acknowledged {} notes; {faults}", group.seen.borrow().receipts.len()))
+}
+
+/// Cuts off one machine of three after another, each for a random time.
+pub fn play_moving_cut(random: &mut Random) -> Result<String> {
+    let group = Group::new(3, random);
+    let mut faults = Faults::start(&group, random)?;
+    let (machines, mut slowest) = (faults.machines(), Duration::ZERO);
+    for _ in 0..8 {
+        let cut_off = pick(random, &machines);
+        let name = kernel().machines[cut_off].name.clone();
+        eprintln!("FAULT the cut moves to {name}");
+        kernel().cuts = machines.iter().flat_map(|other| [(cut_off, *other), (*other, cut_off)]).collect();
+        let (moved, lasts) = (kernel().now, pick_ms(random, &[400, 1000, 2500, 3200, 4000, 6000, 15_000]));
+        let has_resumed = || group.seen.borrow().last_receipt > moved + IN_FLIGHT;
+        if wait_until(lasts, has_resumed) || lasts > RESUMES_WITHIN {
+            let took = kernel().now - moved;
+            ensure!(took <= RESUMES_WITHIN, "nothing was acknowledged for {took:.2?} after the cut moved");
+            slowest = slowest.max(took);
+        }
+        let left = (moved + lasts).saturating_sub(kernel().now);
+        sleep(left);
+    }
+    faults.end_round()?;
+    Ok(format!("resumed within {slowest:.2?} of each move"))
+}
+
+impl Group {
+    fn new(size: usize, random: &mut Random) -> Rc<Self> {
+        let checkpoint_every_bytes = pick(random, &[4 << 10, 32 << 10, 1 << 30]);
+        let seen = Seen { statuses: vec![None; size], states: vec![None; size], ..Seen::default() };
+        Rc::new(Self {
+            size,
+            checkpoint_every_bytes,
+            pause: pick_ms(random, &[40, 120, 400]),
+            seen: seen.into(),
+        })
+    }
+
+    /// The main function of one machine's process.
+    async fn run(&self, me: usize) -> Result<()> {
+        let address = |machine| format!("127.0.0.1:{}", FIRST_PORT + machine);
+        let (tls_client, tls_server) = host::pinned_tls(&[7; 32]);
+        let config = Config {
+            deployment: "simulated".into(),
+            group: "notebook".into(),
+            machines: (0..self.size)
+                .map(|other| Machine { name: name(other), address: address(other) })
+                .collect(),
+            me: name(me),
+            folder: folder(me).join("data"),
+            sealing_key: [me as u8; 32].into(),
+            tls_client,
+            tls_server,
+            checkpoint_every_bytes: self.checkpoint_every_bytes,
+        };
+        let (receipts_at_start, stop) = (self.seen.borrow().receipts.clone(), host::shutdown_signal());
+        self.seen.borrow_mut().statuses[me] = None;
+        let replica = Replica::start(config, transport::listen(&address(me)).await?, ()).await?;
+        tokio::select! {
+            () = self.write(&replica) => {}
+            () = self.read(&replica, me, receipts_at_start) => {}
+            failure = replica.failed() => return Err(failure.into()),
+            () = stop => {}
+        }
+        replica.hand_over().await;
+        Ok(())
+    }
+
+    async fn write(&self, replica: &Replica<Notebook>) {
+        loop {
+            self.seen.borrow_mut().notes_sent += 1;
+            let note = self.seen.borrow().notes_sent;
+            // Some commands fill several sectors, so that a power cut can tear them.
+            let ballast = vec![7; if note.is_multiple_of(16) { 3000 } else { 100 }];
+            if let Ok(position) = replica.propose((note, ballast.into())).await {
+                let mut seen = self.seen.borrow_mut();
+                seen.receipts.push(Receipt { note, position });
+                seen.last_receipt = kernel().now;
+            }
+            tokio::time::sleep(self.pause.mul_f64(rand::rng().random())).await;
+        }
+    }
+
+    async fn read(&self, replica: &Replica<Notebook>, me: usize, receipts_at_start: Vec<Receipt>) {
+        let mut receipts_at_start = Some(receipts_at_start);
+        let demand = |notebook: &Notebook, receipts: &[Receipt], when: &str| {
+            if let (Err(error), false) = (notebook.check(receipts), self.seen.borrow().majority_is_lost) {
+                conclude(Err(error.context(format!("{}, {when}", name(me)))));
+            }
+        };
+        loop {
+            tokio::time::sleep(LOOK_EVERY).await;
+            let status = replica.status();
+            let is_asked = self.seen.borrow().states[me].is_none() && status.is_serving();
+            self.seen.borrow_mut().statuses[me] = Some(status);
+            if receipts_at_start.is_some()
+                && let Ok(notebook) = replica.read(Notebook::clone)
+            {
+                demand(&notebook, &receipts_at_start.take().unwrap_or_default(), "at its first read");
+            }
+            if is_asked || rand::random_ratio(1, 40) {
+                let receipts = self.seen.borrow().receipts.clone();
+                let Ok(Ok(())) = tokio::time::timeout(20 * LOOK_EVERY, replica.barrier()).await else {
+                    continue;
+                };
+                let Ok(notebook) = replica.read(Notebook::clone) else { continue };
+                demand(&notebook, &receipts, "after a barrier");
+                if is_asked {
+                    self.seen.borrow_mut().states[me] = Some(notebook);
+                }
+            }
+        }
+    }
+}
+
+impl System for Rc<Group> {
+    fn servers(&self) -> Result<Vec<Server>> {
+        let server = |me| {
+            let group = self.clone();
+            let main = move || {
+                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+                Box::leak(Box::new(runtime)).block_on(group.run(me))
+            };
+            fs::create_dir_all(folder(me))?;
+            let (folder, data) = (folder(me), folder(me).join("data"));
+            Ok(Server { name: name(me), peers: Peers::Group(0), folder, data, main: Rc::new(main) })
+        };
+        (0..self.size).map(server).collect()
+    }
+
+    fn leader(&self, _: Peers) -> Option<String> {
+        self.seen.borrow().statuses.iter().flatten().find(|status| status.in_touch)?.leader.clone()
+    }
+
+    fn set_clock_error(&self, _: &Server, machine: MachineId, error_s: i64) -> Result<()> {
+        kernel().machines[machine].clock_error_ms = error_s * 1000;
+        Ok(())
+    }
+
+    fn expect_loss(&self) {
+        self.seen.borrow_mut().majority_is_lost = true;
+    }
+
+    fn begin_recovery(&self) {
+        self.seen.borrow_mut().states.fill(None);
+    }
+
+    fn complaint(&self) -> Option<String> {
+        let seen = self.seen.borrow();
+        let waiting = (0..self.size).find(|machine| seen.states[*machine].is_none())?;
+        Some(format!("{} is {:?}", name(waiting), seen.statuses[waiting]))
+    }
+
+    fn check(&self) -> Result<()> {
+        let seen = &mut *self.seen.borrow_mut();
+        let states: Vec<_> = seen.states.iter().flatten().collect();
+        let longest = states.iter().max_by_key(|state| state.notes.len()).context("no machine answered")?;
+        ensure!(
+            states.iter().all(|state| longest.notes.starts_with(&state.notes)),
+            "the replicas have diverged"
+        );
+        let reports_a_loss = seen.reported_loss.is_some() && longest.reported_loss != seen.reported_loss;
+        seen.reported_loss = longest.reported_loss;
+        if !std::mem::take(&mut seen.majority_is_lost) {
+            ensure!(!reports_a_loss, "a loss was reported, although most disks were intact");
+        } else if reports_a_loss {
+            seen.receipts.clear();
+        }
+        Ok(())
+    }
+}
+
+fn name(machine: usize) -> String {
+    format!("replica-{machine}")
+}
+
+fn folder(machine: usize) -> PathBuf {
+    format!("/machines/{}", name(machine)).into()
+}
