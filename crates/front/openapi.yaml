@@ -22,6 +22,74 @@ paths:
       responses:
         "200": { description: The description, content: { application/yaml: {} } }
 
+  /api/sign-in:
+    get:
+      operationId: getSignIn
+      summary: How the console signs people in
+      security: []
+      responses:
+        "200":
+          description: The OpenID Connect provider, or null if there is none
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [oidc]
+                properties:
+                  oidc:
+                    type: [object, "null"]
+                    required: [client_id, scope, provider]
+                    properties:
+                      client_id: { type: string }
+                      scope: { type: string }
+                      provider: { type: object, description: Part of its discovery document }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /api/sign-in/token:
+    post:
+      operationId: redeemCode
+      summary: Exchange the provider's authorization code for a token
+      description: For the console. A code works only once, so this is the one request that cannot be repeated.
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [code, code_verifier, redirect_uri]
+              additionalProperties: false
+              properties:
+                code: { type: string }
+                code_verifier: { type: string }
+                redirect_uri: { type: string }
+      responses:
+        "200":
+          description: The ID token, under both names, and whose it is
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [token_type, access_token, id_token, name]
+                additionalProperties: { type: string }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404":
+          description: "`no_provider`"
+          content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+  /api/metrics:
+    get:
+      operationId: getResultMetrics
+      summary: Each job's newest releases, for Prometheus
+      responses:
+        "200": { description: In Prometheus's text format; see `docs/company.md`, content: { text/plain: {} } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
   /api/time:
     get:
       operationId: getTime
@@ -359,7 +427,7 @@ paths:
 
 components:
   securitySchemes:
-    token: { type: http, scheme: bearer, description: From `tally token create` }
+    token: { type: http, scheme: bearer, description: "From `tally token create`, or from the OpenID Connect provider" }
 
   parameters:
     job:
@@ -404,7 +472,7 @@ components:
     BadRequest:
       description: The request is malformed, breaks a rule, or names a file that is not stored
       content: &problem { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
-    Unauthorized: { description: "`no_token`, `wrong_token` or `revoked_token`", content: *problem }
+    Unauthorized: { description: "`no_token`, `wrong_token`, `revoked_token`, `expired_token` or `sign_in_refused`", content: *problem }
     Forbidden: { description: "`wrong_role`", content: *problem }
     NotFound: { description: "There is no such job, release or format", content: *problem }
     TooLarge: { description: "`too_large`", content: *problem }

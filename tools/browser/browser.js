@@ -19,18 +19,19 @@ export const [origin, token] = link.split("/#token=");
 export const api = async (path) =>
   (await fetch(`${origin}/api/${path}`, { headers: { Authorization: `Bearer ${token}` } })).json();
 
-/** A test in a new browser. It also fails if the page throws, or tries to reach any other server. */
-export function browse(name, steps) {
+/** A test in a new browser. It also fails if the page throws, or tries to reach any other server than `provider`. */
+export function browse(name, steps, provider) {
   test(name, async () => {
     const onPath = process.env.PATH.split(delimiter)
       .map((folder) => join(folder, "chromium"))
       .find(existsSync);
     const browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? onPath, args: ["--disable-gpu"] });
     try {
-      const [page, faults] = [await browser.newPage({ viewport: DESK }), []];
+      const [page, faults] = [await browser.newPage({ viewport: DESK, ignoreHTTPSErrors: Boolean(provider) }), []];
       page.setDefaultTimeout(PATIENCE_MS);
       page.on("pageerror", (error) => faults.push(error.stack));
-      page.on("request", (request) => new URL(request.url()).origin === origin || faults.push(request.url()));
+      const isAllowed = (url) => [origin, provider].includes(new URL(url).origin) || page.url().startsWith(provider);
+      page.on("request", (request) => isAllowed(request.url()) || faults.push(request.url()));
       page.on("console", (message) => /Content Security Policy/.test(message.text()) && faults.push(message.text()));
       await steps(page).finally(() => assert.deepEqual(faults, []));
     } finally {

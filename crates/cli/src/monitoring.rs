@@ -8,17 +8,22 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use deployment::{Node, Service};
+use deployment::{Node, Role, Service};
 
-use crate::{output::say, target::Folder};
+use crate::{files::read_text, output::say, target::Folder};
 
 const ALERTS: &str = include_str!("../../../deploy/alerts.yml");
+const RESULT_ALERTS: &str = include_str!("../../../deploy/result-alerts.yml");
+const DASHBOARD: &str = include_str!("../../../deploy/dashboard.json");
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Where to write prometheus.yml, alerts.yml and metrics.token
+    /// Where to write Prometheus's configuration, the alert rules, and a dashboard for Grafana
     #[arg(value_name = "OUTPUT")]
     output: PathBuf,
+    /// Scrape jobs' results too, with the reader's token in this file. Whoever can query Prometheus can then read them
+    #[arg(long, value_name = "FILE")]
+    results_token: Option<PathBuf>,
     #[command(flatten)]
     folder: Folder,
 }
@@ -27,10 +32,10 @@ pub fn run(args: &Args) -> Result<()> {
     let deployment = args.folder.open()?;
     let (others, ours): (Vec<_>, Vec<_>) =
         deployment.topology()?.nodes().into_iter().partition(|node| node.role.is_outside());
-    let config = format!(
+    let mut config = format!(
         "# Made by `tally monitoring`. Make it again when machines are added or removed.
 global: {{ scrape_interval: 15s, evaluation_interval: 15s }}
-rule_files: [alerts.yml]
+rule_files: [alerts.yml{}]
 scrape_configs:
   - job_name: tally
     authorization: {{ credentials_file: metrics.token }}
@@ -39,22 +44,53 @@ scrape_configs:
   - job_name: tally-witnesses
     static_configs:
 {}",
+        if args.results_token.is_some() { ", result-alerts.yml" } else { "" },
         targets(&ours),
         targets(&others)
     );
-    let token = deployment.operator_token()?.for_metrics();
+    let mut files = vec![("alerts.yml", ALERTS.to_owned()), ("dashboard.json", DASHBOARD.to_owned())];
+    let mut secrets = vec![("metrics.token", deployment.operator_token()?.for_metrics().reveal().to_owned())];
+    if let Some(token) = &args.results_token {
+        config += &results_job(&ours);
+        files.extend([
+            ("result-alerts.yml", RESULT_ALERTS.to_owned()),
+            ("ca.pem", read_text(&deployment.ca_path())?),
+        ]);
+        secrets.push(("results.token", read_text(token)?));
+    }
+    files.push(("prometheus.yml", config));
     let write = || {
         fs::create_dir_all(&args.output)?;
-        fs::write(args.output.join("prometheus.yml"), &config)?;
-        fs::write(args.output.join("alerts.yml"), ALERTS)?;
+        files.iter().try_for_each(|(name, text)| fs::write(args.output.join(name), text))?;
         let mut secret = File::options();
         secret.write(true).create(true).truncate(true).mode(0o600);
-        secret.open(args.output.join("metrics.token"))?.write_all(token.reveal().as_bytes())
+        secrets
+            .iter()
+            .try_for_each(|(name, text)| secret.open(args.output.join(name))?.write_all(text.as_bytes()))
     };
     write().with_context(|| format!("cannot write to {}", args.output.display()))?;
     say!("Start Prometheus with: prometheus --config.file={}", args.output.join("prometheus.yml").display());
-    say!("Its token, in metrics.token, can read metrics and nothing else.");
+    say!("Its token, in metrics.token, can read the nodes' metrics and nothing else.");
+    say!("In Grafana, import {}", args.output.join("dashboard.json").display());
     Ok(())
+}
+
+/// Every front serves the same results. All are scraped, so that the loss of one leaves no gap.
+fn results_job(nodes: &[Node]) -> String {
+    let target = |front: &Node| {
+        let (address, name) = (front.address(Service::Main), format!("the API of {}", front.name));
+        format!("      - {{ targets: [{address:?}], labels: {{ node: {name:?} }} }}\n")
+    };
+    let targets: String = nodes.iter().filter(|node| node.role == Role::Front).map(target).collect();
+    format!(
+        "  - job_name: tally-results
+    scheme: https
+    metrics_path: /api/metrics
+    tls_config: {{ ca_file: ca.pem }}
+    authorization: {{ credentials_file: results.token }}
+    static_configs:
+{targets}"
+    )
 }
 
 fn targets(nodes: &[Node]) -> String {

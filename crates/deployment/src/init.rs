@@ -301,6 +301,7 @@ impl<'a> Writer<'a, '_> {
             token: self.secrets.operator.for_role(Party::Front),
             callers: self.secrets.operator.callers_of(Party::Front),
             grants: self.secrets.tokens.iter().map(|(role, token)| TokenGrant::new(*role, token)).collect(),
+            oidc: None,
         })
     }
 

@@ -7,8 +7,15 @@ export const session = {
   get token() {
     return sessionStorage.getItem("token");
   },
-  start: (token) => sessionStorage.setItem("token", token),
-  end: () => sessionStorage.removeItem("token"),
+  /** The person who signed in with the provider. An API token has none. */
+  get name() {
+    return sessionStorage.getItem("name");
+  },
+  start(token, name = "") {
+    sessionStorage.setItem("token", token);
+    sessionStorage.setItem("name", name);
+  },
+  end: () => ["token", "name"].forEach((item) => sessionStorage.removeItem(item)),
 };
 
 /** A refusal, or no answer at all, in which case its status is 0. */

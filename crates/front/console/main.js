@@ -27,6 +27,7 @@ const signOut = document.querySelector("#sign-out");
 let visit = new AbortController();
 
 async function show() {
+  const whyNotSignedIn = await returnFromProvider();
   // A sign-in link has its token after the #, which browsers send to no server.
   if (location.hash.startsWith("#token=")) {
     session.start(location.hash.slice("#token=".length));
@@ -41,15 +42,28 @@ async function show() {
   const { signal } = (visit = new AbortController());
   document.title = `${page.title} · Tally`;
   signOut.hidden = !session.token;
+  signOut.textContent = `Sign out ${session.name ?? ""}`.trim();
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.hash === `#/${page.under ?? name}` ? "page" : null;
   }
 
   main.replaceChildren(loading());
-  const contents = await contentsOf(page, { id, query: new URLSearchParams(query), signal });
+  const address = { id, query: new URLSearchParams(query), signal };
+  const contents = await (whyNotSignedIn ? signIn(show, whyNotSignedIn) : contentsOf(page, address));
   if (signal.aborted) return;
   main.replaceChildren(contents);
   (main.querySelector("[autofocus]") ?? main).focus({ preventScroll: true });
+}
+
+/** Finishes a sign-in, if the provider has just sent the browser back. Gives the reason if that fails. */
+async function returnFromProvider() {
+  if (!new URLSearchParams(location.search).has("state")) return null;
+  try {
+    await (await import("./oidc.js")).finish();
+    return null;
+  } catch (error) {
+    return error.message;
+  }
 }
 
 async function contentsOf(page, address) {

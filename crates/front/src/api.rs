@@ -7,6 +7,7 @@ mod client;
 mod console;
 mod export;
 mod lists;
+mod prometheus;
 mod selection;
 mod tokens;
 
@@ -22,6 +23,7 @@ pub use client::{Client, Error, tls_client};
 pub use console::*;
 pub use export::{Format, Table};
 pub use lists::move_long_lists_out;
+pub(crate) use prometheus::Samples;
 pub use selection::Selection;
 pub use spending::Spending;
 pub use tokens::{Role, TokenGrant};
@@ -67,7 +69,7 @@ pub struct JobSummary {
     pub id: Hash,
     /// It covers every job that has had it, one after another.
     pub name: String,
-    /// Whom to ask about it. For a job in SQL that names nobody, the name of the token that created it.
+    /// Whom to ask about it. For a job in SQL that names nobody, the person or the token that created it.
     pub owner: String,
     /// What it is for. It may be empty.
     pub description: String,

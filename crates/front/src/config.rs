@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use serving::Certificate;
 use transport::{Callers, RoleToken};
 
-use crate::api::TokenGrant;
+use crate::{OidcConfig, api::TokenGrant};
 
 /// Everything that a front needs to know.
 #[derive(Clone, Serialize, Deserialize)]
@@ -47,6 +47,8 @@ pub struct Config {
     pub groups: Vec<Group>,
     /// Who may use the engineers' API.
     pub grants: Vec<TokenGrant>,
+    /// A provider whose people may use it too.
+    pub oidc: Option<OidcConfig>,
 }
 
 /// A group of aggregators.

@@ -30,6 +30,7 @@ const FILES: &[(&str, &[u8])] = files![
     "index.html",
     "job.js",
     "main.js",
+    "oidc.js",
     "pages/health.js",
     "pages/jobs.js",
     "pages/new-job.js",
@@ -46,6 +47,7 @@ const FILES: &[(&str, &[u8])] = files![
     "style.css",
     "vendor/LICENSES.txt",
     "vendor/d3.min.js",
+    "vendor/oauth4webapi.js",
     "vendor/plot.umd.min.js",
     "words.js",
 ];

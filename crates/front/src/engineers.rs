@@ -6,6 +6,7 @@ mod export;
 mod health;
 mod held_back;
 mod jobs;
+mod metrics;
 mod publish;
 mod releases;
 pub(crate) mod report;
@@ -40,6 +41,7 @@ use crate::{
     blobs::Blobs,
     groups::Groups,
     mirror::Mirror,
+    oidc::{self, Provider},
 };
 
 const DESCRIPTION: &str = include_str!("../openapi.yaml");
@@ -62,6 +64,13 @@ struct Shared {
     /// The text of the schema in the configuration, which the directory may have replaced.
     first_schema: Arc<str>,
     last_record: Arc<Mutex<Option<transparency::Kept>>>,
+    rendered: Arc<tokio::sync::Mutex<metrics::Rendered>>,
+}
+
+/// Who may use the API.
+pub struct Access {
+    pub tokens: Vec<TokenGrant>,
+    pub provider: Option<Arc<Provider>>,
 }
 
 /// Every route under `/api/`.
@@ -71,10 +80,10 @@ pub fn router(
     blobs: Blobs,
     groups: Arc<Groups>,
     schema: String,
-    tokens: Vec<TokenGrant>,
+    Access { tokens, provider }: Access,
     endorsers: Endorsers,
 ) -> Router {
-    let tokens = Arc::new(auth::Tokens::new(tokens, groups.clone(), ledger.clone()));
+    let tokens = Arc::new(auth::Tokens::new(tokens, provider.clone(), groups.clone(), ledger.clone()));
     let guard = |role, in_doubt| from_fn_with_state((role, in_doubt, tokens.clone()), auth::require);
     let only = |role| guard(role, auth::InDoubt::Refuse);
     let publishing = Router::new()
@@ -90,6 +99,7 @@ pub fn router(
         .route("/api/schema", get(schema::described))
         .route("/api/schema.toml", get(schema::text))
         .route("/api/sql/plan", post(sql::plan))
+        .route("/api/metrics", get(metrics::results))
         .route("/api/jobs", get(jobs::list))
         .route("/api/jobs/{job}", get(jobs::show))
         .route("/api/jobs/{job}/export/{format}", get(export::export))
@@ -114,7 +124,9 @@ pub fn router(
             released: Arc::default(),
             first_schema: schema.into(),
             last_record: Arc::default(),
+            rendered: Arc::default(),
         })
+        .merge(oidc::router(provider))
 }
 
 async fn time(State(shared): State<Shared>) -> Result<Json<Time>, Problem> {

@@ -17,6 +17,7 @@ mod gateway;
 mod groups;
 mod lateness;
 mod mirror;
+mod oidc;
 mod phones;
 mod problems;
 mod public;
@@ -26,6 +27,7 @@ mod vitals;
 mod watermarks;
 
 pub use config::{Config, Group};
+pub use oidc::OidcConfig;
 pub use server::run;
 
 /// A deployment that has no witnesses.

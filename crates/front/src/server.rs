@@ -12,7 +12,7 @@ use transport::{Client, Limits, Party, health_routes, listen, serve};
 
 use crate::{
     Config, batcher::Batcher, blobs::Blobs, console, dispatch::Dispatcher, engineers, entrance::Entrance,
-    gateway::Gateway, groups::Groups, mirror::Mirror, phones::Phones, public, spares::Spares,
+    gateway::Gateway, groups::Groups, mirror::Mirror, oidc::Provider, phones::Phones, public, spares::Spares,
 };
 
 /// Serves until SIGTERM or SIGINT, and then drains.
@@ -38,6 +38,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let groups =
         Groups::follow(config.groups, client, batcher, ledger.clone(), mirror.clone(), spares.clone()).await;
     let blobs = Blobs::start(ledger.clone(), spares, &mirror);
+    let provider = config.oidc.map(Provider::follow).transpose()?;
     let others = public::router(mirror.clone(), blobs.clone(), entrance).merge(console::router()).merge(
         engineers::router(
             mirror.clone(),
@@ -45,7 +46,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
             blobs,
             groups.clone(),
             config.schema,
-            config.grants,
+            engineers::Access { tokens: config.grants, provider },
             config.endorsers,
         ),
     );

@@ -1,5 +1,5 @@
 //! Lets a request through if its token's role is enough. The first tokens are in the configuration; later ones,
-//! and all revocations, are in the ledger's directory.
+//! and all revocations, are in the ledger's directory. A token can also come from the company's [sign-in](crate::oidc).
 
 use std::{
     sync::Arc,
@@ -20,6 +20,7 @@ use transport::{HeaderMap, Problem, StatusCode};
 use crate::{
     api::{Role, TokenGrant},
     groups::Groups,
+    oidc::{Person, Provider},
 };
 
 /// The longest that a front cut off from the ledger goes on accepting a token, which may have been revoked.
@@ -34,12 +35,13 @@ pub(super) enum InDoubt {
     Admit,
 }
 
-/// The name of the token that a request showed.
+/// The name of the token that a request showed, or of the person who is signed in.
 #[derive(Clone)]
 pub(super) struct Caller(pub String);
 
 pub(super) struct Tokens {
     first: Vec<TokenGrant>,
+    provider: Option<Arc<Provider>>,
     groups: Arc<Groups>,
     /// Strangers can cause a read of the directory, so there is one at a time, which serves all who waited.
     ledger: Mutex<Ledger>,
@@ -51,8 +53,9 @@ pub(super) async fn require(
     next: Next,
 ) -> Response {
     match tokens.check(request.headers(), needed, in_doubt).await {
-        Ok(caller) => {
+        Ok((caller, person)) => {
             request.extensions_mut().insert(caller);
+            request.extensions_mut().insert(person);
             next.run(request).await
         }
         Err(problem) => ([(WWW_AUTHENTICATE, "Bearer")], problem).into_response(),
@@ -60,14 +63,40 @@ pub(super) async fn require(
 }
 
 impl Tokens {
-    pub fn new(first: Vec<TokenGrant>, groups: Arc<Groups>, ledger: Ledger) -> Self {
-        Self { first, groups, ledger: ledger.into() }
+    pub fn new(
+        first: Vec<TokenGrant>,
+        provider: Option<Arc<Provider>>,
+        groups: Arc<Groups>,
+        ledger: Ledger,
+    ) -> Self {
+        Self { first, provider, groups, ledger: ledger.into() }
     }
 
-    async fn check(&self, headers: &HeaderMap, needed: Role, in_doubt: InDoubt) -> Result<Caller, Problem> {
-        let refuse = |code, detail| Problem::new(StatusCode::UNAUTHORIZED, code, detail);
+    async fn check(
+        &self,
+        headers: &HeaderMap,
+        needed: Role,
+        in_doubt: InDoubt,
+    ) -> Result<(Caller, Option<Person>), Problem> {
         let shown = bearer(headers)
             .ok_or_else(|| refuse("no_token", "this needs a token; send `Authorization: Bearer <token>`"))?;
+        match &self.provider {
+            // The provider's tokens have three parts with dots between them, and ours are in hex.
+            Some(provider) if shown.contains('.') => {
+                let person = provider.identify(shown).await?;
+                if person.role < needed {
+                    let (name, has, needed) = (&person.name, person.role.name(), needed.name());
+                    let detail = format!("this needs the {needed}'s role, and {name} has the {has}'s");
+                    return Err(Problem::new(StatusCode::FORBIDDEN, "wrong_role", detail));
+                }
+                Ok((Caller(person.name.clone()), Some(person)))
+            }
+            _ => Ok((self.check_own(shown, needed, in_doubt).await?, None)),
+        }
+    }
+
+    /// Checks a token that the operator made.
+    async fn check_own(&self, shown: &str, needed: Role, in_doubt: InDoubt) -> Result<Caller, Problem> {
         // Hashes are compared, so the time taken says nothing of use about a token.
         let shown = Hash::of(shown.as_bytes());
         if self.role(&shown).is_none() || !self.is_current() {
@@ -110,6 +139,10 @@ impl Tokens {
             self.groups.exchange(&ledger).await.ok();
         }
     }
+}
+
+fn refuse(code: &str, detail: &str) -> Problem {
+    Problem::new(StatusCode::UNAUTHORIZED, code, detail)
 }
 
 fn bearer(headers: &HeaderMap) -> Option<&str> {

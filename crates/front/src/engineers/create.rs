@@ -20,7 +20,10 @@ use super::{
     compute, ledger_down, parse_document,
     publish::{LOG_TIMEOUT, not_witnessed},
 };
-use crate::api::{JobReport, move_long_lists_out};
+use crate::{
+    api::{JobReport, move_long_lists_out},
+    oidc::Person,
+};
 
 /// Room for the longest lists that phones accept.
 const MAX_JOB_BYTES: usize = 40 << 20;
@@ -46,11 +49,21 @@ pub(super) struct Neighbours {
 pub(super) async fn from_json(
     State(shared): State<Shared>,
     Extension(caller): Extension<Caller>,
+    Extension(person): Extension<Option<Person>>,
     body: Body,
 ) -> Result<Json<JobReport>, Problem> {
     let _turn = ARRIVING.acquire().await;
     let body = read_body(body, MAX_JOB_BYTES, BODY_TIMEOUT).await?;
-    log(&shared, compute(move || parse_document(&body)).await?, &caller).await
+    log(&shared, compute(move || Ok(owned_by(person, parse_document(&body)?))).await?, &caller).await
+}
+
+/// A job that names no owner belongs to the person who is signed in. With an API token it is logged as it was sent.
+fn owned_by(person: Option<Person>, job: Job) -> Job {
+    let notes = Notes::of(&job);
+    match person.filter(|_| notes.owner.is_empty()) {
+        Some(person) => Job { notes: Notes { owner: person.name, ..notes }.text(), ..job },
+        None => job,
+    }
 }
 
 /// Checks `job`, and logs it unless it is logged already.

@@ -1,0 +1,135 @@
+//! Releases in Prometheus's text format. No I/O.
+//!
+//! A [`ReleaseReport`] holds only released numbers, so nothing else can reach the page. A withheld cohort has no series.
+
+use std::{cmp::Reverse, collections::BTreeSet, fmt::Write};
+
+use question::Value;
+
+use super::{LabelledRow, ReleaseReport};
+
+/// Of one release. Every cohort is several series, which Prometheus keeps in memory.
+const MAX_COHORTS: usize = 1000;
+/// The labels that mean something already, here or to Prometheus and the shipped rules.
+const TAKEN_LABELS: [&str; 9] =
+    ["name", "hours", "column", "subtotal", "job", "instance", "node", "alertname", "severity"];
+/// Each metric's name and help. The first three are for each number, and the rest for the release as a whole.
+const METRICS: [(&str, &str); 8] = [
+    ("result", "A number of the job's newest release of that many hours."),
+    ("result_low", "The lower end of its 95% interval."),
+    ("result_high", "The upper end of its 95% interval."),
+    ("result_end_seconds", "When the hours that the release covers ended."),
+    ("result_threshold", "Cohorts with fewer uploads than this, after noise, are withheld."),
+    ("result_missed_slots", "Hours of the release in which phones did not answer the job."),
+    (
+        "result_unconfirmed_slots",
+        "Hours of the release that are short if a group was restored from a backup.",
+    ),
+    ("result_cohorts_omitted", "Released cohorts that are left off this page, which has only the largest."),
+];
+
+/// One release's lines for each metric. The format wants all of a metric's lines together, whichever release they are of.
+pub struct Samples([String; METRICS.len()]);
+
+impl Samples {
+    /// Of a release of the job called `name`.
+    pub fn of(name: &str, report: &ReleaseReport) -> Self {
+        let mut samples = Self(Default::default());
+        let release = format!("name={},hours=\"{}\"", quoted(name), report.slots.len());
+        let dimensions = label_names(&report.dimensions);
+        let mut rows: Vec<_> = report.totals.iter().chain(&report.rows).collect();
+        rows.sort_by_key(|row| Reverse(row.estimates[0].value));
+        for row in rows.iter().take(MAX_COHORTS) {
+            let mut cohort = release.clone();
+            for (dimension, value) in dimensions.iter().zip(&row.labels) {
+                _ = match value {
+                    Value::Name(name) => write!(cohort, ",{dimension}={}", quoted(name)),
+                    Value::Integer(number) => write!(cohort, ",{dimension}=\"{number}\""),
+                };
+            }
+            if row.labels.len() < dimensions.len() {
+                cohort += ",subtotal=\"true\"";
+            }
+            let mut taken = BTreeSet::new();
+            for (column, numbers) in numbers(report, row) {
+                let column = unused(column.to_owned(), &mut taken);
+                samples.add(0, &format!("{cohort},column={}", quoted(&column)), &numbers);
+            }
+        }
+        let about_the_release = [
+            report.slots.end.time(),
+            report.threshold,
+            report.hours_missed.into(),
+            report.hours_unconfirmed.into(),
+            rows.len().saturating_sub(MAX_COHORTS) as u64,
+        ];
+        samples.add(3, &release, &about_the_release.map(|number| number as f64));
+        samples
+    }
+
+    /// The whole page for `releases`.
+    pub fn page(releases: &[impl AsRef<Self>]) -> String {
+        let metric = |(at, (name, help)): (usize, &(&str, &str))| {
+            let heading = format!("# HELP tally_{name} {help}\n# TYPE tally_{name} gauge\n");
+            releases.iter().fold(heading, |page, release| page + &release.as_ref().0[at])
+        };
+        METRICS.iter().enumerate().map(metric).collect()
+    }
+
+    /// Adds a line for each of `values`, to the metrics from number `first` on.
+    fn add(&mut self, first: usize, labels: &str, values: &[f64]) {
+        for ((lines, (name, _)), value) in self.0.iter_mut().zip(METRICS).skip(first).zip(values) {
+            _ = writeln!(lines, "tally_{name}{{{labels}}} {value}");
+        }
+    }
+}
+
+/// The value and the interval of each column that the job selected.
+fn numbers<'a>(report: &'a ReleaseReport, row: &'a LabelledRow) -> impl Iterator<Item = (&'a str, [f64; 3])> {
+    let counts = report.columns.iter().zip(&row.estimates).filter(|(column, _)| !column.is_part);
+    let counts = counts.map(|(column, it)| (&*column.name, [it.value, it.low, it.high].map(|it| it as f64)));
+    let measures = report.measures.iter().zip(&row.measures);
+    counts.chain(
+        measures.filter_map(|(measure, it)| it.map(|it| (&*measure.name, [it.value, it.low, it.high]))),
+    )
+}
+
+/// One malformed or repeated label would make Prometheus drop the page, and with it every other job's results.
+fn label_names(dimensions: &[String]) -> Vec<String> {
+    let mut taken = BTreeSet::from(TAKEN_LABELS.map(str::to_owned));
+    let label_name = |dimension: &String| {
+        let mut name = dimension.replace(|c: char| !c.is_ascii_alphanumeric(), "_");
+        if !name.starts_with(|c: char| c.is_ascii_alphabetic()) {
+            name.insert_str(0, "by_");
+        }
+        unused(name, &mut taken)
+    };
+    dimensions.iter().map(label_name).collect()
+}
+
+/// As in exports, a name that is taken gains an underscore.
+fn unused(mut name: String, taken: &mut BTreeSet<String>) -> String {
+    while !taken.insert(name.clone()) {
+        name.push('_');
+    }
+    name
+}
+
+fn quoted(text: &str) -> String {
+    format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_name_can_break_the_page() {
+        let dimensions = ["region", "name", "name_", "__name__", "7 days", "région"].map(str::to_owned);
+        assert_eq!(
+            label_names(&dimensions),
+            ["region", "name_", "name__", "by___name__", "by_7_days", "r_gion"]
+        );
+        assert_eq!(quoted("a\"} 1\n\\"), r#""a\"} 1\n\\""#);
+    }
+}

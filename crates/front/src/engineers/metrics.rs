@@ -1,0 +1,78 @@
+//! Serving each job's newest releases to Prometheus.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    sync::Arc,
+};
+
+use axum::{extract::State, response::IntoResponse};
+use http::header::CONTENT_TYPE;
+use protocol::{Catalog, Hash, Slot, Slots};
+use transport::Problem;
+
+use super::{
+    Shared, compute,
+    releases::{charged, report},
+    series::{Listed, Series},
+};
+use crate::api::Samples;
+
+/// A release stays on the page until a newer one of its length is out, or until that one is this many hours late.
+const KEPT_HOURS: u32 = 24;
+
+/// The releases of the last page, by the hash of their numbers. They never change, and a page is asked for every minute.
+pub(super) type Rendered = HashMap<Hash, Arc<Samples>>;
+
+pub(super) async fn results(State(shared): State<Shared>) -> Result<impl IntoResponse, Problem> {
+    let reader = shared.clone();
+    let recent = compute(move || reader.read(|catalog| Ok(reader.recent_releases(catalog)))).await?;
+    let mut rendered = shared.rendered.lock().await;
+    let mut page = Vec::new();
+    for releases in recent.into_values() {
+        for release in releases.into_iter().rev() {
+            if let Some(samples) = shared.samples(release, &rendered).await? {
+                page.push(samples);
+                break;
+            }
+        }
+    }
+    *rendered = page.iter().cloned().collect();
+    let page: Vec<_> = page.into_iter().map(|(_, samples)| samples).collect();
+    Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4")], compute(move || Ok(Samples::page(&page))).await?))
+}
+
+impl Shared {
+    /// For each name and length of release, those that are recent enough for the page, oldest first.
+    fn recent_releases(&self, catalog: &Catalog) -> BTreeMap<(String, u32), Vec<Listed>> {
+        let now = Slot::at(catalog.position().time());
+        let is_recent = |slots: Slots| slots.end <= now && now < slots.end.plus(slots.len() + KEPT_HOURS);
+        let jobs = catalog.jobs().values().filter(|logged| logged.releases.keys().copied().any(is_recent));
+        let names: BTreeSet<_> = jobs.map(|logged| &logged.job.name).collect();
+        let mut recent = BTreeMap::<_, Vec<_>>::new();
+        for name in names {
+            let series = Series::find(catalog, name, |job| self.groups.is_retired(job));
+            for release in series.iter().flat_map(|series| series.releases(|_, slots| is_recent(slots))) {
+                recent.entry((release.job.name.clone(), release.slots.len())).or_default().push(release);
+            }
+        }
+        recent
+    }
+
+    /// `None` if the release is not out.
+    async fn samples(
+        &self,
+        release: Listed,
+        rendered: &Rendered,
+    ) -> Result<Option<(Hash, Arc<Samples>)>, Problem> {
+        let Ok(entry) = charged(release.standing.clone()) else { return Ok(None) };
+        if let Some(samples) = rendered.get(&entry.numbers) {
+            return Ok(Some((entry.numbers, samples.clone())));
+        }
+        let Ok(blob) = self.numbers(&entry).await? else { return Ok(None) };
+        let domains = self.domains(&release.job).await?;
+        // A release that does not fit its job is passed over, so that it cannot hide the results of other jobs.
+        let render =
+            move || Ok(report(&release, &domains, &blob).map(|it| Samples::of(&release.job.name, &it)).ok());
+        Ok(compute(render).await?.map(|samples| (entry.numbers, samples.into())))
+    }
+}

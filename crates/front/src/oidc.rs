@@ -1,0 +1,39 @@
+//! Sign-in with the company's OpenID Connect provider.
+//!
+//! A front keeps no sessions. The provider signs a token that says who someone is and which groups they are in, and they
+//! show it with each request, as they would an API token. So any front can serve them, and a restart signs nobody out.
+
+mod claims;
+mod provider;
+mod routes;
+
+use std::{collections::BTreeMap, path::PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::{claims::Person, provider::Provider, routes::router};
+use crate::api::Role;
+
+/// Which provider a front believes, and what its people may do.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OidcConfig {
+    /// The provider's URL, exactly as its tokens give it in `iss`.
+    pub issuer: String,
+    /// A PEM file of certificate authorities that may vouch for the provider, besides the system's.
+    pub ca: Option<PathBuf>,
+    /// The console's name at the provider, and so the audience of its ID tokens.
+    pub client_id: String,
+    /// If the provider has given the console one. It never reaches a browser.
+    pub client_secret: Option<String>,
+    /// What the console asks for. It must bring the two claims below into the ID token.
+    pub scope: String,
+    /// If scripts use the provider's access tokens: the audience that marks those meant for this API.
+    pub api_audience: Option<String>,
+    /// The claim that names a person. The name is logged as the owner of their jobs, in public and for good.
+    pub name_claim: String,
+    /// The claim that lists a person's groups.
+    pub groups_claim: String,
+    /// The role of each group. A person has the highest of theirs, and with none is refused.
+    pub roles: BTreeMap<String, Role>,
+}

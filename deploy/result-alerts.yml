@@ -1,0 +1,24 @@
+# Rules on what phones report, for whoever watches for a wave of scams. They read /api/metrics, so they see only
+# released numbers. Copy them and change the factors to suit a job. See docs/company.md.
+groups:
+  - name: tally-results
+    rules:
+      # The low end of the newest interval is held against the high ends of the last week's, so that noise alone does not
+      # fire it. Every front serves the same numbers, and `max without` makes them one alert.
+      - alert: TallyResultSpike
+        expr: >-
+          max without (instance, node) (tally_result_low)
+          > 3 * clamp_min(max without (instance, node) (avg_over_time(tally_result_high[7d])), 0)
+        labels: { severity: ticket }
+        annotations:
+          summary: "In {{ $labels.name }}, {{ $labels.column }} is over three times its average of the last week."
+
+      # A cohort that was withheld has no average, but it is known to have been below the threshold.
+      - alert: TallyResultAppeared
+        expr: >-
+          max without (instance, node) (tally_result_low{column="uploads"})
+          > on (name, hours) group_left 3 * max by (name, hours) (tally_result_threshold offset 1h)
+          unless max without (instance, node) (tally_result_low offset 1h)
+        labels: { severity: ticket }
+        annotations:
+          summary: "In {{ $labels.name }}, a cohort that was withheld is now over three times the threshold."

@@ -1,0 +1,56 @@
+// A real OpenID Connect provider, from the package oidc-provider, for the tests of sign-in.
+
+import { generateKeyPairSync, randomUUID } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { createServer } from "node:https";
+
+import Provider from "oidc-provider";
+
+/** The groups of each account. Any password will do. */
+const ACCOUNTS = { ada: ["everyone", "analysts"], ravi: ["everyone", "dashboards"], sam: ["everyone"] };
+export const SECRET = "a secret: with & odd + characters";
+
+export function newKey(type) {
+  const { privateKey } = generateKeyPairSync(type, { modulusLength: 2048, namedCurve: "P-256" });
+  return { ...privateKey.export({ format: "jwk" }), kid: randomUUID(), alg: type === "rsa" ? "RS256" : "ES256" };
+}
+
+/** Serves `issuer` with the company's certificate. `useKeys` replaces its signing keys. */
+export async function startProvider(issuer, consoleOrigin, keys) {
+  let [handle, keySetsServed] = [null, 0];
+  const useKeys = (keys) => (handle = new Provider(issuer, configuration(consoleOrigin, keys)).callback());
+  useKeys(keys);
+  const tls = { cert: readFileSync(process.env.PROVIDER_CHAIN), key: readFileSync(process.env.PROVIDER_KEY) };
+  const server = createServer(tls, (request, response) => {
+    keySetsServed += request.url === "/jwks";
+    handle(request, response);
+  });
+  const { hostname, port } = new URL(issuer);
+  await new Promise((listening) => server.listen(port, hostname, listening));
+  const stop = () => server.close().closeAllConnections();
+  return { useKeys, stop, keySetsServed: () => keySetsServed };
+}
+
+function configuration(consoleOrigin, keys) {
+  const client = (client_id, more) => ({ client_id, client_secret: SECRET, ...more });
+  const script = { grant_types: ["client_credentials"], response_types: [], redirect_uris: [] };
+  return {
+    jwks: { keys },
+    clients: [client("tally-console", { redirect_uris: [`${consoleOrigin}/`] }), client("nightly-report", script)],
+    pkce: { required: () => true },
+    claims: { email: ["email", "email_verified"], groups: ["groups"] },
+    conformIdTokenClaims: false,
+    findAccount: (_, sub) => ({
+      accountId: sub,
+      claims: () => ({ sub, email: `${sub}@example.com`, email_verified: true, groups: ACCOUNTS[sub] }),
+    }),
+    extraTokenClaims: (_, token) => ({ email: `${token.clientId}@example.com`, groups: ["dashboards"] }),
+    features: {
+      clientCredentials: { enabled: true },
+      resourceIndicators: {
+        enabled: true,
+        getResourceServerInfo: (_, audience) => ({ audience, scope: "", accessTokenFormat: "jwt" }),
+      },
+    },
+  };
+}
