@@ -10,4 +10,4 @@ mod mask;
 mod taint;
 
 pub use mask::{Mask, min};
-pub use taint::{classify, declassify, declassify_bytes};
+pub use taint::{classify, classify_shared, declassify, declassify_bytes};

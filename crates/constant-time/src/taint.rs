@@ -12,6 +12,12 @@ pub fn classify(bytes: &mut [u8]) {
     request(MAKE_UNDEFINED, [bytes.as_mut_ptr().expose_provenance(), bytes.len(), 0]);
 }
 
+/// The same for bytes that are already in memory and are only read, such as those that came from a disk or a peer.
+#[inline]
+pub fn classify_shared(bytes: &[u8]) {
+    request(MAKE_UNDEFINED, [bytes.as_ptr().expose_provenance(), bytes.len(), 0]);
+}
+
 /// Says that the host may learn `value`.
 #[inline(always)]
 pub fn declassify<T: Copy>(mut value: T) -> T {

@@ -5,6 +5,7 @@
 
 use std::{iter::zip, ops::Range};
 
+use constant_time::classify_shared;
 use protocol::{CheckedJob, Job};
 use zeroize::Zeroizing;
 
@@ -40,6 +41,7 @@ impl Block {
     /// `records` holds at most [`Self::RECORDS`] of them, back to back.
     #[inline(never)]
     pub fn new(records: &[u8], record_bytes: usize) -> Self {
+        classify_shared(records);
         Self { slices: Zeroizing::new(transpose(records, record_bytes)) }
     }
 

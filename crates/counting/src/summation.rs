@@ -49,6 +49,7 @@ impl<'a> Summation<'a> {
     /// Adds the cells of some uploads, as [`copy_cells`](crate::copy_cells) stored them.
     #[inline(never)]
     pub fn add(&mut self, stored: &[u8]) -> io::Result<()> {
+        constant_time::classify_shared(stored);
         let uploads = stored.chunks_exact(self.job.stored_bytes());
         self.uploads_added += uploads.len() as u64;
         if !uploads.remainder().is_empty() || self.uploads_added > self.uploads {

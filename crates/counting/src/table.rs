@@ -1,6 +1,6 @@
 //! A small job's exact totals.
 
-use constant_time::min;
+use constant_time::{classify_shared, min};
 use privacy::MAX_COUNT;
 use protocol::{CheckedJob, Malformed};
 use zeroize::Zeroizing;
@@ -27,6 +27,7 @@ impl Table {
         if bytes.len() != size_of_val(&table.totals[..]) {
             return Err(Malformed("table of totals"));
         }
+        classify_shared(bytes);
         bits::load(&mut table.totals, bytes);
         Ok(table)
     }

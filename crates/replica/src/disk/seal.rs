@@ -79,7 +79,8 @@ impl FileKey {
         let sealed = self.0.seal_in_place_separate_tag(nonce(counter), Aad::from(context), bytes);
         let mut tag = [0; TAG_BYTES];
         tag.copy_from_slice(sealed.expect("the length is within AES-GCM's limit").as_ref());
-        tag
+        // The host sees it on the disk, and it is compared with what is read back.
+        constant_time::declassify(tag)
     }
 
     /// Decrypts in place bytes that end in their tag, and leaves the tag as it was.

@@ -39,6 +39,8 @@ pub struct World {
     pub blobs: BTreeMap<Hash, Release>,
     /// What the next offer will name.
     pub issuers: Vec<IssuerKey>,
+    /// The day that the next key and offer will be for.
+    pub day: Day,
     vendor: Vendor,
     log: Signer,
     witnesses: [Signer; 4],
@@ -101,7 +103,8 @@ impl World {
             ledger,
         };
         let catalog = Catalog::new(Arc::new(trust));
-        let mut world = Self { catalog, blobs: BTreeMap::new(), issuers: Vec::new(), vendor, log, witnesses };
+        let mut world =
+            Self { catalog, blobs: BTreeMap::new(), issuers: Vec::new(), day: TODAY, vendor, log, witnesses };
         world.catalog.witness(slot(0).time());
         world.log_build(GENUINE);
         world
@@ -143,7 +146,7 @@ impl World {
     /// Has `group` mint a key for today which its own build and `readers` may read.
     pub fn log_key_of(&mut self, group: &mut Group, readers: &[Hash]) -> Hash {
         let readers = readers.iter().copied().chain([GENUINE]).collect();
-        let request = KeyRequest { slots: TODAY.slots(), readers };
+        let request = KeyRequest { slots: self.day.slots(), readers };
         group.apply(Command::Mint { group: group.id, request: request.clone(), secret: (*random()).into() });
         let terms = group.state.key_for(group.id, &request).unwrap().clone();
         self.log_key(GENUINE, terms)
@@ -162,7 +165,7 @@ impl World {
             serial: self.catalog.offer_count(),
             gateway: None,
             issuers: self.issuers.clone(),
-            slots: TODAY.slots(),
+            slots: self.day.slots(),
             builds: self.catalog.builds().keys().copied().collect(),
             keys: keys.iter().copied().map(Into::into).collect(),
             jobs: jobs.iter().map(|job| job.id()).collect(),
@@ -207,7 +210,7 @@ impl World {
     }
 
     pub fn seal(&self, header: &Header, record: &[u8]) -> Sealed {
-        self.seal_with(header, record, &rand::random())
+        self.seal_with(header, record, [*random(), *random()].as_flattened().try_into().unwrap())
     }
 
     /// A key that is not logged is given some other ML-KEM half.
