@@ -24,6 +24,8 @@ const STORING_WORK: u64 = 1 << 14;
 /// Measured on one server core: see `journal/oblivious-counting.md`.
 const WORK_PER_SECOND: u64 = 500_000_000_000;
 const SORTED_BYTES_PER_SECOND: u64 = 30_000_000;
+/// Each window is a part of every snapshot, however small its table. This much is charged for that.
+const WINDOW_BYTES: u64 = 128 << 10;
 const REPLICAS: u64 = 3;
 
 /// What one job, or the sum of an offer's jobs, costs the aggregators. Figures for a day or a disk assume that one
@@ -36,6 +38,8 @@ pub struct ServerCost {
     pub stored_bytes: u64,
     /// The most disk that a replica needs at once, for stored cells and for sorting them.
     pub disk_bytes: u64,
+    /// The memory in which each replica keeps a total for each window, until the longest release that covers it is made.
+    pub memory_bytes: u64,
     /// An estimate of a day's processor time: counting on three replicas, and sorting on one.
     pub cpu_seconds: u64,
     /// Whether some release could have more rows than fit in one.
@@ -61,6 +65,11 @@ pub enum CostError {
          cohorts in an upload, or wait for another large job to end"
     )]
     Disk { percent: u64 },
+    #[error(
+        "totals that wait for a release would take {percent}% of the memory that aggregators allow them; make the \
+         longest release shorter or the shortest longer, or wait for another job to end"
+    )]
+    Memory { percent: u64 },
 }
 
 impl ServerCost {
@@ -68,6 +77,8 @@ impl ServerCost {
     pub const MAX_WORK: u64 = 1 << 21;
     /// The most [`disk_bytes`](Self::disk_bytes) in one offer.
     pub const MAX_DISK_BYTES: u64 = 32 << 30;
+    /// The most [`memory_bytes`](Self::memory_bytes) in one offer. It also bounds the pause in which a snapshot is taken.
+    pub const MAX_MEMORY_BYTES: u64 = 128 << 20;
 
     /// Whether an offer may cost this much.
     pub fn check(&self) -> Result<(), CostError> {
@@ -78,6 +89,8 @@ impl ServerCost {
             Err(CostError::Work { percent: percent(self.work, Self::MAX_WORK) })
         } else if self.disk_bytes > Self::MAX_DISK_BYTES {
             Err(CostError::Disk { percent: percent(self.disk_bytes, Self::MAX_DISK_BYTES) })
+        } else if self.memory_bytes > Self::MAX_MEMORY_BYTES {
+            Err(CostError::Memory { percent: percent(self.memory_bytes, Self::MAX_MEMORY_BYTES) })
         } else {
             Ok(())
         }
@@ -93,9 +106,17 @@ impl Job {
     /// What it costs the aggregators. The job must be [calibrated](Self::calibrated).
     pub fn server_cost(&self) -> ServerCost {
         let counting_seconds = |work| REPLICAS * work * FLEET_UPLOADS_PER_DAY / WORK_PER_SECOND;
+        let windows =
+            u64::from(self.releases.last().map_or(0, |longest| longest.length / self.releases[0].length));
         if self.is_small() {
             let work = self.scanning_work();
-            return ServerCost { work, cpu_seconds: counting_seconds(work), ..ServerCost::default() };
+            let memory_bytes = windows * (WINDOW_BYTES + 8 * self.cohorts() * self.columns() as u64);
+            return ServerCost {
+                work,
+                memory_bytes,
+                cpu_seconds: counting_seconds(work),
+                ..ServerCost::default()
+            };
         }
         let calibrations = || self.releases.iter().flat_map(|kind| &kind.calibrations);
         let uploads_in = |days: u32| FLEET_UPLOADS_PER_DAY * u64::from(days);
@@ -106,6 +127,7 @@ impl Job {
         ServerCost {
             work: STORING_WORK,
             stored_bytes,
+            memory_bytes: windows * WINDOW_BYTES,
             disk_bytes: most_uploads.saturating_mul(stored_bytes + self.sorted_bytes_per_upload()),
             cpu_seconds: counting_seconds(STORING_WORK)
                 + sorted_bytes.saturating_mul(FLEET_UPLOADS_PER_DAY) / SORTED_BYTES_PER_SECOND,
@@ -137,6 +159,7 @@ impl Add for ServerCost {
             work: self.work.saturating_add(other.work),
             stored_bytes: self.stored_bytes.saturating_add(other.stored_bytes),
             disk_bytes: self.disk_bytes.saturating_add(other.disk_bytes),
+            memory_bytes: self.memory_bytes.saturating_add(other.memory_bytes),
             cpu_seconds: self.cpu_seconds.saturating_add(other.cpu_seconds),
             lacks_room: self.lacks_room || other.lacks_room,
         }

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use protocol::{
-    Catalog, CheckedJob, CheckedKey, Closing, GroupId, Hash, PublicKey, ReleaseEntry, Scheduled, Slots,
+    Catalog, CheckedJob, CheckedKey, Closing, GroupId, Hash, PublicKey, ReleaseEntry, Scheduled, Slot, Slots,
     Standing, coordinator,
 };
 use serde::{Deserialize, Serialize};
@@ -149,7 +149,8 @@ impl State {
         for key in self.keys.values_mut().filter(|key| !key.is_finished && !key.closings.is_empty()) {
             let outstanding = outstanding(catalog, key.terms.slots);
             let needed = |job: &Hash, window: &Slots| {
-                outstanding.keys().any(|(j, slots)| j == job && slots.covers(*window))
+                let of_job = outstanding.range((*job, Slots::starting(Slot(0), 0))..);
+                of_job.take_while(|((of, _), _)| of == job).any(|((_, slots), _)| slots.covers(*window))
             };
             self.has_stale_files |= key.counts.retain(needed);
             key.is_finished = key.secret.is_none()
@@ -198,6 +199,10 @@ fn outstanding(catalog: &Catalog, during: Slots) -> BTreeMap<(Hash, Slots), Stan
     let offered: BTreeSet<_> = catalog.offers_during(during).flat_map(|offer| &offer.offer().jobs).collect();
     let mut outstanding = BTreeMap::new();
     for (id, logged) in offered.into_iter().map(|id| (*id, &catalog.jobs()[id])) {
+        // One long release keeps a month of keys alive, and nearly all their jobs are done. Uploads wait meanwhile.
+        if logged.job.ranges_during(during).all(|slots| logged.releases.contains_key(&slots)) {
+            continue;
+        }
         for release in logged.job.schedule_during(during) {
             let standing = catalog.standing(logged, &release);
             if standing.needs_counts() {

@@ -1,23 +1,16 @@
 //! What oblivious counting costs one core: `cargo run --release -p counting --example cost`.
 //!
-//! It fails if counting a full round of uploads takes 10 ms for any of the heaviest offers that are admitted.
+//! The constants of `protocol::ServerCost` come from here.
 
 mod jobs;
 
-use std::{
-    hint::black_box,
-    process::ExitCode,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{hint::black_box, sync::Arc, time::Instant};
 
 use counting::{Block, Table, copy_cells};
 use privacy::Noise;
 use protocol::{CheckedJob, Layout, ServerCost};
 
-/// An aggregator applies about this many uploads at once, at most.
 const ROUND: usize = 1024;
-const LONGEST_PAUSE: Duration = Duration::from_millis(10);
 const TRIALS: usize = 200;
 
 /// The cohorts of the jobs in `workloads/peak.toml`, and how many of them an upload may name.
@@ -44,7 +37,7 @@ const PEAK: [(u64, u32); 20] = [
     (30, 1),
 ];
 
-fn main() -> ExitCode {
+fn main() {
     let peak = PEAK.map(|(cohorts, cells)| jobs::exact(Some(cohorts), &[5], cells, 100));
     println!(
         "{:<44} {:>5} {:>9} {:>10} {:>9} {:>9}",
@@ -64,19 +57,15 @@ fn main() -> ExitCode {
         ("large, a million cohorts", jobs::exact(Some(1_000_000), &[], 1, 100)),
         ("large, opaque keys", jobs::exact(None, &[], 1, 100)),
     ];
-    let pauses = heaviest.map(|(name, job)| measure(&format!("full of: {name}"), as_many_as_admitted(&job)));
+    for (name, job) in heaviest {
+        measure(&format!("full of: {name}"), as_many_as_admitted(&job));
+    }
 
     for variance in [1, 702, 1 << 40] {
         let (mut noise, began) = (Noise::from_seed([0; 32]), Instant::now());
         (0..200_000).for_each(|_| _ = black_box(noise.gaussian(variance)));
         println!("a draw of variance {variance}: {:.0?}", began.elapsed() / 200_000);
     }
-    let longest = pauses.into_iter().max().unwrap_or_default();
-    println!(
-        "longest pause: {:.2} ms, in the median round of the slowest offer",
-        longest.as_secs_f64() * 1e3
-    );
-    if longest < LONGEST_PAUSE { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 fn as_many_as_admitted(job: &Arc<CheckedJob>) -> Vec<Arc<CheckedJob>> {
@@ -87,8 +76,8 @@ fn as_many_as_admitted(job: &Arc<CheckedJob>) -> Vec<Arc<CheckedJob>> {
     vec![job.clone(); (1..).take_while(is_admitted).count()]
 }
 
-/// Prints how long a round takes to count, and returns the median. What the records say makes no difference.
-fn measure(name: &str, jobs: Vec<Arc<CheckedJob>>) -> Duration {
+/// Prints how long a round takes to count. What the records say makes no difference.
+fn measure(name: &str, jobs: Vec<Arc<CheckedJob>>) {
     let work = jobs.iter().map(|job| job.server_cost()).sum::<ServerCost>().work;
     let layout = Layout::new(jobs).expect("the offer is admitted");
     let records = vec![0x55; ROUND * layout.bytes()];
@@ -115,5 +104,4 @@ fn measure(name: &str, jobs: Vec<Arc<CheckedJob>>) -> Duration {
     let (median, slowest, jobs) = (times[TRIALS / 2], times[TRIALS - 1], layout.jobs().len());
     let each = median.as_secs_f64() * 1e6 / ROUND as f64;
     println!("{name:<44} {jobs:>5} {work:>9} {each:>10.2} {median:>9.2?} {slowest:>9.2?}");
-    median
 }

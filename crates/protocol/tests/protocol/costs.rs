@@ -37,3 +37,17 @@ fn jobs_that_fit_alone_can_be_too_many_together() {
     assert_eq!(check(ServerCost::MAX_WORK / small.work), Ok(()));
     assert!(matches!(check(ServerCost::MAX_WORK / small.work + 1), Err(CostError::Work { .. })));
 }
+
+#[test]
+fn a_job_is_refused_if_too_many_windows_would_wait_for_its_longest_release() {
+    let hourly_and = |days: u32, regions| {
+        let kinds = [1, 24 * days].map(|hours| ReleaseKind::new(hours, Fraction::new(1, 2).unwrap()));
+        let edit = |job: &mut Job| {
+            (job.dimensions, job.slots, job.releases) =
+                (vec![range("region", regions)], hours(0, 24 * days), kinds.into());
+        };
+        job(edit).server_cost().check()
+    };
+    assert_eq!((hourly_and(28, 800), hourly_and(7, 12_000)), (Ok(()), Ok(())));
+    assert!(matches!(hourly_and(28, 12_000), Err(CostError::Memory { .. })));
+}

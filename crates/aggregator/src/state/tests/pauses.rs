@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use counting::Block;
 use privacy::Fraction;
 use protocol::{
-    CheckedJob, Counter, Domain, Header, Job, Layout, ReleaseKind, ServerCost, UploadId, encode,
+    CheckedJob, Counter, Domain, Header, Job, Layout, ReleaseKind, ServerCost, Slots, UploadId, encode,
     service::MAX_BATCH_UPLOADS,
 };
 use rand::Rng;
@@ -169,6 +169,33 @@ fn worst_day(mut world: World, group: &mut Group) -> Stopwatch {
     watch
 }
 
+/// The worst month: a job with a release of four weeks keeps every day's key alive, beside as many hourly jobs as phones take.
+fn worst_month() -> Stopwatch {
+    let (mut world, mut watch) = (World::new(), Stopwatch::default());
+    let (mut group, half) = (world.group(0), Fraction::new(1, 2).unwrap());
+    let hourly = Job { slots: Slots::starting(slot(0), 28 * 24), ..shaped(Some(1), &[], 1) };
+    let longest =
+        Job { releases: [1, 28 * 24].map(|hours| ReleaseKind::new(hours, half)).into(), ..hourly.clone() };
+    let jobs =
+        (1..MOST_JOBS).map(|number| Job { name: number.to_string(), ..hourly.clone() }).chain([longest]);
+    let jobs: Vec<_> = jobs.map(|job| world.log_job(job)).collect();
+    jobs.iter().map(|job| job.server_cost()).sum::<ServerCost>().check().unwrap();
+    for day in 0..28 {
+        world.day = slot(24 * day).day();
+        let key = world.log_key_of(&mut group, &[]);
+        world.log_offer(&[key], &jobs.iter().map(|job| &**job).collect::<Vec<_>>());
+        watch.follow(&mut group, &world);
+        let headers: Vec<_> = (24 * day..24 * day + 24).map(|slot| (world.header(&group, slot), 1)).collect();
+        let record = world.record(&headers[0].0, &[]);
+        watch.apply("count", &mut group, round(&world, headers, &record));
+        watch.time("snapshot", || group.state.checkpoint());
+        watch.time("list releases", || group.due());
+        world.pass(24 * day + 23);
+        world.settle(std::slice::from_mut(&mut group));
+    }
+    watch
+}
+
 #[test]
 #[ignore = "a measurement, which needs the release profile and 1.5 GB"]
 fn the_longest_pause() {
@@ -201,6 +228,7 @@ fn the_longest_pause() {
         longest = longest.max(worst_day(world, &mut group).print(&format!("{} jobs of {name}", jobs.len())));
         std::mem::swap(&mut group.state.ids, &mut filled.state.ids);
     }
+    longest = longest.max(worst_month().print("100 jobs, for four weeks"));
     println!("longest pause: {:.2} ms", longest.as_secs_f64() * 1e3);
     assert!(longest < LONGEST_PAUSE);
 }
