@@ -62,4 +62,7 @@ filter by a supermartingale. By those, the result needs three things, and the me
 3. *The Rényi order is fixed beforehand.* Each cost is the order times ρ, so the one test on ρ is the same filter at every order.
 
 Their algorithm drops a person for good, and ours drops single sections. The filter's proof uses only the three conditions, so that makes no difference.
-Someone should still read the paper itself against `docs/privacy.md`.
+
+A second search again found only the abstract. So we proved what we use, in [privacy-proof.md](../docs/privacy-proof.md). Writing it out showed one gap in the
+earlier argument. Treating the gate as an event of probability δ gives a δ that is e^ε times too large in one of the two directions. The claim stands, because
+the lifted cohorts' noise is independent of the rest, and the proof now uses that. Someone should still read the paper itself against that page.
