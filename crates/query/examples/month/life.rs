@@ -9,11 +9,11 @@ use std::{
 use phone::{HOURS_AGO, Limits, Meter, Squares};
 use protocol::{Day, Slot};
 use query::{Crowd, DrawnRow, Fleet, Schema};
-use question::{Row, Value, WARNINGS};
+use question::{CHECK_INS, Row, Value, WARNINGS};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::totals::Series;
+use crate::{check_ins::CheckIns, totals::Series};
 
 pub const FIRST_DAY: Day = Day(21_000);
 pub const DAYS: u32 = 56;
@@ -57,28 +57,32 @@ impl World {
         limits: Limits,
     ) -> Self {
         let share = |it: &Series| (it.question.from.clone(), fleet.rows_of(schema, &it.question.from).0);
-        let (shares, warned) =
-            (series.iter().map(share).collect(), (0..DAYS).map(|_| AtomicU32::new(0)).collect());
-        Self { kind, series, warned, crowd, shares, limits }
+        let shares = series.iter().filter(|it| it.question.from != CHECK_INS).map(share).collect();
+        let zeros = |count| (0..count).map(|_| AtomicU32::new(0)).collect();
+        Self { kind, series, warned: zeros(DAYS), crowd, shares, limits }
     }
 
     /// Lives so many phones, and returns the most ρ that one of them was charged in any 28 days.
     pub fn live(&self, phones: u64, seed: u64, shows_progress: bool) -> f64 {
         let (mut dice, mut most) = (ChaCha8Rng::seed_from_u64(seed), 0);
+        let on_check_ins = self.series.iter().filter(|series| series.question.from == CHECK_INS);
+        let mut check_ins: Vec<_> = on_check_ins.map(CheckIns::new).collect();
         for phone in 0..phones {
             if shows_progress && phone % phones.div_ceil(10) == 0 {
                 eprintln!("{}%", 100 * phone / phones);
             }
-            let charges = self.one_life(&mut dice);
+            let charges = self.one_life(&mut check_ins, &mut dice);
             most = charges.windows(28).map(|days| days.iter().sum()).fold(most, u64::max);
         }
+        check_ins.into_iter().for_each(CheckIns::finish);
         most as f64 / 2f64.powi(40)
     }
 
     /// Returns each day's charges.
-    fn one_life(&self, dice: &mut ChaCha8Rng) -> [u64; DAYS as usize] {
+    fn one_life(&self, check_ins: &mut [CheckIns<'_>], dice: &mut ChaCha8Rng) -> [u64; DAYS as usize] {
         let (phone, busyness) = (self.crowd.description(dice), self.busyness(dice));
         let (mut meter, mut charges) = (Meter::default(), [0; DAYS as usize]);
+        let mut warnings = [0; DAYS as usize];
         let is_in_region = self.kind == Kind::Wave && is(&phone, "region", REGIONAL_WAVE.0);
         for day in 0..DAYS {
             let mut hour = None;
@@ -97,11 +101,15 @@ impl World {
                 }
                 if !rows.is_empty() {
                     let now = *hour.get_or_insert_with(|| 24 * day + dice.random_range(0..24));
-                    self.warned[day as usize].fetch_add(u32::from(table == WARNINGS), Relaxed);
+                    if table == WARNINGS {
+                        self.warned[day as usize].fetch_add(1, Relaxed);
+                        warnings[day as usize] = rows.len();
+                    }
                     charges[day as usize] += self.upload(&mut meter, table, &rows, now);
                 }
             }
         }
+        check_ins.iter_mut().for_each(|job| job.add(&phone, &warnings));
         charges
     }
 

@@ -1,5 +1,6 @@
 //! Lives eight weeks of a whole fleet, phone by phone, with the phones' own counting code and meter, and releases the last
-//! four with the aggregators' own noise. Jobs are renewed in different weeks. The figures in `docs/jobs.md` come from here.
+//! four with the aggregators' own noise. Jobs are renewed in different weeks. The figures in `docs/jobs.md` come from here,
+//! and it fails if one of their bars is missed.
 //!
 //! ```sh
 //! cargo run --release -p query --example month -- even examples/jobs/*.sql
@@ -7,6 +8,10 @@
 //!
 //! The fleet is `even`, `uneven`, `skewed` or `wave`. Before the files may come `phones=N`, `seed=N` and `threads=N`.
 
+mod bars;
+mod check_ins;
+mod domains;
+mod intervals;
 mod life;
 mod report;
 mod totals;
@@ -16,9 +21,10 @@ use std::{env, error::Error, fs, path::Path, thread};
 use phone::Limits;
 use protocol::Job;
 use query::{Crowd, Fleet, Schema, compile};
-use question::{CHECK_INS, Question};
+use question::{CHECK_INS, Notes, Question};
 
 use crate::{
+    bars::Bars,
     life::{FIRST_DAY, Kind, World},
     totals::Series,
 };
@@ -50,8 +56,10 @@ fn main() -> Result<(), Box<dyn Error>> {
         "{kind:?} fleet of {} phones, seed {seed}. The most that one was charged in 28 days: epsilon {epsilon:.3}",
         fleet.phones
     );
-    world.series.iter().for_each(|series| report::print(series, &world, seed));
-    Ok(())
+    let mut bars = Bars::default();
+    bars.at_most("epsilon of the phone that was charged most in 28 days", epsilon, 4.0);
+    world.series.iter().for_each(|series| report::print(series, &world, seed, &mut bars));
+    if bars.print(kind) { Ok(()) } else { Err("a bar was missed".into()) }
 }
 
 /// Returns the world after its eight weeks, and the most epsilon that any phone was charged in 28 days.
@@ -63,18 +71,23 @@ fn simulate(
     seed: u64,
     threads: u64,
 ) -> Result<(World, f64), Box<dyn Error>> {
-    // Jobs on check-ins cost every phone the same each day, so they are charged once, by lowering its limit.
+    // Jobs on check-ins cost every phone the same each day, so they are charged once, by lowering its limit. Only those
+    // with a rate are released.
     let (mut limits, mut series) = (Limits::default(), Vec::new());
     for job in jobs {
         let question: Question = job.question.parse()?;
         if question.from == CHECK_INS {
             limits.max_daily_rho -= spending::daily_rho_at_bounds(&job);
+            if !Notes::of(&job).measures.is_empty() {
+                series.push(Series::new(job, question, 0)?);
+            }
         } else {
             let weeks_in = if job.name == "warnings-by-region" { 0 } else { series.len() as u32 % 4 };
             series.push(Series::new(job, question, weeks_in)?);
         }
     }
-    let world = World::new(kind, Crowd::new(schema, fleet), schema, fleet, series, limits);
+    let world =
+        World::new(kind, Crowd::new(&with_likely_confidences()?, fleet), schema, fleet, series, limits);
     let most = thread::scope(|scope| {
         let share = |thread| (fleet.phones + thread) / threads;
         let world = &world;
@@ -86,6 +99,13 @@ fn simulate(
     let steady = Limits::default().max_rho() - limits.max_rho();
     let epsilon = privacy::Budget::from_rho(most + steady, 1e-9).epsilon;
     Ok((world, epsilon))
+}
+
+/// The example schema has no guess for `confidence`, which would put nearly all of it in a percentile's first bucket. This one
+/// spreads it as the schema spreads `score`.
+fn with_likely_confidences() -> Result<Schema, query::SchemaError> {
+    let weights: Vec<_> = [15, 15, 15, 20, 35].into_iter().flat_map(|weight| [weight; 100]).collect();
+    Schema::EXAMPLE.replace("to = 999\n", &format!("to = 999\nexpect = {weights:?}\n")).parse()
 }
 
 #[test]

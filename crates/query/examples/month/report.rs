@@ -5,9 +5,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use privacy::Noise;
 use protocol::{Hash, ReleaseKind, Slots};
 use query::{HeldBack, Total, Turnout};
-use question::WARNINGS;
+use question::{Notes, WARNINGS};
 
 use crate::{
+    bars::Bars,
+    domains::shares_found,
+    intervals::{Coverage, totals},
     life::{CATEGORY_WAVE, Kind, REPORTED, World, slot},
     totals::Series,
 };
@@ -22,10 +25,11 @@ struct Release {
     cohorts: Vec<Cohort>,
 }
 
-/// A cohort's true columns and those that aggregators held, and then its numbers if it appeared.
-type Cohort = ([Vec<u64>; 2], Option<Vec<i64>>);
+/// A cohort's [sums](Series::sums), and then its numbers if it appeared.
+type Cohort = ([Vec<u64>; 3], Option<Vec<i64>>);
 
-pub fn print(series: &Series, world: &World, seed: u64) {
+pub fn print(series: &Series, world: &World, seed: u64, bars: &mut Bars) {
+    let mut noise = Noise::from_seed(Hash::of(format!("{seed} {}", series.job.name).as_bytes()).0);
     let held_back = |day| series.share_held_back(day);
     let (mean, _, most) = spread(REPORTED.map(held_back));
     println!(
@@ -34,9 +38,20 @@ pub fn print(series: &Series, world: &World, seed: u64) {
         100.0 * mean,
         100.0 * most
     );
+    if series.job.is_opaque() {
+        let (mean, least, _) = spread(shares_found(series, 900, false, &mut noise).into_iter());
+        println!(
+            "  a domain that 900 phones would name is found {:.1}% of the time on the worst day",
+            100.0 * least
+        );
+        bars.at_least("% of domains found, of those that 900 phones would name in a day", 100.0 * mean, 99.0);
+        let (rare, ..) = spread(shares_found(series, 99, true, &mut noise).into_iter());
+        bars.at_most("% of domains found, of those that 99 phones name", 100.0 * rare, 0.0);
+    }
     for kind in series.job.releases.iter().filter(|_| series.is_released()) {
-        let releases = release(series, kind, seed);
-        print_accuracy(series, kind, &releases);
+        let releases = release(series, kind, &mut noise);
+        print_accuracy(series, kind, &releases, bars);
+        print_intervals(series, kind, &mut noise, bars);
         if kind.length == 24
             && series.question.from == WARNINGS
             && series.job.slots.start == slot(0)
@@ -45,19 +60,17 @@ pub fn print(series: &Series, world: &World, seed: u64) {
             print_estimates(kind, &releases, world, held_back);
         }
         if kind.length == 1 && world.kind == Kind::Wave {
-            print_wave(series, &releases);
+            print_wave(series, kind, &releases, bars);
         }
     }
 }
 
-fn release(series: &Series, kind: &ReleaseKind, seed: u64) -> Vec<Release> {
-    let mut noise =
-        Noise::from_seed(Hash::of(format!("{seed} {} {}", series.job.name, kind.length).as_bytes()).0);
+fn release(series: &Series, kind: &ReleaseKind, noise: &mut Noise) -> Vec<Release> {
     let calibration = &kind.calibrations[&kind.length.div_ceil(24)];
     let release = |first_hour| {
         let cohort = |cohort| {
             let sums = series.sums(first_hour..first_hour + kind.length, cohort);
-            let numbers = if sums[0][0] > 0 { calibration.release(&sums[1], &mut noise) } else { None };
+            let numbers = if sums[0][0] > 0 { calibration.release(&sums[1], noise) } else { None };
             (sums, numbers)
         };
         Release { first_hour, cohorts: (0..series.job.cohorts()).map(cohort).collect() }
@@ -66,7 +79,7 @@ fn release(series: &Series, kind: &ReleaseKind, seed: u64) -> Vec<Release> {
 }
 
 /// Shares are of the first counter's true total, so they allow for bounds, meters and withheld cohorts.
-fn print_accuracy(series: &Series, kind: &ReleaseKind, releases: &[Release]) {
+fn print_accuracy(series: &Series, kind: &ReleaseKind, releases: &[Release], bars: &mut Bars) {
     let column = series.job.counters.len().min(1);
     let share = |side: usize| {
         spread(releases.iter().map(|release| {
@@ -84,13 +97,43 @@ fn print_accuracy(series: &Series, kind: &ReleaseKind, releases: &[Release]) {
             .filter_map(|(sums, numbers)| Some(error(sums[0][column], numbers.as_ref()?[column])))
             .collect();
         errors.sort_by(f64::total_cmp);
-        format!("{} {:.2}%", counter.name, errors.get(errors.len() / 2).unwrap_or(&f64::NAN))
+        (&counter.name, errors.get(errors.len() / 2).copied().unwrap_or(f64::NAN))
     });
+    if (series.job.name.as_str(), kind.length) == ("warnings-by-region", 24) {
+        bars.at_least("% of warnings counted and released by region, on the worst day", least, 95.0);
+        for ((name, error), bar) in errors.clone().zip([2.5, 15.0]) {
+            bars.at_most(&format!("% median error of {name}"), error, bar);
+        }
+    }
     println!(
         "  every {} h: released {released:.2}%; counted and released {counted:.2}%, at least {least:.2}%; median errors: {}",
         kind.length,
-        errors.collect::<Vec<_>>().join(", ")
+        errors.map(|(name, error)| format!("{name} {error:.2}%")).collect::<Vec<_>>().join(", ")
     );
+}
+
+fn print_intervals(series: &Series, kind: &ReleaseKind, noise: &mut Noise, bars: &mut Bars) {
+    for measure in Notes::of(&series.job).measures {
+        let cohorts =
+            (0..series.job.cohorts()).map(|cohort| Coverage::of(series, kind, &measure, cohort, noise));
+        let cohorts: Vec<_> = cohorts.filter(|cohort| cohort.intervals > 0).collect();
+        let Some(last) = cohorts.last() else { continue };
+        let covered = |cohorts: &[Coverage]| {
+            let sum = |of: fn(&Coverage) -> usize| cohorts.iter().map(of).sum::<usize>() as f64;
+            100.0 * sum(|it| it.covering) / sum(|it| it.intervals)
+        };
+        let each = cohorts
+            .chunks(1)
+            .map(|it| format!("{:.4} ± {:.4} in {:.1}%", it[0].truth, it[0].widest_margin, covered(it)));
+        println!("  {} is covered, by cohort: {}", measure.name, each.collect::<Vec<_>>().join(", "));
+        let what = format!("% of intervals that cover {} in {}", measure.name, series.job.name);
+        bars.at_least(&what, covered(&cohorts), 94.0);
+        // The newest model is the largest.
+        if (series.job.name.as_str(), measure.name.as_str()) == ("new-model-trial", "overruled") {
+            let what = "points either way in the largest model's overrule rate, on the worst day";
+            bars.at_most(what, 100.0 * last.widest_margin, 0.2);
+        }
+    }
 }
 
 /// What results would say was held back, beside the truth. The warned phones are counted without noise, which is negligible there.
@@ -119,7 +162,7 @@ fn print_estimates(kind: &ReleaseKind, releases: &[Release], world: &World, held
 }
 
 /// Finds the first release of the wave in which some cohort's first counter is plainly above those of the week before.
-fn print_wave(series: &Series, releases: &[Release]) {
+fn print_wave(series: &Series, kind: &ReleaseKind, releases: &[Release], bars: &mut Bars) {
     let (column, start) = (series.job.counters.len().min(1), CATEGORY_WAVE.1.start);
     let place =
         releases.iter().position(|release| release.first_hour == start).expect("the wave is reported");
@@ -140,13 +183,27 @@ fn print_wave(series: &Series, releases: &[Release]) {
         rises.max_by(|a, b| a.0.total_cmp(&b.0)).filter(|(deviations, _)| *deviations > PLAIN)
     };
     let false_alarms = before.iter().filter_map(highest).count();
-    match during.iter().find_map(|release| Some((release.first_hour, highest(release)?))) {
-        Some((hour, (deviations, ratio))) => println!(
-            "  the wave is plain {:.2} h after its start: {ratio:.2} times the usual, {deviations:.0} deviations up; {false_alarms} false alarms",
-            f64::from(hour + 1 - start) + DELAY_HOURS
+    let plain = during.iter().find_map(|release| Some((release.first_hour, highest(release)?)));
+    let hours = plain.map_or(f64::INFINITY, |(hour, _)| f64::from(hour + 1 - start) + DELAY_HOURS);
+    match plain {
+        Some((_, (deviations, ratio))) => println!(
+            "  the wave is plain {hours:.2} h after its start: {ratio:.2} times the usual, {deviations:.0} deviations up; {false_alarms} false alarms"
         ),
         None => println!("  the wave is not plain"),
     }
+    if series.job.name != "waves-by-category" {
+        return;
+    }
+    bars.at_most("hours until the wave is plain", hours, 4.0);
+    // The wave's category is the first.
+    let estimates = releases[place - 2..place + 4].iter().filter_map(|release| {
+        let row = totals(&series.job, release.cohorts[0].1.as_ref()?, &kind.calibrations[&1].variances);
+        let slots = Slots::starting(slot(release.first_hour), 1);
+        let found = query::estimate(&Notes::of(&series.job).measures.first()?.formula, &row, slots, &[])?;
+        Some(format!("{:.0} ± {:.0}", found.value, found.high - found.value))
+    });
+    let estimates = estimates.collect::<Vec<_>>().join(", ");
+    println!("  the fleet's warnings in an hour, as estimated from two hours before the wave: {estimates}");
 }
 
 /// The mean, the least and the most.

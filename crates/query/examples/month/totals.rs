@@ -18,10 +18,15 @@ pub struct Series {
     pub question: Question,
     /// By hour.
     pub tariffs: Vec<Tariff>,
-    /// By day: the sections that were not empty, and those of them that were held back.
+    /// By hour: the sections that were not empty, and those of them that were held back.
     sections: Vec<[AtomicU32; 2]>,
-    /// By reported hour, cohort and column: the truth with no bounds, and what aggregators hold.
-    sums: Vec<[AtomicU32; 2]>,
+    /// By reported hour, cohort and column: the truth with no bounds, what aggregators hold, and what they would if no
+    /// phone had a meter.
+    sums: Vec<[AtomicU32; 3]>,
+}
+
+fn zeros<T: Default>(count: usize) -> Vec<T> {
+    (0..count).map(|_| T::default()).collect()
 }
 
 impl Series {
@@ -36,14 +41,28 @@ impl Series {
         let tariffs = (0..24 * DAYS).map(tariff).collect::<Result<_, JobError>>()?;
         let job = at(slot(0))?;
         let cohorts = if job.cohorts() <= MAX_COHORTS { job.cohorts() as usize } else { 0 };
-        let zeros = |count| (0..count).map(|_| Default::default()).collect();
         let sums = zeros(24 * REPORTED.len() * cohorts * job.columns());
-        Ok(Self { job, question, tariffs, sections: zeros(DAYS as usize), sums })
+        Ok(Self { job, question, tariffs, sections: zeros(24 * DAYS as usize), sums })
     }
 
     pub fn share_held_back(&self, day: u32) -> f64 {
-        let [all, held_back] = &self.sections[day as usize];
-        f64::from(held_back.load(Relaxed)) / f64::from(all.load(Relaxed).max(1))
+        let sum = |side: usize| {
+            (24 * day..24 * day + 24).map(|hour| self.held_back_and_sent(hour)[side]).sum::<u32>()
+        };
+        f64::from(sum(0)) / f64::from((sum(0) + sum(1)).max(1))
+    }
+
+    /// How many of the sections of this hour were held back, and how many were sent.
+    pub fn held_back_and_sent(&self, hour: u32) -> [u32; 2] {
+        let [all, held_back] = self.sections[hour as usize].each_ref().map(|count| count.load(Relaxed));
+        [held_back, all - held_back]
+    }
+
+    /// Adds to a cohort's columns what no bound or meter has cut.
+    pub fn add_exact(&self, hour: u32, cohort: u64, columns: &[u32]) {
+        for (sides, count) in self.at(hour, cohort).iter().zip(columns) {
+            sides.iter().for_each(|side| _ = side.fetch_add(*count, Relaxed));
+        }
     }
 
     pub fn is_released(&self) -> bool {
@@ -52,33 +71,36 @@ impl Series {
 
     /// Adds a section with these `cells`, which were made from `rows`.
     pub fn add(&self, hour: u32, rows: &[DrawnRow<'_>], cells: &[Cell], is_sent: bool) {
-        let [all, held_back] = &self.sections[hour as usize / 24];
+        let [all, held_back] = &self.sections[hour as usize];
         all.fetch_add(1, Relaxed);
         held_back.fetch_add(u32::from(!is_sent), Relaxed);
         if !self.is_released() || !REPORTED.contains(&(hour / 24)) {
             return;
         }
         for touched in self.question.touched(&self.job, rows.iter(), &()) {
-            let is_named = is_sent && cells.iter().any(|cell| cell.cohort == touched.cell.cohort);
+            let is_named = cells.iter().any(|cell| cell.cohort == touched.cell.cohort);
             let counts =
                 touched.cell.counts.iter().copied().zip(self.job.counters.iter().map(|counter| counter.cap));
             let sums = self.at(hour, touched.cell.cohort.number().expect("it is numbered"));
-            for ([truth, held], (count, cap)) in sums.iter().zip([(1, 1)].into_iter().chain(counts)) {
+            for ([truth, held, unmetered], (count, cap)) in
+                sums.iter().zip([(1, 1)].into_iter().chain(counts))
+            {
                 truth.fetch_add(count, Relaxed);
-                held.fetch_add(if is_named { count.min(cap) } else { 0 }, Relaxed);
+                held.fetch_add(if is_named && is_sent { count.min(cap) } else { 0 }, Relaxed);
+                unmetered.fetch_add(if is_named { count.min(cap) } else { 0 }, Relaxed);
             }
         }
     }
 
-    /// A cohort's true columns over some hours, and then what aggregators hold of it.
-    pub fn sums(&self, hours: std::ops::Range<u32>, cohort: u64) -> [Vec<u64>; 2] {
+    /// A cohort's true columns over some hours, what aggregators hold of it, and what they would with no meters.
+    pub fn sums(&self, hours: std::ops::Range<u32>, cohort: u64) -> [Vec<u64>; 3] {
         let column = |side: usize, column: usize| -> u64 {
             hours.clone().map(|hour| u64::from(self.at(hour, cohort)[column][side].load(Relaxed))).sum()
         };
-        [0, 1].map(|side| (0..self.job.columns()).map(|at| column(side, at)).collect())
+        [0, 1, 2].map(|side| (0..self.job.columns()).map(|at| column(side, at)).collect())
     }
 
-    fn at(&self, hour: u32, cohort: u64) -> &[[AtomicU32; 2]] {
+    fn at(&self, hour: u32, cohort: u64) -> &[[AtomicU32; 3]] {
         let place = u64::from(hour - 24 * REPORTED.start) * self.job.cohorts() + cohort;
         &self.sums[place as usize * self.job.columns()..][..self.job.columns()]
     }
