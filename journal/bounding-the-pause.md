@@ -35,7 +35,5 @@ admitted jobs could have held 2 GB of tables, all of which every snapshot writes
 job, it makes an offer of as many copies as are admitted and lives through the worst day: 23 slots open, each with a block all but full, the largest rounds, a snapshot
 being written, and all the slots closing at once. Last come four weeks of 100 hourly jobs, with 28 keys alive.
 
-RESULTS
-
 **What it leaves out.** A snapshot also lists the log's entries and the chunks of stored cells, so it grows with the log's age, by arithmetic about a millisecond for
 100,000 entries. A group that reads a long log for the first time follows it in commands that are not bounded in this way, but it takes no uploads until it has.

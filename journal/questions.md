@@ -37,3 +37,7 @@ found on 3,000 of 3,000 simulated days. One that 99 phones named in a single rel
 **The age of an event.** An hourly release holds a whole day of its phones' warnings, so a wave that began an hour ago is a small part
 of it. `waves-by-category.sql` therefore counts only `hours_ago <= 1`. In 200 simulated hours each, the busiest calm hour of a category
 with a quarter of the warnings read 939, and the quietest hour of a tripling read 2,137, in the release that is due three hours after it began.
+
+**Estimating the present.** The manual first told engineers to multiply the cohort `hours_ago = 1` by 24. That is right only within one UTC day. An event from before
+midnight may have been uploaded already, so in the hour after midnight the factor is 24.5, and for older events it is far larger. The front now works out the exact share
+for each hour and age, and gives the result as a measure. Against 4 million simulated events on the SDK's schedule, its interval covered the truth at least 94% of the time.

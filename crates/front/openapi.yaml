@@ -454,6 +454,15 @@ components:
               name: { type: string, minLength: 1, maxLength: 100 }
               sql: { type: string, description: See `docs/jobs.md` }
               fleet: { $ref: "#/components/schemas/Fleet" }
+              after:
+                type: array
+                maxItems: 100
+                description: Jobs to take as created first, in order. They are not logged. If one would be refused, so is this
+                items:
+                  type: object
+                  required: [name, sql]
+                  additionalProperties: false
+                  properties: { name: { type: string, minLength: 1, maxLength: 100 }, sql: { type: string } }
           example:
             name: warnings-by-model
             sql: |
@@ -698,7 +707,7 @@ components:
               is_part: { type: boolean, description: Whether it is there only for a measure }
         measures:
           type: array
-          description: The job's rates, averages and percentiles. Columns are given by their places in `columns`
+          description: The job's rates, averages, percentiles and hourly estimates. Columns are given by their places in `columns`
           items:
             type: object
             required: [name]
@@ -719,6 +728,14 @@ components:
                   quantile: { type: number }
                   buckets: { type: array, items: { type: integer } }
                   edges: { type: array, items: { type: integer }, description: Where each bucket starts and the last ends }
+              hourly:
+                type: object
+                description: What the whole fleet counts in an hour, estimated from events whose age is known
+                required: [column, hours_ago, dimension]
+                properties:
+                  column: { type: integer }
+                  hours_ago: { type: array, items: { type: integer }, description: The ages that the job counts }
+                  dimension: { type: [integer, "null"], description: Which dimension is `hours_ago`, if one is }
         threshold: { $ref: "#/components/schemas/U64", description: The noisy count of uploads that a cohort needs }
         withheld:
           type: [integer, "null"]

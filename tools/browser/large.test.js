@@ -44,7 +44,8 @@ function report(start) {
   };
 }
 
-browse("a month of releases, with a million sites", async (page) => {
+/** Has the API answer with the made-up `job`, and with its `report` for each release. */
+async function serve(page, job, report) {
   const summary = { id: "large", name: "large" };
   await page.route("**/api/jobs", (route) => route.fulfill({ json: [summary] }));
   await page.route("**/api/jobs/large", (route) => route.fulfill({ json: { summary, job } }));
@@ -54,6 +55,10 @@ browse("a month of releases, with a million sites", async (page) => {
   await page.route("**/api/jobs/*/releases/*/*", (route) =>
     route.fulfill({ json: report(route.request().url().split("/").at(-2)) }),
   );
+}
+
+browse("a month of releases, with a million sites", async (page) => {
+  await serve(page, job, report);
   await page.goto(link);
   await see(page, "Counts warnings where action is not none");
   await see(page, "These are the largest 30 of 400");
@@ -75,4 +80,46 @@ browse("a month of releases, with a million sites", async (page) => {
     await page.goto(`${origin}/#/results/large?where.site=${site}&where.platform=ios`);
     await see(page.getByRole("row", { name: site }), number);
   }
+});
+
+browse("the share held back is shown beside a release, and is a warning when it is large", async (page) => {
+  await serve(page, job, report);
+  // By the end of each of the last three releases that came out.
+  const day = { start: START + 24, end: START + 48 };
+  const estimates = {
+    [START + 6 * 109]: { share: 0.02, measured_in: null, is_large: false },
+    [START + 6 * 110]: { share: 0.03, measured_in: day, is_large: false },
+    [START + 6 * 111]: { share: 0.25, measured_in: day, is_large: true },
+  };
+  await page.route("**/api/jobs/large/held-back/*", (route) =>
+    route.fulfill({ json: estimates[route.request().url().split("/").at(-1)] }),
+  );
+  await page.goto(link);
+  await see(page.getByRole("alert"), /These counts are too low.* Phones held back about 25% of their answers in/);
+  for (const [release, words] of [
+    [109, "Phones held back about 3% of their answers in"],
+    [108, "The plan expects phones to hold back 2% of their answers."],
+  ]) {
+    await page.getByLabel("Release", { exact: true }).selectOption(String(START + 6 * release));
+    await see(page, words);
+    assert.equal(await page.getByText("These counts are too low").count(), 0);
+  }
+});
+
+browse("an hourly estimate is added up over cohorts, and averaged over hours", async (page) => {
+  const measures = [{ name: "warnings_per_hour", hourly: { column: 1, hours_ago: [1, 2], dimension: 1 } }];
+  const dimensions = [job.dimensions[2], { column: "hours_ago", domain: { range: { first: 1, count: 2 } } }];
+  const row = (name, integer, value) => ({
+    labels: [{ name }, { integer }],
+    estimates: [{ value: 500 }, { value: 600 }],
+    measures: [{ value, low: value - 40, high: value + 40 }],
+  });
+  const rows = [row("android", 1, 3000), row("android", 2, 1000), row("ios", 1, 700), row("ios", 2, 300)];
+  const hourly = { ...job, dimensions, notes: JSON.stringify({ measures }) };
+  await serve(page, hourly, (start) => ({ ...report(start), measures, rows, withheld: 0 }));
+  await page.goto(link);
+  await see(page, "what the whole fleet saw in an hour");
+  await see(page.getByRole("row", { name: /android/ }), "2,000 ± 29");
+  await page.getByLabel("By", { exact: true }).selectOption("hours_ago");
+  await see(page.getByRole("row", { name: /^1 / }), "3,700 ± 57");
 });

@@ -248,6 +248,7 @@ fn show_question(job: &Job) {
             Formula::Percentile { quantile, buckets, .. } => {
                 say!("percentile {name}: the {quantile} quantile, from {} buckets", buckets.len());
             }
+            Formula::Hourly { .. } => say!("estimate   {name}: what the whole fleet sees in an hour"),
         }
     }
     say!(

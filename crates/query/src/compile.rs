@@ -13,6 +13,7 @@ use crate::{
     aggregate::{Aggregate, Counters, is_aggregate},
     error::{Result, SqlError},
     expression::{Table, Typed},
+    hourly,
     narrowing::passing,
     noise::{Noise, calibrate},
     options::Options,
@@ -60,7 +61,7 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
     question.select.extend(conditional.map(|(name, count)| (name.clone(), count.adds.clone())));
 
     let parts = counters.counts[counters.selected..].iter().map(|(name, _)| name.clone()).collect();
-    let notes = Notes { measures: counters.measures, parts, ..options.notes };
+    let mut notes = Notes { measures: counters.measures, parts, ..options.notes };
     let levels = if question.rollup { 1 + keys.len() as u32 } else { 1 };
     let given: Vec<_> =
         [options.noise].into_iter().chain(counters.counts.iter().map(|(_, it)| it.noise)).collect();
@@ -69,10 +70,10 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
         return Err(SqlError::new(statement.options_at, message, "remove one or the other"));
     }
     let noise = if options.is_worst_case { Noise::WorstCase } else { Noise::Given(given) };
-    let job = Job {
+    let mut job = Job {
         name: name.into(),
         question: question.text(),
-        notes: notes.text(),
+        notes: String::new(),
         dimensions,
         counters: counters.counts.into_iter().map(|(name, count)| Counter { name, cap: count.cap }).collect(),
         max_cohorts: options.max_cohorts * levels,
@@ -81,6 +82,9 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
         budget: Some(options.budget),
         releases: options.releases,
     };
+    let hourly = hourly::measures(&job, &question, counters.selected);
+    notes.measures.extend(hourly.into_iter().filter(|measure| !names.contains(&measure.name)));
+    job.notes = notes.text();
     let hint = "change the options; docs/jobs.md lists their limits";
     calibrate(job, table.name, noise, schema)
         .map_err(|error| SqlError::new(statement.options_at, error.to_string(), hint))

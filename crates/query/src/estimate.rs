@@ -4,8 +4,11 @@
 //! the second it assumes the worst, that all of one phone's rows are alike. So it is right for the fleet's underlying
 //! rate, and a little wide for most fleets.
 
-use question::Formula;
+use protocol::Slots;
+use question::{Formula, Value};
 use serde::{Deserialize, Serialize};
+
+use crate::hourly::per_hour;
 
 /// A normal variable is within this many standard deviations of its mean 95 times in 100.
 pub const Z_95: f64 = 1.959_964;
@@ -45,9 +48,19 @@ impl Interval {
     }
 }
 
-/// The measure in a released `row`. `None` if the noise hides whether the cohort has any rows to measure.
-pub fn estimate(formula: &Formula, row: &[Total]) -> Option<Interval> {
+/// The measure in a `row` of the release for `slots`, whose cohort has these `labels`. `None` if the noise hides whether
+/// the cohort has any rows to measure.
+pub fn estimate(formula: &Formula, row: &[Total], slots: Slots, labels: &[Value]) -> Option<Interval> {
     match formula {
+        Formula::Hourly { column, hours_ago, dimension } => {
+            let label = dimension.and_then(|at| labels.get(at));
+            let is_held = |age: &u32| label.is_none_or(|label| *label == Value::Integer((*age).into()));
+            per_hour(
+                *row.get(*column)?,
+                slots,
+                &hours_ago.iter().copied().filter(is_held).collect::<Vec<_>>(),
+            )
+        }
         Formula::Ratio { numerator, denominator, offset, most_per_row } => {
             let Interval { value, low, high } =
                 ratio(*row.get(*numerator)?, *row.get(*denominator)?, *most_per_row)?;

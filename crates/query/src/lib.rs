@@ -25,6 +25,7 @@ mod estimate;
 mod expression;
 mod forecast;
 mod held_back;
+mod hourly;
 mod lives;
 mod narrowing;
 mod noise;

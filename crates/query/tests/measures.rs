@@ -77,7 +77,7 @@ impl Release {
         let measures = Notes::of(&self.job).measures;
         self.release(dice)
             .values()
-            .map(|row| measures.iter().map(|it| estimate(&it.formula, row)).collect())
+            .map(|row| measures.iter().map(|it| estimate(&it.formula, row, self.job.slots, &[])).collect())
             .collect()
     }
 

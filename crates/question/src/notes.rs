@@ -29,7 +29,7 @@ pub struct Notes {
     pub parts: BTreeSet<String>,
 }
 
-/// A rate, an average or a percentile.
+/// A rate, an average, a percentile, or an estimate of the whole fleet's count in an hour.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Measure {
     /// The name of its column in a release.
@@ -62,6 +62,15 @@ pub enum Formula {
         buckets: Vec<usize>,
         /// The least value of each bucket, and then one more than the greatest value of the last.
         edges: Vec<i64>,
+    },
+    /// What the whole fleet counts in an hour, estimated from events whose age is known.
+    Hourly {
+        /// A column.
+        column: usize,
+        /// The values of `hours_ago` that the job counts.
+        hours_ago: Vec<u32>,
+        /// The dimension that says which of them a cohort holds, if the job groups by `hours_ago`.
+        dimension: Option<usize>,
     },
 }
 

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow};
-use front::api::{Client, JobState, JobSummary, Role};
+use front::api::{Client, JobState, JobSummary, NamedSql, Query, Role};
 use host::Clock;
 use protocol::{Job, Slot};
 use query::{Fleet, Plan, Schema, Together};
@@ -58,8 +58,9 @@ pub async fn run(
         Some(client) => client.time().await?.witnessed_time,
         None => Clock::system().now(),
     };
-    let compile = |path: &PathBuf| JobFile::with_schema(path, schema.clone())?.compile(Slot::at(now).plus(1));
-    let mut all = paths.iter().map(compile).collect::<Result<Vec<_>>>()?;
+    let files =
+        paths.iter().map(|path| JobFile::with_schema(path, schema.clone())).collect::<Result<Vec<_>>>()?;
+    let mut all = files.iter().map(|file| file.compile(Slot::at(now).plus(1))).collect::<Result<Vec<_>>>()?;
     if let Some(client) = &client {
         all.extend(others(&all, client).await?);
     }
@@ -93,6 +94,19 @@ pub async fn run(
     match jobs.iter().find_map(|job| Some((job.name, job.plan.phone.refusal.clone()?))) {
         Some((_, why)) if only.is_some() => Err(anyhow!(why).context("phones would refuse this job")),
         Some((name, why)) => Err(anyhow!(why).context(format!("phones would refuse {name}"))),
+        None => match &client {
+            Some(client) => ask_front(&files, client).await,
+            None => Ok(()),
+        },
+    }
+}
+
+/// Fails unless the front would admit all the `files`, in order. Only it knows of names, renewals and the offer's size.
+async fn ask_front(files: &[JobFile], client: &Client) -> Result<()> {
+    let Some((last, earlier)) = files.split_last() else { return Ok(()) };
+    let after = earlier.iter().map(JobFile::query).map(|Query { name, sql, .. }| NamedSql { name, sql });
+    match client.why_refused(&Query { after: after.collect(), ..last.query() }).await? {
+        Some(why) => Err(anyhow!(why).context("`tally job create` would be refused")),
         None => Ok(()),
     }
 }

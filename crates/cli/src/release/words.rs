@@ -5,7 +5,7 @@ use std::str::FromStr;
 use anyhow::{Context, Result, ensure};
 use front::api::{Estimate, LabelledRow, ReleaseReport};
 use query::Interval;
-use question::Formula;
+use question::{Formula, Measure};
 
 use crate::output::{self, table};
 
@@ -121,9 +121,18 @@ fn footer(report: &ReleaseReport) -> String {
     let lines = ["± is a 95% interval for the noise.".to_owned()].into_iter();
     lines
         .chain(report.measures.first().map(|_| ranges.into()))
+        .chain(report.measures.iter().filter_map(hourly))
         .chain(notes(report))
         .collect::<Vec<_>>()
         .join("\n")
+}
+
+fn hourly(Measure { name, formula }: &Measure) -> Option<String> {
+    matches!(formula, Formula::Hourly { .. }).then(|| {
+        format!(
+            "{name} estimates what the whole fleet saw in an hour, from the share of it that had uploaded."
+        )
+    })
 }
 
 pub fn notes(report: &ReleaseReport) -> impl Iterator<Item = String> {

@@ -112,7 +112,16 @@ fn bad_job_files() {
     fs::write(site.path("job.sql"), &greedy).unwrap();
     site.ok("job create job.sql");
     fs::write(site.path("job.sql"), greedy.replace("(0, 3)", "(0, 4)")).unwrap();
+    site.fails("job plan job.sql", "another name");
     site.fails("job create job.sql", "another name");
+    fs::write(site.path("past.sql"), greedy.replace("2100-01-01", "2020-01-01")).unwrap();
+    site.fails("job plan past.sql", "in the past");
+    // These two never run together, until the first renews itself.
+    for (file, options) in [("a.sql", "2101-01-01', renew = TRUE"), ("b.sql", "2102-01-01'")] {
+        fs::write(site.path(file), greedy.replace("2100-01-01'", options)).unwrap();
+        site.ok(&format!("job plan {file}"));
+    }
+    site.fails("job plan a.sql b.sql", "counting the jobs that renew themselves");
     let greedier = greedy.replace("epsilon = 3.2", "epsilon = 3.5");
     fs::write(site.path("more.sql"), &greedier).unwrap();
     site.ok("job plan more.sql --schema @examples/schema.toml");

@@ -51,6 +51,7 @@ async fn a_job_renews_itself_under_one_name_until_it_is_retired() {
         "{logs}"
     );
     write(&stage, "later", &format!("{options}, start = '2030-02-01'"), phones);
+    site.fails("job plan later.sql", "would be refused");
     site.fails("job create later.sql", "phones would refuse");
 
     answer(&stage, "phones", START).await;

@@ -89,7 +89,12 @@ async fn an_engineer_reads_rates_subtotals_percentiles_and_domains() {
     let scores = get("scores");
     assert!(has_row(&scores, "80 ± 0 716 ± 0 8.95 (") && scores.contains("(9.0000 to 9.0000)"), "{scores}");
     let reports = get("reports");
-    assert!(has_row(&reports, "3 40 ± 0 40 ± 0") && has_row(&reports, "4 40 ± 0 40 ± 0"), "{reports}");
+    // The hour's uploads are a 24th of the fleet, less the phones that uploaded those events before midnight.
+    for row in
+        ["hours_ago uploads reports reports_per_hour", "3 40 ± 0 40 ± 0 1072 (", "4 40 ± 0 40 ± 0 1124 ("]
+    {
+        assert!(has_row(&reports, row), "{row:?} is not in {reports}");
+    }
     let domains = get("domains");
     let rows: Vec<_> =
         domains.lines().filter(|line| line.ends_with("± 0")).flat_map(str::split_whitespace).collect();

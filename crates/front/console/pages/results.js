@@ -213,6 +213,8 @@ function cohorts({ job, release, metric, series, filter, by }) {
     aside(
       withheld !== 0 &&
         `A cohort with under about ${number(threshold)} phones is withheld: its count is unknown, not zero. `,
+      metric.measure?.hourly &&
+        "This estimates what the whole fleet saw in an hour, from the share of it that had uploaded. ",
       metric.measure
         ? "An interval covers both the noise and the chance of which phones had anything to report."
         : series.length > 1 && "These are counts, not rates: a model that runs on more phones has more of everything.",

@@ -74,6 +74,7 @@ export function total(job, { standing, report }, metric, wanted) {
     cap: job.counters[column - 1]?.cap ?? 1,
   });
   const found = { state: "released", withheld: cohorts - rows.length };
+  if (metric.measure?.hourly) return perHour(report, rows, metric.measure, found);
   if (metric.measure) {
     // One phone may be in several of the cohorts that are added up, and then weighs that much more.
     const levels = parsed(job.question).rollup ? 1 + job.dimensions.length : 1;
@@ -85,6 +86,17 @@ export function total(job, { standing, report }, metric, wanted) {
   const { value, variance } = sum(metric.column);
   const margin = Math.ceil(Z_95 * Math.sqrt(variance));
   return { ...found, value, margin, low: value - margin, high: value + margin };
+}
+
+/** The front's estimates for these rows: added up over cohorts, and averaged over the hours that they are about. */
+function perHour(report, rows, { name, hourly: { dimension } }, found) {
+  const at = report.measures.findIndex((measure) => measure.name === name);
+  const estimates = rows.map((row) => row.measures[at]);
+  if (estimates.includes(null)) return { state: "unknown" };
+  const hours = new Set(rows.map(({ labels }) => labels[dimension]?.integer)).size;
+  const value = d3.sum(estimates, (it) => it.value) / hours;
+  const margin = Math.ceil(Math.sqrt(d3.sum(estimates, (it) => (it.high - it.value) ** 2)) / hours);
+  return { ...found, value: Math.round(value), margin, low: value - margin, high: value + margin };
 }
 
 /** `second` less `first`. Null unless both are known. Counts must also be whole, or a withheld cohort could be all of it. */

@@ -130,6 +130,18 @@ impl Client {
         self.post("/api/sql/jobs", query).await
     }
 
+    /// Why [`Self::create_sql_job`] would refuse `query` now, if it would. Nothing is logged.
+    pub async fn why_refused(&self, query: &Query) -> Result<Option<String>, Error> {
+        let prospect: serde_json::Value = match self.post("/api/sql/plan", query).await {
+            Err(Error::Refused(problem)) if [400, 409].contains(&problem.status.as_u16()) => {
+                return Ok(Some(problem.detail));
+            }
+            answer => answer?,
+        };
+        let reasons = ["/mistake/message", "/planned/plan/phone/refusal", "/planned/plan/servers/refusal"];
+        Ok(reasons.iter().find_map(|at| Some(format!("{}: {}", query.name, prospect.pointer(at)?.as_str()?))))
+    }
+
     /// Has offers leave out the job with this id, or every job with this name, for good.
     pub async fn retire_job(&self, job: impl Display) -> Result<JobSummary, Error> {
         self.post(&format!("{}/retire", job_path(job)), &()).await

@@ -18,6 +18,19 @@ pub struct Query {
     /// The guesses for a plan. They are no part of the job.
     #[serde(default)]
     pub fleet: Fleet,
+    /// Jobs to take as created first, in order. They are not logged. If one of them would be refused, so is the query.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub after: Vec<NamedSql>,
+}
+
+/// Another job that a [`Query`] is planned with.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NamedSql {
+    /// The job's name.
+    pub name: String,
+    /// See `docs/jobs.md`.
+    pub sql: String,
 }
 
 /// What a [`Query`] would come to. SQL is planned as it is typed, so a mistake is an ordinary answer.

@@ -180,6 +180,19 @@ impl Neighbours {
         &self.trust
     }
 
+    /// Takes `job`, which was admitted, as logged.
+    pub fn add(&mut self, job: Arc<CheckedJob>) {
+        if self.jobs.iter().any(|logged| logged.id() == job.id()) {
+            return;
+        }
+        // Of the jobs of one name, only the last is renewed.
+        if self.jobs.iter().all(|it| it.name != job.name || it.slots.start < job.slots.start) {
+            self.renewing.retain(|it| it.name != job.name);
+            self.renewing.extend(admission::can_renew(&job).then(|| job.clone()));
+        }
+        self.jobs.push(job);
+    }
+
     /// Refuses a job that phones would not answer from start to end, or whose name is in use then.
     pub fn admit(&self, job: &Arc<CheckedJob>) -> Result<(), Problem> {
         let conflict = |code, detail: String| Problem::new(StatusCode::CONFLICT, code, detail);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use protocol::{Catalog, CheckedJob, CohortKey, Domain, Hash, Job, Release, Slots};
 use query::{Total, Z_95};
-use question::{Notes, Question, Value, domain_name};
+use question::{Formula, Measure, Notes, Question, Value, domain_name};
 
 use crate::api::{Column, Estimate, LabelledRow, ReleaseReport};
 
@@ -54,6 +54,12 @@ pub fn label(
             })
             .collect();
         let list = if labels.len() == domains.len() { &mut rows } else { &mut totals };
+        let measure = |Measure { formula, .. }: &Measure| {
+            // The fleet's count cannot be told from hours in which phones did not answer.
+            let is_short = hours_missed > 0 && matches!(formula, Formula::Hourly { .. });
+            query::estimate(formula, &noisy, release.slots, &labels).filter(|_| !is_short)
+        };
+        let measures = notes.measures.iter().map(measure).collect();
         list.push(LabelledRow {
             cohort: row.cohort.number().filter(|_| !job.is_opaque()),
             labels,
@@ -63,11 +69,7 @@ pub fn label(
                 .zip(&columns)
                 .map(|(&value, column)| estimate(value, column))
                 .collect(),
-            measures: notes
-                .measures
-                .iter()
-                .map(|measure| query::estimate(&measure.formula, &noisy))
-                .collect(),
+            measures,
         });
     }
     let cohorts: u64 = job.dimensions.iter().map(|it| it.domain.size() - u64::from(rollup)).product();

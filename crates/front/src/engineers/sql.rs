@@ -2,7 +2,7 @@
 
 use axum::{Extension, Json, body::Body, extract::State};
 use protocol::Job;
-use query::{Schema, SqlError};
+use query::{Fleet, Schema, SqlError};
 use question::Notes;
 use transport::{Problem, StatusCode};
 
@@ -13,7 +13,10 @@ use super::{
     create::{self, Neighbours, check_name, prepare},
     read_document,
 };
-use crate::api::{JobReport, Prospect, Query};
+use crate::api::{JobReport, NamedSql, Prospect, Query};
+
+/// Bounds the work of one plan.
+const MAX_JOBS_BEFORE: usize = 100;
 
 pub(super) async fn plan(
     State(shared): State<Shared>,
@@ -28,27 +31,47 @@ pub(super) async fn create(
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> Result<Json<JobReport>, Problem> {
-    match shared.prospect(read_document(body).await?, caller.clone()).await? {
+    let job = admitted(shared.prospect(read_document(body).await?, caller.clone()).await?)?;
+    create::log(&shared, job, &caller).await
+}
+
+/// The job that would be logged, or else the refusal.
+fn admitted(prospect: Prospect) -> Result<Job, Problem> {
+    let refuse =
+        |code, who, why| Err(Problem::new(StatusCode::CONFLICT, code, format!("{who} this job: {why}")));
+    match prospect {
         Prospect::Mistake(mistake) => Err(Problem::bad_request("bad_sql", mistake)),
         // A job in SQL is meant for a real fleet, even in a test deployment.
-        Prospect::Planned { job, plan, .. } => {
-            let refuse = |code, who, why| {
-                Err(Problem::new(StatusCode::CONFLICT, code, format!("{who} this job: {why}")))
-            };
-            match (plan.phone.refusal, plan.servers.refusal) {
-                (Some(why), _) => refuse("phones_would_refuse", "phones would refuse", why),
-                (_, Some(why)) => refuse("too_costly", "the aggregators have no room for", why),
-                (None, None) => create::log(&shared, *job, &caller).await,
-            }
-        }
+        Prospect::Planned { job, plan, .. } => match (plan.phone.refusal, plan.servers.refusal) {
+            (Some(why), _) => refuse("phones_would_refuse", "phones would refuse", why),
+            (_, Some(why)) => refuse("too_costly", "the aggregators have no room for", why),
+            (None, None) => Ok(*job),
+        },
     }
 }
 
 impl Shared {
     async fn prospect(&self, query: Query, Caller(token): Caller) -> Result<Prospect, Problem> {
-        check_name(&query.name)?;
-        let (schema, neighbours) = (self.schema().await?, self.read(|catalog| Ok(self.neighbours(catalog)))?);
-        compute(move || prospect(&query, &schema, &neighbours, &token)).await
+        if query.after.len() > MAX_JOBS_BEFORE {
+            return Err(Problem::bad_request(
+                "bad_json",
+                format!("plan after at most {MAX_JOBS_BEFORE} jobs"),
+            ));
+        }
+        let (schema, mut neighbours) =
+            (self.schema().await?, self.read(|catalog| Ok(self.neighbours(catalog)))?);
+        compute(move || {
+            for NamedSql { name, sql } in query.after.iter().cloned() {
+                let earlier = Query { name, sql, fleet: Fleet::default(), after: Vec::new() };
+                let named =
+                    |it: Problem| Problem { detail: format!("{}: {}", earlier.name, it.detail), ..it };
+                let job =
+                    prospect(&earlier, &schema, &neighbours, &token).and_then(admitted).map_err(named)?;
+                neighbours.add(prepare(job, neighbours.trust())?.0);
+            }
+            prospect(&query, &schema, &neighbours, &token)
+        })
+        .await
     }
 }
 
@@ -58,6 +81,7 @@ fn prospect(
     neighbours: &Neighbours,
     token: &str,
 ) -> Result<Prospect, Problem> {
+    check_name(&query.name)?;
     let (job, is_logged) = match compile(query, schema, neighbours, token) {
         Ok(compiled) => compiled,
         Err(mistake) => return Ok(Prospect::Mistake(mistake)),

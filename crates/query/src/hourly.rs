@@ -1,0 +1,75 @@
+//! Estimating the present: how many events the whole fleet sees in an hour, from the phones that have uploaded so far.
+//!
+//! Each phone uploads at a random moment of each UTC day. So the uploads of one hour hold a known share of the events of
+//! each earlier hour, and a count of events by their `hours_ago`, divided by that share, estimates the whole fleet's.
+
+use phone::{HOURS_AGO, MAX_HOURS_AGO};
+use protocol::{Job, Slot, Slots};
+use question::{Expr, Formula, Measure, Question, Row, Value};
+
+use crate::{Interval, Total, Z_95};
+
+/// An event of which only the age is known.
+struct Aged(Value);
+
+/// A measure `NAME_per_hour` for each of the first `selected` counters of a job that filters or groups by `hours_ago`.
+/// There are none if the ages that a cohort holds cannot be told from the job alone.
+pub(crate) fn measures(job: &Job, question: &Question, selected: usize) -> Vec<Measure> {
+    let reads_age = |expr: &Expr| expr.columns().any(|column| column == HOURS_AGO);
+    let (mut tests, mut terms) = (Vec::new(), Vec::from_iter(&question.filter));
+    while let Some(term) = terms.pop() {
+        match term {
+            Expr::And(inner) => terms.extend(inner),
+            test if reads_age(test) => tests.push(test),
+            _ => {}
+        }
+    }
+    let is_age = |name: &String| {
+        question.select.get(name).map_or(name == HOURS_AGO, |it| *it == Expr::column(HOURS_AGO))
+    };
+    let dimension = job.dimensions.iter().position(|it| is_age(&it.column));
+    let is_mixed = tests.iter().any(|test| test.columns().any(|column| column != HOURS_AGO))
+        || question.select.iter().any(|(name, expr)| {
+            reads_age(expr) && dimension.is_none_or(|at| job.dimensions[at].column != *name)
+        });
+    if is_mixed || (tests.is_empty() && dimension.is_none()) {
+        return Vec::new();
+    }
+    let passes = |age: &u32| {
+        tests.iter().all(|test| test.holds(&Aged(Value::Integer((*age).into())), 0) == Some(true))
+    };
+    let hours_ago: Vec<_> = (0..=MAX_HOURS_AGO).filter(passes).collect();
+    let measure = |column: usize| Measure {
+        name: format!("{}_per_hour", job.counters[column - 1].name),
+        formula: Formula::Hourly { column, hours_ago: hours_ago.clone(), dimension },
+    };
+    (1..=selected).map(measure).collect()
+}
+
+/// The fleet's events in an hour, from a `count` of those that were `hours_ago` old when they were uploaded in `slots`.
+/// `None` if phones that keep to their schedule upload no such events.
+pub(crate) fn per_hour(count: Total, slots: Slots, hours_ago: &[u32]) -> Option<Interval> {
+    let shares = slots.iter().flat_map(|slot| hours_ago.iter().map(move |age| share_uploaded(slot, *age)));
+    let hours: f64 = shares.sum();
+    // Which phones upload in these hours is chance. At worst each of them has as many events as the bound allows.
+    let margin = Z_95 * (count.variance + count.cap * count.value.max(0.0)).sqrt();
+    let [value, low, high] = [0.0, -margin, margin].map(|by| (count.value + by).max(0.0) / hours);
+    (hours > 0.0).then_some(Interval { value, low, high })
+}
+
+/// Of the events of the hour that is `age` hours before `slot`, the share that is uploaded in `slot`.
+fn share_uploaded(slot: Slot, age: u32) -> f64 {
+    let hour_of_day = f64::from(slot.0 % 24) - f64::from(age);
+    // One phone in 24 uploads in the slot. This is the chance that it has the event by then, and did not send it yesterday.
+    let is_waiting = match age {
+        0 => 0.5,
+        _ => ((hour_of_day + 24.5) / 24.0).clamp(0.0, 1.0),
+    };
+    is_waiting / 24.0
+}
+
+impl Row for Aged {
+    fn get(&self, _: &str) -> Option<&Value> {
+        Some(&self.0)
+    }
+}
