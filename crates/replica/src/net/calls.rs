@@ -89,8 +89,8 @@ impl Caller {
         let line = self.line();
         let (answer, answered) = oneshot::channel();
         let outcome = within(timeout, async {
-            line.calls.send((request, answer)).await.map_err(|_| refused())?;
-            answered.await.map_err(|_| refused())
+            line.calls.send((request, answer)).await.map_err(|_| self.redial.cause())?;
+            answered.await.map_err(|_| self.redial.cause())
         })
         .await;
         if outcome.is_err() {

@@ -16,7 +16,7 @@ use openraft::raft::{
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep};
 
 use super::calls::{Answer, Caller, Request};
@@ -78,6 +78,8 @@ pub(crate) struct Network<S: StateMachine> {
     pub callers: Arc<[Caller]>,
     pub store: Arc<Store<S>>,
     pub generation: Generation,
+    /// For each machine, the [`Client::silence`] that its clients share.
+    pub silences: Vec<Arc<Notify>>,
 }
 
 impl<S: StateMachine> RaftNetworkFactory<Types> for Network<S> {
@@ -89,14 +91,15 @@ impl<S: StateMachine> RaftNetworkFactory<Types> for Network<S> {
             callers: self.callers.clone(),
             store: self.store.clone(),
             target: Target { generation: self.generation, id },
-            timeout: ENTRIES_TIMEOUT,
+            sends_heartbeats: false,
+            silence: self.silences.get(usize::from(id.machine)).cloned().unwrap_or_default(),
             idle: None,
             redial: Redial::default(),
         }
     }
 
     async fn new_heartbeat_client(&mut self, id: NodeId, (): &()) -> Client<S> {
-        Client { timeout: HEARTBEAT_TIMEOUT, ..self.new_client(id, &()).await }
+        Client { sends_heartbeats: true, ..self.new_client(id, &()).await }
     }
 }
 
@@ -106,7 +109,11 @@ pub(crate) struct Client<S: StateMachine> {
     callers: Arc<[Caller]>,
     store: Arc<Store<S>>,
     target: Target,
-    timeout: Duration,
+    sends_heartbeats: bool,
+    /// Rung when a heartbeat to this machine goes unanswered. Entries must be given seconds, because they wait for a
+    /// disk, but heartbeats do not. So this is how the sender of entries learns that the link is cut. It then dials
+    /// afresh, because TCP backs off during a cut, and may leave the old connection idle for seconds after it heals.
+    silence: Arc<Notify>,
     /// A connection for entries on which every message has been answered.
     idle: Option<Wire>,
     redial: Redial,
@@ -143,11 +150,18 @@ impl<S: StateMachine> Client<S> {
             send_entries(&mut wire.writer, requests, sent).await?;
             std::future::pending().await
         };
+        let timeout = if self.sends_heartbeats { HEARTBEAT_TIMEOUT } else { ENTRIES_TIMEOUT };
         let reusable = tokio::select! {
             failed = send => failed,
-            ended = receive_results(&mut wire.reader, unanswered, results, self.timeout) => ended,
-        }?;
-        self.idle = reusable.then_some(wire);
+            ended = receive_results(&mut wire.reader, unanswered, results, timeout) => ended,
+            () = self.silence.notified(), if !self.sends_heartbeats => Err(io::ErrorKind::TimedOut.into()),
+        };
+        if self.sends_heartbeats
+            && reusable.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut)
+        {
+            self.silence.notify_waiters();
+        }
+        self.idle = reusable?.then_some(wire);
         Ok(())
     }
 }

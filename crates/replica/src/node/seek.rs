@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -9,20 +10,23 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Node;
 use crate::StateMachine;
-use crate::cold_start::{Decision, Report, decide, next_generation, quorum_is_gone};
+use crate::cold_start::{Decision, Report, decide, majority_is_stranded, next_generation, quorum_is_gone};
 use crate::disk::seal::random;
 use crate::ids::{Generation, MachineId, Machines, NodeId};
 use crate::net::calls::{Answer, Request};
-use crate::net::wire::Target;
+use crate::net::wire::{Peers, Target};
 use crate::raft::LEASE;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(40);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How long a poll waits for further answers once it has enough, and how often a slow step's machine is polled.
+const STRAGGLERS: Duration = Duration::from_millis(100);
 
 /// A step of a cold start takes several fsyncs, perhaps on a slow disk.
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -67,17 +71,14 @@ impl<'a, S: StateMachine> Search<'a, S> {
 
     async fn round(&mut self) {
         let node = self.node;
-        let (reports, under_way) = poll(node).await;
+        let Poll { reports, failures, under_way } = poll(node).await;
         let startable_since = self.startable_since.take();
         match decide(node.peers.machines.len(), &reports) {
             Decision::Join(leader, generation) => {
                 self.wait_for(format!("the leader, {}, to take it in", node.peers.name(leader)));
                 join(node, leader, generation).await;
             }
-            Decision::Wait(machines) => self.wait_for(format!(
-                "a quorum, or for {} to answer; start or replace what is down, or declare it lost",
-                node.peers.names(machines).join(" and ")
-            )),
+            Decision::Wait(machines) => self.wait_for(describe_wait(&node.peers, &machines, &failures)),
             Decision::Start(_) if under_way => self.wait_for("a cold start to finish".into()),
             Decision::Start(_) => {
                 self.wait_for("an election or a cold start".into());
@@ -104,29 +105,93 @@ impl<'a, S: StateMachine> Search<'a, S> {
     }
 }
 
-/// The reports of all that answer, and whether any of them is coordinating a cold start.
-async fn poll<S: StateMachine>(node: &Arc<Node<S>>) -> (Reports, bool) {
+/// What one round of asking every machine found.
+#[derive(Default)]
+struct Poll {
+    reports: Reports,
+    /// Why each of the others gave no report.
+    failures: BTreeMap<MachineId, io::Error>,
+    /// Whether any machine is coordinating a cold start.
+    under_way: bool,
+}
+
+/// Asks every machine for its report. Once the answers suffice for a decision, it does not wait long for the rest.
+async fn poll<S: StateMachine>(node: &Arc<Node<S>>) -> Poll {
     let ask = |(machine, _)| async move { (machine, node.call(machine, Request::Poll, POLL_TIMEOUT).await) };
     let mut answers: FuturesUnordered<_> = (0..).zip(node.peers.machines.iter().map(drop)).map(ask).collect();
-    let (mut reports, mut under_way) = (Reports::new(), false);
-    while let Some((machine, answer)) = answers.next().await {
-        let Answer::Report { report, coordinating } = answer else { continue };
-        node.heard_from(machine);
-        let leads = report.leads.is_some();
-        reports.insert(machine, *report);
-        under_way |= coordinating;
-        if leads {
-            break;
+    let mut poll = Poll::default();
+    loop {
+        let suffices = majority_is_stranded(node.peers.machines.len(), &poll.reports);
+        let next = if suffices {
+            timeout(STRAGGLERS, answers.next()).await.ok().flatten()
+        } else {
+            answers.next().await
+        };
+        match next {
+            None => return poll,
+            Some((machine, Ok(Answer::Report { report, coordinating }))) => {
+                node.heard_from(machine);
+                poll.under_way |= coordinating;
+                if poll.reports.entry(machine).or_insert(*report).leads.is_some() {
+                    return poll;
+                }
+            }
+            Some((machine, Ok(_))) => {
+                _ = poll.failures.insert(machine, io::Error::other("it is reading its disk"))
+            }
+            Some((machine, Err(error))) => _ = poll.failures.insert(machine, error),
         }
     }
-    (reports, under_way)
+}
+
+/// Says whom this replica is waiting for, why they have not answered, and what the operator can do.
+fn describe_wait(peers: &Peers, machines: &Machines, failures: &BTreeMap<MachineId, io::Error>) -> String {
+    let describe = |machine: &MachineId| match failures.get(machine) {
+        Some(error) if error.kind() != io::ErrorKind::TimedOut => {
+            format!("{} ({error})", peers.name(*machine))
+        }
+        _ => format!("{} (it is silent)", peers.name(*machine)),
+    };
+    // This is how TLS reports a peer whose certificate, and so whose quote, is refused.
+    let is_refused = |error: &io::Error| error.kind() == io::ErrorKind::InvalidData;
+    let advice = if machines.iter().filter_map(|machine| failures.get(machine)).any(is_refused) {
+        "a machine that fails its handshake is up, but its build or its configuration differs from this one's"
+    } else {
+        "start or replace what is down, or declare it lost"
+    };
+    format!(
+        "a quorum, or for {} to answer; {advice}",
+        machines.iter().map(describe).collect::<Vec<_>>().join(" and ")
+    )
+}
+
+/// Makes a call that may take as long as `limit`, but gives up as soon as the machine stops answering polls. A machine
+/// that has lost power or is cut off never closes its connection, so the call alone would wait out its whole limit.
+async fn call_while_it_answers<S: StateMachine>(
+    node: &Arc<Node<S>>,
+    machine: MachineId,
+    request: Request,
+    limit: Duration,
+) -> Option<Answer> {
+    let falls_silent = async {
+        sleep(STRAGGLERS).await;
+        while node.call(machine, Request::Poll, POLL_TIMEOUT).await.is_ok() {
+            sleep(STRAGGLERS).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        answer = node.call(machine, request, limit) => answer.ok(),
+        () = falls_silent => None,
+    }
 }
 
 async fn join<S: StateMachine>(node: &Arc<Node<S>>, leader: MachineId, generation: Generation) {
     // An id that is still running has kept its vote, so it may return as itself.
     let running = node.member().map(|member| member.target).filter(|target| target.generation == generation);
     let (asked_from, target) = (node.target(), running.unwrap_or_else(|| node.new_target(generation)));
-    if let Answer::Joined(lineage) = node.call(leader, Request::Join(target), JOIN_TIMEOUT).await
+    if let Some(Answer::Joined(lineage)) =
+        call_while_it_answers(node, leader, Request::Join(target), JOIN_TIMEOUT).await
         && running.is_none()
     {
         tracing::info!("joining generation {} as a learner", lineage.ordinal());
@@ -143,7 +208,7 @@ async fn coordinate<S: StateMachine>(node: &Arc<Node<S>>, polled: Reports) -> Op
     let promises = polled.into_iter().map(|(machine, polled)| {
         let request = Request::Promise { generation, invited: invited.clone(), polled: polled.into() };
         async move {
-            match node.call(machine, request, STEP_TIMEOUT).await {
+            match call_while_it_answers(node, machine, request, STEP_TIMEOUT).await? {
                 Answer::Report { report, .. } => Some((machine, *report)),
                 _ => None,
             }
@@ -160,7 +225,10 @@ async fn coordinate<S: StateMachine>(node: &Arc<Node<S>>, polled: Reports) -> Op
     let begin = |machine| {
         let target = Target { generation, id: id(machine) };
         let request = Request::Begin { target, plan: plan.clone(), voters: voters.clone() };
-        async move { matches!(node.call(machine, request, STEP_TIMEOUT).await, Answer::Done).then_some(()) }
+        async move {
+            matches!(call_while_it_answers(node, machine, request, STEP_TIMEOUT).await?, Answer::Done)
+                .then_some(())
+        }
     };
     let losers = invited.iter().copied().filter(|machine| *machine != plan.winner);
     join_all(losers.map(begin)).await.into_iter().collect::<Option<()>>()?;
