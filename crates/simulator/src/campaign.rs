@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result};
 
-use crate::Scenario;
+use crate::Choices;
 
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 const TELL_EVERY: Duration = Duration::from_secs(30);
@@ -22,9 +22,8 @@ pub struct Args {
     first: u64,
     /// The last seed
     last: u64,
-    /// What to run [default: it follows from each seed]
-    #[arg(long)]
-    scenario: Option<Scenario>,
+    #[command(flatten)]
+    choices: Choices,
     /// How many seeds to play at once [default: one for each core]
     #[arg(long)]
     jobs: Option<usize>,
@@ -78,7 +77,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         let has_passed = verdict.starts_with("passed");
         *(if has_passed { &mut passed } else { &mut failed }) += 1;
         if args.verbose || !has_passed {
-            println!("seed {seed} ({}) {verdict}", args.scenario.unwrap_or(Scenario::of(seed)));
+            println!("seed {seed} {verdict}");
         }
         if told.elapsed() > TELL_EVERY {
             eprintln!("played {} of {} seeds", passed + failed, args.last - args.first + 1);
@@ -92,7 +91,7 @@ impl Play {
         // Not the program's path, where a build may have put another program by now.
         let mut command = Command::new("/proc/self/exe");
         command.args(["replay", "--quiet", &seed.to_string()]).stdout(Stdio::piped());
-        command.args(args.scenario.map(|scenario| format!("--scenario={scenario}")));
+        command.args(args.choices.arguments());
         Ok(Self { seed, child: command.spawn().context("cannot start a simulation")?, first_verdict })
     }
 

@@ -14,7 +14,7 @@ mod kernel;
 mod notebook;
 mod replicas;
 
-use std::{fmt, io, process::ExitCode, time::Duration};
+use std::{io, process::ExitCode, time::Duration};
 
 use anyhow::Result;
 use clap::{Parser, ValueEnum};
@@ -22,7 +22,10 @@ use rand::{SeedableRng, seq::IndexedRandom};
 use tracing::Level;
 use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
 
-use crate::kernel::{Random, kernel};
+use crate::{
+    faults::Round,
+    kernel::{Random, kernel},
+};
 
 /// Plays fault schedules on simulated machines.
 #[derive(Parser)]
@@ -30,18 +33,31 @@ enum Command {
     /// Play a range of seeds, each in a process of its own
     Run(campaign::Args),
     /// Play one seed, and print its log
-    Replay {
-        seed: u64,
-        /// What to run [default: it follows from the seed]
-        #[arg(long)]
-        scenario: Option<Scenario>,
-        /// Print only the verdict
-        #[arg(long)]
-        quiet: bool,
-        /// What to log besides, such as replica=debug,openraft=info. This changes the run
-        #[arg(long, value_name = "FILTER")]
-        log: Option<Targets>,
-    },
+    Replay(Replay),
+}
+
+#[derive(clap::Args)]
+struct Replay {
+    seed: u64,
+    #[command(flatten)]
+    choices: Choices,
+    /// Print only the verdict
+    #[arg(long)]
+    quiet: bool,
+    /// What else to log, such as replica=debug,openraft=info
+    #[arg(long, value_name = "FILTER")]
+    log: Option<Targets>,
+}
+
+/// What would otherwise follow from the seed.
+#[derive(Clone, Copy, clap::Args)]
+struct Choices {
+    /// What to run [default: a deployment for odd seeds, and replicas for even ones]
+    #[arg(long)]
+    scenario: Option<Scenario>,
+    /// Play only rounds of this kind
+    #[arg(long)]
+    round: Option<Round>,
 }
 
 /// What runs in a simulation.
@@ -49,24 +65,21 @@ enum Command {
 enum Scenario {
     /// Every role, with phones and analysts, judged by `checker`
     Deployment,
-    /// One group of replicas, which is cheaper and so can be given many more faults
+    /// One group of replicas, which costs a tenth as much
     Replicas,
-    /// One group of three, one of which is always cut off. It must resume within two seconds each time the cut moves
-    MovingCut,
+    /// A deployment in which one aggregator runs the wrong build. It has no faults
+    AnotherBuild,
 }
 
 fn main() -> Result<ExitCode> {
     match Command::parse() {
         Command::Run(args) => campaign::run(&args),
-        Command::Replay { seed, scenario, quiet, log } => {
-            let scenario = scenario.unwrap_or(Scenario::of(seed));
-            match kernel::simulate(seed, move || play(seed, scenario, quiet, log))? {}
-        }
+        Command::Replay(replay) => match kernel::simulate(replay.seed, move || play(replay))? {},
     }
 }
 
 /// Plays one seed, prints its verdict on one line and exits.
-fn play(seed: u64, scenario: Scenario, quiet: bool, log: Option<Targets>) {
+fn play(Replay { seed, choices, quiet, log }: Replay) {
     // A release build ends at any panic, so none is harmless.
     std::panic::set_hook(Box::new(|panic| conclude(Err(anyhow::anyhow!("{panic}")))));
     let usual = Targets::new().with_default(Level::INFO).with_target("openraft", None::<Level>);
@@ -76,10 +89,11 @@ fn play(seed: u64, scenario: Scenario, quiet: bool, log: Option<Targets>) {
 
     // The schedule has a generator of its own, so that a seed keeps its faults when the code under test changes.
     let mut random = Random::seed_from_u64(!seed);
-    conclude(match scenario {
-        Scenario::Deployment => deployment::play(&mut random),
-        Scenario::Replicas => replicas::play(&mut random),
-        Scenario::MovingCut => replicas::play_moving_cut(&mut random),
+    let usual = if seed.is_multiple_of(2) { Scenario::Replicas } else { Scenario::Deployment };
+    conclude(match choices.scenario.unwrap_or(usual) {
+        Scenario::Deployment => deployment::play(choices.round, &mut random),
+        Scenario::Replicas => replicas::play(choices.round, &mut random),
+        Scenario::AnotherBuild => deployment::play_with_another_build(&mut random),
     })
 }
 
@@ -107,18 +121,14 @@ fn pick_ms(random: &mut Random, choices: &[u64]) -> Duration {
     Duration::from_millis(pick(random, choices))
 }
 
-impl Scenario {
-    fn of(seed: u64) -> Self {
-        match seed % 10 {
-            0 => Self::MovingCut,
-            1 | 3 | 5 | 7 | 9 => Self::Deployment,
-            _ => Self::Replicas,
-        }
-    }
-}
-
-impl fmt::Display for Scenario {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(self.to_possible_value().expect("none is hidden").get_name())
+impl Choices {
+    /// The same, as arguments of the command line.
+    fn arguments(&self) -> Vec<String> {
+        let values = [
+            self.scenario.and_then(|it| it.to_possible_value()),
+            self.round.and_then(|it| it.to_possible_value()),
+        ];
+        let options = ["--scenario", "--round"].into_iter().zip(values);
+        options.filter_map(|(option, value)| Some(format!("{option}={}", value?.get_name()))).collect()
     }
 }

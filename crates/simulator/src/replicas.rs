@@ -1,9 +1,9 @@
-//! The scenarios with one group of replicas, each of whose processes is also a client that keeps writing.
+//! The scenario with one group of replicas, each of whose processes is also a client that keeps writing.
 //!
-//! They demand what the `replica` crate promises: an acknowledged command stays where it was put, a read is never
+//! It demands what the `replica` crate promises: an acknowledged command stays where it was put, a read is never
 //! older than its process or its barrier, a loss is reported only after most disks were lost, and the group recovers.
 
-use std::{cell::RefCell, fs, path::PathBuf, rc::Rc, thread::sleep, time::Duration};
+use std::{cell::RefCell, fs, path::PathBuf, rc::Rc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use rand::RngExt;
@@ -11,7 +11,7 @@ use replica::{Config, Generation, Machine, Replica, Status};
 
 use crate::{
     conclude,
-    faults::{Faults, Peers, Server, System, wait_until},
+    faults::{Faults, Peers, Round, Server, System},
     kernel::{MachineId, Random, kernel},
     notebook::{Notebook, Receipt},
     pick, pick_ms,
@@ -20,12 +20,6 @@ use crate::{
 const ROUNDS: usize = 4;
 const FIRST_PORT: usize = 7000;
 const LOOK_EVERY: Duration = Duration::from_millis(25);
-
-/// How soon a group must acknowledge again after a cut has moved.
-const RESUMES_WITHIN: Duration = Duration::from_secs(2);
-
-/// A receipt that comes this soon after a cut may have been earned before it.
-const IN_FLIGHT: Duration = Duration::from_millis(150);
 
 /// The group's settings, and all that its processes have seen.
 struct Group {
@@ -41,8 +35,9 @@ struct Seen {
     notes_sent: u64,
     /// Every receipt that must still be honoured.
     receipts: Vec<Receipt>,
-    /// When the latest came.
-    last_receipt: Duration,
+    /// When each receipt came.
+    receipt_times: Vec<Duration>,
+    writes_are_held: bool,
     /// While this is set, most disks are gone, and receipts need not be honoured.
     majority_is_lost: bool,
     /// The report of a loss that the group had made by the end of the last round.
@@ -53,39 +48,19 @@ struct Seen {
     states: Vec<Option<Notebook>>,
 }
 
-/// Plays a few rounds of random faults.
-pub fn play(random: &mut Random) -> Result<String> {
+/// Plays a few rounds of faults.
+pub fn play(only_round: Option<Round>, random: &mut Random) -> Result<String> {
     let size = pick(random, &[3, 3, 5]);
     let group = Group::new(size, random);
-    let mut faults = Faults::start(&group, random)?;
+    let mut faults = Faults::start(&group, only_round, random)?;
     for _ in 0..ROUNDS {
         faults.play_round(Duration::MAX)?;
     }
-    Ok(format!("{size} replicas acknowledged {} notes; {faults}", group.seen.borrow().receipts.len()))
-}
-
-/// Cuts off one machine of three after another, each for a random time.
-pub fn play_moving_cut(random: &mut Random) -> Result<String> {
-    let group = Group::new(3, random);
-    let mut faults = Faults::start(&group, random)?;
-    let (machines, mut slowest) = (faults.machines(), Duration::ZERO);
-    for _ in 0..8 {
-        let cut_off = pick(random, &machines);
-        let name = kernel().machines[cut_off].name.clone();
-        eprintln!("FAULT the cut moves to {name}");
-        kernel().cuts = machines.iter().flat_map(|other| [(cut_off, *other), (*other, cut_off)]).collect();
-        let (moved, lasts) = (kernel().now, pick_ms(random, &[400, 1000, 2500, 3200, 4000, 6000, 15_000]));
-        let has_resumed = || group.seen.borrow().last_receipt > moved + IN_FLIGHT;
-        if wait_until(lasts, has_resumed) || lasts > RESUMES_WITHIN {
-            let took = kernel().now - moved;
-            ensure!(took <= RESUMES_WITHIN, "nothing was acknowledged for {took:.2?} after the cut moved");
-            slowest = slowest.max(took);
-        }
-        let left = (moved + lasts).saturating_sub(kernel().now);
-        sleep(left);
-    }
-    faults.end_round()?;
-    Ok(format!("resumed within {slowest:.2?} of each move"))
+    let mut times = group.seen.borrow().receipt_times.clone();
+    let acknowledged = times.len();
+    times.push(kernel().now);
+    times.windows(2).try_for_each(|gap| faults.check_gap_in_receipts(Peers::Group(0), gap[0], gap[1]))?;
+    Ok(format!("{size} replicas acknowledged {acknowledged} notes; {faults}"))
 }
 
 impl Group {
@@ -132,6 +107,9 @@ impl Group {
 
     async fn write(&self, replica: &Replica<Notebook>) {
         loop {
+            while self.seen.borrow().writes_are_held {
+                tokio::time::sleep(LOOK_EVERY).await;
+            }
             self.seen.borrow_mut().notes_sent += 1;
             let note = self.seen.borrow().notes_sent;
             // Some commands fill several sectors, so that a power cut can tear them.
@@ -139,7 +117,7 @@ impl Group {
             if let Ok(position) = replica.propose((note, ballast.into())).await {
                 let mut seen = self.seen.borrow_mut();
                 seen.receipts.push(Receipt { note, position });
-                seen.last_receipt = kernel().now;
+                seen.receipt_times.push(kernel().now);
             }
             tokio::time::sleep(self.pause.mul_f64(rand::rng().random())).await;
         }
@@ -199,6 +177,10 @@ impl System for Rc<Group> {
     fn set_clock_error(&self, _: &Server, machine: MachineId, error_s: i64) -> Result<()> {
         kernel().machines[machine].clock_error_ms = error_s * 1000;
         Ok(())
+    }
+
+    fn hold_writes(&self, held: bool) {
+        self.seen.borrow_mut().writes_are_held = held;
     }
 
     fn expect_loss(&self) {

@@ -10,14 +10,14 @@ mod workload;
 use std::{cell::RefCell, fs, rc::Rc, thread::sleep, time::Duration};
 
 use ::deployment::{Binaries, Deployment, Node, Operator, Options, Role, Topology, init};
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use host::ClockPlan;
 use tokio::runtime::{Builder, Runtime};
 
 use self::workload::Setting;
 use crate::{
-    faults::{Faults, Peers, Server, System},
-    kernel::{MachineId, Random, kernel},
+    faults::{Faults, Peers, Round, Server, System},
+    kernel::{Image, MachineId, Random, kernel, wait_for_line},
 };
 
 const FOLDER: &str = "/deployment";
@@ -42,8 +42,8 @@ struct Cluster {
 }
 
 /// Plays rounds of faults for as long as phones check in, waits for the last releases, and judges the history.
-pub fn play(random: &mut Random) -> Result<String> {
-    let setting = Setting::draw(random)?;
+pub fn play(only_round: Option<Round>, random: &mut Random) -> Result<String> {
+    let setting = Setting::draw(only_round, random)?;
     eprintln!("{setting}");
     let start_s = host::real_ms() / 1000 + SET_UP_S;
     let until_start = Duration::from_millis(start_s * 1000 - host::real_ms());
@@ -52,7 +52,7 @@ pub fn play(random: &mut Random) -> Result<String> {
     let calm = began + Duration::from_secs_f64(setting.workload.duration_s()) - CALM;
     let report = start_fleet(&setting, &cluster.deployment, start_s);
 
-    let mut faults = Faults::start(&cluster, random)?;
+    let mut faults = Faults::start(&cluster, only_round, random)?;
     let until_start = began.saturating_sub(kernel().now);
     sleep(until_start);
     while kernel().now < calm && report.borrow().is_none() {
@@ -71,8 +71,29 @@ pub fn play(random: &mut Random) -> Result<String> {
     if let Some(why) = report.unhealed {
         bail!(why);
     }
+    // A group that an upgrade adds or drains is not meant to give receipts all the time.
+    for gap in report.gaps.iter().filter(|_| !setting.upgrades) {
+        let at = |seconds| began + Duration::from_secs_f64(seconds);
+        faults.check_gap_in_receipts(Peers::Group(gap.group.0), at(gap.from_s), at(gap.to_s))?;
+    }
     let (saved, offered) = (report.check_ins.acknowledged, report.check_ins.offered);
     Ok(format!("{setting}; {saved} of {offered} check-ins saved; releases {:?}; {faults}", report.releases))
+}
+
+/// Starts a group in which one replica runs another build. It cannot begin, and the others must say why.
+pub fn play_with_another_build(random: &mut Random) -> Result<String> {
+    let cluster = Cluster::new(&Setting::draw(None, random)?, host::real_ms() / 1000)?;
+    fs::write(cluster.deployment.machine("aggregator-0-1").own_build(), "another aggregator")?;
+    for server in cluster.servers()? {
+        let machine = kernel().add_machine(&server.name);
+        kernel().start(machine, move || (server.main)());
+    }
+    wait_for_line("is waiting for", Duration::from_secs(10));
+    let complaint = cluster.complaint().unwrap_or_default();
+    let names_the_cause =
+        complaint.contains("aggregator-0-1 (the peer runs build") && !complaint.contains("what is down");
+    ensure!(names_the_cause, "the cause is not named: {complaint}");
+    Ok("the other build is named".into())
 }
 
 /// Starts the phones and analysts, on a machine that no fault strikes. Their report appears when they are done.
@@ -156,7 +177,7 @@ impl System for Cluster {
     fn set_clock_error(&self, server: &Server, machine: MachineId, error_s: i64) -> Result<()> {
         // Written by the kernel, so that it works on a disk that is full or slow.
         let plan = serde_json::to_vec(&ClockPlan { error_s, ..self.plan.clone() })?;
-        kernel().restore(machine, &server.folder.join("clock.json"), &crate::kernel::Image::file(&plan));
+        kernel().restore(machine, &server.folder.join("clock.json"), &Image::file(&plan));
         Ok(())
     }
 

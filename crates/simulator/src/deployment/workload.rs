@@ -7,7 +7,7 @@ use deployment::Shape;
 use fleet::Workload;
 use rand::RngExt;
 
-use crate::{kernel::Random, pick};
+use crate::{faults::Round, kernel::Random, pick};
 
 /// How long phones check in, in simulated seconds.
 const LOAD_S: u32 = 32;
@@ -18,16 +18,16 @@ pub struct Setting {
     pub checkpoint_every_bytes: u64,
     pub workload: Workload,
     days: f64,
-    upgrades: bool,
+    pub upgrades: bool,
 }
 
 impl Setting {
-    pub fn draw(random: &mut Random) -> Result<Self> {
+    pub fn draw(only_round: Option<Round>, random: &mut Random) -> Result<Self> {
         let shape = Shape {
             groups: pick(random, &[1, 1, 2]),
             replicas: pick(random, &[3, 3, 3, 5]),
             fronts: pick(random, &[1, 2]),
-            tokens: random.random_ratio(1, 4),
+            tokens: random.random_ratio(1, 4) || only_round == Some(Round::IssuerPowerCuts),
             relays: pick(random, &[0, 1]),
         };
         // From a checkpoint every few commands, so that whoever returns is sent one, to none in the whole run.
@@ -46,12 +46,14 @@ impl Setting {
              network = {{ lost_ack = 0.05, duplicate = 0.1, late = 0.3, late_h = {late_h} }}
              ledger = {{ history = 4 }}
              analysts = {{ rate = 1, racers = 2 }}
-             hostile = {{ rate = 1, kinds = ['replay'] }}
+             hostile = {{ rate = {attacks}, kinds = ['replay'] }}
              dimension = [{{ name = 'region', scope = 'phone', cardinality = 3, zipf = 1.2 }}]
              job = [{{ group_by = ['region'], metric = 'uploads', k = 2, max_cohorts = 1, window_h = {window_h} }}]
              publish = [{publish}]",
             seed = random.random::<u32>(),
             late_h = pick(random, &[0.25, 1.0, 4.0]),
+            // With tokens, some of these ask the issuer twice, or spend a token twice.
+            attacks = if shape.tokens { 6 } else { 1 },
             publish = if upgrades { &upgrade } else { "" },
         ))?;
         Ok(Self { shape, checkpoint_every_bytes, workload, days, upgrades })

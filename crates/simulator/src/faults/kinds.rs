@@ -104,21 +104,11 @@ impl Faults<'_> {
                 self.record("pause", &[target], "pauses");
                 kernel().pause(machine);
             }
-            Fault::Isolate | Fault::MoveTheCut => {
-                if fault == Fault::MoveTheCut {
-                    eprintln!("FAULT every cut heals");
-                    kernel().cuts.clear();
-                }
-                let (others, whom) =
-                    if random.random() { (&peers, "its peers") } else { (&everyone, "every server") };
-                // The judge must know if a front cannot reach it.
-                let cut_off =
-                    [target].into_iter().chain(others.iter().copied().filter(|it| self.is_front(*it)));
-                self.note("isolate", &cut_off.collect::<Vec<_>>());
-                eprintln!("FAULT {} is cut off from {whom}", self.hosts[target].server.name);
-                let others =
-                    others.iter().map(|other| self.hosts[*other].machine).filter(|other| *other != machine);
-                kernel().cuts.extend(others.flat_map(|other| [(machine, other), (other, machine)]));
+            Fault::Isolate => self.isolate(target, random),
+            Fault::MoveTheCut => {
+                eprintln!("FAULT every cut heals");
+                kernel().cuts.clear();
+                self.isolate(target, random);
             }
             Fault::CutOneWay => {
                 let others = if random.random_ratio(3, 4) { &peers } else { &everyone };
@@ -143,8 +133,13 @@ impl Faults<'_> {
                 kernel().machines[machine].slowest_sync = pick_ms(random, &[200, 1000, 3000]);
             }
             Fault::FullDisk => self.spoil_disk(target, DiskHealth::Full),
-            // What a failed sync should have written may vanish at any later power cut, so it counts as a lost disk.
-            Fault::FailingDisk => self.spoil_disk(self.spare_disk(target, random), DiskHealth::Failing),
+            Fault::FailingDisk if random.random() || self.hosts[target].server.peers == Peers::Others => {
+                self.spoil_disk(target, DiskHealth::Failing)
+            }
+            // Dropped writes may vanish at any later power cut, so this counts as a lost disk.
+            Fault::FailingDisk => {
+                self.spoil_disk(self.spare_disk(target, random), DiskHealth::DroppingWrites)
+            }
             Fault::ClockJump => {
                 // Time is promised to be right while a quorum of the witnesses have good clocks.
                 let victim = self.spare_disk(target, random);
@@ -166,30 +161,47 @@ impl Faults<'_> {
         Ok(())
     }
 
-    fn stop(&mut self, hosts: &[usize], how: Stop) {
+    /// Cuts it off from its peers, or from every server.
+    pub(super) fn isolate(&mut self, target: usize, random: &mut Random) {
+        let (others, whom) = match random.random() {
+            true => (self.among(self.hosts[target].server.peers), "its peers"),
+            false => ((0..self.hosts.len()).collect(), "every server"),
+        };
+        // The judge must know if a front cannot reach it.
+        let fronts =
+            others.iter().copied().filter(|other| self.hosts[*other].server.name.starts_with("front"));
+        self.note("isolate", &[target].into_iter().chain(fronts).collect::<Vec<_>>());
+        eprintln!("FAULT {} is cut off from {whom}", self.hosts[target].server.name);
+        let machine = self.hosts[target].machine;
+        let others = others.iter().map(|other| self.hosts[*other].machine).filter(|other| *other != machine);
+        kernel().cuts.extend(others.flat_map(|other| [(machine, other), (other, machine)]));
+    }
+
+    pub(super) fn stop(&mut self, hosts: &[usize], how: Stop) {
         self.record("kill", hosts, &format!("stops: {how:?}"));
         hosts.iter().for_each(|host| kernel().stop(self.hosts[*host].machine, how));
     }
 
-    fn restart(&mut self, hosts: &[usize], how: Stop) -> Result<()> {
+    pub(super) fn restart(&mut self, hosts: &[usize], how: Stop) -> Result<()> {
         self.record("kill", hosts, &format!("restarts: {how:?}"));
         hosts.iter().for_each(|host| kernel().stop(self.hosts[*host].machine, how));
         hosts.iter().try_for_each(|host| self.start_server(*host))
     }
 
-    fn crash_soon(&mut self, host: usize, changes: u32, how: Stop) {
+    pub(super) fn crash_soon(&mut self, host: usize, changes: u32, how: Stop) {
         self.record("kill", &[host], &format!("will stop after {changes} changes to its disk: {how:?}"));
         kernel().machines[self.hosts[host].machine].crash_countdown = Some((changes, how));
     }
 
-    fn spoil_disk(&mut self, host: usize, health: DiskHealth) {
+    pub(super) fn spoil_disk(&mut self, host: usize, health: DiskHealth) {
         self.record("kill", &[host], &format!("has a disk that is {health:?}"));
         self.hosts[host].may_exit = true;
+        self.hosts[host].may_find_damage |= health == DiskHealth::DroppingWrites;
         kernel().machines[self.hosts[host].machine].disk_health = health;
     }
 
     /// The target if its disk may be lost in this round, or else a peer whose disk may.
-    fn spare_disk(&self, target: usize, random: &mut Random) -> usize {
+    pub(super) fn spare_disk(&self, target: usize, random: &mut Random) -> usize {
         let mut spare = self.among(self.hosts[target].server.peers);
         spare.retain(|peer| self.hosts[*peer].may_lose_its_disk);
         // A group that was added during this round has no spare disk yet, so another set's is taken.
@@ -203,7 +215,7 @@ impl Faults<'_> {
     }
 
     /// Stops the server, and changes its data.
-    fn replace_disk(&mut self, fault: Fault, victim: usize, random: &mut Random) {
+    pub(super) fn replace_disk(&mut self, fault: Fault, victim: usize, random: &mut Random) {
         let host = &self.hosts[victim];
         let (machine, data) = (host.machine, host.server.data.clone());
         let (action, what, image) = match fault {
@@ -220,6 +232,7 @@ impl Faults<'_> {
             _ => ("wipe-disk", "gets an empty disk".to_owned(), Image::empty()),
         };
         self.record(action, &[victim], &what);
+        self.hosts[victim].may_find_damage |= fault == Fault::DamagedDisk;
         kernel().stop(machine, Stop::Kill);
         kernel().restore(machine, &data, &image);
     }
@@ -230,6 +243,7 @@ impl Faults<'_> {
             return Ok(());
         }
         self.system.expect_loss();
+        victims.iter().for_each(|peer| self.hosts[*peer].may_find_damage = true);
         victims.shuffle(random);
         victims.truncate(random.random_range(victims.len() / 2 + 1..=victims.len()));
         let rolls_back = random.random() && self.system.detects_rollbacks();
@@ -237,10 +251,6 @@ impl Faults<'_> {
         victims.iter().for_each(|victim| self.replace_disk(fault, *victim, &mut same_age.clone()));
         self.records.last_mut().expect("it was just recorded").majority_lost = Some(peers);
         self.supervise()
-    }
-
-    fn is_front(&self, host: usize) -> bool {
-        self.hosts[host].server.name.starts_with("front")
     }
 
     /// Logs a fault, and notes it for the judge.

@@ -1,21 +1,23 @@
 //! Faults, in rounds.
 //!
-//! A round is a few random [faults](kinds::Fault) that overlap, most of them aimed at one set of peers. Then everything
+//! A [round](Round) is a few [faults](kinds::Fault) that overlap, most of them aimed at one set of peers. Then everything
 //! is repaired, and the system must recover by itself. Only a minority of each set may lose its disk in one round, except
 //! in the rounds that take a majority on purpose.
 
 mod aim;
 mod kinds;
+mod rounds;
 
 use std::{fmt, path::PathBuf, rc::Rc, thread::sleep, time::Duration};
 
 use anyhow::{Result, bail};
 use rand::{
-    RngExt, SeedableRng,
+    SeedableRng,
     seq::{IndexedRandom, SliceRandom},
 };
 
-use self::kinds::Fault;
+pub use self::rounds::Round;
+use self::{kinds::Fault, rounds::Cut};
 use crate::{
     kernel::{DiskHealth, Ending, Image, MachineId, Random, kernel},
     pick, pick_ms,
@@ -24,7 +26,9 @@ use crate::{
 /// How soon after a round every server must be serving again.
 const RECOVERS_WITHIN: Duration = Duration::from_secs(20);
 
-const LOOK_EVERY: Duration = Duration::from_millis(10);
+/// A replica logs this when it finds its disk damaged, and goes on as if it were empty.
+const DAMAGE_FOUND: &str = "data cannot be used";
+
 const ASK_EVERY: Duration = Duration::from_millis(200);
 
 /// What a scenario runs, as far as faults need to know.
@@ -47,6 +51,9 @@ pub trait System {
     fn detects_rollbacks(&self) -> bool {
         false
     }
+
+    /// Asks clients to send nothing for the moment, or to go on. A system may ignore this.
+    fn hold_writes(&self, _held: bool) {}
 
     /// Called just before a majority of some peers' disks is lost.
     fn expect_loss(&self) {}
@@ -103,9 +110,12 @@ pub struct Faults<'a> {
     random: Random,
     /// The kinds that this run draws from. Leaving some out lets the others pile up.
     kinds: Vec<Fault>,
+    /// If set, every round is of this kind.
+    only_round: Option<Round>,
     usual_sync: Duration,
     hosts: Vec<Host>,
     pub records: Vec<Record>,
+    cuts: Vec<Cut>,
     slowest_recovery: Duration,
 }
 
@@ -118,26 +128,16 @@ struct Host {
     may_lose_its_disk: bool,
     /// Its disk has been full or failing in this round, which is a reason for its process to exit.
     may_exit: bool,
+    /// Its disk, or some backup of it, may be damaged or from a history that its peers have given up.
+    may_find_damage: bool,
     has_wrong_clock: bool,
     /// An upgrade has removed it.
     is_retired: bool,
 }
 
-/// Waits until `holds`, and returns whether it did within `limit`.
-pub fn wait_until(limit: Duration, mut holds: impl FnMut() -> bool) -> bool {
-    let deadline = kernel().now + limit;
-    while !holds() {
-        if kernel().now >= deadline {
-            return false;
-        }
-        sleep(LOOK_EVERY);
-    }
-    true
-}
-
 impl<'a> Faults<'a> {
     /// Draws the hardware and the kinds of fault, starts the system, and waits until it serves.
-    pub fn start(system: &'a dyn System, random: &mut Random) -> Result<Self> {
+    pub fn start(system: &'a dyn System, only_round: Option<Round>, random: &mut Random) -> Result<Self> {
         let mut random = Random::from_rng(random);
         kernel().slowest_packet = pick_ms(&mut random, &[1, 8, 40]);
         kernel().slowest_wake = pick_ms(&mut random, &[0, 2, 20]);
@@ -145,36 +145,24 @@ impl<'a> Faults<'a> {
         let usual_sync = pick_ms(&mut random, &[2, 8, 40]);
         let kinds = Fault::draw_kinds(&mut random);
         let (hosts, records, slowest_recovery) = (Vec::new(), Vec::new(), Duration::ZERO);
-        let mut faults = Self { system, random, kinds, usual_sync, hosts, records, slowest_recovery };
+        let mut faults = Self {
+            system,
+            random,
+            kinds,
+            only_round,
+            usual_sync,
+            hosts,
+            records,
+            cuts: Vec::new(),
+            slowest_recovery,
+        };
         faults.end_round()?;
         faults.slowest_recovery = Duration::ZERO;
         Ok(faults)
     }
 
-    /// Every server's machine.
-    pub fn machines(&self) -> Vec<MachineId> {
-        self.hosts.iter().map(|host| host.machine).collect()
-    }
-
-    /// Plays one round, in which no fault begins after `deadline`.
-    pub fn play_round(&mut self, deadline: Duration) -> Result<()> {
-        let focus = self.choose_focus();
-        for _ in 0..self.random.random_range(2..=8) {
-            let fault = pick(&mut self.random, &self.kinds);
-            let target = self.aim(focus);
-            if kernel().now >= deadline {
-                break;
-            }
-            self.back_up();
-            self.strike(fault, target)?;
-            self.follow_servers()?;
-        }
-        sleep(pick_ms(&mut self.random, &[0, 100, 1000, 3500]));
-        self.end_round()
-    }
-
-    /// Repairs everything, and waits for the system to recover.
-    pub fn end_round(&mut self) -> Result<()> {
+    /// Repairs everything, and waits for the system to recover. Returns how long that took.
+    pub fn end_round(&mut self) -> Result<Duration> {
         eprintln!("FAULTS END");
         self.follow_servers()?;
         self.heal()?;
@@ -197,7 +185,8 @@ impl<'a> Faults<'a> {
                     eprintln!("RECOVERED after {took:.1?}");
                     self.slowest_recovery = self.slowest_recovery.max(took);
                     self.hosts.iter_mut().for_each(|host| host.may_exit = false);
-                    return self.system.check();
+                    self.check_disks()?;
+                    return self.system.check().map(|()| took);
                 }
             }
         }
@@ -207,6 +196,17 @@ impl<'a> Faults<'a> {
     pub fn supervise(&mut self) -> Result<()> {
         self.follow_servers()?;
         (0..self.hosts.len()).try_for_each(|host| self.start_server(host))
+    }
+
+    /// No kill or power cut may leave a disk that looks damaged. Its peers would mend it, and so hide the bug.
+    fn check_disks(&self) -> Result<()> {
+        for host in &self.hosts {
+            let log = std::mem::take(&mut kernel().machines[host.machine].log);
+            if let Some(line) = log.iter().find(|line| line.contains(DAMAGE_FOUND) && !host.may_find_damage) {
+                bail!("{} set aside a disk that nothing had damaged: {line}", host.server.name);
+            }
+        }
+        Ok(())
     }
 
     /// Ends every fault that leaves a process running.
@@ -262,6 +262,7 @@ impl<'a> Faults<'a> {
                 backups: Vec::new(),
                 may_lose_its_disk: false,
                 may_exit: false,
+                may_find_damage: false,
                 has_wrong_clock: false,
                 is_retired: false,
             });

@@ -35,6 +35,11 @@ pub(super) fn answer(number: c_long, arguments: Arguments) -> Outcome {
     if CHANGE_NAMES.contains(&number) {
         files::crash_point();
     }
+    // Logging takes no time and leaves no mark, so that a replay can log more and still be the same run.
+    if (number, arguments.int(0)) == (SYS_write, STDERR_FILENO) {
+        kernel().log(arguments.bytes(1));
+        return Ok(arguments.word(2));
+    }
     let outcome = (about_threads(number, arguments))
         .or_else(|| about_descriptors(number, arguments).transpose())
         .or_else(|| about_sockets(number, arguments).transpose())

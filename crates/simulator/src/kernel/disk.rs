@@ -27,8 +27,10 @@ pub enum DiskHealth {
     Good,
     /// No file can be made or grow.
     Full,
-    /// Syncs fail. As on Linux, what a failed sync should have written is never written.
+    /// Syncs fail, but a later one may still write what they should have.
     Failing,
+    /// Syncs fail, and no later one writes what they should have. Linux does this after an error from the device.
+    DroppingWrites,
 }
 
 /// A copy of a file or folder, such as a backup.

@@ -80,14 +80,17 @@ pub(super) fn sync(descriptor: i32) -> Outcome {
     threads::sleep(delay);
     crash_point();
     let mut kernel = kernel();
-    let fails = kernel.machines[machine].disk_health == DiskHealth::Failing;
-    match (&mut kernel.inodes.0[inode].kind, fails) {
-        (Kind::File(file), false) => file.sync(),
-        (Kind::File(file), true) => file.fail_to_sync(),
-        (Kind::Folder(folder), false) => folder.sync(),
-        (Kind::Folder(_), true) => {}
+    let health = kernel.machines[machine].disk_health;
+    match (&mut kernel.inodes.0[inode].kind, health) {
+        (Kind::File(file), DiskHealth::Good | DiskHealth::Full) => file.sync(),
+        (Kind::Folder(folder), DiskHealth::Good | DiskHealth::Full) => folder.sync(),
+        (Kind::File(file), DiskHealth::DroppingWrites) => {
+            file.fail_to_sync();
+            return Err(libc::EIO);
+        }
+        _ => return Err(libc::EIO),
     }
-    if fails { Err(libc::EIO) } else { Ok(0) }
+    Ok(0)
 }
 
 impl Kernel {

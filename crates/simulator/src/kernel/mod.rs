@@ -94,6 +94,8 @@ pub struct Machine {
     pub disk_health: DiskHealth,
     /// If set, the machine stops in this way just before it makes that many more changes to its disk.
     pub crash_countdown: Option<(u32, Stop)>,
+    /// The lines that its processes have logged.
+    pub log: Vec<String>,
     /// A machine without power answers no packet, not even with a refusal.
     is_off: bool,
     /// Its latest process, which may have ended.

@@ -160,6 +160,7 @@ impl Kernel {
     }
 
     pub(super) fn log_line(&mut self, machine: MachineId, line: &str) {
+        self.machines[machine].log.push(line.to_owned());
         if self.prints_log {
             print(&format!("{:9.4}  {:<16} {line}\n", self.now.as_secs_f64(), self.machines[machine].name));
         }

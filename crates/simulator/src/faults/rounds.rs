@@ -1,0 +1,190 @@
+//! The kinds of round. Most are random. The others each set up one delicate situation, and vary it by the seed.
+
+use std::{thread::sleep, time::Duration};
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+use rand::{RngExt, SeedableRng, seq::SliceRandom};
+
+use super::{Faults, Peers, kinds::Fault};
+use crate::{
+    kernel::{DiskHealth, Random, Stop, kernel, wait_for_line},
+    pick, pick_ms,
+};
+
+/// How soon a group must give receipts again after a cut has moved.
+const RESUMES_WITHIN: Duration = Duration::from_secs(2);
+
+/// How soon a cold start must be over once every machine is back. Its steps may each take ten seconds.
+const COLD_START_ENDS_WITHIN: Duration = Duration::from_secs(5);
+
+/// Longer than a silent voter keeps its vote.
+const UNTIL_IT_LOSES_ITS_VOTE: Duration = Duration::from_millis(4200);
+
+/// How one round goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Round {
+    /// A few random faults that overlap
+    Random,
+    /// One replica after another is cut off. Receipts must resume within two seconds of each move
+    MovingCut,
+    /// A replica loses power in the middle of a cold start. The others must not wait for its old process
+    InterruptedColdStart,
+    /// A replica that has just rejoined comes to hold the only good copy of some commits. The others must wait for it
+    LastGoodCopy,
+    /// Replicas are killed between a write and its sync, or their syncs fail, and soon afterwards they lose power
+    UnsyncedWrites,
+    /// The issuer keeps losing power
+    IssuerPowerCuts,
+}
+
+/// A time during which one replica of a group was cut off, and nothing else was wrong.
+pub struct Cut {
+    group: Peers,
+    from: Duration,
+    to: Duration,
+}
+
+impl Faults<'_> {
+    /// Plays one round, in which no fault begins after `deadline`. Then it repairs everything and awaits the recovery.
+    pub fn play_round(&mut self, deadline: Duration) -> Result<()> {
+        let (focus, random) = (self.choose_focus(), &mut Random::from_rng(&mut self.random));
+        let round =
+            if random.random_ratio(2, 3) { Round::Random } else { pick(random, Round::value_variants()) };
+        let round = self.only_round.unwrap_or(round);
+        let focus =
+            if self.only_round.is_some_and(|only| only != Round::Random) { Peers::Group(0) } else { focus };
+        let mut replicas = self.among(focus);
+        replicas.retain(|_| matches!(focus, Peers::Group(_) | Peers::Ledger));
+        replicas.shuffle(random);
+        let issuer = self.hosts.iter().position(|host| host.server.name.starts_with("issuer"));
+        match (round, replicas.len(), issuer) {
+            (Round::MovingCut, 3.., _) => self.move_a_cut(&replicas, deadline, random),
+            (Round::InterruptedColdStart, 3.., _) => return self.interrupt_a_cold_start(&replicas, random),
+            (Round::LastGoodCopy, 3, _) => self.leave_one_good_copy(&replicas, random)?,
+            (Round::UnsyncedWrites, 3.., _) => self.lose_unsynced_writes(&replicas, random)?,
+            (Round::IssuerPowerCuts, _, Some(issuer)) => self.keep_cutting_power(issuer, random)?,
+            _ => self.strike_at_random(focus, deadline)?,
+        }
+        self.end_round().map(drop)
+    }
+
+    /// Fails if `group` gave no receipt between these times, and a moving cut is to blame for too much of that.
+    pub fn check_gap_in_receipts(&self, group: Peers, from: Duration, to: Duration) -> Result<()> {
+        for cut in self.cuts.iter().filter(|cut| cut.group == group) {
+            let (silence, at_s) = (to.min(cut.to).saturating_sub(from.max(cut.from)), cut.from.as_secs_f64());
+            ensure!(
+                silence <= RESUMES_WITHIN,
+                "no receipt came for {silence:.2?} after the cut moved at {at_s:.2} s"
+            );
+        }
+        Ok(())
+    }
+
+    fn strike_at_random(&mut self, focus: Peers, deadline: Duration) -> Result<()> {
+        for _ in 0..self.random.random_range(2..=8) {
+            let fault = pick(&mut self.random, &self.kinds);
+            let target = self.aim(focus);
+            if kernel().now >= deadline {
+                break;
+            }
+            self.back_up();
+            self.strike(fault, target)?;
+            self.follow_servers()?;
+        }
+        sleep(pick_ms(&mut self.random, &[0, 100, 1000, 3500]));
+        Ok(())
+    }
+
+    fn move_a_cut(&mut self, replicas: &[usize], deadline: Duration, random: &mut Random) {
+        for _ in 0..5 {
+            let from = kernel().now;
+            if from >= deadline {
+                return;
+            }
+            kernel().cuts.clear();
+            self.isolate(pick(random, replicas), random);
+            sleep(pick_ms(random, &[400, 1000, 2500, 3200, 4000, 6000]));
+            let to = kernel().now;
+            self.cuts.push(Cut { group: self.hosts[replicas[0]].server.peers, from, to });
+        }
+    }
+
+    fn interrupt_a_cold_start(&mut self, replicas: &[usize], random: &mut Random) -> Result<()> {
+        self.restart(replicas, Stop::Kill)?;
+        wait_for_line("promised a new generation", Duration::from_secs(2));
+        sleep(pick_ms(random, &[0, 2, 10, 40]).mul_f64(random.random()));
+        self.restart(&replicas[..1], Stop::PowerCut)?;
+        let took = self.end_round()?;
+        ensure!(took <= COLD_START_ENDS_WITHIN, "a cold start took {took:.1?} after every machine was back");
+        Ok(())
+    }
+
+    /// `keeper` loses its vote, and returns. `witness` stops when it has only just heard of that. The other two go on,
+    /// until `keeper` stops and `loser` loses its disk. Only `witness` can then know that `keeper` must be awaited.
+    fn leave_one_good_copy(&mut self, replicas: &[usize], random: &mut Random) -> Result<()> {
+        let loser = self.spare_disk(replicas[0], random);
+        let others: Vec<_> = replicas.iter().copied().filter(|replica| *replica != loser).collect();
+        let [keeper, witness] = others[..] else { return Ok(()) };
+        self.stop(&[keeper], Stop::Kill);
+        sleep(UNTIL_IT_LOSES_ITS_VOTE);
+        self.back_up();
+
+        // A write of any kind would tell the witness's disk how much is committed.
+        self.system.hold_writes(random.random());
+        let (returns_by_a_cold_start, how) = (random.random(), pick(random, &[Stop::Kill, Stop::PowerCut]));
+        if returns_by_a_cold_start {
+            self.restart(replicas, Stop::Kill)?;
+            wait_for_line("promised a new generation", Duration::from_secs(2));
+        } else {
+            self.start_server(keeper)?;
+            wait_for_line("joining generation", Duration::from_secs(2));
+        }
+        match random.random() {
+            true => self.crash_soon(witness, random.random_range(0..12), how),
+            false if returns_by_a_cold_start => {
+                _ = wait_for_line("starts from the log", Duration::from_secs(1))
+            }
+            false => sleep(pick_ms(random, &[20, 100]).mul_f64(random.random())),
+        }
+        if kernel().machines[self.hosts[witness].machine].crash_countdown.is_none() {
+            self.stop(&[witness], how);
+        }
+        sleep(Duration::from_millis(500));
+        self.system.hold_writes(false);
+        sleep(Duration::from_secs(1));
+
+        self.stop(replicas, Stop::Kill);
+        self.replace_disk(pick(random, &[Fault::EmptyDisk, Fault::OldDisk]), loser, random);
+        [loser, witness].into_iter().try_for_each(|replica| self.start_server(replica))?;
+        sleep(Duration::from_secs(2));
+        Ok(())
+    }
+
+    fn lose_unsynced_writes(&mut self, replicas: &[usize], random: &mut Random) -> Result<()> {
+        let syncs_fail = random.random();
+        for replica in replicas {
+            if syncs_fail {
+                self.spoil_disk(*replica, DiskHealth::Failing);
+            } else {
+                self.crash_soon(*replica, random.random_range(0..8), Stop::Kill);
+            }
+        }
+        sleep(Duration::from_millis(500));
+        self.heal()?;
+        self.supervise()?;
+        sleep(pick_ms(random, &[0, 30, 300]));
+        self.restart(replicas, Stop::PowerCut)
+    }
+
+    fn keep_cutting_power(&mut self, issuer: usize, random: &mut Random) -> Result<()> {
+        let machine = self.hosts[issuer].machine;
+        kernel().machines[machine].slowest_sync = Duration::from_millis(400);
+        for _ in 0..3 {
+            self.crash_soon(issuer, random.random_range(0..8), Stop::PowerCut);
+            sleep(Duration::from_secs(1));
+            self.start_server(issuer)?;
+        }
+        Ok(())
+    }
+}
