@@ -21,7 +21,7 @@ pub(super) const UPTIME: Duration = Duration::from_secs(1_000_000);
 /// What wall clocks say then: noon on 1 January 2030.
 const START_TIME: Duration = Duration::from_secs(1_893_499_200);
 
-/// Each call takes this long, so that a loop which watches the clock comes to an end.
+/// Each call takes this long, so that time passes even for a loop that polls without waiting.
 const CALL_TAKES: Duration = Duration::from_nanos(200);
 
 const MOST_DESCRIPTORS: u64 = 4096;
@@ -35,7 +35,12 @@ pub(super) fn answer(number: c_long, arguments: Arguments) -> Outcome {
     if CHANGE_NAMES.contains(&number) {
         files::crash_point();
     }
-    // Logging takes no time and leaves no mark, so that a replay can log more and still be the same run.
+    // Logging and reading a clock take no time and leave no mark, so that a replay can log more and be the same run.
+    if number == SYS_clock_gettime {
+        let time = clock(arguments.int(0));
+        arguments.write(1, timespec { tv_sec: time.as_secs() as i64, tv_nsec: time.subsec_nanos().into() });
+        return Ok(0);
+    }
     if (number, arguments.int(0)) == (SYS_write, STDERR_FILENO) {
         kernel().log(arguments.bytes(1));
         return Ok(arguments.word(2));
@@ -57,10 +62,6 @@ pub(super) fn answer(number: c_long, arguments: Arguments) -> Outcome {
 
 fn about_threads(number: c_long, call: Arguments) -> Option<Outcome> {
     match number {
-        SYS_clock_gettime => {
-            let time = clock(call.int(0));
-            call.write(1, timespec { tv_sec: time.as_secs() as i64, tv_nsec: time.subsec_nanos().into() });
-        }
         SYS_futex => return Some(threads::futex(call)),
         SYS_nanosleep => threads::sleep(call.duration(0)?),
         SYS_clock_nanosleep => {

@@ -1,0 +1,58 @@
+//! A few hundred seeds, and a named test for each bug that the simulator has found.
+//!
+//! A seed's run changes whenever the code does, so no test relies on one seed. Each plays a kind of round that is aimed
+//! at its bug, for enough seeds to catch it.
+
+use std::process::Command;
+
+#[test]
+fn whole_deployments_keep_their_promises_and_repeat_exactly() {
+    passes("1 40 --scenario deployment --repeat-every 10");
+}
+
+#[test]
+fn replicas_keep_their_promises_and_repeat_exactly() {
+    passes("1 200 --scenario replicas --repeat-every 10");
+}
+
+#[test]
+fn receipts_resume_within_two_seconds_however_a_cut_moves() {
+    passes("1 20 --scenario replicas --round moving-cut");
+    passes("1 4 --scenario deployment --round moving-cut");
+}
+
+#[test]
+fn a_cold_start_does_not_wait_for_a_machine_that_lost_power_in_it() {
+    passes("1 40 --scenario replicas --round interrupted-cold-start");
+}
+
+#[test]
+fn a_replica_of_another_build_is_named_as_the_reason_for_waiting() {
+    passes("1 1 --scenario another-build");
+}
+
+#[test]
+fn a_replay_with_its_log_is_the_same_run_and_another_seed_is_not() {
+    let fingerprint = |arguments| {
+        let output = simulator(arguments);
+        let (_, rest) = output.rsplit_once("fingerprint ").expect("a verdict has a fingerprint");
+        (rest[..16].to_owned(), output.lines().count())
+    };
+    let (quiet, logged) = (fingerprint("replay 2 --quiet"), fingerprint("replay 2 --log openraft=info"));
+    assert_eq!(quiet.0, logged.0);
+    assert!(quiet.1 == 1 && logged.1 > 100);
+    assert_ne!(quiet.0, fingerprint("replay 4 --quiet").0);
+}
+
+fn passes(arguments: &str) {
+    let output = simulator(&format!("run {arguments}"));
+    assert!(
+        output.ends_with(" passed, 0 failed\n"),
+        "{output}\nTo see a seed's log: simulator replay SEED, with the --scenario and --round of `{arguments}`"
+    );
+}
+
+fn simulator(arguments: &str) -> String {
+    let output = Command::new(env!("CARGO_BIN_EXE_simulator")).args(arguments.split(' ')).output().unwrap();
+    String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned()
+}
