@@ -385,6 +385,26 @@ paths:
         "413": { $ref: "#/components/responses/TooLarge" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
+  /api/sql/try:
+    post:
+      operationId: trySqlJob
+      summary: One release of a job in SQL from a simulated fleet, beside the truth. Nothing is logged
+      description: Needs an engineer. It takes some seconds, and each front runs one trial at a time.
+      requestBody: { $ref: "#/components/requestBodies/Query" }
+      responses:
+        "200":
+          description: What `tally job try --json` prints, for the twelve largest cohorts
+          content:
+            application/json:
+              schema: { type: object, required: [source, scale, dimensions, columns, rows, shares, notes] }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "503":
+          description: "`busy`, `interrupted`, or `no_lab` if `tally-lab` is not installed beside this front's `tally`"
+          content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+
   /api/sql/jobs:
     post:
       operationId: createSqlJob

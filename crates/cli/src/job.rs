@@ -5,6 +5,7 @@ mod plan;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
+use cli::{guesses::Guesses, lab};
 use front::api::{Client, JobReport, JobState, JobSummary, Role};
 use protocol::{Counter, Dimension, Domain, Job, ReleaseKind, Slot};
 use query::{Fleet, ReleasePlan};
@@ -12,7 +13,7 @@ use question::{Formula, Measure, Notes, Question};
 use serde::Serialize;
 
 use crate::{
-    job_file::JobFile,
+    job_file::{JobFile, current_schema},
     output::{self, date, length, period, say, table},
     target::Target,
 };
@@ -35,6 +36,8 @@ pub enum Command {
         #[command(flatten)]
         target: Target,
     },
+    #[command(about = lab::JOB_TRY)]
+    Try(lab::Args),
     /// Log a job, for good, under its file's name. One with daily releases starts at the next midnight UTC
     Create {
         /// A file of SQL, such as those in examples/jobs/
@@ -69,35 +72,12 @@ pub enum Command {
     },
 }
 
-#[derive(clap::Args)]
-pub struct Guesses {
-    /// Phones that check in each day
-    #[arg(long, default_value_t = Fleet::default().phones)]
-    phones: u64,
-    /// The share of them that saw a warning
-    #[arg(long, value_name = "SHARE", default_value_t = Fleet::default().warned)]
-    warned: f64,
-    /// Warnings on such a phone, on average
-    #[arg(long, value_name = "MEAN", default_value_t = Fleet::default().warnings_each)]
-    warnings_each: f64,
-    /// A column's nth value is 1/n^SKEW as common as its first, unless the schema says what to expect
-    #[arg(long, default_value_t = Fleet::default().skew)]
-    skew: f64,
-}
-
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Plan { files, schema, guesses, json, target } => {
-            let Guesses { phones, warned, warnings_each, skew } = guesses;
-            plan::run(
-                &files,
-                schema.as_deref(),
-                &Fleet { phones, warned, warnings_each, skew },
-                json,
-                &target,
-            )
-            .await
+            plan::run(&files, schema.as_deref(), &guesses.into(), json, &target).await
         }
+        Command::Try(_) => lab::hand_over(),
         Command::Create { file, target } => create(&file, &target).await,
         Command::List { json, target } => print(&target.client(Role::Reader)?.jobs().await?[..], json, list),
         Command::Retire { job, target } => {
@@ -133,7 +113,7 @@ pub async fn find(client: &Client, wanted: &str) -> Result<String> {
 
 async fn create(path: &Path, target: &Target) -> Result<()> {
     let client = target.client(Role::Engineer)?;
-    let file = JobFile::with_schema(path, crate::schema::current(&client).await?)?;
+    let file = JobFile::with_schema(path, current_schema(&client).await?)?;
     // The front compiles it too, but only here can a mistake be shown in its file.
     let job = file.compile(Slot::at(client.time().await?.witnessed_time).plus(1))?;
     let before = client.jobs().await?;

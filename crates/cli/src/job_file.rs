@@ -3,11 +3,14 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
-use front::api::Query;
+use front::api::{Client, Query, Role};
 use protocol::{Job, Slot};
 use query::Schema;
 
-use crate::files::read_text;
+use crate::{
+    files::read_text,
+    target::{DEFAULT, Target},
+};
 
 pub struct JobFile {
     path: PathBuf,
@@ -38,4 +41,32 @@ pub fn read_schema(path: &Path) -> Result<(String, Schema)> {
     let text = read_text(path)?;
     let schema = text.parse().with_context(|| format!("{} is not a usable schema", path.display()))?;
     Ok((text, schema))
+}
+
+/// The schema that the deployment compiles jobs against.
+pub async fn current_schema(client: &Client) -> Result<Schema> {
+    client
+        .schema()
+        .await?
+        .parse()
+        .context("the deployment's schema is not one that this version of tally can read")
+}
+
+/// The schema in the file `given`, or else the deployment's, together with a client for that deployment. If there is
+/// neither, it is the example schema.
+pub async fn choose_schema(given: Option<&Path>, target: &Target) -> Result<(Schema, Option<Client>)> {
+    let dir = &target.folder.dir;
+    match given {
+        Some(path) => Ok((read_schema(path)?.1, None)),
+        None if dir.as_os_str() == DEFAULT && !dir.exists() => {
+            eprintln!(
+                "There is no deployment here, so this uses the example schema. Pass --schema for your own."
+            );
+            Ok((Schema::EXAMPLE.parse()?, None))
+        }
+        None => {
+            let client = target.client(Role::Reader)?;
+            Ok((current_schema(&client).await?, Some(client)))
+        }
+    }
 }

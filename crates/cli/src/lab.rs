@@ -6,7 +6,8 @@ use anyhow::{Context, Result, ensure};
 use deployment::Binaries;
 
 // What the help of both programs says of each such command.
-pub const DEMO: &str = "See it all work: a cluster, a day of phones, a crash and a cheat";
+pub const DEMO: &str = "See it all work: a cluster, days of phones, a crash and a cheat, and then a sandbox";
+pub const JOB_TRY: &str = "Show a job's noisy answer beside the true one, from simulated phones or your own events, with no cluster";
 pub const FLEET: &str = "Run simulated phones, analysts and faults against a test cluster";
 pub const CHECK: &str = "Judge the history of a run against the promises";
 pub const BENCH: &str = "Measure check-ins per second per server core";
@@ -14,7 +15,7 @@ pub const LOAD: &str =
     "Offer the benchmark's load from several machines to a test deployment on others, and check the counts";
 
 /// The words that name those commands.
-const COMMANDS: [&[&str]; 5] = [&["demo"], &["fleet"], &["check"], &["bench"], &["load"]];
+const COMMANDS: [&[&str]; 6] = [&["demo"], &["job", "try"], &["fleet"], &["check"], &["bench"], &["load"]];
 
 /// Any arguments at all, `--help` among them. Only `tally-lab` knows which ones are right.
 #[derive(clap::Args)]

@@ -7,6 +7,7 @@
 
 pub mod door;
 pub mod files;
+pub mod guesses;
 pub mod job_file;
 pub mod lab;
 pub mod output;

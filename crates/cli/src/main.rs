@@ -34,9 +34,10 @@ use cli::{door, files, job_file, lab, output, switch, target};
     version,
     after_help = "To begin:
   tally demo                      see it all work
+  tally job try FILE              ask a question of simulated phones; examples/jobs/ has some
   tally init && tally up          run a deployment of your own, and then in another terminal:
   tally build publish --commit \"$(git rev-parse HEAD)\"
-  tally job create FILE           ask a question; examples/jobs/ has some
+  tally job create FILE           ask it of real phones
   tally release get JOB --wait    read the answer when it is out
 
 TALLY_DIR names the deployment's folder, and TALLY_TOKEN a token. Commands that read take --json."
@@ -60,7 +61,7 @@ enum Command {
     /// Publish and retire models
     #[command(subcommand)]
     Model(model::Command),
-    /// Plan, create, inspect and retire jobs
+    /// Try, plan, create, inspect and retire jobs
     #[command(subcommand)]
     Job(job::Command),
     /// Show and add to the tables and columns that jobs may use

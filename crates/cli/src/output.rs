@@ -64,3 +64,10 @@ pub fn value(value: &Value) -> String {
         Value::Integer(number) => number.to_string(),
     }
 }
+
+/// A rate in percent, or any other measure as it is, with enough decimals to give its interval's `width` two digits.
+pub fn measured(value: f64, is_rate: bool, width: f64) -> String {
+    let (scale, unit) = if is_rate { (100.0, "%") } else { (1.0, "") };
+    let decimals = (1.0 - (scale * width).max(1e-3).log10().floor()).max(0.0) as usize;
+    format!("{:.decimals$}{unit}", scale * value)
+}

@@ -3,11 +3,15 @@
 use std::{fs, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use front::api::{Client, Role};
+use front::api::Role;
 use ledger_client::{Directory, SchemaVersion};
 use query::Schema;
 
-use crate::{job_file::read_schema, output::say, target::Target};
+use crate::{
+    job_file::{current_schema, read_schema},
+    output::say,
+    target::Target,
+};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -34,21 +38,13 @@ pub async fn run(command: Command) -> Result<()> {
 }
 
 /// The deployment's schema. It comes from a front, since an engineer's copy of `public/` may be out of date.
-pub async fn current(client: &Client) -> Result<Schema> {
-    client
-        .schema()
-        .await?
-        .parse()
-        .context("the deployment's schema is not one that this version of tally can read")
-}
-
 async fn apply((text, schema): (String, Schema), target: &Target) -> Result<()> {
     let deployment = target.folder.open()?;
     let ledger = deployment.ledger().context("only the operator, who has admin/, can change the schema")?;
     let newest = ledger.directory().await?.schema;
     let before = match &newest {
         Some(version) => version.text.parse()?,
-        None => current(&target.client(Role::Reader)?).await?,
+        None => current_schema(&target.client(Role::Reader)?).await?,
     };
     let additions =
         schema.additions_to(&before).context("jobs and apps may rely on all that the schema has")?;

@@ -14,6 +14,7 @@ mod schema;
 mod series;
 mod sql;
 mod transparency;
+mod trial;
 
 use std::{
     collections::HashSet,
@@ -93,6 +94,7 @@ pub fn router(
     let creating = Router::new()
         .route("/api/jobs", post(create::from_json))
         .route("/api/sql/jobs", post(sql::create))
+        .route("/api/sql/try", post(trial::run))
         .route("/api/jobs/{job}/retire", post(jobs::retire));
     let reading = Router::new()
         .route("/api/time", get(time))

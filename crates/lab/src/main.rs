@@ -8,6 +8,7 @@ mod check;
 mod demo;
 mod fleet;
 mod load;
+mod trial;
 
 use std::process::ExitCode;
 
@@ -20,6 +21,9 @@ use cli::{door, files, lab, output, switch, target};
 enum Command {
     #[command(about = lab::DEMO)]
     Demo(demo::Args),
+    /// Try a job
+    #[command(subcommand)]
+    Job(JobCommand),
     #[command(about = lab::FLEET)]
     Fleet(fleet::Args),
     #[command(about = lab::CHECK)]
@@ -28,12 +32,23 @@ enum Command {
     Bench(bench::Args),
     #[command(about = lab::LOAD)]
     Load(load::Args),
+    /// What a front runs when the console's editor tries a job
+    #[command(hide = true)]
+    TryForFront,
+}
+
+#[derive(clap::Subcommand)]
+enum JobCommand {
+    #[command(about = lab::JOB_TRY)]
+    Try(trial::Args),
 }
 
 #[tokio::main]
 async fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Demo(args) => demo::run(args).await,
+        Command::Job(JobCommand::Try(args)) => trial::run(args).await,
+        Command::TryForFront => trial::run_for_front(),
         Command::Fleet(args) => fleet::run(args).await,
         Command::Check(args) => check::run(&args),
         Command::Bench(args) => bench::run(args).await,

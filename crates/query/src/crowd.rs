@@ -46,8 +46,9 @@ impl Crowd {
         Self::with_commonest(u64::MAX, schema, fleet)
     }
 
-    /// With only the first `most` values of each column, or as many as the schema expects to occur.
-    pub(crate) fn with_commonest(most: u64, schema: &Schema, fleet: &Fleet) -> Self {
+    /// With only the first `most` values of each column, or as many as the schema expects to occur. To draw a whole
+    /// [`phone`](Self::phone), `most` must be above [`phone::MAX_WARNINGS`].
+    pub fn with_commonest(most: u64, schema: &Schema, fleet: &Fleet) -> Self {
         let sources = |table: &str, wanted: &dyn Fn(&Subject) -> bool| -> Vec<_> {
             schema
                 .columns(table)

@@ -55,7 +55,8 @@ impl Default for Fleet {
 }
 
 impl Fleet {
-    pub(crate) fn check(&self) -> Result<(), FleetError> {
+    /// Whether the guesses could be true.
+    pub fn check(&self) -> Result<(), FleetError> {
         let rules = [
             (self.phones > 0, "a fleet needs at least one phone"),
             (

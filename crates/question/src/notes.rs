@@ -74,6 +74,13 @@ pub enum Formula {
     },
 }
 
+impl Formula {
+    /// Whether it is a share of some rows, from 0 to 1.
+    pub fn is_rate(&self) -> bool {
+        matches!(self, Self::Ratio { offset: 0, most_per_row: Some(1), .. })
+    }
+}
+
 impl Notes {
     /// Those of `job`. If they cannot be read, they are taken to be empty.
     pub fn of(job: &Job) -> Self {

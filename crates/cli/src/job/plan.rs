@@ -3,17 +3,17 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow};
-use front::api::{Client, JobState, JobSummary, NamedSql, Query, Role};
+use front::api::{Client, JobState, JobSummary, NamedSql, Query};
 use host::Clock;
 use protocol::{Job, Slot};
-use query::{Fleet, Plan, Schema, Together};
+use query::{Fleet, Plan, Together};
 use serde::Serialize;
 
 use super::{print, show_question};
 use crate::{
-    job_file::{JobFile, read_schema},
+    job_file::{JobFile, choose_schema},
     output::{say, table},
-    target::{DEFAULT, Target},
+    target::Target,
 };
 
 #[derive(Serialize)]
@@ -40,20 +40,7 @@ pub async fn run(
     json: bool,
     target: &Target,
 ) -> Result<()> {
-    let dir = &target.folder.dir;
-    let (schema, client): (Schema, _) = match schema {
-        Some(path) => (read_schema(path)?.1, None),
-        None if dir.as_os_str() == DEFAULT && !dir.exists() => {
-            eprintln!(
-                "There is no deployment here, so this plan uses the example schema. Pass --schema for your own."
-            );
-            (Schema::EXAMPLE.parse()?, None)
-        }
-        None => {
-            let client = target.client(Role::Reader)?;
-            (crate::schema::current(&client).await?, Some(client))
-        }
-    };
+    let (schema, client) = choose_schema(schema, target).await?;
     let now = match &client {
         Some(client) => client.time().await?.witnessed_time,
         None => Clock::system().now(),

@@ -108,11 +108,9 @@ fn selected<'a>(report: &ReleaseReport, row: &'a LabelledRow) -> impl Iterator<I
 /// A rate is in percent. `plus` goes before positive numbers.
 fn measure(formula: &Formula, interval: Option<Interval>, plus: &str) -> String {
     let Some(Interval { value, low, high }) = interval else { return "unknown".into() };
-    let is_rate = matches!(formula, Formula::Ratio { offset: 0, most_per_row: Some(1), .. });
-    let (scale, unit) = if is_rate { (100.0, "%") } else { (1.0, "") };
-    // Enough decimals to give the interval's width two digits.
-    let decimals = (1.0 - (scale * (high - low)).max(1e-3).log10().floor()).max(0.0) as usize;
-    let number = |it: f64| format!("{}{:.decimals$}{unit}", if it > 0.0 { plus } else { "" }, scale * it);
+    let number = |it: f64| {
+        format!("{}{}", if it > 0.0 { plus } else { "" }, output::measured(it, formula.is_rate(), high - low))
+    };
     format!("{} ({} to {})", number(value), number(low), number(high))
 }
 

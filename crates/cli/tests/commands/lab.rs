@@ -28,6 +28,7 @@ fn the_labs_commands_have_their_own_help() {
     let site = Site::empty();
     for (command, option) in [
         ("demo", "--exit"),
+        ("job try", "--events"),
         ("fleet", "--workload"),
         ("check", "--json"),
         ("bench", "--rate"),
@@ -36,7 +37,11 @@ fn the_labs_commands_have_their_own_help() {
         let help = site.ok(&format!("{command} --help"));
         assert!(help.contains(&format!("Usage: tally {command} ")) && help.contains(option), "{help}");
         assert_eq!(site.ok(&format!("help {command}")), help);
-        assert!(has_row(&site.ok("--help"), &format!("{command} {}", help.lines().next().unwrap())));
+        let (parent, name) = command.split_at(command.find(' ').map_or(0, |space| space + 1));
+        assert!(has_row(
+            &site.ok(&format!("{parent}--help")),
+            &format!("{name} {}", help.lines().next().unwrap())
+        ));
     }
     site.fails("fleet --no-such-option", "unexpected argument");
 }

@@ -29,3 +29,4 @@ mod sdk;
 mod site;
 mod slow_clients;
 mod transparency;
+mod trying;

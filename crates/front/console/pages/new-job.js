@@ -2,6 +2,7 @@
 
 import { get, post } from "../api.js";
 import { aside, card, complaint, fact, facts, field, h, heading, loading, page, redraw, table } from "../dom.js";
+import { trial } from "../trial.js";
 import { HOUR, every, list, number, percent, question, time } from "../words.js";
 
 /** The plan waits for a pause in the typing. */
@@ -23,6 +24,8 @@ export async function newJob() {
   const warned = input("warned", number(100 * draft.fleet.warned), { type: "number", min: 0, max: 100, step: "any" });
   const skew = input("skew", draft.fleet.skew, { type: "number", min: 0, step: "any" });
   const create = h("button", { class: "primary", disabled: true }, "Create job");
+  const tryIt = h("button", { type: "button", disabled: true, onclick: runTrial }, "Try it");
+  const tried = h("section", { class: "card trial", "aria-live": "polite" });
   const [plan, mistake, trouble] = [h("div", { class: "page" }, loading()), h("div"), h("div")];
   let pause, latest;
 
@@ -36,6 +39,7 @@ export async function newJob() {
     if (asked !== latest) return;
     sql.ariaInvalid = Boolean(answer.mistake);
     create.disabled = !answer.planned || [answer.planned.plan.phone, answer.planned.plan.servers].some(({ refusal }) => refusal);
+    tryIt.disabled = !answer.planned;
     redraw(mistake, answer.mistake && pointAt(answer.mistake, sql.value));
     redraw(
       plan,
@@ -46,10 +50,23 @@ export async function newJob() {
           : aside("The plan will be back when the SQL is right."),
     );
   }
+  async function runTrial() {
+    if (tried.ariaBusy === "true") return;
+    const [asked, title] = [query(), h("h2", {}, "Tried on a simulated fleet")];
+    tried.ariaBusy = true;
+    redraw(tried, title, aside("Counting. This takes a few seconds."));
+    tried.scrollIntoView({ block: "nearest" });
+    const contents = await post("sql/try", asked).then(trial, (error) => complaint(error.message));
+    tried.ariaBusy = false;
+    // The job may have been edited meanwhile, and a trial must not pass for that of another job.
+    redraw(tried, asked === query() && [title, contents].flat());
+    tried.scrollIntoView({ block: "nearest" });
+  }
   function edited() {
     sessionStorage.setItem("draft", query());
-    [create.disabled, latest] = [true, null];
+    [create.disabled, tryIt.disabled, latest] = [true, true, null];
     redraw(trouble);
+    redraw(tried);
     clearTimeout(pause);
     pause = setTimeout(replan, PAUSE_MS);
   }
@@ -70,7 +87,7 @@ export async function newJob() {
 
   replan();
   return page(
-    heading("New job", "Ask in SQL. The plan shows what the answer will be worth before anything is spent."),
+    heading("New job", "Ask in SQL. The plan and a trial show what the answer will be worth before anything is spent."),
     h(
       "div",
       { class: "workbench" },
@@ -88,9 +105,10 @@ export async function newJob() {
           field("Skew (0 is even)", skew),
         ),
         trouble,
-        h("div", { class: "card-head" }, aside("These three guesses change only the plan."), create),
+        h("div", { class: "card-head" }, aside("The guesses are no part of the job."), h("div", { class: "buttons" }, tryIt, create)),
       ),
       card("Plan", plan),
+      tried,
       card(
         "Columns",
         table(

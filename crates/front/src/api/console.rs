@@ -33,6 +33,15 @@ pub struct NamedSql {
     pub sql: String,
 }
 
+/// What a front gives `tally-lab`, to have a job tried on a simulated fleet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TrialRequest {
+    /// The job, and the guesses about the fleet.
+    pub query: Query,
+    /// The text of the deployment's schema.
+    pub schema: String,
+}
+
 /// What a [`Query`] would come to. SQL is planned as it is typed, so a mistake is an ordinary answer.
 #[derive(Clone, Debug, Serialize)]
 #[serde(rename_all = "snake_case")]

@@ -29,7 +29,7 @@ impl Shared {
         compute(move || text.parse().map_err(|why| Problem::unavailable("bad_schema", unusable(why)))).await
     }
 
-    fn schema_text(&self) -> String {
+    pub(super) fn schema_text(&self) -> String {
         self.groups.directory().schema.as_ref().map_or(&*self.first_schema, |newest| &newest.text).to_owned()
     }
 }

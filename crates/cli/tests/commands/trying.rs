@@ -1,0 +1,240 @@
+//! `tally job try`, and the front's route that does the same for the console.
+
+use std::{fmt::Write, fs, time::Duration};
+
+use front::api::Role;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+use transport::{Client, Method};
+
+use crate::{
+    outsiders::{install, python_program, run},
+    running::persist,
+    site::{PATIENCE, Site, eventually, has_row, repository},
+};
+
+const BY_SENDER: &str = "sender, COUNT(*, contribution_bounds_per_group => (0, 2), noise => 10) AS warnings,
+    PERCENTILE_CONT(confidence, 0.5, noise => 10) AS median FROM warnings GROUP BY sender";
+
+fn write_job(site: &Site, options: &str, rest: &str) {
+    fs::write(site.path("job.sql"), format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS ({options}) {rest}"))
+        .unwrap();
+}
+
+fn tried(site: &Site, arguments: &str) -> Value {
+    serde_json::from_str(&site.ok(&format!("job try {arguments} --json"))).unwrap()
+}
+
+fn number(report: &Value, pointer: &str) -> f64 {
+    report.pointer(pointer).and_then(Value::as_f64).unwrap_or_else(|| panic!("{pointer} is not in {report}"))
+}
+
+/// 1,000 phones with three warnings each from strangers, and 99 phones with one from a contact.
+fn write_events(site: &Site) {
+    let mut csv = "Phone,time,sender,confidence,unused\n".to_owned();
+    for phone in 0..1000 {
+        for confidence in [601, 602, 999] {
+            writeln!(csv, "p{phone},2030-01-31T09:30:00Z,stranger,{confidence},x").unwrap();
+        }
+    }
+    (0..99).for_each(|phone| writeln!(csv, "q{phone},2030-01-31T23:00:00Z,contact,,x").unwrap());
+    fs::write(site.path("events.csv"), csv).unwrap();
+}
+
+#[test]
+fn every_example_job_can_be_tried_with_no_deployment() {
+    let site = Site::empty();
+    for file in fs::read_dir(repository("examples/jobs")).unwrap() {
+        let report = tried(&site, &format!("{} --phones 300000", file.unwrap().path().display()));
+        let parts = ["released", "cut_by_bounds", "held_back_by_meters", "in_withheld_cohorts"];
+        let shares = parts.map(|part| number(&report, &format!("/shares/{part}")));
+        assert!(shares.iter().all(|share| *share >= 0.0), "{report}");
+        assert!((shares.iter().sum::<f64>() - 1.0).abs() < 1e-9, "{report}");
+    }
+}
+
+#[test]
+fn a_fleet_too_large_to_simulate_is_scaled_up_and_its_noise_is_not() {
+    let site = Site::empty();
+    let [small, large] = [100_000u64, 4_000_000_000]
+        .map(|phones| tried(&site, &format!("@examples/jobs/app-versions.sql --phones {phones}")));
+    assert!(
+        number(&large, "/scale") > 100.0 && large["notes"].to_string().contains("each was counted"),
+        "{large}"
+    );
+    let truths = large["rows"].as_array().unwrap().iter().map(|row| number(row, "/numbers/0/true"));
+    assert!((truths.sum::<f64>() - 4e9).abs() < 100.0, "{large}");
+    let margins = [small, large].map(|report| {
+        let largest =
+            report["rows"].as_array().unwrap().iter().max_by_key(|row| row["uploads"].as_u64()).unwrap();
+        let [value, high, truth] = ["released/value", "released/high", "true"]
+            .map(|it| number(largest, &format!("/numbers/0/{it}")));
+        // Nearly six standard deviations.
+        assert!((value - truth).abs() <= 3.0 * (high - value), "{largest}");
+        high - value
+    });
+    assert_eq!(margins[0], margins[1]);
+}
+
+#[test]
+fn a_files_events_meet_the_bounds_the_threshold_and_fresh_noise() {
+    let site = Site::empty();
+    write_events(&site);
+    write_job(&site, "epsilon = 3, noise = 10", BY_SENDER);
+    let reports = [(); 8].map(|()| tried(&site, "job.sql --events events.csv"));
+    for report in &reports {
+        assert_eq!(report["rows"][0]["labels"], json!([{ "name": "stranger" }]));
+        assert_eq!(
+            (number(report, "/rows/0/numbers/0/true"), number(report, "/rows/0/numbers/1/true")),
+            (3000.0, 602.0)
+        );
+        assert!((number(report, "/rows/0/numbers/0/released/value") - 2000.0).abs() <= 60.0, "{report}");
+        assert_eq!(report["rows"][1]["numbers"][0], json!({ "released": null, "true": 99.0 }));
+        assert_eq!(number(report, "/shares/cut_by_bounds"), 1000.0 / 3099.0);
+    }
+    assert!(reports.iter().any(|report| report["rows"] != reports[0]["rows"]), "there is no noise");
+
+    let words = site.ok("job try job.sql --events events.csv");
+    assert!(
+        has_row(&words, "contact withheld 99") && words.contains("2030-01-31 00:00 to 2030-02-01 00:00"),
+        "{words}"
+    );
+    let scaled = tried(&site, "job.sql --events events.csv --scale 10");
+    assert!((number(&scaled, "/rows/1/numbers/0/released/value") - 990.0).abs() <= 60.0, "{scaled}");
+    assert!(scaled["notes"].to_string().contains("Each phone was counted 10 times"));
+}
+
+#[test]
+fn phones_that_are_warned_every_day_run_out_of_budget() {
+    let site = Site::empty();
+    let mut csv = "phone,time\n".to_owned();
+    for day in 1..=20 {
+        // The last day is the fullest, because 500 more phones have their first warning then.
+        for phone in 0..if day == 20 { 1000 } else { 500 } {
+            writeln!(csv, "{phone},2030-01-{day:02}").unwrap();
+        }
+    }
+    fs::write(site.path("events.csv"), csv).unwrap();
+    write_job(&site, "epsilon = 3, noise = 5", "COUNT(*) AS uploads FROM warnings");
+    let report = tried(&site, "job.sql --events events.csv");
+    assert_eq!((number(&report, "/day"), number(&report, "/shares/held_back_by_meters")), (20.0, 0.5));
+    assert!((number(&report, "/rows/0/numbers/0/released/value") - 500.0).abs() <= 30.0, "{report}");
+}
+
+#[test]
+fn parquet_from_pandas_and_duckdb_gives_the_same_truth_as_csv() {
+    install();
+    let site = Site::empty();
+    write_events(&site);
+    write_job(&site, "epsilon = 3, noise = 10", BY_SENDER);
+    let convert = "import duckdb, pandas\n\
+        pandas.read_csv('events.csv', parse_dates=['time']).to_parquet('pandas.parquet')\n\
+        duckdb.sql(\"COPY (FROM 'events.csv') TO 'duckdb.parquet' (COMPRESSION zstd)\")";
+    run(python_program(&site, "python").args(["-c", convert]));
+    let truth = |file: &str| {
+        let report = tried(&site, &format!("job.sql --events {file}"));
+        (
+            report["source"].clone(),
+            ["0/numbers/0", "0/numbers/1", "1/numbers/0"]
+                .map(|at| number(&report, &format!("/rows/{at}/true"))),
+        )
+    };
+    assert_eq!(
+        [truth("pandas.parquet"), truth("duckdb.parquet")],
+        [truth("events.csv"), truth("events.csv")]
+    );
+}
+
+#[test]
+fn a_file_that_the_sdk_would_not_record_is_refused_by_its_row() {
+    let site = Site::empty();
+    write_job(&site, "epsilon = 3, noise = 10", BY_SENDER);
+    for (csv, advice) in [
+        ("sender\ngroup\n", "the job reads confidence"),
+        ("sender,confidence\ngroup,600\nfriend,600\n", "in row 2: sender is \"friend\""),
+        ("sender,confidence\ngroup,0.6\n", "must be an integer from 500 to 999"),
+        ("sender,confidence\n,600\n", "sender is empty"),
+        ("sender,confidence,time\ngroup,600,noon\n", "write it as 2030-01-31T09:30:00Z"),
+        ("sender,confidence,table\ngroup,600,scam_reports\n", "no rows of the table warnings"),
+    ] {
+        fs::write(site.path("events.csv"), csv).unwrap();
+        site.fails("job try job.sql --events events.csv", advice);
+    }
+    site.fails("job try job.sql --events nothing.csv", "nothing.csv");
+    site.fails("job try job.sql --hours 5", "[24]");
+    write_job(&site, "epsilon = 3, threshold = 2", BY_SENDER);
+    site.fails("job try job.sql", "phones would refuse");
+}
+
+#[test]
+fn any_schema_can_be_tried_however_many_values_its_columns_have() {
+    let site = Site::empty();
+    let screens: Vec<_> = (0..20_000).map(|number| format!("screen {number}")).collect();
+    let schema = format!(
+        "[[table]]\nname = 'crashes'\nexpect = {{ share = 0.1, each = 1 }}\n\
+         [[column]]\nname = 'screen'\nof = 'crashes'\nvalues = {screens:?}\nexpect = [3, 1]\n\
+         [[column]]\nname = 'uptime'\nof = 'crashes'\nfrom = 0\nto = 1000000000000\n"
+    );
+    fs::write(site.path("schema.toml"), schema).unwrap();
+    write_job(
+        &site,
+        "epsilon = 2",
+        "screen, COUNT(*) AS crashes FROM crashes WHERE uptime >= 0 GROUP BY ROLLUP (screen)",
+    );
+    let report = tried(&site, "job.sql --schema schema.toml --phones 200000");
+    let labels: Vec<_> = report["rows"].as_array().unwrap().iter().map(|row| &row["labels"]).collect();
+    assert_eq!(json!(labels), json!([[{ "name": "screen 0" }], [{ "name": "screen 1" }], []]));
+    let [first, second, all] = [0, 1, 2].map(|row| number(&report, &format!("/rows/{row}/numbers/0/true")));
+    assert!((first + second - all).abs() <= 1.0 && (all / 20_000.0 - 1.0).abs() < 0.25, "{report}");
+    assert!((number(&report, "/rows/2/numbers/0/released/value") / all - 1.0).abs() < 0.2, "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_front_runs_one_trial_at_a_time_in_a_process_that_yields_to_it() {
+    let site = Site::initialised();
+    let _up = site.up();
+    eventually(|| site.run("job list"));
+    let deployment = site.deployment();
+    let ask = async |role, phones: u64| {
+        let sql =
+            "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) COUNT(*) AS scanned FROM links_scanned";
+        let body = json!({ "name": "scans", "sql": sql, "fleet": { "phones": phones } }).to_string().into();
+        let client = Client::tls(deployment.tls().unwrap()).with_token(deployment.token(role).unwrap());
+        let front = &deployment.fronts().unwrap()[0];
+        client
+            .call(Method::POST, front, "/api/sql/try", body, PATIENCE)
+            .await
+            .unwrap()
+            .ok()
+            .map_err(|it| it.code)
+    };
+    assert_eq!(ask(Role::Reader, 1000).await.err().unwrap(), "wrong_role");
+
+    // The front's children, by their niceness.
+    let front = site.processes("front.toml")[0].as_raw_nonzero();
+    let niceness = |pid: &str| {
+        let status = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+        status.rsplit(") ").next()?.split(' ').nth(16)?.parse::<i32>().ok()
+    };
+    let children = || {
+        let threads = fs::read_dir(format!("/proc/{front}/task")).unwrap().flatten();
+        let pids: String =
+            threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok()).collect();
+        pids.split_whitespace().filter_map(niceness).collect::<Vec<_>>()
+    };
+    let lowered = (niceness(&front.to_string()).unwrap() + 10).min(19);
+    let while_one_runs = async {
+        while children() != [lowered] {
+            sleep(Duration::from_millis(10)).await;
+        }
+        ask(Role::Engineer, 1000).await.err()
+    };
+    // No machine simulates this many phones, so the first trial takes all the time that it is allowed.
+    tokio::select! {
+        second = while_one_runs => assert_eq!(second.unwrap(), "busy"),
+        first = ask(Role::Engineer, u64::MAX) => panic!("no process of low priority was seen: {:?}", first.err()),
+    }
+    let answer = persist(async || ask(Role::Engineer, 1000).await).await;
+    assert_eq!(serde_json::from_slice::<Value>(&answer.body).unwrap()["source"]["fleet"], 1000);
+    assert_eq!(children(), [0; 0]);
+}

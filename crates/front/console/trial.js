@@ -1,0 +1,31 @@
+// A trial of a job: its noisy answer from a simulated fleet, beside the true one. `tally job try --json` is the same report.
+
+import { aside, h, table } from "./dom.js";
+import { chip, figures } from "./results/states.js";
+import { label, number, spaced } from "./words.js";
+
+export function trial({ dimensions, columns, rows, notes, cohorts_released: released, cohorts_withheld: withheld }) {
+  const cells = ({ labels, numbers, is_withheld: isWithheld }) => [
+    dimensions.map((_, at) => (at < labels.length ? label(labels[at]) : "all")).join(" · ") || "All phones",
+    ...columns.flatMap(({ kind }, at) => pair(kind, numbers[at], isWithheld)),
+  ];
+  const headings = columns.flatMap(({ name }) => [spaced(name), `true ${spaced(name)}`]);
+  return [
+    rows.length > 0 && table([dimensions.map(spaced).join(" · ") || "Cohort", ...headings], rows.map(cells)),
+    rows.length < released + withheld && aside(`These are the largest ${rows.length} of ${number(released + withheld)} cohorts.`),
+    aside(notes.join(" ")),
+  ];
+}
+
+/** What was released, and the truth to as many decimals. */
+function pair(kind, { released, true: truth }, isWithheld) {
+  const { value, low, high } = released ?? { value: truth, low: truth, high: 1.1 * truth };
+  const look = kind === "count" ? { margin: high - value } : { low, high, isRate: kind === "rate" };
+  const [[figure, interval], [exact]] = [figures({ ...look, value }), figures({ ...look, value: truth })];
+  return [
+    released
+      ? [h("strong", {}, figure), " ", h("span", { class: "aside" }, interval)]
+      : chip(isWithheld ? "withheld" : "unknown"),
+    truth === null ? "none" : exact,
+  ];
+}

@@ -1,0 +1,212 @@
+//! The phones' side of a trial: from one phone's rows to the record that it would seal, with the truth kept beside it.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    iter::once,
+    slice,
+    sync::Arc,
+};
+
+use anyhow::{Context, Result};
+use front::api::move_long_lists_out;
+use phone::{Limits, MAX_WARNINGS, Meter, Squares, Tariff};
+use protocol::{Cell, CheckedJob, CohortKey, Counter, Domain, Hash, Job, Layout, Slot, Slots};
+use question::{Expr, Formula, Lists, Notes, Question, Row};
+
+/// A job, as phones hold it.
+pub struct TrialJob {
+    pub job: Arc<CheckedJob>,
+    pub question: Question,
+    /// The values of each dimension, including the lists that are too long for the job's entry.
+    pub domains: Vec<Domain>,
+    pub layout: Layout,
+    /// The length of the release that is to be made, in hours.
+    pub hours: u32,
+    /// The same job with the widest bounds there are. The truth is counted with it.
+    unbounded: CheckedJob,
+    /// What each of the job's percentiles is of, by its place among the measures.
+    percentiles: Vec<(usize, Expr)>,
+    lists: LongLists,
+    /// What the meter charges in each hour of the job.
+    tariffs: Vec<Tariff>,
+}
+
+/// The place of each name in each long list.
+struct LongLists(HashMap<Hash, HashMap<String, u64>>);
+
+/// What some phones sent into one release, and what they really saw.
+pub struct Uploads {
+    pub release: Slots,
+    /// The records that are not empty, end to end.
+    pub records: Vec<u8>,
+    /// Each cohort's columns, with no bounds, meter or noise.
+    pub truth: HashMap<CohortKey, Vec<u64>>,
+    /// For each cohort and percentile, how many rows had each value. The job itself counts only buckets of values.
+    values: BTreeMap<(CohortKey, usize, i64), u64>,
+    /// Each column's total over all cohorts, after the job's bounds.
+    pub within_bounds: Vec<u64>,
+    /// The part of that which the meters let through.
+    pub sent: Vec<u64>,
+}
+
+impl TrialJob {
+    /// `hours` chooses among the job's kinds of release. The default is the longest.
+    pub fn new(mut job: Job, hours: Option<u32>) -> Result<Self> {
+        let domains: Vec<_> = job.dimensions.iter().map(|dimension| dimension.domain.clone()).collect();
+        move_long_lists_out(&mut job);
+        Limits::default().would_accept(&job, []).context("phones would refuse this job")?;
+        let lengths: Vec<_> = job.releases.iter().map(|kind| kind.length).collect();
+        let hours = lengths.iter().copied().rfind(|length| hours.is_none_or(|hours| hours == *length));
+        let hours = hours
+            .with_context(|| format!("--hours must be one of the job's lengths of release: {lengths:?}"))?;
+
+        let places = |names: &[String]| names.iter().cloned().zip(0..).collect();
+        let lists = job.dimensions.iter().zip(&domains).filter_map(|pair| match (&pair.0.domain, pair.1) {
+            (Domain::Listed { blob, .. }, Domain::Names(names)) => Some((*blob, places(names))),
+            _ => None,
+        });
+        let lists = LongLists(lists.collect());
+        let widened = |counter: &Counter| Counter { cap: u16::MAX.into(), ..counter.clone() };
+        let unbounded =
+            Job { counters: job.counters.iter().map(widened).collect(), budget: None, ..job.clone() };
+        let job = Arc::new(job.check_for(false)?);
+        let question = job.question.parse()?;
+        Ok(Self {
+            percentiles: percentiles(&job, &question),
+            question,
+            layout: Layout::new(vec![job.clone()]).context("the job's uploads would be too large")?,
+            unbounded: unbounded.calibrated()?.check_for(true)?,
+            tariffs: job.slots.iter().filter_map(|slot| Tariff::of(&job, slot)).collect(),
+            job,
+            domains,
+            hours,
+            lists,
+        })
+    }
+
+    /// The release of the chosen length that holds `slot`.
+    pub fn release_at(&self, slot: Slot) -> Slots {
+        let start = slot.0 - (slot.0 - self.job.slots.start.0) % self.hours;
+        Slots::starting(Slot(start), self.hours).within(self.job.slots)
+    }
+
+    /// Whether `cohort` is one of a `ROLLUP`'s subtotals, whose rows are in other cohorts too.
+    pub fn is_subtotal(&self, cohort: CohortKey) -> bool {
+        let last = self.domains.last().filter(|_| self.question.rollup);
+        last.zip(cohort.number()).is_some_and(|(last, number)| (number + 1).is_multiple_of(last.size()))
+    }
+}
+
+impl Uploads {
+    pub fn none(job: &TrialJob, release: Slots) -> Self {
+        let zeros = vec![0; job.job.columns()];
+        Self {
+            release,
+            records: Vec::new(),
+            truth: HashMap::new(),
+            values: BTreeMap::new(),
+            within_bounds: zeros.clone(),
+            sent: zeros,
+        }
+    }
+
+    /// Has the phone with this `meter` upload `rows` in `slot`. An upload before the release only runs the meter down.
+    pub fn add<R>(&mut self, trial: &TrialJob, meter: &mut Meter, slot: Slot, rows: &[R])
+    where
+        for<'a> &'a R: Row,
+    {
+        let TrialJob { job, question, lists, .. } = trial;
+        let kept = &rows[rows.len().saturating_sub(MAX_WARNINGS)..];
+        let mut cells = question.cells(job, kept.iter(), lists);
+        let tariff = &trial.tariffs[(slot.0 - job.slots.start.0) as usize];
+        let is_paid_for = meter.pay(tariff, &Squares::of(job, &cells), &Limits::default()).is_ok();
+        if !self.release.contains(slot) {
+            return;
+        }
+        self.add_truth(trial, rows);
+        for Cell { counts, .. } in cells.iter().filter(|cell| !trial.is_subtotal(cell.cohort)) {
+            let capped = counts.iter().zip(&job.counters).map(|(count, counter)| counter.cap.min(*count));
+            for (column, count) in once(1).chain(capped).enumerate() {
+                self.within_bounds[column] += u64::from(count);
+                self.sent[column] += if is_paid_for { count.into() } else { 0 };
+            }
+        }
+        if is_paid_for && !cells.is_empty() {
+            self.records.extend_from_slice(&trial.layout.pack(|_| std::mem::take(&mut cells)));
+        }
+    }
+
+    /// Each row is counted alone, so that no limit on a phone's rows applies.
+    fn add_truth<R>(
+        &mut self,
+        TrialJob { question, unbounded, lists, percentiles, .. }: &TrialJob,
+        rows: &[R],
+    ) where
+        for<'a> &'a R: Row,
+    {
+        let mut named = Vec::new();
+        for row in rows {
+            for touched in question.touched(unbounded, slice::from_ref(row).iter(), lists) {
+                let Cell { cohort, counts } = &touched.cell;
+                let sums = self.truth.entry(*cohort).or_insert_with(|| vec![0; unbounded.columns()]);
+                if !named.contains(cohort) {
+                    named.push(*cohort);
+                    sums[0] += 1;
+                }
+                sums[1..].iter_mut().zip(counts).for_each(|(sum, count)| *sum += u64::from(*count));
+                for (measure, value) in
+                    percentiles.iter().filter_map(|(at, of)| Some((*at, of.integer(&row, 0)?)))
+                {
+                    *self.values.entry((*cohort, measure, value)).or_default() += 1;
+                }
+            }
+        }
+    }
+
+    /// The least value that the share `quantile` of a cohort's rows do not exceed.
+    pub fn true_percentile(&self, cohort: CohortKey, measure: usize, quantile: f64) -> Option<f64> {
+        let mut values = self.values.range((cohort, measure, i64::MIN)..=(cohort, measure, i64::MAX));
+        let mut left = quantile * values.clone().map(|(_, rows)| rows).sum::<u64>() as f64;
+        values.find_map(|((.., value), rows)| {
+            left -= *rows as f64;
+            (left <= 0.0).then_some(*value as f64)
+        })
+    }
+
+    pub fn merge(mut self, other: Self) -> Self {
+        let add =
+            |sums: &mut [u64], more: &[u64]| sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
+        self.records.extend(other.records);
+        add(&mut self.within_bounds, &other.within_bounds);
+        add(&mut self.sent, &other.sent);
+        other.values.into_iter().for_each(|(key, rows)| *self.values.entry(key).or_default() += rows);
+        for (cohort, more) in other.truth {
+            self.truth.entry(cohort).and_modify(|sums| add(sums, &more)).or_insert(more);
+        }
+        self
+    }
+}
+
+/// Each bucket of a percentile counts the rows in which some expression lies between two ends. This finds that expression.
+fn percentiles(job: &Job, question: &Question) -> Vec<(usize, Expr)> {
+    fn tested(bucket: &Expr) -> Option<Expr> {
+        match bucket {
+            Expr::First(_, test) => tested(test),
+            Expr::Between(value, ..) => Some(Expr::clone(value)),
+            _ => None,
+        }
+    }
+    let of = |formula: &Formula| match formula {
+        Formula::Percentile { buckets, .. } => {
+            tested(question.select.get(&job.counters[buckets.first()? - 1].name)?)
+        }
+        Formula::Ratio { .. } => None,
+    };
+    Notes::of(job).measures.iter().enumerate().filter_map(|(at, it)| Some((at, of(&it.formula)?))).collect()
+}
+
+impl Lists for LongLists {
+    fn position(&self, blob: &Hash, name: &str) -> Option<u64> {
+        self.0.get(blob)?.get(name).copied()
+    }
+}

@@ -1,0 +1,235 @@
+//! What a trial found. `--json` prints it, and the console draws it.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use anyhow::{Context, Result};
+use front::api::{Estimate, LabelledRow, ReleaseReport};
+use protocol::{CohortKey, Hash, Release, Row, Slots};
+use query::{Interval, Total};
+use question::{Formula, Value};
+use serde::Serialize;
+
+use super::{
+    phones::{TrialJob, Uploads},
+    release::{self, Outcome},
+    words,
+};
+
+/// Of the withheld cohorts, which can number millions, the report lists only the largest.
+const MAX_WITHHELD_ROWS: usize = 100;
+
+#[derive(Serialize)]
+pub struct Report {
+    pub name: String,
+    pub source: Source,
+    /// How many times each phone was counted. The noise and the thresholds are never scaled.
+    pub scale: f64,
+    /// The length of the release.
+    pub hours: u32,
+    /// The day of the job on which it ends, from 1.
+    pub day: u32,
+    /// A cohort is released only if its noisy count of uploads reaches this.
+    pub threshold: u64,
+    pub dimensions: Vec<String>,
+    /// What the job selects.
+    pub columns: Vec<Column>,
+    /// In the order of their cohorts, or else the largest first.
+    pub rows: Vec<Cohort>,
+    pub cohorts_released: usize,
+    /// Of those that had any rows.
+    pub cohorts_withheld: usize,
+    pub shares: Shares,
+    /// Where the numbers came from and how they were scaled, in sentences.
+    pub notes: Vec<String>,
+}
+
+/// Where the events came from.
+#[derive(Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Source {
+    /// So many `phones` were simulated, of the whole `fleet`.
+    Simulated { fleet: u64, phones: u64 },
+    File {
+        phones: u64,
+        rows: u64,
+        rows_in_release: u64,
+        /// If not, each row was taken for a phone of its own.
+        names_phones: bool,
+        /// The release, in the file's own times, if it has any.
+        slots: Option<Slots>,
+        #[serde(skip)]
+        scale: f64,
+    },
+}
+
+#[derive(Serialize)]
+pub struct Column {
+    pub name: String,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Count,
+    /// From 0 to 1.
+    Rate,
+    /// An average, a percentile, or any other ratio.
+    Measure,
+}
+
+#[derive(Serialize)]
+pub struct Cohort {
+    /// Its value in each dimension. A subtotal of a `ROLLUP` has fewer.
+    pub labels: Vec<Value>,
+    pub is_withheld: bool,
+    /// How many uploads truly had rows in it.
+    pub uploads: u64,
+    /// One for each column.
+    pub numbers: Vec<Number>,
+}
+
+#[derive(Serialize)]
+pub struct Number {
+    /// With its 95% interval. `None` if it is withheld, or if the noise hides what to divide by.
+    pub released: Option<Interval>,
+    /// With no bounds, meter or noise. `None` if there is nothing to divide by.
+    #[serde(rename = "true")]
+    pub truth: Option<f64>,
+}
+
+/// What became of one column's true total. The four shares add up to 1, unless that total is 0.
+#[derive(Serialize)]
+pub struct Shares {
+    pub column: String,
+    pub released: f64,
+    pub cut_by_bounds: f64,
+    pub held_back_by_meters: f64,
+    pub in_withheld_cohorts: f64,
+}
+
+impl Report {
+    /// Makes the release, and sets it beside the truth.
+    pub fn new(trial: &TrialJob, uploads: Uploads, source: Source) -> Result<Self> {
+        let scale = match source {
+            Source::Simulated { fleet, phones } => fleet as f64 / phones as f64,
+            Source::File { scale, .. } => scale,
+        };
+        let outcome = release::make(trial, &uploads, scale)?;
+        let released: BTreeMap<_, _> = outcome.release.rows.iter().map(|row| (row.cohort, row)).collect();
+        let mut withheld: Vec<_> =
+            uploads.truth.keys().copied().filter(|it| !released.contains_key(it)).collect();
+        withheld.sort_by_key(|cohort| (Reverse(uploads.truth[cohort][0]), *cohort));
+        let mut listed: Vec<_> =
+            released.keys().chain(withheld.iter().take(MAX_WITHHELD_ROWS)).copied().collect();
+        listed.sort();
+
+        // A front names the cohorts and works out the intervals. A withheld cohort goes through it only to be named.
+        let row = |cohort: &CohortKey| {
+            let blank = || Row { cohort: *cohort, values: vec![0; trial.job.columns()] };
+            released.get(cohort).map_or_else(blank, |row| (*row).clone())
+        };
+        let padded = Release { rows: listed.iter().map(row).collect(), ..outcome.release.clone() };
+        let labelled = front::api::label(&trial.job, &trial.domains, &padded, Hash::default(), 0, 0);
+        let labelled = labelled.context("the release does not fit its job")?;
+        let (mut plain, mut subtotals) = (labelled.rows.iter(), labelled.totals.iter());
+        let cohort = |key: &CohortKey| {
+            let row = if trial.is_subtotal(*key) { subtotals.next() } else { plain.next() };
+            Some(Cohort::new(&labelled, row?, (&uploads, *key), scale, !released.contains_key(key)))
+        };
+        let rows = listed.iter().map(cohort).collect::<Option<_>>().context("a cohort has no name")?;
+
+        let counts = selected_counts(&labelled).map(|at| (&labelled.columns[at].name, Kind::Count));
+        let measures = labelled
+            .measures
+            .iter()
+            .map(|it| (&it.name, if it.formula.is_rate() { Kind::Rate } else { Kind::Measure }));
+        let mut report = Self {
+            name: trial.job.name.clone(),
+            source,
+            scale,
+            hours: uploads.release.len(),
+            day: (uploads.release.end.0 - trial.job.slots.start.0).div_ceil(24),
+            threshold: labelled.threshold,
+            dimensions: labelled.dimensions.clone(),
+            columns: counts.chain(measures).map(|(name, kind)| Column { name: name.clone(), kind }).collect(),
+            rows,
+            cohorts_released: released.len(),
+            cohorts_withheld: withheld.len(),
+            shares: Shares::of(trial, &uploads, &outcome, &labelled),
+            notes: Vec::new(),
+        };
+        if trial.job.is_opaque() {
+            report.sort_by_size();
+        }
+        report.notes = words::notes(&report);
+        Ok(report)
+    }
+
+    /// Lists no more than `rows` cohorts.
+    pub fn keep_largest(&mut self, rows: usize) {
+        if self.rows.len() > rows {
+            self.sort_by_size();
+            self.rows.truncate(rows);
+        }
+    }
+
+    fn sort_by_size(&mut self) {
+        self.rows.sort_by_key(|cohort| Reverse(cohort.uploads));
+    }
+}
+
+impl Cohort {
+    fn new(
+        release: &ReleaseReport,
+        row: &LabelledRow,
+        (uploads, key): (&Uploads, CohortKey),
+        scale: f64,
+        is_withheld: bool,
+    ) -> Self {
+        let truth: Vec<_> = uploads.truth[&key].iter().map(|sum| (*sum as f64 * scale).round()).collect();
+        let counts = selected_counts(release).map(|at| {
+            let Estimate { value, low, high } = row.estimates[at];
+            (Some(Interval { value: value as f64, low: low as f64, high: high as f64 }), Some(truth[at]))
+        });
+        let exact: Vec<_> = truth.iter().map(|&value| Total { value, variance: 0.0, cap: 0.0 }).collect();
+        let measures = release.measures.iter().enumerate().map(|(at, measure)| match &measure.formula {
+            Formula::Percentile { quantile, .. } => {
+                (row.measures[at], uploads.true_percentile(key, at, *quantile))
+            }
+            ratio @ Formula::Ratio { .. } => {
+                (row.measures[at], query::estimate(ratio, &exact).map(|it| it.value))
+            }
+        });
+        let number =
+            |(released, truth): (Option<_>, _)| Number { released: released.filter(|_| !is_withheld), truth };
+        let numbers = counts.chain(measures).map(number).collect();
+        Self { labels: row.labels.clone(), is_withheld, uploads: truth[0] as u64, numbers }
+    }
+}
+
+impl Shares {
+    /// Of the first count that the job selects, or else of its uploads.
+    fn of(trial: &TrialJob, uploads: &Uploads, outcome: &Outcome, labelled: &ReleaseReport) -> Self {
+        let column = selected_counts(labelled).next().unwrap_or(0);
+        let truth = uploads.truth.iter().filter(|(cohort, _)| !trial.is_subtotal(**cohort));
+        let truth = truth.map(|(_, sums)| sums[column]).sum::<u64>() as f64;
+        let released = outcome.before_noise.iter().filter(|row| !trial.is_subtotal(row.cohort));
+        let released = released.map(|row| row.values[column]).sum::<i64>() as f64;
+        let (within_bounds, sent) = (uploads.within_bounds[column] as f64, uploads.sent[column] as f64);
+        let share = |part: f64| part / truth.max(1.0);
+        Self {
+            column: labelled.columns[column].name.clone(),
+            released: share(released),
+            cut_by_bounds: share(truth - within_bounds),
+            held_back_by_meters: share(within_bounds - sent),
+            in_withheld_cohorts: share(sent - released),
+        }
+    }
+}
+
+/// The places of the counts that the SQL selects. Every release counts `uploads`, which is shown if nothing else is.
+fn selected_counts(release: &ReleaseReport) -> impl Iterator<Item = usize> {
+    let first = usize::from(release.columns.len() > 1);
+    (first..release.columns.len()).filter(|at| !release.columns[*at].is_part)
+}

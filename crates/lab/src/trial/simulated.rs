@@ -1,0 +1,116 @@
+//! A trial's simulated fleet. Its rows are drawn by [`Crowd`], from the same guesses that `tally job plan` uses.
+//!
+//! The release that is made is the last of the job's first 28 days, because that is when phones' meters hold back most.
+//! So each phone that has rows for it first lives through the earlier days.
+
+use std::{thread, time::Instant};
+
+use phone::{MAX_WARNINGS, Meter};
+use privacy::METER_DAYS;
+use protocol::{Day, Slot, Slots};
+use query::{Crowd, Fleet, Schema};
+use question::CHECK_INS;
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+
+use super::{
+    phones::{TrialJob, Uploads},
+    report::Source,
+};
+
+/// Bounds the memory of a trial, and the time that counting takes after the deadline.
+const MAX_RECORDS_BYTES: usize = 32 << 20;
+/// A column with more values than this is simulated with its first so many.
+const MAX_VALUES: u64 = 1_000_000;
+
+/// How much of the machine a simulation may use.
+#[derive(Clone, Copy)]
+pub struct Effort {
+    pub threads: usize,
+    pub deadline: Instant,
+}
+
+struct Simulation<'a> {
+    job: &'a TrialJob,
+    crowd: Crowd,
+    release: Slots,
+    /// Of phones that have rows in the job's table on any one day.
+    share: f64,
+}
+
+/// Simulates the whole fleet, or as much of it as `effort` allows.
+pub fn upload(job: &TrialJob, schema: &Schema, fleet: &Fleet, effort: Effort) -> (Uploads, Source) {
+    let whole_releases = (job.job.slots.len().min(24 * METER_DAYS) / job.hours).max(1);
+    let release = job.release_at(job.job.slots.start.plus((whole_releases - 1) * job.hours));
+    // Listing a million domains takes time, so a column's rare values are drawn only if the job reads one as wide.
+    let read = job.question.columns(&job.job);
+    let sizes =
+        schema.columns(&job.question.from).filter(|it| read.contains(&*it.name)).map(|it| it.values.size());
+    let values = sizes.fold(MAX_WARNINGS as u64 + 1, u64::max).min(MAX_VALUES);
+    let (share, _) = fleet.rows_of(schema, &job.question.from);
+    let simulation = &Simulation { job, crowd: Crowd::with_commonest(values, schema, fleet), release, share };
+
+    let threads = effort.threads as u64;
+    let parts: Vec<_> = thread::scope(|scope| {
+        let start = |part| {
+            let phones = fleet.phones / threads + u64::from(part < fleet.phones % threads);
+            scope.spawn(move || simulation.run(phones, part, effort))
+        };
+        let running: Vec<_> = (0..threads).map(start).collect();
+        running.into_iter().map(|part| part.join().expect("a simulation does not panic")).collect()
+    });
+    let simulated = parts.iter().map(|(_, phones)| phones).sum();
+    let uploads =
+        parts.into_iter().map(|(uploads, _)| uploads).fold(Uploads::none(job, release), Uploads::merge);
+    (uploads, Source::Simulated { fleet: fleet.phones, phones: simulated })
+}
+
+impl Simulation<'_> {
+    /// Simulates up to `phones`, and says how many that was.
+    fn run(&self, phones: u64, seed: u64, effort: Effort) -> (Uploads, u64) {
+        let (mut dice, mut uploads) = (SmallRng::seed_from_u64(seed), Uploads::none(self.job, self.release));
+        // A record is sorted as whole words, however few bits it has.
+        let words = self.job.job.max_cohorts as usize * 8;
+        let record_bytes = self.job.layout.bytes();
+        let most_bytes = MAX_RECORDS_BYTES / effort.threads / record_bytes.max(words) * record_bytes;
+        for done in 1..=phones {
+            let had_rows = self.live(&mut dice, &mut uploads);
+            // Most phones have no rows, and take less time than a look at the clock.
+            let should_look = had_rows || done.is_multiple_of(1 << 16);
+            if should_look && (uploads.records.len() >= most_bytes || Instant::now() >= effort.deadline) {
+                return (uploads, done);
+            }
+        }
+        (uploads, phones)
+    }
+
+    /// One phone, from the job's first day to the end of the release. Returns whether it had rows for the release.
+    fn live(&self, dice: &mut SmallRng, uploads: &mut Uploads) -> bool {
+        let Self { job, crowd, release, share } = self;
+        // Each phone has a lasting chance of its own, whose mean is `share`. For rare events, a tenth of the phones then
+        // have a third of them. An even fleet would flatter the meter.
+        let chance = 1.0 - dice.random::<f64>().powf(share / (1.0 - share));
+        let upload_with_rows = |day, dice: &mut SmallRng| {
+            dice.random_bool(chance).then(|| Day(day).slots().start.plus(dice.random_range(0..24)))
+        };
+        let days = release.start.day().0..=Slot(release.end.0 - 1).day().0;
+        let mut slots: Vec<_> = days.filter_map(|day| upload_with_rows(day, dice)).collect();
+        if !slots.iter().any(|slot| release.contains(*slot)) {
+            return false;
+        }
+        let (table, mut meter) = (&job.question.from, Meter::default());
+        // A job on check_ins compiles only if every phone can afford it every day, so its earlier days do not matter.
+        if table != CHECK_INS {
+            let earlier = job.job.slots.start.day().0..release.start.day().0;
+            slots.splice(..0, earlier.filter_map(|day| upload_with_rows(day, dice)));
+        }
+        let phone = crowd.description(dice);
+        for slot in slots.into_iter().filter(|slot| job.job.slots.contains(*slot)) {
+            if table == CHECK_INS {
+                uploads.add(job, &mut meter, slot, crowd.phone(dice).rows(CHECK_INS));
+            } else {
+                uploads.add(job, &mut meter, slot, &crowd.events(&phone, table, dice));
+            }
+        }
+        true
+    }
+}

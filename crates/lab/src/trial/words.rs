@@ -1,0 +1,116 @@
+//! A trial's report, for people.
+
+use indicatif::HumanCount;
+use query::Interval;
+
+use super::report::{Cohort, Kind, Number, Report, Shares, Source};
+use crate::output::{self, period, table};
+
+pub fn describe(report: &Report) -> String {
+    let Report { dimensions, columns, rows, cohorts_released, cohorts_withheld, .. } = report;
+    let headings = columns.iter().flat_map(|column| [column.name.clone(), "true".into()]);
+    let line = |cohort: &Cohort| {
+        let labels =
+            (0..dimensions.len()).map(|at| cohort.labels.get(at).map_or("(all)".into(), output::value));
+        let numbers = columns.iter().zip(&cohort.numbers);
+        labels
+            .chain(numbers.flat_map(|(column, number)| cells(column.kind, number, cohort.is_withheld)))
+            .collect()
+    };
+    let mut text =
+        table(dimensions.iter().cloned().chain(headings).collect::<Vec<_>>(), rows.iter().map(line));
+    let cohorts = cohorts_released + cohorts_withheld;
+    if rows.len() < cohorts {
+        text += &format!("\n(the largest {} of {} cohorts)", rows.len(), HumanCount(cohorts as u64));
+    }
+    format!("{text}\n\n{}", report.notes.join("\n"))
+}
+
+/// What was released, and the truth.
+fn cells(kind: Kind, Number { released, truth }: &Number, is_withheld: bool) -> [String; 2] {
+    let number = |value: f64| match kind {
+        Kind::Count => format!("{}{}", if value < 0.0 { "-" } else { "" }, HumanCount(value.abs() as u64)),
+        _ => {
+            output::measured(value, kind == Kind::Rate, released.map_or(value / 10.0, |it| it.high - it.low))
+        }
+    };
+    let released = match *released {
+        Some(Interval { value, high, .. }) if kind == Kind::Count => {
+            format!("{} ± {}", number(value), number(high - value))
+        }
+        Some(Interval { value, low, high }) => {
+            format!("{} ({} to {})", number(value), number(low), number(high))
+        }
+        None if is_withheld => "withheld".into(),
+        None => "unknown".into(),
+    };
+    [released, truth.map_or("none".into(), number)]
+}
+
+pub fn notes(report: &Report) -> Vec<String> {
+    let mut notes = source(report);
+    notes.push(
+        "Each released number has a 95% interval. The true one beside it has no bounds, meter or noise."
+            .into(),
+    );
+    let Shares { column, released, cut_by_bounds, held_back_by_meters, in_withheld_cohorts } = &report.shares;
+    if report.rows.is_empty() {
+        notes.push("No event matched the job, so the release is empty.".into());
+        return notes;
+    }
+    let [released, cut, held_back, withheld] =
+        [released, cut_by_bounds, held_back_by_meters, in_withheld_cohorts]
+            .map(|share| format!("{:.1}%", 100.0 * share));
+    notes.push(format!(
+        "{released} of the true total of {column} was released. The bounds on each phone cut {cut}, and phones' privacy \
+         meters held back {held_back}."
+    ));
+    if report.cohorts_withheld > 0 {
+        notes.push(format!(
+            "Another {withheld} was in {} cohort(s) that were withheld, for having under about {} uploads.",
+            HumanCount(report.cohorts_withheld as u64),
+            HumanCount(report.threshold),
+        ));
+    }
+    if report.cohorts_released == 0 && matches!(report.source, Source::File { .. }) {
+        notes.push(
+            "If the file is a sample of a larger fleet, --scale says how many times larger that is.".into(),
+        );
+    }
+    notes
+}
+
+/// Where the events came from, and how they were scaled.
+fn source(Report { source, scale, hours, day, .. }: &Report) -> Vec<String> {
+    let unscaled = "The noise and the thresholds are the job's own, and are not scaled.";
+    match *source {
+        Source::Simulated { fleet, phones } => {
+            let mut notes = vec![format!(
+                "This is one release of {hours} hours, on day {day} of the job, from {} simulated phones. Their events are \
+                 drawn from the schema's guesses.",
+                HumanCount(fleet)
+            )];
+            notes.extend((phones < fleet).then(|| {
+                format!("To save time, {} of them were simulated, and each was counted {scale:.1} times. {unscaled}", HumanCount(phones))
+            }));
+            notes
+        }
+        Source::File { phones, rows, rows_in_release, names_phones, slots, .. } => {
+            let [phones, rows, in_release] = [phones, rows, rows_in_release].map(HumanCount);
+            let mut notes = vec![match slots {
+                Some(slots) => format!(
+                    "This is the fullest release, for {}. It has {in_release} of the file's {rows} rows, which are from {phones} phones.",
+                    period(slots)
+                ),
+                None => {
+                    format!("This is one release of the file's {rows} rows, which are from {phones} phones.")
+                }
+            }];
+            notes.extend((!names_phones).then(|| {
+                "The file has no column named phone, so each row was taken for another phone's.".into()
+            }));
+            notes.extend((*scale > 1.0).then(|| format!("Each phone was counted {scale} times. {unscaled}")));
+            notes
+        }
+    }
+}
