@@ -1,11 +1,11 @@
-// The console of `tally demo`. Its first day is released; of the second, six hours are lost and six are open.
+// The console of `tally demo --days 1 --freeze`. Its first day is released; of the second, six hours are lost and six are open.
 
 import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 
 import { api, browse, inspect, link, origin, see, tabTo } from "./browser.js";
 
-const { id, slots } = (await api("jobs")).find(({ name }) => name === "warnings-by-region");
+const { id, slots } = (await api("jobs")).find(({ name }) => name === "daily-warnings");
 const day = await api(`jobs/${id}/releases/${slots.start}/${slots.start + 24}`);
 const warnings = (region, version) =>
   day.rows.find(({ labels }) => labels[0].name === region && labels[1].integer === version).estimates[1];
@@ -27,28 +27,27 @@ browse("withheld, pending and lost each have a look of their own, and no number"
   await page.locator(".chart .band path").first().waitFor();
   assert.equal(await page.locator(".chart .point circle").count(), 2 * 4, "two models in four releases");
   assert.deepEqual(await page.locator(".chart .state text").allTextContents(), ["lost", "pending"]);
-  assert.deepEqual(await rowOf(page, "antarctica").getByRole("cell").allInnerTexts(), [
-    "withheld",
-    "withheld",
-    "unknown",
-  ]);
+  await see(page, /This is the demo\. .* counts of [\d,]+ phones a day/);
   const look = (state) =>
     page
       .locator(`.chip.${state}`)
       .first()
       .evaluate((chip) => `${getComputedStyle(chip).backgroundImage}`);
+  await see(page, /\d+ other values/);
+  await inspect(page, "results");
+  await page.getByLabel("region", { exact: true }).selectOption("VA");
+  await rowOf(page, "VA").waitFor();
+  assert.deepEqual(await rowOf(page, "VA").getByRole("cell").allInnerTexts(), ["withheld", "withheld", "unknown"]);
   assert.equal(
     new Set(await Promise.all(["withheld", "pending", "lost"].map(look))).size,
     3,
     "they differ in more than colour",
   );
-  await inspect(page, "results");
 
   await page.getByLabel("Release", { exact: true }).selectOption(String(slots.start + 24));
   await see(page, "This release is lost");
   await page.getByLabel("Release", { exact: true }).selectOption(String(slots.start + 30));
   await see(page, "This release is pending");
-  await page.getByLabel("region", { exact: true }).selectOption("antarctica");
   await page.locator(".chart .withheld-mark path").first().waitFor({ state: "attached" });
   assert.equal(await page.locator(".chart .point circle").count(), 0);
   await inspect(page, "results-withheld");
@@ -62,11 +61,11 @@ browse("the numbers are the release's, side by side, and so is the CSV", async (
   await settled(page);
   assert.ok(await releases.evaluate((select) => select === document.activeElement), "the keyboard stays where it was");
   await page.reload();
-  await rowOf(page, "asia").waitFor();
+  await rowOf(page, /^IN$/).waitFor();
 
-  const [old, young] = [warnings("asia", 1), warnings("asia", 2)];
+  const [old, young] = [warnings("IN", 3), warnings("IN", 4)];
   const margin = old.high - old.value;
-  const [first, second, change] = await rowOf(page, "asia").getByRole("cell").allInnerTexts();
+  const [first, second, change] = await rowOf(page, /^IN$/).getByRole("cell").allInnerTexts();
   assert.deepEqual(
     [first.trim(), second.trim()],
     [old, young].map(({ value }) => `${grouped(value)} ± ${margin}`),
@@ -74,7 +73,7 @@ browse("the numbers are the release's, side by side, and so is the CSV", async (
   assert.ok(change.includes(`${grouped(young.value - old.value)} ± ${Math.ceil(Math.SQRT2 * margin)}`), change);
 
   await page.getByText("As a table").click();
-  const rows = day.rows.filter(({ labels }) => labels[1].integer === 2);
+  const rows = day.rows.filter(({ labels }) => labels[1].integer === 4);
   const sum = rows.reduce((sum, { estimates }) => sum + estimates[1].value, 0);
   await see(
     page,
@@ -82,16 +81,16 @@ browse("the numbers are the release's, side by side, and so is the CSV", async (
   );
 
   const csv = await download(page);
-  assert.match(csv, new RegExp(`,asia,2,[\\d,]+,${young.value},${young.low},${young.high}$`, "m"));
+  assert.match(csv, new RegExp(`,IN,4,[\\d,]+,${young.value},${young.low},${young.high}$`, "m"));
   assert.equal(csv.trim().split("\n").length, 1 + day.rows.length, "what is withheld or not out has no row");
 });
 
 browse("jobs without regions or without models have results too", async (page) => {
   await page.goto(link);
   for (const [job, title] of [
-    ["what-people-did", "Overruled in one release"],
-    ["new-scam-domains", "Phones by link domain"],
-    ["phones-by-region", "Phones by region"],
+    ["overruled-warnings", "Overruled in one release"],
+    ["scam-domains", "Phones by link domain"],
+    ["phones-checking-in", "Phones by region"],
   ]) {
     await page.getByText("Other jobs").click();
     await page.getByRole("link", { name: job }).click();
@@ -102,9 +101,9 @@ browse("jobs without regions or without models have results too", async (page) =
 });
 
 browse("models are compared by rate, with the front's own intervals", async (page) => {
-  const { rows } = await api(`jobs/what-people-did/releases/${slots.start}/${slots.start + 24}`);
+  const { rows } = await api(`jobs/overruled-warnings/releases/${slots.start}/${slots.start + 24}`);
   await page.goto(link);
-  await page.goto(`${origin}/#/results/what-people-did`);
+  await page.goto(`${origin}/#/results/overruled-warnings`);
   await see(page, "Overruled in one release");
   await see(page, /So far it has cost a phone at most ε \d/);
   const shown = await rowOf(page, "All phones").getByRole("cell").allInnerTexts();
@@ -117,10 +116,10 @@ browse("models are compared by rate, with the front's own intervals", async (pag
 });
 
 browse("the domains behind the warnings are listed, commonest first", async (page) => {
-  const { rows } = await api(`jobs/new-scam-domains/releases/${slots.start}/${slots.start + 24}`);
+  const { rows } = await api(`jobs/scam-domains/releases/${slots.start}/${slots.start + 24}`);
   const most = Math.max(...rows.map(({ estimates }) => estimates[0].value));
   await page.goto(link);
-  await page.goto(`${origin}/#/results/new-scam-domains`);
+  await page.goto(`${origin}/#/results/scam-domains`);
   await see(page, "every other domain");
   await see(page.locator(".breakdown tbody tr").first(), new RegExp(`[a-z]\\.[a-z]+\\s*${grouped(most)} ±`));
 });
@@ -128,8 +127,8 @@ browse("the domains behind the warnings are listed, commonest first", async (pag
 browse("anyone can read the public record", async (page) => {
   await page.goto(origin);
   for (const words of [
-    "Version 1",
-    "Version 2",
+    "Version 3",
+    "Version 4",
     "weights.bin",
     "in use",
     "Counts warnings, by region and model version",
@@ -145,8 +144,8 @@ browse("a job is planned as it is typed, and created with the keyboard alone", a
   await page.goto(link);
   await tabTo(page, page.getByRole("link", { name: "Jobs", exact: true }));
   await page.keyboard.press("Enter");
-  await see(rowOf(page, "warnings-by-region"), /ε \d\.\d+ spent, \d\.\d+ left/);
-  await see(rowOf(page, "warnings-by-region"), /in \d hours/);
+  await see(rowOf(page, "daily-warnings"), /ε \d\.\d+ spent, \d\.\d+ left/);
+  await see(rowOf(page, "daily-warnings"), /in \d hours/);
   await tabTo(page, page.getByRole("link", { name: "New job" }));
   await page.keyboard.press("Enter");
   await see(page, "Cost to a phone");

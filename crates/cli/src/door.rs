@@ -18,6 +18,7 @@ use axum::{
     extract::Request,
     http::header::HOST,
     response::{IntoResponse, Response},
+    routing::get,
 };
 use deployment::Deployment;
 use front::api::Role;
@@ -60,12 +61,21 @@ pub async fn run(args: Args) -> Result<()> {
 
 impl Door {
     pub async fn open(deployment: &Deployment, port: u16) -> Result<Self> {
+        Self::with_banner(deployment, port, None).await
+    }
+
+    /// A door that puts `banner`, which is HTML, at the top of the console.
+    pub async fn with_banner(deployment: &Deployment, port: u16, banner: Option<String>) -> Result<Self> {
         let (client, fronts) = (Client::tls(deployment.tls()?), deployment.fronts()?);
         let listener = listen(&format!("127.0.0.1:{port}")).await?;
         let token = deployment.token(Role::Engineer).or_else(|_| deployment.token(Role::Reader));
         let sign_in = token.map(|token| format!("#token={}", token.reveal())).unwrap_or_default();
         let link = format!("http://{}/{sign_in}", listener.local_addr()?);
-        let router = Router::new().fallback(async move |request| pass_on(&client, &fronts, request).await);
+        let mut router =
+            Router::new().fallback(async move |request| pass_on(&client, &fronts, request).await);
+        if let Some(banner) = banner {
+            router = router.route("/", get(async move || front::page_with_banner(&banner)));
+        }
         let mut server = JoinSet::new();
         server.spawn(serve(listener, router));
         Ok(Self { link, _server: server })

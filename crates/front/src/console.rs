@@ -45,6 +45,7 @@ const FILES: &[(&str, &[u8])] = files![
     "results/totals.js",
     "results/view.js",
     "style.css",
+    "trial.js",
     "vendor/LICENSES.txt",
     "vendor/d3.min.js",
     "vendor/oauth4webapi.js",
@@ -61,7 +62,15 @@ pub fn router() -> Router {
     })
 }
 
-fn answer(name: &str, bytes: &'static [u8], tag: &str, request: &HeaderMap) -> Response {
+/// What `/` serves, with `banner`, which is HTML, above the page. The demo says there that it is one.
+pub fn page_with_banner(banner: &str) -> Response {
+    let marked_up = format!(r#"<aside class="site-banner">{banner}</aside><main"#);
+    let page = include_str!("../console/index.html").replacen("<main", &marked_up, 1);
+    let tag = format!("\"{}\"", Hash::of(page.as_bytes()));
+    answer("index.html", page, &tag, &HeaderMap::new())
+}
+
+fn answer(name: &str, bytes: impl IntoResponse, tag: &str, request: &HeaderMap) -> Response {
     let kind = match name.rsplit('.').next() {
         Some("html") => "text/html; charset=utf-8",
         Some("css") => "text/css; charset=utf-8",

@@ -27,6 +27,7 @@ mod vitals;
 mod watermarks;
 
 pub use config::{Config, Group};
+pub use console::page_with_banner;
 pub use oidc::OidcConfig;
 pub use server::run;
 

@@ -68,7 +68,7 @@ async fn lose_an_hour(deployment: &Deployment) {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_engineer_uses_the_console_of_the_demo() {
     let site = Site::empty();
-    let mut demo = site.start("demo --phones 10000");
+    let mut demo = site.start("demo --phones 6000 --days 1 --freeze");
     let link = link(&mut demo);
     let folder = fs::read_dir(site.folder.path()).unwrap().next().unwrap().unwrap().path();
     lose_an_hour(&Deployment::open(folder.join("cluster")).unwrap()).await;

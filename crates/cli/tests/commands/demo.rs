@@ -4,7 +4,10 @@ use std::fs;
 
 use rustix::process::Signal;
 
-use crate::site::{Site, eventually, has_row};
+use crate::{
+    console::{in_a_browser, link},
+    site::{Site, eventually, has_row, repository},
+};
 
 /// The cohorts of the chart that have numbers: what was released, the interval's half-width, and the truth.
 fn charted(story: &str) -> Vec<[i64; 3]> {
@@ -24,24 +27,24 @@ fn assert_nothing_is_left(site: &Site) {
 #[test]
 fn the_demo_tells_its_story_and_ends_by_itself() {
     let site = Site::empty();
-    let story = site.ok("demo --exit --phones 6000");
+    let story = site.ok("demo --exit --phones 5000 --days 2");
     for words in [
-        "6,000 uploads saved",
+        "10,000 uploads saved",
         "asked for a second was refused",
-        "antarctica v1 withheld",
-        "rate is inflated",
+        "Vatican City v3 withheld",
+        "counts of 5,000 phones a day, where a real fleet has 40,000,000",
         "warnings that people overruled",
         "domains behind the warnings",
         "took over",
-        "200 more phones checked in",
-        "antarctica withheld withheld",
+        "more phones checked in",
+        "Vatican City withheld withheld",
         "has caught up",
         "All 200 phones refused it (unlogged-build)",
     ] {
         assert!(has_row(&story, words), "{words:?} is not in: {story}");
     }
     assert!(["redelivery.", "customs.", "depot."].iter().any(|domain| story.contains(domain)), "{story}");
-    let (cohorts, again) = (charted(&story), story.split_once("Asking again").unwrap().1);
+    let (cohorts, again) = (charted(&story), story.split_once("Asking again").unwrap().1.replace(',', ""));
     assert!(cohorts.len() >= 6, "{story}");
     for [released, interval, truth] in cohorts {
         // Nearly six standard deviations.
@@ -52,15 +55,28 @@ fn the_demo_tells_its_story_and_ends_by_itself() {
 }
 
 #[test]
-fn the_demo_stays_up_for_the_commands_that_it_suggests() {
+fn the_demo_goes_on_as_a_sandbox_for_the_users_own_jobs() {
     let site = Site::empty();
-    let mut demo = site.start("demo --phones 500");
+    let mut demo = site.start("demo --phones 4000 --days 1");
     demo.wait_for("tally audit");
     let story = demo.output();
     let (folder, commands) = story.split_once("export TALLY_DIR=").unwrap().1.split_once('\n').unwrap();
     for command in commands.lines().take(4).map(|line| line.split_once("/tally ").unwrap().1) {
-        eventually(|| site.run(&format!("{command} --dir {folder}")));
+        eventually(|| site.run(&format!("{} --dir {folder}", command.replace(" examples/", " @examples/"))));
     }
+    in_a_browser("sandbox.test.js", &[("LINK", &link(&mut demo))]);
+
+    // The example jobs need nearly all of a phone's budget, so the one from the browser has to make way.
+    site.ok(&format!("job retire my-question --dir {folder}"));
+    for file in fs::read_dir(repository("examples/jobs")).unwrap() {
+        let name = file.unwrap().file_name().into_string().unwrap();
+        eventually(|| site.run(&format!("job create @examples/jobs/{name} --dir {folder}")));
+    }
+    let daily = eventually(|| {
+        site.run(&format!("release export warnings-by-region --hours 24 --dir {folder}"))
+            .and_then(|csv| if csv.lines().count() > 1 { Ok(csv) } else { Err("no cohort is out".into()) })
+    });
+    assert!(daily.contains(",4,IN,"), "{daily}");
     site.fails(&format!("audit --dir {folder}"), "unlogged-build");
     assert!(demo.signal(Signal::INT).success());
     assert_nothing_is_left(&site);
@@ -69,8 +85,8 @@ fn the_demo_stays_up_for_the_commands_that_it_suggests() {
 #[test]
 fn ctrl_c_in_the_middle_of_the_demo_leaves_nothing() {
     let site = Site::empty();
-    let mut demo = site.start("demo --exit --phones 10000000");
-    demo.wait_for("live through a day");
+    let mut demo = site.start("demo --exit --phones 200000 --days 27");
+    demo.wait_for("live through 27 days");
     assert_eq!(site.processes("run").len(), 13);
     assert!(demo.signal(Signal::INT).success());
     assert_nothing_is_left(&site);

@@ -31,7 +31,8 @@ export async function jobs({ query }) {
       h(
         "p",
         { class: "banner good", role: "status" },
-        `“${created.job.name}” is in the public ledger. Phones will answer it once it starts.`,
+        `“${created.job.name}” is in the public ledger. Phones will answer it once it starts. `,
+        h("a", { href: `#/results/${encodeURIComponent(created.job.name)}` }, "Watch for its results."),
       ),
     h(
       "div",

@@ -10,6 +10,11 @@ import { size, total } from "../results/totals.js";
 import { load } from "../results/view.js";
 import { count, every, number, percent, question, spaced, span, time, wait } from "../words.js";
 
+/** How often the page asks whether another release is out. */
+const POLL_MS = 4000;
+/** If more values than this have nothing released, one line stands for them all. */
+const MAX_WITHHELD_ROWS = 8;
+
 export async function results({ id, query, signal }) {
   const jobs = await get("jobs");
   if (jobs.length === 0) {
@@ -44,7 +49,21 @@ export async function results({ id, query, signal }) {
   }
   const save = (view) => download(id, view).catch((error) => redraw(trouble, complaint(error.message)));
 
+  const releasesMade = (jobs) => d3.sum(jobs, (job) => (job.name === report.job.name ? job.releases_charged : 0));
+  let made = releasesMade(jobs);
+  async function showNewReleases() {
+    // Drawing again would close a list or a table that someone has open.
+    if (document.hidden || body.querySelector("details[open], select:focus")) return;
+    const now = releasesMade(await get("jobs"));
+    if (now !== made) await draw();
+    made = now;
+  }
+
   await draw();
+  // What is on the page stays true if the front does not answer, so a failure here needs no word.
+  const polling = setInterval(() => showNewReleases().catch(() => {}), POLL_MS);
+  if (signal.aborted) clearInterval(polling);
+  signal.addEventListener("abort", () => clearInterval(polling));
   const names = [...new Set(jobs.map(({ name }) => name))];
   const link = (name) =>
     h(
@@ -201,14 +220,13 @@ function cohorts({ job, release, metric, series, filter, by }) {
   const totals = (value) =>
     series.map(({ wanted }) => total(job, release, metric, by ? wanted.with(by.at, value) : wanted));
   const values = !by ? ["All phones"] : filter[by.at] === null ? by.values : [filter[by.at]];
-  const unnamed = by && filter[by.at] === null ? size(job, by.at) - values.length : 0;
+  const all = values.map((name) => ({ name, totals: totals(name) }));
+  const someReleased = all.filter(({ totals }) => totals.some(({ state }) => state !== "withheld"));
+  const rows = all.length - someReleased.length > MAX_WITHHELD_ROWS ? someReleased : all;
+  const unnamed = by && filter[by.at] === null ? size(job, by.at) - rows.length : 0;
   const { withheld, threshold } = release.report;
   return [
-    breakdown(
-      by ? spaced(by.name) : "Cohort",
-      series,
-      values.map((name) => ({ name, totals: totals(name) })),
-    ),
+    breakdown(by ? spaced(by.name) : "Cohort", series, rows),
     unnamed > 0 && aside(chip("withheld"), ` ${unnamed === Infinity ? "every other domain" : count(unnamed, "other value")}`),
     aside(
       withheld !== 0 &&

@@ -8,11 +8,20 @@ use phone::Value;
 use query::Interval;
 
 use super::{
-    crowd::{REGIONS, Truth, VERSIONS},
+    app::{SMALL_REGION, Truth, VERSIONS},
     screen::{MARGIN, grouped},
 };
 use crate::output::table;
 
+/// The five with most phones, and one with too few to be released.
+const REGIONS: [(&str, &str); 6] = [
+    ("IN", "India"),
+    ("BR", "Brazil"),
+    ("ID", "Indonesia"),
+    ("US", "United States"),
+    ("MX", "Mexico"),
+    (SMALL_REGION.0, "Vatican City"),
+];
 const BAR_WIDTH: i64 = 34;
 const DOMAINS_SHOWN: usize = 4;
 /// After `uploads`.
@@ -24,9 +33,10 @@ pub fn bars(report: &ReleaseReport, truth: &Truth) -> String {
     let most = highs.max().unwrap_or_default().max(1);
     let heading = format!("{:<14}{:<6}{:>11}{:>7}", "region", "model", "warnings", "true");
     let mut lines = vec![format!("{MARGIN}{}", style(heading).dim())];
-    for (region, _) in REGIONS {
+    for (region, name) in REGIONS {
         for (version, colour) in VERSIONS.into_iter().zip([Style::new().blue(), Style::new().cyan()]) {
-            let (found, label) = (warnings(report, region, version), if version == 1 { region } else { "" });
+            let (found, label) =
+                (warnings(report, region, version), if version == VERSIONS[0] { name } else { "" });
             let exact = style(grouped(truth.warnings(region, version))).dim();
             let picture = match found {
                 Some(estimate) => colour.apply_to(bar(estimate, most)),
@@ -40,9 +50,9 @@ pub fn bars(report: &ReleaseReport, truth: &Truth) -> String {
 
 /// The same numbers, a region to a line.
 pub fn grid(report: &ReleaseReport) -> String {
-    let row = |(region, _): (&str, _)| {
+    let row = |(region, name): (&str, &str)| {
         let cells = VERSIONS.map(|version| format!("{:>11}", cell(warnings(report, region, version))));
-        [region.to_owned()].into_iter().chain(cells).collect()
+        [name.to_owned()].into_iter().chain(cells).collect()
     };
     let heading =
         ["region".to_owned()].into_iter().chain(VERSIONS.map(|v| format!("{:>11}", format!("model v{v}"))));

@@ -1,53 +1,39 @@
-//! The demo's phones: the real library and a real classifier, each on an HTTPS connection of its own. They share
-//! only the models' downloads and a memory of which signatures have been checked.
+//! The demo's phones: the real library, each check-in on an HTTPS connection of its own. They share only the models and
+//! a memory of which signatures have been checked.
+//!
+//! Each phone keeps its tokens from day to day, and nothing else. It lives each day as a fresh copy of itself, with an
+//! unspent privacy meter. A real meter would hold back nearly everything from a phone that was warned this often.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use classifier::{Classifier, links};
+use classifier::Classifier;
 use fleet::{
     Accounts,
-    https::{Call, Dialer, Reply},
+    https::{Call, Dialer, Line, Reply},
 };
 use host::Clock;
 use indicatif::ProgressBar;
-use phone::{
-    Action, Advice, Columns, Config, Destination, Limits, MemoryStorage, Outcome, Phone, Refusal, Step,
-    Verdict, Warning,
+use phone::{Advice, Config, Destination, Limits, MemoryStorage, Outcome, Phone, Refusal, Step, Verdict};
+use protocol::Slot;
+use tokio::{sync::Mutex, task::JoinSet, time::sleep};
+use transport::StatusCode;
+
+use super::{
+    app::{App, Truth, VERSIONS},
+    stage::{Stage, patiently},
 };
-use protocol::Hash;
-use rand::seq::IndexedRandom;
-use tokio::{task::JoinSet, time::sleep};
-use transport::{Bytes, StatusCode};
 
-use super::stage::{Stage, patiently};
+/// What a phone learns in a check-in goes with that day's copy. So it reads the ledger again after this many days, to
+/// learn the issuer's next key in good time.
+const REFRESH_AFTER_DAYS: u32 = 8;
 
-pub const VERSIONS: [u32; 2] = [1, 2];
-/// With how many of every thousand phones live there. The last is too small to be released.
-pub const REGIONS: [(&str, u32); 6] = [
-    ("asia", 339),
-    ("africa", 220),
-    ("europe", 190),
-    ("north-america", 150),
-    ("south-america", 100),
-    ("antarctica", 1),
-];
-
-const LINKS_A_DAY: usize = 5;
-/// Far above life, or a crowd this small would have nothing to release.
-const SCAM_SHARE: f64 = 0.09;
-/// The charted job's cap.
-const MOST_WARNINGS_COUNTED: u64 = 3;
-
-const AT_ONCE: usize = 128;
+const AT_ONCE: u32 = 192;
 const TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
@@ -56,111 +42,113 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
 pub struct Crowd(Arc<Shared>);
 
 struct Shared {
-    /// Has verified the offer, and so the models' manifests. Every phone starts as a copy of it.
-    first: Phone<MemoryStorage>,
-    downloads: BTreeMap<Hash, Bytes>,
+    config: Config,
+    /// Has verified the offer, and has no tokens. It tells when phones can see a new hour.
+    scout: Mutex<Phone<MemoryStorage>>,
+    /// By number, which is also the number of the phone's account.
+    phones: Vec<Mutex<Phone<MemoryStorage>>>,
+    app: App,
     dialer: Dialer,
     /// Or the relay, if there is one.
     front: String,
     clock: Clock,
     accounts: Option<Accounts>,
-    /// How many accounts have been given out. No two phones share one.
-    accounts_used: AtomicU64,
 }
 
-/// What the phones with receipts really counted, which no server ever learns.
-#[derive(Default)]
-pub struct Truth {
-    pub phones: u64,
-    /// Phones that showed any warning.
-    pub warned: u64,
-    warnings: BTreeMap<(&'static str, u32), u64>,
-}
-
-/// One phone at the end of its day.
-struct Life {
-    phone: Phone<MemoryStorage>,
-    region: &'static str,
-    version: u32,
-    warnings: u64,
+/// Connections for fetching tokens. Phones use them in turn, which real ones would not, so that the demo starts sooner.
+struct TokenLines<'a> {
+    front: Line<'a>,
+    issuer: Line<'a>,
 }
 
 impl Crowd {
     /// Waits until the stage's jobs and models are offered, and downloads the models.
-    pub async fn gather(stage: &Stage) -> Result<Self> {
+    pub async fn gather(stage: &Stage, phones: u32) -> Result<Self> {
         let deployment = stage.deployment();
-        let limits = Limits {
-            min_k: 10,
-            max_delta: 1e-6,
-            max_daily_rho: 0.5,
-            max_daily_delta: 1e-5,
-            ..Limits::default()
-        };
-        let config = Config::shared(deployment.trust()?, deployment.endorsers()?, limits);
+        let config = Config::shared(deployment.trust()?, deployment.endorsers()?, Limits::for_tests());
         let front = match deployment.relays()?.pop() {
             Some(relay) => relay,
             None => deployment.fronts()?.remove(0),
         };
         let dialer = Dialer::new(&*deployment.tls()?);
+        let new = Phone::open(config.clone(), MemoryStorage::default())?;
         let prepare = async || {
-            let (mut phone, mut line) =
-                (Phone::open(config.clone(), MemoryStorage::default())?, dialer.line(&front, TIMEOUT));
+            let (mut phone, mut line) = (new.clone(), dialer.line(&front, TIMEOUT));
             let step = phone.refresh(stage.clock.now())?;
             line.carry(&mut phone, step).await?;
-            let mut downloads = BTreeMap::new();
+            let (mut downloads, mut models) = (BTreeMap::new(), BTreeMap::new());
             for hash in phone.models().into_iter().flat_map(|model| model.files.values()) {
                 let reply = line.call(Call::Get(format!("/v1/blobs/{hash}"))).await;
                 downloads.insert(*hash, reply.and_then(Reply::for_phone).context("a download failed")?);
             }
-            Ok((phone, downloads))
+            for version in VERSIONS {
+                let model =
+                    phone.load_model(version, |_, hash| downloads.get(hash).map(|file| file.to_vec()))?;
+                models.insert(version, Classifier::from_files(model.files())?);
+            }
+            Ok((phone, models))
         };
-        let (first, downloads) = patiently("download the models", prepare).await?;
+        let (scout, models) = patiently("download the models", prepare).await?;
         Ok(Self(Arc::new(Shared {
-            first,
-            downloads,
+            config,
+            scout: scout.into(),
+            phones: (0..phones).map(|_| new.clone().into()).collect(),
+            app: App::new(models)?,
             dialer,
             front,
             clock: stage.clock.clone(),
             accounts: Accounts::of(deployment)?,
-            accounts_used: 0.into(),
         })))
     }
 
+    pub fn size(&self) -> u32 {
+        self.0.phones.len() as u32
+    }
+
+    /// Waits until a phone that reads the ledger finds that the witnesses' time has reached `slot`.
+    pub async fn wait_for(&self, slot: Slot) -> Result<()> {
+        let Shared { scout, dialer, front, clock, .. } = &*self.0;
+        let look = async || {
+            let mut scout = scout.lock().await;
+            let step = scout.refresh(clock.now())?;
+            dialer.line(front, TIMEOUT).carry(&mut scout, step).await?;
+            ensure!(
+                scout.checkpoint().is_some_and(|(_, time)| time >= slot.time()),
+                "the witnesses' time stands still"
+            );
+            Ok(())
+        };
+        patiently("begin the next hour", look).await
+    }
+
     /// Has the phones with these numbers live their day and check in, until each holds a receipt.
-    pub async fn check_in(
-        &self,
-        mut numbers: Range<u32>,
-        truth: &mut Truth,
-        bar: &ProgressBar,
-    ) -> Result<()> {
-        let mut under_way = JoinSet::new();
-        loop {
-            for number in numbers.by_ref().take(AT_ONCE - under_way.len()) {
-                let shared = self.0.clone();
-                under_way.spawn(async move {
-                    let mut life = shared.live(number)?;
-                    shared.fetch_tokens(&mut life.phone, shared.accounts_used.fetch_add(1, Relaxed)).await?;
-                    match shared.call(&mut life.phone, &shared.front).await? {
-                        Outcome::Answered { verdict: Verdict::Saved, .. } => Ok(life),
-                        other => bail!("a phone's upload was not saved: {other:?}"),
-                    }
-                });
-            }
-            let Some(life) = under_way.join_next().await else { return Ok(()) };
-            truth.add(&life??);
-            bar.inc(1);
+    pub async fn check_in(&self, numbers: Range<u32>, bar: &ProgressBar) -> Result<Truth> {
+        let (mut workers, mut truth) = (JoinSet::new(), Truth::default());
+        for first in numbers.clone().take(AT_ONCE as usize) {
+            let (shared, bar) = (self.0.clone(), bar.clone());
+            workers.spawn(async move {
+                let (mut lines, mut truth) = (None, Truth::default());
+                for number in (first..numbers.end).step_by(AT_ONCE as usize) {
+                    truth.add(shared.live_and_check_in(number, &mut lines).await?);
+                    bar.inc(1);
+                }
+                anyhow::Ok(truth)
+            });
         }
+        while let Some(part) = workers.join_next().await {
+            truth.add(part??);
+        }
+        Ok(truth)
     }
 
     pub fn needs_tokens(&self) -> bool {
         self.0.accounts.is_some()
     }
 
-    /// Has two phones ask for the same account's tokens, and fails unless the issuer turns the second away.
+    /// Has a new phone ask for the first phone's tokens, and fails unless the issuer turns it away.
     pub async fn double_dip(&self) -> Result<()> {
-        let (shared, account) = (&self.0, self.0.accounts_used.fetch_add(1, Relaxed));
-        shared.fetch_tokens(&mut shared.first.clone(), account).await?;
-        let second = shared.fetch_tokens(&mut shared.first.clone(), account).await;
+        let mut twin = Phone::open(self.0.config.clone(), MemoryStorage::default())?;
+        let second = self.0.fetch_tokens(&mut twin, 0, &mut None).await;
         ensure!(second.is_ok_and(|served| !served), "an account was not refused its second token");
         Ok(())
     }
@@ -169,7 +157,8 @@ impl Crowd {
     pub async fn refuse(&self, front: &str, count: u32) -> Result<&'static str> {
         let mut reasons = BTreeSet::new();
         for number in 0..count {
-            let Life { mut phone, .. } = self.0.live(number)?;
+            let mut phone = self.0.scout.lock().await.clone();
+            self.0.app.live_a_day(&mut phone, number, self.0.clock.now())?;
             match self.0.call(&mut phone, front).await {
                 Err(refusal) if refusal.advice() == Advice::Report => reasons.insert(refusal.code()),
                 other => bail!("a phone did not see through the tampered build: {other:?}"),
@@ -181,38 +170,39 @@ impl Crowd {
 }
 
 impl Shared {
-    fn live(&self, number: u32) -> Result<Life> {
-        let (mut phone, mut dice) = (self.first.clone(), rand::rng());
-        let (region, _) = *REGIONS.choose_weighted(&mut dice, |(_, weight)| *weight)?;
-        phone.describe(Columns::default().name("region", region))?;
-        phone.name_domains(true)?;
-        let version = VERSIONS[number as usize % VERSIONS.len()];
-        let model =
-            phone.load_model(version, |_, hash| self.downloads.get(hash).map(|file| file.to_vec()))?;
-        let classifier = Classifier::from_files(model.files())?;
-        let mut warnings = 0;
-        for _ in 0..LINKS_A_DAY {
-            let link = links::random(&mut dice, SCAM_SHARE);
-            if classifier.warns(&link.url).is_some() {
-                let likely = if link.is_scam { Action::Blocked } else { Action::Trusted };
-                let actions = [likely, likely, likely, Action::Reported, Action::None];
-                let columns = Columns::default()
-                    .integer("model_version", model.version().into())
-                    .domain("link_domain", &link.url);
-                phone.record(Warning { columns, action: *actions.choose(&mut dice).unwrap_or(&likely) })?;
-                warnings += 1;
-            }
+    async fn live_and_check_in<'a>(
+        &'a self,
+        number: u32,
+        lines: &mut Option<TokenLines<'a>>,
+    ) -> Result<Truth> {
+        let mut kept = self.phones[number as usize].lock().await;
+        ensure!(self.fetch_tokens(&mut kept, number, lines).await?, "the issuer refused a phone its token");
+        let mut phone = kept.clone();
+        let truth = self.app.live_a_day(&mut phone, number, self.clock.now())?;
+        match self.call(&mut phone, &self.front).await? {
+            Outcome::Answered { verdict: Verdict::Saved, .. } => Ok(truth),
+            other => bail!("a phone's upload was not saved: {other:?}"),
         }
-        Ok(Life { phone, region, version, warnings })
     }
 
-    /// Gets tokens for today and the coming days, if uploads need them. False if the account has had them already.
-    async fn fetch_tokens(&self, phone: &mut Phone<MemoryStorage>, account: u64) -> Result<bool> {
+    /// Gets any tokens that are due, if uploads need them. False if the account has had them already.
+    async fn fetch_tokens<'a>(
+        &'a self,
+        phone: &mut Phone<MemoryStorage>,
+        account: u32,
+        lines: &mut Option<TokenLines<'a>>,
+    ) -> Result<bool> {
         let Some(accounts) = &self.accounts else { return Ok(true) };
         let deadline = Instant::now() + GIVE_UP_AFTER;
         loop {
-            match self.try_for_tokens(phone, accounts, account).await {
+            let line = |address| self.dialer.line(address, TIMEOUT);
+            let open = lines.get_or_insert_with(|| TokenLines {
+                front: line(&self.front),
+                issuer: line(&accounts.issuer),
+            });
+            match self.try_for_tokens(phone, accounts, account, open).await {
                 Err(why) if why.advice() == Advice::Retry && Instant::now() < deadline => {
+                    *lines = None;
                     sleep(RETRY_AFTER).await
                 }
                 outcome => return outcome.context("a phone got no token"),
@@ -224,18 +214,28 @@ impl Shared {
         &self,
         phone: &mut Phone<MemoryStorage>,
         accounts: &Accounts,
-        account: u64,
+        account: u32,
+        TokenLines { front, issuer }: &mut TokenLines<'_>,
     ) -> Result<bool, Refusal> {
-        let (mut front, mut issuer) =
-            (self.dialer.line(&self.front, TIMEOUT), self.dialer.line(&accounts.issuer, TIMEOUT));
-        let mut step = phone.fetch_tokens(self.clock.now())?;
+        let now = self.clock.now();
+        if phone.checkpoint().is_some()
+            && (Slot::at(now).day().0 + account).is_multiple_of(REFRESH_AFTER_DAYS)
+        {
+            let step = phone.refresh(now)?;
+            front.carry(phone, step).await?;
+        }
+        let mut step = phone.fetch_tokens(now)?;
         while let Step::Send(requests) = step {
             let mut responses = Vec::new();
             for request in requests {
                 let reply = match request.to {
                     Destination::Issuer => {
                         issuer
-                            .call(accounts.call(account, request.path, request.body.unwrap_or_default()))
+                            .call(accounts.call(
+                                account.into(),
+                                request.path,
+                                request.body.unwrap_or_default(),
+                            ))
                             .await
                     }
                     _ => front.call(request.into()).await,
@@ -262,19 +262,5 @@ impl Shared {
                 outcome => return outcome,
             }
         }
-    }
-}
-
-impl Truth {
-    /// What the charted job would release if it added no noise.
-    pub fn warnings(&self, region: &'static str, version: u32) -> u64 {
-        self.warnings.get(&(region, version)).copied().unwrap_or_default()
-    }
-
-    fn add(&mut self, life: &Life) {
-        self.phones += 1;
-        self.warned += u64::from(life.warnings > 0);
-        *self.warnings.entry((life.region, life.version)).or_default() +=
-            life.warnings.min(MOST_WARNINGS_COUNTED);
     }
 }

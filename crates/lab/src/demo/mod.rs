@@ -1,41 +1,54 @@
-//! `tally demo`: a day in the life of a real cluster. This file tells the story, and checks each thing that it
-//! says before saying it.
+//! `tally demo`: some days in the life of a real cluster, which then goes on as a sandbox. This file tells the story, and
+//! checks each thing that it says before saying it.
 
+mod app;
 mod chart;
 mod cheat;
 mod crowd;
+mod days;
 mod screen;
 mod stage;
 
-use std::{env, time::Instant};
+use std::{env, thread::available_parallelism, time::Instant};
 
 use anyhow::{Result, ensure};
 use console::style;
 use deployment::{Binaries, Shape};
 use front::api::ReleaseReport;
-use protocol::{GroupId, Hash};
+use indicatif::ProgressBar;
+use protocol::{Day, GroupId, Hash, Slots};
+use query::Fleet;
 use tempfile::TempDir;
 use transport::Bytes;
 
 use self::{
+    app::Truth,
     cheat::Cheat,
-    crowd::{Crowd, Truth},
+    crowd::Crowd,
     screen::{aside, done, grouped, heading},
     stage::{Stage, patiently},
 };
 use crate::{door::Door, output::say, switch::Switch};
 
-/// Phones that check in once the leader is dead, and phones that are shown the tampered build.
+/// Phones that are shown the tampered build.
 const ENCORE_PHONES: u32 = 200;
+/// The story's clock moves by this many hours at a time, which is quicker than by one.
+const STEP_HOURS: u32 = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
     /// Stop the cluster at the end, without waiting for Ctrl-C
     #[arg(long)]
     exit: bool,
-    /// How many phones check in during the day
-    #[arg(long, default_value_t = 20_000, value_name = "N")]
-    phones: u32,
+    /// Stop the phones and the clock at the end, and leave the cluster up
+    #[arg(long, conflicts_with = "exit")]
+    freeze: bool,
+    /// How many phones check in each day [default: 5,000 for each core, from 15,000 to 40,000]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(100..=1_000_000))]
+    phones: Option<u32>,
+    /// How many days the story lasts
+    #[arg(long, default_value_t = 4, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=27))]
+    days: u32,
     /// Whether phones go through a relay
     #[arg(long, default_value = "on")]
     relay: Switch,
@@ -44,7 +57,7 @@ pub struct Args {
     tokens: Switch,
 }
 
-/// The day's warnings, as an engineer reads them and as the ledger's entry names them.
+/// The last day's warnings, as an engineer reads them and as the ledger's entry names them.
 struct Numbers {
     report: ReleaseReport,
     raw: Bytes,
@@ -71,24 +84,32 @@ async fn story(args: &Args, folder: &TempDir) -> Result<()> {
         style("Tally").bold()
     );
     let (stage, crowd) = set_up(args, folder).await?;
-    let truth = live_a_day(&stage, &crowd, args.phones).await?;
-    let numbers = show_numbers(&stage, &truth).await?;
+    let last_day = Day(stage.first_day.0 + args.days - 1);
+    let truth = live_the_days(&stage, &crowd, last_day).await?;
+    let numbers = show_numbers(&stage, &crowd, last_day, &truth).await?;
     kill_the_leader(&stage, &crowd, &numbers).await?;
     offer_a_tampered_build(&stage, &crowd).await?;
-    if !args.exit {
-        let door = Door::open(stage.deployment(), 0).await?;
-        say!("\n{} This link signs you in:\n\n   {}", style("See it in the console.").bold(), door.link);
-        suggest_commands(&stage)?;
-        door.show_in_browser();
+    if args.exit {
+        return Ok(());
+    }
+    let door = Door::with_banner(stage.deployment(), 0, Some(banner(&truth, args.freeze))).await?;
+    say!("\n{} This link signs you in:\n\n   {}", style("See it in the console.").bold(), door.link);
+    if !args.freeze {
+        say!("\nThe phones keep checking in, and a day takes a minute at most. Write a job of your own");
+        say!("under Jobs, and its chart will begin within a minute.");
+    }
+    suggest_commands(&stage)?;
+    door.show_in_browser();
+    if args.freeze {
         std::future::pending::<()>().await;
     }
-    Ok(())
+    match days::keep_going(&stage, &crowd, last_day.slots().end.plus(2)).await? {}
 }
 
 async fn set_up(args: &Args, folder: &TempDir) -> Result<(Stage, Crowd)> {
     heading(1, "A cluster starts");
     let shape = Shape { tokens: args.tokens.is_on(), relays: args.relay.is_on().into(), ..Shape::default() };
-    let stage = screen::during("starting", Stage::start(folder.path(), shape)).await?;
+    let stage = screen::during("starting", Stage::start(folder.path(), shape, args.days + 1)).await?;
     done("3 aggregators on emulated chips, 3 ledger replicas, 4 witnesses and a front");
     if shape.tokens {
         done("An issuer, which gives each account an anonymous token for one upload a day");
@@ -96,9 +117,11 @@ async fn set_up(args: &Args, folder: &TempDir) -> Result<(Stage, Crowd)> {
     if args.relay.is_on() {
         done("A relay stands before the front, which never learns a phone's address");
     }
+    let cores = available_parallelism().map_or(1, usize::from);
+    let phones = args.phones.unwrap_or(5_000 * cores.clamp(3, 8) as u32);
     let crowd = screen::during("publishing", async {
         stage.publish().await?;
-        Crowd::gather(&stage).await
+        Crowd::gather(&stage, phones).await
     });
     let crowd = crowd.await?;
     done(format!(
@@ -109,19 +132,27 @@ async fn set_up(args: &Args, folder: &TempDir) -> Result<(Stage, Crowd)> {
     Ok((stage, crowd))
 }
 
-async fn live_a_day(stage: &Stage, crowd: &Crowd, phones: u32) -> Result<Truth> {
-    heading(2, &format!("{} phones live through a day", grouped(phones.into())));
+/// Returns what phones saw on the last day.
+async fn live_the_days(stage: &Stage, crowd: &Crowd, last_day: Day) -> Result<Truth> {
+    let days = last_day.0 - stage.first_day.0 + 1;
+    let length = if days == 1 { "a day".into() } else { format!("{days} days") };
+    heading(2, &format!("{} phones live through {length}", grouped(crowd.size().into())));
     aside("Each runs a scam classifier on its links, verifies the ledger and the");
-    aside("aggregators' attestation, and sends one sealed upload.");
-    let (bar, mut truth) = (screen::bar(phones), Truth::default());
-    let by = |hour| (u64::from(phones) * hour / 24) as u32;
-    for (hour, slot) in (0..).zip(stage.day.slots().iter()) {
-        bar.set_prefix(format!("{hour:02}:00"));
-        stage.begin(slot).await?;
-        crowd.check_in(by(hour)..by(hour + 1), &mut truth, &bar).await?;
+    aside("aggregators' attestation, and sends one sealed upload a day.");
+    let (bar, mut truth, mut uploads) = (screen::bar(days * crowd.size()), Truth::default(), 0);
+    for (day, number) in (stage.first_day.0..=last_day.0).map(Day).zip(1..) {
+        truth = Truth::default();
+        for hour in (0..24).step_by(STEP_HOURS as usize) {
+            bar.set_prefix(format!("day {number}, {hour:02}:00"));
+            truth.add(
+                days::live(stage, crowd, Slots::starting(day.slots().start.plus(hour), STEP_HOURS), &bar)
+                    .await?,
+            );
+        }
+        uploads += truth.phones;
     }
     bar.finish_and_clear();
-    done(format!("{} uploads saved, each with a receipt", grouped(truth.phones)));
+    done(format!("{} uploads saved, each with a receipt", grouped(uploads)));
     if crowd.needs_tokens() {
         crowd.double_dip().await?;
         done("Each spent a blind token; an account that asked for a second was refused");
@@ -129,21 +160,25 @@ async fn live_a_day(stage: &Stage, crowd: &Crowd, phones: u32) -> Result<Truth> 
     Ok(truth)
 }
 
-async fn show_numbers(stage: &Stage, truth: &Truth) -> Result<Numbers> {
-    heading(3, "The day closes, and its totals come out with noise (ε = 4)");
-    stage.end_day()?;
-    let numbers = screen::during("releasing", read_numbers(stage)).await?;
+async fn show_numbers(stage: &Stage, crowd: &Crowd, day: Day, truth: &Truth) -> Result<Numbers> {
+    heading(3, "The last day closes, and its totals come out with noise (ε = 4)");
+    let release = async {
+        // Uploads may come up to an hour late, so the day is released after one in the morning.
+        days::live(stage, crowd, Slots::starting(day.slots().end, 1), &ProgressBar::hidden()).await?;
+        stage.jump_to(day.slots().end.plus(1))?;
+        read_numbers(stage, day.slots()).await
+    };
+    let numbers = screen::during("releasing", release).await?;
     say!("\n{}\n", chart::bars(&numbers.report, truth));
-    let warned = 100 * truth.warned / truth.phones.max(1);
     aside("± and ├─┤ are 95% intervals. Only the simulator knows the true counts.");
-    aside(format!("The rate is inflated for so small a crowd: {warned}% of phones saw a warning."));
-    aside("These phones also accept smaller cohorts (k = 10) than real ones would.");
+    scaling(truth).iter().for_each(aside);
+    aside("These phones also accept a smaller threshold and more jobs than real ones would.");
     let read = async |name| {
-        let release = async || Ok(stage.reader.release(stage.job(name), stage.day.slots()).await?);
+        let release = async || Ok(stage.reader.release(stage.job(name), day.slots()).await?);
         screen::during("releasing", patiently("read the day's release", release)).await
     };
-    say!("\n{}\n", chart::overruled(&read("what-people-did").await?));
-    say!("{}\n", chart::domains(&read("new-scam-domains").await?));
+    say!("\n{}\n", chart::overruled(&read("overruled-warnings").await?));
+    say!("{}\n", chart::domains(&read("scam-domains").await?));
     aside("Nobody listed these domains. Each phone named one, and never a subdomain or a path.");
     Ok(numbers)
 }
@@ -157,12 +192,11 @@ async fn kill_the_leader(stage: &Stage, crowd: &Crowd, before: &Numbers) -> Resu
     let (old_name, new_name, seconds) = (&old.node().name, &new.node().name, killed.elapsed().as_secs_f64());
     done(format!("{old_name} is dead; {new_name} took over in {seconds:.1} s"));
 
-    let (bar, mut truth) = (screen::bar(ENCORE_PHONES), Truth::default());
-    crowd.check_in(0..ENCORE_PHONES, &mut truth, &bar).await?;
-    bar.finish_and_clear();
-    done(format!("{} more phones checked in without it", truth.phones));
+    let hour = Slots::starting(before.report.slots.end.plus(1), 1);
+    let truth = screen::during("checking in", days::live(stage, crowd, hour, &ProgressBar::hidden())).await?;
+    done(format!("{} more phones checked in without it", grouped(truth.phones)));
 
-    let after = read_numbers(stage).await?;
+    let after = read_numbers(stage, before.report.slots).await?;
     ensure!(after.raw == before.raw && after.report == before.report, "the release has changed");
     done("Asking again gives the same numbers, so nobody can average the noise away");
     say!("\n{}\n", chart::grid(&after.report));
@@ -186,21 +220,50 @@ async fn offer_a_tampered_build(stage: &Stage, crowd: &Crowd) -> Result<()> {
     Ok(())
 }
 
+/// How the demo's numbers differ from a real fleet's.
+fn scaling(truth: &Truth) -> [String; 3] {
+    let Fleet { phones, warned, .. } = Fleet::default();
+    [
+        format!(
+            "These are counts of {} phones a day, where a real fleet has {}.",
+            grouped(truth.phones),
+            grouped(phones)
+        ),
+        format!(
+            "To make up for that, {}% of them see a warning each day, in place of {}%, and",
+            100 * truth.warned / truth.phones.max(1),
+            100.0 * warned
+        ),
+        "their privacy meters start afresh each day. No count or noise is multiplied.".into(),
+    ]
+}
+
+/// What the console says at the top of every page.
+fn banner(truth: &Truth, is_frozen: bool) -> String {
+    let clock = if is_frozen { "Its clock has stopped." } else { "A day here takes a minute at most." };
+    format!("This is the demo. {clock} {}", scaling(truth).join(" "))
+}
+
 fn suggest_commands(stage: &Stage) -> Result<()> {
     let (program, here) = (Binaries::current()?.tally, env::current_dir()?);
     let tally = program.strip_prefix(&here).ok().filter(|path| path.components().count() > 1);
     let tally = tally.unwrap_or(&program).display();
     say!("\n{} Ctrl-C stops it. In another terminal, try:\n", style("The cluster is still up.").bold());
     say!("   export TALLY_DIR={}", stage.deployment().path().display());
-    for command in ["status", "job list", "release list warnings-by-region", "release get what-people-did"] {
+    for command in [
+        "status",
+        "release get overruled-warnings",
+        "job create examples/jobs/new-model-trial.sql",
+        "release get new-model-trial --wait",
+    ] {
         say!("   {tally} {command}");
     }
     say!("   {tally} audit   {}", style("# finds the operator's attempt").dim());
     Ok(())
 }
 
-async fn read_numbers(stage: &Stage) -> Result<Numbers> {
-    let (job, slots) = (stage.job("warnings-by-region"), stage.day.slots());
+async fn read_numbers(stage: &Stage, slots: Slots) -> Result<Numbers> {
+    let job = stage.job("daily-warnings");
     let read = async || {
         let (report, raw) =
             (stage.reader.release(job, slots).await?, stage.reader.raw_release(job, slots).await?);

@@ -5,22 +5,22 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use deployment::{Binaries, Cluster, Deployment, Loopback, Options, Shape, Topology, init};
 use front::api::{self, Role};
 use host::{Clock, ClockPlan, Leg, real_ms};
-use protocol::{Day, Entry, GRACE_SECONDS, Hash, Job, Slot};
+use protocol::{Day, Entry, Hash, Job, RunLength, Slot};
+use query::Schema;
 use tokio::time::sleep;
 
-use super::crowd::VERSIONS;
+use super::app::VERSIONS;
 use crate::files;
 
-const SCHEMA: &str = include_str!("jobs/schema.toml");
 const JOBS: [(&str, &str); 4] = [
-    ("warnings-by-region", include_str!("jobs/warnings-by-region.sql")),
-    ("what-people-did", include_str!("jobs/what-people-did.sql")),
-    ("phones-by-region", include_str!("jobs/phones-by-region.sql")),
-    ("new-scam-domains", include_str!("jobs/new-scam-domains.sql")),
+    ("daily-warnings", include_str!("jobs/daily-warnings.sql")),
+    ("overruled-warnings", include_str!("jobs/overruled-warnings.sql")),
+    ("phones-checking-in", include_str!("jobs/phones-checking-in.sql")),
+    ("scam-domains", include_str!("jobs/scam-domains.sql")),
 ];
 
 /// Ample for two busy cores.
@@ -34,36 +34,37 @@ pub struct Stage {
     pub cluster: Cluster,
     pub reader: api::Client,
     pub clock: Clock,
-    /// Yesterday, so that no time in the story lies in the future.
-    pub day: Day,
+    pub first_day: Day,
     pub jobs: Vec<Job>,
     plan: PathBuf,
     _loopback: Loopback,
 }
 
 impl Stage {
-    /// Starts every node, with the clock standing at the day's first midnight.
-    pub async fn start(folder: &Path, shape: Shape) -> Result<Self> {
+    /// Starts every node, with the clock standing at a midnight that is at least so many `days` ago.
+    pub async fn start(folder: &Path, shape: Shape, days: u32) -> Result<Self> {
         let (loopback, plan) = (Loopback::reserve()?, folder.join("clock.json"));
-        let day = Day(Slot::at(Clock::system().now()).day().0.saturating_sub(1));
-        let midnight = day.slots().start;
+        // On the first day of a run of days, a new phone needs one token. Towards its end, it would need two.
+        let first_day =
+            RunLength::DEFAULT.run_of(Day(Slot::at(Clock::system().now()).day().0.saturating_sub(days)));
+        let midnight = first_day.slots().start;
         ClockPlan::starting_now(midnight.time(), 0.0).write(&plan)?;
         let topology = Topology { name: "demo".into(), ..Topology::local(shape, &loopback.address()) };
         let options = Options {
             no_noise_jobs: true,
-            schema: SCHEMA.into(),
+            schema: Schema::EXAMPLE.into(),
             clock_plan: Some(plan.clone()),
             ..Options::default()
         };
         let deployment = init(&topology, folder.join("cluster"), options)?;
-        let schema = SCHEMA.parse()?;
+        let schema = Schema::EXAMPLE.parse()?;
         let compile = |(name, sql)| query::compile(name, sql, &schema, midnight);
         let stage = Self {
             reader: deployment.api(Role::Reader)?,
             cluster: Cluster::start(deployment, Binaries::current()?)?,
             clock: Clock::follow(&plan)?,
             jobs: JOBS.into_iter().map(compile).collect::<Result<_, _>>()?,
-            day,
+            first_day,
             plan,
             _loopback: loopback,
         };
@@ -78,8 +79,8 @@ impl Stage {
     pub async fn publish(&self) -> Result<()> {
         let (publisher, engineer) =
             (self.deployment().api(Role::Publisher)?, self.deployment().api(Role::Engineer)?);
-        for version in VERSIONS {
-            let files = classifier::shipped(version).context("a model is missing")?;
+        for (version, shipped) in VERSIONS.into_iter().zip(1..) {
+            let files = classifier::shipped(shipped).context("a model is missing")?;
             patiently("publish a model", async || {
                 Ok(publisher.publish_model(version, files.clone()).await?)
             })
@@ -90,25 +91,6 @@ impl Stage {
         }
         patiently("publish the build", async || self.cluster.publish_build("demo").await).await?;
         self.cluster.wait_for_offer(PATIENCE).await
-    }
-
-    /// Moves the clock to `slot`, where it stays until it is moved again, and waits for the witnesses to say so.
-    /// The day thus goes as fast as the machine can take it.
-    pub async fn begin(&self, slot: Slot) -> Result<()> {
-        self.jump(slot.time(), 0.0)?;
-        let witnessed = async || {
-            ensure!(
-                self.reader.time().await?.witnessed_time >= slot.time(),
-                "the witnesses' time stands still"
-            );
-            Ok(())
-        };
-        patiently("begin the next hour", witnessed).await
-    }
-
-    /// Moves the clock past the day's grace. From there it goes on at the usual pace.
-    pub fn end_day(&self) -> Result<()> {
-        self.jump(self.day.slots().end.time() + GRACE_SECONDS, 1.0)
     }
 
     pub fn deployment(&self) -> &Deployment {
@@ -131,12 +113,14 @@ impl Stage {
             .id()
     }
 
-    fn jump(&self, protocol_s: u64, then_speed: f64) -> Result<()> {
+    /// Moves the clock into `slot`, where it stays until it is moved again.
+    pub fn jump_to(&self, slot: Slot) -> Result<()> {
+        let protocol_s = slot.time();
         let rush = Leg { from_real_ms: real_ms(), protocol_s, speed: RUSH_SPEED as f64 };
         let then = Leg {
             from_real_ms: rush.from_real_ms + 1000 * RUSH_SECONDS,
             protocol_s: protocol_s + RUSH_SPEED * RUSH_SECONDS,
-            speed: then_speed,
+            speed: 0.0,
         };
         ClockPlan { legs: vec![rush, then], error_s: 0 }.write(&self.plan)
     }

@@ -1,0 +1,130 @@
+//! The app on the demo's phones: a real classifier that reads made-up links, and records what `examples/schema.toml`
+//! describes. What the classifier does not decide, such as a phone's region, is drawn from that schema's guesses.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use classifier::{Classifier, links};
+use phone::{Action, Columns, Event, MemoryStorage, Phone, Value, Warning};
+use protocol::{Day, Slot};
+use query::{DrawnRow, Fleet, Schema};
+use question::{Row, WARNINGS};
+use rand::{Rng, RngExt, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+
+/// The two models that are compared. The example jobs expect these numbers, so `models/1` and `models/2` are published
+/// under them.
+pub const VERSIONS: [u32; 2] = [3, 4];
+
+/// The phones live in the schema's first so many regions, or else their numbers would be spread too thin to release.
+const REGIONS: u64 = 12;
+/// One phone in so many lives in this region instead, which shows what happens to a cohort that is too small.
+pub const SMALL_REGION: (&str, u32) = ("VA", 4999);
+
+/// It is also the bound of the job that the story charts, so that job's bound cuts nothing.
+const LINKS_A_DAY: usize = 6;
+/// On an ordinary day. It is far above life, or a fleet this small would have little to release.
+const SCAM_SHARE: f64 = 0.4;
+/// The share of scams that belong to one large campaign, on a few domains.
+const CAMPAIGN_SHARE: f64 = 0.25;
+/// The chance that the user reports a scam which the classifier missed.
+const REPORTS_UNWARNED: f64 = 0.3;
+
+pub struct App {
+    guesses: query::Crowd,
+    models: BTreeMap<u32, Classifier>,
+}
+
+/// What some phones really saw, which no server ever learns.
+#[derive(Default)]
+pub struct Truth {
+    pub phones: u64,
+    /// Phones that showed any warning.
+    pub warned: u64,
+    /// By region and model.
+    warnings: BTreeMap<(String, u32), u64>,
+}
+
+impl App {
+    /// `models` has a classifier for each of [`VERSIONS`].
+    pub fn new(models: BTreeMap<u32, Classifier>) -> Result<Self> {
+        let schema: Schema = Schema::EXAMPLE.parse()?;
+        Ok(Self { guesses: query::Crowd::with_commonest(REGIONS, &schema, &Fleet::default()), models })
+    }
+
+    /// Has the phone with this `number` record the 24 hours up to `now`.
+    pub fn live_a_day(&self, phone: &mut Phone<MemoryStorage>, number: u32, now: u64) -> Result<Truth> {
+        // A phone is described the same way every day, and its links are new.
+        let described = self.guesses.description(&mut SmallRng::seed_from_u64(number.into()));
+        let (version, dice) = (VERSIONS[number as usize % VERSIONS.len()], &mut rand::rng());
+        let mut description = pick(&described, &["region", "language", "platform", "app_version"]);
+        if number.is_multiple_of(SMALL_REGION.1) {
+            description = description.name("region", SMALL_REGION.0);
+        }
+        phone.describe(description.integer("model_version", version.into()))?;
+        phone.name_domains(true)?;
+
+        let mut times: Vec<_> = (0..LINKS_A_DAY).map(|_| now - dice.random_range(0..24 * 3600)).collect();
+        times.sort();
+        let events = times.into_iter().flat_map(|time| self.meet_a_link(version, time, dice));
+        let events: Vec<_> = events.collect();
+        let warnings = events.iter().filter(|event| event.table == WARNINGS).count() as u64;
+        phone.record_events(events)?;
+
+        let region =
+            phone.description().get("region").context("the example schema has no region")?.to_string();
+        let counted = BTreeMap::from([((region, version), warnings)]);
+        Ok(Truth { phones: 1, warned: (warnings > 0).into(), warnings: counted })
+    }
+
+    /// The events that follow from one link.
+    fn meet_a_link(&self, version: u32, time: u64, dice: &mut impl Rng) -> Vec<Event> {
+        let mut link = links::random(dice, scam_share(Slot::at(time).day()));
+        if link.is_scam && dice.random_bool(CAMPAIGN_SHARE) {
+            link.url = links::scam(dice, links::Scam::Parcel);
+        }
+        let drawn = self.guesses.events(&DrawnRow::default(), WARNINGS, dice);
+        let message = pick(&drawn[0], &["link_category", "sender"]);
+        let report = |warned| Event::new("scam_reports", message.clone().name("warned", warned));
+
+        let mut events = vec![Event::new("links_scanned", Columns::default())];
+        if let Some(verdict) = self.models[&version].warns(&link.url) {
+            let likely = if link.is_scam { Action::Blocked } else { Action::Trusted };
+            let action =
+                *[likely, likely, likely, Action::Reported, Action::None].choose(dice).unwrap_or(&likely);
+            let confidence = ((1000.0 * verdict.score) as i64).clamp(500, 999);
+            let columns =
+                message.clone().integer("confidence", confidence).integer("score", confidence / 100);
+            events.push(Warning { columns: columns.domain("link_domain", &link.url), action }.into());
+            events.extend((action == Action::Reported).then(|| report("yes")));
+        } else if link.is_scam && dice.random_bool(REPORTS_UNWARNED) {
+            events.push(report("no"));
+        }
+        events.into_iter().map(|event| event.at(time)).collect()
+    }
+}
+
+impl Truth {
+    /// What the charted job would release if it added no noise.
+    pub fn warnings(&self, region: &str, version: u32) -> u64 {
+        self.warnings.get(&(region.into(), version)).copied().unwrap_or_default()
+    }
+
+    pub fn add(&mut self, other: Self) {
+        self.phones += other.phones;
+        self.warned += other.warned;
+        other
+            .warnings
+            .into_iter()
+            .for_each(|(cohort, count)| *self.warnings.entry(cohort).or_default() += count);
+    }
+}
+
+/// Scams come in waves, which gives the charts something to show.
+fn scam_share(day: Day) -> f64 {
+    const WEEK: [f64; 7] = [1.0, 0.85, 0.9, 1.5, 1.2, 0.95, 0.8];
+    SCAM_SHARE * WEEK[day.0 as usize % WEEK.len()]
+}
+
+fn pick(row: &DrawnRow<'_>, columns: &[&str]) -> Columns {
+    columns.iter().filter_map(|name| Some((name, Value::clone(row.get(name)?)))).collect()
+}

@@ -1,0 +1,51 @@
+//! How the demo's time passes. The phones drive the clock: it moves to an hour, and stands still until every phone of that
+//! hour has its receipt. A slow machine therefore has longer days, and loses no upload.
+
+use std::{convert::Infallible, f64::consts::TAU, ops::Range, time::Duration};
+
+use anyhow::Result;
+use front::api::{JobState, JobSummary};
+use indicatif::ProgressBar;
+use protocol::{Slot, Slots};
+use tokio::time::{Instant, sleep_until};
+
+use super::{app::Truth, crowd::Crowd, stage::Stage};
+
+/// While nobody waits for a first result, a day takes a minute, and the machine is mostly idle.
+const UNHURRIED_HOUR: Duration = Duration::from_millis(2500);
+/// The clock runs as fast as it can until every new job has had this many releases, enough to draw a line.
+const FIRST_RELEASES: usize = 3;
+
+/// Moves the clock to the first of `hours`, and has all their phones check in then.
+pub async fn live(stage: &Stage, crowd: &Crowd, hours: Slots, bar: &ProgressBar) -> Result<Truth> {
+    stage.jump_to(hours.start)?;
+    crowd.wait_for(hours.start).await?;
+    crowd.check_in(phones_in(hours, crowd.size()), bar).await
+}
+
+/// Goes on from `hour` for ever, an hour at a time.
+pub async fn keep_going(stage: &Stage, crowd: &Crowd, mut hour: Slot) -> Result<Infallible> {
+    let is_new = |job: &JobSummary| {
+        matches!(job.state, JobState::Scheduled | JobState::Running)
+            && job.renewal_of.is_none()
+            && job.releases_charged < FIRST_RELEASES
+    };
+    loop {
+        let began = Instant::now();
+        live(stage, crowd, Slots::starting(hour, 1), &ProgressBar::hidden()).await?;
+        if !stage.reader.jobs().await.is_ok_and(|jobs| jobs.iter().any(is_new)) {
+            sleep_until(began + UNHURRIED_HOUR).await;
+        }
+        hour = hour.plus(1);
+    }
+}
+
+/// The numbers of the phones that check in during `hours`, which lie in one day. More do so by day than by night.
+pub fn phones_in(hours: Slots, phones: u32) -> Range<u32> {
+    let midnight = hours.start.day().slots().start;
+    let before = |hour: Slot| {
+        let time = f64::from(hour.0 - midnight.0) / 24.0;
+        (f64::from(phones) * (time - 0.3 * (TAU * time).sin() / TAU)).round() as u32
+    };
+    before(hours.start)..before(hours.end)
+}
