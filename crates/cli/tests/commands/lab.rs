@@ -21,6 +21,7 @@ fn the_production_binary_links_no_simulator_attacker_or_judge() {
         assert!(by_lab.contains(&name), "tally-lab no longer has a crate called {name}");
         assert!(!by_tally.contains(&name), "tally links {name}");
     }
+    assert!(!by_tally.contains(&"simulator".into()), "tally links the deterministic simulator");
 }
 
 #[test]
