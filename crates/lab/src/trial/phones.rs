@@ -200,7 +200,7 @@ fn percentiles(job: &Job, question: &Question) -> Vec<(usize, Expr)> {
         Formula::Percentile { buckets, .. } => {
             tested(question.select.get(&job.counters[buckets.first()? - 1].name)?)
         }
-        Formula::Ratio { .. } => None,
+        _ => None,
     };
     Notes::of(job).measures.iter().enumerate().filter_map(|(at, it)| Some((at, of(&it.formula)?))).collect()
 }

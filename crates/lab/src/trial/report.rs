@@ -163,6 +163,10 @@ impl Report {
             report.sort_by_size();
         }
         report.notes = words::notes(&report);
+        let is_hourly = labelled.measures.iter().any(|it| matches!(it.formula, Formula::Hourly { .. }));
+        if is_hourly && matches!(report.source, Source::File { .. }) {
+            report.notes.push(words::PER_HOUR_FROM_A_FILE.into());
+        }
         Ok(report)
     }
 
@@ -197,9 +201,10 @@ impl Cohort {
             Formula::Percentile { quantile, .. } => {
                 (row.measures[at], uploads.true_percentile(key, at, *quantile))
             }
-            ratio @ Formula::Ratio { .. } => {
-                (row.measures[at], query::estimate(ratio, &exact).map(|it| it.value))
-            }
+            formula => (
+                row.measures[at],
+                query::estimate(formula, &exact, release.slots, &row.labels).map(|it| it.value),
+            ),
         });
         let number =
             |(released, truth): (Option<_>, _)| Number { released: released.filter(|_| !is_withheld), truth };

@@ -6,6 +6,9 @@ use query::Interval;
 use super::report::{Cohort, Kind, Number, Report, Shares, Source};
 use crate::output::{self, period, table};
 
+pub const PER_HOUR_FROM_A_FILE: &str = "Do not rely on the columns per hour. They assume that phones upload at random times, and these \
+     phones uploaded in the hour of each day's last event.";
+
 pub fn describe(report: &Report) -> String {
     let Report { dimensions, columns, rows, cohorts_released, cohorts_withheld, .. } = report;
     let headings = columns.iter().flat_map(|column| [column.name.clone(), "true".into()]);
