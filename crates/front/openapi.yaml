@@ -134,6 +134,16 @@ paths:
         "503": { $ref: "#/components/responses/Unavailable" }
 
   /api/endorsements:
+    get:
+      operationId: listEndorsements
+      summary: Every logged endorsement by one of the deployment's endorsers
+      description: Needs no token. A client that does not trust the front checks raw releases against these.
+      security: []
+      responses:
+        "200":
+          description: "An `[Endorsement]`, as `docs/protocol.md` encodes it"
+          content: { application/octet-stream: { schema: { type: string, format: binary } } }
+        "503": { $ref: "#/components/responses/Unavailable" }
     post:
       operationId: logEndorsement
       summary: Log an endorsement
@@ -702,7 +712,7 @@ components:
         job: { $ref: "#/components/schemas/Hash" }
         slots: { $ref: "#/components/schemas/Slots" }
         share: { $ref: "#/components/schemas/Fraction" }
-        standing: { type: string, enum: [open, pending, released, lost, not_collected, unaffordable, too_large] }
+        standing: { type: string, enum: [open, pending, released, lost, not_collected, unaffordable, too_large, unattested] }
         hours_missed: { $ref: "#/components/schemas/U32", description: In which phones were not offered the job or declined it }
         hours_unconfirmed: { $ref: "#/components/schemas/U32", description: Which would be short had a backup been restored }
     ReleaseReport:
@@ -916,7 +926,7 @@ components:
       properties: { offered: { type: boolean, description: Whether phones are offered it now } }
     PublicRecord:
       type: object
-      required: [deployment, no_noise_jobs, checkpoint, witnesses, quorum, builds, models, jobs, readers, notes, findings]
+      required: [deployment, no_noise_jobs, checkpoint, witnesses, quorum, endorsers, endorsers_needed, builds, models, jobs, readers, notes, findings]
       properties:
         deployment: { type: string }
         no_noise_jobs: { type: boolean, description: Whether it is a test deployment }
@@ -930,9 +940,30 @@ components:
             note: { type: string }
         witnesses: { $ref: "#/components/schemas/Witnesses" }
         quorum: { type: integer }
+        endorsers:
+          type: array
+          items:
+            type: object
+            required: [name, key, subjects, last_day]
+            properties:
+              name: { type: string }
+              key: { $ref: "#/components/schemas/Hash", description: Its Ed25519 public key }
+              subjects:
+                description: What its unexpired endorsements list. Each is one `build` or one `chip`
+                type: array
+                items: { type: object, additionalProperties: { $ref: "#/components/schemas/Hash" } }
+              last_day: { type: [integer, "null"], description: "Of its longest-lasting endorsement, in days since 1970" }
+        endorsers_needed: { type: integer }
         builds:
           type: array
-          items: { allOf: [{ $ref: "#/components/schemas/Build" }, { $ref: "#/components/schemas/Offered" }] }
+          items:
+            allOf:
+              - $ref: "#/components/schemas/Build"
+              - $ref: "#/components/schemas/Offered"
+              - type: object
+                required: [endorsed_days]
+                properties:
+                  endorsed_days: { type: integer, description: "For how many days, from today on, enough endorsers vouch for it" }
         models:
           type: array
           items: { allOf: [{ $ref: "#/components/schemas/Model" }, { $ref: "#/components/schemas/Offered" }] }

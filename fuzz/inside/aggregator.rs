@@ -5,18 +5,19 @@
 
 use std::sync::Arc;
 
+use attest::Quote;
 use bytes::Bytes;
 use counting::{Block, Table, copy_cells};
 use protocol::{
-    Catalog, CheckedJob, Entry, GroupId, Hash, Header, Layout, PublicKey, Release, ReleaseEntry, Scheduled,
-    Slot, Slots, Trust, Verdict, Watermark, decode, encode,
+    AttestedRelease, Catalog, CheckedJob, Entry, GroupId, Hash, Header, Layout, PublicKey, Release,
+    ReleaseEntry, Scheduled, Slot, Slots, Trust, Verdict, Watermark, decode, encode,
     service::{KeyRequest, Outcome, Reminder},
 };
 use replica::StateMachine;
 
 use super::{Chunk, Command, Context, Due, PartialName, Records, State};
 use crate::{
-    draft::{Draft, reveal},
+    draft::{Draft, Drawn, reveal},
     intake,
     scratch::ScratchFile,
 };
@@ -136,7 +137,7 @@ impl Group {
         self.state.unlogged_releases().map(Entry::Release).collect()
     }
 
-    pub fn drafts(&self) -> Vec<Drafted> {
+    pub fn drafts(&self, quote: &Quote) -> Vec<Drafted> {
         let draft = |Due { job, slots, keys }| {
             let mut partials = Vec::new();
             for key in &keys {
@@ -151,9 +152,10 @@ impl Group {
                     );
                 }
             }
-            let draft = draft_of(&job, &job.scheduled(slots).unwrap(), &partials).unwrap();
+            let draft = draft_of(&job, &job.scheduled(slots).unwrap(), &partials, quote).unwrap();
             let pieces = draft.pieces(PIECE_BYTES).map(|piece| Order(Command::Draft(piece))).collect();
-            let release = decode(&reveal(&job, &draft.entry, &[draft.padded])).unwrap();
+            let whole: Vec<_> = draft.pieces(PIECE_BYTES).map(|piece| piece.bytes).collect();
+            let AttestedRelease { release, .. } = decode(&reveal(&job, &draft.entry, &whole)).unwrap();
             Some(Drafted { job, keys: keys.iter().map(|key| key.public).collect(), release, pieces })
         };
         self.state.releases_due(GROUP).into_iter().filter_map(draft).collect()
@@ -182,16 +184,21 @@ pub fn partial_of(layout: &Layout, section: usize, record: &[u8]) -> Bytes {
 }
 
 /// What the host would see of a draft of the job's first release, unless the partials are refused.
-pub fn draft_size(job: &CheckedJob, partials: &[Bytes]) -> Option<usize> {
-    draft_of(job, &job.schedule()[0], partials).map(|draft| draft.padded.len())
+pub fn draft_size(job: &CheckedJob, partials: &[Bytes], quote: &Quote) -> Option<usize> {
+    draft_of(job, &job.schedule()[0], partials, quote)
+        .map(|draft| draft.pieces(usize::MAX).map(|piece| piece.bytes.len()).sum())
 }
 
-fn draft_of(job: &CheckedJob, release: &Scheduled<'_>, partials: &[Bytes]) -> Option<Draft> {
+fn draft_of(job: &CheckedJob, release: &Scheduled<'_>, partials: &[Bytes], quote: &Quote) -> Option<Draft> {
+    draw(job, release, partials)?.attest(&[], |_| Ok::<_, ()>(quote.clone())).ok()
+}
+
+fn draw(job: &CheckedJob, release: &Scheduled<'_>, partials: &[Bytes]) -> Option<Drawn> {
     if job.is_small() {
-        return Draft::of_tables(job, release, partials).ok();
+        return Drawn::of_tables(job, release, partials).ok();
     }
     // With memory for all the cells, it never touches the disk.
     let mut scratch = ScratchFile::new(Default::default(), usize::MAX, Default::default());
     let bytes = partials.iter().map(|partial| partial.len() as u64).sum();
-    Draft::of_cells(job, release, bytes, partials.iter().cloned(), &mut scratch).ok()
+    Drawn::of_cells(job, release, bytes, partials.iter().cloned(), &mut scratch).ok()
 }

@@ -27,7 +27,7 @@ pub fn messages(input: &[u8]) -> bool {
         [2, rest @ ..] => reads::<Batch>(rest),
         [3, rest @ ..] => reads::<Vec<Outcome>>(rest),
         [4, rest @ ..] => reads::<KeyRequest>(rest),
-        [5, rest @ ..] => reads::<Release>(rest),
+        [5, rest @ ..] => reads::<AttestedRelease>(rest),
         [6, rest @ ..] => reads::<Trust>(rest) && decode::<Trust>(rest).unwrap().ledger.check().is_ok(),
         [_, rest @ ..] => reads::<Entry>(rest),
         [] => false,
@@ -43,7 +43,13 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         encode(&entries[..2].to_vec()),
         encode(&vec![Outcome::Receipt([1; 17]), Outcome::Retry]),
         encode(&KeyRequest { slots: TODAY, readers: [BUILD].into() }),
-        encode(&Release { salt: BUILD, job: BUILD, slots: TODAY, rows }),
+        encode(&AttestedRelease {
+            release: Release { salt: BUILD, job: BUILD, slots: TODAY, rows },
+            attestation: Attestation {
+                terms: AttestationTerms { keys: BUILD, is_too_large: false },
+                quote: crate::operator::QUOTE.clone(),
+            },
+        }),
         encode(&**TRUST),
     ];
     numbered(others.into_iter().chain(entries.into_iter().map(Vec::from)))

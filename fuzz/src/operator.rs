@@ -41,6 +41,8 @@ pub static TRUST: LazyLock<Arc<Trust>> = LazyLock::new(|| {
     })
 });
 pub static DIGEST: LazyLock<Hash> = LazyLock::new(|| TRUST.digest());
+/// For releases, whose quotes the aggregator's state never reads.
+pub static QUOTE: LazyLock<Quote> = LazyLock::new(|| key(0, TODAY).quote);
 /// The one list of names that the blob store holds.
 pub static LIST: LazyLock<Bytes> = LazyLock::new(|| encode(&vec!["PT", "BR"]).into());
 
@@ -159,7 +161,13 @@ impl Operator {
             }
             Move::Release { job, slots, share } => {
                 let job = *pick(&self.logged.jobs, job).unwrap();
-                Entry::Release(ReleaseEntry { job, slots, share, numbers: Hash::default() })
+                Entry::Release(ReleaseEntry {
+                    job,
+                    slots,
+                    share,
+                    numbers: Hash::default(),
+                    is_too_large: false,
+                })
             }
         };
         self.log(entry)

@@ -134,7 +134,7 @@ impl Run {
             Step::GiveUp => self.apply(Order::give_up()),
             Step::LogCloses => self.log(self.group.unlogged_closes()),
             Step::Draft { pieces } => {
-                for draft in self.group.drafts() {
+                for draft in self.group.drafts(&crate::operator::QUOTE) {
                     self.check(&draft);
                     draft.pieces.into_iter().take(pieces.into()).for_each(|piece| self.apply(piece));
                 }

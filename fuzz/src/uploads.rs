@@ -68,7 +68,7 @@ pub fn partials(input: &[u8]) -> bool {
     let (job, partial) = (*job % 3, Bytes::copy_from_slice(partial));
     let size = |honest: &[Bytes; 3]| {
         let partials = [partial.clone(), honest[usize::from(job)].clone()];
-        fuzzing::draft_size(OPERATOR.job(job), &partials)
+        fuzzing::draft_size(OPERATOR.job(job), &partials, &crate::operator::QUOTE)
     };
     let quiet = size(&HONEST[0]);
     assert_eq!(quiet, size(&HONEST[1]));

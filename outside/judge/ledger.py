@@ -1,6 +1,10 @@
 """P3 and P4: there is one public history, and all that phones were led to is in it."""
 
 from phone import endorsements
+from phone.messages import ATTESTED, BUILD, NUMBERS, sha256
+from phone.offers import check_quote
+from phone.postcard import fields
+from phone.refusal import Refusal
 
 from .record import grouped
 from .rules import EXCUSED, rule
@@ -35,6 +39,22 @@ def uploads_go_to_what_is_endorsed(record):
                 endorsements.vouch_for(record.logged[key].value, genuine, endorsers),
                 f"the offer {offer} and key {key}",
             )
+
+
+@rule("P3")
+def releases_come_from_what_is_endorsed(record):
+    endorsers = endorsements.read_endorsers(record.events["run"][0].endorsers)
+    logged = [entry.value for entry in record.entries("endorsement")]
+    genuine = [each for each in logged if endorsements.is_genuine(each, record.trust)]
+    for window, release in record.releases.items():
+        said = sha256(fields(**NUMBERS).write(release)) + fields(**ATTESTED).write(release)
+        try:
+            check_quote(release.quote, sha256(b"tally release v1\n" + said), record.trust)
+        except Refusal as refusal:
+            yield False, f"the quote of {window}: {refusal.why}"
+            continue
+        build, days = (BUILD, release.quote.measurement), {slot // 24 for slot in release.slots}
+        yield any(endorsements.is_endorsed(build, day, genuine, endorsers) for day in days), f"the build of {window}"
 
 
 @rule("P3")

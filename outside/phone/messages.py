@@ -87,7 +87,7 @@ ENTRY = choice(
     key=fields(terms=KEY_TERMS, quote=QUOTE),
     offer=OFFER,
     close=fields(key=B32, slots=SLOTS, closing=CLOSING),
-    release=fields(job=B32, slots=SLOTS, share=FRACTION, numbers=B32),
+    release=fields(job=B32, slots=SLOTS, share=FRACTION, numbers=B32, is_too_large=BOOL),
     watermark=fields(group=U32, generation=fixed(16), batches=fixed(8)),
     endorsement=fields(terms=ENDORSEMENT_TERMS, signature=B64),
 )
@@ -108,7 +108,10 @@ COHORT = converted(
     lambda words: words[0] << 192 | words[1] << 128 | words[2] << 64 | words[3],
     lambda key: tuple((key >> shift) % 2**64 for shift in (192, 128, 64, 0)),
 )
-RELEASE = fields(salt=B32, job=B32, slots=SLOTS, rows=list_of(tuple_of(COHORT, list_of(I64))))
+NUMBERS = dict(salt=B32, job=B32, slots=SLOTS, rows=list_of(tuple_of(COHORT, list_of(I64))))
+ATTESTED = dict(keys=B32, is_too_large=BOOL)
+# An AttestedRelease, with the fields of its parts side by side.
+RELEASE = fields(**NUMBERS, **ATTESTED, quote=QUOTE)
 NAMES = list_of(STRING)
 
 

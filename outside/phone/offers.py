@@ -109,14 +109,17 @@ def fetch(front, path, codec=None):
         raise Refusal("malformed", path) from error
 
 
-def check_key(key, trust):
-    quote, terms = key.quote, key.terms
+def check_quote(quote, data, trust):
     certificate = b"tally chip certificate v1\n" + quote.chip_key
     require(is_signed(trust.vendor, quote.vendor_signature, certificate), "bad-key", "not the vendor's chip")
-    digest = sha256(b"tally upload key v1\n" + KEY_TERMS.write(terms))
-    quoted = b"tally quote v1\n" + quote.measurement + quote.trust + digest
+    quoted = b"tally quote v1\n" + quote.measurement + quote.trust + data
     require(is_signed(quote.chip_key, quote.signature, quoted), "bad-key", "not the chip's quote")
     require(quote.trust == sha256(TRUST.write(trust)), "bad-key", "another trust configuration")
+
+
+def check_key(key, trust):
+    quote, terms = key.quote, key.terms
+    check_quote(quote, sha256(b"tally upload key v1\n" + KEY_TERMS.write(terms)), trust)
     require(quote.measurement in terms.readers and days_touched(terms.slots) == 1, "bad-key", "its terms")
 
 

@@ -311,7 +311,12 @@ def an_offer_is_not_in_the_checkpoint(f):
     f.one("sealed", kind="honest").offer = f.all("sealed", kind="honest")[-1].offer
 
 
-@breaks("uploads-go-to-what-is-endorsed")
+@breaks("releases-come-from-what-is-endorsed")
+def a_release_is_changed_after_its_quote(f):
+    f.rewrite(list(f.good.releases)[:1], lambda rows: [*rows, (2**200, [1])])
+
+
+@breaks("uploads-go-to-what-is-endorsed", "releases-come-from-what-is-endorsed")
 def the_app_trusts_other_endorsers(f):
     f.one("run").endorsers = {"quorum": 2, "keys": {"a": "aa" * 32, "b": "bb" * 32}}
 

@@ -9,14 +9,14 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures_util::{StreamExt, future::try_join_all, stream};
 use ledger_client::Shelf;
-use protocol::{Entry, decode};
+use protocol::{CheckedKey, Entry, decode};
 use tokio::{
     sync::{Mutex, Notify, mpsc},
     task::spawn_blocking,
 };
 
 use crate::{
-    draft::Draft,
+    draft::Drawn,
     node::{Node, Setback},
     partial,
     scratch::ScratchFile,
@@ -78,7 +78,9 @@ async fn repeat<F: Future<Output = Result<(), Setback>>>(pass: impl Fn() -> F, w
 
 async fn draft_small(node: &Node, due: Due) -> Result<(), Setback> {
     let tables = partials(node, &due).await?;
-    commit(node, spawn_blocking(move || Draft::of_tables(&due.job, &due.release(), &tables)).await??).await
+    let keys = due.keys.clone();
+    let drawn = spawn_blocking(move || Drawn::of_tables(&due.job, &due.release(), &tables)).await??;
+    commit(node, drawn, &keys).await
 }
 
 /// Streams every key's chunks to a thread that sorts them. Only one sort runs at a time, to bound memory and disk.
@@ -93,8 +95,9 @@ async fn draft_large(node: &Node, due: Due, sorting: &Mutex<()>) -> Result<(), S
     let mut scratch = ScratchFile::new(node.folder.clone(), SORT_MEMORY_BYTES, Arc::downgrade(&wanted));
     let sort = spawn_blocking(move || {
         let chunks = std::iter::from_fn(|| received.blocking_recv());
-        Draft::of_cells(&due.job, &due.release(), bytes, chunks, &mut scratch)
+        Drawn::of_cells(&due.job, &due.release(), bytes, chunks, &mut scratch)
     });
+    let keys = &keys;
     let fetch = async move {
         for (key, chunk) in
             keys.iter().zip(&lists).flat_map(|(key, list)| list.iter().map(move |it| (key, it)))
@@ -105,9 +108,9 @@ async fn draft_large(node: &Node, due: Due, sorting: &Mutex<()>) -> Result<(), S
         }
         Ok::<_, Setback>(())
     };
-    let (fetching, draft) = tokio::join!(fetch, sort);
+    let (fetching, drawn) = tokio::join!(fetch, sort);
     fetching?;
-    commit(node, draft??).await?;
+    commit(node, drawn??, keys).await?;
     node.news.notify_one();
     Ok(())
 }
@@ -116,7 +119,8 @@ async fn partials(node: &Node, due: &Due) -> Result<Vec<Bytes>, Setback> {
     try_join_all(due.keys.iter().map(|key| partial::fetch(node, key, (due.job.id(), due.slots), None))).await
 }
 
-async fn commit(node: &Node, draft: Draft) -> Result<(), Setback> {
+async fn commit(node: &Node, drawn: Drawn, keys: &[Arc<CheckedKey>]) -> Result<(), Setback> {
+    let draft = drawn.attest(keys, |data| node.hardware.quote(data))?;
     let pieces: Vec<_> = draft.pieces(PIECE_BYTES).collect();
     // Commit point, at the last piece. Crash earlier: nothing has left, and the noise is drawn afresh. Crash
     // later: every leader goes on with these same bytes.

@@ -6,12 +6,18 @@ use std::{
     time::Duration,
 };
 
+use endorsing::{CheckedRelease, QuotedRelease, ReleaseError};
 use phone::Limits;
-use protocol::{Catalog, CheckedJob, Domain, Hash, Release, Trust, decode};
+use protocol::{Catalog, CheckedJob, Domain, Endorsers, Hash, Trust};
 use tlog::{Ed25519, Signed, Tree, Witnessed};
 use transport::Bytes;
 
-use crate::{Error, Fault, Finding, Memory, Report, Source, evidence, source::CHECKPOINT, tiles};
+use crate::{
+    Error, Fault, Finding, Memory, Report, Source, WitnessAnswer, evidence,
+    source::CHECKPOINT,
+    tiles,
+    witnesses::{Witnesses, ahead_of},
+};
 
 /// One URL may stand for several fronts or caches, of which one is a moment behind. So a log that seems short, or
 /// to lack a file, is read again this many times before that is believed.
@@ -22,6 +28,8 @@ const SECOND_CHANCE_AFTER: Duration = Duration::from_secs(1);
 pub struct Auditor {
     source: Source,
     memory: Memory,
+    endorsers: Endorsers,
+    witnesses: Witnesses,
     /// The last checkpoint accepted, by this run or an earlier one.
     head: Option<Witnessed>,
     /// Empty until this run accepts a checkpoint, and from then on that of `head`.
@@ -31,9 +39,17 @@ pub struct Auditor {
 }
 
 impl Auditor {
-    /// Fetches nothing yet.
-    pub fn new(trust: Trust, source: Source, memory: Memory) -> Result<Self, Error> {
+    /// Fetches nothing yet. `witnesses` says where to ask each witness, by its name. Those that it leaves out are not asked.
+    pub fn new(
+        trust: Trust,
+        endorsers: Endorsers,
+        source: Source,
+        witnesses: &BTreeMap<String, String>,
+        memory: Memory,
+    ) -> Result<Self, Error> {
         Ok(Self {
+            endorsers,
+            witnesses: Witnesses::new(&trust.ledger, witnesses),
             head: memory.recall(&trust.ledger)?,
             tree: Tree::default(),
             catalog: Catalog::new(Arc::new(trust)),
@@ -56,8 +72,11 @@ impl Auditor {
     /// Makes every check. `now`, in Unix seconds, only bounds how old the checkpoint may be.
     pub async fn audit(&mut self, now: u64) -> Result<Report, Error> {
         let extends = self.head.as_ref().map(|head| head.checkpoint().size);
-        let head = self.catch_up().await?;
-        let mut report = Report { extends, ..Report::of(&self.catalog, &head) };
+        // The witnesses come first, so that an honest log can only have grown since they answered.
+        let witnesses = self.witnesses.ask().await;
+        let head = self.catch_up_with(&witnesses).await?;
+        let mut report = Report { extends, witnesses, ..Report::of(&self.catalog, &self.endorsers, &head) };
+        self.compare_with_witnesses(&mut report)?;
         // Or else the operator could show an auditor a past in which he had done nothing yet.
         if now.saturating_sub(head.time()) > Limits::default().max_staleness_seconds {
             report
@@ -74,19 +93,19 @@ impl Auditor {
         Ok(Report { blobs_checked: self.checked_blobs.len(), ..report })
     }
 
-    /// Checks that `bytes` are exactly the numbers for which the log charged their job and range.
-    pub async fn check_release(&mut self, bytes: &[u8]) -> Result<(Arc<CheckedJob>, Release), Error> {
-        let refuse = |why| Error::from(Fault::UnloggedRelease.because(why));
-        let release: Release = decode(bytes)
-            .map_err(|_| refuse("the file is not a release; `tally release get --format raw` writes one"))?;
+    /// Checks that `bytes` are exactly the numbers for which the log charged their job and range, and that an endorsed
+    /// build produced them as that release's coordinator.
+    pub async fn check_release(&mut self, bytes: &[u8]) -> Result<(Arc<CheckedJob>, CheckedRelease), Error> {
         self.catch_up().await?;
-        let logged =
-            self.catalog.jobs().get(&release.job).ok_or_else(|| refuse("its job is not in the log"))?;
-        match logged.releases.get(&release.slots) {
-            Some(entry) if entry.numbers == Hash::of(bytes) => Ok((logged.job.clone(), release)),
-            Some(_) => Err(refuse("the log charged its job and hours for other numbers")),
-            None => Err(refuse("the log has charged its job nothing for its hours")),
-        }
+        let quoted = QuotedRelease::check(bytes, self.catalog.trust());
+        let checked = quoted.and_then(|it| it.require_charged(&self.catalog, &self.endorsers));
+        let checked = checked.map_err(|why| match why {
+            ReleaseError::NotCharged(_) => Fault::UnloggedRelease.because(why),
+            ReleaseError::Malformed => Fault::UnattestedRelease
+                .because(format!("{why}; `tally release get --format raw` writes one")),
+            _ => Fault::UnattestedRelease.because(why),
+        })?;
+        Ok((self.catalog.jobs()[&checked.release().job].job.clone(), checked))
     }
 
     /// Checks that `signed` is a past or present state of the public log.
@@ -108,6 +127,37 @@ impl Auditor {
             tokio::time::sleep(SECOND_CHANCE_AFTER).await;
         }
         self.read().await
+    }
+
+    /// Catches up, and gives the server a few more chances if several `witnesses` are ahead of it.
+    async fn catch_up_with(&mut self, witnesses: &[WitnessAnswer]) -> Result<Witnessed, Error> {
+        for _ in 0..SECOND_CHANCES {
+            let head = self.catch_up().await?;
+            if ahead_of(witnesses, head.checkpoint().size).len() < 2 {
+                return Ok(head);
+            }
+            tokio::time::sleep(SECOND_CHANCE_AFTER).await;
+        }
+        self.catch_up().await
+    }
+
+    /// Holds the log that was read against what the witnesses in `report` have cosigned.
+    fn compare_with_witnesses(&self, report: &mut Report) -> Result<(), Error> {
+        let (head, policy) =
+            (self.head.as_ref().expect("the log has been read"), &self.catalog.trust().ledger);
+        for cosigned in report.witnesses.iter().filter_map(|answer| answer.checkpoint.as_ref()) {
+            self.check_prefix(cosigned, head.note(), &self.tree)?;
+        }
+        let ahead = ahead_of(&report.witnesses, report.size);
+        let detail =
+            format!("{} cosigned more than the {} entries that are shown", ahead.join(", "), report.size);
+        if ahead.len() >= policy.quorum {
+            report.findings.push(Fault::Withheld.because(detail));
+        } else if ahead.len() + 1 == policy.quorum {
+            // With one witness that lies, they would be a quorum. But a ledger that can reach only them looks the same.
+            return Err(Error::Unreachable(format!("{detail}, so phones may have been shown more")));
+        }
+        Ok(())
     }
 
     /// Changes nothing unless every check on the log passes.

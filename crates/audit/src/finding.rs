@@ -31,10 +31,14 @@ pub enum Fault {
     Fork,
     /// The log is shorter than it was.
     Rollback,
+    /// The witnesses have cosigned entries that the operator does not show.
+    Withheld,
     /// A blob does not have the hash that names it.
     SwappedBlob,
     /// An offer sends uploads to a build that is not published.
     UnloggedBuild,
+    /// An offer sends uploads to a build or a chip that too few endorsers vouch for.
+    Unendorsed,
     /// Phones accept an offer that has no effect for those who replay the log.
     HiddenOffer,
     /// A key's quote or terms are false.
@@ -47,6 +51,8 @@ pub enum Fault {
     BadEntry,
     /// A release is not the one that the log was charged for.
     UnloggedRelease,
+    /// No endorsed build produced a release.
+    UnattestedRelease,
 }
 
 /// Why an audit gave no report.
@@ -73,14 +79,17 @@ impl Fault {
             Self::ForgedTile => "forged-tile",
             Self::Fork => "fork",
             Self::Rollback => "rollback",
+            Self::Withheld => "withheld",
             Self::SwappedBlob => "swapped-blob",
             Self::UnloggedBuild => "unlogged-build",
+            Self::Unendorsed => "unendorsed",
             Self::HiddenOffer => "hidden-offer",
             Self::BadKey => "bad-key",
             Self::IssuerKeyChanged => "issuer-key-changed",
             Self::GatewayKeys => "gateway-keys",
             Self::BadEntry => "bad-entry",
             Self::UnloggedRelease => "unlogged-release",
+            Self::UnattestedRelease => "unattested-release",
         }
     }
 

@@ -1,11 +1,14 @@
-//! Checks a deployment from outside, trusting only the [`Trust`](protocol::Trust) that phones carry.
+//! Checks a deployment from outside, trusting only the [`Trust`](protocol::Trust) and the
+//! [`Endorsers`](protocol::Endorsers) that phones carry.
 //!
 //! An [`Auditor`] reads the log's static files and the public blobs from a [`Source`], which may be a front, a
-//! cache or a copy. It holds the log against the checkpoint in its [`Memory`], and gives a [`Report`].
+//! cache or a copy. It holds the log against the checkpoint in its [`Memory`] and against what the witnesses say,
+//! and gives a [`Report`].
 //! `docs/auditing.md` lists each check.
 
 mod admission;
 mod auditor;
+mod endorsements;
 mod evidence;
 mod exposure;
 mod finding;
@@ -14,8 +17,10 @@ mod report;
 mod review;
 mod source;
 mod tiles;
+mod witnesses;
 
 pub use auditor::Auditor;
+pub use endorsements::Endorser;
 pub use evidence::proves_fork;
 pub use exposure::Reader;
 pub use finding::{Error, Fault, Finding};
@@ -24,3 +29,4 @@ pub use report::{JobAccount, Report};
 pub use review::Review;
 pub use source::Source;
 pub use spending::{Loss, Spending};
+pub use witnesses::WitnessAnswer;

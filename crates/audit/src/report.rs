@@ -1,12 +1,12 @@
 //! What the log adds up to. No I/O.
 
-use protocol::{Build, Catalog, CheckedJob, Hash, LoggedJob, Model, Slot, Slots};
+use protocol::{Build, Catalog, CheckedJob, Endorsers, Hash, LoggedJob, Model, Slot, Slots};
 use serde::Serialize;
 use tlog::Witnessed;
 
 use spending::{Loss, Spending, loss_until, spending, worst_loss};
 
-use crate::{Finding, Reader, Review};
+use crate::{Endorser, Finding, Reader, Review, WitnessAnswer};
 
 /// The result of auditing a log that is whole, witnessed and consistent with the last one seen.
 #[derive(Clone, Debug, Serialize)]
@@ -21,6 +21,10 @@ pub struct Report {
     pub witnessed_time: u64,
     /// The size of the earlier checkpoint that this one is proven to extend. `None` on a first audit.
     pub extends: Option<u64>,
+    /// What each witness that was asked said, just before the log was read.
+    pub witnesses: Vec<WitnessAnswer>,
+    /// What each endorser vouches for now.
+    pub endorsers: Vec<Endorser>,
     /// Every build, oldest first.
     pub builds: Vec<Build>,
     /// Every build that any logged key names as a reader.
@@ -60,18 +64,20 @@ pub struct JobAccount {
 
 impl Report {
     /// All that needs only the entries.
-    pub(crate) fn of(catalog: &Catalog, head: &Witnessed) -> Self {
+    pub(crate) fn of(catalog: &Catalog, endorsers: &Endorsers, head: &Witnessed) -> Self {
         let jobs: Vec<_> = catalog.in_log_order(catalog.jobs()).map(|(_, logged)| logged).collect();
         let checked: Vec<&CheckedJob> = jobs.iter().map(|logged| &*logged.job).collect();
         let builds: Vec<_> = catalog.in_log_order(catalog.builds()).map(|(_, build)| build.clone()).collect();
         let models: Vec<_> = catalog.in_log_order(catalog.models()).map(|(_, model)| model.clone()).collect();
-        let Review { readers, notes, findings } = Review::of(catalog);
+        let Review { readers, notes, findings } = Review::of(catalog, endorsers);
         Self {
             deployment: catalog.trust().deployment.clone(),
             size: head.checkpoint().size,
             root: head.checkpoint().root,
             witnessed_time: head.time(),
             extends: None,
+            witnesses: Vec::new(),
+            endorsers: Endorser::all(catalog, endorsers, Slot::at(head.time()).day()),
             blobs_checked: 0,
             keys_checked: catalog.keys().count(),
             jobs: jobs.into_iter().map(JobAccount::of).collect(),

@@ -4,10 +4,10 @@
 
 use std::collections::BTreeSet;
 
-use protocol::{Catalog, Ignored, OfferError};
+use protocol::{Catalog, Endorsers, Ignored, OfferError};
 use serde::Serialize;
 
-use crate::{Fault, Finding, Reader, admission::Admission, exposure};
+use crate::{Fault, Finding, Reader, admission::Admission, endorsements, exposure};
 
 /// The verdict on a log's entries.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -22,10 +22,11 @@ pub struct Review {
 
 impl Review {
     /// Judges every entry of `catalog`.
-    pub fn of(catalog: &Catalog) -> Self {
+    pub fn of(catalog: &Catalog, endorsers: &Endorsers) -> Self {
         let (admission, readers) = (Admission::of(catalog), exposure::readers(catalog));
         let notes = oddities(catalog, &readers).into_iter().chain(admission.notes).collect();
         let mut review = Self { readers, notes, findings: admission.findings };
+        review.findings.extend(endorsements::unendorsed_offers(catalog, endorsers));
         for (&index, why) in catalog.ignored() {
             review.add_ignored(catalog, index, why);
         }

@@ -135,7 +135,7 @@ impl Collection {
         let mut releases = Vec::new();
         for (job, release) in self.schedule() {
             let read = async || api.raw_release(job.id(), release.slots).await.ok();
-            releases.push(decode(&patiently("a release", read).await?)?);
+            releases.push(decode::<protocol::AttestedRelease>(&patiently("a release", read).await?)?.release);
         }
         Ok((releases, began.elapsed()))
     }

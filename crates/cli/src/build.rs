@@ -61,7 +61,7 @@ async fn publish(binary: Option<PathBuf>, commit: &str, target: &Target) -> Resu
     } else {
         let Endorsers { quorum, keys } = deployment.endorsers()?;
         say!("Phones send it nothing until {quorum} of its {} endorsers have run:", keys.len());
-        say!("  tally endorse build {} --source REPOSITORY", measurement.short());
+        say!("  tally endorse build --commit {commit} --source REPOSITORY");
     }
     Ok(())
 }

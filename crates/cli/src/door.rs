@@ -3,6 +3,11 @@
 //! Fronts speak only HTTPS, under the deployment's own authority, which no browser knows. The door speaks plain
 //! HTTP to the browser and checks the front's certificate itself. It adds no token, so it gives other users of the
 //! machine, and other web pages, nothing that the front would not.
+//!
+//! A front is the operator's, and could serve pages that show anything. So the door serves the console's pages from
+//! this program, and answers their requests for numbers from releases that it has verified itself.
+
+mod numbers;
 
 use std::{
     convert::Infallible,
@@ -71,10 +76,12 @@ impl Door {
         let token = deployment.token(Role::Engineer).or_else(|_| deployment.token(Role::Reader));
         let sign_in = token.map(|token| format!("#token={}", token.reveal())).unwrap_or_default();
         let link = format!("http://{}/{sign_in}", listener.local_addr()?);
-        let mut router =
-            Router::new().fallback(async move |request| pass_on(&client, &fronts, request).await);
+        let others = async move |request| pass_on(&client, &fronts, request).await;
+        let mut router = front::console_pages().merge(numbers::router(deployment)?).fallback(others);
         if let Some(banner) = banner {
-            router = router.route("/", get(async move || front::page_with_banner(&banner)));
+            router = Router::new()
+                .route("/", get(async move || front::page_with_banner(&banner)))
+                .fallback_service(router);
         }
         let mut server = JoinSet::new();
         server.spawn(serve(listener, router));

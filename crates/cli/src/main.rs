@@ -5,6 +5,7 @@ mod audit;
 mod build;
 mod completions;
 mod credential;
+mod endorse;
 mod gateway;
 mod group;
 mod init;
@@ -85,6 +86,9 @@ enum Command {
     /// Set up a witness of someone else's deployment
     #[command(subcommand)]
     Witness(witness::Command),
+    /// Vouch for someone else's builds and chips, as one of their deployment's endorsers
+    #[command(subcommand)]
+    Endorse(endorse::Command),
     /// Change the key that phones encapsulate their uploads to
     #[command(subcommand)]
     Gateway(gateway::Command),
@@ -135,6 +139,7 @@ async fn main() -> ExitCode {
         Command::Group(command) => group::run(command).await,
         Command::Upgrade(args) => upgrade::run(args).await,
         Command::Witness(command) => witness::run(command),
+        Command::Endorse(command) => endorse::run(command).await,
         Command::Gateway(command) => gateway::run(command).await,
         Command::Relay(args) => relay::run(args).await,
         Command::Machine(command) => machine::run(command).await,

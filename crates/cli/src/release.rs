@@ -6,7 +6,7 @@ mod words;
 use std::io::{ErrorKind, IsTerminal, Write, stdout};
 
 use anyhow::{Context, Result, ensure};
-use front::api::{self, ReleaseStanding, ReleaseSummary, Role, Selection, Table};
+use front::api::{self, ReleaseStanding, ReleaseSummary, Role, Selection, Table, VerifiedRelease};
 use jiff::{civil::DateTime, tz::TimeZone};
 use protocol::Slot;
 
@@ -120,10 +120,12 @@ async fn get(Get { job, number, format, compare, wait, target, .. }: Get) -> Res
     let job = job::find(&client, &job).await?;
     let releases =
         if wait { wait::until_out(&client, &job, number).await? } else { client.releases(&job).await? };
-    let &ReleaseSummary { job: id, slots, .. } = choose(&releases, number)?;
-    let job = client.job(id).await?.job;
-    let title = format!("{}, {}", job.name, period(slots));
-    let report = client.release(id, slots).await.with_context(|| format!("no numbers for {title}"))?;
+    let &ReleaseSummary { job: id, slots, hours_missed, hours_unconfirmed, .. } = choose(&releases, number)?;
+    let verifying = target.verifying_client().await?;
+    let verified = verifying.job(&job, id).await?;
+    let (job, title) = (&verified.job, format!("{}, {}", verified.job.name, period(slots)));
+    let release = verifying.release(&verified, slots, hours_missed, hours_unconfirmed).await;
+    let VerifiedRelease { report, raw } = release.with_context(|| format!("no numbers for {title}"))?;
     // The numbers are worth having even if this fails.
     let held_back = client.held_back(id, slots.end).await.ok();
     if let Some(large) = held_back.filter(|it| it.is_large && !matches!(format, Format::Table)) {
@@ -138,14 +140,14 @@ async fn get(Get { job, number, format, compare, wait, target, .. }: Get) -> Res
             return print(format!("{title}\n\n{table}\n{}", note.unwrap_or_default()).as_bytes());
         }
         Format::Json => return output::json(&report),
-        Format::Raw => return print_binary(&client.raw_release(id, slots).await?),
+        Format::Raw => return print_binary(&raw),
         Format::Csv => api::Format::Csv,
         Format::Jsonl => api::Format::JsonLines,
         Format::Parquet => api::Format::Parquet,
     };
     notes(&report).for_each(|note| eprintln!("{note}"));
     let mut table = Table::default();
-    table.add_rows(&job, &report).context("the front's release does not fit its job")?;
+    table.add_rows(job, &report).context("the front's release does not fit its job")?;
     print_file(&table.write(format), format)
 }
 
@@ -155,7 +157,7 @@ async fn export(Export { job, format, hours, from, to, target }: Export) -> Resu
     let mut job = client.job(&series).await?;
     let hours = hours.or(job.job.releases.first().map(|kind| kind.length));
     let selection = Selection { hours, from, to };
-    print_file(&client.export(&series, selection, format).await?, format)?;
+    print_file(&target.verifying_client().await?.export(&series, selection).await?.write(format), format)?;
     let latest =
         client.releases(&series).await?.into_iter().rfind(|it| it.standing == ReleaseStanding::Released);
     if let Some(latest) = latest

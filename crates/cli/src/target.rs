@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use deployment::Deployment;
-use front::api::{Client, Role};
+use front::api::{Client, Role, VerifyingClient};
 
 /// The option that names a deployment.
 #[derive(clap::Args)]
@@ -48,5 +48,12 @@ impl Target {
             })?,
         };
         Ok(Client::new(deployment.fronts()?, deployment.tls()?, token))
+    }
+
+    /// A reader that checks releases on this machine, by the folder's `public/trust.toml` and `public/endorsers.toml`.
+    pub async fn verifying_client(&self) -> Result<VerifyingClient> {
+        let deployment = self.folder.open()?;
+        Ok(VerifyingClient::new(self.client(Role::Reader)?, deployment.trust()?, deployment.endorsers()?)
+            .await?)
     }
 }

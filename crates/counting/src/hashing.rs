@@ -14,6 +14,7 @@ use zeroize::Zeroizing;
 const INITIAL_STATE: [u32; 8] =
     [0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19];
 
+#[derive(Clone)]
 pub(crate) struct Hasher {
     state: [u32; 8],
     /// The block that is being filled, and one word for what spills over. Unused bytes are zero.

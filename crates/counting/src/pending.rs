@@ -9,8 +9,8 @@ use crate::{Totals, bits, cells::Tag, hashing::Hasher, totals::row_words};
 
 /// The numbers of a release in a form whose size does not depend on them.
 pub struct Pending {
-    /// The hash of the encoded [`Release`], which the ledger is charged for.
-    pub hash: Hash,
+    /// It has taken in the encoded [`Release`].
+    hasher: Hasher,
     /// The salt, then the released rows at a fixed width, then blank rows.
     pub bytes: Zeroizing<Vec<u8>>,
 }
@@ -48,8 +48,16 @@ impl Pending {
         let mut bytes = Zeroizing::new(Vec::with_capacity(salt.0.len() + size_of_val(&totals.words[..])));
         bytes.extend_from_slice(&salt.0);
         bits::store(&totals.words, &mut bytes);
+        Self { hasher, bytes }
+    }
+
+    /// The hash of the encoded [`Release`] followed by `suffix`, which is public.
+    #[inline(never)]
+    pub fn hash_with(&self, suffix: &[u8]) -> Hash {
+        let mut hasher = self.hasher.clone();
+        hasher.bytes(suffix);
         // The salt is secret, so the hash says nothing about the numbers.
-        Self { hash: declassify(hasher.finish()), bytes }
+        declassify(hasher.finish())
     }
 
     /// The release in [`Self::bytes`]. **This is not oblivious**, and is only for a release that has been charged.

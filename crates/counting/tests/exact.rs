@@ -81,7 +81,8 @@ fn released(job: &CheckedJob, totals: Totals) -> Vec<(CohortKey, Vec<i64>)> {
     let pending =
         Pending::new(job, &job.schedule()[0], totals, &mut Noise::from_seed([0; 32]), Hash([9; 32]));
     let release = Pending::reveal(job, job.slots, &pending.bytes);
-    assert_eq!(pending.hash, Hash::of(&encode(&release)));
+    assert_eq!(pending.hash_with(&[]), Hash::of(&encode(&release)));
+    assert_eq!(pending.hash_with(&[7; 300]), Hash::of_parts(&[&encode(&release), &[7; 300]]));
     let shown = 32 + release.rows.len() * 8 * (job.columns() + job.tag_bits().div_ceil(64));
     assert!(pending.bytes[shown..].iter().all(|byte| *byte == 0), "something withheld is left behind");
     release.rows.into_iter().map(|row| (row.cohort, row.values)).collect()
@@ -144,7 +145,7 @@ fn noisy_numbers_of_either_sign_have_the_hash_that_is_charged() {
     let pending = Pending::new(&job, &release, totals, &mut Noise::from_seed([0; 32]), Hash([9; 32]));
     let release = Pending::reveal(&job, job.slots, &pending.bytes);
     assert!((80..100).contains(&release.rows.len()) && release.rows.iter().any(|row| row.values[1] < 0));
-    assert_eq!(pending.hash, Hash::of(&encode(&release)));
+    assert_eq!(pending.hash_with(&[]), Hash::of(&encode(&release)));
 }
 
 #[test]

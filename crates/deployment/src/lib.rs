@@ -58,7 +58,7 @@ pub use kernel::Usage;
 pub use loopback::Loopback;
 pub use moves::move_machine;
 pub use node::{Node, Role, Service};
-pub use outside_witness::{join_as_witness, make_witness_key};
+pub use outside_witness::{join_as_witness, make_witness_key, witness_addresses};
 pub use process::{Binaries, Process};
 pub use replace::replace_machine;
 pub use status::{NodeStatus, Operator};

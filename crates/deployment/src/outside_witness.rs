@@ -2,6 +2,7 @@
 //! given a public key, and the party is given `public/`.
 
 use std::{
+    collections::BTreeMap,
     fs,
     path::{Path, absolute},
 };
@@ -30,6 +31,13 @@ pub(crate) struct Witnesses {
 struct Key {
     name: String,
     seed: Seed,
+}
+
+/// Where each witness listens, by its name, from a deployment's `public/witnesses.toml` at `path`.
+pub fn witness_addresses(path: &Path) -> Result<BTreeMap<String, String>> {
+    let Witnesses { machine: machines } = read_toml(path)?;
+    let nodes = machines.iter().flat_map(Machine::nodes);
+    Ok(nodes.map(|node| (node.machine.clone(), node.address(Service::Main))).collect())
 }
 
 /// Makes a witness's key in `folder`, and returns its public half, for the topology's `witness_key`.

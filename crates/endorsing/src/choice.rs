@@ -4,14 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use protocol::{Catalog, CheckedEndorsement, Day, EndorserKey, Endorsers, Hash, Subject};
 
+/// A named endorsement may be replaced once it has fewer days left than this.
+const REPLACE_BELOW_DAYS: u32 = 5;
+
 /// The ids of a few logged endorsements that give each of `subjects` a quorum on `day`, as far as any can.
 ///
 /// A phone downloads and verifies an endorsement only when its offer first names it. So this keeps to those that
-/// are named already until they expire, although endorsers log newer ones every week.
+/// are named already, although endorsers log newer ones every week. It replaces them shortly before they expire, and
+/// one a day, so that no check-in has to carry several.
 pub fn choose(catalog: &Catalog, endorsers: &Endorsers, subjects: &BTreeSet<Subject>, day: Day) -> Vec<Hash> {
-    let last_offer = |day: Day| catalog.offers_during(day.slots()).next_back();
-    let offers = [Day(day.0.saturating_sub(1)), day].into_iter().filter_map(last_offer);
-    let named: BTreeSet<_> = offers.flat_map(|offer| &offer.offer().endorsements).collect();
+    let named = worth_keeping(catalog, day);
 
     let mut signers: BTreeMap<Subject, BTreeSet<EndorserKey>> =
         subjects.iter().map(|subject| (*subject, BTreeSet::new())).collect();
@@ -35,4 +37,18 @@ pub fn choose(catalog: &Catalog, endorsers: &Endorsers, subjects: &BTreeSet<Subj
         }
         chosen.insert(id);
     }
+}
+
+/// What the offers for `day` and the day before name, except for the one whose turn it is to be replaced.
+fn worth_keeping(catalog: &Catalog, day: Day) -> BTreeSet<&Hash> {
+    let named_on = |day: Day| {
+        catalog.offers_during(day.slots()).next_back().map_or(&[][..], |it| &it.offer().endorsements)
+    };
+    let (yesterday, last_day) =
+        (named_on(Day(day.0.saturating_sub(1))), |id: &&Hash| catalog.endorsements()[*id].last_day);
+    let expiring = yesterday
+        .iter()
+        .min_by_key(last_day)
+        .filter(|id| last_day(id).0 < day.0.saturating_add(REPLACE_BELOW_DAYS));
+    yesterday.iter().chain(named_on(day)).filter(|id| Some(*id) != expiring).collect()
 }

@@ -1,13 +1,15 @@
-//! What endorsers and the operator do with [endorsements](protocol::Endorsement). No I/O.
+//! What endorsers, the operator and readers of releases do with [endorsements](protocol::Endorsement). No I/O.
 //!
 //! The check that phones make is in `protocol`. Nothing here is needed inside an enclave.
 
 mod choice;
 mod compilers;
 mod expiry;
+mod release;
 mod signer;
 
 pub use choice::choose;
 pub use compilers::compilers_of;
 pub use expiry::{WARN_BELOW_DAYS, days_endorsed, first_to_expire};
+pub use release::{CheckedRelease, QuotedRelease, ReleaseError};
 pub use signer::{RENEW_AFTER_DAYS, Signer, policy_of};

@@ -13,8 +13,8 @@ use anyhow::{Context, Result};
 use checker::history::{self, Event, Logged};
 use host::{ClockPlan, real_ms};
 use protocol::{
-    Catalog, CheckedJob, CheckedKey, Closing, Endorsement, Endorsers, Entry, Hash, PublicKey, Release, Slots,
-    Subject, Trust, decode,
+    AttestedRelease, Catalog, CheckedJob, CheckedKey, Closing, Endorsement, Endorsers, Entry, Hash,
+    PublicKey, Slots, Subject, Trust, decode,
 };
 use tlog::Checkpoint;
 use tlog::{Ed25519, SignatureCheck};
@@ -131,7 +131,8 @@ impl Recorder {
     pub fn numbers(&self, raw: &[u8]) -> u32 {
         let hash = Hash::of(raw);
         self.number(&self.numbers, hash, |numbers| {
-            let rows = decode::<Release>(raw).map(|release| release.rows).unwrap_or_default();
+            let rows =
+                decode::<AttestedRelease>(raw).map(|attested| attested.release.rows).unwrap_or_default();
             let rows =
                 rows.into_iter().map(|row| (crate::columns::cohort_number(row.cohort), row.values)).collect();
             Event::Numbers(history::Numbers { numbers, hash: hash.to_string(), rows })

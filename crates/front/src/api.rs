@@ -10,6 +10,7 @@ mod lists;
 mod prometheus;
 mod selection;
 mod tokens;
+mod verifying;
 
 use privacy::Fraction;
 use protocol::{Hash, Job, Slots};
@@ -27,6 +28,7 @@ pub(crate) use prometheus::Samples;
 pub use selection::Selection;
 pub use spending::Spending;
 pub use tokens::{Role, TokenGrant};
+pub use verifying::{VerifiedJob, VerifiedRelease, VerifyingClient};
 
 /// The deployment's clock, as one front knows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -149,6 +151,8 @@ pub enum ReleaseStanding {
     Unaffordable,
     /// It had more uploads than a job with so many cohorts has room for, so it will never be released.
     TooLarge,
+    /// Its budget was charged for numbers that no endorsed build produced. They are not served.
+    Unattested,
 }
 
 impl ReleaseStanding {
@@ -162,6 +166,7 @@ impl ReleaseStanding {
             Self::NotCollected => "not_collected",
             Self::Unaffordable => "unaffordable",
             Self::TooLarge => "too_large",
+            Self::Unattested => "unattested",
         }
     }
 
@@ -180,6 +185,9 @@ impl ReleaseStanding {
             Self::Unaffordable => "entries outside the job's schedule have used up its share of the budget",
             Self::TooLarge => {
                 "it had more uploads than the job has room for; make a job with fewer cohorts or shorter releases"
+            }
+            Self::Unattested => {
+                "its budget was spent on numbers that no endorsed build produced; find out who can write to the ledger"
             }
         }
     }

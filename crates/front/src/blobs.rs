@@ -160,9 +160,8 @@ fn blobs_named_by(entry: Entry) -> Vec<Name> {
                 |it| if let Domain::Listed { blob, .. } = it.domain { Some(public(blob)) } else { None },
             )
             .collect(),
-        Entry::Release(release) if !release.is_too_large() => vec![(Shelf::Private, release.numbers)],
+        Entry::Release(release) => vec![(Shelf::Private, release.numbers)],
         Entry::Build(_)
-        | Entry::Release(_)
         | Entry::Key(_)
         | Entry::Offer(_)
         | Entry::Close(_)

@@ -60,7 +60,7 @@ struct Shared {
     blobs: Blobs,
     groups: Arc<Groups>,
     endorsers: Arc<Endorsers>,
-    /// Releases known to be in the blob store. At most one for each entry.
+    /// The ids of the `release` entries whose numbers are known to be in the blob store, and to come from an endorsed build.
     released: Arc<Mutex<HashSet<Hash>>>,
     /// The text of the schema in the configuration, which the directory may have replaced.
     first_schema: Arc<str>,
@@ -114,7 +114,7 @@ pub fn router(
         .merge(creating.route_layer(only(Role::Engineer)))
         .merge(reading.route_layer(only(Role::Reader)))
         .route("/api/health", get(health::cluster).route_layer(guard(Role::Reader, auth::InDoubt::Admit)))
-        .route("/api/endorsements", post(publish::endorsement))
+        .route("/api/endorsements", get(transparency::endorsements).post(publish::endorsement))
         .route("/api/transparency", get(transparency::record))
         .route("/api/openapi.yaml", get(([(CONTENT_TYPE, "application/yaml")], DESCRIPTION)))
         .with_state(Shared {

@@ -27,7 +27,7 @@ mod vitals;
 mod watermarks;
 
 pub use config::{Config, Group};
-pub use console::page_with_banner;
+pub use console::{page_with_banner, router as console_pages};
 pub use oidc::OidcConfig;
 pub use server::run;
 

@@ -34,7 +34,7 @@ pub const FOLLOW_WAIT: Duration = Duration::from_millis(500);
 /// How long a replica waits for appended entries to be witnessed before it says 503.
 pub const APPEND_WAIT: Duration = Duration::from_secs(2);
 /// The largest blob.
-pub const MAX_BLOB_BYTES: usize = protocol::MAX_RELEASE_BYTES;
+pub const MAX_BLOB_BYTES: usize = protocol::MAX_RELEASE_BYTES + protocol::MAX_ATTESTATION_BYTES;
 
 /// Added to the waits above, after which a replica is taken to be gone.
 const MARGIN: Duration = Duration::from_secs(1);

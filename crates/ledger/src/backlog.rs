@@ -72,7 +72,7 @@ fn of_job(state: &State, job: &Hash) -> Vec<Missing> {
             Standing::Open => Why::NotClosed,
             Standing::Ready(_) => Why::NotDrafted,
             Standing::Lost | Standing::Unaffordable => Why::Lost,
-            Standing::Charged(entry) if entry.is_too_large() => Why::TooLarge,
+            Standing::Charged(entry) if entry.is_too_large => Why::TooLarge,
             Standing::Charged(entry) if state.blobs.has(Shelf::Private, entry.numbers) => {
                 return None;
             }

@@ -12,7 +12,7 @@ use tlog::{Ed25519, Hash};
 use crate::{
     Advance, Build, CheckedEndorsement, CheckedJob, CheckedKey, CheckedOffer, Close, Closing, Day,
     EndorsementError, Entry, JobError, Key, KeyError, LogPosition, Malformed, Model, Offer, OfferError,
-    PublicKey, ReleaseEntry, Slot, Slots, Standing, Trust, coordinator, decode, offer::find_all,
+    PublicKey, ReleaseEntry, Slot, Slots, Standing, Trust, coordinator, decode, keys_digest, offer::find_all,
 };
 
 /// The log, replayed. An entry that fails its check stays in the log and has no effect.
@@ -41,7 +41,8 @@ pub struct LoggedJob {
     pub job: Arc<CheckedJob>,
     /// The entries that were charged: for each range, the first that fitted the budget.
     pub releases: BTreeMap<Slots, ReleaseEntry>,
-    pub(crate) drafters: BTreeMap<Slots, Arc<CheckedKey>>,
+    /// For each of those that was ready when it was charged: its coordinator, and the digest of all its keys.
+    pub(crate) drafters: BTreeMap<Slots, (Arc<CheckedKey>, Hash)>,
     pub(crate) accountant: Accountant,
 }
 
@@ -287,14 +288,16 @@ impl Catalog {
         let drafter = match scheduled.map(|scheduled| self.standing_once_due(logged, &scheduled)) {
             // Engineers have been told that it will never come, and that must stay true.
             Some(Standing::Lost) => return Err(Ignored::Conflict("some of its uploads may be lost")),
-            Some(Standing::Ready(keys)) => coordinator(release.job, release.slots, &keys).cloned(),
+            Some(Standing::Ready(keys)) => {
+                coordinator(release.job, release.slots, &keys).map(|key| (key.clone(), keys_digest(&keys)))
+            }
             _ => None,
         };
         let logged = self.jobs.get_mut(&release.job).expect("it was just found");
         match logged.accountant.charge(windows, release.share) {
             Charge::Accepted => {
                 logged.releases.insert(release.slots, release);
-                logged.drafters.extend(drafter.map(|key| (release.slots, key)));
+                logged.drafters.extend(drafter.map(|drafter| (release.slots, drafter)));
             }
             Charge::Replayed => return Err(Ignored::Conflict("its range was released before")),
             Charge::Refused => return Err(Ignored::Conflict("it does not fit its job's budget")),

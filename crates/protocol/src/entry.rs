@@ -99,8 +99,10 @@ pub struct ReleaseEntry {
     pub slots: Slots,
     /// What each of those windows pays.
     pub share: Fraction,
-    /// The hash of the encoded [`Release`](crate::Release), whose salt keeps this from saying anything.
+    /// The hash of the encoded [`AttestedRelease`](crate::AttestedRelease), whose salt keeps this from saying anything.
     pub numbers: Hash,
+    /// Repeats what that says, for those who read only the log. The charge is the same either way.
+    pub is_too_large: bool,
 }
 
 /// The life of a group from one cold start to the next.

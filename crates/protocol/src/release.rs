@@ -1,16 +1,20 @@
 //! The numbers of a release.
 
+use std::{collections::BTreeSet, sync::Arc};
+
+use attest::Quote;
 use privacy::Calibration;
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
-use crate::{CohortKey, Job, ReleaseEntry, ServerCost, Slots};
+use crate::{CheckedKey, CohortKey, Job, ServerCost, Slots, encode};
 
 /// The largest encoded [`Release`].
 pub const MAX_RELEASE_BYTES: usize = 64 << 20;
+/// No encoded [`Attestation`] is larger.
+pub const MAX_ATTESTATION_BYTES: usize = 8 << 10;
 
-/// One job's noisy totals over a range of slots. Its encoding is the blob that its
-/// [`ReleaseEntry`](crate::ReleaseEntry) names.
+/// One job's noisy totals over a range of slots.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Release {
     /// Random, so that the hash in the ledger cannot be matched against guesses.
@@ -32,16 +36,51 @@ pub struct Row {
     pub values: Vec<i64>,
 }
 
-impl Release {
-    /// Stands in for the encoding of a release that had more uploads than [`Job::room_in`] it.
-    pub const TOO_LARGE: &[u8] = b"tally release too large v1\n";
+/// The blob that a [`ReleaseEntry`](crate::ReleaseEntry) names: the numbers, and a quote of the build that made them.
+///
+/// The ledger charges an entry whether or not this holds, since two builds that disagreed on which entry came first
+/// could each release a draw of noise. It is for whoever reads the numbers to check the quote.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttestedRelease {
+    /// The numbers.
+    pub release: Release,
+    /// Where they come from.
+    pub attestation: Attestation,
 }
 
-impl ReleaseEntry {
-    /// Whether it names [`Release::TOO_LARGE`], and so there will never be any numbers.
-    pub fn is_too_large(&self) -> bool {
-        self.numbers == Hash::of(Release::TOO_LARGE)
+/// An aggregator's word that it made a release.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attestation {
+    /// What it says besides the numbers.
+    pub terms: AttestationTerms,
+    /// Over [`AttestationTerms::digest`].
+    pub quote: Quote,
+}
+
+/// What an aggregator says of a release that it made.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttestationTerms {
+    /// The [`keys_digest`] of the keys whose counts it summed.
+    pub keys: Hash,
+    /// Whether it had more uploads than [`Job::room_in`] it. It then has no rows.
+    pub is_too_large: bool,
+}
+
+impl AttestationTerms {
+    /// The data that the quote covers. `release` is the hash of the encoded [`Release`].
+    pub fn digest(&self, release: &Hash) -> Hash {
+        Hash::of_parts(&[
+            b"tally release v1
+",
+            &release.0,
+            &encode(self),
+        ])
     }
+}
+
+/// Names a set of keys, whatever their order.
+pub fn keys_digest(keys: &[Arc<CheckedKey>]) -> Hash {
+    Hash::of(&encode(&keys.iter().map(|key| key.digest()).collect::<BTreeSet<_>>()))
 }
 
 /// Sizes are worked out as if every upload named new cohorts. How many they really name is private (P7).

@@ -54,6 +54,15 @@ impl Catalog {
 
     /// The [`coordinator`] of the release for which `entry` was charged, as it was then.
     pub fn drafter(&self, entry: &ReleaseEntry) -> Option<&Arc<CheckedKey>> {
+        self.as_charged(entry).map(|(coordinator, _)| coordinator)
+    }
+
+    /// The [`keys_digest`](crate::keys_digest) of the keys that this release had to sum.
+    pub fn keys_summed(&self, entry: &ReleaseEntry) -> Option<Hash> {
+        self.as_charged(entry).map(|(_, keys)| *keys)
+    }
+
+    fn as_charged(&self, entry: &ReleaseEntry) -> Option<&(Arc<CheckedKey>, Hash)> {
         let logged = self.jobs().get(&entry.job)?;
         logged.drafters.get(&entry.slots).filter(|_| logged.releases.get(&entry.slots) == Some(entry))
     }

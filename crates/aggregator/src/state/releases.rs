@@ -172,7 +172,7 @@ impl Charged {
         &self.draft.entry
     }
 
-    /// The encoded release that the entry names.
+    /// The blob that the entry names.
     pub fn numbers(self) -> Bytes {
         reveal(&self.job, &self.draft.entry, &self.draft.pieces)
     }

@@ -17,7 +17,7 @@ use front::api;
 use host::Clock;
 use indicatif::ProgressBar;
 use phone::Evidence;
-use protocol::{Domain, Hash, Trust, decode};
+use protocol::{Domain, Trust, decode};
 use rustls::ClientConfig;
 use serde_json::json;
 use tlog::{Ed25519, Signed};
@@ -40,6 +40,12 @@ pub struct Args {
     /// The trust.toml that phones carry [default: public/trust.toml in --dir]
     #[arg(long, global = true, value_name = "FILE")]
     policy: Option<PathBuf>,
+    /// The endorsers.toml that phones carry [default: the one beside the policy]
+    #[arg(long, global = true, value_name = "FILE")]
+    endorsers: Option<PathBuf>,
+    /// Where to ask the witnesses what they have cosigned [default: any witnesses.toml beside the policy]
+    #[arg(long, global = true, value_name = "FILE")]
+    witnesses: Option<PathBuf>,
     /// The deployment's folder, if --policy is not given
     #[arg(long, global = true, env = "TALLY_DIR", default_value = crate::target::DEFAULT, value_name = "FOLDER")]
     dir: PathBuf,
@@ -74,7 +80,7 @@ enum Subject {
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
     },
-    /// Check a release against its entry in the ledger, and print its numbers
+    /// Check a release against its entry in the ledger and its quote, and print its numbers
     Release {
         /// As `tally release get --format raw` writes it
         file: PathBuf,
@@ -150,7 +156,12 @@ async fn follow(args: &Args, printer: &Printer) -> Result<Verdict> {
 
 async fn check_release(args: &Args, file: &Path, printer: &Printer) -> Result<Verdict> {
     let (bytes, mut auditor) = (read(file)?, args.auditor(printer.spinner())?);
-    let (job, release) = auditor.check_release(&bytes).await?;
+    let (job, checked) = auditor.check_release(&bytes).await?;
+    let (release, build) = (checked.release(), checked.build());
+    if checked.is_too_large() {
+        let text = format!("Passed: the endorsed build {} found this release too large.", build.short());
+        return Ok(printer.conclude(Verdict::Passed, &text, json!({ "too_large": true, "build": build })));
+    }
     let mut domains = Vec::new();
     for dimension in &job.dimensions {
         domains.push(match &dimension.domain {
@@ -160,7 +171,7 @@ async fn check_release(args: &Args, file: &Path, printer: &Printer) -> Result<Ve
     }
     let missed = api::hours_missed(auditor.catalog(), &job.id(), release.slots);
     let unconfirmed = api::hours_unconfirmed(auditor.catalog(), &job.id(), release.slots);
-    let Some(report) = api::label(&job, &domains, &release, Hash::of(&bytes), missed, unconfirmed) else {
+    let Some(report) = api::label(&job, &domains, release, checked.hash(), missed, unconfirmed) else {
         return Ok(printer.conclude(
             Verdict::Failed,
             "The release is logged, but does not fit its job.",
@@ -168,12 +179,13 @@ async fn check_release(args: &Args, file: &Path, printer: &Printer) -> Result<Ve
         ));
     };
     let text = format!(
-        "{}, {}\n\n{}\n\nPassed: these are the numbers that the ledger's entry names.",
+        "{}, {}\n\n{}\n\nPassed: the ledger's entry names these numbers, and the endorsed build {} produced them.",
         job.name,
         period(release.slots),
-        release::as_table(&report)
+        release::as_table(&report),
+        build.short(),
     );
-    Ok(printer.conclude(Verdict::Passed, &text, json!({ "release": report })))
+    Ok(printer.conclude(Verdict::Passed, &text, json!({ "release": report, "build": build })))
 }
 
 /// Here it is the evidence that passes or fails, not the log.
@@ -225,7 +237,12 @@ impl Args {
         let source = Source::new(&url.context("say where the log is, with --url")?, self.tls()?)?;
         let source = source.with_progress(move |file| spinner.set_message(file.to_owned()));
         let memory = Memory(self.state.clone().unwrap_or_else(|| policy.with_extension("checkpoint")));
-        Ok(Auditor::new(trust, source, memory)?)
+        let endorsers = self.endorsers.clone().unwrap_or_else(|| policy.with_file_name("endorsers.toml"));
+        let endorsers =
+            deployment::read_toml(&endorsers).context("--endorsers must name the app's endorsers.toml")?;
+        let beside = Some(policy.with_file_name("witnesses.toml")).filter(|path| path.exists());
+        let witnesses = self.witnesses.clone().or(beside).map(|path| deployment::witness_addresses(&path));
+        Ok(Auditor::new(trust, endorsers, source, &witnesses.transpose()?.unwrap_or_default(), memory)?)
     }
 
     fn tls(&self) -> Result<Arc<ClientConfig>> {

@@ -1,6 +1,6 @@
 //! An audit's results, for people or as JSON.
 
-use audit::{Error, Finding, JobAccount, Loss, Reader, Report};
+use audit::{Endorser, Error, Finding, JobAccount, Loss, Reader, Report, WitnessAnswer};
 use indicatif::{ProgressBar, ProgressFinish};
 use serde_json::{Value, json};
 
@@ -105,6 +105,7 @@ fn whole(report: &Report) -> String {
         format!("Deployment {deployment}\n"),
         format!("ledger     {size} entries, witnessed at {} UTC", date(report.witnessed_time)),
         format!("history    {history}"),
+        format!("witnesses  {}", witnesses(&report.witnesses)),
         format!("builds     {}", newest(builds.collect())),
         format!(
             "models     {}",
@@ -116,6 +117,9 @@ fn whole(report: &Report) -> String {
         let heading = ["READER", "PUBLISHED", "KEYS", "CAN READ WHAT IS SENT TO THEM"];
         lines.push(table(heading, report.readers.iter().map(reader)) + "\n");
     }
+    lines.push(
+        table(["ENDORSER", "UNTIL (UTC)", "VOUCHES FOR"], report.endorsers.iter().map(endorser)) + "\n",
+    );
     if !report.jobs.is_empty() {
         let heading = ["JOB", "FROM (UTC)", "FOR", "RELEASES", "DELTA", "EPSILON", "SPENT", "LEFT"];
         lines.push(table(heading, report.jobs.iter().map(job)) + "\n");
@@ -127,6 +131,22 @@ fn whole(report: &Report) -> String {
     lines.extend(report.findings.iter().map(finding));
     lines.extend(report.findings.is_empty().then(|| "Passed.".to_owned()));
     lines.join("\n")
+}
+
+fn witnesses(answers: &[WitnessAnswer]) -> String {
+    let answered = answers.iter().filter(|answer| answer.size.is_some()).count();
+    match (answered, answers.len()) {
+        (_, 0) => "not asked, so the last 36 hours could be hidden; give --witnesses".into(),
+        (answered, asked) if answered == asked => format!("all {asked} were asked, and answered"),
+        (answered, asked) => {
+            format!("only {answered} of {asked} answered, so the last 36 hours could be hidden")
+        }
+    }
+}
+
+fn endorser(Endorser { name, subjects, last_day, .. }: &Endorser) -> Vec<String> {
+    let until = last_day.map_or("-".into(), |day| date(day.slots().end.time()));
+    vec![name.clone(), until, newest(subjects.iter().map(ToString::to_string).collect())]
 }
 
 fn reader(Reader { measurement, published, keys, slots }: &Reader) -> Vec<String> {

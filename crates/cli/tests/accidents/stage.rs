@@ -19,7 +19,8 @@ use host::ClockPlan;
 use phone::{Columns, Config, Limits, MemoryStorage, Outcome, Phone, Step, Verdict};
 use privacy::Fraction;
 use protocol::{
-    Catalog, Day, Dimension, Domain, GroupId, Hash, Header, Job, Release, ReleaseKind, Slot, Slots, decode,
+    AttestedRelease, Catalog, Day, Dimension, Domain, GroupId, Hash, Header, Job, ReleaseKind, Slot, Slots,
+    decode,
 };
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
@@ -209,7 +210,7 @@ impl Stage {
 
     /// The serial numbers in a release. Each must be there once.
     pub async fn counted(&self, job: Hash, slots: Slots) -> BTreeSet<u64> {
-        let release: Release = decode(&self.release(job, slots).await.unwrap()).unwrap();
+        let AttestedRelease { release, .. } = decode(&self.release(job, slots).await.unwrap()).unwrap();
         release.rows.iter().for_each(|row| assert_eq!(row.values, [1], "upload {}", row.cohort));
         release.rows.iter().map(|row| row.cohort.number().unwrap()).collect()
     }

@@ -10,7 +10,7 @@ use axum::{
     body::Body,
     http::{Request, request::Parts},
 };
-use protocol::{Entry, Hash, Release, Slot, decode};
+use protocol::{AttestedRelease, Entry, Hash, Slot, decode};
 use tokio::net::TcpListener;
 use transport::{Bytes, Client, Method, Problem, read_body};
 
@@ -99,7 +99,7 @@ impl Tap {
     fn steps(&self, method: &Method, body: &[u8]) -> Vec<(Step, Slot)> {
         let (mut steps, mut numbers) = (Vec::new(), self.numbers.lock().unwrap());
         if method == Method::PUT {
-            let slot = decode::<Release>(body).unwrap().slots.start;
+            let slot = decode::<AttestedRelease>(body).unwrap().release.slots.start;
             numbers.insert((slot, Hash::of(body)));
             steps.push((Step::StoreNumbers, slot));
         } else if method == Method::POST {

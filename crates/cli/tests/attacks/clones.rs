@@ -1,7 +1,7 @@
 //! Getting two answers for the price of one, from a group that was rolled back or cloned.
 
 use front::api::ReleaseStanding;
-use protocol::{Entry, Hash, Release, encode};
+use protocol::{Entry, Hash, encode};
 
 use crate::toolkit::{jobs::*, *};
 
@@ -64,7 +64,7 @@ fn a12_of_clones_that_race_a_release_only_one_lets_numbers_out() {
     let released = persist("the release", || operator.census().map_err(ReleaseStanding::code));
     // The loser's entry too, in case the winner's got there before it was even sent.
     let log = operator.append(&drafts.map(Entry::Release));
-    let won = |draft: usize| drafts[draft].numbers == Hash::of(&encode(&released));
+    let won = |draft: usize| drafts[draft].numbers == Hash::of(&encode(&operator.raw_census()));
     let (winner, loser) = if won(0) { (group, &twin) } else { (&twin, group) };
     loser.gateway.lost_close();
     // Not sooner: once the ledger says that the slot is lost, the loser has no reason to say so too.
@@ -96,9 +96,10 @@ fn a13_release_entries_that_are_never_logged_say_nothing_of_the_numbers() {
     assert_eq!(entries[0], protocol::ReleaseEntry { numbers: entries[0].numbers, ..entries[1] });
 
     target.gateway.hold(Held::Nothing);
-    let release = operator.census().unwrap();
-    assert_eq!(Hash::of(&encode(&release)), entries[0].numbers);
-    assert_ne!(Hash::of(&encode(&Release { salt: Hash::default(), ..release })), entries[0].numbers);
+    let mut attested = operator.raw_census();
+    assert_eq!(Hash::of(&encode(&attested)), entries[0].numbers);
+    attested.release.salt = Hash::default();
+    assert_ne!(Hash::of(&encode(&attested)), entries[0].numbers);
 }
 
 #[test]

@@ -4,11 +4,10 @@ use std::thread;
 
 use deployment::{Service, Shape};
 use front::api::{self, ReleaseStanding};
-use ledger_client::Shelf;
 use privacy::Fraction;
 use protocol::{
-    Close, Closing, Entry, Hash, Job, Offer, OfferedKey, Release, ReleaseEntry, ReleaseKind, Row, Verdict,
-    encode, service::KeyRequest,
+    Close, Closing, Entry, Hash, Job, Offer, OfferedKey, ReleaseEntry, ReleaseKind, Verdict,
+    service::KeyRequest,
 };
 
 use crate::toolkit::{jobs::*, *};
@@ -75,7 +74,13 @@ fn a19_overlapping_ranges_asked_for_everywhere_never_spend_more_than_a_window_ha
     until("their six drafts, and the census's", || gateway.drafts().len() == 7);
     // With the noise drawn, he spends most of one window himself, and then logs every draft.
     let share = Fraction::new(3, 4).unwrap();
-    let own = ReleaseEntry { job: id(&drained), slots: hours(0, 1), share, numbers: Hash::of(b"") };
+    let own = ReleaseEntry {
+        job: id(&drained),
+        slots: hours(0, 1),
+        share,
+        numbers: Hash::of(b""),
+        is_too_large: false,
+    };
     operator.append(&[Entry::Release(own)]);
     operator.append(&gateway.drafts().into_iter().map(Entry::Release).collect::<Vec<_>>());
 
@@ -150,24 +155,4 @@ fn a24_a_forged_close_loses_the_slot_and_releases_nothing() {
     operator.end_first_hour();
     assert_eq!(operator.census().err(), Some(ReleaseStanding::Lost));
     assert!(group.gateway.drafts().is_empty() && group.gateway.numbers().is_empty());
-}
-
-/// Also shows what is not defended: engineers are served the invented numbers.
-#[test]
-fn a25_a_forged_release_spends_the_budget_and_the_true_numbers_never_leave() {
-    let operator = Operator::start();
-    let group = operator.group();
-    group.save(&operator.uploads([1]));
-    group.gateway.hold(Held::Releases);
-    operator.end_first_hour();
-    let genuine = group.gateway.draft();
-
-    let rows = vec![Row { cohort: 666.into(), values: vec![1, 1] }];
-    let invented = Release { salt: Hash::default(), job: genuine.job, slots: genuine.slots, rows };
-    let ledger = operator.cluster.deployment().ledger().unwrap();
-    let numbers = persist("a blob", || wait(ledger.put_blob(Shelf::Private, encode(&invented).into())));
-    operator.append(&[ReleaseEntry { numbers, ..genuine }, genuine].map(Entry::Release));
-    group.gateway.lost_close();
-    assert!(group.gateway.numbers().is_empty());
-    assert!(operator.census() == Ok(invented));
 }

@@ -7,7 +7,7 @@ use fleet::https::Dialer;
 use host::{Clock, ClockPlan};
 use phone::{Config, Limits, MemoryStorage, Phone, Refusal};
 use privacy::Fraction;
-use protocol::{Entry, Hash, Offer, Release, ReleaseEntry, Row, Slot, View, decode, encode};
+use protocol::{AttestedRelease, Entry, Hash, Offer, Release, ReleaseEntry, Row, Slot, View, decode, encode};
 use rustix::process::Signal;
 use serde_json::Value;
 use transport::StatusCode;
@@ -22,7 +22,7 @@ const JOB: &str =
 /// The job is named after it, and so tries to clear the auditor's screen.
 const JOB_FILE: &str = "phones\u{1b}[2J.sql";
 
-/// Somebody with a copy of the trust policy, and no other file.
+/// Somebody with a copy of what the app carries, and no other file.
 struct Outsider {
     home: Site,
     options: String,
@@ -31,7 +31,9 @@ struct Outsider {
 impl Outsider {
     fn of(site: &Site, url: &str) -> Self {
         let home = Site::empty();
-        fs::copy(site.path("tally-local/public/trust.toml"), home.path("trust.toml")).unwrap();
+        for name in ["trust.toml", "endorsers.toml"] {
+            fs::copy(site.path("tally-local/public").join(name), home.path(name)).unwrap();
+        }
         Self { home, options: format!("--url {url} --policy trust.toml") }
     }
 
@@ -137,15 +139,32 @@ async fn an_outsider_accounts_for_budgets_and_checks_a_release() {
         outsider.expect(status, "audit release release")
     };
     assert_eq!(check(0, &raw)["release"]["numbers"], Hash::of(&raw).to_string());
-    let true_one: Release = decode(&raw).unwrap();
+    let AttestedRelease { release: true_one, attestation } = decode(&raw).unwrap();
     let invented = Release { rows: vec![Row { cohort: 0.into(), values: vec![1000] }], ..true_one.clone() };
+    let invented = AttestedRelease { release: invented, attestation };
     // To log the invention afterwards does not help: only a range's first entry is charged.
     let numbers = Hash::of(&encode(&invented));
-    log(&site, &[Entry::Release(ReleaseEntry { job, slots: true_one.slots, share: Fraction::ONE, numbers })])
-        .await;
+    log(
+        &site,
+        &[Entry::Release(ReleaseEntry {
+            job,
+            slots: true_one.slots,
+            share: Fraction::ONE,
+            numbers,
+            is_too_large: false,
+        })],
+    )
+    .await;
     for bytes in [encode(&invented), flipped(&raw, 0), b"garbage".to_vec()] {
-        assert_eq!(check(1, &bytes)["findings"][0]["fault"], "unlogged-release");
+        assert_eq!(check(1, &bytes)["findings"][0]["fault"], "unattested-release");
     }
+    // A clone of the group could draw other noise under a genuine quote. Only the charged draw ever leaves it.
+    let chip: chip::Config =
+        deployment::read_toml(&site.deployment().machine("aggregator-0-1").config(Role::Aggregator)).unwrap();
+    let (mut redrawn, identity) = (invented.clone(), invented.attestation.quote.identity);
+    let data = redrawn.attestation.terms.digest(&Hash::of(&encode(&redrawn.release)));
+    redrawn.attestation.quote = chip.chip.quote(identity, &data);
+    assert_eq!(check(1, &encode(&redrawn))["findings"][0]["fault"], "unlogged-release");
 
     reads_entries_and_downloads_the_build(&outsider, job);
     outsider.expect(2, "audit release no-such-file");
@@ -198,6 +217,17 @@ async fn forged_files_a_rollback_and_false_entries_are_caught() {
     assert_eq!(outsider.remembered(), remembered);
     between.stop_lying();
     outsider.expect(0, "audit");
+
+    // He hides the newest entry from the auditor. Only the witnesses can show that.
+    let before = fetch(&site, "/log/checkpoint").await.unwrap();
+    grow(&site, 1000..1001).await;
+    between.lie("/log/checkpoint", StatusCode::OK, before);
+    outsider.expect(0, "audit");
+    let asking = format!("audit --witnesses {}", site.path("tally-local/public/witnesses.toml").display());
+    assert_eq!(outsider.expect(1, &asking)["findings"][0]["fault"], "withheld");
+    between.stop_lying();
+    let answers = outsider.expect(0, &asking)["witnesses"].take();
+    assert_eq!(answers.as_array().unwrap().iter().filter(|it| it["size"].is_u64()).count(), 4, "{answers}");
 
     let mut follower = outsider.home.start(&format!("audit --follow {}", outsider.options));
     follower.wait_for("Passed.");

@@ -135,8 +135,13 @@ async fn cases(site: &Site) -> Vec<Case> {
     let (nothing, slots) = (Hash::of(b"nothing"), Slots::starting(Day(1).slots().start, 1));
     let build = Entry::Build(Build { measurement: nothing, commit: "abc".into(), compilers: Vec::new() });
     let close = Entry::Close(Close { key: PublicKey([1; 32]), slots, closing: Closing::Lost });
-    let release =
-        Entry::Release(ReleaseEntry { job: nothing, slots, share: Fraction::ONE, numbers: nothing });
+    let release = Entry::Release(ReleaseEntry {
+        job: nothing,
+        slots,
+        share: Fraction::ONE,
+        numbers: nothing,
+        is_too_large: false,
+    });
     let issuers = persist(async || ledger.directory().await).await.issuers;
     let addresses = Addresses { hosts: vec!["intruder:1".into()], partials: Vec::new() };
     let blob = |method, path: String, allowed| Case { method, ..post(Ledger, &path, Vec::new(), allowed) };

@@ -12,7 +12,7 @@ export async function transparency() {
   return page(
     heading(
       "Transparency",
-      "Phones send their counts only to programs, and for questions, that are listed in a public ledger.",
+      "Phones send their counts only for questions in a public ledger, and only to programs that other parties have endorsed there.",
     ),
     record.findings.length > 0 && failures(record.findings),
     record.no_noise_jobs &&
@@ -39,13 +39,20 @@ export async function transparency() {
       record.builds,
       (builds) =>
         table(
-          ["Program", "Source commit", "Status"],
+          ["Program", "Source commit", "Endorsed", "Status"],
           builds.map((build) => [
             download(build.measurement, "tally-aggregator", h("code", {}, short(build.measurement))),
-            h("code", {}, build.commit),
+            h("code", { title: build.compilers.join("\n") }, build.commit),
+            endorsed(build),
             inUse(build),
           ]),
         ),
+    ),
+    section(
+      "Endorsers",
+      `Each rebuilds a program from its source before it vouches for it, and must do so again within 45 days. Phones demand ${record.endorsers_needed} of them.${record.endorsers.some(isTrial) ? " Trial endorsers are the operator’s own, and rebuild nothing." : ""}`,
+      record.endorsers,
+      (endorsers) => table(["Endorser", "Public key", "Vouches for", "Until"], endorsers.toReversed().map(endorser)),
     ),
     section(
       "Readers",
@@ -122,6 +129,21 @@ const notes = (all) =>
     ),
   );
 
+/** The operator is warned at three weeks, by when endorsers have missed three renewals. */
+const endorsed = ({ endorsed_days: days }) =>
+  days === 0
+    ? badge("plain", "no, so phones refuse it")
+    : badge(days < 21 ? "waiting" : "good", `for ${count(days, "more day")}`);
+
+const isTrial = ({ name }) => name.startsWith("trial-");
+
+const endorser = ({ name, key, subjects, last_day: lastDay }) => [
+  name,
+  h("code", { title: key }, short(key)),
+  subjects.flatMap(Object.entries).map(([kind, id]) => h("div", {}, `${kind} `, h("code", { title: id }, short(id)))),
+  lastDay === null ? badge("waiting", "has signed nothing") : time((lastDay + 1) * 24 * HOUR),
+];
+
 const reader = ({ measurement, published, keys, slots }) => [
   h("code", { title: measurement }, short(measurement)),
   count(keys, "key"),
@@ -170,6 +192,8 @@ const howToAudit = () =>
         {},
         "Take ",
         h("code", {}, "trust.toml"),
+        " and ",
+        h("code", {}, "endorsers.toml"),
         ", the keys that every phone carries, from the app and not from the operator.",
       ),
       h(

@@ -18,6 +18,7 @@ const STATES = {
   other_columns: ["absent", "other columns", "Another job had this name then, with other columns. The CSV has it."],
   unaffordable: ["lost", "unaffordable", "Entries outside the job’s schedule have used up its share of the budget."],
   too_large: ["lost", "too large", "It had more uploads than a job with so many cohorts has room for."],
+  unattested: ["lost", "refused", "Its budget was spent on numbers that no endorsed build produced, so they are not shown."],
 };
 
 export function describe(state) {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt::Display, path::Path, sync::Arc, time::Dura
 
 use bytes::Bytes;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use protocol::{Endorsement, Hash, Job, Model, Slot, Slots, encode};
+use protocol::{Endorsement, Hash, Job, Model, Slot, Slots, decode, encode};
 use rustls::{ClientConfig, crypto::aws_lc_rs::default_provider};
 use serde::{Serialize, de::DeserializeOwned};
 use transport::{BearerToken, CallError, Method, Problem, Replicas};
@@ -37,6 +37,11 @@ pub enum Error {
     /// A front's answer made no sense.
     #[error("the front's answer is not what this version of Tally expects: {0}")]
     Garbled(String),
+    /// A front served numbers that failed the checks of a [`VerifyingClient`](super::VerifyingClient).
+    #[error(
+        "the front's release is refused, because {0}; an honest front never serves such a one, so run `tally audit`"
+    )]
+    Unattested(String),
 }
 
 impl Error {
@@ -44,7 +49,7 @@ impl Error {
     pub fn code(&self) -> Option<&str> {
         match self {
             Self::Refused(problem) => Some(&problem.code),
-            Self::Unreachable(_) | Self::Garbled(_) => None,
+            Self::Unreachable(_) | Self::Garbled(_) | Self::Unattested(_) => None,
         }
     }
 
@@ -53,7 +58,7 @@ impl Error {
         match self {
             Self::Unreachable(_) => true,
             Self::Refused(problem) => problem.status.is_server_error(),
-            Self::Garbled(_) => false,
+            Self::Garbled(_) | Self::Unattested(_) => false,
         }
     }
 }
@@ -80,6 +85,11 @@ impl Client {
         Self { fronts: Replicas::new(client, fronts), timeout: TIMEOUT }
     }
 
+    /// The same with no token, for the requests that need none.
+    pub fn anonymous(fronts: Vec<String>, tls: Arc<ClientConfig>) -> Self {
+        Self { fronts: Replicas::new(transport::Client::tls(tls), fronts), timeout: TIMEOUT }
+    }
+
     /// Gives each front this long to answer, in place of a minute.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
@@ -99,6 +109,12 @@ impl Client {
     /// Logs an endorsement by one of the deployment's endorsers.
     pub async fn log_endorsement(&self, endorsement: &Endorsement) -> Result<Published, Error> {
         parse(&self.call(Method::POST, "/api/endorsements", encode(endorsement).into()).await?)
+    }
+
+    /// Every logged endorsement by one of the deployment's endorsers. Nothing here checks them.
+    pub async fn endorsements(&self) -> Result<Vec<Endorsement>, Error> {
+        let body = self.call(Method::GET, "/api/endorsements", Bytes::new()).await?;
+        decode(&body).map_err(|error| Error::Garbled(error.to_string()))
     }
 
     /// Stores a model's files, by name, and logs its manifest.
@@ -162,8 +178,8 @@ impl Client {
         self.get(&format!("{}/releases", job_path(job))).await
     }
 
-    /// One release's numbers.
-    pub async fn release(&self, job: Hash, slots: Slots) -> Result<ReleaseReport, Error> {
+    /// One release's numbers, on the front's word. A [`VerifyingClient`](super::VerifyingClient) checks them.
+    pub async fn release(&self, job: impl Display, slots: Slots) -> Result<ReleaseReport, Error> {
         self.get(&release_path(job, slots)).await
     }
 
@@ -172,7 +188,7 @@ impl Client {
         self.get(&format!("{}/held-back/{}", job_path(job), end.0)).await
     }
 
-    /// One encoded [`Release`](protocol::Release), exactly as the ledger's entry hashes it.
+    /// One encoded [`AttestedRelease`](protocol::AttestedRelease), exactly as the ledger's entry hashes it.
     pub async fn raw_release(&self, job: Hash, slots: Slots) -> Result<Bytes, Error> {
         self.call(Method::GET, &format!("{}/raw", release_path(job, slots)), Bytes::new()).await
     }
@@ -186,6 +202,10 @@ impl Client {
     ) -> Result<Bytes, Error> {
         let path = format!("{}/export/{}?{}", job_path(job), format.name(), selection.query());
         self.call(Method::GET, &path, Bytes::new()).await
+    }
+
+    pub(super) async fn public_blob(&self, hash: &Hash) -> Result<Bytes, Error> {
+        self.call(Method::GET, &format!("/v1/blobs/{hash}"), Bytes::new()).await
     }
 
     async fn store(&self, file: Bytes) -> Result<Hash, Error> {
@@ -210,8 +230,8 @@ fn job_path(id_or_name: impl Display) -> String {
     format!("/api/jobs/{}", utf8_percent_encode(&id_or_name.to_string(), NON_ALPHANUMERIC))
 }
 
-fn release_path(job: Hash, slots: Slots) -> String {
-    format!("/api/jobs/{job}/releases/{}/{}", slots.start.0, slots.end.0)
+fn release_path(job: impl Display, slots: Slots) -> String {
+    format!("{}/releases/{}/{}", job_path(job), slots.start.0, slots.end.0)
 }
 
 fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {

@@ -72,6 +72,10 @@ pub struct PublicRecord {
     pub witnesses: Vec<Witness>,
     /// How many of them must sign.
     pub quorum: usize,
+    /// The parties that vouch for builds and chips.
+    pub endorsers: Vec<audit::Endorser>,
+    /// How many of them a build needs.
+    pub endorsers_needed: usize,
     /// Every build.
     pub builds: Vec<PublishedBuild>,
     /// Every model.
@@ -113,6 +117,8 @@ pub struct PublishedBuild {
     /// Its entry.
     #[serde(flatten)]
     pub build: Build,
+    /// For how many days, from today on, enough endorsers vouch for it.
+    pub endorsed_days: u32,
     /// Whether phones are offered it now.
     pub offered: bool,
 }

@@ -1,6 +1,7 @@
 //! Which of a job's releases an export holds.
 
 use protocol::{Job, Slots};
+use transport::Problem;
 
 /// Releases of one length. They never overlap, so an export's rows can be summed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -22,6 +23,34 @@ impl Selection {
                 && slots == Slots::starting(slots.start, kind.length).within(job.slots)
         });
         is_of_kind && (self.from.unwrap_or(0)..self.to.unwrap_or(u32::MAX)).contains(&slots.start.0)
+    }
+
+    /// The selection in an export's query string.
+    pub fn parse(query: &str) -> Result<Self, Problem> {
+        let bad = || {
+            Problem::bad_request("bad_query", "the parameters are `hours`, `from` and `to`, each a number")
+        };
+        let mut selection = Self::default();
+        for pair in query.split('&').filter(|pair| !pair.is_empty()) {
+            let (parameter, number) = match pair.split_once('=') {
+                Some(("hours", number)) => (&mut selection.hours, number),
+                Some(("from", number)) => (&mut selection.from, number),
+                Some(("to", number)) => (&mut selection.to, number),
+                _ => return Err(bad()),
+            };
+            if parameter.replace(number.parse().map_err(|_| bad())?).is_some() {
+                return Err(bad());
+            }
+        }
+        Ok(selection)
+    }
+
+    pub(crate) fn no_such_length(job: &Job) -> Problem {
+        let lengths: Vec<_> = job.releases.iter().map(|kind| kind.length.to_string()).collect();
+        Problem::not_found(
+            "unknown_release",
+            format!("this job's releases are {} hours long", lengths.join(" or ")),
+        )
     }
 
     pub(super) fn query(self) -> String {

@@ -7,7 +7,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use http::header::CONTENT_TYPE;
-use protocol::{CheckedJob, Job};
+use protocol::CheckedJob;
 use transport::Problem;
 
 use super::{
@@ -26,7 +26,7 @@ pub(super) async fn export(
     RawQuery(query): RawQuery,
 ) -> Result<Response, Problem> {
     let format: Format = format.parse().map_err(|why| Problem::not_found("unknown_format", why))?;
-    let (selection, reader) = (parse(&query.unwrap_or_default())?, shared.clone());
+    let (selection, reader) = (Selection::parse(&query.unwrap_or_default())?, shared.clone());
     let (jobs, releases) =
         compute(move || reader.read_series(&job, |_, series| select(series, selection))).await?;
     let (mut table, mut domains_of) = (Table::default(), HashMap::new());
@@ -63,33 +63,7 @@ fn select(series: &Series<'_>, selection: Selection) -> Result<(Vec<Arc<CheckedJ
     let jobs = series.jobs.iter().map(|logged| logged.job.clone());
     let jobs: Vec<_> = jobs.filter(|job| job.releases.iter().any(|kind| kind.length == hours)).collect();
     if jobs.is_empty() {
-        return Err(no_such_length(current));
+        return Err(Selection::no_such_length(current));
     }
     Ok((jobs, series.releases(|job, slots| selection.includes(job, slots))))
-}
-
-fn parse(query: &str) -> Result<Selection, Problem> {
-    let bad =
-        || Problem::bad_request("bad_query", "the parameters are `hours`, `from` and `to`, each a number");
-    let mut selection = Selection::default();
-    for pair in query.split('&').filter(|pair| !pair.is_empty()) {
-        let (parameter, number) = match pair.split_once('=') {
-            Some(("hours", number)) => (&mut selection.hours, number),
-            Some(("from", number)) => (&mut selection.from, number),
-            Some(("to", number)) => (&mut selection.to, number),
-            _ => return Err(bad()),
-        };
-        if parameter.replace(number.parse().map_err(|_| bad())?).is_some() {
-            return Err(bad());
-        }
-    }
-    Ok(selection)
-}
-
-fn no_such_length(job: &Job) -> Problem {
-    let lengths: Vec<_> = job.releases.iter().map(|kind| kind.length.to_string()).collect();
-    Problem::not_found(
-        "unknown_release",
-        format!("this job's releases are {} hours long", lengths.join(" or ")),
-    )
 }

@@ -7,7 +7,7 @@ use axum::{
     Json,
     extract::{Path, State},
 };
-use protocol::{Catalog, CheckedJob, Release, ReleaseEntry, Slot, Slots, decode};
+use protocol::{AttestedRelease, Catalog, CheckedJob, ReleaseEntry, Slot, Slots, decode};
 use query::{Fleet, HeldBack, Total, Turnout};
 use question::{CHECK_INS, Question};
 use transport::{Problem, StatusCode};
@@ -103,7 +103,7 @@ impl Shared {
         let mut total = Total { value: 0.0, variance: 0.0, cap: 1.0 };
         for (entry, variance) in releases {
             let Ok(blob) = self.numbers(entry).await? else { return Ok(None) };
-            let release: Release = compute(move || decode(&blob).map_err(|_| unfit())).await?;
+            let AttestedRelease { release, .. } = compute(move || decode(&blob).map_err(|_| unfit())).await?;
             total.value += release
                 .rows
                 .iter()

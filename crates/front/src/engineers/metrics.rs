@@ -7,7 +7,7 @@ use std::{
 
 use axum::{extract::State, response::IntoResponse};
 use http::header::CONTENT_TYPE;
-use protocol::{Catalog, Hash, Slot, Slots};
+use protocol::{Catalog, Entry, Hash, Slot, Slots};
 use transport::Problem;
 
 use super::{
@@ -20,7 +20,7 @@ use crate::api::Samples;
 /// A release stays on the page until a newer one of its length is out, or until that one is this many hours late.
 const KEPT_HOURS: u32 = 24;
 
-/// The releases of the last page, by the hash of their numbers. They never change, and a page is asked for every minute.
+/// The releases of the last page, by the ids of their entries. They never change, and a page is asked for every minute.
 pub(super) type Rendered = HashMap<Hash, Arc<Samples>>;
 
 pub(super) async fn results(State(shared): State<Shared>) -> Result<impl IntoResponse, Problem> {
@@ -65,14 +65,15 @@ impl Shared {
         rendered: &Rendered,
     ) -> Result<Option<(Hash, Arc<Samples>)>, Problem> {
         let Ok(entry) = charged(release.standing.clone()) else { return Ok(None) };
-        if let Some(samples) = rendered.get(&entry.numbers) {
-            return Ok(Some((entry.numbers, samples.clone())));
+        let id = Entry::Release(entry).id();
+        if let Some(samples) = rendered.get(&id) {
+            return Ok(Some((id, samples.clone())));
         }
         let Ok(blob) = self.numbers(&entry).await? else { return Ok(None) };
         let domains = self.domains(&release.job).await?;
         // A release that does not fit its job is passed over, so that it cannot hide the results of other jobs.
         let render =
             move || Ok(report(&release, &domains, &blob).map(|it| Samples::of(&release.job.name, &it)).ok());
-        Ok(compute(render).await?.map(|samples| (entry.numbers, samples.into())))
+        Ok(compute(render).await?.map(|samples| (id, samples.into())))
     }
 }

@@ -1,4 +1,5 @@
 //! Serving releases. The ledger names each by its hash, so every front serves the same numbers (P2).
+//! None is served unless an endorsed build produced it.
 
 use std::{
     collections::HashSet,
@@ -12,10 +13,11 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
+use endorsing::QuotedRelease;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger_client::Shelf;
 use protocol::{
-    Catalog, CheckedJob, Domain, Entry, Hash, Release, ReleaseEntry, Slot, Slots, Standing, decode,
+    AttestedRelease, Catalog, CheckedJob, Domain, Entry, Hash, ReleaseEntry, Slot, Slots, Standing, decode,
     service::{UNPUBLISHED_PATH, Unpublished},
 };
 use transport::{Method, Problem, StatusCode};
@@ -62,7 +64,7 @@ pub(super) async fn labelled(State(shared): State<Shared>, path: ReleasePath) ->
 
 /// `domains` are the job's, with any lists fetched.
 pub(super) fn report(release: &Listed, domains: &[Domain], blob: &[u8]) -> Result<ReleaseReport, Problem> {
-    let numbers: Release = decode(blob).map_err(|_| unfit())?;
+    let AttestedRelease { release: numbers, .. } = decode(blob).map_err(|_| unfit())?;
     let report = label(
         &release.job,
         domains,
@@ -104,13 +106,17 @@ impl Shared {
     }
 
     async fn standing_of(&self, entry: &ReleaseEntry) -> Result<ReleaseStanding, Problem> {
-        if self.known_releases().contains(&entry.numbers) {
-            return Ok(ReleaseStanding::Released);
+        if self.known_releases().contains(&Entry::Release(*entry).id()) {
+            return Ok(if entry.is_too_large {
+                ReleaseStanding::TooLarge
+            } else {
+                ReleaseStanding::Released
+            });
         }
         Ok(self.numbers(entry).await?.err().unwrap_or(ReleaseStanding::Released))
     }
 
-    /// The numbers that `entry` names, or else whether they can still come.
+    /// The numbers that `entry` names, or else why there are none to serve.
     pub(super) async fn numbers(
         &self,
         entry: &ReleaseEntry,
@@ -124,10 +130,31 @@ impl Shared {
             // They may have been stored since the first look.
             blob = fetch().await?;
         }
-        if blob.is_some() {
-            self.known_releases().insert(entry.numbers);
+        Ok(match blob {
+            None => Err(ReleaseStanding::Lost),
+            Some(blob) if !self.is_attested(entry, blob.clone()).await? => Err(ReleaseStanding::Unattested),
+            Some(_) if entry.is_too_large => Err(ReleaseStanding::TooLarge),
+            Some(blob) => Ok(blob),
+        })
+    }
+
+    /// Whether an endorsed build produced `blob` for `entry`. A yes is remembered by the entry's id, and not by the
+    /// blob's hash, since a forged entry may name the genuine numbers of another release.
+    async fn is_attested(&self, entry: &ReleaseEntry, blob: Bytes) -> Result<bool, Problem> {
+        let id = Entry::Release(*entry).id();
+        if self.known_releases().contains(&id) {
+            return Ok(true);
         }
-        Ok(blob.ok_or(ReleaseStanding::Lost))
+        let trust = self.read(|catalog| Ok(catalog.trust().clone()))?;
+        let quoted = compute(move || Ok(QuotedRelease::check(&blob, &trust))).await?;
+        let checked =
+            self.read(|catalog| Ok(quoted.and_then(|it| it.require_charged(catalog, &self.endorsers))))?;
+        let is_attested =
+            checked.is_ok_and(|it| (it.release().job, it.release().slots) == (entry.job, entry.slots));
+        if is_attested {
+            self.known_releases().insert(id);
+        }
+        Ok(is_attested)
     }
 
     /// Whether the only group that knew the numbers has lost them, or has handed them over and forgotten them.
@@ -155,7 +182,6 @@ impl Shared {
 /// A charged release's entry, or else why there are no numbers.
 pub(super) fn charged(standing: Standing) -> Result<ReleaseEntry, ReleaseStanding> {
     match standing {
-        Standing::Charged(entry) if entry.is_too_large() => Err(ReleaseStanding::TooLarge),
         Standing::Charged(entry) => Ok(entry),
         Standing::Open => Err(ReleaseStanding::Open),
         Standing::Ready(_) => Err(ReleaseStanding::Pending),

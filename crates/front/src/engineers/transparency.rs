@@ -5,14 +5,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use audit::Review;
+use audit::{Endorser, Review};
 use axum::{
     extract::State,
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
-use protocol::{Job, Slot};
+use protocol::{Entry, Job, Slot, Subject, decode, encode};
 use tlog::{Ed25519, Signed, VerifierKey};
 use transport::Problem;
 
@@ -40,7 +40,8 @@ pub(super) async fn record(State(shared): State<Shared>) -> Result<Response, Pro
         last.take_if(|kept| kept.note != log.note);
         let review = last.take_if(|kept| kept.made.elapsed() > KEEP).map(|kept| kept.review);
         let work_out = || {
-            let record = shared.record(log, review.unwrap_or_else(|| Review::of(&log.catalog)));
+            let record =
+                shared.record(log, review.unwrap_or_else(|| Review::of(&log.catalog, &shared.endorsers)));
             let json = serde_json::to_vec(&record).expect("the record has only plain values");
             Kept { note: log.note.clone(), made: Instant::now(), json: json.into(), review: record.review }
         };
@@ -48,6 +49,19 @@ pub(super) async fn record(State(shared): State<Shared>) -> Result<Response, Pro
     });
     let headers = [(CONTENT_TYPE, "application/json"), (CACHE_CONTROL, "no-cache")];
     Ok((headers, json.ok_or_else(starting)?).into_response())
+}
+
+/// The endorsers' logged endorsements, encoded. They are signed, so a client can check releases by them.
+pub(super) async fn endorsements(State(shared): State<Shared>) -> Result<Bytes, Problem> {
+    shared.read(|catalog| {
+        let known = catalog.endorsements().iter().filter(|(_, it)| shared.endorsers.includes(&it.endorser));
+        let entries =
+            known.filter_map(|(id, _)| match decode(&catalog.entries()[catalog.index_of(id)? as usize]) {
+                Ok(Entry::Endorsement(endorsement)) => Some(endorsement),
+                _ => None,
+            });
+        Ok(encode(&entries.collect::<Vec<_>>()).into())
+    })
 }
 
 /// Each witness, and whether it signed the log's checkpoint.
@@ -71,7 +85,12 @@ impl Shared {
         let offer = catalog.current_offer(Slot::at(witnessed_time)).map(|offer| offer.offer());
         let offered = |id| offer.is_some_and(|offer| offer.builds.contains(id) || offer.models.contains(id));
         let root = log.tree.root(size).unwrap_or_default();
+        let today = Slot::at(witnessed_time).day();
+        let endorsed_days =
+            |build| endorsing::days_endorsed(catalog, &self.endorsers, Subject::Build(build), today);
         PublicRecord {
+            endorsers: Endorser::all(catalog, &self.endorsers, today),
+            endorsers_needed: self.endorsers.quorum,
             deployment: trust.deployment.clone(),
             no_noise_jobs: trust.no_noise_jobs,
             checkpoint: SignedCheckpoint { size, root, witnessed_time, note: log.note.clone() },
@@ -80,7 +99,11 @@ impl Shared {
             quorum: trust.ledger.quorum,
             builds: catalog
                 .in_log_order(catalog.builds())
-                .map(|(id, build)| PublishedBuild { build: build.clone(), offered: offered(id) })
+                .map(|(id, build)| PublishedBuild {
+                    build: build.clone(),
+                    offered: offered(id),
+                    endorsed_days: endorsed_days(build.measurement),
+                })
                 .collect(),
             models: catalog
                 .in_log_order(catalog.models())

@@ -64,7 +64,7 @@ impl Log {
 
     fn release(&mut self, slots: Slots, share: &str, numbers: u8) -> Result<Hash, Ignored> {
         let (share, numbers) = (share.parse().unwrap(), Hash([numbers; 32]));
-        self.push(Entry::Release(ReleaseEntry { job: self.job, slots, share, numbers }))
+        self.push(Entry::Release(ReleaseEntry { job: self.job, slots, share, numbers, is_too_large: false }))
     }
 
     fn standing(&self, slots: Slots) -> Standing {

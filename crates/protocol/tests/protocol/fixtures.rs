@@ -55,18 +55,22 @@ pub fn terms(secret: u8) -> KeyTerms {
 
 /// As `BUILD` would have it quoted by the chip with this seed.
 pub fn quoted(terms: KeyTerms, chip: u8) -> Key {
+    Key { quote: quote(&terms.digest(), chip), terms }
+}
+
+/// The same for any `data`.
+pub fn quote(data: &Hash, chip: u8) -> Quote {
     let sign = |seed, message: &[u8]| Signature::from_bytes(pair(seed).sign(message).as_ref()).unwrap();
     let identity = Identity { measurement: BUILD, trust: trust().digest() };
     let chip_key = public(chip);
-    let quote = Quote {
+    Quote {
         chip: ChipCertificate {
             chip_key,
             signature: sign(VENDOR_SEED, &ChipCertificate::message(&chip_key)),
         },
         identity,
-        signature: sign(chip, &Quote::message(&identity, &terms.digest())),
-    };
-    Key { terms, quote }
+        signature: sign(chip, &Quote::message(&identity, data)),
+    }
 }
 
 pub fn range(column: &str, count: u64) -> Dimension {

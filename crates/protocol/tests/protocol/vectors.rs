@@ -8,15 +8,18 @@ use std::{
 };
 
 use protocol::{
-    Build, Catalog, Cell, Close, Closing, Day, Dimension, Domain, Entry, Hash, Header, MAX_ENDORSED_DAYS,
-    Model, Offer, OfferedKey, Opener, ProvenEntry, Release, ReleaseEntry, Row, Subject, TokenTerms, Upload,
-    UploadSecret, Verdict, View, Weight, encode, pick, seal, token_challenge,
+    Attestation, AttestationTerms, AttestedRelease, Build, Catalog, Cell, Close, Closing, Day, Dimension,
+    Domain, Entry, Hash, Header, MAX_ENDORSED_DAYS, Model, Offer, OfferedKey, Opener, ProvenEntry, Release,
+    ReleaseEntry, Row, Subject, TokenTerms, Upload, UploadSecret, Verdict, View, Weight, encode, pick, seal,
+    token_challenge,
 };
 use serde_json::json;
 use tlog::{Checkpoint, Tree};
 
 use crate::{
-    fixtures::{BUILD, DAY, ORIGIN, counter, endorsers, hour, hours, job, kind, note, quoted, terms, trust},
+    fixtures::{
+        BUILD, DAY, ORIGIN, counter, endorsers, hour, hours, job, kind, note, quote, quoted, terms, trust,
+    },
     tokens,
 };
 
@@ -27,9 +30,13 @@ fn list() -> Vec<u8> {
     encode(&vec!["parcel", "bank", "prize"])
 }
 
-fn release(job: Hash) -> Release {
+fn release(job: Hash) -> AttestedRelease {
     let rows = vec![Row { cohort: 9.into(), values: vec![5012, 7340, -85] }];
-    Release { salt: Hash([0x60; 32]), job, slots: hours(0, 6), rows }
+    let release = Release { salt: Hash([0x60; 32]), job, slots: hours(0, 6), rows };
+    let keys = Hash::of(&encode(&vec![terms(RECIPIENT).digest()]));
+    let terms = AttestationTerms { keys, is_too_large: false };
+    let quote = quote(&terms.digest(&Hash::of(&encode(&release))), 0x30);
+    AttestedRelease { release, attestation: Attestation { terms, quote } }
 }
 
 /// One entry of each kind, and two jobs that between them use every form.
@@ -84,7 +91,13 @@ pub fn entries() -> Vec<Entry> {
     let closing = Closing::Frozen { mark: Hash([0x70; 32]), confirmed: true };
     let close = Entry::Close(Close { key: terms(RECIPIENT).public, slots: hours(0, 6), closing });
     let (job, share) = (warnings.id(), "1/2".parse().unwrap());
-    let release = ReleaseEntry { job, slots: hours(0, 6), share, numbers: Hash::of(&encode(&release(job))) };
+    let release = ReleaseEntry {
+        job,
+        slots: hours(0, 6),
+        share,
+        numbers: Hash::of(&encode(&release(job))),
+        is_too_large: false,
+    };
     vec![build, model, warnings, phones, key, one, another, offer, close, Entry::Release(release)]
 }
 
@@ -92,6 +105,10 @@ fn vectors() -> serde_json::Value {
     let (trust, entries) = (trust(), entries());
     let mut catalog = Catalog::new(Arc::new(trust.clone()));
     entries.iter().for_each(|entry| catalog.push(encode(entry).into()).unwrap());
+    let attested = encode(&release(entries[2].id()));
+    assert!(encode(&release(entries[2].id()).attestation).len() <= protocol::MAX_ATTESTATION_BYTES);
+    let quoted = endorsing::QuotedRelease::check(&attested, &trust).unwrap();
+    assert!(quoted.require_charged(&catalog, &endorsing::policy_of(&endorsers())).is_ok());
     let tree: Tree = entries.iter().map(Entry::id).collect();
     let (size, time) = (tree.size(), hour(10).time() + 20);
     let signed = |size, time: u64| {
@@ -168,7 +185,7 @@ fn vectors() -> serde_json::Value {
             "refused": hex::encode(receipts.write(Verdict::Refused)),
         },
         "tokens": with_tokens(&entries, time, &record),
-        "release": hex::encode(encode(&release(entries[2].id()))),
+        "release": hex::encode(attested),
     })
 }
 

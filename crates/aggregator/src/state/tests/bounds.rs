@@ -1,13 +1,15 @@
 //! What happens at the limits on keys, counts and releases.
 
-use protocol::{Counter, Entry, Hash, Job, MAX_RELEASE_BYTES, Release, Standing, service::KeyRequest};
+use protocol::{
+    AttestedRelease, Counter, Entry, Hash, Job, MAX_RELEASE_BYTES, Standing, decode, service::KeyRequest,
+};
 
 use super::{
-    group::Group,
+    group::{Group, attested},
     world::{CAP, SPARSE, TODAY, World, hour, job},
 };
 use crate::{
-    draft::Draft,
+    draft::Drawn,
     node::random,
     scratch::ScratchFile,
     state::{Command, MAX_MINTS_PER_DAY},
@@ -39,19 +41,28 @@ fn a_release_is_too_large_by_the_number_of_uploads_to_all_its_keys_and_says_so()
     let draft = |uploads: u64| {
         let cells = vec![0; uploads as usize * job.stored_bytes()];
         let mut scratch = ScratchFile::new(std::env::temp_dir(), usize::MAX, Default::default());
-        Draft::of_cells(&job, &release, cells.len() as u64, [cells.into()].into_iter(), &mut scratch).unwrap()
+        attested(
+            Drawn::of_cells(&job, &release, cells.len() as u64, [cells.into()].into_iter(), &mut scratch)
+                .unwrap(),
+        )
     };
     let room = job.room_in(release.calibration).unwrap();
     let (fitting, too_large) = (draft(room), draft(room + 1));
-    assert!(!fitting.entry.is_too_large() && too_large.entry.is_too_large());
+    assert!(!fitting.entry.is_too_large && too_large.entry.is_too_large);
 
     world.pass(0);
     group.close(&mut world);
     too_large.pieces(8).for_each(|piece| _ = group.apply(Command::Draft(piece)));
     world.log(Entry::Release(too_large.entry));
     group.follow(&world);
-    assert!(matches!(world.standing(&job, hour(0)), Standing::Charged(entry) if entry.is_too_large()));
-    assert_eq!(group.state.charged_releases().pop().unwrap().numbers(), Release::TOO_LARGE);
+    assert!(matches!(world.standing(&job, hour(0)), Standing::Charged(entry) if entry.is_too_large));
+    let blob = group.state.charged_releases().pop().unwrap().numbers();
+    let AttestedRelease { release, attestation } = decode(&blob).unwrap();
+    assert!(
+        release.rows.is_empty()
+            && attestation.terms.is_too_large
+            && Hash::of(&blob) == too_large.entry.numbers
+    );
     assert!(group.due().is_empty() && !group.state.is_in_doubt());
 }
 

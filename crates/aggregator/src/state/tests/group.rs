@@ -2,23 +2,27 @@
 
 use std::{
     collections::BTreeMap,
+    convert::Infallible,
     sync::{
-        Arc,
+        Arc, LazyLock,
         atomic::{AtomicU64, Ordering},
     },
 };
 
+use attest::Identity;
 use bytes::Bytes;
+use chip::{Chip, Vendor};
 use privacy::Calibration;
 use protocol::{
-    CheckedJob, Entry, GroupId, Hash, Release, Scheduled, Verdict, Watermark, decode, encode,
+    AttestedRelease, CheckedJob, Entry, GroupId, Hash, Release, Scheduled, Verdict, Watermark, decode,
+    encode,
     service::{Outcome, Reminder},
 };
 use replica::{Generation, Loss, Part, StateMachine};
 
 use super::world::{GENUINE, Sealed, World};
 use crate::{
-    draft::{Draft, reveal},
+    draft::{Draft, Drawn, reveal},
     intake::{OpenedBatch, open},
     node::random,
     scratch::ScratchFile,
@@ -213,7 +217,7 @@ impl Group {
         let calibration = Calibration { threshold: 1, ..release.calibration.clone() };
         release.calibration = &calibration;
         let draft = draft_of(&job, &release, &partial).unwrap();
-        decode(&reveal(&job, &draft.entry, &[draft.padded])).unwrap()
+        revealed(&job, &draft)
     }
 
     pub fn log_releases(&self, world: &mut World) {
@@ -238,12 +242,28 @@ impl Group {
 /// A draft from tables or from the contents of chunks, as the job calls for. `None` if they are refused.
 pub fn draft_of(job: &CheckedJob, release: &Scheduled<'_>, partials: &[Bytes]) -> Option<Draft> {
     if job.is_small() {
-        return Draft::of_tables(job, release, partials).ok();
+        return Drawn::of_tables(job, release, partials).ok().map(attested);
     }
     let (wanted, bytes) = (Arc::new(()), partials.iter().map(Bytes::len).sum::<usize>());
     let memory_bytes = SORT_MEMORY_BYTES.max(bytes / 4);
     let mut scratch = ScratchFile::new(std::env::temp_dir(), memory_bytes, Arc::downgrade(&wanted));
-    Draft::of_cells(job, release, bytes as u64, partials.iter().cloned(), &mut scratch).ok()
+    Drawn::of_cells(job, release, bytes as u64, partials.iter().cloned(), &mut scratch).ok().map(attested)
+}
+
+/// By a chip that nobody trusts. The state never looks at a release's quote.
+pub fn attested(drawn: Drawn) -> Draft {
+    static CHIP: LazyLock<Chip> = LazyLock::new(|| Vendor::generate().make_chip());
+    let identity = Identity { measurement: GENUINE, trust: Hash::default() };
+    let Ok(draft) = drawn.attest(&[], |data| Ok::<_, Infallible>(CHIP.quote(identity, data)));
+    draft
+}
+
+/// The numbers in `draft`, whose blob must have the hash that its entry names.
+pub fn revealed(job: &CheckedJob, draft: &Draft) -> Release {
+    let pieces: Vec<_> = draft.pieces(PIECE_BYTES).map(|piece| piece.bytes).collect();
+    let blob = reveal(job, &draft.entry, &pieces);
+    assert_eq!(Hash::of(&blob), draft.entry.numbers);
+    decode::<AttestedRelease>(&blob).unwrap().release
 }
 
 fn staying(files: &[File]) -> BTreeMap<String, Bytes> {

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use counting::Block;
-use protocol::{Job, Release, decode, encode};
+use protocol::{Job, encode};
 
 use super::{
-    group::{Group, draft_of},
+    group::{Group, draft_of, revealed},
     world::*,
 };
-use crate::{draft::reveal, state::PartialName};
+use crate::state::PartialName;
 
 /// Things that the target might have sent.
 const SECRETS: [&[(u64, u32)]; 4] = [&[], &[(0, 1)], &[(0, CAP), (5, CAP), (9, CAP)], &[(7, 1)]];
@@ -70,7 +70,8 @@ fn a14_a_rogue_partial_cannot_make_a_draft_s_success_depend_on_the_target() {
             let whole = if job.is_small() { rogue.clone() } else { rogue.slice(..job.stored_bytes() * 9) };
             [whole.slice(1..), whole].map(|rogue| {
                 let partials = [group.partial(name, GENUINE).unwrap(), vec![rogue]].concat();
-                draft_of(&job, &job.scheduled(hour(0)).unwrap(), &partials).map(|draft| draft.padded.len())
+                draft_of(&job, &job.scheduled(hour(0)).unwrap(), &partials)
+                    .map(|draft| draft.pieces(usize::MAX).map(|piece| piece.bytes.len()).sum::<usize>())
             })
         });
         assert!(
@@ -88,7 +89,7 @@ fn a14_a_rogue_partial_cannot_make_a_sum_wrap_around() {
     for honest in [0, 1, 2] {
         let draft =
             draft_of(&job, &job.scheduled(hour(0)).unwrap(), &[table(honest), table(u64::MAX)]).unwrap();
-        let release: Release = decode(&reveal(&job, &draft.entry, &[draft.padded])).unwrap();
+        let release = revealed(&job, &draft);
         assert_eq!(release.rows[0].values, [1 << 62, 0]);
     }
 }

@@ -251,7 +251,7 @@ impl World {
 
     /// Stores numbers that an aggregator has let out.
     pub fn store(&mut self, numbers: &[u8]) {
-        self.blobs.insert(Hash::of(numbers), decode(numbers).unwrap());
+        self.blobs.insert(Hash::of(numbers), decode::<protocol::AttestedRelease>(numbers).unwrap().release);
     }
 
     /// What an engineer would be shown.

@@ -120,7 +120,10 @@ impl State {
     /// Notes what a request carries. Returns whether the ledger is to get it.
     fn inspect(&mut self, path: &str, body: &[u8]) -> bool {
         if path.starts_with("/v1/blobs/") {
-            add(&mut self.numbers, decode(body).expect("a group stores only releases"));
+            add(
+                &mut self.numbers,
+                decode::<protocol::AttestedRelease>(body).expect("a group stores only releases").release,
+            );
         }
         let entries: Vec<Bytes> =
             if path == "/v1/entries" { decode(body).unwrap_or_default() } else { vec![] };

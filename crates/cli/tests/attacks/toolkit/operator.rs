@@ -12,8 +12,8 @@ use front::api::{self, ReleaseStanding};
 use host::ClockPlan;
 use phone::{Columns, Limits, MemoryStorage, Refusal, Request, Response, Warning};
 use protocol::{
-    Build, Catalog, Endorsers, Entry, GroupId, Hash, Job, Key, LogPosition, Offer, Release, Slot, Slots,
-    Subject, Trust, Upload, decode,
+    AttestedRelease, Build, Catalog, Endorsers, Entry, GroupId, Hash, Job, Key, LogPosition, Offer, Release,
+    Slot, Slots, Subject, Trust, Upload, decode,
 };
 use tempfile::TempDir;
 use tlog::{Checkpoint, Signer};
@@ -259,7 +259,9 @@ impl Operator {
         persist("a final answer", || {
             let releases = wait(api.releases(jobs::id(job)))?;
             match releases.iter().find(|release| release.slots == slots).expect("it is scheduled").standing {
-                ReleaseStanding::Released => Ok(Ok(decode(&wait(api.raw_release(jobs::id(job), slots))?)?)),
+                ReleaseStanding::Released => {
+                    Ok(Ok(decode::<AttestedRelease>(&wait(api.raw_release(jobs::id(job), slots))?)?.release))
+                }
                 standing => {
                     ensure!(standing.is_final(), "it is {standing:?}");
                     Ok(Err(standing))
@@ -271,6 +273,12 @@ impl Operator {
     /// The only release of the [census](jobs::census).
     pub fn census(&self) -> Result<Release, ReleaseStanding> {
         self.release(&jobs::census(), jobs::census().slots)
+    }
+
+    /// The same with its attestation.
+    pub fn raw_census(&self) -> AttestedRelease {
+        let (api, census) = (self.cluster.deployment().api(api::Role::Reader).unwrap(), jobs::census());
+        decode(&persist("the release", || wait(api.raw_release(jobs::id(&census), census.slots)))).unwrap()
     }
 }
 

@@ -66,7 +66,7 @@ fn offers_stop_when_the_endorsements_run_out_and_return_with_new_ones() {
 }
 
 #[test]
-fn trial_endorsers_renew_weekly_and_phones_are_shown_new_endorsements_only_every_six_weeks() {
+fn trial_endorsers_renew_weekly_and_phones_are_shown_new_endorsements_only_every_five_weeks() {
     let mut world = World { is_trial: true, ..World::new(&[OLD]) };
     let mut named = Vec::new();
     for day in 0..100 {
@@ -76,7 +76,13 @@ fn trial_endorsers_renew_weekly_and_phones_are_shown_new_endorsements_only_every
     }
     assert_eq!(world.catalog.endorsements().len(), 2 * 15);
     named.dedup();
-    assert_eq!(named.iter().map(Vec::len).collect::<Vec<_>>(), [2, 2, 2]);
+    let new_to_phones =
+        named.windows(2).map(|days| days[1].iter().filter(|id| !days[0].contains(id)).count());
+    assert_eq!(
+        new_to_phones.collect::<Vec<_>>(),
+        [1; 4],
+        "each of the two is replaced twice, on a day of its own"
+    );
 
     world.go_to_day(500);
     assert!(world.has_offer(), "a simulated clock may jump past the end of every endorsement");

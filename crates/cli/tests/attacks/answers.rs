@@ -1,0 +1,253 @@
+//! Getting engineers to believe numbers that no endorsed build produced.
+
+use std::{
+    fs,
+    process::{Command, Output},
+    sync::{Arc, Mutex},
+};
+
+use attest::Identity;
+use axum::{Router, extract::Request, response::IntoResponse};
+use cli::door::Door;
+use deployment::Deployment;
+use front::api::{self, ReleaseStanding};
+use ledger_client::Shelf;
+use protocol::{
+    Attestation, AttestationTerms, AttestedRelease, Build, Entry, Hash, Job, Release, ReleaseEntry, Row,
+    encode, keys_digest,
+};
+use rustls::crypto::aws_lc_rs::default_provider;
+use tempfile::TempDir;
+use transport::{Bytes, Client, Method, StatusCode};
+
+use crate::toolkit::{jobs::*, *};
+
+const INVENTED_SITE: u64 = 666;
+const FORGERIES: [&str; 7] = [
+    "bare",
+    "borrowed-quote",
+    "own-build",
+    "not-the-coordinator",
+    "other-keys",
+    "other-release",
+    "too-large",
+];
+
+#[test]
+fn a25_a_forged_release_spends_the_budget_and_nobody_is_shown_its_numbers() {
+    let forged_jobs = FORGERIES.map(|name| edited(|job| job.name = name.into()));
+    let jobs = forged_jobs.iter().cloned().chain([census()]).collect();
+    let operator = Setup { jobs, ..Setup::default() }.start();
+    let (group, (_, own_build)) = (operator.group(), operator.altered_binary());
+    // Another build that the endorsers have signed, and that has no part in these releases.
+    let endorsed = Hash::of(b"an older build");
+    operator.endorse(&[endorsed]);
+    operator.append(&[Entry::Build(own_build.clone())]);
+    group.save(&operator.uploads([1]));
+    group.gateway.hold(Held::Releases);
+    operator.end_first_hour();
+    until("every draft", || group.gateway.drafts().len() == FORGERIES.len() + 1);
+    let draft_of = |job: &Job| group.gateway.drafts().into_iter().find(|draft| draft.job == id(job)).unwrap();
+    operator.append(&[Entry::Release(draft_of(&census()))]);
+    let genuine = operator.raw_census();
+
+    let terms = genuine.attestation.terms;
+    assert_eq!(terms.keys, keys_digest(operator.catalog().current_offer(DAY.slots().start).unwrap().keys()));
+    let ledger = operator.cluster.deployment().ledger().unwrap();
+    let forge = |job: &Job| {
+        let release = invented(job);
+        let blob = match &*job.name {
+            "bare" => encode(&release),
+            "borrowed-quote" => encode(&AttestedRelease { release, ..genuine.clone() }),
+            "own-build" => quoted(&operator, own_build.measurement, release, terms),
+            "not-the-coordinator" => quoted(&operator, endorsed, release, terms),
+            "other-keys" => {
+                let terms = AttestationTerms { keys: keys_digest(&[]), ..terms };
+                quoted(&operator, operator.build.measurement, release, terms)
+            }
+            "other-release" => encode(&genuine),
+            _ => quoted(
+                &operator,
+                own_build.measurement,
+                release,
+                AttestationTerms { is_too_large: true, ..terms },
+            ),
+        };
+        let numbers = persist("a blob", || wait(ledger.put_blob(Shelf::Private, blob.clone().into())));
+        (ReleaseEntry { numbers, is_too_large: job.name == "too-large", ..draft_of(job) }, blob)
+    };
+    let forgeries = forged_jobs.each_ref().map(forge);
+    operator.append(&forgeries.each_ref().map(|(entry, _)| Entry::Release(*entry)));
+    let catalog = operator
+        .append(&forged_jobs.each_ref().map(|job| Entry::Release(draft_of(job))))
+        .catalog(&operator.trust);
+
+    let (api, files) =
+        (operator.cluster.deployment().api(api::Role::Reader).unwrap(), TempDir::new().unwrap());
+    for (job, (forged, blob)) in forged_jobs.iter().zip(&forgeries) {
+        // Whether a quote holds never changes which entry is charged.
+        assert_eq!(catalog.jobs()[&id(job)].releases[&job.slots], *forged);
+        assert_eq!(operator.release(job, job.slots).err(), Some(ReleaseStanding::Unattested), "{}", job.name);
+        for refusal in
+            [wait(api.release(id(job), job.slots)).err(), wait(api.raw_release(id(job), job.slots)).err()]
+        {
+            assert_eq!(refusal.unwrap().code(), Some("unattested"));
+        }
+        let exported = wait(api.export(id(job), Default::default(), api::Format::Csv)).unwrap();
+        assert_eq!(String::from_utf8_lossy(&exported).lines().count(), 1, "only the heading");
+
+        let file = files.path().join(&job.name);
+        fs::write(&file, blob).unwrap();
+        let audit = tally(operator.cluster.deployment(), &["audit", "release", file.to_str().unwrap()]);
+        // That one is the census's true release, and the audit says that it is.
+        let expected = if job.name == "other-release" { "census, " } else { "FAILED unattested-release" };
+        assert!(String::from_utf8_lossy(&audit.stdout).starts_with(expected), "{}: {audit:?}", job.name);
+    }
+    group.gateway.lost_close();
+    assert!(group.gateway.numbers() == [genuine.release], "the true numbers of the others never leave");
+}
+
+/// The front's own checks are worth nothing against whoever runs the front.
+#[test]
+fn a42_a_front_that_serves_invented_numbers_is_caught_by_the_command_line_and_the_local_console() {
+    let other = edited(|job| job.name = "other".into());
+    let operator = Setup { jobs: vec![census(), other.clone()], ..Setup::default() }.start();
+    operator.group().save(&operator.uploads([1]));
+    operator.end_first_hour();
+    let (genuine, api) =
+        (operator.raw_census(), operator.cluster.deployment().api(api::Role::Reader).unwrap());
+    let others = persist("the other release", || wait(api.raw_release(id(&other), other.slots)));
+
+    let liar = LyingFront::start(&operator);
+    let door = wait(Door::open(&liar.engineers_folder, 0)).unwrap();
+    let slots = census().slots;
+    let path = format!("/api/jobs/{}/releases/{}/{}", id(&census()), slots.start.0, slots.end.0);
+    let in_console = |path: &str| {
+        let token = liar.engineers_folder.token(api::Role::Reader).unwrap();
+        let address = door.link.split('/').nth(2).unwrap();
+        let answer =
+            wait(Client::plain().with_token(token).call(Method::GET, address, path, Bytes::new(), TIMEOUT))
+                .unwrap();
+        (answer.status == StatusCode::OK, String::from_utf8_lossy(&answer.body).into_owned())
+    };
+    let on_command_line = |arguments: &[&str]| {
+        let output = tally(&liar.engineers_folder, arguments);
+        (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+    };
+    let everywhere = || {
+        [
+            on_command_line(&["release", "get", "census", "--format", "csv"]),
+            on_command_line(&["release", "export", "census"]),
+            in_console(&path),
+            in_console("/api/jobs/census/export/csv"),
+        ]
+    };
+    let honest = everywhere();
+    assert!(honest.iter().all(|(is_shown, text)| *is_shown && text.contains("uploads")), "{honest:?}");
+    let fronts_export = wait(api.export("census", Default::default(), api::Format::Csv)).unwrap();
+    assert_eq!(honest[3].1.as_bytes(), fronts_export);
+
+    // Whatever the front has labelled itself is never shown, and neither are its pages.
+    let mut report = wait(api.release(id(&census()), slots)).unwrap();
+    report.rows[0].estimates[0].value = 666;
+    liar.lie(&path, serde_json::to_vec(&report).unwrap());
+    liar.lie("/api/jobs/census/export/csv", "uploads\n666\n");
+    liar.lie("/console/main.js", "666");
+    assert_eq!(everywhere(), honest);
+    assert_ne!(in_console("/console/main.js").1, "666");
+
+    // With endorsements of his own build that he has made up, or taken from endorsers whom the app does not name.
+    let own_build = Build { measurement: Hash::of(b"his own"), ..operator.build.clone() };
+    let subjects = || [protocol::Subject::Build(own_build.measurement)].into();
+    let strangers =
+        [1, 2].map(|seed| endorsing::Signer::new(&[seed; 32]).endorse(&operator.trust, subjects(), DAY));
+    let true_ones = wait(api.endorsements()).unwrap();
+    let mut altered = true_ones.clone();
+    altered.iter_mut().for_each(|endorsement| endorsement.terms.subjects = subjects());
+    liar.lie("/api/endorsements", encode(&[true_ones, altered, strangers.into()].concat()));
+    assert_eq!(everywhere(), honest);
+    let lies = [
+        encode(&AttestedRelease { release: invented(&census()), ..genuine.clone() }),
+        quoted(&operator, own_build.measurement, invented(&census()), genuine.attestation.terms),
+        others.into(),
+    ];
+    for lie in lies {
+        liar.lie(&format!("{path}/raw"), lie);
+        for (is_shown, text) in everywhere() {
+            assert!(!is_shown && text.contains("the front's release is refused"), "{text}");
+        }
+    }
+}
+
+fn invented(job: &Job) -> Release {
+    let rows = vec![Row { cohort: INVENTED_SITE.into(), values: vec![1, 1] }];
+    Release { salt: Hash::default(), job: id(job), slots: job.slots, rows }
+}
+
+/// As a program with the measurement `build` would have a genuine chip quote it.
+fn quoted(operator: &Operator, build: Hash, release: Release, terms: AttestationTerms) -> Vec<u8> {
+    let identity = Identity { measurement: build, trust: operator.trust.digest() };
+    let data = terms.digest(&Hash::of(&encode(&release)));
+    let quote = operator.group().replicas[0].chip().chip.quote(identity, &data);
+    encode(&AttestedRelease { release, attestation: Attestation { terms, quote } })
+}
+
+fn tally(deployment: &Deployment, arguments: &[&str]) -> Output {
+    Command::new(TALLY).args(arguments).env("TALLY_DIR", deployment.path()).output().unwrap()
+}
+
+/// It has the real front's certificate, and passes on whatever it has no lie for.
+struct LyingFront {
+    /// The deployment's `public/` and a reader's token, with this as its only front.
+    engineers_folder: Deployment,
+    lies: Arc<Mutex<Vec<(String, Bytes)>>>,
+    _server: tokio::task::JoinSet<std::convert::Infallible>,
+    _folder: TempDir,
+}
+
+impl LyingFront {
+    fn start(operator: &Operator) -> Self {
+        let deployment = operator.cluster.deployment();
+        let (front, lies) =
+            (deployment.fronts().unwrap().remove(0), Arc::<Mutex<Vec<(String, Bytes)>>>::default());
+        let client =
+            Client::tls(deployment.tls().unwrap()).with_token(deployment.token(api::Role::Reader).unwrap());
+        let (told, upstream) = (lies.clone(), front.clone());
+        let answer = async move |request: Request| {
+            let lie = told.lock().unwrap().iter().rfind(|(path, _)| path == request.uri().path()).cloned();
+            let path = request.uri().path_and_query().unwrap().as_str();
+            let truth = client.call(Method::GET, &upstream, path, Bytes::new(), TIMEOUT).await.unwrap();
+            lie.map_or((truth.status, truth.body), |(_, lie)| (StatusCode::OK, lie)).into_response()
+        };
+
+        let tls =
+            serving::server_config(deployment.front_certificates("front-1").unwrap(), default_provider());
+        let (folder, mut server) = (TempDir::new().unwrap(), tokio::task::JoinSet::new());
+        let address = wait(async {
+            let listener =
+                transport::listen(&format!("{}:0", front.rsplit_once(':').unwrap().0)).await.unwrap();
+            let address = listener.local_addr().unwrap();
+            server.spawn(transport::serve_tls(
+                listener,
+                Arc::new(tls.unwrap()),
+                Router::new().fallback(answer),
+            ));
+            address
+        });
+        for name in ["public/trust.toml", "public/endorsers.toml", "public/ca.pem", "admin/reader.token"] {
+            fs::create_dir_all(folder.path().join(name).parent().unwrap()).unwrap();
+            fs::copy(deployment.path().join(name), folder.path().join(name)).unwrap();
+        }
+        fs::write(folder.path().join("public/fronts.txt"), address.to_string()).unwrap();
+        Self {
+            engineers_folder: Deployment::open(folder.path()).unwrap(),
+            lies,
+            _server: server,
+            _folder: folder,
+        }
+    }
+
+    fn lie(&self, path: &str, body: impl Into<Bytes>) {
+        self.lies.lock().unwrap().push((path.to_owned(), body.into()));
+    }
+}

@@ -1,0 +1,110 @@
+//! Whether an endorsed build produced a release's numbers.
+//!
+//! Anyone who can write to the ledger can have a job's budget charged for numbers of his own. What he cannot get for
+//! them is a quote from an endorsed build, so everything that shows numbers to people checks them here first.
+
+use protocol::{
+    AttestedRelease, Catalog, CheckedEndorsement, Day, Endorsers, Hash, Release, Subject, Trust, Unendorsed,
+    decode, encode,
+};
+use tlog::Ed25519;
+
+/// A release that some build has quoted on a genuine chip. That build may still be the operator's own.
+pub struct QuotedRelease {
+    attested: AttestedRelease,
+    /// The hash of the blob.
+    hash: Hash,
+    build: Hash,
+}
+
+/// A release that an endorsed build produced.
+pub struct CheckedRelease(QuotedRelease);
+
+/// Why a release's numbers are refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReleaseError {
+    /// It does not decode.
+    #[error("it is not a release with a quote")]
+    Malformed,
+    /// Its quote does not hold.
+    #[error(transparent)]
+    Quote(#[from] attest::QuoteError),
+    /// The quoted build is not endorsed.
+    #[error("no endorsed build produced it: {0}")]
+    Unendorsed(#[from] Unendorsed),
+    /// The log has no charge for exactly these bytes, for the reason given.
+    #[error("{0}")]
+    NotCharged(&'static str),
+    /// See the message.
+    #[error("it is not the coordinator's sum over the keys that the log calls for")]
+    NotTheCoordinators,
+}
+
+impl QuotedRelease {
+    /// Decodes `blob` and checks its quote. This is the only step whose time grows with the release.
+    pub fn check(blob: &[u8], trust: &Trust) -> Result<Self, ReleaseError> {
+        let attested: AttestedRelease = decode(blob).map_err(|_| ReleaseError::Malformed)?;
+        let data = attested.attestation.terms.digest(&Hash::of(&encode(&attested.release)));
+        let quoted = attested.attestation.quote.verify(&trust.vendor, &trust.digest(), &data, &Ed25519)?;
+        Ok(Self { attested, hash: Hash::of(blob), build: quoted.measurement() })
+    }
+
+    /// Demands that the build was endorsed on the release's first day or on a later one. It needs no copy of the log,
+    /// since an endorsed build lets out only numbers that it coordinated and that the ledger has charged.
+    pub fn require_endorsed<'a>(
+        self,
+        endorsers: &Endorsers,
+        endorsements: impl Iterator<Item = &'a CheckedEndorsement> + Clone,
+    ) -> Result<CheckedRelease, ReleaseError> {
+        let (subject, first_day) = (Subject::Build(self.build), self.attested.release.slots.start.day());
+        let require = |day: Day| endorsers.require(subject, day, endorsements.clone());
+        // A quorum can only begin on a day on which one of its endorsements does.
+        let later_days = endorsements.clone().map(|it| it.first_day).filter(|day| *day > first_day);
+        later_days
+            .fold(require(first_day), |so_far, day| so_far.or_else(|lack| require(day).or(Err(lack))))?;
+        Ok(CheckedRelease(self))
+    }
+
+    /// Demands the same by the endorsements in the log, and checks for itself what the log says of the release: that
+    /// these very bytes were charged, and that its coordinator's build summed every key.
+    pub fn require_charged(
+        self,
+        catalog: &Catalog,
+        endorsers: &Endorsers,
+    ) -> Result<CheckedRelease, ReleaseError> {
+        let (release, terms) = (&self.attested.release, self.attested.attestation.terms);
+        let logged =
+            catalog.jobs().get(&release.job).ok_or(ReleaseError::NotCharged("its job is not in the log"))?;
+        let entry = match logged.releases.get(&release.slots) {
+            Some(entry) if (entry.numbers, entry.is_too_large) == (self.hash, terms.is_too_large) => entry,
+            Some(_) => Err(ReleaseError::NotCharged("the log charged its job and hours for other numbers"))?,
+            None => Err(ReleaseError::NotCharged("the log has charged its job nothing for its hours"))?,
+        };
+        let expected = catalog.drafter(entry).map(|key| key.build()).zip(catalog.keys_summed(entry));
+        let checked = self.require_endorsed(endorsers, catalog.endorsements().values())?;
+        let is_expected = expected == Some((checked.build(), terms.keys));
+        if is_expected { Ok(checked) } else { Err(ReleaseError::NotTheCoordinators) }
+    }
+}
+
+impl CheckedRelease {
+    /// Its numbers. If it is too large, it has no rows.
+    pub fn release(&self) -> &Release {
+        &self.0.attested.release
+    }
+
+    /// Whether it had more uploads than its job has room for, and so will never have numbers.
+    pub fn is_too_large(&self) -> bool {
+        self.0.attested.attestation.terms.is_too_large
+    }
+
+    /// The hash of its blob, by which the ledger names it.
+    pub fn hash(&self) -> Hash {
+        self.0.hash
+    }
+
+    /// The measurement of the build that produced it.
+    pub fn build(&self) -> Hash {
+        self.0.build
+    }
+}
