@@ -21,6 +21,7 @@ mod operating;
 mod outsiders;
 mod prometheus;
 mod questions;
+mod readme;
 mod relaying;
 mod releases;
 mod roles;

@@ -6,6 +6,9 @@ use query::Interval;
 use super::report::{Cohort, Kind, Number, Report, Shares, Source};
 use crate::output::{self, period, table};
 
+/// A share of the true total whose loss the report says how to avoid.
+const WORTH_ADVICE: f64 = 0.05;
+
 pub const PER_HOUR_FROM_A_FILE: &str = "Do not rely on the columns per hour. They assume that phones upload at random times, and these \
      phones uploaded in the hour of each day's last event.";
 
@@ -74,6 +77,12 @@ pub fn notes(report: &Report) -> Vec<String> {
             HumanCount(report.cohorts_withheld as u64),
             HumanCount(report.threshold),
         ));
+    }
+    if *cut_by_bounds > WORTH_ADVICE {
+        notes.push("To cut less, raise max_groups_contributed or contribution_bounds_per_group. Both mean more noise.".into());
+    }
+    if *held_back_by_meters > WORTH_ADVICE {
+        notes.push("To have less held back, raise noise or epsilon.".into());
     }
     if report.cohorts_released == 0 && matches!(report.source, Source::File { .. }) {
         notes.push(
