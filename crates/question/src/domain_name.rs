@@ -23,7 +23,7 @@ pub fn registrable(link: &str) -> Option<String> {
     let authority = rest.split(['/', '\\', '?', '#']).next()?.rsplit('@').next()?;
     let host =
         zeroize::Zeroizing::new(authority.split(':').next()?.trim_end_matches('.').to_ascii_lowercase());
-    let domain = psl::domain_str(&host)?;
+    let domain = psl2::lookup(&host)?.registrable_domain()?;
     let is_address = domain.rsplit('.').next()?.starts_with(|first: char| first.is_ascii_digit());
     (is_well_formed(domain) && !is_address).then(|| domain.to_owned())
 }
