@@ -17,6 +17,7 @@ mod relay;
 mod release;
 mod run;
 mod schema;
+mod sdk;
 mod status;
 mod token;
 mod up;
@@ -68,6 +69,9 @@ enum Command {
     /// Show and add to the tables and columns that jobs may use
     #[command(subcommand)]
     Schema(schema::Command),
+    /// Generate an app's typed calls from the schema
+    #[command(subcommand)]
+    Sdk(sdk::Command),
     /// Read a job's results
     #[command(subcommand)]
     Release(release::Command),
@@ -130,6 +134,7 @@ async fn main() -> ExitCode {
         Command::Monitoring(args) => monitoring::run(&args),
         Command::Build(command) => build::run(command).await,
         Command::Schema(command) => schema::run(command).await,
+        Command::Sdk(command) => sdk::run(command),
         Command::Model(command) => model::run(command).await,
         Command::Job(command) => job::run(command).await,
         Command::Release(command) => release::run(command).await,
