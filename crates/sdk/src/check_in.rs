@@ -5,7 +5,7 @@ use std::sync::Arc;
 use phone::{Advice, Destination, Phone, Refusal, Step, StorageError, Verdict};
 use protocol::Slot;
 
-use crate::{Https, Tally, folder::Folder, history, https::fetch, schedule::now};
+use crate::{Https, Tally, folder::Folder, history, schedule::now, session::Session};
 
 /// How a check-in or a fetch of tokens ended. None of it depends on what the phone counted, so it may go
 /// into the app's own metrics.
@@ -20,7 +20,7 @@ pub struct CheckIn {
 }
 
 /// What the app does after a check-in.
-#[derive(uniffi::Enum)]
+#[derive(PartialEq, uniffi::Enum)]
 pub enum Outcome {
     /// Schedule tomorrow's.
     Done,
@@ -35,21 +35,13 @@ type Begin = fn(&mut Phone<Folder>, u64) -> Result<Step, Refusal>;
 
 #[uniffi::export]
 impl Tally {
-    /// Verifies the ledger and an aggregator, and sends the day's upload. It blocks on the network. Call it every
-    /// day, whether or not there was a warning. The app may be killed at any point in it.
+    /// Verifies the ledger and an aggregator, and sends the day's upload, with all that was recorded before the call.
+    /// It blocks on the network. The app may be killed at any point in it.
+    ///
+    /// `do_daily_work` calls it. An app that keeps its own timers must call it every day, warnings or not.
     pub fn check_in(&self) -> CheckIn {
-        let https = self.https();
-        let was_pending = self.phone_in_fixed_time().pending().is_some();
-        let result = self.exchange(&**https, None, Phone::check_in);
-        let Ok(phone::Outcome::Answered { slot, .. }) = result else { return result.into() };
-        if was_pending && slot.day() < Slot::at(now()).day() {
-            // That upload was an earlier day's. The ledger's clock decides whether there is room for today's.
-            match self.exchange(&**https, None, Phone::check_in) {
-                Err(Refusal::DayUsed) => {}
-                todays => return todays.into(),
-            }
-        }
-        result.into()
+        let session = self.session();
+        CheckIn::of(self.upload(&session), &session)
     }
 
     /// Fetches the anonymous token that pays for the next run of days, if it is due. Call it every day, at a time that
@@ -57,20 +49,37 @@ impl Tally {
     ///
     /// `issuer` sends requests to the deployment's issuer, and adds the account's credential. It gets no other request.
     pub fn fetch_tokens(&self, issuer: Arc<dyn Https>) -> CheckIn {
-        self.exchange(&**self.https(), Some(&*issuer), Phone::fetch_tokens).into()
+        let session = self.session();
+        CheckIn::of(self.exchange(&session, Some(&*issuer), Phone::fetch_tokens), &session)
     }
 }
 
 impl Tally {
+    pub(crate) fn upload(&self, session: &Session) -> Result<phone::Outcome, Refusal> {
+        // There is a write here only if something was recorded, so its failure must not change what the check-in does (P7).
+        // The rows then stay in the queue, for a later upload.
+        let was_pending = self.flush_in_fixed_time().0.pending().is_some();
+        let result = self.exchange(session, None, Phone::check_in);
+        let Ok(phone::Outcome::Answered { slot, .. }) = result else { return result };
+        if was_pending && slot.day() < Slot::at(now()).day() {
+            // That upload was an earlier day's. The ledger's clock decides whether there is room for today's.
+            match self.exchange(session, None, Phone::check_in) {
+                Err(Refusal::DayUsed) => {}
+                todays => return todays,
+            }
+        }
+        result
+    }
+
     pub(crate) fn exchange(
         &self,
-        front: &dyn Https,
+        session: &Session,
         issuer: Option<&dyn Https>,
         begin: Begin,
     ) -> Result<phone::Outcome, Refusal> {
         let send = |request: &phone::Request| match request.to {
-            Destination::Front => fetch(front, request),
-            Destination::Issuer => fetch(issuer?, request),
+            Destination::Front => session.send(request),
+            Destination::Issuer => session.send_through(issuer?, request),
         };
         let mut step = self.step(|phone| begin(phone, now()))?;
         loop {
@@ -109,8 +118,8 @@ impl Tally {
     }
 }
 
-impl From<Result<phone::Outcome, Refusal>> for CheckIn {
-    fn from(result: Result<phone::Outcome, Refusal>) -> Self {
+impl CheckIn {
+    pub(crate) fn of(result: Result<phone::Outcome, Refusal>, session: &Session) -> Self {
         let (outcome, code, detail) = match result {
             Ok(phone::Outcome::Answered { verdict: Verdict::Closed, .. }) => {
                 (Outcome::Done, "closed", "the upload's hour takes no more uploads".to_owned())
@@ -128,7 +137,7 @@ impl From<Result<phone::Outcome, Refusal>> for CheckIn {
                     Advice::Wait => Outcome::Done,
                     Advice::Report => Outcome::Report,
                 };
-                (outcome, refusal.code(), refusal.to_string())
+                (outcome, refusal.code(), session.explain(&refusal))
             }
         };
         Self { outcome, code: code.to_owned(), detail }

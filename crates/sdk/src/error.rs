@@ -2,21 +2,21 @@
 
 use std::io;
 
-use phone::{ColumnError, StorageError};
+use phone::StorageError;
 
 /// Why a call failed. The message says what to do.
 #[derive(Debug, thiserror::Error, uniffi::Error)]
 #[uniffi(flat_error)]
 pub enum TallyError {
-    /// The app was built with something other than a deployment's `trust.toml`.
-    #[error("this is not a deployment's public/trust.toml: {0}")]
-    Trust(String),
+    /// The app was built with something other than a deployment's public files.
+    #[error("{0}")]
+    Deployment(String),
     /// The app was built with something other than a deployment's `schema.toml`.
     #[error("this is not a deployment's public/schema.toml: {0}")]
     Schema(String),
-    /// The app tried to record something that the schema does not allow. Nothing was recorded.
-    #[error(transparent)]
-    Column(#[from] ColumnError),
+    /// A test asked what was recorded, and something could not be. Only calls whose names begin with `test` throw this.
+    #[error("{0}")]
+    Recording(String),
     /// The folder is open already, here or in another process.
     #[error("Tally's folder is open already; open it once, in one process")]
     InUse,

@@ -1,5 +1,6 @@
-//! The network, which the app supplies.
+//! The network, which the app's language supplies.
 
+use bytes::Bytes;
 use uniffi::UnexpectedUniFFICallbackError;
 
 /// Sends requests to one host. The one for the deployment's front must add no cookie, account or device identifier.
@@ -35,23 +36,30 @@ pub struct Response {
 #[derive(Debug, thiserror::Error, uniffi::Error)]
 pub enum HttpsError {
     /// For whatever reason: Tally treats them all alike.
-    #[error("there was no response")]
-    NoResponse,
+    #[error("{why}")]
+    NoResponse {
+        /// For logs.
+        why: String,
+    },
 }
 
 impl From<UnexpectedUniFFICallbackError> for HttpsError {
-    fn from(_: UnexpectedUniFFICallbackError) -> Self {
-        Self::NoResponse
+    fn from(error: UnexpectedUniFFICallbackError) -> Self {
+        Self::NoResponse { why: error.reason }
     }
 }
 
-/// The body of a 200 response, which is all that a phone heeds.
-pub(crate) fn fetch(https: &dyn Https, request: &phone::Request) -> phone::Response {
+/// The body of a 200 response, which is all that a phone heeds, or else why there is none.
+pub(crate) fn fetch(https: &dyn Https, request: &phone::Request) -> Result<Bytes, String> {
     let response = https.send(Request {
         path: request.path.clone(),
         body: request.body.as_deref().map(<[u8]>::to_vec),
         content_type: request.content_type().into(),
         max_response_bytes: request.max_response_bytes as u64,
     });
-    response.ok().filter(|response| response.status == 200).map(|response| response.body.into())
+    match response {
+        Ok(Response { status: 200, body }) => Ok(body.into()),
+        Ok(Response { status, .. }) => Err(format!("HTTP status {status}")),
+        Err(error) => Err(error.to_string()),
+    }
 }

@@ -1,23 +1,34 @@
 //! Tally for apps in Kotlin, Swift and Python: the `phone` crate with files, a clock and UniFFI bindings.
 //!
-//! The app opens one [`Tally`], gives it a folder and [`Https`], and wakes it once a day. See `docs/sdk.md`.
-//! The comments on exported items become the bindings' documentation.
+//! The app opens one [`Tally`], records to it, and calls its daily work when told to. See `docs/sdk.md`. The comments on
+//! exported items become the bindings' documentation. The folders `kotlin` and `python` add [`Https`] to those bindings.
 
 mod check_in;
+mod daily_work;
+mod deployment;
 mod error;
 mod folder;
 mod history;
 mod https;
 mod models;
+mod queue;
+mod recording;
 mod schedule;
+mod session;
+mod store;
 mod tally;
+mod timetable;
 
 pub use check_in::{CheckIn, Outcome};
+pub use daily_work::DailyWork;
+pub use deployment::{Deployment, deployment_files};
 pub use error::TallyError;
 pub use history::{Build, Delivery, Job, Upload};
 pub use https::{Https, HttpsError, Request, Response};
 pub use models::Model;
+pub use queue::{RecordingError, RecordingErrorKind};
+pub use recording::{Action, Row, Value};
 pub use schedule::{seconds_until_next_check_in, seconds_until_retry};
-pub use tally::{Action, Tally, Value};
+pub use tally::Tally;
 
 uniffi::setup_scaffolding!();

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use phone::{Phone, Request};
 use protocol::Hash;
 
-use crate::{Https, Tally, TallyError, folder::Folder, https::fetch};
+use crate::{Tally, TallyError, folder::Folder, session::Session};
 
 const PREFIX: &str = "model-";
 /// The largest blob that a ledger stores.
@@ -26,28 +26,45 @@ impl Tally {
     /// newest. It blocks on the network. It uploads nothing, and works after an opt-out too.
     #[uniffi::method(default(version = None))]
     pub fn update_model(&self, version: Option<u32>) -> Result<Model, TallyError> {
-        let https = self.https();
-        self.exchange(&**https, None, Phone::refresh).map_err(|why| TallyError::Model(why.to_string()))?;
-        let offered: Vec<_> = self.phone_in_fixed_time().models().into_iter().cloned().collect();
-        let wanted = offered.iter().rfind(|model| version.is_none_or(|version| version == model.version));
-        let wanted = wanted.ok_or_else(|| TallyError::Model("the ledger offers no such model".into()))?;
-        for (name, hash) in &wanted.files {
-            self.download(&**https, name, hash)?;
-        }
-        let kept: BTreeSet<_> =
-            offered.iter().flat_map(|model| model.files.values()).map(file_name).collect();
-        self.folder.remove(|name| name.starts_with(PREFIX) && !kept.contains(name))?;
-        self.load(&self.phone_in_fixed_time(), Some(wanted.version))
+        let session = self.session();
+        self.refresh(&session)?;
+        let version = self.download_model(&session, version)?;
+        let version = version.ok_or_else(|| TallyError::Model("the ledger offers no such model".into()))?;
+        self.load(&self.phone_in_fixed_time(), Some(version))
     }
 
     /// Loads a model without the network: the given version, or else the newest that is downloaded and whole.
     #[uniffi::method(default(version = None))]
     pub fn load_model(&self, version: Option<u32>) -> Result<Model, TallyError> {
-        self.load(&self.phone(), version)
+        self.load(&self.store.phone(), version)
     }
 }
 
 impl Tally {
+    pub(crate) fn refresh(&self, session: &Session) -> Result<(), TallyError> {
+        let refreshed = self.exchange(session, None, Phone::refresh);
+        refreshed.map(drop).map_err(|why| TallyError::Model(session.explain(why)))
+    }
+
+    /// Downloads what the phone lacks of a model in the last offer that it verified: the given version, or else the newest.
+    /// Returns its version, or `None` if that offer has no such model.
+    pub(crate) fn download_model(
+        &self,
+        session: &Session,
+        version: Option<u32>,
+    ) -> Result<Option<u32>, TallyError> {
+        let offered: Vec<_> = self.phone_in_fixed_time().models().into_iter().cloned().collect();
+        let wanted = offered.iter().rfind(|model| version.is_none_or(|version| version == model.version));
+        let Some(wanted) = wanted else { return Ok(None) };
+        for (name, hash) in &wanted.files {
+            self.download(session, name, hash)?;
+        }
+        let kept: BTreeSet<_> =
+            offered.iter().flat_map(|model| model.files.values()).map(file_name).collect();
+        self.folder.remove(|name| name.starts_with(PREFIX) && !kept.contains(name))?;
+        Ok(Some(wanted.version))
+    }
+
     fn load(&self, phone: &Phone<Folder>, version: Option<u32>) -> Result<Model, TallyError> {
         let newest_first = || phone.models().iter().rev().map(|model| model.version).collect();
         let mut obstacle = "no model is known yet; update the model first".to_owned();
@@ -62,15 +79,15 @@ impl Tally {
         Err(TallyError::Model(obstacle))
     }
 
-    fn download(&self, https: &dyn Https, name: &str, hash: &Hash) -> Result<(), TallyError> {
+    fn download(&self, session: &Session, name: &str, hash: &Hash) -> Result<(), TallyError> {
         if self.folder.read(&file_name(hash))?.is_some_and(|held| Hash::of(&held) == *hash) {
             return Ok(());
         }
         let request = Request::get(format!("/v1/blobs/{hash}"), MAX_FILE_BYTES);
-        let file = fetch(https, &request).filter(|file| Hash::of(file) == *hash).ok_or_else(|| {
-            TallyError::Model(format!(
-                "the front did not send the model's file {name} as it is logged; try again"
-            ))
+        let file = session.send(&request).filter(|file| Hash::of(file) == *hash).ok_or_else(|| {
+            let problem =
+                format!("the front did not send the model's file {name} as it is logged; try again");
+            TallyError::Model(session.explain(problem))
         })?;
         Ok(self.folder.replace(&file_name(hash), &file)?)
     }

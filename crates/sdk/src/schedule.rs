@@ -2,10 +2,10 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-const DAY: u64 = 24 * 3600;
+pub(crate) const DAY: u64 = 24 * 3600;
 const FIRST_RETRY: u64 = 30;
 /// A slot stays open for an hour after it ends, or after an outage does, which leaves room for several retries.
-const LONGEST_RETRY: u64 = 15 * 60;
+pub(crate) const LONGEST_RETRY: u64 = 15 * 60;
 
 /// How long to wait for the next check-in: until a random moment of the next UTC day. Ask again for the next fetch
 /// of tokens, so that the two have nothing in common.
@@ -15,7 +15,7 @@ pub fn seconds_until_next_check_in() -> u64 {
     next_check_in(now) - now
 }
 
-fn next_check_in(now: u64) -> u64 {
+pub(crate) fn next_check_in(now: u64) -> u64 {
     (now / DAY + 1) * DAY + random_below(DAY)
 }
 
@@ -32,7 +32,7 @@ pub(crate) fn now() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_secs())
 }
 
-fn random_below(bound: u64) -> u64 {
+pub(crate) fn random_below(bound: u64) -> u64 {
     let mut bytes = [0; 8];
     aws_lc_rs::rand::fill(&mut bytes).expect("the system has randomness");
     u64::from_le_bytes(bytes) % bound

@@ -12,26 +12,26 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from app import Front
-from tally_sdk import Action, Delivery, Outcome, Response, Tally, TallyError, Value
+from tally_sdk import Action, Delivery, Deployment, Https, Outcome, Response, Tally, TallyError, Value
+from tally_sdk import deployment_files, https
 
 PUBLIC, CROWD = Path(sys.argv[1]), int(sys.argv[2])
-TRUST, ENDORSERS, SCHEMA = ((PUBLIC / f"{name}.toml").read_text() for name in ["trust", "endorsers", "schema"])
+FILES = {name: (PUBLIC / name).read_text() for name in deployment_files()}
+DEPLOYMENT, SCHEMA = Deployment(FILES), (PUBLIC / "schema.toml").read_text()
 PHONE = {"model_version": 2, "app_version": 6, "platform": "ios", "language": "pt", "region": "PT"}
 WARNING = {"link_category": "shortener", "sender": "stranger", "score": 7}
 
 
-class Meddler(Front):
+class Meddler(Https):
     """Passes each response through `meddle`, and keeps the uploads."""
 
     def __init__(self, meddle=lambda request, response: response):
-        super().__init__(PUBLIC)
-        self.meddle, self.uploads = meddle, []
+        self.front, self.meddle, self.uploads = https(DEPLOYMENT), meddle, []
 
     def send(self, request):
         if request.body is not None:
             self.uploads.append(request.body)
-        return self.meddle(request, super().send(request))
+        return self.meddle(request, self.front.send(request))
 
 
 def lose_receipts(request, response):
@@ -72,11 +72,11 @@ class Phones(unittest.TestCase):
 
         def live(_):
             folder, lossy, honest = tempfile.mkdtemp(), Meddler(lose_receipts), Meddler()
-            tally = Tally(folder, TRUST, ENDORSERS, SCHEMA, lossy)
-            self.assertTrue(tally.record_action(warn(tally, "PT", 3)[0], Action.REPORTED))
+            tally = Tally(folder, DEPLOYMENT, SCHEMA, lossy)
+            tally.record_action(warn(tally, "PT", 3)[0], Action.REPORTED)
             self.assertEqual(persist(tally.check_in, lambda _: lossy.uploads).code, "unanswered")
             del tally
-            self.assertEqual(check_in(Tally(folder, TRUST, ENDORSERS, SCHEMA, honest)).code, "saved")
+            self.assertEqual(check_in(Tally(folder, DEPLOYMENT, SCHEMA, honest)).code, "saved")
             self.assertEqual(set(honest.uploads), set(lossy.uploads))
 
         # A check-in spends most of its time waiting.
@@ -89,22 +89,23 @@ class Phones(unittest.TestCase):
 
         if (child := os.fork()) == 0:
             try:
-                tally = Tally(self.folder, TRUST, ENDORSERS, SCHEMA, Meddler(die))
+                tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler(die))
                 warn(tally, "BR", 1)
                 check_in(tally)
             finally:
                 os._exit(1)
         self.assertEqual(os.waitpid(child, 0)[1], signal.SIGKILL)
-        tally = Tally(self.folder, TRUST, ENDORSERS, SCHEMA, Meddler())
+        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())
         self.assertEqual([upload.delivery for upload in tally.history()], [Delivery.UNCONFIRMED])
         self.assertEqual(check_in(tally).code, "saved")
         self.assertEqual([upload.delivery for upload in tally.history()], [Delivery.SAVED])
 
     def test_the_history_says_what_was_sent_to_whom_and_why(self):
-        tally = Tally(self.folder, TRUST, ENDORSERS, SCHEMA, Meddler())
+        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())
         warning = warn(tally, "BR", 3)[0]
         self.assertEqual(check_in(tally).code, "saved")
-        self.assertFalse(tally.record_action(warning, Action.BLOCKED))
+        tally.record_action(warning, Action.BLOCKED)
+        self.assertEqual(tally.test_rows("warnings"), [])
         self.assertEqual(check_in(tally).code, "day-used")
         [upload] = tally.history()
         self.assertEqual([build.commit for build in upload.builds], ["abc123"])
@@ -115,8 +116,16 @@ class Phones(unittest.TestCase):
             self.assertIn(words, upload.text)
 
     def test_what_the_schema_does_not_allow_is_refused_and_not_kept(self):
-        tally = Tally(self.folder, TRUST, ENDORSERS, SCHEMA, Meddler())
-        self.assertRaisesRegex(TallyError.Column, "describe the phone first", tally.record_warning, columns(WARNING))
+        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())
+
+        def refuses(call, row, words):
+            before = {(error.message, error.count) for error in tally.recording_errors()}
+            call(columns(row))
+            [(message, _)] = {(error.message, error.count) for error in tally.recording_errors()} - before
+            self.assertRegex(message, words)
+            self.assertRaisesRegex(TallyError.Recording, words, tally.test_rows, "warnings")
+
+        refuses(tally.record_warning, WARNING, "describe the phone first")
         tally.describe(columns(PHONE))
         for call, row, mistake, words in [
             (tally.describe, PHONE, {"regoin": "PT"}, "regoin is not a column.*region"),
@@ -129,19 +138,20 @@ class Phones(unittest.TestCase):
             (tally.record_warning, WARNING, {"sender": 0}, "one of the names stranger, group"),
             (tally.record_warning, WARNING, {"link_category": None}, "link_category is missing"),
         ]:
-            self.assertRaisesRegex(TallyError.Column, words, call, columns(row | mistake))
+            refuses(call, row | mistake, words)
         self.assertEqual(check_in(tally).code, "saved")
         self.assertEqual([job.counts for job in tally.history()[0].jobs], [[], []])
 
         lenient = SCHEMA.replace('name = "sender"', 'name = "sender"\noptional = true')
-        tally = Tally(tempfile.mkdtemp(), TRUST, ENDORSERS, lenient, Meddler())
+        tally = Tally(tempfile.mkdtemp(), DEPLOYMENT, lenient, Meddler())
         tally.record_warning(columns(PHONE | WARNING | {"sender": None}))
-        self.assertRaises(TallyError.Schema, Tally, tempfile.mkdtemp(), TRUST, ENDORSERS, "nonsense", Meddler())
+        self.assertEqual(len(tally.test_rows("warnings")), 1)
+        self.assertRaises(TallyError.Schema, Tally, tempfile.mkdtemp(), DEPLOYMENT, "nonsense", Meddler())
 
     def test_a_warning_that_is_being_recorded_does_not_delay_a_check_in(self):
         """The lock is waited for in a fixed time, so each request comes at least that long after the last response."""
         times = []
-        tally = Tally(self.folder, TRUST, ENDORSERS, SCHEMA, Meddler(lambda _, response: times.append(time.monotonic()) or response))
+        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler(lambda _, response: times.append(time.monotonic()) or response))
         began = time.monotonic()
         tally.update_model()
         self.assertGreater(times[0] - began, 0.15)
@@ -149,7 +159,7 @@ class Phones(unittest.TestCase):
 
     def test_opting_out_in_the_middle_of_a_check_in_sends_nothing(self):
         front = Meddler(lambda request, response: tally.opt_out() or response)
-        tally = Tally(self.folder, TRUST, ENDORSERS, SCHEMA, front)
+        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, front)
         warn(tally, "BR", 1)
         self.assertEqual((check_in(tally).code, front.uploads), ("opted-out", []))
 
@@ -157,26 +167,44 @@ class Phones(unittest.TestCase):
         def holds_counts():
             return any(b"region" in file.read_bytes() for file in Path(self.folder).iterdir())
 
-        tally = Tally(self.folder, TRUST, ENDORSERS, SCHEMA, Meddler())
+        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())
         warn(tally, "BR", 1)
         check_in(tally)
         self.assertTrue(holds_counts())
         tally.opt_out()
         tally.record_warning(columns(WARNING))
+        tally.flush()
         self.assertFalse(holds_counts())
         del tally
-        tally = Tally(self.folder, TRUST, ENDORSERS, SCHEMA, Meddler())
+        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())
         self.assertEqual((tally.is_opted_out(), tally.history(), check_in(tally).code), (True, [], "opted-out"))
         tally.opt_in()
         self.assertEqual(check_in(tally).code, "day-used")
+
+    def test_the_daily_work_checks_in_only_when_due_and_keeps_the_model_fresh_after_an_opt_out_too(self):
+        front = Meddler()
+        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, front)
+        warn(tally, "BR", 1)
+        first = tally.do_daily_work()
+        self.assertEqual((first.check_in, first.problem, front.uploads), (None, None, []))
+
+        def work_now():
+            tally.test_make_check_in_due()
+            return tally.do_daily_work()
+
+        work = persist(work_now, lambda work: work.check_in.outcome != Outcome.RETRY)
+        self.assertEqual((work.check_in.code, work.problem, tally.load_model().version), ("saved", None, 2))
+        tally.opt_out()
+        self.assertRaises(TallyError.Model, tally.load_model)
+        self.assertEqual((work_now().check_in.code, tally.load_model().version), ("opted-out", 2))
 
     def test_only_a_logged_model_loads(self):
         def swap(request, response):
             return Response(status=200, body=b"other") if "/blobs/" in request.path else response
 
         with self.assertRaisesRegex(TallyError.Model, "as it is logged"):
-            Tally(tempfile.mkdtemp(), TRUST, ENDORSERS, SCHEMA, Meddler(swap)).update_model()
-        tally = Tally(self.folder, TRUST, ENDORSERS, SCHEMA, Meddler())
+            Tally(tempfile.mkdtemp(), DEPLOYMENT, SCHEMA, Meddler(swap)).update_model()
+        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())
         self.assertRaises(TallyError.Model, tally.load_model)
         self.assertEqual(tally.update_model().files, {"weights": b"weights"})
         self.assertEqual((tally.load_model().version, tally.load_model(1).version), (2, 1))
@@ -187,17 +215,18 @@ class Phones(unittest.TestCase):
 
     def test_a_front_of_another_deployment_is_reported(self):
         front = Meddler()
-        other = TRUST.replace("no_noise_jobs = true", "no_noise_jobs = false")
-        result = check_in(Tally(self.folder, other, ENDORSERS, SCHEMA, front))
+        trust = FILES["trust.toml"].replace("no_noise_jobs = true", "no_noise_jobs = false")
+        other = Deployment(FILES | {"trust.toml": trust})
+        result = check_in(Tally(self.folder, other, SCHEMA, front))
         self.assertEqual((result.outcome, result.code, front.uploads), (Outcome.REPORT, "bad-key", []))
 
     def test_a_folder_that_cannot_be_trusted_is_refused(self):
-        self.assertRaises(TallyError.Trust, Tally, self.folder, "nonsense", SCHEMA, Meddler())
-        tally = Tally(self.folder, TRUST, ENDORSERS, SCHEMA, Meddler())
-        self.assertRaises(TallyError.InUse, Tally, self.folder, TRUST, ENDORSERS, SCHEMA, Meddler())
+        self.assertRaises(TallyError.Deployment, Deployment, FILES | {"trust.toml": "nonsense"})
+        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())
+        self.assertRaises(TallyError.InUse, Tally, self.folder, DEPLOYMENT, SCHEMA, Meddler())
         del tally
         Path(self.folder, "state").write_bytes(b"damaged")
-        self.assertRaises(TallyError.Damaged, Tally, self.folder, TRUST, ENDORSERS, SCHEMA, Meddler())
+        self.assertRaises(TallyError.Damaged, Tally, self.folder, DEPLOYMENT, SCHEMA, Meddler())
 
 
 unittest.main(argv=sys.argv[:1])

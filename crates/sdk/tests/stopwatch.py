@@ -18,11 +18,13 @@ from collections import Counter, defaultdict
 from multiprocessing import get_context
 from pathlib import Path
 
-from app import Issuer, Server, describe, warn
-from tally_sdk import Https, Outcome, Tally
+import tally_sdk
+from app import describe, warn
+from events import Events
+from tally_sdk import Https, Outcome
 
 PUBLIC, CREDENTIALS = Path(sys.argv[1]), sys.argv[2:]
-TRUST, ENDORSERS, SCHEMA = ((PUBLIC / f"{name}.toml").read_text() for name in ["trust", "endorsers", "schema"])
+DEPLOYMENT = tally_sdk.read_deployment(PUBLIC)
 # Standard deviations of the rank-sum statistic. Equal distributions pass it in one comparison in three million.
 TOO_FAR = 5.1
 
@@ -69,12 +71,15 @@ def prepared():
     """The folders of a quiet phone and a warned one. The second begins as a copy of the first, because a new phone draws
     the day on which it will fetch its next token. Two draws would make the halves differ in more than their warnings."""
     quiet, warned = tempfile.mkdtemp(), tempfile.mkdtemp()
-    tally = Tally.through_relay(quiet, TRUST, ENDORSERS, SCHEMA, Server(PUBLIC, "relays.txt", {}))
-    describe(tally, tally.update_model())
+    events = Events(quiet, DEPLOYMENT)
+    describe(events)
+    events.tally.flush()
     shutil.copytree(quiet, warned, dirs_exist_ok=True)
-    tally = Tally.through_relay(warned, TRUST, ENDORSERS, SCHEMA, Server(PUBLIC, "relays.txt", {}))
+    events = Events(warned, DEPLOYMENT)
     for _ in range(1000):
-        warn(tally)
+        warn(events)
+    # This flushes, and fails if any row was refused.
+    print(f"A warned phone has room for {len(events.warnings.test_rows())} of its warnings")
     return [quiet, warned]
 
 
@@ -83,8 +88,9 @@ def live_a_day(template, credential):
     with tempfile.TemporaryDirectory() as folder:
         shutil.copytree(template, folder, dirs_exist_ok=True)
         watch = Stopwatch()
-        relay, issuer = Watched(Server(PUBLIC, "relays.txt", {}), watch), Watched(Issuer(PUBLIC, credential), watch)
-        tally = watch.run("open", lambda: Tally.through_relay(folder, TRUST, ENDORSERS, SCHEMA, relay))
+        relay = Watched(tally_sdk.https(DEPLOYMENT), watch)
+        issuer = Watched(tally_sdk.issuer(DEPLOYMENT, lambda: credential), watch)
+        tally = watch.run("open", lambda: Events(folder, DEPLOYMENT, relay)).tally
         assert until_done(lambda: watch.run("tokens", lambda: tally.fetch_tokens(issuer))) == "stocked"
         relay.loses_receipts = True
         while watch.run("check-in", tally.check_in).code != "unanswered":

@@ -2,6 +2,7 @@
 
 mod admission;
 mod api;
+mod apps;
 mod auditing;
 mod bad_input;
 mod bench;
@@ -27,6 +28,7 @@ mod releases;
 mod roles;
 mod running;
 mod sdk;
+mod sdk_libraries;
 mod site;
 mod slow_clients;
 mod transparency;

@@ -1,21 +1,22 @@
-//! The SDK's Python binding against a real cluster, from warnings to a release.
+//! The SDK, from Python and Kotlin, against a real cluster, from warnings to a release.
 
-use std::{env::join_paths, fs, path::PathBuf, process::Command, sync::Once};
+use std::{fs, path::PathBuf};
 
-use deployment::{Binaries, Cluster, Options, Service, Shape, Topology, init};
+use deployment::{Binaries, Cluster, Options, Role, Service, Shape, Topology, init};
 use front::api;
 use host::{Clock, ClockPlan};
 use ledger_client::Shelf;
 use phone::{Expr, Limits, Question, Schema, WARNINGS};
 use power_cut::{Disk, Survivors};
 use privacy::{Budget, Fraction};
-use protocol::{Counter, Dimension, Domain, Entry, Hash, Job, ReleaseKind, Slot, Slots};
+use protocol::{Counter, Dimension, Domain, Entry, GroupId, Hash, Job, ReleaseKind, Slot, Slots};
 use transport::{Bytes, Client, Method};
 
 use crate::{
-    outsiders::{install, python_program, run},
+    apps::{class_path, generated, kotlin, python},
+    outsiders::run,
     running::{fetch, grow, log, open, persist, start, wait_until_offered},
-    site::{PATIENCE, Site, TALLY, repository},
+    site::{PATIENCE, Site, TALLY, Up, repository},
 };
 
 const CROWD: i64 = 120;
@@ -45,12 +46,7 @@ pub fn job(name: &str, slot: Slot, epsilon: f64) -> Job {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn python_phones_are_counted_once_and_can_say_what_they_sent() {
-    build_bindings();
-    for generated in ["kotlin/tally/sdk/tally_sdk.kt", "swift/TallySdk.swift"] {
-        let source = fs::read_to_string(repository("target/sdk").join(generated)).unwrap();
-        assert!(source.contains("recordWarning"), "{generated}");
-    }
-
+    generated();
     // These phones read the machine's clock, so the cluster's stands still near it.
     let site = Site::empty();
     let (clock, slot) = (site.path("clock.json"), Slot::at(Clock::system().now()));
@@ -68,9 +64,45 @@ async fn python_phones_are_counted_once_and_can_say_what_they_sent() {
 
     run(python(&site, "crates/sdk/tests/phones.py").arg(CROWD.to_string()));
 
-    ClockPlan::starting_now(slot.plus(2).time(), 10.0).write(&clock).unwrap();
+    assert_releases_the_crowd(&site, entries[0].id(), slot).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn kotlin_phones_are_counted_once_while_servers_are_killed_and_paused() {
+    class_path(&repository("target/sdk/tally-sdk.jar"));
+    let (site, cluster, slot) = with_relay_and_tokens().await;
+    grow(&site, 1..3).await;
+    let modest = Job { slots: Slots::starting(slot, 28 * 24), ..job("modest", slot, 3.0) };
+    let modest = Entry::Job(modest.with_noise(&[5.0, 10.0, 10.0]).unwrap());
+    log(&site, std::slice::from_ref(&modest)).await;
+    wait_until_the_relay_offers(&site, modest.id()).await;
+
+    let mut crowd = kotlin(&site, "crowd.CrowdKt");
+    crowd.args((0..CROWD).map(|number| credential(&site, number)));
+    let mut crowd = Up::start(crowd);
+    let saved = |count| "saved\n".repeat(count);
+    crowd.wait_for(&saved(1));
+    let leader = persist(async || cluster.leader(Some(GroupId(0))).await.ok_or("no leader")).await;
+    leader.kill();
+    for role in [Role::Relay, Role::Issuer, Role::Front] {
+        cluster.with_role(role).for_each(|process| process.restart().unwrap());
+    }
+    leader.start().unwrap();
+    cluster.wait_until_ready(PATIENCE).await.unwrap();
+    let leader = persist(async || cluster.leader(Some(GroupId(0))).await.ok_or("no leader")).await;
+    leader.pause();
+    let ended = crowd.ended();
+    leader.resume();
+    assert!(ended.success() && crowd.output() == saved(CROWD as usize), "{}", crowd.output());
+
+    assert_releases_the_crowd(&site, modest.id(), slot).await;
+}
+
+/// Lets `slot` end, and checks that its release has one upload, two warnings and one report for each phone of the crowd.
+async fn assert_releases_the_crowd(site: &Site, job: Hash, slot: Slot) {
+    ClockPlan::starting_now(slot.plus(2).time(), 10.0).write(site.path("clock.json")).unwrap();
     let api = site.deployment().api(api::Role::Reader).unwrap();
-    let report = persist(async || api.release(entries[0].id(), Slots::starting(slot, 1)).await).await;
+    let report = persist(async || api.release(job, Slots::starting(slot, 1)).await).await;
     let [row] = &report.rows[..] else { panic!("only the crowd's cohort is large enough: {report:?}") };
     let truths = [CROWD, 2 * CROWD, CROWD];
     for ((estimate, column), truth) in row.estimates.iter().zip(&report.columns).zip(truths) {
@@ -153,19 +185,12 @@ async fn p7_a_stopwatch_cannot_tell_a_phone_with_no_warnings_from_one_with_a_tho
     wait_until_the_relay_offers(&site, entries.last().unwrap().id()).await;
 
     let phones = std::env::var("STOPWATCH_PHONES").map_or(48, |phones| phones.parse().unwrap());
-    let credential =
-        |number| site.deployment().credential(&format!("p{number}")).unwrap().reveal().to_owned();
-    println!("{}", run(python(&site, "crates/sdk/tests/stopwatch.py").args((0..phones).map(credential))));
+    let credentials = (0..phones).map(|number| credential(&site, number));
+    println!("{}", run(python(&site, "crates/sdk/tests/stopwatch.py").args(credentials)));
 }
 
-/// The Kotlin in the manual cannot be run here, so it is held to the columns of the app that can.
-#[test]
-fn the_manuals_example_gives_every_column_that_the_schema_requires() {
-    let manual = fs::read_to_string(repository("docs/sdk.md")).unwrap();
-    let schema: Schema = Schema::EXAMPLE.parse().unwrap();
-    for column in schema.columns(WARNINGS).filter(|it| !it.optional && !it.is_built_in()) {
-        assert!(manual.contains(&format!("{:?} to Value.", column.name)), "{}", column.name);
-    }
+fn credential(site: &Site, phone: i64) -> String {
+    site.deployment().credential(&format!("p{phone}")).unwrap().reveal().to_owned()
 }
 
 /// Waits until phones that ask the relay get an offer that names the entry `id`.
@@ -190,17 +215,9 @@ async fn wait_until_the_relay_offers(site: &Site, id: Hash) {
     .await;
 }
 
-fn build_bindings() {
-    static BUILT: Once = Once::new();
-    BUILT.call_once(|| {
-        install();
-        run(Command::new(repository("tools/build-sdk")).arg("dev"));
-    });
-}
-
 /// The default deployment, whose clock stands still in the present slot.
 async fn with_relay_and_tokens() -> (Site, Cluster, Slot) {
-    build_bindings();
+    generated();
     let site = Site::empty();
     let (clock, slot) = (site.path("clock.json"), Slot::at(Clock::system().now()));
     ClockPlan::starting_now(slot.time(), 0.0).write(&clock).unwrap();
@@ -220,11 +237,4 @@ fn example_jobs(start: Slot) -> Vec<Job> {
         query::compile(name, &sql, &schema, start).unwrap()
     };
     fs::read_dir(repository("examples/jobs")).unwrap().map(|file| compile(file.unwrap().path())).collect()
-}
-
-fn python(site: &Site, program: &str) -> Command {
-    let mut python = python_program(site, "python");
-    python.env("PYTHONPATH", join_paths(["target/sdk/python", "examples/sdk"].map(repository)).unwrap());
-    python.env("TMPDIR", site.folder.path()).arg(repository(program)).arg("tally-local/public");
-    python
 }

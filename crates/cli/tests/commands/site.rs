@@ -78,10 +78,7 @@ impl Site {
 
     /// Returns at once.
     pub fn start(&self, line: &str) -> Up {
-        let output = NamedTempFile::new().unwrap();
-        let file = File::options().append(true).open(&output).unwrap();
-        let child = self.command(line).stdout(file.try_clone().unwrap()).stderr(file).spawn().unwrap();
-        Up { child, output }
+        Up::start(self.command(line))
     }
 
     /// `tally up`, once it says that it is ready.
@@ -113,6 +110,13 @@ impl Site {
 }
 
 impl Up {
+    pub fn start(mut command: Command) -> Self {
+        let output = NamedTempFile::new().unwrap();
+        let file = File::options().append(true).open(&output).unwrap();
+        let child = command.stdout(file.try_clone().unwrap()).stderr(file).spawn().unwrap();
+        Self { child, output }
+    }
+
     pub fn pid(&self) -> Pid {
         Pid::from_child(&self.child)
     }

@@ -1,0 +1,90 @@
+"""Reading a deployment's files, and HTTPS to its servers."""
+
+from __future__ import annotations
+
+import http.client
+import os
+import random
+import ssl
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from .bindings import Deployment, Https, HttpsError, Request, Response, deployment_files
+
+_TIMEOUT_SECONDS = 30
+# Long enough for the requests of one check-in to share a connection, and too short for a retry to use it.
+_IDLE_SECONDS = 10
+
+
+def read_deployment(folder: str | os.PathLike[str]) -> Deployment:
+    """Reads a copy of a deployment's `public/` folder."""
+    return Deployment({name: Path(folder, name).read_text("utf-8") for name in deployment_files()})
+
+
+def https(deployment: Deployment) -> Https:
+    """HTTPS to the servers at which the phone checks in."""
+    return _Connection(deployment.servers(), deployment.authorities(), None)
+
+
+def issuer(deployment: Deployment, credential: Callable[[], str]) -> Https | None:
+    """HTTPS to the issuer, if the deployment has one. `credential` is asked for the account's before each request."""
+    address = deployment.issuer_address()
+    return None if address is None else _Connection([address], deployment.authorities(), credential)
+
+
+class _Connection(Https):
+    """HTTPS that does not name the phone: it sends no cookie and nothing about the device, and resumes no TLS session.
+
+    It trusts the system's certificate authorities, and the deployment's own.
+    """
+
+    def __init__(self, addresses: list[str], authorities: str, credential: Callable[[], str] | None):
+        self._addresses, self._credential = addresses, credential
+        self._tls = ssl.create_default_context()
+        if authorities.strip():
+            self._tls.load_verify_locations(cadata=authorities)
+        self._lock = threading.Lock()
+        self._open: http.client.HTTPSConnection | None = None
+        self._last_used = 0.0
+
+    def __del__(self) -> None:
+        self._close()
+
+    def send(self, request: Request) -> Response:
+        headers = {"User-Agent": "tally"}
+        if request.body is not None:
+            headers["Content-Type"] = request.content_type
+        if self._credential is not None:
+            headers["Authorization"] = f"Bearer {self._credential()}"
+        with self._lock:
+            if time.monotonic() - self._last_used > _IDLE_SECONDS:
+                self._close()
+            while True:
+                is_reused = self._open is not None
+                try:
+                    return self._exchange(request, headers)
+                except (OSError, http.client.HTTPException) as error:
+                    self._close()
+                    # A server may close a connection after any answer. Every request of Tally's is safe to repeat.
+                    if not is_reused or isinstance(error, TimeoutError):
+                        raise HttpsError.NoResponse(repr(error)) from error
+
+    def _exchange(self, request: Request, headers: dict[str, str]) -> Response:
+        if self._open is None:
+            address = random.choice(self._addresses)
+            self._open = http.client.HTTPSConnection(address, timeout=_TIMEOUT_SECONDS, context=self._tls)
+        self._open.request("GET" if request.body is None else "POST", request.path, request.body, headers)
+        with self._open.getresponse() as answer:
+            # One byte more than Tally takes, so that it sees a response that is too long as too long.
+            body = answer.read(request.max_response_bytes + 1)
+            if answer.status != 200 or answer.will_close or not answer.isclosed():
+                self._close()
+        self._last_used = time.monotonic()
+        return Response(status=answer.status, body=body)
+
+    def _close(self) -> None:
+        if self._open is not None:
+            self._open.close()
+            self._open = None

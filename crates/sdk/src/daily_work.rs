@@ -1,0 +1,131 @@
+//! One call for all of a phone's background work. It keeps the [`Timetable`] on disk, so the app needs only one timer.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use phone::{Phone, Refusal};
+use protocol::{decode, encode};
+
+use crate::{
+    CheckIn, Https, HttpsError, Outcome, Request, Response, Tally, TallyError,
+    schedule::{LONGEST_RETRY, now},
+    session::Session,
+    timetable::{Ending, Task, Timetable},
+};
+
+const FILE: &str = "timetable";
+
+/// What one run did. None of it depends on what the phone counted, so it may go into the app's own metrics.
+#[derive(Default, uniffi::Record)]
+pub struct DailyWork {
+    /// When to run again. Sooner does no harm, and later only delays the work.
+    pub seconds_until_next_run: u64,
+    /// How the check-in ended, if it was due. If the outcome is `Report`, tell the app's maker.
+    pub check_in: Option<CheckIn>,
+    /// How the fetch of tokens ended, if it was due.
+    pub tokens: Option<CheckIn>,
+    /// Anything else that failed, such as a model's download, for logs. It will be tried again.
+    pub problem: Option<String>,
+}
+
+#[uniffi::export]
+impl Tally {
+    /// Does whichever is due of the daily check-in and the fetch of tokens, each at a random time of its own, with
+    /// retries. After a check-in it downloads the newest model. It blocks on the network, and never throws.
+    ///
+    /// Call it from a background task, at the first launch and then whenever it says, and never because of a warning.
+    /// `issuer` is as for `fetch_tokens`. Leave it out if the deployment has no issuer, or nobody is signed in.
+    #[uniffi::method(default(issuer = None))]
+    pub fn do_daily_work(&self, issuer: Option<Arc<dyn Https>>) -> DailyWork {
+        let mut work = DailyWork::default();
+        work.seconds_until_next_run = match self.do_due_tasks(issuer.as_deref(), &mut work) {
+            Ok(timetable) => timetable.next_run().saturating_sub(now()),
+            Err(error) => {
+                work.problem = Some(TallyError::from(error).to_string());
+                LONGEST_RETRY
+            }
+        };
+        work
+    }
+
+    /// For the app's tests: has the next `do_daily_work` check in, instead of waiting for its random moment.
+    pub fn test_make_check_in_due(&self) -> Result<(), TallyError> {
+        let _session = self.session();
+        Ok(self.save_timetable(self.load_timetable()?.with_check_in_due(now()))?)
+    }
+}
+
+impl Tally {
+    fn do_due_tasks(&self, issuer: Option<&dyn Https>, work: &mut DailyWork) -> io::Result<Timetable> {
+        let session = self.session();
+        let mut timetable = self.load_timetable()?;
+        while let Some(task) = timetable.due_task(now()) {
+            // If the app is killed during the task, the next run finds that a server saw it and that it needs a retry.
+            self.save_timetable(timetable.after(task, Ending { needs_retry: true, was_seen: true }, now()))?;
+            let ending = match task {
+                Task::FetchTokens => self.fetch_tokens_task(&session, issuer, work),
+                Task::CheckIn => self.check_in_task(&session, work),
+            };
+            timetable = timetable.after(task, ending, now());
+            self.save_timetable(timetable)?;
+        }
+        Ok(timetable)
+    }
+
+    fn fetch_tokens_task(
+        &self,
+        session: &Session,
+        issuer: Option<&dyn Https>,
+        work: &mut DailyWork,
+    ) -> Ending {
+        let Some(issuer) = issuer else { return Ending { needs_retry: false, was_seen: false } };
+        let issuer = Watched { https: issuer, was_asked: AtomicBool::new(false) };
+        let result = self.exchange(session, Some(&issuer), Phone::fetch_tokens);
+        let result = work.tokens.insert(CheckIn::of(result, session));
+        Ending { needs_retry: result.outcome == Outcome::Retry, was_seen: issuer.was_asked.into_inner() }
+    }
+
+    fn check_in_task(&self, session: &Session, work: &mut DailyWork) -> Ending {
+        let result = self.upload(session);
+        // A phone without a token waits for tomorrow. If it kept trying, it would upload just after each fetch.
+        let lacks_token = matches!(result, Err(Refusal::NoToken));
+        let has_opted_out = matches!(result, Err(Refusal::OptedOut));
+        let needs_retry =
+            work.check_in.insert(CheckIn::of(result, session)).outcome == Outcome::Retry && !lacks_token;
+        if !needs_retry {
+            // A check-in has just read the ledger, unless the user has opted out.
+            let refreshed = if has_opted_out { self.refresh(session) } else { Ok(()) };
+            let downloaded = refreshed.and_then(|()| self.download_model(session, None));
+            work.problem = downloaded.err().map(|why| why.to_string());
+        }
+        Ending { needs_retry, was_seen: true }
+    }
+
+    /// One that is missing or damaged is begun anew: only the times of requests depend on it.
+    fn load_timetable(&self) -> io::Result<Timetable> {
+        let kept = self.folder.read(FILE)?.and_then(|bytes| decode::<Timetable>(&bytes).ok());
+        Ok(kept.filter(|it| !it.is_from_the_future(now())).unwrap_or_else(|| Timetable::new(now())))
+    }
+
+    fn save_timetable(&self, timetable: Timetable) -> io::Result<()> {
+        self.folder.replace(FILE, &encode(&timetable))
+    }
+}
+
+/// Notes whether any request was made.
+struct Watched<'a> {
+    https: &'a dyn Https,
+    was_asked: AtomicBool,
+}
+
+impl Https for Watched<'_> {
+    fn send(&self, request: Request) -> Result<Response, HttpsError> {
+        self.was_asked.store(true, Relaxed);
+        self.https.send(request)
+    }
+}

@@ -1,0 +1,78 @@
+//! The files of a deployment's `public/` folder that an app ships.
+
+use std::collections::HashMap;
+
+use phone::{Config, Limits};
+use protocol::Trust;
+
+use crate::TallyError;
+
+const TRUST: &str = "trust.toml";
+const ENDORSERS: &str = "endorsers.toml";
+const AUTHORITIES: &str = "ca.pem";
+const FRONTS: &str = "fronts.txt";
+const RELAYS: &str = "relays.txt";
+const ISSUER: &str = "issuer.txt";
+
+/// Whom a phone trusts, and where it sends its requests. Ship its files inside the app, and never download them:
+/// whoever can replace them can read the counts.
+#[derive(uniffi::Object)]
+pub struct Deployment {
+    pub(crate) config: Config,
+    servers: Vec<String>,
+    issuer: Option<String>,
+    authorities: String,
+}
+
+/// The names of the files in `public/` that a [`Deployment`] is made from.
+#[uniffi::export]
+pub fn deployment_files() -> Vec<String> {
+    [TRUST, ENDORSERS, AUTHORITIES, FRONTS, RELAYS, ISSUER].map(String::from).into()
+}
+
+#[uniffi::export]
+impl Deployment {
+    /// Takes the text of each of the [`deployment_files`], by its name.
+    #[uniffi::constructor]
+    pub fn new(files: HashMap<String, String>) -> Result<Self, TallyError> {
+        let text = |name| files.get(name).ok_or_else(|| unusable(name, "it is missing"));
+        let addresses =
+            |name| text(name).map(|text| text.split_whitespace().map(String::from).collect::<Vec<_>>());
+        let trust: Trust = toml::from_str(text(TRUST)?).map_err(|error| unusable(TRUST, error.message()))?;
+        trust.ledger.check().map_err(|error| unusable(TRUST, &error.to_string()))?;
+        let endorsers =
+            toml::from_str(text(ENDORSERS)?).map_err(|error| unusable(ENDORSERS, error.message()))?;
+        // Never both: whoever could block the relays would make the phone show its address to a front.
+        let relays = addresses(RELAYS)?;
+        let servers = if relays.is_empty() { addresses(FRONTS)? } else { relays };
+        if servers.is_empty() {
+            return Err(unusable(FRONTS, "it names no front"));
+        }
+        let (issuer, authorities) = (addresses(ISSUER)?.into_iter().next(), text(AUTHORITIES)?.clone());
+        Ok(Self {
+            config: Config::disclosing(trust, endorsers, Limits::default()),
+            servers,
+            issuer,
+            authorities,
+        })
+    }
+
+    /// Where the phone checks in, each as `host:port`: the relays, or the fronts if the deployment has no relay.
+    pub fn servers(&self) -> Vec<String> {
+        self.servers.clone()
+    }
+
+    /// Where the phone fetches tokens, as `host:port`, if uploads need them.
+    pub fn issuer_address(&self) -> Option<String> {
+        self.issuer.clone()
+    }
+
+    /// The deployment's own certificate authorities, in PEM. It is empty if all its servers have public certificates.
+    pub fn authorities(&self) -> String {
+        self.authorities.clone()
+    }
+}
+
+fn unusable(file: &str, why: &str) -> TallyError {
+    TallyError::Deployment(format!("the deployment's public/{file} cannot be used: {why}"))
+}

@@ -1,0 +1,175 @@
+//! The calls with which an app records, and those with which its tests see what it recorded.
+//!
+//! A call that records checks its row against the schema and puts it in the queue. It does no I/O and cannot fail, so
+//! an app can make it from any thread. What goes wrong is counted instead.
+
+use std::collections::HashMap;
+
+use phone::{Change, ColumnError, Columns, Event, WARNINGS, Warning, WarningId};
+
+use crate::{RecordingError, RecordingErrorKind, Tally, TallyError, schedule::now};
+
+/// What one column holds.
+#[derive(Debug, PartialEq, uniffi::Enum)]
+pub enum Value {
+    /// Such as a region.
+    Name {
+        /// As the deployment's schema spells it.
+        name: String,
+    },
+    /// Such as a model's version.
+    Integer {
+        /// Within the schema's range.
+        integer: i64,
+    },
+}
+
+/// What the user did about a warning.
+#[derive(Clone, Copy, Debug, PartialEq, uniffi::Enum)]
+pub enum Action {
+    /// Said that the sender can be trusted.
+    Trusted,
+    /// Blocked the sender.
+    Blocked,
+    /// Reported the message.
+    Reported,
+}
+
+/// An event that waits for the next upload.
+#[derive(uniffi::Record)]
+pub struct Row {
+    /// Its own columns, and those of the phone.
+    pub columns: HashMap<String, Value>,
+    /// What the user did about it, if it is a warning and they have done anything.
+    pub action: Option<Action>,
+}
+
+#[uniffi::export]
+impl Tally {
+    /// Sets the columns that describe the phone, such as its region. Later events take any that they lack.
+    /// A description that the schema does not allow changes nothing, and is counted among the recording errors.
+    pub fn describe(&self, columns: HashMap<String, Value>) {
+        let described = self.schema.check_description(&to_pairs(columns));
+        self.enqueue("the phone's description", |_| described.map(Change::Describe));
+    }
+
+    /// Keeps a warning for the next upload, and returns a number for it that never leaves the phone.
+    /// A row that the schema does not allow is dropped, and counted among the recording errors.
+    pub fn record_warning(&self, columns: HashMap<String, Value>) -> u64 {
+        self.record(WARNINGS, columns).0
+    }
+
+    /// The same for a row of any other of the schema's tables, such as a link that was scanned.
+    pub fn record_event(&self, table: String, columns: HashMap<String, Value>) {
+        self.record(&table, columns);
+    }
+
+    /// Sets what the user did about a warning. It has no effect once that warning has been sent or dropped.
+    pub fn record_action(&self, warning: u64, action: Action) {
+        self.store.with_queue(|queue| queue.push(Change::Act(WarningId(warning), action.into())));
+    }
+
+    /// Returns once everything that was recorded before the call would survive a power cut. A thread of Tally's own
+    /// begins to write each row at once, so only an app that is about to exit needs this.
+    pub fn flush(&self) -> Result<(), TallyError> {
+        Ok(self.store.flush(&mut self.store.phone())?)
+    }
+
+    /// What has gone wrong in recording since the folder was opened. **Never send it anywhere**, nor log it where a
+    /// server can read it: it follows from what the user saw.
+    pub fn recording_errors(&self) -> Vec<RecordingError> {
+        self.store.with_queue(|queue| queue.errors())
+    }
+
+    /// For the app's tests: the rows of `table` that wait for the next upload, oldest first. It throws if there has
+    /// been any recording error, so that no test can pass over a row that was refused.
+    pub fn test_rows(&self, table: String) -> Result<Vec<Row>, TallyError> {
+        self.schema
+            .table(&table)
+            .ok_or_else(|| TallyError::Recording(ColumnError::Table(table.clone()).to_string()))?;
+        let mut phone = self.store.phone();
+        self.store.flush(&mut phone)?;
+        self.fail_on_recording_errors()?;
+        let row =
+            |event: &Event| Row { columns: self.to_map(&table, &event.columns), action: action_of(event) };
+        Ok(phone.events().filter(|event| event.table == table).map(row).collect())
+    }
+
+    /// For the app's tests: the phone's description. It throws if there has been any recording error.
+    pub fn test_description(&self) -> Result<HashMap<String, Value>, TallyError> {
+        self.fail_on_recording_errors()?;
+        Ok(self.store.with_queue(|queue| self.to_map(phone::CHECK_INS, queue.description())))
+    }
+}
+
+impl Tally {
+    fn record(&self, table: &str, columns: HashMap<String, Value>) -> WarningId {
+        let (id, given) = (WarningId::random(), to_pairs(columns));
+        self.enqueue(&format!("a row of {table}"), |description| {
+            let columns = self.schema.check_event(table, &given, description)?;
+            let event =
+                if table == WARNINGS { Warning::new(columns).into() } else { Event::new(table, columns) };
+            Ok(Change::Record(id, event.at(now())))
+        });
+        id
+    }
+
+    /// Queues the change that `check` makes, given the phone's description, or counts why it could make none.
+    fn enqueue(&self, what: &str, check: impl FnOnce(&Columns) -> Result<Change, ColumnError>) {
+        self.store.with_queue(|queue| match check(queue.description()) {
+            Ok(change) => queue.push(change),
+            // A phone that has opted out keeps no description, and no trace of what the app tried to record.
+            Err(_) if queue.is_opted_out() => {}
+            Err(why) => queue.count_error(RecordingErrorKind::Refused, format!("{what} was refused: {why}")),
+        });
+    }
+
+    fn fail_on_recording_errors(&self) -> Result<(), TallyError> {
+        let messages: Vec<_> = self.recording_errors().into_iter().map(|error| error.message).collect();
+        if messages.is_empty() { Ok(()) } else { Err(TallyError::Recording(messages.join("\n"))) }
+    }
+
+    fn to_map(&self, table: &str, columns: &Columns) -> HashMap<String, Value> {
+        let given_by_the_app = self.schema.columns(table).filter(|column| !column.is_built_in());
+        given_by_the_app
+            .filter_map(|it| Some((it.name.clone(), columns.get(&it.name)?.clone().into())))
+            .collect()
+    }
+}
+
+fn action_of(event: &Event) -> Option<Action> {
+    let phone::Value::Name(name) = event.columns.get(phone::Action::COLUMN)? else { return None };
+    [Action::Trusted, Action::Blocked, Action::Reported]
+        .into_iter()
+        .find(|it| phone::Action::from(*it).name() == name)
+}
+
+fn to_pairs(columns: HashMap<String, Value>) -> Vec<(String, phone::Value)> {
+    let pair = |(column, value)| match value {
+        Value::Name { name } => (column, phone::Value::Name(name)),
+        Value::Integer { integer } => (column, phone::Value::Integer(integer)),
+    };
+    columns.into_iter().map(pair).collect()
+}
+
+impl From<phone::Value> for Value {
+    fn from(value: phone::Value) -> Self {
+        match value {
+            phone::Value::Name(name) => Self::Name { name },
+            phone::Value::Integer(integer) => Self::Integer { integer },
+        }
+    }
+}
+
+impl From<Action> for phone::Action {
+    fn from(action: Action) -> Self {
+        match action {
+            Action::Trusted => Self::Trusted,
+            Action::Blocked => Self::Blocked,
+            Action::Reported => Self::Reported,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,311 @@
+//! Recording against a disk that hangs, fails and loses power.
+
+use std::{
+    fs, mem,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, OnceLock, Weak},
+    thread,
+    time::{Duration, Instant},
+};
+
+use ::deployment::{Options, Shape, Topology, init};
+use phone::Schema;
+use power_cut::{Disk, Survivors, Syncs};
+use tempfile::TempDir;
+
+use super::*;
+use crate::{Deployment, Https, HttpsError, Request, Response, deployment_files, queue::MAX_QUEUED};
+
+const SCANS: &str = "links_scanned";
+
+/// Calls a function for each request, and never answers.
+struct Unreachable(Box<dyn Fn() + Send + Sync>);
+
+impl Https for Unreachable {
+    fn send(&self, _: Request) -> Result<Response, HttpsError> {
+        self.0();
+        Err(HttpsError::NoResponse { why: "no route".into() })
+    }
+}
+
+struct Handset {
+    parent: TempDir,
+    disk: Disk,
+}
+
+impl Handset {
+    fn new() -> Self {
+        let parent = TempDir::new().unwrap();
+        Self { disk: Disk::holding(&parent.path().join("tally")).unwrap(), parent }
+    }
+
+    fn folder(&self) -> PathBuf {
+        self.parent.path().join("tally")
+    }
+
+    /// The writer inherits the disk from the thread that opens the folder.
+    fn open_with(&self, on_request: impl Fn() + Send + Sync + 'static) -> Tally {
+        let (folder, https) =
+            (self.folder().display().to_string(), Arc::new(Unreachable(Box::new(on_request))));
+        self.run(|| Tally::new(folder, deployment(), Schema::EXAMPLE.into(), https, false)).unwrap()
+    }
+
+    fn open(&self) -> Tally {
+        self.open_with(|| ())
+    }
+
+    fn run<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
+        self.disk.run(work).unwrap()
+    }
+
+    /// The scores of the warnings that a power cut would leave. Nothing that `tally` writes as it closes is synced.
+    fn cut_power(&self, tally: Tally) -> Vec<i64> {
+        self.disk.set_syncs(Syncs::Fail);
+        drop(tally);
+        self.disk.lose_unsynced(Survivors::Nothing).unwrap();
+        scores(&self.open())
+    }
+}
+
+fn deployment() -> Arc<Deployment> {
+    static MADE: OnceLock<Arc<Deployment>> = OnceLock::new();
+    let make = || {
+        let folder = TempDir::new().unwrap();
+        let made = init(
+            &Topology::local(Shape::default(), "127.0.0.1"),
+            folder.path().join("made"),
+            Options::default(),
+        );
+        let public = made.unwrap().path().join("public");
+        let read = |name: String| (name.clone(), fs::read_to_string(public.join(name)).unwrap());
+        Arc::new(Deployment::new(deployment_files().into_iter().map(read).collect()).unwrap())
+    };
+    MADE.get_or_init(make).clone()
+}
+
+fn columns(text: &str) -> HashMap<String, Value> {
+    let column = |pair: &str| {
+        let (column, text) = pair.split_once('=').unwrap();
+        (
+            column.into(),
+            text.parse().map_or(Value::Name { name: text.into() }, |integer| Value::Integer { integer }),
+        )
+    };
+    text.split_whitespace().map(column).collect()
+}
+
+fn describe(tally: &Tally, region: &str) {
+    tally.describe(columns(&format!(
+        "model_version=2 app_version=6 platform=ios language=pt region={region}"
+    )));
+}
+
+fn warn(tally: &Tally, score: i64) -> u64 {
+    tally.record_warning(columns(&format!(
+        "link_category=download sender=group score={score} link_domain=a.b.example"
+    )))
+}
+
+fn scores(tally: &Tally) -> Vec<i64> {
+    let score =
+        |row: Row| if let Value::Integer { integer } = row.columns["score"] { integer } else { panic!() };
+    tally.test_rows(WARNINGS.into()).unwrap().into_iter().map(score).collect()
+}
+
+fn errors(tally: &Tally) -> Vec<(RecordingErrorKind, u64)> {
+    tally.recording_errors().iter().map(|error| (error.kind, error.count)).collect()
+}
+
+fn contents(folder: &Path) -> Vec<Option<Vec<u8>>> {
+    let mut files: Vec<_> =
+        fs::read_dir(folder).unwrap().map(|file| fs::read(file.unwrap().path()).ok()).collect();
+    files.sort();
+    files
+}
+
+#[track_caller]
+fn wait_until(is_so: impl Fn() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !is_so() {
+        assert!(Instant::now() < deadline, "it never happened");
+        thread::sleep(Duration::from_millis(5));
+    }
+}
+
+#[test]
+fn recording_returns_while_the_disk_hangs_and_counts_what_it_has_no_room_for() {
+    let handset = Handset::new();
+    let tally = Arc::new(handset.open());
+    handset.disk.set_syncs(Syncs::Hang);
+    describe(&tally, "PT");
+    wait_until(|| tally.store.with_queue(|queue| queue.is_empty()));
+
+    let app = tally.clone();
+    let flood = move || (0..MAX_QUEUED).for_each(|_| app.record_action(warn(&app, 7), Action::Blocked));
+    let flooding = thread::spawn(move || handset.run(flood));
+    wait_until(|| flooding.is_finished());
+    assert_eq!(errors(&tally), [(RecordingErrorKind::QueueFull, MAX_QUEUED as u64)]);
+    describe(&tally, "BR");
+    assert!(tally.store.with_queue(|queue| matches!(queue.take().pop(), Some(Change::Describe(_)))));
+    // Closing would wait for the disk.
+    mem::forget(tally);
+}
+
+#[test]
+fn rows_reach_the_disk_unasked_and_in_order() {
+    let handset = Handset::new();
+    let tally = handset.open();
+    describe(&tally, "PT");
+    let first = warn(&tally, 5);
+    describe(&tally, "BR");
+    warn(&tally, 6);
+    tally.record_action(first, Action::Trusted);
+    tally.record_action(first, Action::Reported);
+    wait_until(|| tally.store.with_queue(|queue| queue.is_empty()));
+    // The writer holds the phone until its write has ended.
+    drop(tally.store.phone());
+    assert_eq!(handset.cut_power(tally), [5, 6]);
+
+    let rows = handset.open().test_rows(WARNINGS.into()).unwrap();
+    assert_eq!(rows[0].columns["region"], Value::Name { name: "PT".into() });
+    assert_eq!(rows[1].columns["region"], Value::Name { name: "BR".into() });
+    assert_eq!((rows[0].action, rows[1].action), (Some(Action::Reported), None));
+}
+
+#[test]
+fn what_many_threads_recorded_before_a_flush_survives_a_power_cut() {
+    let handset = Handset::new();
+    let tally = handset.open();
+    describe(&tally, "PT");
+    let record = |score| {
+        (0..200).for_each(|_| _ = warn(&tally, score));
+        handset.run(|| tally.flush()).unwrap();
+    };
+    thread::scope(|scope| (5..=9).for_each(|score| drop(scope.spawn(move || record(score)))));
+    let mut kept = handset.cut_power(tally);
+    kept.sort_unstable();
+    assert_eq!(kept, (5..=9).flat_map(|score| [score; 200]).collect::<Vec<_>>());
+}
+
+#[test]
+fn rows_outlast_a_failing_disk_and_are_then_written_once() {
+    let handset = Handset::new();
+    let tally = handset.open();
+    handset.disk.set_syncs(Syncs::Fail);
+    describe(&tally, "PT");
+    for score in 5..=7 {
+        warn(&tally, score);
+        assert!(matches!(handset.run(|| tally.flush()), Err(TallyError::Storage(_))));
+    }
+    assert!(matches!(errors(&tally)[..], [(RecordingErrorKind::WriteFailed, 3..)]));
+    handset.disk.set_syncs(Syncs::Work);
+    handset.run(|| tally.flush()).unwrap();
+    assert_eq!(handset.cut_power(tally), [5, 6, 7]);
+}
+
+#[test]
+fn closing_writes_what_is_left() {
+    let handset = Handset::new();
+    let tally = handset.open();
+    mem::forget(tally.store.pause_writer());
+    describe(&tally, "PT");
+    warn(&tally, 8);
+    drop(tally);
+    assert_eq!(scores(&handset.open()), [8]);
+}
+
+#[test]
+fn an_opt_out_erases_rows_that_were_not_written_yet_and_their_errors() {
+    let handset = Handset::new();
+    let tally = handset.open();
+    let pause = tally.store.pause_writer();
+    describe(&tally, "PT");
+    warn(&tally, 5);
+    warn(&tally, 99);
+    handset.run(|| tally.opt_out()).unwrap();
+    describe(&tally, "PT");
+    warn(&tally, 6);
+    warn(&tally, 99);
+    handset.run(|| tally.opt_in()).unwrap();
+    assert!(tally.test_description().unwrap().is_empty());
+    describe(&tally, "PT");
+    warn(&tally, 7);
+    drop(pause);
+    assert_eq!(scores(&tally), [7]);
+}
+
+#[test]
+fn a_domain_is_kept_only_if_the_user_had_agreed_when_it_was_recorded() {
+    let handset = Handset::new();
+    let tally = handset.open();
+    let _pause = tally.store.pause_writer();
+    let have_domains = || {
+        let rows = tally.test_rows(WARNINGS.into()).unwrap();
+        rows.iter().map(|row| row.columns.contains_key("link_domain")).collect::<Vec<_>>()
+    };
+    describe(&tally, "PT");
+    warn(&tally, 5);
+    tally.name_domains(true).unwrap();
+    warn(&tally, 6);
+    assert_eq!(have_domains(), [false, true]);
+    warn(&tally, 7);
+    tally.name_domains(false).unwrap();
+    tally.name_domains(true).unwrap();
+    assert_eq!(have_domains(), [false; 3]);
+}
+
+#[test]
+fn a_refused_row_is_counted_and_fails_the_apps_test() {
+    let handset = Handset::new();
+    let tally = handset.open();
+    describe(&tally, "PT");
+    warn(&tally, 4);
+    warn(&tally, 10);
+    warn(&tally, 5);
+    assert_eq!(errors(&tally), [(RecordingErrorKind::Refused, 2)]);
+    let complaint = tally.test_rows(SCANS.into()).err().unwrap().to_string();
+    assert_eq!(complaint, "a row of warnings was refused: score must be an integer from 5 to 9");
+    (0..500).for_each(|number| tally.record_event(format!("table_{number}"), HashMap::new()));
+    assert!(errors(&tally).len() < 200 && errors(&tally).iter().map(|(_, count)| count).sum::<u64>() == 502);
+    drop(tally);
+    assert_eq!(scores(&handset.open()), [5]);
+}
+
+#[test]
+fn p7_a_check_in_first_writes_what_was_recorded_and_then_nothing_until_it_ends() {
+    let handset = Handset::new();
+    let (app, seen) = (Arc::new(OnceLock::<Weak<Tally>>::new()), Arc::new(Mutex::new(Vec::new())));
+    let (folder, app_in_request, seen_in_request) = (handset.folder(), app.clone(), seen.clone());
+    let tally = Arc::new(handset.open_with(move || {
+        let (tally, before) = (app_in_request.get().unwrap().upgrade().unwrap(), contents(&folder));
+        warn(&tally, 6);
+        // Only a writer that was not paused would use this time.
+        thread::sleep(Duration::from_millis(500));
+        seen_in_request
+            .lock()
+            .unwrap()
+            .push((tally.store.phone().events().count(), contents(&folder) == before));
+    }));
+    app.set(Arc::downgrade(&tally)).unwrap();
+
+    let pause = tally.store.pause_writer();
+    describe(&tally, "PT");
+    warn(&tally, 5);
+    tally.check_in();
+    drop(pause);
+    wait_until(|| tally.store.phone().events().count() == 2);
+    assert_eq!(tally.check_in().detail, "the front did not answer (no route)");
+    assert_eq!(*seen.lock().unwrap(), [(1, true), (2, true)]);
+    wait_until(|| tally.store.phone().events().count() == 3);
+}
+
+#[test]
+fn p7_a_warning_that_cannot_be_written_does_not_change_a_check_in() {
+    let handset = Handset::new();
+    let tally = handset.open();
+    handset.disk.set_syncs(Syncs::Fail);
+    let quiet = handset.run(|| tally.check_in());
+    describe(&tally, "PT");
+    warn(&tally, 5);
+    assert_eq!(handset.run(|| tally.check_in()).detail, quiet.detail);
+}

@@ -1,0 +1,156 @@
+//! The phone, the [`Queue`] in front of it, and the thread that writes the one to the other.
+//!
+//! **Order.** Changes leave the queue only under the phone's lock. So whoever holds that lock and then
+//! [flushes](Store::flush) has a phone that knows everything recorded so far, and whoever erases the queue under it has
+//! missed nothing. The phone's lock is always taken before the queue's, and the queue's is never held during I/O.
+//!
+//! **Timing (P7).** The operator can send the user a link in the middle of a check-in, and time the phone's next request.
+//! A write of the resulting warning would hold up that request, so the thread is [paused](Store::pause_writer) for as
+//! long as the phone talks to a server.
+
+use std::{
+    io,
+    sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError},
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use phone::{Phone, StorageError};
+
+use crate::{folder::Folder, queue::Queue};
+
+/// How long the writer waits after a write has failed.
+const RETRY_AFTER: Duration = Duration::from_secs(10);
+
+/// Dropping it writes what is left in the queue, and closes the phone.
+pub(crate) struct Store {
+    shared: Arc<Shared>,
+    writer: Option<JoinHandle<()>>,
+}
+
+/// The writer writes nothing while one of these exists.
+pub(crate) struct Pause<'a>(&'a Shared);
+
+struct Shared {
+    phone: Mutex<Phone<Folder>>,
+    /// Held while waiting for `phone`, so that a thread which takes it again and again cannot keep a check-in waiting.
+    turn: Mutex<()>,
+    work: Mutex<Work>,
+    work_changed: Condvar,
+}
+
+/// All that the writer waits on.
+struct Work {
+    queue: Queue,
+    pauses: usize,
+    is_closing: bool,
+}
+
+impl Store {
+    pub fn open(phone: Phone<Folder>) -> io::Result<Self> {
+        let queue = Queue::new(phone.description().clone(), phone.is_opted_out());
+        let work = Mutex::new(Work { queue, pauses: 0, is_closing: false });
+        let shared = Arc::new(Shared {
+            phone: phone.into(),
+            turn: Mutex::new(()),
+            work,
+            work_changed: Condvar::new(),
+        });
+        let for_writer = shared.clone();
+        let writer =
+            thread::Builder::new().name("tally-writer".into()).spawn(move || for_writer.keep_writing())?;
+        Ok(Self { shared, writer: Some(writer) })
+    }
+
+    /// May wait for a write, or for a step of a check-in.
+    pub fn phone(&self) -> MutexGuard<'_, Phone<Folder>> {
+        self.shared.phone()
+    }
+
+    /// Reads or changes the queue, and wakes the writer. It never waits for the disk.
+    pub fn with_queue<T>(&self, visit: impl FnOnce(&mut Queue) -> T) -> T {
+        let result = visit(&mut lock(&self.shared.work).queue);
+        self.shared.work_changed.notify_one();
+        result
+    }
+
+    /// Writes everything that is in the queue now.
+    pub fn flush(&self, phone: &mut Phone<Folder>) -> Result<(), StorageError> {
+        self.shared.flush(phone)
+    }
+
+    /// A write that has begun is finished, and holds the phone's lock until then.
+    pub fn pause_writer(&self) -> Pause<'_> {
+        lock(&self.shared.work).pauses += 1;
+        Pause(&self.shared)
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        lock(&self.shared.work).is_closing = true;
+        self.shared.work_changed.notify_one();
+        // Waiting for the thread also means that the folder is free when this returns.
+        self.writer.take().map(JoinHandle::join);
+    }
+}
+
+impl Drop for Pause<'_> {
+    fn drop(&mut self) {
+        lock(&self.0.work).pauses -= 1;
+        self.0.work_changed.notify_one();
+    }
+}
+
+impl Shared {
+    fn phone(&self) -> MutexGuard<'_, Phone<Folder>> {
+        let _turn = lock(&self.turn);
+        lock(&self.phone)
+    }
+
+    fn flush(&self, phone: &mut Phone<Folder>) -> Result<(), StorageError> {
+        let changes = lock(&self.work).queue.take();
+        if changes.is_empty() {
+            return Ok(());
+        }
+        phone
+            .apply(changes.clone())
+            .inspect_err(|why| lock(&self.work).queue.put_back(changes, why.to_string()))
+    }
+
+    /// Group commit: whatever is recorded during one write goes into the next.
+    fn keep_writing(&self) {
+        while self.wait_for_work() {
+            if self.flush_unless_paused().is_err() {
+                drop(
+                    self.work_changed
+                        .wait_timeout_while(lock(&self.work), RETRY_AFTER, |work| !work.is_closing),
+                );
+            }
+        }
+        // Nobody is left to hear of an error. An app that needs to know flushes before it closes.
+        self.flush(&mut self.phone()).ok();
+    }
+
+    /// Returns false when the store is closing.
+    fn wait_for_work(&self) -> bool {
+        let is_idle = |work: &mut Work| !work.is_closing && (work.queue.is_empty() || work.pauses > 0);
+        !self
+            .work_changed
+            .wait_while(lock(&self.work), is_idle)
+            .unwrap_or_else(PoisonError::into_inner)
+            .is_closing
+    }
+
+    fn flush_unless_paused(&self) -> Result<(), StorageError> {
+        let mut phone = self.phone();
+        // A check-in may have begun while this thread waited for the phone.
+        let is_paused = lock(&self.work).pauses > 0;
+        if is_paused { Ok(()) } else { self.flush(&mut phone) }
+    }
+}
+
+/// A phone believes only what it has written, so one that panicked is as good as one that crashed.
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,196 @@
+//! Which of the two daily tasks is due. No I/O.
+//!
+//! The issuer knows the account and a check-in names nobody, so the times of the two must say nothing of each other. Each
+//! has a random moment of its own. But a phone that has been asleep or offline finds both overdue at once, so whenever
+//! a server has seen one task, the other is moved to a random later moment if it would have followed soon.
+
+use serde::{Deserialize, Serialize};
+
+use crate::schedule::{DAY, LONGEST_RETRY, next_check_in, random_below, seconds_until_retry};
+
+/// A task that is moved goes to a random moment within this many seconds.
+const SPREAD: u64 = 6 * 3600;
+/// About an hour's worth. An issuer may refuse for weeks, as it does an account's second phone.
+const TOKEN_TRIES_A_DAY: u32 = 8;
+
+/// A daily task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Task {
+    FetchTokens,
+    CheckIn,
+}
+
+/// How a task ended.
+#[derive(Clone, Copy)]
+pub(crate) struct Ending {
+    pub needs_retry: bool,
+    /// Whether it may have reached its server. On most days a fetch of tokens has nothing to ask the issuer.
+    pub was_seen: bool,
+}
+
+/// When each task is next due. Nothing in it follows from what the phone recorded.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Timetable {
+    tokens: Timer,
+    check_in: Timer,
+    /// Set while the check-in has been moved or is being retried. No token is fetched meanwhile, so that an issuer which
+    /// keeps failing cannot move the check-in for ever, and so that a sealed upload is retried before it expires.
+    check_in_goes_first: bool,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Timer {
+    /// In Unix seconds.
+    due: u64,
+    /// In a row.
+    failures: u32,
+}
+
+impl Timetable {
+    /// A new phone fetches its first token at once, and checks in on the next day.
+    pub fn new(now: u64) -> Self {
+        Self { tokens: Timer::at(now), check_in: Timer::at(next_check_in(now)), check_in_goes_first: false }
+    }
+
+    /// Whether it was made by a clock that has since been set back, and so would leave the phone idle for too long.
+    pub fn is_from_the_future(&self, now: u64) -> bool {
+        self.tokens.due.max(self.check_in.due) > now + 2 * DAY
+    }
+
+    pub fn due_task(&self, now: u64) -> Option<Task> {
+        if self.tokens.due <= now && !self.check_in_goes_first {
+            return Some(Task::FetchTokens);
+        }
+        (self.check_in.due <= now).then_some(Task::CheckIn)
+    }
+
+    /// When some task is next due.
+    pub fn next_run(&self) -> u64 {
+        if self.check_in_goes_first { self.check_in.due } else { self.check_in.due.min(self.tokens.due) }
+    }
+
+    /// The timetable once `task` has ended.
+    pub fn after(mut self, task: Task, Ending { needs_retry, was_seen }: Ending, now: u64) -> Self {
+        match task {
+            Task::FetchTokens => {
+                self.tokens.restart(needs_retry && self.tokens.failures + 1 < TOKEN_TRIES_A_DAY, now);
+                self.check_in_goes_first = was_seen && self.check_in.move_if_near(now);
+            }
+            Task::CheckIn => {
+                self.check_in.restart(needs_retry, now);
+                self.check_in_goes_first = needs_retry;
+                self.tokens.move_if_near(now);
+            }
+        }
+        self
+    }
+
+    pub fn with_check_in_due(self, now: u64) -> Self {
+        Self { check_in: Timer::at(now), check_in_goes_first: true, ..self }
+    }
+}
+
+impl Timer {
+    fn at(due: u64) -> Self {
+        Self { due, failures: 0 }
+    }
+
+    fn restart(&mut self, is_retry: bool, now: u64) {
+        let failures = self.failures.saturating_add(1);
+        *self = if is_retry {
+            Self { due: now + seconds_until_retry(failures), failures }
+        } else {
+            Self::at(next_check_in(now))
+        };
+    }
+
+    /// Returns whether it moved.
+    fn move_if_near(&mut self, now: u64) -> bool {
+        let is_near = self.due <= now + LONGEST_RETRY;
+        if is_near {
+            self.due = now + LONGEST_RETRY + 1 + random_below(SPREAD);
+        }
+        is_near
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::{Task::*, *};
+
+    const START: u64 = 20_000 * DAY;
+    const DAYS: u64 = 320;
+    const SAVED: Ending = Ending { needs_retry: false, was_seen: true };
+    const FAILED: Ending = Ending { needs_retry: true, was_seen: true };
+
+    /// The times at which servers saw each task. `wake` turns the time asked for into the time that the system grants.
+    fn live(wake: impl Fn(u64) -> u64, ending: impl Fn(Task, u64) -> Ending) -> Vec<(u64, Task)> {
+        let (mut timetable, mut seen, mut now) = (Timetable::new(START), Vec::new(), START);
+        while now < START + DAYS * DAY {
+            while let Some(task) = timetable.due_task(now) {
+                seen.extend(ending(task, now).was_seen.then_some((now, task)));
+                timetable = timetable.after(task, ending(task, now), now);
+            }
+            assert!(timetable.next_run() > now && !timetable.is_from_the_future(now));
+            now = wake(timetable.next_run());
+        }
+        for pair in seen.windows(2).filter(|pair| pair[0].1 != pair[1].1) {
+            assert!(pair[1].0 - pair[0].0 > LONGEST_RETRY, "{pair:?} can be matched by their times");
+        }
+        seen
+    }
+
+    fn a_token_every_16_days(task: Task, now: u64) -> Ending {
+        Ending { was_seen: task == CheckIn || (now / DAY).is_multiple_of(16), ..SAVED }
+    }
+
+    fn days_with(wanted: Task, seen: &[(u64, Task)]) -> u64 {
+        seen.iter()
+            .filter(|(_, task)| *task == wanted)
+            .map(|(time, _)| time / DAY)
+            .collect::<BTreeSet<_>>()
+            .len() as u64
+    }
+
+    #[test]
+    fn a_phone_that_wakes_on_time_checks_in_daily_at_any_hour() {
+        let seen = live(|asked| asked, a_token_every_16_days);
+        assert_eq!(seen[0], (START, FetchTokens));
+        assert!(days_with(CheckIn, &seen) >= DAYS - 5);
+        assert!(seen.iter().map(|(time, _)| time % DAY / 3600).collect::<BTreeSet<_>>().len() >= 22);
+    }
+
+    #[test]
+    fn a_phone_that_is_woken_only_each_night_never_does_both_in_one_night() {
+        let seen = live(|asked| asked / DAY * DAY + DAY - 1, a_token_every_16_days);
+        assert_eq!(days_with(FetchTokens, &seen), DAYS / 16);
+        assert!(days_with(CheckIn, &seen) >= DAYS - DAYS / 16 - 1);
+    }
+
+    #[test]
+    fn an_issuer_that_always_fails_is_asked_a_few_times_a_day_and_does_not_stop_check_ins() {
+        let issuer_fails = |task, _| if task == FetchTokens { FAILED } else { SAVED };
+        let seen = live(|asked| asked, issuer_fails);
+        let fetches = seen.iter().filter(|(_, task)| *task == FetchTokens).count() as u64;
+        assert!(fetches <= DAYS * u64::from(TOKEN_TRIES_A_DAY) && days_with(CheckIn, &seen) > DAYS * 9 / 10);
+        let dozing = live(|asked| asked.next_multiple_of(4 * 3600), issuer_fails);
+        assert!(days_with(CheckIn, &dozing) > DAYS / 2);
+    }
+
+    #[test]
+    fn a_phone_that_comes_back_online_retries_its_upload_soon_and_fetches_later() {
+        let is_offline = |now: u64| now / DAY % 4 < 2;
+        let seen = live(|asked| asked, |_, now| if is_offline(now) { FAILED } else { SAVED });
+        for pair in seen.windows(2).filter(|pair| pair[0].1 == CheckIn && is_offline(pair[0].0)) {
+            assert!(pair[1].1 == CheckIn && pair[1].0 - pair[0].0 <= LONGEST_RETRY, "{pair:?}");
+        }
+        assert!(days_with(FetchTokens, &seen) >= DAYS / 4);
+    }
+
+    #[test]
+    fn a_timetable_from_a_clock_that_was_a_year_ahead_is_noticed() {
+        assert!(Timetable::new(START + 365 * DAY).is_from_the_future(START));
+    }
+}
