@@ -5,6 +5,10 @@
 //!
 //! The queue is bounded in time, as in CoDel (RFC 8289). A stall leaves a queue that drains by itself, and overload one
 //! that stands, so views are refused only once uploads have been late for a while. See `journal/stalls.md`.
+//!
+//! Slow disks make uploads late too, but refusing some would not speed up the rest: one sync commits all that wait for
+//! it. The two look different. A queue is served steadily, while slow commits answer in bursts with silence between. So
+//! an upload is late only once it has waited for several such silences. See `journal/slow-disks.md`.
 
 use std::{
     sync::{Mutex, MutexGuard},
@@ -15,6 +19,9 @@ use std::{
 const MIN_QUEUE: usize = 2048;
 /// How much longer than the quickest an answer may take, before it has plainly stood in a queue.
 const LATE_BY: Duration = Duration::from_millis(50);
+/// How many commits an upload may wait for without having stood in a queue. It needs the one under way and its own,
+/// and a replica's log now and then adds syncs of its own.
+const COMMITS_PER_UPLOAD: u32 = 4;
 /// How long uploads may be late before views are refused. At half the capacity, a stall of 200 ms takes as long
 /// again to work off, and this leaves some slack.
 const PATIENCE: Duration = Duration::from_millis(600);
@@ -36,6 +43,8 @@ struct Counts {
     last_answer: Option<Instant>,
     /// The shortest wait of late, which is mostly distance, and when it ended.
     quickest: Option<(Duration, Instant)>,
+    /// The longest recent silence that distance does not explain, and when it ended. It is taken for a commit's length.
+    slowest_commit: Option<(Duration, Instant)>,
     /// When the present queue was first seen.
     queued_since: Option<Instant>,
     refused: Option<Instant>,
@@ -75,8 +84,16 @@ impl Backlog {
 impl Counts {
     /// Whether many uploads wait, and none gets through in good time. One group that is down holds up only its own.
     fn has_queue(&self, now: Instant) -> bool {
-        let is_late = |(sent, (quickest, _))| now > sent + quickest + LATE_BY;
+        let allowance = LATE_BY.max(COMMITS_PER_UPLOAD * self.commit_length(now));
+        let is_late = |(sent, (quickest, _))| now > sent + quickest + allowance;
         self.waiting > MIN_QUEUE && self.answered_up_to.zip(self.quickest).is_none_or(is_late)
+    }
+
+    /// A slow commit is forgotten once the uploads that it could have held up are due.
+    fn commit_length(&self, now: Instant) -> Duration {
+        let recent =
+            self.slowest_commit.filter(|(length, ended)| now < *ended + COMMITS_PER_UPLOAD * *length);
+        recent.map_or(Duration::ZERO, |(length, _)| length)
     }
 }
 
@@ -87,13 +104,17 @@ impl Place<'_> {
     pub fn answered(self, now: Instant) -> Duration {
         let (mut counts, wait) = (self.backlog.counts(), now - self.sent);
         counts.answered_up_to = counts.answered_up_to.max(Some(self.sent));
-        if counts.quickest.is_none_or(|(quickest, at)| wait <= quickest || now > at + QUICKEST_KEPT_FOR) {
-            counts.quickest = Some((wait, now));
+        let standing =
+            counts.quickest.filter(|(quickest, at)| *quickest < wait && now <= *at + QUICKEST_KEPT_FOR);
+        let (quickest, _) = *counts.quickest.insert(standing.unwrap_or((wait, now)));
+        let last_answer = counts.last_answer.replace(now).unwrap_or(now);
+        let silence = wait.min(now.saturating_duration_since(last_answer));
+        // Half will do to replace it, or one long commit would outlive the like ones that follow, and leave none.
+        let commit = silence.min(wait - quickest);
+        if 2 * commit >= counts.commit_length(now) {
+            counts.slowest_commit = Some((commit, now));
         }
-        counts
-            .last_answer
-            .replace(now)
-            .map_or(Duration::ZERO, |last| wait.min(now.saturating_duration_since(last)))
+        silence
     }
 }
 
@@ -143,6 +164,39 @@ mod tests {
     fn under_overload_only_the_excess_is_refused_and_the_wait_comes_back_down() {
         let (refused, longest) = offer(100, 50, |_| false);
         assert!((0.45..=0.5).contains(&refused) && longest < 3 * LATE_BY, "{refused}, {longest:?}");
+    }
+
+    /// Offers 3 check-ins a millisecond for 20 s. After the first second each commit takes `sync_ms`, and holds at most
+    /// `most` of the uploads that were there when it began. Returns how many were refused.
+    fn refused_with_slow_disks(sync_ms: u64, most: usize) -> usize {
+        let (backlog, start) = (Backlog::default(), Instant::now());
+        let (mut queue, mut syncing, mut refused) = (VecDeque::new(), Vec::<Place>::new(), 0);
+        for ms in 0..20_000 {
+            let now = start + Duration::from_millis(ms);
+            for _ in 0..3 {
+                match backlog.refuses(now) {
+                    true => refused += 1,
+                    false => queue.push_back(backlog.join(1, now)),
+                }
+            }
+            if ms <= 1000 || (ms - 1000) % sync_ms == 0 {
+                syncing.drain(..).for_each(|place| _ = place.answered(now));
+                syncing.extend(queue.drain(..most.min(queue.len())));
+            }
+        }
+        refused
+    }
+
+    #[test]
+    fn slow_commits_refuse_nobody_as_long_as_each_takes_all_who_wait() {
+        assert_eq!([150, 450, 1000].map(|sync_ms| refused_with_slow_disks(sync_ms, usize::MAX)), [0; 3]);
+    }
+
+    #[test]
+    fn a_queue_behind_slow_commits_is_still_shed() {
+        // They take half of the 57,000 that come.
+        let refused = refused_with_slow_disks(450, 675);
+        assert!((24_000..28_500).contains(&refused), "{refused}");
     }
 
     #[test]
