@@ -151,9 +151,8 @@ impl Agreement {
             ledger_entries: collection.log_size(),
             ..Trial::of(&results, self.rate.into(), scenario.seconds, BTreeMap::new())
         };
-        let saved_by_s = results.saved_by_ms.chunks(1000).map(|second| second.iter().sum()).collect();
         let p99_ms_by_s = trial.p99_ms_by_s.clone();
-        Ok(Merged { trial, saved_by_s, p99_ms_by_s })
+        Ok(Merged { trial, saved_by_s: results.saved_by_s(), p99_ms_by_s })
     }
 
     fn scenario(&self) -> Result<Scenario> {

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use deployment::Role;
 use serde::Serialize;
 
-use crate::{Event, Floor, Relay, Tls, results::Results};
+use crate::{Event, Floor, Relay, Storm, Tls, results::Results};
 
 /// The result of one scenario.
 #[derive(Clone, Debug, Serialize)]
@@ -99,6 +99,9 @@ pub struct Trial {
     /// How long a wiped replica took to vote again.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rejoin_s: Option<f64>,
+    /// Only after an outage.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub storm: Option<Storm>,
     /// The most memory that any aggregator held.
     pub replica_peak_mb: u64,
     /// With tokens on: how many the first group remembered when the load ended.
@@ -140,6 +143,7 @@ impl Trial {
             cpu_us_per_checkin: each(cpu.values().sum()),
             operator_us_per_checkin: each(operators.map(|(_, used)| used).sum()),
             cpu_us_by_role: cpu.into_iter().map(|(role, used)| (role, each(used))).collect(),
+            storm: results.attempts.report(seconds, results.saved_by_s()),
             phones_busy: results.busiest,
             ..Self::default()
         }

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
-use crate::{load::GIVE_UP_AFTER, tally::Tally};
+use crate::{load::GIVE_UP_AFTER, storm::Attempts, tally::Tally};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Results {
@@ -21,6 +21,8 @@ pub(crate) struct Results {
     pub duplicates: u64,
     /// Receipts that said `refused`. Every upload has a token of its own, so none is ever due.
     pub wrongly_refused: u64,
+    /// Only in a retry storm.
+    pub attempts: Attempts,
     /// The largest share of a core that any thread of the load used.
     pub busiest: f64,
 }
@@ -45,11 +47,17 @@ impl Results {
         self.saved_by_ms.split(|saved| *saved > 0).map(<[u32]>::len).max().unwrap_or(0)
     }
 
+    /// By the second in which the receipts came.
+    pub fn saved_by_s(&self) -> Vec<u32> {
+        self.saved_by_ms.chunks(1000).map(|second| second.iter().sum()).collect()
+    }
+
     pub fn absorb(&mut self, other: Self) {
         other.by_second.iter().enumerate().for_each(|(second, fates)| self.due_in(second).absorb(fates));
         other.saved_by_ms.iter().enumerate().for_each(|(ms, saved)| *at(&mut self.saved_by_ms, ms) += saved);
         self.tally.absorb(other.tally);
         self.fetches.absorb(&other.fetches);
+        self.attempts.absorb(&other.attempts);
         self.duplicates += other.duplicates;
         self.wrongly_refused += other.wrongly_refused;
         self.busiest = self.busiest.max(other.busiest);
@@ -89,8 +97,8 @@ impl Fates {
     }
 
     pub fn absorb(&mut self, other: &Self) {
-        self.saved.0 += &other.saved.0;
-        self.refused.0 += &other.refused.0;
+        self.saved.absorb(&other.saved);
+        self.refused.absorb(&other.refused);
         self.unanswered += other.unanswered;
     }
 }
@@ -100,6 +108,10 @@ impl Latencies {
         if times > 0 {
             self.0.record_n(took.as_micros() as u64, times).expect("the histogram grows as needed");
         }
+    }
+
+    pub fn absorb(&mut self, other: &Self) {
+        self.0 += &other.0;
     }
 
     pub fn count(&self) -> u64 {
@@ -134,7 +146,7 @@ impl From<Vec<(u64, u64)>> for Latencies {
     }
 }
 
-fn at<T: Default>(list: &mut Vec<T>, index: usize) -> &mut T {
+pub(crate) fn at<T: Default>(list: &mut Vec<T>, index: usize) -> &mut T {
     list.resize_with(list.len().max(index + 1), T::default);
     &mut list[index]
 }

@@ -84,7 +84,7 @@ pub enum Keys {
     Hot,
 }
 
-/// What happens to the first group. All but the first strike a third of the way through.
+/// What happens to the first group. Unless it says otherwise, each strikes a third of the way through.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Fault {
     /// A follower is dead throughout.
@@ -101,6 +101,8 @@ pub enum Fault {
     StallFronts,
     /// Every relay is frozen for 200 ms.
     StallRelays,
+    /// Every aggregator is down for the second quarter of the trial, and phones retry every few seconds until saved.
+    Outage,
 }
 
 impl Relay {

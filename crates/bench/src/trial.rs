@@ -48,6 +48,9 @@ pub(crate) async fn trial(
     let run = Run::prepare(scenario, seconds, progress).await?;
     let disturb = async |start| {
         let fault = async {
+            if scenario.fault == Some(Fault::Outage) {
+                return outage(&run.stage, Duration::from_secs_f64(seconds / 4.0)).await.map(|()| None);
+            }
             sleep(Duration::from_secs_f64(seconds / 3.0)).await;
             strike(&run.stage, scenario.fault).await
         };
@@ -169,7 +172,7 @@ impl<'a> Run<'a> {
 /// Causes `fault`. For a wiped follower, returns how long it took to vote again.
 async fn strike(stage: &Stage, fault: Option<Fault>) -> Result<Option<Duration>> {
     match fault {
-        None | Some(Fault::ReplicaDown) => {}
+        None | Some(Fault::ReplicaDown | Fault::Outage) => {}
         Some(Fault::KillLeader) => victim(stage, true).await?.kill(),
         Some(Fault::PauseLeader) => victim(stage, true).await?.pause(),
         Some(Fault::StallAggregators) => stall(stage, Role::Aggregator).await,
@@ -189,6 +192,14 @@ async fn strike(stage: &Stage, fault: Option<Fault>) -> Result<Option<Duration>>
         }
     }
     Ok(None)
+}
+
+/// Waits for `length`, and then has every aggregator down for as long.
+async fn outage(stage: &Stage, length: Duration) -> Result<()> {
+    sleep(length).await;
+    stage.cluster.with_role(Role::Aggregator).for_each(Process::kill);
+    sleep(length).await;
+    stage.cluster.with_role(Role::Aggregator).try_for_each(Process::start)
 }
 
 async fn stall(stage: &Stage, role: Role) {
