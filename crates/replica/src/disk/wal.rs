@@ -71,15 +71,21 @@ pub(crate) struct Wal {
     /// Files of purged segments. Writing over one spares each fsync the work of growing a file.
     spares: Vec<u64>,
     segment_bytes: u64,
+    /// The length at which the newest segment ends.
+    ends_at: u64,
     max_spares: usize,
 }
 
 impl Wal {
     /// Verifies and replays the log, and then starts a segment of its own: to write on in an old one
     /// could reuse a nonce. A log that is `expected` must be there.
+    ///
+    /// Starting a segment takes three extra syncs, and all replicas write the same entries. So that they do not all
+    /// pause at once, each machine gives its first segment another `first_share` of the usual length.
     pub fn open(
         folder: Arc<Folder>,
         checkpoint_every_bytes: u64,
+        first_share: f64,
         expected: bool,
         mut replay: impl FnMut(Frame),
     ) -> io::Result<Self> {
@@ -114,7 +120,8 @@ impl Wal {
         let segment_bytes =
             (checkpoint_every_bytes / SEGMENTS_PER_CHECKPOINT).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
         let max_spares = (checkpoint_every_bytes / segment_bytes) as usize + 2;
-        Ok(Self { folder, head, appender, spares, segment_bytes, max_spares })
+        let ends_at = (segment_bytes as f64 * first_share) as u64;
+        Ok(Self { folder, head, appender, spares, segment_bytes, ends_at, max_spares })
     }
 
     pub fn standing(&self) -> &Standing {
@@ -123,7 +130,8 @@ impl Wal {
 
     /// Durable on return.
     pub fn append(&mut self, frame: &Frame) -> io::Result<()> {
-        if self.appender.length >= self.segment_bytes {
+        if self.appender.length >= self.ends_at {
+            self.ends_at = self.segment_bytes;
             self.appender =
                 start_segment(&self.folder, &mut self.head, &mut self.spares, self.appender.chain)?;
         }

@@ -36,6 +36,12 @@ const ENTRIES_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most messages that may await a follower's answer.
 const MAX_UNANSWERED: usize = 64;
 
+/// With more than this many unanswered, the follower's disk is slow, and each further one adds [`SLOW_DOWN_BY`] to the
+/// pause between messages. Raft puts the entries of a pause into one message. So the window does not fill, which would
+/// leave the follower with nothing to write when its sync ends, and make every entry wait for two more.
+const BRISK_UNANSWERED: usize = 16;
+const SLOW_DOWN_BY: Duration = Duration::from_millis(3);
+
 /// News of a commit waits this long for entries to ride with, which halves the messages under load.
 const COMMIT_LINGER: Duration = Duration::from_millis(20);
 
@@ -173,7 +179,12 @@ async fn send_entries(
 ) -> io::Result<()> {
     let mut send = async |request: Append| {
         sent.send(()).await.map_err(|_| refused())?;
-        writer.send(&request).await
+        writer.send(&request).await?;
+        let excess = (MAX_UNANSWERED - sent.capacity()).saturating_sub(BRISK_UNANSWERED);
+        if excess > 0 {
+            sleep(SLOW_DOWN_BY * excess as u32).await;
+        }
+        Ok(())
     };
     let Some(first) = requests.next().await else { return Ok(()) };
     send(first).await?;

@@ -56,7 +56,13 @@ impl StoreBuilder<Types, RaftLog, RaftMachine<Stateless>, TempDir> for Fresh {
     async fn build(&self) -> Result<(TempDir, RaftLog, RaftMachine<Stateless>), StorageError<Types>> {
         let root = TempDir::new().unwrap();
         let folder = Arc::new(Folder::claim(root.path(), "suite", &[0; 32]).unwrap());
-        let site = Site { folder, context: (), checkpoint_every_bytes: 1 << 20, alarm: Default::default() };
+        let site = Site {
+            folder,
+            context: (),
+            checkpoint_every_bytes: 1 << 20,
+            first_segment_share: 1.0,
+            alarm: Default::default(),
+        };
         let (store, me) = (Store::open(Arc::new(site)).await.unwrap(), NodeId::default());
         store.hand_to(Some(me)).await.unwrap();
         let log = RaftLog::new(store.log.clone(), me, Vote::new(Term::default(), me), |_| {});
