@@ -11,7 +11,7 @@ use std::{
 
 use rustix::{
     io::Errno,
-    net::{SocketFlags, accept_with},
+    net::{SocketFlags, accept_with, sockopt::set_tcp_quickack},
 };
 use tokio::{
     io::Interest,
@@ -33,6 +33,8 @@ pub(crate) async fn accept(
     threads: &Threads,
     start: impl Fn(OwnedFd, Arc<Activity>) -> JoinHandle<()> + Send + Sync + 'static,
 ) -> io::Result<Infallible> {
+    // Accepted sockets inherit this. All that a caller sends is soon answered, and the answer carries the acknowledgement.
+    set_tcp_quickack(&listener, false)?;
     let shared = Arc::new((Mutex::new(Connections::of(&listener, limits)), start));
     let connections = || shared.0.lock().expect("no holder panics");
     // As a stream only for its readiness. The runtime's own `accept` would register each socket with this thread.
