@@ -25,3 +25,13 @@ fn a_small_day_of_the_example_jobs_loses_nobody_when_its_leader_is_killed() {
     assert!(report["saved"].as_u64() >= Some(6000), "{report}");
     assert!(report["jobs"].as_u64() > Some(20) && report["replica_peak_mb"].as_u64() > Some(0), "{report}");
 }
+
+#[test]
+fn after_an_outage_every_phone_of_a_retry_storm_is_saved_and_counted_once() {
+    let report =
+        Site::empty().ok("bench --json --mode direct --rate 100 --seconds 12 --hour-s 60 --fault outage");
+    let report = &serde_json::from_str::<Value>(&report).unwrap()["direct"];
+    let attempts = report["storm"]["attempts_by_s"].as_array().unwrap().iter().filter_map(Value::as_u64);
+    assert!(Some(attempts.sum()) > report["saved"].as_u64(), "nobody had to retry: {report}");
+    assert_eq!([&report["refused"], &report["unanswered"]], [0, 0], "{report}");
+}
