@@ -4,7 +4,8 @@
 //! and the clock. Each leaves a record of what it sent, and the releases must match the sum of the records.
 //!
 //! The load goes through the deployment's relays, if it has any. If it needs tokens, uploads carry the mint's, and the
-//! deployment's issuer must never have been started. So this load has no fetches of tokens.
+//! deployment's issuer must never have been started. So this load has no fetches of tokens. Its phones retry until they
+//! are saved, so that the totals can be exact even if a machine is lost.
 
 use std::{
     collections::BTreeMap,
@@ -116,7 +117,7 @@ impl Agreement {
         let threads = cores.iter().zip(number * cores.len()..).map(|(core, thread)| {
             let load = Load::new(&collection, &scenario, &workload, thread, yesterday, None);
             run_on(*core, async move || {
-                let ready = load?.connect().await?;
+                let ready = load?.with_backoff().connect().await?;
                 sleep_until(start.into()).await;
                 Ok(ready.offer(start, &[phase], part).await)
             })

@@ -76,6 +76,9 @@ pub struct Trial {
     pub refused: u64,
     /// Check-ins that got neither answer.
     pub unanswered: u64,
+    /// If phones back off and retry: the attempts that failed, by reason.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub failed_attempts: BTreeMap<String, u64>,
     /// Uploads that were sent twice, and answered `saved` both times. The releases must count each once.
     pub duplicates: u64,
     /// Tokens that the issuer signed meanwhile.
@@ -143,7 +146,7 @@ impl Trial {
             cpu_us_per_checkin: each(cpu.values().sum()),
             operator_us_per_checkin: each(operators.map(|(_, used)| used).sum()),
             cpu_us_by_role: cpu.into_iter().map(|(role, used)| (role, each(used))).collect(),
-            storm: results.attempts.report(seconds, results.saved_by_s()),
+            failed_attempts: results.attempts.failures.clone(),
             phones_busy: results.busiest,
             ..Self::default()
         }

@@ -21,7 +21,7 @@ pub(crate) struct Results {
     pub duplicates: u64,
     /// Receipts that said `refused`. Every upload has a token of its own, so none is ever due.
     pub wrongly_refused: u64,
-    /// Only in a retry storm.
+    /// Only if phones back off.
     pub attempts: Attempts,
     /// The largest share of a core that any thread of the load used.
     pub busiest: f64,

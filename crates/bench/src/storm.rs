@@ -1,10 +1,10 @@
 //! A retry storm: what the phones did during an outage, and how soon the servers had worked it off.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::results::{Latencies, at};
+use crate::results::{Latencies, Results, at};
 
 /// What came of [`Fault::Outage`](crate::Fault::Outage).
 #[derive(Clone, Debug, Serialize)]
@@ -20,11 +20,13 @@ pub struct Storm {
     pub saved_by_s: Vec<u32>,
 }
 
-/// What the phones of a storm note down. Times are from the start of the load.
+/// What phones that back off note down. Times are from the start of the load.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Attempts {
     by_second: Vec<u32>,
     lag: Latencies,
+    /// How many failed, by reason.
+    pub failures: BTreeMap<String, u64>,
     pub last_retry_saved: Duration,
 }
 
@@ -34,23 +36,34 @@ impl Attempts {
         self.lag.add(late_by, 1);
     }
 
+    pub fn note_failure(&mut self, reason: String) {
+        *self.failures.entry(reason).or_default() += 1;
+    }
+
     pub fn absorb(&mut self, other: &Self) {
         other
             .by_second
             .iter()
             .enumerate()
             .for_each(|(second, count)| *at(&mut self.by_second, second) += count);
+        other
+            .failures
+            .iter()
+            .for_each(|(reason, count)| *self.failures.entry(reason.clone()).or_default() += count);
         self.lag.absorb(&other.lag);
         self.last_retry_saved = self.last_retry_saved.max(other.last_retry_saved);
     }
+}
 
-    /// `None` unless there was a storm. The outage ended halfway through the load's `seconds`.
-    pub fn report(&self, seconds: f64, saved_by_s: Vec<u32>) -> Option<Storm> {
-        (!self.by_second.is_empty()).then(|| Storm {
-            backlog_cleared_s: self.last_retry_saved.as_secs_f64() - seconds / 2.0,
-            attempt_lag_p99_ms: self.lag.ms(0.99),
-            attempts_by_s: self.by_second.clone(),
-            saved_by_s,
-        })
+impl Storm {
+    /// Of load in which the aggregators were started again after `outage_ended_s`.
+    pub(crate) fn of(results: &Results, outage_ended_s: f64) -> Self {
+        let attempts = &results.attempts;
+        Self {
+            backlog_cleared_s: attempts.last_retry_saved.as_secs_f64() - outage_ended_s,
+            attempt_lag_p99_ms: attempts.lag.ms(0.99),
+            attempts_by_s: attempts.by_second.clone(),
+            saved_by_s: results.saved_by_s(),
+        }
     }
 }

@@ -17,7 +17,7 @@ use tokio::{
 };
 
 use crate::{
-    Fault, Scenario, Trial,
+    Fault, Scenario, Storm, Trial,
     collection::patiently,
     cores::run_on,
     events::observe,
@@ -109,6 +109,7 @@ impl<'a> Run<'a> {
             ledger_entries: stage.log_size() - log_size,
             replica_peak_mb: stage.peak_mb(Role::Aggregator),
             spent_tokens,
+            storm: (self.scenario.fault == Some(Fault::Outage)).then(|| Storm::of(&results, seconds / 2.0)),
             front_peak_mb: stage.peak_mb(Role::Front),
             ..Trial::of(&results, mean_rate, seconds, stage.cpu_since(&cpu_before))
         };
