@@ -4,63 +4,53 @@ use std::sync::LazyLock;
 
 use aggregator::HostConfig;
 use attest::{
-    ChipCertificate, Identity, Peers, Quote, RaTls,
+    Identity, Peers, Quote, RaTls,
     bus::{self, Launch, Request},
 };
-use protocol::{Hash, Key, decode, encode};
-use tlog::{Ed25519, SignatureCheck};
+use protocol::{Day, Endorsement, Hash, Key, Subject, chip_id, decode, encode};
 
 use crate::{
     numbered,
-    operator::{BUILD, DIGEST, TODAY, TRUST, key, quote},
+    operator::{BUILD, CHIP, DIGEST, ENDORSERS, TODAY, TRUST, key, quote},
 };
 
 static KEY: LazyLock<Key> = LazyLock::new(|| key(0, TODAY));
 
-/// Knows the two signatures that were really made, so that a check costs a comparison.
-struct OnlyGenuine;
-
-impl SignatureCheck for OnlyGenuine {
-    fn is_valid(&self, public_key: &[u8; 32], message: &[u8], signature: &[u8]) -> bool {
-        static MADE: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
-            let (Quote { chip, identity, signature }, data) = (&KEY.quote, KEY.terms.digest());
-            [
-                [&TRUST.vendor.0[..], &ChipCertificate::message(&chip.chip_key), chip.signature.as_bytes()]
-                    .concat(),
-                [&chip.chip_key[..], &Quote::message(identity, &data), signature.as_bytes()].concat(),
-            ]
-        });
-        MADE.contains(&[public_key, message, signature].concat())
-    }
-}
-
 /// A `key` entry. Not one bit of it can be changed.
 pub fn quotes(input: &[u8]) -> bool {
     let Ok(key) = decode::<Key>(input) else { return false };
-    assert_eq!(key.clone().check(&TRUST, &OnlyGenuine).is_ok(), key == *KEY);
+    assert_eq!(key.clone().check(&TRUST, Some(CHIP.certificate())).is_ok(), key == *KEY);
     true
 }
 
 pub fn quote_seeds() -> Vec<Vec<u8>> {
-    assert!(KEY.clone().check(&TRUST, &Ed25519).is_ok());
     vec![encode(&*KEY)]
 }
 
-/// What a peer shows in the place of a certificate. Only the genuine one passes.
+/// What a peer shows in the place of a certificate. Only the genuine key and quote pass, beside enough endorsements.
 pub fn certificates(input: &[u8]) -> bool {
     static TLS: LazyLock<RaTls> = LazyLock::new(|| {
-        let hardware = chip::Vendor::generate().make_chip().pretend(BUILD, &encode(&**TRUST), &[]).unwrap();
-        RaTls::new(&hardware, TRUST.vendor, Peers::AnyBuild).unwrap()
+        let hardware = CHIP.pretend(BUILD, &encode(&**TRUST), &[]).unwrap();
+        RaTls::new(&hardware, TRUST.clone(), Vec::new(), Peers::AnyBuild).unwrap()
     });
-    static GENUINE: LazyLock<Vec<u8>> = LazyLock::new(|| certificate_seeds().remove(0));
     let peer = TLS.peer(&input.into());
-    assert_eq!(peer.is_ok(), input == *GENUINE);
+    let shows = |part: &[u8]| input.windows(part.len()).any(|window| window == part);
+    let is_genuine = input.starts_with(&KEY_AND_QUOTE) && ENDORSEMENTS.iter().all(|it| shows(&encode(it)));
+    assert!(peer.is_err() || is_genuine);
     peer != Err(attest::PeerError::NoQuote)
 }
 
-pub fn certificate_seeds() -> Vec<Vec<u8>> {
+static KEY_AND_QUOTE: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let key = [7; 32];
-    vec![encode(&(key, quote(&Hash::of_parts(&[b"tally ra-tls key v1\n", &key]))))]
+    encode(&(key, quote(&Hash::of_parts(&[b"tally ra-tls key v1\n", &key]))))
+});
+static ENDORSEMENTS: LazyLock<Vec<Endorsement>> = LazyLock::new(|| {
+    let chip = Subject::Chip(chip_id(CHIP.certificate()));
+    ENDORSERS[..2].iter().map(|signer| signer.endorse(&TRUST, [chip].into(), Day(1))).collect()
+});
+
+pub fn certificate_seeds() -> Vec<Vec<u8>> {
+    vec![[&KEY_AND_QUOTE[..], &encode(&encode(&*ENDORSEMENTS))].concat()]
 }
 
 /// Each message on the chip's socket, and the host's configuration that the first one carries.
@@ -85,5 +75,5 @@ pub fn chip_seeds() -> Vec<Vec<u8>> {
         "token":"0123456789abcdef","callers":{"front":"00"},"checkpoint_every_bytes":1,"outage_after_ms":1}"#;
     let launch =
         Launch { identity: Identity { measurement: BUILD, trust: *DIGEST }, trust: vec![1], host: vec![2] };
-    numbered([sent(&launch), sent(&Request::Quote(BUILD)), sent(&KEY.quote), host.into()])
+    numbered([sent(&launch), sent(&Request::Quote(BUILD)), sent(&quote(&BUILD)), host.into()])
 }

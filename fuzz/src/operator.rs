@@ -5,9 +5,9 @@
 
 use std::sync::{Arc, LazyLock};
 
-use attest::{ChipCertificate, Identity, Quote, Signature, VendorKey};
-use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use attest::{Identity, Quote};
 use bytes::Bytes;
+use chip::{Chip, Vendor};
 use phone::{Expr, Question};
 use privacy::{Budget, Fraction};
 use protocol::*;
@@ -26,17 +26,16 @@ pub static WITNESSES: LazyLock<[Signer; 4]> =
     LazyLock::new(|| [1, 2, 3, 4].map(|n| Signer::witness(&format!("w{n}"), &[n; 32])));
 pub static ENDORSERS: LazyLock<[endorsing::Signer; 3]> =
     LazyLock::new(|| [0xe1, 0xe2, 0xe3].map(|seed| endorsing::Signer::new(&[seed; 32])));
-static VENDOR: LazyLock<Ed25519KeyPair> = LazyLock::new(|| pair(0x20));
-static CHIP: LazyLock<Ed25519KeyPair> = LazyLock::new(|| pair(0x21));
+pub static CHIP: LazyLock<Chip> = LazyLock::new(|| Vendor::for_tests().make_chip_from(&[0x21; 32]));
 pub static TRUST: LazyLock<Arc<Trust>> = LazyLock::new(|| {
     let ledger =
         Policy { log: LOG.vkey(), witnesses: WITNESSES.iter().map(Signer::vkey).collect(), quorum: 3 };
-    let vendor = VendorKey(public(&VENDOR));
     Arc::new(Trust {
         deployment: "fuzz".into(),
         no_noise_jobs: true,
         days_per_token: protocol::RunLength::ONE_DAY,
-        vendor,
+        vendor: Vendor::for_tests().key(),
+        chip_endorsers: endorsing::policy_of(&*ENDORSERS),
         ledger,
     })
 });
@@ -49,6 +48,7 @@ pub static LIST: LazyLock<Bytes> = LazyLock::new(|| encode(&vec!["PT", "BR"]).in
 /// At the start of [`TODAY`], with an endorsed build, a model, key 0, the three [`jobs`] and an offer of them all.
 pub static OPERATOR: LazyLock<Operator> = LazyLock::new(|| {
     let mut operator = Operator { catalog: Catalog::new(TRUST.clone()), logged: Default::default() };
+    operator.log(Entry::Chip(CHIP.certificate().clone()));
     let offer = Move::Offer { slots: TODAY, keys: vec![0], jobs: vec![0, 1, 2], models: vec![0] };
     let moves = [Move::Time(24), Move::Build(0xb1), Move::Model(1), Move::Key { secret: 0, slots: TODAY }];
     let endorsements = [0, 1].map(|endorser| Move::Endorse { endorser, build: 0xb1, day: 1 });
@@ -131,7 +131,11 @@ impl Operator {
             Move::Endorse { endorser, build, day } => {
                 let (signer, build) =
                     (pick(&*ENDORSERS, endorser).unwrap(), Subject::Build(Hash([build; 32])));
-                Entry::Endorsement(signer.endorse(&TRUST, [build].into(), Day(day)))
+                Entry::Endorsement(signer.endorse(
+                    &TRUST,
+                    [build, Subject::Chip(chip_id(CHIP.certificate()))].into(),
+                    Day(day),
+                ))
             }
             Move::Model(version) => {
                 Entry::Model(Model { version, files: [("list".into(), Hash::of(&LIST))].into() })
@@ -187,7 +191,7 @@ impl Operator {
             Entry::Job(_) => self.logged.jobs.push(id),
             Entry::Key(key) => self.logged.keys.push((id, key.terms.public)),
             Entry::Offer(_) => self.logged.offers.push(id),
-            Entry::Close(_) | Entry::Release(_) | Entry::Watermark(_) => {}
+            Entry::Chip(_) | Entry::Close(_) | Entry::Release(_) | Entry::Watermark(_) => {}
         }
         self.catalog.push(bytes.into()).is_ok()
     }
@@ -234,15 +238,12 @@ pub fn key(number: u8, slots: Slots) -> Key {
         slots,
         readers: [BUILD].into(),
     };
-    Key { quote: quote(&terms.digest()), terms }
+    Key::new(terms.clone(), quote(&terms.digest()))
 }
 
 /// By [`BUILD`], on a genuine chip.
 pub fn quote(data: &Hash) -> Quote {
-    let sign = |key: &Ed25519KeyPair, text: &[u8]| Signature::from_bytes(key.sign(text).as_ref()).unwrap();
-    let (identity, chip_key) = (Identity { measurement: BUILD, trust: *DIGEST }, public(&CHIP));
-    let chip = ChipCertificate { chip_key, signature: sign(&VENDOR, &ChipCertificate::message(&chip_key)) };
-    Quote { chip, identity, signature: sign(&CHIP, &Quote::message(&identity, data)) }
+    CHIP.quote(Identity { measurement: BUILD, trust: *DIGEST }, data)
 }
 
 /// For today's first two hours: a dense job and a sparse one without noise, and one with noise and filters.
@@ -298,14 +299,6 @@ pub fn script_seeds() -> Vec<Vec<u8>> {
 
 fn named<T: Copy>(items: &[T], numbers: &[u8]) -> impl Iterator<Item = T> {
     numbers.iter().filter_map(|number| pick(items, *number).copied())
-}
-
-fn pair(seed: u8) -> Ed25519KeyPair {
-    Ed25519KeyPair::from_seed_unchecked(&[seed; 32]).unwrap()
-}
-
-fn public(pair: &Ed25519KeyPair) -> [u8; 32] {
-    pair.public_key().as_ref().try_into().unwrap()
 }
 
 /// The number that chose a key is its weight too.

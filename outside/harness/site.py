@@ -27,7 +27,13 @@ class Site:
 
     def trust(self):
         trust = tomllib.loads((self.deployment / "public/trust.toml").read_text())
-        return SimpleNamespace(**trust | trust["ledger"] | {"vendor": bytes.fromhex(trust["vendor"])})
+        endorsers = trust["chip_endorsers"]
+        keys = {name: bytes.fromhex(key) for name, key in endorsers["keys"].items()}
+        decoded = {
+            "vendor": bytes.fromhex(trust["vendor"]),
+            "chip_endorsers": SimpleNamespace(quorum=endorsers["quorum"], keys=keys),
+        }
+        return SimpleNamespace(**trust | trust["ledger"] | decoded)
 
     def endorsers(self):
         return tomllib.loads((self.deployment / "public/endorsers.toml").read_text())

@@ -1,9 +1,8 @@
 """P3 and P4: there is one public history, and all that phones were led to is in it."""
 
-from phone import endorsements
-from phone.messages import ATTESTED, BUILD, NUMBERS, sha256
-from phone.offers import check_quote
-from phone.postcard import fields
+from phone import attestation, endorsements
+from phone.messages import ATTESTED, BUILD, CHIP, ENTRY, NUMBERS, TRUST, entry_id, sha256
+from phone.postcard import Chosen, fields
 from phone.refusal import Refusal
 
 from .record import grouped
@@ -48,13 +47,24 @@ def releases_come_from_what_is_endorsed(record):
     genuine = [each for each in logged if endorsements.is_genuine(each, record.trust)]
     for window, release in record.releases.items():
         said = sha256(fields(**NUMBERS).write(release)) + fields(**ATTESTED).write(release)
+        data, digest = sha256(b"tally release v1\n" + said), sha256(TRUST.write(record.trust))
         try:
-            check_quote(release.quote, sha256(b"tally release v1\n" + said), record.trust)
+            build = attestation.measurement(release.certificate, release.report, record.trust.vendor, digest, data)
         except Refusal as refusal:
             yield False, f"the quote of {window}: {refusal.why}"
             continue
-        build, days = (BUILD, release.quote.measurement), {slot // 24 for slot in release.slots}
-        yield any(endorsements.is_endorsed(build, day, genuine, endorsers) for day in days), f"the build of {window}"
+        chip = entry_id(ENTRY.write(Chosen("chip", release.certificate)))
+        last_day = max((each.terms.last_day for each in genuine), default=0)
+        days = {slot // 24 for slot in release.slots}
+        yield (
+            any(endorsements.is_endorsed((BUILD, build), day, genuine, endorsers) for day in days),
+            f"the build of {window}",
+        )
+        days = range(min(days), last_day + 1)
+        yield (
+            any(endorsements.is_endorsed((CHIP, chip), day, genuine, endorsers) for day in days),
+            f"the chip of {window}",
+        )
 
 
 @rule("P3")

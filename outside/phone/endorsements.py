@@ -3,7 +3,7 @@
 from collections import namedtuple
 
 from .checkpoints import is_signed
-from .messages import BUILD, ENDORSEMENT_TERMS, TRUST, sha256
+from .messages import BUILD, CHIP, ENDORSEMENT_TERMS, TRUST, sha256
 
 Endorsers = namedtuple("Endorsers", "quorum keys")
 
@@ -28,7 +28,7 @@ def is_endorsed(subject, day, endorsements, endorsers):
 
 def subjects_of(key):
     """What must be endorsed before anything is sealed to the `key` entry."""
-    return [(BUILD, reader) for reader in key.terms.readers]
+    return [(BUILD, reader) for reader in key.terms.readers] + [(CHIP, key.chip)]
 
 
 def vouch_for(key, endorsements, endorsers):

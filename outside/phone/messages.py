@@ -60,7 +60,6 @@ JOB = fields(
 )
 
 KEY_TERMS = fields(public=B32, ml_kem=BYTES, group=U32, slots=SLOTS, readers=set_of(B32))
-QUOTE = fields(chip_key=B32, vendor_signature=B64, measurement=B32, trust=B32, signature=B64)
 # In the offer's order. One that repeats an id does not encode to the same bytes, and so is refused.
 KEYS = converted(list_of(tuple_of(B32, U8)), weights_by_id, dict.items)
 OFFER = fields(
@@ -84,19 +83,21 @@ ENTRY = choice(
     build=fields(measurement=B32, commit=STRING, compilers=list_of(STRING)),
     model=fields(version=U32, files=map_of(STRING, B32)),
     job=JOB,
-    key=fields(terms=KEY_TERMS, quote=QUOTE),
+    key=fields(terms=KEY_TERMS, chip=B32, report=BYTES),
     offer=OFFER,
     close=fields(key=B32, slots=SLOTS, closing=CLOSING),
     release=fields(job=B32, slots=SLOTS, share=FRACTION, numbers=B32, is_too_large=BOOL),
     watermark=fields(group=U32, generation=fixed(16), batches=fixed(8)),
     endorsement=fields(terms=ENDORSEMENT_TERMS, signature=B64),
+    chip=BYTES,
 )
 
 TRUST = fields(
     deployment=STRING,
     no_noise_jobs=BOOL,
     days_per_token=U8,
-    vendor=B32,
+    vendor=BYTES,
+    chip_endorsers=fields(quorum=U64, keys=map_of(STRING, B32)),
     log=STRING,
     witnesses=list_of(STRING),
     quorum=U64,
@@ -111,7 +112,7 @@ COHORT = converted(
 NUMBERS = dict(salt=B32, job=B32, slots=SLOTS, rows=list_of(tuple_of(COHORT, list_of(I64))))
 ATTESTED = dict(keys=B32, is_too_large=BOOL)
 # An AttestedRelease, with the fields of its parts side by side.
-RELEASE = fields(**NUMBERS, **ATTESTED, quote=QUOTE)
+RELEASE = fields(**NUMBERS, **ATTESTED, certificate=BYTES, report=BYTES)
 NAMES = list_of(STRING)
 
 

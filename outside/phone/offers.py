@@ -3,8 +3,7 @@
 from collections import namedtuple
 from functools import lru_cache
 
-from . import counting, endorsements, jobs, merkle, postcard, tokens
-from .checkpoints import is_signed
+from . import attestation, counting, endorsements, jobs, merkle, postcard, tokens
 from .messages import KEY_TERMS, NAMES, PROVEN_ENTRY, TRUST, days_touched, decode_entry, entry_id, sha256
 from .refusal import Refusal, require
 
@@ -29,12 +28,11 @@ class Shelf:
         at_hand = {entry_id(proven.entry): proven for proven in view.entries}
         named = [key_id, *offer.builds, *offer.endorsements, *offer.jobs, *offer.models]
         for wanted in named:
-            if wanted not in self.entries:
-                path = f"/v1/entry/{wanted.hex()}/{checkpoint.size}"
-                self.prove(wanted, at_hand.get(wanted) or fetch(front, path, PROVEN_ENTRY), checkpoint)
+            self.obtain(wanted, at_hand, checkpoint, front)
         in_order = all(self.indexes[wanted] < view.offer.index for wanted in named)
         require(in_order, "bad-offer", "it names a later entry")
         key = self.read(key_id, "key")
+        self.obtain(key.chip, at_hand, checkpoint, front)
         builds = [self.read(build, "build") for build in offer.builds]
         for model in offer.models:
             self.read(model, "model")
@@ -42,7 +40,8 @@ class Shelf:
         listed = [d.domain.value for job in its_jobs for d in job.dimensions if d.domain.kind == "listed"]
         lists = {domain.blob: self.names(domain, front) for domain in listed}
 
-        check_key(key, self.trust)
+        require(self.indexes[key.chip] < self.indexes[key_id], "bad-key", "its chip is logged later")
+        check_key(key, self.read(key.chip, "chip", "bad-key"), self.trust)
         size = sum(len(self.entries[entry]) for entry in named) + sum(len(self.blobs[blob]) for blob in lists)
         require(size <= 32 << 20 and counting.record_length(its_jobs) <= 16_384, "bad-offer", "too large")
         check_offer(offer, key.terms, builds)
@@ -50,17 +49,22 @@ class Shelf:
         require(endorsements.vouch_for(key, its_endorsements, self.endorsers), "unendorsed")
         return Verified(offer_id, offer, slot, key_id, key.terms, its_jobs, lists)
 
+    def obtain(self, wanted, at_hand, checkpoint, front):
+        if wanted not in self.entries:
+            path = f"/v1/entry/{wanted.hex()}/{checkpoint.size}"
+            self.prove(wanted, at_hand.get(wanted) or fetch(front, path, PROVEN_ENTRY), checkpoint)
+
     def prove(self, wanted, proven, checkpoint):
         is_it = entry_id(proven.entry) == wanted
         require(is_it and merkle.is_included(wanted, proven.index, proven.proof, checkpoint), "not-logged")
         self.entries[wanted], self.indexes[wanted] = proven.entry, proven.index
 
-    def read(self, wanted, kind):
+    def read(self, wanted, kind, code="bad-offer"):
         try:
             entry = decode_entry(self.entries[wanted])
         except postcard.Malformed as error:
-            raise Refusal("bad-offer", f"a malformed {kind}") from error
-        require(entry.kind == kind, "bad-offer", f"not a {kind}")
+            raise Refusal(code, f"a malformed {kind}") from error
+        require(entry.kind == kind, code, f"not a {kind}")
         return entry.value
 
     def job(self, wanted):
@@ -109,18 +113,10 @@ def fetch(front, path, codec=None):
         raise Refusal("malformed", path) from error
 
 
-def check_quote(quote, data, trust):
-    certificate = b"tally chip certificate v1\n" + quote.chip_key
-    require(is_signed(trust.vendor, quote.vendor_signature, certificate), "bad-key", "not the vendor's chip")
-    quoted = b"tally quote v1\n" + quote.measurement + quote.trust + data
-    require(is_signed(quote.chip_key, quote.signature, quoted), "bad-key", "not the chip's quote")
-    require(quote.trust == sha256(TRUST.write(trust)), "bad-key", "another trust configuration")
-
-
-def check_key(key, trust):
-    quote, terms = key.quote, key.terms
-    check_quote(quote, sha256(b"tally upload key v1\n" + KEY_TERMS.write(terms)), trust)
-    require(quote.measurement in terms.readers and days_touched(terms.slots) == 1, "bad-key", "its terms")
+def check_key(key, certificate, trust):
+    digest = sha256(b"tally upload key v1\n" + KEY_TERMS.write(key.terms))
+    build = attestation.measurement(certificate, key.report, trust.vendor, sha256(TRUST.write(trust)), digest)
+    require(build in key.terms.readers and days_touched(key.terms.slots) == 1, "bad-key", "its terms")
 
 
 def check_offer(offer, key, builds):

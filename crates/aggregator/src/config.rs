@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, path::PathBuf};
 
-use protocol::GroupId;
+use protocol::{Endorsement, GroupId};
 use replica::Machine;
 use serde::{Deserialize, Serialize};
 use transport::{Callers, RoleToken};
@@ -17,6 +17,9 @@ pub struct HostConfig {
     pub machine: String,
     /// The group's machines, with their `listen_peers` ports.
     pub machines: Vec<Machine>,
+    /// Shown to peers, who refuse a chip that too few endorsers vouch for. The ledger logs them too.
+    #[serde(default)]
+    pub chip_endorsements: Vec<Endorsement>,
     /// For the sealed log and checkpoints.
     pub folder: PathBuf,
     /// Where fronts and the ledger reach it: see [`protocol::service`].

@@ -13,8 +13,8 @@ use axum::{
 use protocol::{
     Key, Malformed, decode, encode,
     service::{
-        FOLLOWER_HEADER, KEYS_PATH, KeyRequest, LOG_PATH, MAX_BATCH_BYTES, MAX_BATCH_UPLOADS, STATUS_PATH,
-        UNPUBLISHED_PATH, UPLOADS_PATH, WATERMARK_HEADER, WATERMARKS_PATH, decode_batch,
+        CHIP_PATH, FOLLOWER_HEADER, KEYS_PATH, KeyRequest, LOG_PATH, MAX_BATCH_BYTES, MAX_BATCH_UPLOADS,
+        STATUS_PATH, UNPUBLISHED_PATH, UPLOADS_PATH, WATERMARK_HEADER, WATERMARKS_PATH, decode_batch,
     },
 };
 use replica::Unavailable;
@@ -39,6 +39,7 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
         .route(STATUS_PATH, get(status));
     let for_the_ledger = Router::new()
         .route(KEYS_PATH, post(key))
+        .route(CHIP_PATH, get(async |State(node): State<Arc<Node>>| encode(&node.chip)))
         .route(&format!("{LOG_PATH}/{{from}}"), get(ledger_copy::entries));
     let for_the_operator = Router::new().route("/v1/machines/{name}/lost", post(declare_lost));
     callers
@@ -83,7 +84,7 @@ async fn key(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Probl
     let terms = held()?.ok_or_else(|| unavailable(Unavailable::CatchingUp))?;
     let quote =
         node.hardware.quote(&terms.digest()).map_err(|error| Problem::unavailable("no_quote", error))?;
-    Ok(encode(&Key { terms, quote }))
+    Ok(encode(&Key::new(terms, quote)))
 }
 
 async fn status(State(node): State<Arc<Node>>) -> impl IntoResponse {

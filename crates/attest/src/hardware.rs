@@ -13,7 +13,7 @@ use tlog::Hash;
 use zeroize::Zeroizing;
 
 use crate::{
-    Identity, Quote,
+    ChipCertificate, Identity, Quote,
     bus::{self, Launch, Request},
 };
 
@@ -81,6 +81,11 @@ impl Hardware {
     /// Has the chip vouch for `data`, which must be hashed under a label that no other use shares.
     pub fn quote(&self, data: &Hash) -> Result<Quote, HardwareError> {
         self.ask(&Request::Quote(*data))
+    }
+
+    /// The vendor's word for this chip.
+    pub fn certificate(&self) -> Result<ChipCertificate, HardwareError> {
+        Ok(self.quote(&Hash::of(b"tally nothing v1\n"))?.chip)
     }
 
     /// The key that only this build, under this trust configuration and on this chip, is ever given.

@@ -1,38 +1,34 @@
-//! A chip's statement about the program that it runs, and the check of it.
+//! A chip's statement about the program that it runs, and what comes of checking it.
 
 use serde::{Deserialize, Serialize};
-use tlog::{Hash, SignatureCheck};
+use tlog::Hash;
 
-use crate::{ChipCertificate, Signature, VendorKey};
+use crate::{ChipCertificate, PatchLevel, Report, VendorKey};
 
 /// What a chip saw when it launched a program. The program has no say in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
-    /// The hash of the binary.
+    /// The first 32 of the 48 bytes of the launch measurement. An emulated chip puts the hash of the binary there.
     pub measurement: Hash,
     /// The hash of the trust configuration that it was given.
     pub trust: Hash,
 }
 
-/// A chip's word that a program vouches for some data. It means nothing until [`Quote::verify`] passes.
-///
-/// The data is not carried: the checker computes it from what it is about to rely on, and so cannot
-/// forget to compare. Each use of quotes hashes its data under a label of its own. 224 bytes on the wire.
+/// A chip's word that a program vouches for some data: its report, with the certificate that checks it.
+/// It means nothing until [`Quote::verify`] passes. Each use of quotes hashes its data under a label of its own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quote {
     /// The chip that speaks.
     pub chip: ChipCertificate,
-    /// The program that it claims to run.
-    pub identity: Identity,
-    /// The chip's signature over [`Quote::message`].
-    pub signature: Signature,
+    /// What it says.
+    pub report: Report,
 }
 
-/// Proof that a genuine chip ran a build under the expected trust configuration, and that the build
-/// vouched for the expected data. Whether that build deserves trust is the caller's question.
+/// Proof that a genuine, patched chip ran a build out of its host's reach, under the expected trust configuration, and
+/// that the build vouched for the expected data. Whether that build and that chip deserve trust is the caller's question.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Attested {
-    measurement: Hash,
+    pub(crate) measurement: Hash,
 }
 
 /// Why a quote was refused. Asking again will not help.
@@ -41,9 +37,37 @@ pub enum QuoteError {
     /// The vendor did not certify the chip.
     #[error("the quote is from a chip that the trusted vendor did not make")]
     UnknownChip,
+    /// See the message.
+    #[error("the quote's certificate or report is of a kind that this build does not know")]
+    Unsupported,
     /// The quote was altered, or was made for other data.
     #[error("the quote was altered, or was made for something else")]
     BadSignature,
+    /// See the message.
+    #[error("the report names another chip or patch level than its certificate does")]
+    OtherCertificate,
+    /// Its firmware is too old, or was when the guest was launched, or can be rolled back to one that is.
+    #[error(
+        "the chip's patch level ({found}) is below the floor ({floor}); update and commit its firmware, and restart"
+    )]
+    Unpatched {
+        /// The level that falls short.
+        found: PatchLevel,
+        /// The least that is accepted.
+        floor: PatchLevel,
+    },
+    /// See the message.
+    #[error("the quoted guest allows debugging, so its host can read it")]
+    Debuggable,
+    /// See the message.
+    #[error("the quoted guest allows a migration agent, which can export its memory")]
+    Migratable,
+    /// See the message.
+    #[error("the report was not asked for at the guest's highest privilege level (VMPL 0)")]
+    Unprivileged,
+    /// See the message.
+    #[error("the quoted guest does not demand that its ciphertext be hidden from its host")]
+    VisibleCiphertext,
     /// The program trusts other keys than the checker does.
     #[error("the quoted program runs under trust configuration {found:?}, not our {expected:?}")]
     OtherTrust {
@@ -55,35 +79,14 @@ pub enum QuoteError {
 }
 
 impl Quote {
-    /// What a chip signs to quote `data` for a program.
-    pub fn message(identity: &Identity, data: &Hash) -> Vec<u8> {
-        [b"tally quote v1\n".as_slice(), &identity.measurement.0, &identity.trust.0, &data.0].concat()
-    }
-
     /// Checks that one of `vendor`'s chips quoted `data` for a program whose trust digest is `trust`.
-    pub fn verify(
-        &self,
-        vendor: &VendorKey,
-        trust: &Hash,
-        data: &Hash,
-        check: &dyn SignatureCheck,
-    ) -> Result<Attested, QuoteError> {
-        if !self.chip.is_from(vendor, check) {
-            return Err(QuoteError::UnknownChip);
-        }
-        let message = Self::message(&self.identity, data);
-        if !check.is_valid(&self.chip.chip_key, &message, self.signature.as_bytes()) {
-            return Err(QuoteError::BadSignature);
-        }
-        if self.identity.trust != *trust {
-            return Err(QuoteError::OtherTrust { expected: *trust, found: self.identity.trust });
-        }
-        Ok(Attested { measurement: self.identity.measurement })
+    pub fn verify(&self, vendor: &VendorKey, trust: &Hash, data: &Hash) -> Result<Attested, QuoteError> {
+        self.report.verify(&self.chip.verify(vendor)?, trust, data)
     }
 }
 
 impl Attested {
-    /// The hash of the binary that the chip ran.
+    /// The build that the chip ran: see [`Identity::measurement`].
     pub fn measurement(&self) -> Hash {
         self.measurement
     }

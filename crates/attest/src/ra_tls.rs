@@ -2,7 +2,7 @@
 //!
 //! Each end shows a key that was born in its memory, and a quote of that key. TLS 1.3 has it sign the
 //! handshake with the key, so a copied quote is useless to anyone else. Both ends are always this
-//! code, so where TLS expects X.509 we send just those two things, and need no certificate parser.
+//! code, so where TLS expects an X.509 certificate we send just those two things, and the chip's endorsements.
 
 use std::sync::Arc;
 
@@ -29,9 +29,9 @@ use rustls::{
 use serde::{Deserialize, Serialize};
 use tlog::{Ed25519, Hash, SignatureCheck};
 
-use crate::{Attested, Hardware, HardwareError, Identity, Quote, QuoteError, VendorKey};
+use crate::{Attested, Hardware, HardwareError, Identity, Quote, QuoteError, Roots};
 
-/// Mutual TLS 1.3 with enclaves that share our vendor and trust configuration.
+/// Mutual TLS 1.3 with enclaves that share our trust configuration, on chips that it admits.
 ///
 /// Names and dates play no part, since the host controls both. So a link proves what code is at the
 /// other end, not which machine or group: messages must say that themselves.
@@ -61,6 +61,9 @@ pub enum PeerError {
     /// Its quote does not hold.
     #[error(transparent)]
     Quote(#[from] QuoteError),
+    /// Its chip is genuine, but could be anybody's.
+    #[error("the peer's chip is not endorsed: {0}")]
+    UnendorsedChip(String),
     /// It is genuine, but not the same program.
     #[error("the peer runs build {theirs:?}, not our {ours:?}")]
     OtherBuild {
@@ -76,23 +79,31 @@ pub enum PeerError {
 struct Credential {
     key: [u8; 32],
     quote: Quote,
+    /// Only [`Roots::check_endorsed`] reads these.
+    endorsements: Vec<u8>,
 }
 
 #[derive(Debug)]
 struct Verifier {
-    vendor: VendorKey,
+    roots: Arc<dyn Roots>,
     ours: Identity,
     peers: Peers,
 }
 
 impl RaTls {
-    /// Makes a fresh key, which never leaves this process, and has the chip quote it.
-    pub fn new(hardware: &Hardware, vendor: VendorKey, peers: Peers) -> Result<Self, HardwareError> {
+    /// Makes a fresh key, which never leaves this process, and has the chip quote it. Peers are shown
+    /// `endorsements`, which should vouch for our chip.
+    pub fn new(
+        hardware: &Hardware,
+        roots: Arc<dyn Roots>,
+        endorsements: Vec<u8>,
+        peers: Peers,
+    ) -> Result<Self, HardwareError> {
         let (signer, key) = fresh_key();
-        let credential = Credential { key, quote: hardware.quote(&binding(&key))? };
-        let credential = postcard::to_stdvec(&credential).expect("arrays always encode");
+        let credential = Credential { key, quote: hardware.quote(&binding(&key))?, endorsements };
+        let credential = postcard::to_stdvec(&credential).expect("bytes always encode");
         let shown = Arc::new(SingleCertAndKey::from(CertifiedKey::new(vec![credential.into()], signer)));
-        let verifier = Arc::new(Verifier { vendor, ours: hardware.identity(), peers });
+        let verifier = Arc::new(Verifier { roots, ours: hardware.identity(), peers });
         // Upload keys and counts cross these links, and the host can record them and wait for a quantum computer.
         let provider = Arc::new(CryptoProvider { kx_groups: vec![X25519MLKEM768], ..default_provider() });
 
@@ -155,8 +166,9 @@ impl Credential {
 
 impl Verifier {
     fn attest(&self, certificate: &[u8]) -> Result<Attested, PeerError> {
-        let Credential { key, quote } = Credential::decode(certificate)?;
-        let attested = quote.verify(&self.vendor, &self.ours.trust, &binding(&key), &Ed25519)?;
+        let Credential { key, quote, endorsements } = Credential::decode(certificate)?;
+        let attested = quote.verify(self.roots.vendor(), &self.ours.trust, &binding(&key))?;
+        self.roots.check_endorsed(&quote.chip, &endorsements).map_err(PeerError::UnendorsedChip)?;
         let (ours, theirs) = (self.ours.measurement, attested.measurement());
         if self.peers == Peers::SameBuild && theirs != ours {
             return Err(PeerError::OtherBuild { ours, theirs });

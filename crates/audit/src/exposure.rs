@@ -10,7 +10,6 @@ use std::{
 
 use protocol::{Catalog, Entry, Hash, KeyTerms, PublicKey, Slots, decode};
 use serde::Serialize;
-use tlog::Ed25519;
 
 /// A build that logged keys name as a reader. It can read whatever phones send to those keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -74,7 +73,9 @@ pub(crate) fn readers_under_ignored_offer(catalog: &Catalog, index: u64) -> BTre
     let jobs: BTreeMap<_, _> = offer.jobs.iter().filter_map(job).collect();
     let readers_if_picked = |id: &Hash| {
         let Entry::Key(key) = earlier(id)? else { return None };
-        let key = Arc::new(key.check(catalog.trust(), &Ed25519).ok()?);
+        let certificate =
+            catalog.chips().get(&key.chip).filter(|_| catalog.index_of(&key.chip) < catalog.index_of(id));
+        let key = Arc::new(key.check(catalog.trust(), certificate).ok()?);
         offer.clone().check(vec![key.clone()], build, |id| jobs.get(id).cloned()).ok()?;
         Some(key.readers.clone())
     };

@@ -48,7 +48,7 @@ impl Review {
             // Races and restarts cause these, as when two leaders each log a release.
             Ignored::Conflict(_) => return self.notes.push(format!("entry {index} has no effect: {why}")),
             Ignored::Offer(OfferError::UnloggedReader(_)) => Fault::UnloggedBuild,
-            Ignored::Key(_) => Fault::BadKey,
+            Ignored::Key(_) | Ignored::Chip(_) => Fault::BadKey,
             Ignored::Malformed(_) | Ignored::Job(_) | Ignored::Endorsement(_) | Ignored::Offer(_) => {
                 Fault::BadEntry
             }

@@ -474,6 +474,7 @@ pub enum Logged {
         files: Vec<String>,
     },
     Job,
+    Chip,
     Key {
         public: String,
         group: u32,

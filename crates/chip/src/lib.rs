@@ -1,4 +1,5 @@
 //! Emulated hardware: a [`Vendor`] makes each [`Chip`], and a chip vouches for the program that it runs.
+//! Certificates and reports have the formats of AMD SEV-SNP, so one verifier checks both these and AMD's.
 //!
 //! [`run`] is one chip at work. It loads a binary into sealed memory, hashes it, executes exactly those
 //! bytes, and answers the program's `attest::Hardware` over a socket.
@@ -10,6 +11,9 @@ mod answer;
 mod image;
 mod launch;
 mod silicon;
+mod vendor;
+mod x509;
 
 pub use launch::{Config, run};
-pub use silicon::{Chip, Vendor};
+pub use silicon::Chip;
+pub use vendor::Vendor;

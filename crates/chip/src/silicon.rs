@@ -1,67 +1,63 @@
-//! The secrets that real hardware would keep in fuses, and what is derived from them.
+//! The secret that real hardware would keep in fuses, and what is derived from it.
 
 use std::fmt;
 
-use attest::{ChipCertificate, Identity, Quote, Signature, VendorKey};
-use aws_lc_rs::{
-    hmac,
-    signature::{Ed25519KeyPair, KeyPair},
+use attest::{
+    ChipCertificate, Identity, PatchLevel, Quote, Report,
+    report::{REPORT_BYTES, field},
 };
+use aws_lc_rs::hmac;
+use p384::ecdsa::{Signature, SigningKey, signature::Signer};
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 use zeroize::{Zeroize, Zeroizing};
 
-/// The maker of chips. Whoever holds it can forge any quote, so nothing that runs ever needs it.
-pub struct Vendor {
-    signer: Ed25519KeyPair,
-}
+/// The firmware of every emulated chip.
+pub(crate) const PATCH_LEVEL: PatchLevel =
+    PatchLevel { fmc: 1, boot_loader: 2, tee: 3, snp: 4, microcode: 0x81 };
+/// Allows simultaneous multithreading and demands hidden ciphertext. Bit 17 must always be set.
+const POLICY: u64 = 1 << 16 | 1 << 17 | 1 << 24;
 
-/// One machine's chip. Its serialised form is secret, and stands for hardware: keep it outside the
-/// data folder, where wiping or restoring a disk leaves it alone.
+/// Fields that the verifier does not read. They are filled so that a report is as long on the wire as a real one.
+const PLATFORM_INFO: usize = 0x040;
+const REPORT_ID: usize = 0x140;
+const MIGRATION_AGENTS_REPORT_ID: usize = 0x160;
+const PROCESSOR_FAMILY: usize = 0x188;
+const FIRMWARE_VERSIONS: usize = 0x1e8;
+
+/// One machine's chip, which behaves as AMD's Turin does. Its serialised form is secret, and stands for hardware: keep
+/// it outside the data folder, where wiping or restoring a disk leaves it alone.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Chip {
-    // Both are written as hashes are, so that a chip is two short lines of hex in a text file.
-    secret: Hash,
-    vendor_signature: [Hash; 2],
-}
-
-impl Vendor {
-    /// A new vendor.
-    pub fn generate() -> Self {
-        Self::from_seed(&random_secret())
-    }
-
-    /// The vendor whose private key is `seed`.
-    pub fn from_seed(seed: &[u8; 32]) -> Self {
-        Self { signer: signer(seed) }
-    }
-
-    /// The key that checks this vendor's chips.
-    pub fn key(&self) -> VendorKey {
-        VendorKey(public_key(&self.signer))
-    }
-
-    /// A certified chip with a secret of its own.
-    pub fn make_chip(&self) -> Chip {
-        let mut chip = Chip { secret: Hash(*random_secret()), vendor_signature: Default::default() };
-        let signature = self.signer.sign(&ChipCertificate::message(&public_key(&chip.signer())));
-        let (halves, _) = signature.as_ref().as_chunks();
-        chip.vendor_signature = [Hash(halves[0]), Hash(halves[1])];
-        chip
-    }
+    pub(crate) secret: Hash,
+    pub(crate) certificate: ChipCertificate,
 }
 
 impl Chip {
+    /// The vendor's word for it, which is public.
+    pub fn certificate(&self) -> &ChipCertificate {
+        &self.certificate
+    }
+
     /// Vouches that the program `identity` asked for `data` to be quoted. A running chip does so only
     /// for the program that it launched.
     pub fn quote(&self, identity: Identity, data: &Hash) -> Quote {
-        let signer = self.signer();
-        let chip = ChipCertificate {
-            chip_key: public_key(&signer),
-            signature: signature(self.vendor_signature.map(|half| half.0).as_flattened()),
-        };
-        Quote { chip, identity, signature: signature(signer.sign(&Quote::message(&identity, data)).as_ref()) }
+        self.quote_altered(identity, data, |_| {})
+    }
+
+    /// As [`quote`](Self::quote), but the report is changed before it is signed. That is what a host does by
+    /// launching a guest under another policy, and what broken firmware can do at will.
+    pub fn quote_altered(&self, identity: Identity, data: &Hash, alter: impl FnOnce(&mut [u8])) -> Quote {
+        let mut report = self.unsigned_report(identity, data);
+        alter(&mut report);
+        let signature: Signature = self.signer().sign(&report[..field::SIGNATURE_R]);
+        let (r, s) = signature.split_bytes();
+        for (at, mut number) in [(field::SIGNATURE_R, r), (field::SIGNATURE_S, s)] {
+            number.reverse();
+            report[at..][..number.len()].copy_from_slice(&number);
+        }
+        Quote { chip: self.certificate.clone(), report: Report::new(&report) }
     }
 
     /// The key that only this chip gives, and only to this build under this trust configuration.
@@ -69,8 +65,43 @@ impl Chip {
         self.derive(&[b"tally sealing key v1\n", &identity.measurement.0, &identity.trust.0])
     }
 
-    fn signer(&self) -> Ed25519KeyPair {
-        signer(&self.derive(&[b"tally quoting key v1\n"]))
+    fn unsigned_report(&self, identity: Identity, data: &Hash) -> [u8; REPORT_BYTES] {
+        let PatchLevel { fmc, boot_loader, tee, snp, microcode } = PATCH_LEVEL;
+        let level = [fmc, boot_loader, tee, snp, 0, 0, 0, microcode];
+        let mut report = [0; REPORT_BYTES];
+        let mut put = |at: usize, value: &[u8]| report[at..][..value.len()].copy_from_slice(value);
+        put(field::VERSION, &[3]);
+        put(field::POLICY, &POLICY.to_le_bytes());
+        put(field::SIGNATURE_ALGO, &[1]);
+        put(field::REPORT_DATA, &Report::padded(data));
+        put(field::MEASUREMENT, &identity.measurement.0);
+        put(field::HOST_DATA, &identity.trust.0);
+        put(field::CHIP_ID, &self.hardware_id());
+        for at in [field::CURRENT_TCB, field::REPORTED_TCB, field::COMMITTED_TCB, field::LAUNCH_TCB] {
+            put(at, &level);
+        }
+        put(PLATFORM_INFO, &[0x31]);
+        put(REPORT_ID, &*self.derive(&[b"tally report id v1\n", &identity.measurement.0]));
+        put(MIGRATION_AGENTS_REPORT_ID, &[0xff; 32]);
+        put(PROCESSOR_FAMILY, &[0x1a, 2, 1]);
+        put(FIRMWARE_VERSIONS, &[0, 55, 1, 0, 0, 55, 1]);
+        report
+    }
+
+    pub(crate) fn hardware_id(&self) -> [u8; 8] {
+        *self.derive(&[b"tally hardware id v1\n"]).first_chunk().expect("there are 32 bytes")
+    }
+
+    /// The VCEK, as an uncompressed point.
+    pub(crate) fn public_key(&self) -> Vec<u8> {
+        self.signer().verifying_key().to_sec1_point(false).as_bytes().to_vec()
+    }
+
+    /// It signs deterministically, by RFC 6979.
+    fn signer(&self) -> SigningKey {
+        let halves = [0, 1].map(|half| self.derive(&[b"tally quoting key v1\n", &[half]]));
+        let scalar = Zeroizing::new([&halves[0][..], &halves[1][..16]].concat());
+        SigningKey::from_slice(&scalar).expect("all but one in 2^190 values are P-384 keys")
     }
 
     fn derive(&self, purpose: &[&[u8]]) -> Zeroizing<[u8; 32]> {
@@ -91,20 +122,8 @@ impl fmt::Debug for Chip {
     }
 }
 
-fn random_secret() -> Zeroizing<[u8; 32]> {
+pub(crate) fn random_secret() -> Zeroizing<[u8; 32]> {
     let mut secret = Zeroizing::new([0; 32]);
     aws_lc_rs::rand::fill(secret.as_mut()).expect("the system has randomness");
     secret
-}
-
-fn signer(seed: &[u8; 32]) -> Ed25519KeyPair {
-    Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are an Ed25519 seed")
-}
-
-fn public_key(signer: &Ed25519KeyPair) -> [u8; 32] {
-    signer.public_key().as_ref().try_into().expect("an Ed25519 public key is 32 bytes")
-}
-
-fn signature(bytes: &[u8]) -> Signature {
-    Signature::from_bytes(bytes).expect("an Ed25519 signature is 64 bytes")
 }

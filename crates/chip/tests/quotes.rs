@@ -1,41 +1,100 @@
 //! What a quote proves, and who gets a sealing key.
 
-use attest::{Attested, Identity, Quote, QuoteError, VendorKey};
+use attest::{Attested, Identity, PatchLevel, Quote, QuoteError, Report, Requirements, report::field};
 use aws_lc_rs::hmac;
 use chip::{Chip, Vendor};
-use tlog::{Ed25519, Hash};
+use tlog::Hash;
 
 const OURS: Identity = Identity { measurement: Hash([1; 32]), trust: Hash([2; 32]) };
 const DATA: Hash = Hash([3; 32]);
 const OTHER: Hash = Hash([4; 32]);
 
 fn check(quote: &Quote, vendor: &Vendor) -> Result<Attested, QuoteError> {
-    quote.verify(&vendor.key(), &OURS.trust, &DATA, &Ed25519)
+    quote.verify(&vendor.key(), &OURS.trust, &DATA)
 }
 
 #[test]
 fn a_genuine_quote_names_its_build() {
-    let vendor = Vendor::generate();
+    let vendor = Vendor::for_tests();
     let quote = vendor.make_chip().quote(OURS, &DATA);
     assert_eq!(check(&quote, &vendor).unwrap().measurement(), OURS.measurement);
 }
 
 #[test]
-fn every_one_of_a_quotes_224_bytes_matters() {
-    let vendor = Vendor::generate();
-    let bytes = postcard::to_stdvec(&vendor.make_chip().quote(OURS, &DATA)).unwrap();
-    assert_eq!(bytes.len(), 224);
-    assert!(check(&postcard::from_bytes(&bytes).unwrap(), &vendor).is_ok());
+fn every_bit_of_a_compact_report_matters() {
+    let vendor = Vendor::for_tests();
+    let Quote { chip, report } = vendor.make_chip().quote(OURS, &DATA);
+    let (chip, bytes) = (chip.verify(&vendor.key()).unwrap(), postcard::to_stdvec(&report).unwrap());
+    assert_eq!(bytes.len(), 333);
+    let passes = |bytes: &[u8]| {
+        postcard::from_bytes::<Report>(bytes)
+            .is_ok_and(|report| report.verify(&chip, &OURS.trust, &DATA).is_ok())
+    };
+    assert!(passes(&bytes));
     for bit in 0..bytes.len() * 8 {
         let mut altered = bytes.clone();
         altered[bit / 8] ^= 1 << (bit % 8);
-        assert!(check(&postcard::from_bytes(&altered).unwrap(), &vendor).is_err(), "bit {bit}");
+        assert!(!passes(&altered), "bit {bit}");
     }
 }
 
 #[test]
+fn a_report_that_the_chip_signed_is_refused_if_the_host_could_read_the_guest() {
+    let vendor = Vendor::for_tests();
+    let chip = vendor.make_chip();
+    for (at, bit, refusal) in [
+        (field::POLICY, 19, QuoteError::Debuggable),
+        (field::POLICY, 18, QuoteError::Migratable),
+        (field::POLICY, 24, QuoteError::VisibleCiphertext),
+        (field::VMPL, 0, QuoteError::Unprivileged),
+        (field::CHIP_ID, 0, QuoteError::OtherCertificate),
+        (field::CHIP_ID, 100, QuoteError::OtherCertificate),
+        (field::VERSION, 2, QuoteError::Unsupported),
+        (field::SIGNATURE_ALGO, 1, QuoteError::Unsupported),
+        (field::KEY_INFO, 2, QuoteError::Unsupported),
+    ] {
+        let quote = chip.quote_altered(OURS, &DATA, |report| report[at + bit / 8] ^= 1 << (bit % 8));
+        assert_eq!(check(&quote, &vendor), Err(refusal), "bit {bit} of the field at {at:#x}");
+    }
+}
+
+#[test]
+fn every_part_of_every_patch_level_must_reach_the_floor() {
+    let vendor = Vendor::for_tests();
+    let chip = vendor.make_chip();
+    let certified = chip.certificate().verify(&vendor.key()).unwrap();
+    let strictest = Requirements { turin: certified.level(), ..Requirements::CURRENT };
+    let verify = |quote: Quote| {
+        quote.report.verify_against(&strictest, &certified, &OURS.trust, &Report::padded(&DATA))
+    };
+    assert!(verify(chip.quote(OURS, &DATA)).is_ok());
+    for level in [field::CURRENT_TCB, field::COMMITTED_TCB, field::LAUNCH_TCB] {
+        for part in [0, 1, 2, 3, 7] {
+            let behind_in_one_part = chip.quote_altered(OURS, &DATA, |report| {
+                let old = report[level + part] - 1;
+                report[level..][..8].fill(0xff);
+                report[level + part] = old;
+            });
+            assert!(
+                matches!(verify(behind_in_one_part), Err(QuoteError::Unpatched { .. })),
+                "{level:#x}, {part}"
+            );
+        }
+    }
+}
+
+#[test]
+fn old_firmware_is_refused_whether_it_admits_its_age_or_not() {
+    let vendor = Vendor::for_tests();
+    let unpatched = vendor.make_chip_at(&[1; 32], PatchLevel::default());
+    assert_eq!(check(&unpatched.quote(OURS, &DATA), &vendor), Err(QuoteError::OtherCertificate));
+    let honest = unpatched.quote_altered(OURS, &DATA, |report| report[field::REPORTED_TCB..][..8].fill(0));
+    assert!(matches!(check(&honest, &vendor), Err(QuoteError::Unpatched { .. })));
+}
+
+#[test]
 fn a_chip_from_another_vendor_is_refused_even_with_a_borrowed_certificate() {
-    let vendor = Vendor::generate();
+    let vendor = Vendor::for_tests();
     let mut quote = Vendor::generate().make_chip().quote(OURS, &DATA);
     assert_eq!(check(&quote, &vendor), Err(QuoteError::UnknownChip));
     quote.chip = vendor.make_chip().quote(OURS, &DATA).chip;
@@ -44,22 +103,24 @@ fn a_chip_from_another_vendor_is_refused_even_with_a_borrowed_certificate() {
 
 #[test]
 fn a2_a_quote_under_another_trust_configuration_is_refused_even_relabelled() {
-    let vendor = Vendor::generate();
+    let vendor = Vendor::for_tests();
     let mut quote = vendor.make_chip().quote(Identity { trust: OTHER, ..OURS }, &DATA);
     assert_eq!(check(&quote, &vendor), Err(QuoteError::OtherTrust { expected: OURS.trust, found: OTHER }));
-    quote.identity.trust = OURS.trust;
+    let mut relabelled = quote.report.with_data(&[0; 64]);
+    relabelled[field::HOST_DATA..][..32].copy_from_slice(&OURS.trust.0);
+    quote.report = Report::new(&relabelled);
     assert_eq!(check(&quote, &vendor), Err(QuoteError::BadSignature));
 }
 
 #[test]
 fn a3_a_quote_of_other_data_is_refused() {
-    let vendor = Vendor::generate();
+    let vendor = Vendor::for_tests();
     assert_eq!(check(&vendor.make_chip().quote(OURS, &OTHER), &vendor), Err(QuoteError::BadSignature));
 }
 
 #[test]
 fn a_sealing_key_depends_on_the_chip_the_build_and_the_trust_configuration() {
-    let vendor = Vendor::generate();
+    let vendor = Vendor::for_tests();
     let chip = vendor.make_chip();
     let key = chip.sealing_key(OURS);
     assert_ne!(key, vendor.make_chip().sealing_key(OURS));
@@ -71,7 +132,7 @@ fn a_sealing_key_depends_on_the_chip_the_build_and_the_trust_configuration() {
 /// A key that followed from the chip's certificate would pass the test above, and every quote shows that.
 #[test]
 fn a_sealing_key_is_a_mac_under_the_chips_secret() {
-    let chip = Vendor::generate().make_chip();
+    let chip = Vendor::for_tests().make_chip();
     let secret: Hash = serde_json::from_value(serde_json::to_value(&chip).unwrap()["secret"].take()).unwrap();
     let message = [&b"tally sealing key v1\n"[..], &OURS.measurement.0, &OURS.trust.0].concat();
     let mac = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &secret.0), &message);
@@ -80,7 +141,7 @@ fn a_sealing_key_is_a_mac_under_the_chips_secret() {
 
 #[test]
 fn a_chip_read_back_from_its_file_is_the_same_chip() {
-    let chip = Vendor::generate().make_chip();
+    let chip = Vendor::for_tests().make_chip();
     let again: Chip = serde_json::from_str(&serde_json::to_string(&chip).unwrap()).unwrap();
     assert_eq!(again.sealing_key(OURS), chip.sealing_key(OURS));
     assert_eq!(again.quote(OURS, &DATA), chip.quote(OURS, &DATA));
@@ -88,13 +149,7 @@ fn a_chip_read_back_from_its_file_is_the_same_chip() {
 }
 
 #[test]
-fn a_vendor_key_is_the_ed25519_key_of_its_seed_in_hex() {
-    // RFC 8032, section 7.1, test 1.
-    let seed: Hash = "9d61b19deffd5a60ba844af492ec2cc44449c5697b326919703bac031cae7f60".parse().unwrap();
-    let text = "d75a980182b10ab7d54bfed3c964073a0ee172f3daa62325af021a68f707511a";
-    let key = Vendor::from_seed(&seed.0).key();
-    assert_eq!(key.to_string(), text);
-    assert_eq!(text.parse::<VendorKey>().unwrap(), key);
-    assert_eq!(serde_json::to_value(key).unwrap(), text);
-    assert!(text[2..].parse::<VendorKey>().is_err());
+fn a_vendor_follows_from_its_seed() {
+    assert_eq!(Vendor::from_seed(&[0x20; 32]).key(), Vendor::for_tests().key());
+    assert_ne!(Vendor::from_seed(&[0x21; 32]).key(), Vendor::for_tests().key());
 }

@@ -25,12 +25,12 @@ const BUILD: &[u8] = b"the genuine build";
 const TRUST: &[u8] = b"the genuine witnesses";
 
 fn vendor() -> Vendor {
-    Vendor::from_seed(&[7; 32])
+    Vendor::for_tests()
 }
 
 fn enclave(build: &[u8], trust: &[u8], peers: Peers) -> RaTls {
     let hardware = vendor().make_chip().pretend(Hash::of(build), trust, b"").unwrap();
-    RaTls::new(&hardware, vendor().key(), peers).unwrap()
+    RaTls::new(&hardware, vendor().roots(), Vendor::ENDORSEMENT.into(), peers).unwrap()
 }
 
 fn genuine() -> RaTls {
@@ -175,15 +175,27 @@ fn a3_a_recorded_handshake_is_refused_on_another_connection() {
 fn a_quote_of_the_key_made_for_another_purpose_is_refused() {
     let hardware = vendor().make_chip().pretend(Hash::of(BUILD), TRUST, b"").unwrap();
     let misused = impostor(|key| {
-        [key, &postcard::to_stdvec(&hardware.quote(&Hash::of(key)).unwrap()).unwrap()].concat()
+        [key, &postcard::to_stdvec(&(hardware.quote(&Hash::of(key)).unwrap(), Vendor::ENDORSEMENT)).unwrap()]
+            .concat()
     });
     assert_eq!(reasons(&genuine(), misused), [0; 2].map(|_| QuoteError::BadSignature.into()));
 }
 
 #[test]
+fn a_genuine_chip_that_nobody_vouches_for_is_refused_whatever_builds_are_allowed() {
+    let stolen = vendor().make_chip().pretend(Hash::of(BUILD), TRUST, b"").unwrap();
+    let thief = RaTls::new(&stolen, vendor().roots(), Vec::new(), Peers::AnyBuild).unwrap();
+    for peers in [Peers::SameBuild, Peers::AnyBuild] {
+        for reason in reasons(&enclave(BUILD, TRUST, peers), shown_by(&thief)) {
+            assert!(matches!(reason, PeerError::UnendorsedChip(_)), "{reason}");
+        }
+    }
+}
+
+#[test]
 fn a_home_made_chip_is_refused() {
     let fake = Vendor::generate().make_chip().pretend(Hash::of(BUILD), TRUST, b"").unwrap();
-    let rogue = RaTls::new(&fake, vendor().key(), Peers::SameBuild).unwrap();
+    let rogue = RaTls::new(&fake, vendor().roots(), Vendor::ENDORSEMENT.into(), Peers::SameBuild).unwrap();
     assert_eq!(reasons(&genuine(), shown_by(&rogue)), [0; 2].map(|_| QuoteError::UnknownChip.into()));
 }
 

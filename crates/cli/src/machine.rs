@@ -1,7 +1,8 @@
 //! `tally machine`.
 
 use anyhow::{Context, Result, ensure};
-use deployment::{Deployment, Node, Operator, Role, move_machine, replace_machine};
+use deployment::{Deployment, Node, Operator, Role, admit_chip, move_machine, replace_machine};
+use protocol::{Catalog, LogPosition};
 use transport::MOVES_FILE;
 
 use crate::{output::say, target::Folder};
@@ -26,6 +27,17 @@ pub enum Command {
         #[command(flatten)]
         folder: Folder,
     },
+    /// Give machines the logged endorsements of their chips, without which other aggregators refuse them
+    ///
+    /// Trial endorsers need no such step. Start a new machine first, so that the ledger logs its chip. Then run this,
+    /// and it says what to ask of the endorsers.
+    Admit {
+        /// Machines that run an aggregator
+        #[arg(required = true)]
+        names: Vec<String>,
+        #[command(flatten)]
+        folder: Folder,
+    },
 }
 
 pub async fn run(command: Command) -> Result<()> {
@@ -34,7 +46,30 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Replace { name, address, folder } => {
             replace(&folder.open()?, &name, address.as_deref()).await
         }
+        Command::Admit { names, folder } => admit(&folder.open()?, &names).await,
     }
+}
+
+async fn admit(deployment: &Deployment, names: &[String]) -> Result<()> {
+    let (trust, ledger) = (deployment.trust()?, deployment.ledger()?);
+    let (log, _) =
+        ledger.follow(LogPosition::default(), &trust.ledger).await.context("cannot read the ledger")?;
+    let mut catalog = Catalog::new(trust.into());
+    catalog.advance(log);
+    let mut refusals = String::new();
+    for name in names {
+        let machine = deployment.machine(name);
+        match admit_chip(&machine, &catalog) {
+            Ok(chip) => say!(
+                "Chip {} of {name} is endorsed. Copy {} to that machine, and restart its aggregator.",
+                chip.short(),
+                machine.path().join("aggregator-host.json").display()
+            ),
+            Err(error) => refusals += &format!("\n  {name}: {error:#}"),
+        }
+    }
+    ensure!(refusals.is_empty(), "some machines cannot be admitted yet:{refusals}");
+    Ok(())
 }
 
 /// The replicas on the machine `name`, none of which may answer.
@@ -74,6 +109,9 @@ async fn replace(deployment: &Deployment, name: &str, address: Option<&str>) -> 
             "Copy {} to the new machine, and run `tally up` on it.",
             deployment.machine(name).path().display()
         );
+    }
+    if machine.aggregator.is_some() && deployment.trial_endorsers()?.is_empty() {
+        say!("Its new chip needs endorsing: once it runs, `tally machine admit {name}` says how.");
     }
     if has_replicas {
         say!("Its replicas will catch up, and then vote.");

@@ -12,9 +12,9 @@ use transport::{MOVES_FILE, Party};
 
 use crate::{
     AggregatorPort, Deployment, Machine, MachineFolder, Node, Options, Role, Service, Topology,
+    chips::ChipMaker,
     files::{PROGRAM, SECRET, write, write_toml},
     folder::TOPOLOGY,
-    init::write_chip,
     moves::Moves,
 };
 
@@ -108,6 +108,7 @@ impl<'a> Editing<'a> {
             group: node.group.expect("an aggregator has a group"),
             machine: node.machine.clone(),
             machines: nodes.iter().filter(|other| other.is_peer_of(node)).map(peer).collect(),
+            chip_endorsements: Vec::new(),
             folder: MachineFolder::relative_data(node.role),
             listen_host: listen(Service::Main),
             listen_peers: listen(Service::Peers),
@@ -119,7 +120,7 @@ impl<'a> Editing<'a> {
             checkpoint_every_bytes: Options::default().checkpoint_every_bytes,
             outage_after_ms: Options::default().outage_after_ms,
         };
-        let chip = write_chip(&folder, &deployment.vendor()?, &deployment.trust()?, &host)?;
+        let chip = ChipMaker::of(deployment)?.install(&folder, host)?;
         write_toml(&folder.config(node.role), &chip)?;
         write_toml(&folder.description(), machine)?;
         write(&folder.path().join(MOVES_FILE), SECRET, Moves::read(deployment)?.text())?;

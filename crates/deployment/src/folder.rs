@@ -149,7 +149,8 @@ impl Deployment {
         MachineFolder { path: self.path.join("machines").join(name) }
     }
 
-    pub(crate) fn vendor(&self) -> Result<Vendor> {
+    /// The emulated vendor of its chips. This makes an RSA key from the seed in `admin/`.
+    pub fn vendor(&self) -> Result<Vendor> {
         Ok(Vendor::from_seed(self.read_seed(VENDOR)?.bytes()))
     }
 

@@ -10,13 +10,14 @@ use anyhow::{Context, Result, ensure};
 use chip::Vendor;
 use front::api::{self, TokenGrant};
 use host::Seed;
-use protocol::{Endorsers, GroupId, RunLength, Trust, encode};
+use protocol::{Endorsers, GroupId, RunLength, Trust};
 use tlog::{Policy, Signer};
 use transport::{BearerToken, Party, RoleToken};
 
 use crate::{
-    Binaries, Deployment, Machine, MachineFolder, Node, Role, Service, Topology,
+    Deployment, Machine, MachineFolder, Node, Role, Service, Topology,
     authority::Authority,
+    chips::ChipMaker,
     endorsers::{ENDORSERS, TRIAL_ENDORSERS, TrialEndorsers},
     files::{PUBLIC, SECRET, write, write_toml},
     folder::{ACCOUNTS, CA, CA_KEY, FRONTS, ISSUER, OPERATOR, RELAYS, TOPOLOGY, TRUST, VENDOR, WITNESSES},
@@ -103,7 +104,8 @@ struct Secrets {
     trust: Trust,
     endorsers: Endorsers,
     trial_endorsers: TrialEndorsers,
-    vendor: Seed,
+    vendor_seed: Seed,
+    vendor: Vendor,
     log: Seed,
     ledger_peers: Seed,
     /// Behind the credentials that the issuer takes, if there is one.
@@ -129,7 +131,8 @@ impl Secrets {
         let deployment = format!("{}-{:08x}", topology.name, rand::random::<u32>());
         let witnesses = topology.own_nodes().into_iter().filter(|node| node.role == Role::Witness);
         let witnesses: BTreeMap<_, _> = witnesses.map(|node| (node.machine, Seed::generate())).collect();
-        let (vendor, log) = (Seed::generate(), Seed::generate());
+        let (vendor_seed, log) = (Seed::generate(), Seed::generate());
+        let vendor = Vendor::from_seed(vendor_seed.bytes());
         let own_keys = witnesses.iter().map(|(name, seed)| Signer::witness(name, seed.bytes()).vkey());
         let outside_keys = topology.machines.iter().filter_map(|machine| machine.witness_key.clone());
         let ledger = Policy {
@@ -146,16 +149,18 @@ impl Secrets {
             }
         };
         Ok(Self {
-            endorsers,
             trial_endorsers,
             authority: Authority::generate(&deployment)?,
             trust: Trust {
                 deployment,
                 no_noise_jobs: options.no_noise_jobs,
                 days_per_token: options.days_per_token,
-                vendor: Vendor::from_seed(vendor.bytes()).key(),
+                vendor: vendor.key(),
+                chip_endorsers: endorsers.clone(),
                 ledger,
             },
+            endorsers,
+            vendor_seed,
             vendor,
             log,
             ledger_peers: Seed::generate(),
@@ -173,7 +178,7 @@ impl Secrets {
             write(&deployment.token_path(holder), SECRET, token)?;
         }
         let path = |name| deployment.path().join(name);
-        write_toml(&path(VENDOR), &BTreeMap::from([("seed", &self.vendor)]))?;
+        write_toml(&path(VENDOR), &BTreeMap::from([("seed", &self.vendor_seed)]))?;
         if topology.endorsers.is_none() {
             write_toml(&path(TRIAL_ENDORSERS), &self.trial_endorsers)?;
         }
@@ -263,6 +268,7 @@ impl<'a> Writer<'a, '_> {
             group: node.group.expect("an aggregator has a group"),
             machine: node.machine.clone(),
             machines: self.peers(node),
+            chip_endorsements: Vec::new(),
             folder: MachineFolder::relative_data(node.role),
             listen_host: listen(Service::Main),
             listen_peers: listen(Service::Peers),
@@ -274,7 +280,13 @@ impl<'a> Writer<'a, '_> {
             checkpoint_every_bytes: self.options.checkpoint_every_bytes,
             outage_after_ms: self.options.outage_after_ms,
         };
-        write_chip(folder, &Vendor::from_seed(self.secrets.vendor.bytes()), &self.secrets.trust, &host)
+        let Secrets { vendor, trust, trial_endorsers, .. } = self.secrets;
+        let maker = ChipMaker {
+            vendor: vendor.clone(),
+            trust: trust.clone(),
+            trial_endorsers: trial_endorsers.signers(),
+        };
+        maker.install(folder, host)
     }
 
     fn front(
@@ -411,22 +423,4 @@ pub(crate) fn public_addresses(topology: &Topology) -> Result<[(&'static str, St
         (ISSUER, addresses(Role::Issuer)),
         (WITNESSES, toml::to_string_pretty(&Witnesses { machine: witnesses.collect() })?),
     ])
-}
-
-/// Makes a chip, and writes the two files that it hands to the aggregator.
-pub(crate) fn write_chip(
-    folder: &MachineFolder,
-    vendor: &Vendor,
-    trust: &Trust,
-    host: &aggregator::HostConfig,
-) -> Result<chip::Config> {
-    let config = chip::Config {
-        chip: vendor.make_chip(),
-        binary: Binaries::beside("tally").aggregator,
-        trust: "aggregator-trust.bin".into(),
-        host: "aggregator-host.json".into(),
-    };
-    write(&folder.path().join(&config.trust), SECRET, encode(trust))?;
-    write(&folder.path().join(&config.host), SECRET, serde_json::to_vec_pretty(host)?)?;
-    Ok(config)
 }

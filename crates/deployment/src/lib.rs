@@ -30,6 +30,7 @@
 
 mod authority;
 mod change;
+mod chips;
 mod cluster;
 mod endorsers;
 mod extend;
@@ -49,6 +50,7 @@ mod survey;
 mod topology;
 
 pub use change::Upgrade;
+pub use chips::admit_chip;
 pub use cluster::Cluster;
 pub use files::read_toml;
 pub use folder::{Deployment, MachineFolder};

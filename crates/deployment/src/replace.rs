@@ -5,12 +5,12 @@ use std::{fs, path::PathBuf};
 use anyhow::{Context, Result};
 use host::real_ms;
 
-use crate::{Deployment, Role, files::write_toml, read_toml};
+use crate::{Deployment, Role, chips::ChipMaker, files::write_toml, read_toml};
 
 /// Gives the machine `name` a new chip, and its replicas empty disks. It keeps its name and address, so no other
 /// machine's files change. The old chip, and whatever data is here, go to the folder that is returned.
 pub fn replace_machine(deployment: &Deployment, name: &str) -> Result<PathBuf> {
-    let vendor = deployment.vendor()?;
+    let maker = ChipMaker::of(deployment)?;
     let (machine, kept) =
         (deployment.machine(name), deployment.path().join(format!("admin/replaced/{name}-{}", real_ms())));
     let nodes = machine.nodes()?;
@@ -24,9 +24,11 @@ pub fn replace_machine(deployment: &Deployment, name: &str) -> Result<PathBuf> {
             keep(machine.data(role))?;
         }
         if role == Role::Aggregator {
-            let config = chip::Config { chip: vendor.make_chip(), ..read_toml(&machine.config(role))? };
+            let (chip, endorsements) = maker.make();
+            let config = chip::Config { chip, ..read_toml(&machine.config(role))? };
             keep(machine.config(role))?;
             write_toml(&machine.config(role), &config)?;
+            machine.set_chip_endorsements(endorsements)?;
         }
     }
     Ok(kept)

@@ -5,9 +5,8 @@
 
 use protocol::{
     AttestedRelease, Catalog, CheckedEndorsement, Day, Endorsers, Hash, Release, Subject, Trust, Unendorsed,
-    decode, encode,
+    chip_id, decode, encode,
 };
-use tlog::Ed25519;
 
 /// A release that some build has quoted on a genuine chip. That build may still be the operator's own.
 pub struct QuotedRelease {
@@ -15,6 +14,7 @@ pub struct QuotedRelease {
     /// The hash of the blob.
     hash: Hash,
     build: Hash,
+    chip: Hash,
 }
 
 /// A release that an endorsed build produced.
@@ -29,7 +29,7 @@ pub enum ReleaseError {
     /// Its quote does not hold.
     #[error(transparent)]
     Quote(#[from] attest::QuoteError),
-    /// The quoted build is not endorsed.
+    /// The quoted build, or the chip, is not endorsed.
     #[error("no endorsed build produced it: {0}")]
     Unendorsed(#[from] Unendorsed),
     /// The log has no charge for exactly these bytes, for the reason given.
@@ -41,27 +41,35 @@ pub enum ReleaseError {
 }
 
 impl QuotedRelease {
+    /// The measurement of the build that quoted it.
+    pub fn build(&self) -> Hash {
+        self.build
+    }
+
     /// Decodes `blob` and checks its quote. This is the only step whose time grows with the release.
     pub fn check(blob: &[u8], trust: &Trust) -> Result<Self, ReleaseError> {
         let attested: AttestedRelease = decode(blob).map_err(|_| ReleaseError::Malformed)?;
         let data = attested.attestation.terms.digest(&Hash::of(&encode(&attested.release)));
-        let quoted = attested.attestation.quote.verify(&trust.vendor, &trust.digest(), &data, &Ed25519)?;
-        Ok(Self { attested, hash: Hash::of(blob), build: quoted.measurement() })
+        let quoted = attested.attestation.quote.verify(&trust.vendor, &trust.digest(), &data)?;
+        let chip = chip_id(&attested.attestation.quote.chip);
+        Ok(Self { attested, hash: Hash::of(blob), build: quoted.measurement(), chip })
     }
 
-    /// Demands that the build was endorsed on the release's first day or on a later one. It needs no copy of the log,
+    /// Demands that the build and the chip were each endorsed on the release's first day or on a later one. It needs no copy of the log,
     /// since an endorsed build lets out only numbers that it coordinated and that the ledger has charged.
     pub fn require_endorsed<'a>(
         self,
         endorsers: &Endorsers,
         endorsements: impl Iterator<Item = &'a CheckedEndorsement> + Clone,
     ) -> Result<CheckedRelease, ReleaseError> {
-        let (subject, first_day) = (Subject::Build(self.build), self.attested.release.slots.start.day());
-        let require = |day: Day| endorsers.require(subject, day, endorsements.clone());
-        // A quorum can only begin on a day on which one of its endorsements does.
-        let later_days = endorsements.clone().map(|it| it.first_day).filter(|day| *day > first_day);
-        later_days
-            .fold(require(first_day), |so_far, day| so_far.or_else(|lack| require(day).or(Err(lack))))?;
+        let first_day = self.attested.release.slots.start.day();
+        for subject in [Subject::Build(self.build), Subject::Chip(self.chip)] {
+            let require = |day: Day| endorsers.require(subject, day, endorsements.clone());
+            // A quorum can only begin on a day on which one of its endorsements does.
+            let later_days = endorsements.clone().map(|it| it.first_day).filter(|day| *day > first_day);
+            later_days
+                .fold(require(first_day), |so_far, day| so_far.or_else(|lack| require(day).or(Err(lack))))?;
+        }
         Ok(CheckedRelease(self))
     }
 

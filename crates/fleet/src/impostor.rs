@@ -150,7 +150,7 @@ impl Liar {
         };
         let quote =
             self.chip.quote(Identity { measurement, trust: self.world.trust.digest() }, &terms.digest());
-        let key = Entry::Key(Key { terms, quote });
+        let key = Entry::Key(Key::new(terms, quote));
         let offer = Entry::Offer(Offer {
             builds: vec![build.id()],
             keys: vec![key.id().into()],

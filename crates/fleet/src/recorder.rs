@@ -199,6 +199,7 @@ fn logged(entry: Entry, trust: &Trust, endorsers: &Endorsers) -> Logged {
         Entry::Build(build) => Logged::Build { measurement: build.measurement.to_string() },
         Entry::Model(model) => Logged::Model { version: model.version, files: texts(model.files.values()) },
         Entry::Job(_) => Logged::Job,
+        Entry::Chip(_) => Logged::Chip,
         Entry::Key(key) => Logged::Key {
             public: Hash(key.terms.public.0).to_string(),
             group: key.terms.group.0,

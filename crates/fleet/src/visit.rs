@@ -284,7 +284,8 @@ impl<'a> Visit<'a> {
         let checked = || {
             entries().find_map(|(_, entry)| match entry {
                 Entry::Key(entry) if entry.terms.public == key => {
-                    entry.check(&world.trust, &tlog::Ed25519).ok()
+                    let certificate = self.phone.chip(&entry.chip);
+                    entry.check(&world.trust, certificate).ok()
                 }
                 _ => None,
             })

@@ -162,6 +162,7 @@ fn blobs_named_by(entry: Entry) -> Vec<Name> {
             .collect(),
         Entry::Release(release) => vec![(Shelf::Private, release.numbers)],
         Entry::Build(_)
+        | Entry::Chip(_)
         | Entry::Key(_)
         | Entry::Offer(_)
         | Entry::Close(_)

@@ -36,12 +36,13 @@ pub use server::run;
 fn test_trust() -> protocol::Trust {
     let log = tlog::Signer::log("log", &[0; 32]).vkey();
     let (ledger, vendor) =
-        (tlog::Policy { log, witnesses: Vec::new(), quorum: 0 }, attest::VendorKey([0; 32]));
+        (tlog::Policy { log, witnesses: Vec::new(), quorum: 0 }, attest::VendorKey::default());
     protocol::Trust {
         deployment: "test".into(),
         no_noise_jobs: false,
         days_per_token: protocol::RunLength::ONE_DAY,
         vendor,
+        chip_endorsers: Default::default(),
         ledger,
     }
 }

@@ -13,6 +13,7 @@
 
 mod backlog;
 mod blobs;
+mod chips;
 mod config;
 mod cosign;
 mod deposit;

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use endorsing::Signer;
 use futures_util::{FutureExt, future::join_all};
@@ -15,7 +15,6 @@ use protocol::{
     service::{KEYS_PATH, KeyRequest},
 };
 use replica::Unavailable;
-use tlog::Ed25519;
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
@@ -24,6 +23,7 @@ use transport::{Client, Method, Replicas};
 
 use crate::{
     Config, Group,
+    chips::{self, Chips},
     node::Node,
     plan::{Admission, Answers, Waits, plan},
     state::{Command, Gate, State},
@@ -50,6 +50,7 @@ pub(crate) struct Offering {
 struct Desk {
     requests: watch::Sender<Vec<(GroupId, KeyRequest)>>,
     answers: watch::Sender<Answers>,
+    chips: watch::Sender<Chips>,
 }
 
 impl Offering {
@@ -88,9 +89,17 @@ impl Offering {
             endorsers: &node.endorsers,
             trial_endorsers: &self.trial_endorsers,
         };
+        let replicas = groups.iter().flat_map(|group| group.addresses.clone());
+        let asking_chips =
+            join_all(replicas.map(|at| chips::keep_asking(&self.client, at, &self.trust, &desk.chips)));
         let asking = join_all(groups.into_iter().map(|group| self.keep_asking(group, desk)));
-        let working =
-            async { tokio::try_join!(keep_planning(node, &weighed, admission, desk), asking.map(Ok)) };
+        let working = async {
+            tokio::try_join!(
+                keep_planning(node, &weighed, admission, desk),
+                asking.map(Ok),
+                asking_chips.map(Ok)
+            )
+        };
         tokio::select! {
             biased;
             changed = node.wait_for(|state| (state.directory != directory).then_some(())) => changed,
@@ -122,7 +131,11 @@ impl Offering {
         if desk.answers.borrow().get(&place).is_some_and(|known| known.terms == key.terms) {
             return Ok(());
         }
-        let checked = key.clone().check(&self.trust, &Ed25519)?;
+        let mut chips = desk.chips.subscribe();
+        let chips = timeout(ASK_TIMEOUT, chips.wait_for(|chips| chips.contains_key(&key.chip))).await;
+        let certificate =
+            chips.context("the chip that quoted its key is unknown")??[&key.chip].certificate.clone();
+        let checked = key.clone().check(&self.trust, Some(&certificate))?;
         ensure!(checked.group == id, "group {} answers at its addresses; correct `groups`", checked.group);
         ensure!(checked.slots == request.slots, "it gave a key for other slots than were asked for");
         desk.answers.send_modify(|answers| drop(answers.insert(place, key)));
@@ -130,7 +143,7 @@ impl Offering {
     }
 }
 
-/// Plans again whenever the log grows, a slot begins or a group gives a new key, and now and then while an offer waits.
+/// Plans again whenever the log grows, a slot begins or a group shows a new key or chip, and now and then while an offer waits.
 async fn keep_planning(
     node: &Node,
     groups: &[(GroupId, Weight)],
@@ -140,13 +153,20 @@ async fn keep_planning(
     let inputs =
         |state: &State| Some((state.slot()?, state.tree.size())).filter(|_| state.gate == Gate::Open);
     let (mut answers, mut left_out) = (desk.answers.subscribe(), BTreeMap::<Hash, _>::new());
+    let mut chips = desk.chips.subscribe();
     let (mut lacks_issuer, mut waits, mut awaited) = (None, Waits::default(), BTreeMap::new());
     loop {
         let ((now, size), next) = node
             .wait_for(|state| {
                 let (now, size) = inputs(state)?;
                 let (answers, overdue) = (answers.borrow_and_update(), waits.overdue(Instant::now(), now));
-                let next = plan(&state.catalog, now, groups, &state.directory, &answers, admission, &overdue);
+                let mut next =
+                    plan(&state.catalog, now, groups, &state.directory, &answers, admission, &overdue);
+                // A key has no effect unless its chip is logged before it, so chips go first.
+                let new_chips = chips::unlogged(&state.catalog, &chips.borrow_and_update());
+                if !new_chips.is_empty() {
+                    next.entries = new_chips;
+                }
                 Some(((now, size), next))
             })
             .await?;
@@ -175,6 +195,7 @@ async fn keep_planning(
         tokio::select! {
             moved = node.wait_for(|state| (inputs(state) != Some((now, size))).then_some(())) => moved?,
             _ = answers.changed() => {}
+            _ = chips.changed() => {}
             () = sleep(ASK_EVERY), if !awaited.is_empty() => {}
         }
     }

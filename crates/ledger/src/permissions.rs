@@ -15,7 +15,7 @@ pub(crate) fn may_append(caller: Party, entry: &[u8]) -> bool {
         || decode(entry).is_ok_and(|entry| match entry {
             Entry::Build(_) | Entry::Model(_) | Entry::Endorsement(_) => caller == Party::Front,
             Entry::Close(_) | Entry::Release(_) | Entry::Watermark(_) => caller == Party::Aggregator,
-            Entry::Job(_) | Entry::Key(_) | Entry::Offer(_) => false,
+            Entry::Chip(_) | Entry::Job(_) | Entry::Key(_) | Entry::Offer(_) => false,
         })
 }
 

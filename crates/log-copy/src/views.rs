@@ -6,8 +6,8 @@ use protocol::{CheckedOffer, Day, Hash, MAX_ENDORSED_DAYS, ProvenEntry, Slots, V
 
 use crate::{LogCopy, memo::Memo};
 
-/// With more keys than this, a phone fetches only the one that it picks.
-const MAX_KEYS_INCLUDED: usize = 2;
+/// With more keys than this, a phone fetches only the one that it picks. Each has about 2 KB, proof included.
+const MAX_KEYS_INCLUDED: usize = 1;
 /// The most bytes of entries and proofs that a view includes besides its offer. A phone fetches the rest one by one.
 /// Anyone can ask for a view with a few bytes, so its cost must not grow with what the offer names.
 const MAX_INCLUDED_BYTES: usize = 64 << 10;
@@ -27,7 +27,9 @@ impl Views {
     pub fn of(log: &LogCopy, offer: &CheckedOffer) -> Option<Self> {
         let (named, prove) = (offer.offer(), |id: &Hash| log.prove(id, log.tree.size()));
         let keys = if named.keys.len() <= MAX_KEYS_INCLUDED { &named.keys[..] } else { &[] };
-        let as_logged = named.builds.iter().chain(&named.jobs).chain(&named.models).filter_map(prove);
+        let chips: Vec<_> = offer.keys().iter().take(keys.len()).map(|key| key.chip()).collect();
+        let as_logged =
+            chips.iter().chain(&named.builds).chain(&named.jobs).chain(&named.models).filter_map(prove);
         let as_logged = as_logged.map(|proven| (proven.index, proven));
         let endorsements = named.endorsements.iter().filter_map(|id| {
             let proven = prove(id)?;

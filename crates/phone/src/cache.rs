@@ -9,7 +9,7 @@ use std::{
     sync::{Arc, PoisonError, RwLock},
 };
 
-use protocol::CheckedJob;
+use protocol::{CheckedJob, CheckedKey};
 use tlog::{Ed25519, Hash, SignatureCheck};
 
 use crate::{head::Head, known::Known};
@@ -21,6 +21,7 @@ const MAX_REMEMBERED: usize = 1 << 14;
 pub(crate) struct Cache {
     signatures: Memo<bool>,
     pub jobs: Memo<Arc<CheckedJob>>,
+    pub keys: Memo<Arc<CheckedKey>>,
     pub heads: Memo<Arc<Head>>,
     pub known: Memo<Arc<Known>>,
 }
@@ -30,7 +31,13 @@ pub(crate) struct Memo<T>(Option<RwLock<HashMap<Hash, T>>>);
 
 impl Cache {
     pub fn remembering() -> Self {
-        Self { signatures: Memo::new(), jobs: Memo::new(), heads: Memo::new(), known: Memo::new() }
+        Self {
+            signatures: Memo::new(),
+            jobs: Memo::new(),
+            keys: Memo::new(),
+            heads: Memo::new(),
+            known: Memo::new(),
+        }
     }
 }
 

@@ -1,4 +1,5 @@
-//! The builds, endorsements, jobs and models of the last offer that the phone verified, with the jobs' lists.
+//! The builds, endorsements, jobs and models of the last offer that the phone verified, with the jobs' lists, and the
+//! certificates of the chips whose keys it has used.
 //!
 //! Each was proven to be in a checkpoint that had already been stored. Every later checkpoint extends that one,
 //! so none needs proving again.
@@ -7,7 +8,10 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use indexmap::IndexSet;
-use protocol::{Build, CheckedEndorsement, CheckedJob, Domain, Entry, JobError, Model, OfferError, decode};
+use protocol::{
+    Build, CheckedEndorsement, CheckedJob, ChipCertificate, Domain, Entry, JobError, Model, OfferError,
+    decode,
+};
 use question::{Lists, Question};
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
@@ -29,6 +33,7 @@ pub(crate) struct Known {
     pub file: Bytes,
     pub sources: Sources,
     pub builds: BTreeMap<Hash, Build>,
+    pub chips: BTreeMap<Hash, ChipCertificate>,
     pub endorsements: BTreeMap<Hash, CheckedEndorsement>,
     pub jobs: BTreeMap<Hash, (Arc<CheckedJob>, Cost)>,
     /// Of the jobs whose questions this version can read.
@@ -63,6 +68,7 @@ impl Known {
             Ok(Entry::Endorsement(endorsement)) => {
                 self.endorsements.insert(id, endorsements::stored(endorsement, config)?);
             }
+            Ok(Entry::Chip(certificate)) => drop(self.chips.insert(id, certificate)),
             Ok(Entry::Model(model)) => drop(self.models.insert(id, model)),
             _ => {
                 let job = check_job(id, entry, config)?;

@@ -190,6 +190,11 @@ impl<S: Storage> Phone<S> {
         self.head.as_ref().map(|head| (&head.checkpoint, head.time))
     }
 
+    /// The certificate of a chip whose key the phone has checked, if it still holds that.
+    pub fn chip(&self, id: &tlog::Hash) -> Option<&protocol::ChipCertificate> {
+        self.known.chips.get(id)
+    }
+
     /// Signed checkpoints that the phone refused, proven forks first. They say nothing of what it counted.
     pub fn evidence(&mut self) -> Result<Vec<Evidence>, StorageError> {
         Ok(evidence::load(&mut self.storage)?.into_iter().map(|(_, evidence)| evidence).collect())

@@ -3,12 +3,13 @@
 //! Nothing here can see the phone's warnings, so no request depends on them (P7).
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
 use bytes::Bytes;
-use protocol::{CheckedOffer, Entry, Offer, OfferError, ProvenEntry, Slot, View, decode, pick};
+use protocol::{CheckedKey, CheckedOffer, Entry, Offer, OfferError, ProvenEntry, Slot, View, decode, pick};
 use tlog::Hash;
 
 use crate::{
@@ -20,6 +21,8 @@ use crate::{
 
 /// The most requests in one step.
 const MAX_REQUESTS: usize = 32;
+/// How many chips' certificates a phone keeps. With more groups than this, it often fetches one again.
+const MAX_CHIPS: usize = 32;
 /// The most that one offer may make a phone download, besides the view, and the most that it may make it keep.
 pub const MAX_OFFER_BYTES: usize = 32 << 20;
 
@@ -30,6 +33,8 @@ pub(crate) struct Reading {
     /// Where the offer is in the log.
     index: u64,
     key: Hash,
+    /// The chip that quoted the key, once the key is here.
+    chip: Option<Hash>,
     known: Arc<Known>,
     new: Sources,
     fetched_bytes: usize,
@@ -68,11 +73,14 @@ impl Reading {
         let lot = lot(&offer).unwrap_or_else(|| u64::from_le_bytes(*random()));
         let key = offer.keys[pick(&offer.keys, lot).ok_or(OfferError::Keys)?].id;
         let index = view.offer.index;
-        let mut reading = Self { head, offer, index, key, known, new: Sources::default(), fetched_bytes: 0 };
+        let mut reading =
+            Self { head, offer, index, key, chip: None, known, new: Sources::default(), fetched_bytes: 0 };
         let mut lacking: BTreeSet<_> = reading.lacking_entries().collect();
         for inlined in view.entries {
-            if lacking.remove(&Hash::leaf(&inlined.entry)) {
+            let id = Hash::leaf(&inlined.entry);
+            if lacking.remove(&id) {
                 reading.keep(reading.head.includes(&inlined)?, inlined);
+                lacking.extend(reading.chip.filter(|chip| id == key && reading.entry(chip).is_none()));
             }
         }
         Ok(reading)
@@ -102,7 +110,8 @@ impl Reading {
                 if self.head.includes(&proven)? != id {
                     return Err(Refusal::NotLogged(id));
                 }
-                self.fetched_bytes += if id == self.key { 0 } else { proven.entry.len() };
+                self.fetched_bytes +=
+                    if id == self.key || Some(id) == self.chip { 0 } else { proven.entry.len() };
                 self.keep(id, proven);
             }
             Want::List(blob) if Hash::of(&body) == blob => {
@@ -122,10 +131,7 @@ impl Reading {
     /// Checks the offer, once the reading wants nothing more.
     pub fn finish(self, config: &Config) -> Result<Verified, Refusal> {
         self.check_order()?;
-        let Some(Ok(Entry::Key(key))) = self.entry(&self.key).map(|entry| decode(entry)) else {
-            return Err(OfferError::Missing(self.key).into());
-        };
-        let key = Arc::new(key.check(config.trust(), config.cache())?);
+        let key = self.check_key(config)?;
         self.new.entries.values().try_for_each(|entry| endorsements::check_if_endorsement(entry, config))?;
         let known = self.known_now(config)?;
         if let Some(id) = self.offer.models.iter().find(|id| !known.models.contains_key(id)) {
@@ -135,6 +141,20 @@ impl Reading {
         let offer = self.offer.check(vec![key.clone()], |id| known.builds.get(id).cloned(), job)?;
         endorsements::require(offer.offer(), &key, &known, config)?;
         Ok(Verified { slot: Slot::at(self.head.time), offer, known })
+    }
+
+    fn check_key(&self, config: &Config) -> Result<Arc<CheckedKey>, Refusal> {
+        let missing = OfferError::Missing(self.key);
+        let key = self.entry(&self.key).ok_or(missing)?;
+        // Whoever replays the log ignores a key that comes before its chip.
+        let chip = self.chip.filter(|chip| self.index_of(chip) < self.index_of(&self.key));
+        let chip = chip.and_then(|chip| self.entry(&chip)).map_or(&[][..], |entry| entry);
+        config.cache().keys.try_get(&[&self.key.0, chip], || {
+            let Ok(Entry::Key(key)) = decode(key) else { return Err(missing.into()) };
+            let certificate =
+                if let Ok(Entry::Chip(certificate)) = decode(chip) { Some(certificate) } else { None };
+            Ok(Arc::new(key.check(config.trust(), certificate.as_ref())?))
+        })
     }
 
     /// Whoever replays the log ignores an offer that names an entry logged after it, so a phone must refuse it too.
@@ -147,20 +167,27 @@ impl Reading {
     }
 
     fn keep(&mut self, id: Hash, proven: ProvenEntry) {
+        if id == self.key
+            && let Ok(Entry::Key(key)) = decode(&proven.entry)
+        {
+            self.chip = Some(key.chip);
+        }
         self.new.indexes.insert(id, proven.index);
         self.new.entries.insert(id, proven.entry);
     }
 
-    /// Exactly what this offer names. Whatever it leaves out is retired.
+    /// Exactly what this offer names, and some chips. Whatever else it leaves out is retired.
     fn known_now(&self, config: &Config) -> Result<Arc<Known>, Refusal> {
-        let named: BTreeSet<_> = self.lasting().collect();
+        let named: BTreeSet<_> = self.lasting().chain(self.chips_to_keep()).collect();
         if named.iter().eq(self.known.sources.entries.keys()) {
             return Ok(self.known.clone());
         }
         let indexes = named.iter().filter_map(|id| Some((*id, self.index_of(id)?))).collect();
         let entries = gather(named, |id| self.entry(id));
         let lists = gather(self.lists(config)?, |blob| self.list(blob));
-        if entries.values().chain(lists.values()).map(Bytes::len).sum::<usize>() > MAX_OFFER_BYTES {
+        // Chips are not counted, since phones hold different ones and an offer must pass on all or on none.
+        let counted = self.lasting().collect::<BTreeSet<_>>().into_iter().filter_map(|id| entries.get(&id));
+        if counted.chain(lists.values()).map(Bytes::len).sum::<usize>() > MAX_OFFER_BYTES {
             return Err(OfferError::TooLarge.into());
         }
         Known::load(File::Entries.frame(&Sources { entries, indexes, lists }), config)
@@ -172,8 +199,16 @@ impl Reading {
         builds.iter().chain(endorsements).chain(jobs).chain(models).copied()
     }
 
+    /// Today's chip, and the most recently logged of those that the phone holds. Tomorrow's key may be from any of them.
+    fn chips_to_keep(&self) -> impl Iterator<Item = Hash> {
+        let mut others: Vec<_> =
+            self.known.chips.keys().copied().filter(|id| Some(*id) != self.chip).collect();
+        others.sort_by_key(|id| Reverse(self.index_of(id)));
+        self.chip.into_iter().chain(others).take(MAX_CHIPS)
+    }
+
     fn lacking_entries(&self) -> impl Iterator<Item = Hash> {
-        self.lasting().chain([self.key]).filter(|id| self.entry(id).is_none())
+        self.lasting().chain([self.key]).chain(self.chip).filter(|id| self.entry(id).is_none())
     }
 
     fn lists(&self, config: &Config) -> Result<BTreeSet<Hash>, Refusal> {

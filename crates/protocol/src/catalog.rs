@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use attest::{ChipCertificate, QuoteError};
 use bytes::Bytes;
 use privacy::{Accountant, Charge};
 use tlog::{Ed25519, Hash};
@@ -24,6 +25,7 @@ pub struct Catalog {
     indexes: HashMap<Hash, u64>,
     ignored: BTreeMap<u64, Ignored>,
     builds: BTreeMap<Hash, Build>,
+    chips: BTreeMap<Hash, ChipCertificate>,
     endorsements: BTreeMap<Hash, CheckedEndorsement>,
     models: BTreeMap<Hash, Model>,
     jobs: BTreeMap<Hash, LoggedJob>,
@@ -67,6 +69,9 @@ pub enum Ignored {
     /// It is a bad key.
     #[error(transparent)]
     Key(#[from] KeyError),
+    /// It is a bad chip.
+    #[error("the chip's certificate is refused: {0}")]
+    Chip(#[from] QuoteError),
     /// It is a bad endorsement.
     #[error(transparent)]
     Endorsement(#[from] EndorsementError),
@@ -88,6 +93,7 @@ impl Catalog {
             indexes: HashMap::new(),
             ignored: BTreeMap::new(),
             builds: BTreeMap::new(),
+            chips: BTreeMap::new(),
             endorsements: BTreeMap::new(),
             models: BTreeMap::new(),
             jobs: BTreeMap::new(),
@@ -130,6 +136,10 @@ impl Catalog {
             Entry::Close(close) => self.add_close(close)?,
             Entry::Release(release) => self.add_release(release)?,
             Entry::Watermark(_) => {}
+            Entry::Chip(certificate) => {
+                certificate.verify(&self.trust.vendor)?;
+                self.chips.insert(id, certificate);
+            }
             Entry::Endorsement(endorsement) => {
                 self.endorsements.insert(id, endorsement.check(&self.trust.digest(), &Ed25519)?);
             }
@@ -150,6 +160,11 @@ impl Catalog {
     /// How far the log has been read.
     pub fn position(&self) -> &LogPosition {
         &self.position
+    }
+
+    /// The chips that the vendor has certified, by id.
+    pub fn chips(&self) -> &BTreeMap<Hash, ChipCertificate> {
+        &self.chips
     }
 
     /// Every entry, as logged.
@@ -239,7 +254,8 @@ impl Catalog {
     }
 
     fn add_key(&mut self, id: Hash, key: Key) -> Result<(), Ignored> {
-        let key = Arc::new(key.check(&self.trust, &Ed25519)?);
+        let certificate = self.chips.get(&key.chip);
+        let key = Arc::new(key.check(&self.trust, certificate)?);
         let first = LoggedKey {
             entry: id,
             key: key.clone(),
@@ -247,7 +263,8 @@ impl Catalog {
             unconfirmed: BTreeSet::new(),
         };
         // Each replica's chip quotes a key differently, so one key can have several entries. It is still one key.
-        if self.keys.entry(key.public).or_insert(first).key != key {
+        let first = &self.keys.entry(key.public).or_insert(first).key;
+        if ***first != **key || first.build() != key.build() {
             return Err(Ignored::Conflict("the key was logged before with other terms"));
         }
         self.key_entries.insert(id, key);

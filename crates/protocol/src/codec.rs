@@ -47,22 +47,3 @@ fn short_name<T>() -> &'static str {
     let name = std::any::type_name::<T>().rsplit("::").next().unwrap_or_default();
     if name.chars().all(char::is_alphanumeric) { name } else { "message" }
 }
-
-/// Spells bytes as a byte string in binary formats, and as hex in text.
-pub(crate) mod byte_string {
-    use serde::{Deserialize, Deserializer, Serializer, de::Error};
-
-    pub fn serialize<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
-        match serializer.is_human_readable() {
-            true => serializer.serialize_str(&hex::encode(bytes)),
-            false => serializer.serialize_bytes(bytes),
-        }
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
-        match deserializer.is_human_readable() {
-            true => hex::decode(String::deserialize(deserializer)?).map_err(D::Error::custom),
-            false => Ok(bytes::Bytes::deserialize(deserializer)?.into()),
-        }
-    }
-}

@@ -24,7 +24,7 @@ pub const MAX_ENDORSED_DAYS: u32 = 45;
 pub enum Subject {
     /// The aggregator with this measurement was built from source that the endorser accepts.
     Build(Hash),
-    /// The chip with this id is in a place where the endorser trusts it not to be tampered with.
+    /// The chip with this [id](crate::chip_id) is in a place where the endorser trusts it not to be tampered with.
     Chip(Hash),
 }
 
@@ -72,7 +72,7 @@ pub enum EndorsementError {
 
 /// Whose endorsements count. An app ships these beside its [`Trust`](crate::Trust). They are outside the trust
 /// digest, so an update of the app can replace an endorser without starting a new deployment.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Endorsers {
     /// How many different endorsers a subject needs.
@@ -133,7 +133,16 @@ impl Endorsers {
         endorsements: impl IntoIterator<Item = &'a CheckedEndorsement>,
     ) -> Result<(), Unendorsed> {
         let covering = endorsements.into_iter().filter(|endorsement| endorsement.covers(subject, day));
-        let signers: BTreeSet<_> = covering.map(|it| it.endorser).filter(|key| self.includes(key)).collect();
+        self.require_signers(subject, covering.map(|endorsement| endorsement.endorser))
+    }
+
+    /// Checks that a quorum of these endorsers is among `signers`, who vouch for `subject`.
+    pub(crate) fn require_signers(
+        &self,
+        subject: Subject,
+        signers: impl Iterator<Item = EndorserKey>,
+    ) -> Result<(), Unendorsed> {
+        let signers: BTreeSet<_> = signers.filter(|key| self.includes(key)).collect();
         // A quorum of 0 is a mistake in a configuration, and must not turn the check off.
         let (found, quorum) = (signers.len(), self.quorum.max(1));
         if found >= quorum { Ok(()) } else { Err(Unendorsed { subject, found, quorum }) }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use attest::ChipCertificate;
 use privacy::Fraction;
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
@@ -30,6 +31,8 @@ pub enum Entry {
     Watermark(WatermarkEntry),
     /// An endorser's word that some builds and chips may be trusted.
     Endorsement(Endorsement),
+    /// The vendor's certificate for an aggregator's chip.
+    Chip(ChipCertificate),
 }
 
 impl Entry {

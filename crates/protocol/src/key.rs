@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeSet, fmt, ops::Deref};
 
-use attest::{Quote, QuoteError};
+use attest::{ChipCertificate, Quote, QuoteError, Report};
 use serde::{Deserialize, Serialize};
-use tlog::{Hash, SignatureCheck};
+use tlog::Hash;
 
-use crate::{MlKemKey, PublicKey, Slots, Subject, Trust, encode};
+use crate::{MlKemKey, PublicKey, Slots, Subject, Trust, chip_id, encode};
 
 /// A group of aggregator replicas. It says where to send things, and is never a reason to trust them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -32,8 +32,10 @@ pub struct KeyTerms {
 pub struct Key {
     /// What the quote vouches for.
     pub terms: KeyTerms,
-    /// By the chip of one of the group's replicas, over [`KeyTerms::digest`].
-    pub quote: Quote,
+    /// The chip of one of the group's replicas. Its certificate is an entry of its own, which phones keep.
+    pub chip: Hash,
+    /// That chip's report, over [`KeyTerms::digest`].
+    pub report: Report,
 }
 
 /// A key that was born in an aggregator on a genuine chip, under our own trust configuration.
@@ -41,6 +43,7 @@ pub struct Key {
 pub struct CheckedKey {
     terms: KeyTerms,
     build: Hash,
+    chip: Hash,
 }
 
 /// Why a key is refused.
@@ -49,6 +52,9 @@ pub enum KeyError {
     /// The quote is not genuine, or is for something else.
     #[error("the key's quote is refused: {0}")]
     Quote(#[from] QuoteError),
+    /// See the message.
+    #[error("the key's chip is not logged before it")]
+    UnloggedChip,
     /// See the message.
     #[error("a key's slots must lie within one day")]
     Slots,
@@ -65,17 +71,25 @@ impl KeyTerms {
 }
 
 impl Key {
-    /// Checks the quote. Whether the readers are logged builds is for the offer's check.
-    pub fn check(self, trust: &Trust, signatures: &dyn SignatureCheck) -> Result<CheckedKey, KeyError> {
-        let Self { terms, quote } = self;
-        let build = quote.verify(&trust.vendor, &trust.digest(), &terms.digest(), signatures)?.measurement();
+    /// The entry for `terms`, given a quote of their digest.
+    pub fn new(terms: KeyTerms, quote: Quote) -> Self {
+        Self { terms, chip: chip_id(&quote.chip), report: quote.report }
+    }
+
+    /// Checks the quote. `certificate` is that of the entry [`Key::chip`], if that was logged before the key.
+    /// Whether the readers are logged builds is for the offer's check.
+    pub fn check(self, trust: &Trust, certificate: Option<&ChipCertificate>) -> Result<CheckedKey, KeyError> {
+        let Self { terms, chip, report } = self;
+        let certificate = certificate.filter(|it| chip_id(it) == chip).ok_or(KeyError::UnloggedChip)?;
+        let certified = certificate.verify(&trust.vendor)?;
+        let build = report.verify(&certified, &trust.digest(), &terms.digest())?.measurement();
         if terms.slots.days_touched() != 1 {
             return Err(KeyError::Slots);
         }
         if !terms.readers.contains(&build) {
             return Err(KeyError::HolderIsNoReader);
         }
-        Ok(CheckedKey { terms, build })
+        Ok(CheckedKey { terms, build, chip })
     }
 }
 
@@ -85,9 +99,14 @@ impl CheckedKey {
         self.build
     }
 
+    /// The chip that quoted it.
+    pub fn chip(&self) -> Hash {
+        self.chip
+    }
+
     /// All that must be endorsed, through the key's day, before a phone seals anything to it.
     pub fn subjects(&self) -> impl Iterator<Item = Subject> {
-        self.terms.readers.iter().copied().map(Subject::Build)
+        self.terms.readers.iter().copied().map(Subject::Build).chain([Subject::Chip(self.chip)])
     }
 }
 

@@ -15,6 +15,8 @@ pub const UPLOADS_PATH: &str = "/v1/uploads";
 pub const FOLLOWER_HEADER: &str = "tally-follower";
 /// `POST` a [`KeyRequest`]; the answer is a [`Key`](crate::Key).
 pub const KEYS_PATH: &str = "/v1/keys";
+/// `GET` a replica's [`ChipEvidence`](crate::ChipEvidence).
+pub const CHIP_PATH: &str = "/v1/chip";
 /// `POST` a [`Reminder`]; the answer is a [`ReminderAnswer`].
 pub const WATERMARKS_PATH: &str = "/v1/watermarks";
 /// Comes with the answer to a batch that was committed: its [`Watermark`], encoded, in hex.

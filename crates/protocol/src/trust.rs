@@ -4,7 +4,7 @@ use attest::VendorKey;
 use serde::{Deserialize, Serialize};
 use tlog::{Hash, Policy};
 
-use crate::{RunLength, encode};
+use crate::{Endorsers, RunLength, encode};
 
 /// A deployment's roots of trust. A chip hashes their encoding into every quote, so an aggregator that was
 /// started with any other roots is refused by phones and peers.
@@ -19,6 +19,8 @@ pub struct Trust {
     pub days_per_token: RunLength,
     /// Certifies chips.
     pub vendor: VendorKey,
+    /// Whose word aggregators take that a peer's chip is safely kept. Phones have [`Endorsers`] of their own.
+    pub chip_endorsers: Endorsers,
     /// The log's key, its witnesses and their quorum.
     pub ledger: Policy,
 }

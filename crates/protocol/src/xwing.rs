@@ -17,11 +17,11 @@ use aws_lc_rs::digest::{Context, SHA3_256};
 use ml_kem::{Decapsulate, KeyExport, ml_kem_768};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use shake::{ExtendableOutput, Shake256};
-use tlog::Hash;
+use tlog::{Hash, byte_string};
 use x25519_batch::{Exchange, Shared};
 use zeroize::Zeroizing;
 
-use crate::{PublicKey, SecretKey, codec::byte_string};
+use crate::{PublicKey, SecretKey};
 
 const ML_KEM_KEY_BYTES: usize = 1184;
 const ML_KEM_CIPHERTEXT_BYTES: usize = 1088;

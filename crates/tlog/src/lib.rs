@@ -20,6 +20,7 @@
 //! ```
 
 mod add_checkpoint;
+pub mod byte_string;
 mod checkpoint;
 mod frontier;
 mod hash;

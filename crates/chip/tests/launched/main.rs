@@ -18,7 +18,7 @@ use libtest_mimic::{Arguments, Trial};
 use program::{QUOTED, REFUSED, Report, Task, vendor};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
-use tlog::{Ed25519, Hash};
+use tlog::Hash;
 
 const TRUST: &[u8] = b"the genuine witnesses";
 
@@ -164,7 +164,7 @@ impl Running {
 
     /// What a phone would make of the program's quote.
     fn attested(&self) -> Result<Hash, QuoteError> {
-        Ok(self.report.quote.verify(&vendor().key(), &Hash::of(TRUST), &QUOTED, &Ed25519)?.measurement())
+        Ok(self.report.quote.verify(&vendor().key(), &Hash::of(TRUST), &QUOTED)?.measurement())
     }
 
     fn status(&mut self) -> Option<i32> {

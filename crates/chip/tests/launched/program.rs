@@ -40,7 +40,7 @@ pub struct Report {
 }
 
 pub fn vendor() -> Vendor {
-    Vendor::from_seed(&[7; 32])
+    Vendor::for_tests()
 }
 
 pub fn main() -> anyhow::Result<()> {
@@ -59,7 +59,7 @@ pub fn main() -> anyhow::Result<()> {
     };
     println!("{}", serde_json::to_string(&report)?);
 
-    let tls = RaTls::new(&hardware, vendor().key(), Peers::SameBuild)?;
+    let tls = RaTls::new(&hardware, vendor().roots(), Vendor::ENDORSEMENT.into(), Peers::SameBuild)?;
     let mut byte = [0];
     match serde_json::from_slice(hardware.host_configuration())? {
         Task::Exit(status) => process::exit(status),

@@ -110,6 +110,7 @@ fn summary(entry: &Entry) -> (&'static str, String) {
         Entry::Model(model) => ("model", format!("version {}", model.version)),
         Entry::Job(job) => ("job", format!("{}, {}", job.name, period(job.slots))),
         Entry::Key(key) => ("key", format!("group {}, {}", key.terms.group, period(key.terms.slots))),
+        Entry::Chip(_) => ("chip", entry.id().short().to_string()),
         Entry::Offer(offer) => ("offer", period(offer.slots)),
         Entry::Close(close) => ("close", period(close.slots)),
         Entry::Release(release) => {

@@ -7,7 +7,8 @@ use deployment::{Service, Shape};
 use host::Seed;
 use protocol::service::{KeyRequest, Outcome};
 use protocol::{
-    Entry, GroupId, Hash, Key, KeyTerms, Offer, PublicKey, Slots, Trust, Upload, UploadSecret, encode,
+    Entry, GroupId, Hash, Key, KeyTerms, Offer, PublicKey, Slots, Subject, Trust, Upload, UploadSecret,
+    chip_id, encode,
 };
 use rustls::{
     ClientConfig, SignatureScheme,
@@ -29,7 +30,7 @@ fn a1_a_build_altered_in_one_byte_is_refused_by_phones_and_peers_and_cannot_unse
             replica.set_binary(&genuine_binary());
         },
     );
-    assert_eq!(key.quote.identity.measurement, build.measurement);
+    assert_eq!(quoted_build(&key), build.measurement);
     assert_eq!(offer_key(&operator, key, DAY.slots()), Err("unlogged-build"));
 }
 
@@ -42,12 +43,19 @@ fn a2_the_genuine_build_with_other_witnesses_is_refused_by_phones_and_peers() {
     }
     let key = run_impostors(
         &operator,
-        |replica| replica.set_trust(&own),
+        |replica| {
+            replica.set_trust(&own);
+            // An endorsement is for one trust configuration. He is given those for his own as well.
+            let chip = Subject::Chip(chip_id(replica.chip().chip.certificate()));
+            let signers = operator.cluster.deployment().trial_endorsers().unwrap();
+            let endorsements = signers.iter().map(|signer| signer.endorse(&own, [chip].into(), DAY));
+            replica.edit_host(|host| host.chip_endorsements.extend(endorsements));
+        },
         |replica| {
             replica.set_trust(&operator.trust);
         },
     );
-    assert_eq!(key.quote.identity.measurement, operator.build.measurement);
+    assert_eq!(quoted_build(&key), operator.build.measurement);
     assert_eq!(offer_key(&operator, key, DAY.slots()), Err("bad-key"));
 }
 
@@ -55,7 +63,7 @@ fn a2_the_genuine_build_with_other_witnesses_is_refused_by_phones_and_peers() {
 fn a3_a_genuine_quote_is_refused_with_another_key_on_another_connection_or_after_its_slots() {
     let operator = Operator::start();
     let genuine = operator.key();
-    let requoted = |terms| Key { terms, quote: genuine.quote.clone() };
+    let requoted = |terms| Key { terms, ..genuine.clone() };
     assert_eq!(offer_key(&operator, genuine.clone(), DAY.slots()), Ok(()));
     let (own, terms) = (UploadSecret::new(Seed::generate().bytes()), || genuine.terms.clone());
     for swapped in
@@ -165,23 +173,29 @@ fn run_impostors(operator: &Operator, corrupt: impl Fn(&Replica), repair: impl F
 }
 
 /// Whether a phone will seal to `key`, when it is logged and offered for `slots` beside the genuine build.
-fn offer_key(operator: &Operator, key: Key, slots: Slots) -> Result<(), &'static str> {
+pub fn offer_key(operator: &Operator, key: Key, slots: Slots) -> Result<(), &'static str> {
     let key = Entry::Key(key);
     let offer = Offer { slots, keys: vec![key.id().into()], ..operator.offer() };
     operator.push(&[key], offer).map(drop)
 }
 
 /// The attested TLS of a program with `measurement`, launched by the chip of `machine`.
-fn own_program(machine: &Replica, trust: &Trust, measurement: Hash) -> RaTls {
+pub fn own_program(machine: &Replica, trust: &Trust, measurement: Hash) -> RaTls {
     let hardware = machine.chip().chip.pretend(measurement, &encode(trust), b"").unwrap();
-    RaTls::new(&hardware, trust.vendor, Peers::AnyBuild).unwrap()
+    RaTls::new(&hardware, Arc::new(trust.clone()), encode(&machine.host().chip_endorsements), Peers::AnyBuild)
+        .unwrap()
+}
+
+/// What the key's report claims, whether or not it is true.
+fn quoted_build(key: &Key) -> Hash {
+    Hash(*key.report.with_data(&[0; 64])[attest::report::field::MEASUREMENT..].first_chunk().unwrap())
 }
 
 fn partial_name(key: PublicKey) -> Vec<u8> {
     encode(&(key, id(&census()), census().slots, None::<Hash>))
 }
 
-fn ask_for_partial(tls: Arc<ClientConfig>, of: &Replica, key: PublicKey) -> Result<Response, CallError> {
+pub fn ask_for_partial(tls: Arc<ClientConfig>, of: &Replica, key: PublicKey) -> Result<Response, CallError> {
     let address = of.address(Service::Partials);
     wait(Client::tls(tls).call(Method::POST, &address, "/v1/partials", partial_name(key).into(), TIMEOUT))
 }

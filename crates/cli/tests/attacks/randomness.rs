@@ -48,12 +48,12 @@ fn seeds_credentials_and_chips_are_unguessable() {
     assert_unguessable("a seed", || ((), *Seed::generate().bytes()));
     assert_unguessable("a credential", || ((), BearerToken::generate().reveal().to_owned()));
     let (vendor, identity) =
-        (chip::Vendor::generate(), Identity { measurement: Hash([1; 32]), trust: Hash([2; 32]) });
+        (chip::Vendor::for_tests(), Identity { measurement: Hash([1; 32]), trust: Hash([2; 32]) });
     assert_unguessable("a chip's sealing key", || ((), vendor.make_chip().sealing_key(identity)));
 
     let hardware = vendor.make_chip().pretend(identity.measurement, b"trust", b"host").unwrap();
     assert_unguessable("an aggregator's TLS key", || {
-        let client = RaTls::new(&hardware, vendor.key(), Peers::SameBuild).unwrap().client();
+        let client = RaTls::new(&hardware, vendor.roots(), Vec::new(), Peers::SameBuild).unwrap().client();
         let own = client.client_auth_cert_resolver.resolve(&[], &[rustls::SignatureScheme::ED25519]);
         ((), own.unwrap().cert.clone())
     });

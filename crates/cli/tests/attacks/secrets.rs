@@ -131,7 +131,7 @@ fn p7_secrets_and_counts_cannot_be_printed() {
                 && !Type::<phone::Columns>::IS_DEBUG
         );
     }
-    let (token, chip) = (BearerToken::generate(), chip::Vendor::generate().make_chip());
+    let (token, chip) = (BearerToken::generate(), chip::Vendor::for_tests().make_chip());
     assert!(!format!("{token:?}").contains(token.reveal()));
     assert_eq!(format!("{chip:?}"), "Chip { .. }");
 }

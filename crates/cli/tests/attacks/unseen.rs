@@ -132,7 +132,7 @@ fn key_for(operator: &Operator, build: &Build, secret: Seed) -> Key {
     };
     let identity = attest::Identity { measurement: build.measurement, trust: operator.trust.digest() };
     let quote = operator.group().replicas[0].chip().chip.quote(identity, &terms.digest());
-    Key { terms, quote }
+    Key::new(terms, quote)
 }
 
 fn store(operator: &Operator, blob: Vec<u8>) -> Hash {

@@ -7,7 +7,9 @@ use fleet::https::Dialer;
 use host::{Clock, ClockPlan};
 use phone::{Config, Limits, MemoryStorage, Phone, Refusal};
 use privacy::Fraction;
-use protocol::{AttestedRelease, Entry, Hash, Offer, Release, ReleaseEntry, Row, Slot, View, decode, encode};
+use protocol::{
+    AttestedRelease, Entry, Hash, Offer, Release, ReleaseEntry, Row, Slot, Subject, View, decode, encode,
+};
 use rustix::process::Signal;
 use serde_json::Value;
 use transport::StatusCode;
@@ -82,7 +84,7 @@ fn reads_entries_and_downloads_the_build(outsider: &Outsider, job: Hash) {
         let entry = outsider.expect(0, &format!("audit entry {}", line["index"]));
         let bytes = hex::decode(entry["hex"].as_str().unwrap()).unwrap();
         assert_eq!(line["id"], Hash::leaf(&bytes).to_string());
-        assert!(entry["entry"][kind].is_object(), "{entry}");
+        assert!(!entry["entry"][kind].is_null(), "{entry}");
     }
     assert!(listed.iter().any(|it| it["kind"] == "release" && it["no_effect"].is_string()), "{listed:?}");
     for command in ["audit entries".to_owned(), format!("audit entry {}", job.short())] {
@@ -161,10 +163,30 @@ async fn an_outsider_accounts_for_budgets_and_checks_a_release() {
     // A clone of the group could draw other noise under a genuine quote. Only the charged draw ever leaves it.
     let chip: chip::Config =
         deployment::read_toml(&site.deployment().machine("aggregator-0-1").config(Role::Aggregator)).unwrap();
-    let (mut redrawn, identity) = (invented.clone(), invented.attestation.quote.identity);
+    let mut redrawn = invented.clone();
+    let trust = site.deployment().trust().unwrap();
+    let build = endorsing::QuotedRelease::check(&raw, &trust).unwrap().build();
+    let identity = attest::Identity { measurement: build, trust: trust.digest() };
     let data = redrawn.attestation.terms.digest(&Hash::of(&encode(&redrawn.release)));
     redrawn.attestation.quote = chip.chip.quote(identity, &data);
     assert_eq!(check(1, &encode(&redrawn))["findings"][0]["fault"], "unlogged-release");
+    // A chip that nobody vouches for cannot speak for the build at all.
+    redrawn.attestation.quote = site.deployment().vendor().unwrap().make_chip().quote(identity, &data);
+    let stolen = endorsing::QuotedRelease::check(&encode(&redrawn), &trust).unwrap();
+    let endorsed = |subjects: &[Subject]| {
+        let signers = site.deployment().trial_endorsers().unwrap();
+        let sign = |signer: &endorsing::Signer| {
+            let signed =
+                signer.endorse(&trust, subjects.iter().copied().collect(), true_one.slots.start.day());
+            signed.check(&trust.digest(), &tlog::Ed25519).unwrap()
+        };
+        signers.iter().map(sign).collect::<Vec<_>>()
+    };
+    let ours = endorsed(&[Subject::Build(build), Subject::Chip(protocol::chip_id(chip.chip.certificate()))]);
+    let refusal = stolen.require_endorsed(&trust.chip_endorsers, ours.iter()).err().unwrap();
+    assert!(
+        matches!(refusal, endorsing::ReleaseError::Unendorsed(it) if matches!(it.subject, Subject::Chip(_)))
+    );
 
     reads_entries_and_downloads_the_build(&outsider, job);
     outsider.expect(2, "audit release no-such-file");

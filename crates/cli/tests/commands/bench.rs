@@ -16,6 +16,12 @@ fn the_benchmark_counts_every_server_of_the_default_deployment_and_sends_duplica
     for figure in ["saved", "duplicates", "fetches"] {
         assert!(above_zero(&report[figure]), "there are no {figure} in {report}");
     }
+    // A returning phone has 7 KB, of which about 300 bytes go to HTTP's headers.
+    let phone = &report["phone"];
+    assert!(
+        phone["bytes"].as_u64().unwrap() <= 6700 && phone["round_trips"].as_u64().unwrap() <= 3,
+        "{phone}"
+    );
 }
 
 #[test]

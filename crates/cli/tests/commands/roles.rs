@@ -8,7 +8,7 @@ use privacy::Fraction;
 use protocol::{
     Build, Close, Closing, Day, Entry, GroupId, Hash, Model, PublicKey, ReleaseEntry, Slots, View, decode,
     encode,
-    service::{KEYS_PATH, LOG_PATH, STATUS_PATH, UNPUBLISHED_PATH, UPLOADS_PATH, WATERMARKS_PATH},
+    service::{CHIP_PATH, KEYS_PATH, LOG_PATH, STATUS_PATH, UNPUBLISHED_PATH, UPLOADS_PATH, WATERMARKS_PATH},
 };
 use transport::{
     BearerToken, Client, Method,
@@ -181,6 +181,7 @@ async fn cases(site: &Site) -> Vec<Case> {
         post(Aggregator, UPLOADS_PATH, Vec::new(), &[Front]),
         post(Aggregator, WATERMARKS_PATH, Vec::new(), &[Front]),
         post(Aggregator, KEYS_PATH, Vec::new(), &[Ledger]),
+        get(Aggregator, CHIP_PATH, &[Ledger]),
         get(Aggregator, &format!("{LOG_PATH}/0"), &[Ledger]),
         get(Aggregator, UNPUBLISHED_PATH, &[Front]),
         post(Aggregator, "/v1/machines/nobody/lost", Vec::new(), &[]),

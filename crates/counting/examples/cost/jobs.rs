@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use privacy::Fraction;
-use protocol::{
-    CheckedJob, Counter, Dimension, Domain, Hash, Job, ReleaseKind, RunLength, Slot, Slots, Trust,
-};
+use protocol::{CheckedJob, Counter, Dimension, Domain, Job, ReleaseKind, RunLength, Slot, Slots, Trust};
 use tlog::{Policy, Signer};
 
 /// A job of one hour with so many `cohorts`, or else with opaque ones.
@@ -29,7 +27,8 @@ pub fn exact(cohorts: Option<u64>, caps: &[u32], max_cohorts: u32, k: u64) -> Ar
         deployment: "test".into(),
         no_noise_jobs: true,
         days_per_token: RunLength::DEFAULT,
-        vendor: Hash::default().into(),
+        vendor: Default::default(),
+        chip_endorsers: Default::default(),
         ledger,
     };
     Arc::new(job.calibrated().unwrap().check(&trust).unwrap())

@@ -25,7 +25,7 @@ use protocol::{
     Catalog, Entry, GroupId, Hash, Key, LogPosition, Offer, ProvenEntry, Slot, View, decode, encode,
     service::{KEYS_PATH, KeyRequest},
 };
-use tlog::{Ed25519, Tree};
+use tlog::Tree;
 use tokio::task::JoinSet;
 use transport::{Client, Method, Party};
 
@@ -48,7 +48,8 @@ impl Cheat {
     pub async fn start(stage: &Stage) -> Result<Self> {
         let aggregator = launch(stage)?;
         let key = ask_for_key(stage, aggregator.node()).await?;
-        let build = key.clone().check(&stage.deployment().trust()?, &Ed25519)?.build();
+        let chip = stage.deployment().machine(NAME).chip_evidence()?.certificate;
+        let build = key.clone().check(&stage.deployment().trust()?, Some(&chip))?.build();
         let offer = log_offer(stage, key).await?;
         let (view, tree) = patiently("prove the offer", async || prove(stage, &offer).await).await?;
 

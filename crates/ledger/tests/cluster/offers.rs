@@ -8,7 +8,7 @@ use bytes::Bytes;
 use ledger::Group;
 use protocol::{
     Build, Catalog, Entry, GroupId, Hash, Key, KeyTerms, Model, PublicKey, Slot, Subject, decode, encode,
-    service::{KEYS_PATH, KeyRequest},
+    service::{CHIP_PATH, KEYS_PATH, KeyRequest},
 };
 use transport::Party;
 
@@ -19,6 +19,11 @@ const BUILD: Hash = Hash([1; 32]);
 /// With another `disk`, the group has lost its keys.
 fn start_group(cluster: &Cluster, port: &Port, group: u32, disk: u8) -> Process {
     let chip = Arc::new(cluster.vendor.make_chip());
+    let subject = Subject::Chip(protocol::chip_id(chip.certificate()));
+    let endorse =
+        |signer: endorsing::Signer| signer.endorse(&cluster.trust, [subject].into(), Slot::at(START).day());
+    let endorsements = crate::rig::endorsers().map(endorse).into();
+    let evidence = encode(&protocol::ChipEvidence { certificate: chip.certificate().clone(), endorsements });
     let identity = Identity { measurement: BUILD, trust: cluster.trust.digest() };
     let give_key = move |body: Bytes| async move {
         let KeyRequest { slots, mut readers } = decode(&body).unwrap();
@@ -31,10 +36,12 @@ fn start_group(cluster: &Cluster, port: &Port, group: u32, disk: u8) -> Process 
             slots,
             readers,
         };
-        encode(&Key { quote: chip.quote(identity, &terms.digest()), terms })
+        encode(&Key::new(terms.clone(), chip.quote(identity, &terms.digest())))
     };
     let callers = cluster.token.callers_of(Party::Aggregator);
-    Process::serve(port, callers.guard(&[Party::Ledger], Router::new().route(KEYS_PATH, post(give_key))))
+    let routes =
+        Router::new().route(KEYS_PATH, post(give_key)).route(CHIP_PATH, axum::routing::get(evidence));
+    Process::serve(port, callers.guard(&[Party::Ledger], routes))
 }
 
 fn keys(log: &Catalog, slot: Slot) -> Vec<PublicKey> {

@@ -104,7 +104,7 @@ impl Drop for ReplicaProcess {
 impl Cluster {
     /// Nothing runs yet.
     pub fn new() -> Self {
-        let vendor = Vendor::generate();
+        let vendor = Vendor::for_tests();
         let witnesses = (0..4).map(|n| Signer::witness(&format!("witness-{n}"), &[n; 32]).vkey()).collect();
         let ledger = Policy { log: Signer::log("test.example/log", &[9; 32]).vkey(), witnesses, quorum: 3 };
         let cluster = Self {
@@ -113,6 +113,7 @@ impl Cluster {
                 no_noise_jobs: true,
                 days_per_token: protocol::RunLength::ONE_DAY,
                 vendor: vendor.key(),
+                chip_endorsers: endorsing::policy_of(&endorsers()),
                 ledger,
             },
             vendor,

@@ -232,7 +232,8 @@ fn a2_a_quote_under_other_roots_of_trust_is_refused() {
     let identity = Identity { measurement: BUILD, trust: world.trust.digest() };
     let other_vendor = chip::Vendor::generate().make_chip().quote(identity, &terms.digest());
     for quote in [other_trust, other_vendor] {
-        world.publish_key(Key { terms: terms.clone(), quote });
+        world.log(Entry::Chip(quote.chip.clone()));
+        world.publish_key(Key::new(terms.clone(), quote));
         assert_eq!(world.refusal(&mut world.phone()), "bad-key");
     }
 }
@@ -241,7 +242,7 @@ fn a2_a_quote_under_other_roots_of_trust_is_refused() {
 fn a3_a_quote_is_good_only_for_its_own_key_and_slots() {
     let mut world = World::new([job("a")]);
     let (genuine, other) = (world.key(), world.key());
-    world.publish_key(Key { terms: other.terms, quote: genuine.quote.clone() });
+    world.publish_key(Key { terms: other.terms, ..genuine.clone() });
     assert_eq!(world.refusal(&mut world.phone()), "bad-key");
 
     world.publish_key(genuine.clone());

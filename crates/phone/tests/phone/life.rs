@@ -29,7 +29,7 @@ fn missing_entries_are_asked_for_together_and_only_once() {
     let mut phone = world.phone();
     let Step::Send(view) = phone.refresh(world.time).unwrap() else { panic!() };
     let Step::Send(entries) = phone.resume(vec![world.serve(&view[0])]).unwrap() else { panic!() };
-    assert_eq!(entries.len(), 5, "the build, two endorsements and two jobs");
+    assert_eq!(entries.len(), 6, "the build, the chip, two endorsements and two jobs");
     let done = phone.resume(entries.iter().map(|request| world.serve(request)).collect());
     assert_eq!(done.unwrap(), Step::Done(Outcome::Refreshed));
     assert_eq!(phone.resume(vec![None]).unwrap_err().code(), "out-of-step");
@@ -201,6 +201,6 @@ fn simulated_phones_share_bytes_but_not_what_they_have_seen_proven() {
 
     // A remembered signature vouches for its own message only.
     let relabel =
-        crate::world::edit_view(|view| view.checkpoint = view.checkpoint.replacen("\n6\n", "\n7\n", 1));
+        crate::world::edit_view(|view| view.checkpoint = view.checkpoint.replacen("\n7\n", "\n8\n", 1));
     assert_eq!(world.refusal_via(&mut open(), relabel), "unwitnessed");
 }

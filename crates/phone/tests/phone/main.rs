@@ -2,6 +2,7 @@
 
 mod attacks;
 mod change_log;
+mod chips;
 mod counting;
 mod crashes;
 mod endorsements;

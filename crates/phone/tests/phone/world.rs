@@ -67,7 +67,7 @@ impl World {
         days_per_token: protocol::RunLength,
         jobs: impl IntoIterator<Item = Job>,
     ) -> Self {
-        let vendor = Vendor::generate();
+        let vendor = Vendor::for_tests();
         let witnesses = (0..4).map(|n| witness(n).vkey()).collect();
         let ledger = Policy { log: log(origin).vkey(), witnesses, quorum: 3 };
         let trust = Trust {
@@ -75,6 +75,7 @@ impl World {
             no_noise_jobs: true,
             days_per_token,
             vendor: vendor.key(),
+            chip_endorsers: Default::default(),
             ledger,
         };
         let slots = FIRST_DAY.slots();
@@ -105,6 +106,7 @@ impl World {
             requests: Vec::new(),
             bytes_served: 0,
         };
+        world.log(Entry::Chip(world.chip.certificate().clone()));
         world.offer.builds = vec![world.log(Entry::Build(Build {
             measurement: BUILD,
             commit: "abc".into(),
@@ -144,10 +146,16 @@ impl World {
         entry.id()
     }
 
-    /// Logs that endorser number `n` vouches for `builds`, from today on.
+    /// Logs that endorser number `n` vouches for `builds` and our chip, from today on.
     pub fn endorse(&mut self, n: u8, builds: &[Hash]) -> Hash {
-        let subjects = builds.iter().copied().map(Subject::Build).collect();
+        let subjects = self.subjects(builds);
         self.log(Entry::Endorsement(endorser(n).endorse(&self.trust, subjects, Slot::at(self.time).day())))
+    }
+
+    /// `builds`, and our chip.
+    pub fn subjects(&self, builds: &[Hash]) -> std::collections::BTreeSet<Subject> {
+        let chip = Subject::Chip(protocol::chip_id(self.chip.certificate()));
+        builds.iter().copied().map(Subject::Build).chain([chip]).collect()
     }
 
     pub fn pad(&mut self, label: &str, entries: u64) {
@@ -186,10 +194,8 @@ impl World {
     }
 
     pub fn quoted(&self, terms: KeyTerms, measurement: Hash) -> Key {
-        Key {
-            quote: self.chip.quote(Identity { measurement, trust: self.trust.digest() }, &terms.digest()),
-            terms,
-        }
+        let quote = self.chip.quote(Identity { measurement, trust: self.trust.digest() }, &terms.digest());
+        Key::new(terms, quote)
     }
 
     /// Logs `self.offer`, and serves it from now on.

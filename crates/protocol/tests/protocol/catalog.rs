@@ -29,6 +29,7 @@ impl Log {
         let mut log = Self { catalog: Catalog::new(Arc::new(trust())), build: build.id(), job: job.id() };
         log.push(build).unwrap();
         log.push(job).unwrap();
+        (1..=3).for_each(|seed| _ = log.push(crate::fixtures::chip_entry(seed)).unwrap());
         log.catalog.witness(hour(25).time());
         log
     }
@@ -218,13 +219,13 @@ fn repeats_garbage_and_bad_keys_take_a_place_and_have_no_effect() {
     assert!(
         log.push(Entry::Close(Close { key: terms(7).public, slots: DAY.slots(), closing: FROZEN })).is_err()
     );
-    assert_eq!((log.catalog.position().size(), log.catalog.index_of(&log.job)), (6, Some(1)));
+    assert_eq!((log.catalog.position().size(), log.catalog.index_of(&log.job)), (9, Some(1)));
     assert_eq!(log.catalog.keys().count(), 0);
 }
 
 #[test]
 fn a_follower_takes_only_the_entries_that_were_witnessed() {
-    let entries = Log::new().catalog.entries().to_vec();
+    let entries = Log::new().catalog.entries()[..2].to_vec();
     let tree: Tree = entries.iter().map(|entry| Hash::leaf(entry)).collect();
     let update = |size, times: &[u64], entries: &[Bytes]| {
         let checkpoint = Checkpoint { origin: ORIGIN.into(), size, root: tree.root(size).unwrap() };

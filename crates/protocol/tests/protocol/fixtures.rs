@@ -1,18 +1,17 @@
 //! A deployment whose every key comes from a fixed seed.
 
-use attest::{ChipCertificate, Identity, Quote, Signature, VendorKey};
-use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use attest::Identity;
+use chip::{Chip, Vendor};
 use privacy::{Budget, Fraction};
 use protocol::{
-    Counter, Day, Dimension, Domain, GroupId, Hash, Job, Key, KeyTerms, ReleaseKind, Slot, Slots, Trust,
-    UploadSecret,
+    Counter, Day, Dimension, Domain, Entry, GroupId, Hash, Job, Key, KeyTerms, ReleaseKind, Slot, Slots,
+    Trust, UploadSecret,
 };
 use tlog::{Checkpoint, Policy, Signer};
 
 pub const DAY: Day = Day(20_000);
 pub const BUILD: Hash = Hash([0xb1; 32]);
 pub const ORIGIN: &str = "tally.example/log";
-const VENDOR_SEED: u8 = 0x20;
 
 pub fn trust() -> Trust {
     let ledger =
@@ -21,7 +20,8 @@ pub fn trust() -> Trust {
         deployment: "example".into(),
         no_noise_jobs: false,
         days_per_token: 7.try_into().unwrap(),
-        vendor: VendorKey(public(VENDOR_SEED)),
+        vendor: Vendor::for_tests().key(),
+        chip_endorsers: endorsing::policy_of(&endorsers()),
         ledger,
     }
 }
@@ -54,23 +54,22 @@ pub fn terms(secret: u8) -> KeyTerms {
 }
 
 /// As `BUILD` would have it quoted by the chip with this seed.
-pub fn quoted(terms: KeyTerms, chip: u8) -> Key {
-    Key { quote: quote(&terms.digest(), chip), terms }
+pub fn quoted(terms: KeyTerms, seed: u8) -> Key {
+    let quote = quote(&terms.digest(), seed);
+    Key::new(terms, quote)
 }
 
 /// The same for any `data`.
-pub fn quote(data: &Hash, chip: u8) -> Quote {
-    let sign = |seed, message: &[u8]| Signature::from_bytes(pair(seed).sign(message).as_ref()).unwrap();
-    let identity = Identity { measurement: BUILD, trust: trust().digest() };
-    let chip_key = public(chip);
-    Quote {
-        chip: ChipCertificate {
-            chip_key,
-            signature: sign(VENDOR_SEED, &ChipCertificate::message(&chip_key)),
-        },
-        identity,
-        signature: sign(chip, &Quote::message(&identity, data)),
-    }
+pub fn quote(data: &Hash, seed: u8) -> attest::Quote {
+    chip(seed).quote(Identity { measurement: BUILD, trust: trust().digest() }, data)
+}
+
+pub fn chip(seed: u8) -> Chip {
+    Vendor::for_tests().make_chip_from(&[seed; 32])
+}
+
+pub fn chip_entry(seed: u8) -> Entry {
+    Entry::Chip(chip(seed).certificate().clone())
 }
 
 pub fn range(column: &str, count: u64) -> Dimension {
@@ -113,14 +112,6 @@ fn log() -> Signer {
 
 fn witness(n: u8) -> Signer {
     Signer::witness(&format!("w{n}.example"), &[0x10 + n; 32])
-}
-
-fn pair(seed: u8) -> Ed25519KeyPair {
-    Ed25519KeyPair::from_seed_unchecked(&[seed; 32]).unwrap()
-}
-
-fn public(seed: u8) -> [u8; 32] {
-    pair(seed).public_key().as_ref().try_into().unwrap()
 }
 
 pub fn endorsers() -> [endorsing::Signer; 3] {

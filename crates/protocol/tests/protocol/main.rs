@@ -2,6 +2,7 @@
 
 mod batches;
 mod catalog;
+mod chips;
 mod codec;
 mod costs;
 mod fixtures;

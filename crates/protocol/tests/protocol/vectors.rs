@@ -18,7 +18,8 @@ use tlog::{Checkpoint, Tree};
 
 use crate::{
     fixtures::{
-        BUILD, DAY, ORIGIN, counter, endorsers, hour, hours, job, kind, note, quote, quoted, terms, trust,
+        BUILD, DAY, ORIGIN, chip_entry, counter, endorsers, hour, hours, job, kind, note, quote, quoted,
+        terms, trust,
     },
     tokens,
 };
@@ -70,7 +71,7 @@ pub fn entries() -> Vec<Entry> {
         commit: "0123abc".into(),
         compilers: vec!["rustc version 1.95.0 (59807616e 2026-04-14)".into()],
     });
-    let subjects = BTreeSet::from([Subject::Build(BUILD)]);
+    let subjects = BTreeSet::from([Subject::Build(BUILD), Subject::Chip(chip_entry(0x30).id())]);
     let [one, another] = [(0, 0), (2, MAX_ENDORSED_DAYS - 1)].map(|(endorser, days_ago)| {
         Entry::Endorsement(endorsers()[endorser].endorse(&trust(), subjects.clone(), Day(DAY.0 - days_ago)))
     });
@@ -98,7 +99,19 @@ pub fn entries() -> Vec<Entry> {
         numbers: Hash::of(&encode(&release(job))),
         is_too_large: false,
     };
-    vec![build, model, warnings, phones, key, one, another, offer, close, Entry::Release(release)]
+    vec![
+        build,
+        model,
+        warnings,
+        phones,
+        chip_entry(0x30),
+        key,
+        one,
+        another,
+        offer,
+        close,
+        Entry::Release(release),
+    ]
 }
 
 fn vectors() -> serde_json::Value {
@@ -125,10 +138,10 @@ fn vectors() -> serde_json::Value {
     for since in [0, 3] {
         let consistency = tree.consistency(since, size).unwrap();
         let view =
-            View { checkpoint: signed(size, time), consistency, offer: proven(7), entries: vec![proven(4)] };
+            View { checkpoint: signed(size, time), consistency, offer: proven(8), entries: vec![proven(5)] };
         responses.insert(format!("/v1/view/{since}"), hex::encode(encode(&view)));
     }
-    for index in [0, 1, 2, 3, 5, 6] {
+    for index in [0, 1, 2, 3, 4, 6, 7] {
         responses.insert(
             format!("/v1/entry/{}/{size}", entries[index as usize].id()),
             hex::encode(encode(&proven(index))),
@@ -193,7 +206,7 @@ fn vectors() -> serde_json::Value {
 fn with_tokens(earlier: &[Entry], time: u64, record: &[u8]) -> serde_json::Value {
     let run = trust().days_per_token.run_of(DAY);
     let (trust, (issuer, exponent)) = (trust().digest(), tokens::key_pair());
-    let Entry::Offer(free) = &earlier[7] else { panic!("it is the offer") };
+    let Entry::Offer(free) = &earlier[8] else { panic!("it is the offer") };
     let key = Entry::Key(quoted(terms(RECIPIENT + 1), 0x30));
     let keys = vec![free.keys[0], OfferedKey { id: key.id(), weight: Weight::new(201).unwrap() }];
     let issuers = vec![issuer.clone(), tokens::rfc_key()];
@@ -215,7 +228,7 @@ fn with_tokens(earlier: &[Entry], time: u64, record: &[u8]) -> serde_json::Value
             ),
             consistency: vec![],
             offer: proven(size - 1),
-            entries: [0, 1, 2, 3, 4, 5, 6, size - 2].map(proven).into(),
+            entries: [0, 1, 2, 3, 5, 6, 7, size - 2, 4].map(proven).into(),
         };
         responses.insert(format!("/v1/view/{since}"), hex::encode(encode(&view)));
     }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use attest::Identity;
 use bytes::Bytes;
-use chip::Vendor;
+use chip::{Chip, Vendor};
 use privacy::{Budget, Fraction};
 use protocol::{
     Advance, Build, Catalog, Cell, CheckedJob, Counter, Day, Dimension, Domain, Entry, GRACE_SECONDS,
@@ -41,7 +41,7 @@ pub struct World {
     pub issuers: Vec<IssuerKey>,
     /// The day that the next key and offer will be for.
     pub day: Day,
-    vendor: Vendor,
+    chip: Chip,
     log: Signer,
     witnesses: [Signer; 4],
 }
@@ -91,7 +91,7 @@ pub fn noisy_job(cohorts: u64) -> Job {
 impl World {
     /// At the start of [`TODAY`], with only the genuine build logged.
     pub fn new() -> Self {
-        let (vendor, log) = (Vendor::generate(), Signer::log("log", &[0; 32]));
+        let (vendor, log) = (Vendor::for_tests(), Signer::log("log", &[0; 32]));
         let witnesses = [1, 2, 3, 4].map(|n| Signer::witness(&format!("witness{n}"), &[n; 32]));
         let ledger =
             Policy { log: log.vkey(), witnesses: witnesses.iter().map(Signer::vkey).collect(), quorum: 3 };
@@ -100,12 +100,21 @@ impl World {
             no_noise_jobs: true,
             days_per_token: protocol::RunLength::ONE_DAY,
             vendor: vendor.key(),
+            chip_endorsers: Default::default(),
             ledger,
         };
         let catalog = Catalog::new(Arc::new(trust));
-        let mut world =
-            Self { catalog, blobs: BTreeMap::new(), issuers: Vec::new(), day: TODAY, vendor, log, witnesses };
+        let mut world = Self {
+            catalog,
+            blobs: BTreeMap::new(),
+            issuers: Vec::new(),
+            day: TODAY,
+            chip: vendor.make_chip(),
+            log,
+            witnesses,
+        };
         world.catalog.witness(slot(0).time());
+        world.log(Entry::Chip(world.chip.certificate().clone()));
         world.log_build(GENUINE);
         world
     }
@@ -155,7 +164,7 @@ impl World {
     /// `terms`, quoted for `build` by the chip of another machine each time.
     pub fn log_key(&mut self, build: Hash, terms: KeyTerms) -> Hash {
         let identity = Identity { measurement: build, trust: self.catalog.trust().digest() };
-        self.log(Entry::Key(Key { quote: self.vendor.make_chip().quote(identity, &terms.digest()), terms }))
+        self.log(Entry::Key(Key::new(terms.clone(), self.chip.quote(identity, &terms.digest()))))
     }
 
     /// Offers `jobs` under `keys` for all of today, and names every build.

@@ -177,11 +177,16 @@ impl Replica {
         serde_json::from_slice(&fs::read(self.folder.path().join(self.chip().host)).unwrap()).unwrap()
     }
 
-    /// This and the next two take effect at its next start.
+    /// This and the next three take effect at its next start.
     pub fn edit_host(&self, edit: impl FnOnce(&mut HostConfig)) {
         let mut host = self.host();
         edit(&mut host);
         fs::write(self.folder.path().join(self.chip().host), serde_json::to_vec(&host).unwrap()).unwrap();
+    }
+
+    pub fn set_chip(&self, chip: chip::Chip) {
+        let config = toml::to_string(&chip::Config { chip, ..self.chip() }).unwrap();
+        fs::write(self.folder.config(Role::Aggregator), config).unwrap();
     }
 
     pub fn set_trust(&self, trust: &Trust) {

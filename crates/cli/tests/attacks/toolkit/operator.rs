@@ -206,11 +206,15 @@ impl Operator {
         find("the entries", || Some(self.log()).filter(|log| entries.iter().all(|entry| log.has(entry))))
     }
 
-    /// What each of the trial endorsers would sign for `builds` on the first day. Nothing is logged.
+    /// What each of the trial endorsers would sign for `builds` and the groups' chips on the first day. Nothing is logged.
     pub fn endorsements_of(&self, builds: &[Hash]) -> Vec<Entry> {
-        let subjects = || builds.iter().copied().map(Subject::Build).collect();
+        let replicas = self.groups.iter().flat_map(|group| &group.replicas);
+        let chips =
+            replicas.map(|replica| Subject::Chip(protocol::chip_id(replica.chip().chip.certificate())));
+        let subjects: std::collections::BTreeSet<_> =
+            builds.iter().copied().map(Subject::Build).chain(chips).collect();
         let signers = self.cluster.deployment().trial_endorsers().unwrap();
-        signers.iter().map(|it| Entry::Endorsement(it.endorse(&self.trust, subjects(), DAY))).collect()
+        signers.iter().map(|it| Entry::Endorsement(it.endorse(&self.trust, subjects.clone(), DAY))).collect()
     }
 
     /// Logs those, and returns their ids.

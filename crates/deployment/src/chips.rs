@@ -1,0 +1,106 @@
+//! Making chips for aggregators' machines, and keeping their endorsements beside them.
+//!
+//! An aggregator shows its chip's endorsements to its peers, who otherwise refuse it. Trial endorsers sign for a chip
+//! as it is made. Other parties sign once the ledger has logged it, and [`admit_chip`] then hands it their word.
+
+use std::{collections::BTreeMap, fs, path::PathBuf};
+
+use aggregator::HostConfig;
+use anyhow::{Context, Result};
+use chip::{Chip, Vendor};
+use endorsing::Signer;
+use host::{real_ms, replace_file};
+use protocol::{
+    Catalog, ChipEvidence, Endorsement, Entry, Hash, Slot, Subject, Trust, chip_id, decode, encode,
+};
+
+use crate::{
+    Binaries, Deployment, MachineFolder, Role,
+    files::{SECRET, write},
+    read_toml,
+};
+
+/// What it takes to make a chip for a deployment.
+pub(crate) struct ChipMaker {
+    pub vendor: Vendor,
+    pub trust: Trust,
+    pub trial_endorsers: Vec<Signer>,
+}
+
+impl ChipMaker {
+    pub fn of(deployment: &Deployment) -> Result<Self> {
+        let (vendor, trust) = (deployment.vendor()?, deployment.trust()?);
+        Ok(Self { vendor, trust, trial_endorsers: deployment.trial_endorsers()? })
+    }
+
+    /// Makes a chip, and writes the two files that it hands to the aggregator.
+    pub fn install(&self, folder: &MachineFolder, host: HostConfig) -> Result<chip::Config> {
+        let (chip, chip_endorsements) = self.make();
+        let config = chip::Config {
+            chip,
+            binary: Binaries::beside("tally").aggregator,
+            trust: "aggregator-trust.bin".into(),
+            host: "aggregator-host.json".into(),
+        };
+        let host = HostConfig { chip_endorsements, ..host };
+        write(&folder.path().join(&config.trust), SECRET, encode(&self.trust))?;
+        write(&folder.path().join(&config.host), SECRET, serde_json::to_vec_pretty(&host)?)?;
+        Ok(config)
+    }
+
+    /// A chip, and any trial endorsers' word for it.
+    pub fn make(&self) -> (Chip, Vec<Endorsement>) {
+        let (chip, today) = (self.vendor.make_chip(), Slot::at(real_ms() / 1000).day());
+        let subject = Subject::Chip(chip_id(chip.certificate()));
+        let endorse = |signer: &Signer| signer.endorse(&self.trust, [subject].into(), today);
+        let endorsements =
+            self.trial_endorsers.iter().take(self.trust.chip_endorsers.quorum).map(endorse).collect();
+        (chip, endorsements)
+    }
+}
+
+impl MachineFolder {
+    /// The chip of this machine's aggregator, and the endorsements that it shows.
+    pub fn chip_evidence(&self) -> Result<ChipEvidence> {
+        let config: chip::Config = read_toml(&self.config(Role::Aggregator))?;
+        let endorsements = self.aggregator_host()?.1.chip_endorsements;
+        Ok(ChipEvidence { certificate: config.chip.certificate().clone(), endorsements })
+    }
+
+    /// Takes effect when the aggregator next starts.
+    pub(crate) fn set_chip_endorsements(&self, chip_endorsements: Vec<Endorsement>) -> Result<()> {
+        let (path, host) = self.aggregator_host()?;
+        replace_file(&path, &serde_json::to_vec_pretty(&HostConfig { chip_endorsements, ..host })?)
+    }
+
+    fn aggregator_host(&self) -> Result<(PathBuf, HostConfig)> {
+        let path = self.path().join(read_toml::<chip::Config>(&self.config(Role::Aggregator))?.host);
+        let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
+        let host = read().with_context(|| format!("cannot read {}", path.display()))?;
+        Ok((path, host))
+    }
+}
+
+/// Gives the aggregator in `machine` the newest logged endorsement of its chip by each endorser. Returns the chip's id.
+pub fn admit_chip(machine: &MachineFolder, catalog: &Catalog) -> Result<Hash> {
+    let certificate = machine.chip_evidence()?.certificate;
+    let (id, endorsers) = (chip_id(&certificate), &catalog.trust().chip_endorsers);
+    let mut newest = BTreeMap::new();
+    for (entry, terms) in catalog.in_log_order(catalog.endorsements()) {
+        if endorsers.includes(&terms.endorser) && terms.subjects.contains(&Subject::Chip(id)) {
+            newest.insert(terms.endorser, entry);
+        }
+    }
+    let signed = |entry| match decode(&catalog.entries()[catalog.index_of(entry)? as usize]) {
+        Ok(Entry::Endorsement(endorsement)) => Some(endorsement),
+        _ => None,
+    };
+    let evidence =
+        ChipEvidence { certificate, endorsements: newest.into_values().filter_map(signed).collect() };
+    let advice = || match catalog.chips().contains_key(&id) {
+        true => format!("ask the endorsers to run `tally endorse --chip {id}`, and then try again"),
+        false => "start the machine, so that the ledger logs its chip, and then try again".to_owned(),
+    };
+    evidence.require_endorsed(catalog.trust()).map_err(|why| anyhow::anyhow!("{why}; {}", advice()))?;
+    machine.set_chip_endorsements(evidence.endorsements).map(|()| id)
+}
