@@ -29,7 +29,8 @@ fn every_planted_bug_still_applies_and_names_what_catches_it() {
                 assert!(checks.contains(&format!("`{check}`")), "there is no check named {check}");
             }
             (None, None, Some(_)) => {}
-            _ => panic!("{} must name a workload and a check, or else a test", patch.display()),
+            (None, None, None) if header("Simulator: ").is_some() => {}
+            _ => panic!("{} must name a workload and a check, or else a test or seeds", patch.display()),
         }
     }
 }

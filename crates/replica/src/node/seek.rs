@@ -28,6 +28,9 @@ const JOIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a poll waits for further answers once it has enough, and how often a slow step's machine is polled.
 const STRAGGLERS: Duration = Duration::from_millis(100);
 
+/// For a poll on a connection that has just been in use, and so needs no handshake.
+const STILL_THERE_TIMEOUT: Duration = Duration::from_millis(500);
+
 /// A step of a cold start takes several fsyncs, perhaps on a slow disk.
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -175,7 +178,7 @@ async fn call_while_it_answers<S: StateMachine>(
 ) -> Option<Answer> {
     let falls_silent = async {
         sleep(STRAGGLERS).await;
-        while node.call(machine, Request::Poll, POLL_TIMEOUT).await.is_ok() {
+        while node.call(machine, Request::Poll, STILL_THERE_TIMEOUT).await.is_ok() {
             sleep(STRAGGLERS).await;
         }
     };

@@ -49,11 +49,16 @@ impl Setting {
              hostile = {{ rate = {attacks}, kinds = ['replay'] }}
              dimension = [{{ name = 'region', scope = 'phone', cardinality = 3, zipf = 1.2 }}]
              job = [{{ group_by = ['region'], metric = 'uploads', k = 2, max_cohorts = 1, window_h = {window_h} }}]
-             publish = [{publish}]",
+             publish = [{publish}]
+             fault = [{{ at_s = {lie_at_s}, action = '{lie}', role = 'front', age_s = {lie_age_s} }}]",
             seed = random.random::<u32>(),
             late_h = pick(random, &[0.25, 1.0, 4.0]),
             // With tokens, some of these ask the issuer twice, or spend a token twice.
             attacks = if shape.tokens { 6 } else { 1 },
+            // An impostor shows some phones an old log, or a forked one.
+            lie = pick(random, &["stale-view", "fork-view"]),
+            lie_at_s = random.random_range(1..LOAD_S - 8),
+            lie_age_s = random.random_range(1..20),
             publish = if upgrades { &upgrade } else { "" },
         ))?;
         Ok(Self { shape, checkpoint_every_bytes, workload, days, upgrades })

@@ -10,7 +10,7 @@ mod rounds;
 
 use std::{fmt, path::PathBuf, rc::Rc, thread::sleep, time::Duration};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use rand::{
     SeedableRng,
     seq::{IndexedRandom, SliceRandom},
@@ -25,6 +25,9 @@ use crate::{
 
 /// How soon after a round every server must be serving again.
 const RECOVERS_WITHIN: Duration = Duration::from_secs(20);
+
+/// How soon an idle system must have synced all that it wrote.
+const SYNCED_WITHIN: Duration = Duration::from_secs(3);
 
 /// A replica logs this when it finds its disk damaged, and goes on as if it were empty.
 const DAMAGE_FOUND: &str = "data cannot be used";
@@ -190,6 +193,20 @@ impl<'a> Faults<'a> {
                 }
             }
         }
+    }
+
+    /// Waits until each server in turn has been seen with all its data synced. What stays unsynced while nothing
+    /// happens would be lost by a power cut at any time, even if this run's faults do not show what harm that does.
+    pub fn demand_that_disks_are_synced(&self) -> Result<()> {
+        let deadline = kernel().now + SYNCED_WITHIN;
+        for Host { server, .. } in &self.hosts {
+            let unsynced = || kernel().find_unsynced(&server.data);
+            while let Some(path) = unsynced() {
+                ensure!(kernel().now < deadline, "{} never syncs {}", server.name, path.display());
+                sleep(Duration::from_millis(1));
+            }
+        }
+        Ok(())
     }
 
     /// As a service manager would: starts every server that is not running.

@@ -34,6 +34,10 @@ pub enum Round {
     LastGoodCopy,
     /// Replicas are killed between a write and its sync, or their syncs fail, and soon afterwards they lose power
     UnsyncedWrites,
+    /// Random faults, among which a group loses most of its disks. Later rounds may bring back a disk from before that
+    LostMajority,
+    /// Half of the witnesses freeze while a release is being made, for longer than anyone waits for the ledger
+    StalledRelease,
     /// The issuer keeps losing power
     IssuerPowerCuts,
 }
@@ -63,8 +67,16 @@ impl Faults<'_> {
             (Round::InterruptedColdStart, 3.., _) => return self.interrupt_a_cold_start(&replicas, random),
             (Round::LastGoodCopy, 3, _) => self.leave_one_good_copy(&replicas, random)?,
             (Round::UnsyncedWrites, 3.., _) => self.lose_unsynced_writes(&replicas, random)?,
+            (Round::StalledRelease, ..) if self.system.until_next_close().is_some() => {
+                self.stall_a_release(random)?
+            }
             (Round::IssuerPowerCuts, _, Some(issuer)) => self.keep_cutting_power(issuer, random)?,
-            _ => self.strike_at_random(focus, deadline)?,
+            (Round::LostMajority, 3.., _)
+                if self.records.iter().all(|record| record.majority_lost.is_none()) =>
+            {
+                self.strike_at_random(focus, deadline, Some(Fault::LoseMajority))?
+            }
+            _ => self.strike_at_random(focus, deadline, None)?,
         }
         self.end_round().map(drop)
     }
@@ -81,9 +93,12 @@ impl Faults<'_> {
         Ok(())
     }
 
-    fn strike_at_random(&mut self, focus: Peers, deadline: Duration) -> Result<()> {
-        for _ in 0..self.random.random_range(2..=8) {
-            let fault = pick(&mut self.random, &self.kinds);
+    fn strike_at_random(&mut self, focus: Peers, deadline: Duration, including: Option<Fault>) -> Result<()> {
+        let count = self.random.random_range(2..=8);
+        let mut faults: Vec<_> =
+            (0..count).map(|_| pick(&mut self.random, &self.kinds)).chain(including).collect();
+        faults.shuffle(&mut self.random);
+        for fault in faults {
             let target = self.aim(focus);
             if kernel().now >= deadline {
                 break;
@@ -175,6 +190,21 @@ impl Faults<'_> {
         self.supervise()?;
         sleep(pick_ms(random, &[0, 30, 300]));
         self.restart(replicas, Stop::PowerCut)
+    }
+
+    fn stall_a_release(&mut self, random: &mut Random) -> Result<()> {
+        let mut witnesses = self.among(Peers::Witnesses);
+        witnesses.shuffle(random);
+        // Several releases often follow one close, so the first is a cue for the next.
+        if random.random() {
+            wait_for_line("released", Duration::from_secs(4));
+        } else {
+            sleep(self.system.until_next_close().unwrap_or_default());
+        }
+        sleep(pick_ms(random, &[0, 30, 300]).mul_f64(random.random()));
+        witnesses[..2].iter().try_for_each(|witness| self.strike(Fault::Pause, *witness))?;
+        sleep(Duration::from_secs(9));
+        Ok(())
     }
 
     fn keep_cutting_power(&mut self, issuer: usize, random: &mut Random) -> Result<()> {

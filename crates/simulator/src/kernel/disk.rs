@@ -6,6 +6,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
+    path::{Path, PathBuf},
     rc::Rc,
 };
 
@@ -118,6 +119,25 @@ impl Inodes {
                 }
             }
         }
+    }
+
+    pub fn find_unsynced(&self, id: InodeId, path: &Path) -> Option<PathBuf> {
+        let is_unsynced = match &self.0[id].kind {
+            Kind::File(file) => !file.unsynced_pages.is_empty(),
+            // A file that was removed and comes back does no harm.
+            Kind::Folder(folder)
+                if folder.entries.iter().any(|(name, id)| folder.durable.get(name) != Some(id)) =>
+            {
+                true
+            }
+            Kind::Folder(folder) => {
+                return folder
+                    .entries
+                    .iter()
+                    .find_map(|(name, id)| self.find_unsynced(*id, &path.join(name)));
+            }
+        };
+        is_unsynced.then(|| path.to_owned())
     }
 
     pub fn image_of(&self, id: InodeId) -> Image {

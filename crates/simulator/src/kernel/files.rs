@@ -1,6 +1,9 @@
 //! The file system's calls. All machines share one tree, in which each has a folder on its own disk.
 
-use std::{path::Path, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use libc::{AT_FDCWD, EEXIST, ENOENT, ENOSPC};
 
@@ -98,6 +101,12 @@ impl Kernel {
     pub fn back_up(&mut self, path: &Path) -> Image {
         let inode = self.find(AT_FDCWD, &path.to_string_lossy());
         inode.map_or(Image::empty(), |inode| self.inodes.image_of(inode))
+    }
+
+    /// A file or folder under `path` that a power cut could change, if there is one.
+    pub fn find_unsynced(&mut self, path: &Path) -> Option<PathBuf> {
+        let inode = self.find(AT_FDCWD, &path.to_string_lossy()).ok()?;
+        self.inodes.find_unsynced(inode, path)
     }
 
     /// Replaces what is at `path` with a durable copy of `image`, on the disk of `machine`.
