@@ -120,7 +120,12 @@ struct Poll {
 
 /// Asks every machine for its report. Once the answers suffice for a decision, it does not wait long for the rest.
 async fn poll<S: StateMachine>(node: &Arc<Node<S>>) -> Poll {
-    let ask = |(machine, _)| async move { (machine, node.call(machine, Request::Poll, POLL_TIMEOUT).await) };
+    // Spawned, so that a call for which we do not wait still times out. That is what replaces a stuck connection.
+    let ask = |(machine, _)| {
+        let node = node.clone();
+        let call = tokio::spawn(async move { node.call(machine, Request::Poll, POLL_TIMEOUT).await });
+        async move { (machine, call.await.map_err(io::Error::other).flatten()) }
+    };
     let mut answers: FuturesUnordered<_> = (0..).zip(node.peers.machines.iter().map(drop)).map(ask).collect();
     let mut poll = Poll::default();
     loop {
