@@ -1,4 +1,4 @@
-//! A few random fault schedules, with every seed that has ever failed. `tools/fault-campaign` runs hundreds.
+//! One random fault schedule of each kind, on real processes. `tools/fault-campaign` runs hundreds, and the simulator thousands.
 
 use checker::history::{Event, Reply};
 use serde_json::Value;
@@ -44,23 +44,10 @@ fn loses_nothing(seed: u32, options: &str) -> Run {
     run
 }
 
-macro_rules! seeds {
-    ($($name:ident: $seed:literal,)*) => {$(
-        #[test]
-        fn $name() {
-            loses_nothing($seed, "");
-        }
-    )*};
-}
-
-// In each of these, a stale view led a phone to an offer with no jobs, and the judge wanted that upload's fate.
-seeds! {
-    seed_5: 5,
-    seed_15: 15,
-    seed_24: 24,
-    seed_32: 32,
-    seed_47: 47,
-    seed_59: 59,
+/// A stale view led a phone to an offer with no jobs, and the judge wanted that upload's fate.
+#[test]
+fn seed_5() {
+    loses_nothing(5, "");
 }
 
 /// A relay adds faults of its own to the seed's, and some of the junk is aimed at the gateway.
@@ -75,26 +62,6 @@ fn assert_tokens_were_tried(run: &Run) {
     let struck = |node: &String| node == "issuer-1";
     assert!(run.any(|event| matches!(event, Event::Fault(fault) if fault.nodes.iter().any(struck))));
     assert!(run.any(|event| matches!(event, Event::Cheated(_))));
-}
-
-#[test]
-fn seed_5_through_a_relay() {
-    assert_relay_was_tried(&loses_nothing(5, "--relay on"));
-}
-
-#[test]
-fn seed_24_through_a_relay() {
-    assert_relay_was_tried(&loses_nothing(24, "--relay on"));
-}
-
-#[test]
-fn seed_2001_with_tokens() {
-    assert_tokens_were_tried(&loses_nothing(2001, "--tokens on"));
-}
-
-#[test]
-fn seed_2002_with_tokens() {
-    assert_tokens_were_tried(&loses_nothing(2002, "--tokens on"));
 }
 
 #[test]
@@ -132,9 +99,4 @@ fn is_rolled_back(seed: u32) {
 #[test]
 fn seed_3001_with_a_rollback() {
     is_rolled_back(3001);
-}
-
-#[test]
-fn seed_3002_with_a_rollback() {
-    is_rolled_back(3002);
 }

@@ -42,7 +42,7 @@ impl Setting {
              phones = 2000
              days = {days}
              drain_s = 4
-             phase = [{{ duration_s = {LOAD_S}, rate = 10 }}]
+             phase = [{{ duration_s = {LOAD_S}, rate = {rate} }}]
              network = {{ lost_ack = 0.05, duplicate = 0.1, late = 0.3, late_h = {late_h} }}
              ledger = {{ history = 4 }}
              analysts = {{ rate = 1, racers = 2 }}
@@ -52,6 +52,8 @@ impl Setting {
              publish = [{publish}]
              fault = [{{ at_s = {lie_at_s}, action = '{lie}', role = 'front', age_s = {lie_age_s} }}]",
             seed = random.random::<u32>(),
+            // So many for each group that two seconds never pass without one by chance.
+            rate = 10 * shape.groups,
             late_h = pick(random, &[0.25, 1.0, 4.0]),
             // With tokens, some of these ask the issuer twice, or spend a token twice.
             attacks = if shape.tokens { 6 } else { 1 },
