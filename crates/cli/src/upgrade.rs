@@ -26,6 +26,11 @@ pub async fn run(Args { build, commit, when, folder }: Args) -> Result<()> {
     let (survey, measurement) = (&mut Survey::of(&folder.open()?).await?, Hash::of(&binary));
     let Upgrade { new, old } = survey.begin_upgrade(binary.into(), &commit).await?;
     say!("Build {measurement} is logged.");
+    if folder.open()?.trial_endorsers()?.is_empty() {
+        say!(
+            "Its groups will not be ready until its endorsers have run: tally endorse build --commit {commit}"
+        );
+    }
     if !old.is_empty() {
         group::see_started(survey, &new, &folder).await?;
         survey.drain(&old).await?;

@@ -10,8 +10,8 @@ use std::{
 use anyhow::{Result, bail};
 use ledger_client::{Directory, Ledger, Lineup, Shelf};
 use protocol::{
-    Catalog, CheckedKey, CheckedOffer, Day, Entry, GRACE_SECONDS, GroupId, Hash, ReleaseEntry, Slot, Slots,
-    Standing, Weight, decode,
+    Catalog, CheckedKey, CheckedOffer, Day, Endorsers, Entry, GRACE_SECONDS, GroupId, Hash, ReleaseEntry,
+    Slot, Slots, Standing, Weight, decode,
     service::{UNPUBLISHED_PATH, Unpublished},
 };
 use tokio::time::sleep;
@@ -32,6 +32,7 @@ pub struct Survey {
     pub(crate) directory: Directory,
     /// Releases known to be in the blob store.
     stored: BTreeSet<Hash>,
+    endorsers: Endorsers,
 }
 
 /// One group of the topology.
@@ -77,6 +78,7 @@ impl Survey {
             deployment: deployment.clone(),
             ledger: deployment.ledger()?,
             catalog: Catalog::new(Arc::new(deployment.trust()?)),
+            endorsers: deployment.endorsers()?,
             directory: Directory::default(),
             stored: BTreeSet::new(),
         };
@@ -161,8 +163,12 @@ impl Survey {
         days.map_while(|day| Some((day, ledger::settled_lineup(&self.catalog, &self.directory, day)?)))
     }
 
+    /// Whether `group` has given a key for `day` that phones would accept. A group whose build waits for its endorsers
+    /// must not count as ready, or an upgrade would drain the only groups that can serve.
     pub(crate) fn has_key(&self, group: GroupId, day: Day) -> bool {
-        self.keys_of(group).any(|key| key.slots == day.slots())
+        let is_endorsed =
+            |subject| self.endorsers.require(subject, day, self.catalog.endorsements().values()).is_ok();
+        self.keys_of(group).any(|key| key.slots == day.slots() && key.subjects().all(is_endorsed))
     }
 
     /// The day after the last whose settled lineup `matches`.

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use protocol::Day;
 use transport::{Health, Metrics};
 
-use crate::{Status, Why, backlog::backlog, node::Node, state::State};
+use crate::{Status, Why, backlog::backlog, node::Node, state::State, status::first_to_expire};
 
 impl Health for Node {
     fn is_ready(&self) -> bool {
@@ -36,6 +36,13 @@ impl Health for Node {
                 "issuer_keys_left",
                 "Days that can be offered with the issuer's keys, from today on.",
                 days,
+            );
+        }
+        if let Some((_, days)) = first_to_expire(self) {
+            metrics.gauge(
+                "endorsed_for_seconds",
+                "For how long all that is on offer is endorsed, from the start of today.",
+                u64::from(days) * 24 * 3600,
             );
         }
         let Ok(missing) = backlog(self) else { return };

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use host::ClockReading;
-use protocol::{Endorsers, GroupId, Hash, Slot, Weight};
+use protocol::{Endorsers, GroupId, Hash, Slot, Subject, Weight};
 use replica::Role;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,8 @@ pub struct Status {
     /// The first thing that stands between phones and a witnessed offer that names every group, in
     /// words. Only the leader knows of trouble with the witnesses.
     pub waiting_for: Option<String>,
+    /// What will stop the deployment unless its operator acts, in words.
+    pub problems: Vec<String>,
 }
 
 impl Status {
@@ -43,8 +45,26 @@ impl Status {
             replica.waiting_for.as_ref().map(|what| format!("waits for {what}")).or(waiting_for);
         let offered = |state: &State| Some(state.catalog.current_offer(state.slot()?)?.weights().collect());
         let weights = node.replica.read(offered).ok().flatten().unwrap_or_default();
-        Self { clock: node.clock.read(), waiting_for, replica, log_size, witnessed_time, weights }
+        let problems = first_to_expire(node).and_then(expiry_warning).into_iter().collect();
+        Self { clock: node.clock.read(), waiting_for, problems, replica, log_size, witnessed_time, weights }
     }
+}
+
+/// Of all that the newest offer relies on, what will first lack endorsements, and in how many days.
+pub(crate) fn first_to_expire(node: &Node) -> Option<(Subject, u32)> {
+    let look =
+        |state: &State| endorsing::first_to_expire(&state.catalog, &node.endorsers, state.slot()?.day());
+    node.replica.read(look).ok()?
+}
+
+fn expiry_warning((subject, days): (Subject, u32)) -> Option<String> {
+    let when = match days {
+        0 => "have run out, so phones send nothing".to_owned(),
+        1 => "run out tonight".to_owned(),
+        _ => format!("run out in {days} days"),
+    };
+    let advice = "ask the endorsers to run `tally endorse renew`";
+    (days < endorsing::WARN_BELOW_DAYS).then(|| format!("the endorsements of {subject} {when}: {advice}"))
 }
 
 fn lacking(state: &State, groups: &[Group], endorsers: &Endorsers) -> Option<String> {

@@ -138,6 +138,41 @@ fn a18_a_build_logged_later_gets_nothing_that_was_sent_to_earlier_keys() {
     assert!(operator.groups[1].gateway.drafts().is_empty());
 }
 
+#[test]
+fn a36_a_build_that_is_logged_and_not_endorsed_gets_nothing_and_stops_nobody_else() {
+    let operator = Setup { shape: Shape { groups: 2, ..Shape::default() }, ..Setup::default() }.prepare();
+    let (altered, rogue) = operator.altered_binary();
+    operator.groups[1].replicas.iter().for_each(|replica| replica.set_binary(&altered));
+    operator.open();
+    operator.store_blob(std::fs::read(genuine_binary()).unwrap());
+    operator.store_blob(std::fs::read(altered).unwrap());
+    let (honest, rogue_entry) = (operator.offer(), Entry::Build(rogue.clone()));
+    // One of the three endorsers is his accomplice.
+    let accomplice = operator.endorsements_of(&[rogue.measurement]).remove(0);
+    operator.append(&[rogue_entry.clone(), accomplice.clone()]);
+
+    let both = [operator.build.measurement, rogue.measurement];
+    let request = KeyRequest { slots: DAY.slots(), readers: both.into() };
+    for holder in &operator.groups {
+        let key = Entry::Key(holder.replicas[0].key(&request));
+        let offer = Offer {
+            builds: vec![honest.builds[0], rogue_entry.id()],
+            endorsements: [&honest.endorsements[..], &[accomplice.id()]].concat(),
+            keys: vec![key.id().into()],
+            ..honest.clone()
+        };
+        assert_eq!(operator.push(&[key], offer).err(), Some("unendorsed"));
+    }
+
+    until("the ledger to offer the endorsed build alone", || {
+        let catalog = operator.catalog();
+        let mut keys = catalog.current_offer(DAY.slots().start).unwrap().keys().iter();
+        keys.all(|key| !key.readers.contains(&rogue.measurement))
+    });
+    operator.check_in(&mut operator.phone(&[1]));
+    assert_eq!(crate::unseen::faults(&crate::unseen::audit(&operator)), ["unendorsed"; 2]);
+}
+
 /// Runs machines that `corrupt` has changed: first a whole group on copies of the disks, and then one beside two
 /// honest peers. Checks that they get no secret, and returns the key that the group minted.
 fn run_impostors(operator: &Operator, corrupt: impl Fn(&Replica), repair: impl Fn(&Replica)) -> Key {

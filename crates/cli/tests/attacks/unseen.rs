@@ -141,7 +141,7 @@ fn store(operator: &Operator, blob: Vec<u8>) -> Hash {
 }
 
 /// What `tally audit` says once the front has the whole log.
-fn audit(operator: &Operator) -> Value {
+pub fn audit(operator: &Operator) -> Value {
     let size = operator.log().checkpoint.size;
     find("an audit of the whole log", || {
         let mut command = Command::new(TALLY);
@@ -151,6 +151,6 @@ fn audit(operator: &Operator) -> Value {
     })
 }
 
-fn faults(report: &Value) -> Vec<&str> {
+pub fn faults(report: &Value) -> Vec<&str> {
     report["findings"].as_array().unwrap().iter().map(|it| it["fault"].as_str().unwrap()).collect()
 }

@@ -39,7 +39,7 @@ fn the_demo_tells_its_story_and_ends_by_itself() {
         "more phones checked in",
         "Vatican City withheld withheld",
         "has caught up",
-        "All 200 phones refused it (unlogged-build)",
+        "All 200 phones refused it (unendorsed)",
     ] {
         assert!(has_row(&story, words), "{words:?} is not in: {story}");
     }
@@ -77,7 +77,7 @@ fn the_demo_goes_on_as_a_sandbox_for_the_users_own_jobs() {
             .and_then(|csv| if csv.lines().count() > 1 { Ok(csv) } else { Err("no cohort is out".into()) })
     });
     assert!(daily.contains(",4,IN,"), "{daily}");
-    site.fails(&format!("audit --dir {folder}"), "unlogged-build");
+    site.fails(&format!("audit --dir {folder}"), "unendorsed");
     assert!(demo.signal(Signal::INT).success());
     assert_nothing_is_left(&site);
 }

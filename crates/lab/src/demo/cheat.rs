@@ -1,7 +1,7 @@
 //! An operator who wants uploads sent to a build of his own.
 //!
-//! All that he shows is genuine: the chip, its quote, the ledger's entries for the key and the offer, and the
-//! witnesses' signatures over them. The one thing missing is an entry for the build.
+//! All that he shows is genuine: the chip, its quote, the ledger's entries for the build, the key and the offer, and
+//! the witnesses' signatures over them. The one thing missing is the endorsers' word for the build.
 
 use std::{
     convert::Infallible,
@@ -21,13 +21,15 @@ use axum::{
     routing::{get, post},
 };
 use deployment::{Binaries, Node, Process, Role, Service, read_toml};
+use front::api;
 use protocol::{
-    Catalog, Entry, GroupId, Hash, Key, LogPosition, Offer, ProvenEntry, Slot, View, decode, encode,
+    Catalog, Close, Closing, Entry, GroupId, Hash, Key, LogPosition, Offer, ProvenEntry, Slot, View, decode,
+    encode,
     service::{KEYS_PATH, KeyRequest},
 };
 use tlog::Tree;
 use tokio::task::JoinSet;
-use transport::{Client, Method, Party};
+use transport::{Bytes, Client, Method, Party};
 
 use super::stage::{Stage, patiently};
 
@@ -50,7 +52,7 @@ impl Cheat {
         let key = ask_for_key(stage, aggregator.node()).await?;
         let chip = stage.deployment().machine(NAME).chip_evidence()?.certificate;
         let build = key.clone().check(&stage.deployment().trust()?, Some(&chip))?.build();
-        let offer = log_offer(stage, key).await?;
+        let offer = log_offer(stage, key, publish(stage).await?).await?;
         let (view, tree) = patiently("prove the offer", async || prove(stage, &offer).await).await?;
 
         let uploads = Arc::new(AtomicU64::new(0));
@@ -87,7 +89,19 @@ impl Cheat {
     }
 }
 
-/// Adds a byte to the honest binary, and runs the result as a group of one on an honest aggregator's chip.
+/// The honest binary with one more byte.
+fn tampered_binary(stage: &Stage) -> Result<Vec<u8>> {
+    Ok([stage.binary()?, b"!".into()].concat())
+}
+
+/// Stores and logs the tampered build, and returns the id of its entry. The endorsers are not asked, and would refuse.
+async fn publish(stage: &Stage) -> Result<Hash> {
+    let (api, binary) = (stage.deployment().api(api::Role::Publisher)?, Bytes::from(tampered_binary(stage)?));
+    let publish = async || Ok(api.publish_build(binary.clone(), "demo").await?.id);
+    patiently("publish the tampered build", publish).await
+}
+
+/// Runs the tampered binary as a group of one on an honest aggregator's chip.
 fn launch(stage: &Stage) -> Result<Process> {
     let (deployment, honest) = (stage.deployment(), first(stage, Role::Aggregator)?);
     let (from, to) = (deployment.machine(&honest.machine), deployment.machine(NAME));
@@ -110,7 +124,7 @@ fn launch(stage: &Stage) -> Result<Process> {
     fs::copy(from.config(node.role), to.config(node.role))?;
     fs::copy(from.path().join(&chip.trust), to.path().join(&chip.trust))?;
     fs::write(to.path().join(&chip.host), serde_json::to_vec(&host)?)?;
-    fs::write(&binary, [stage.binary()?, b"!".into()].concat())?;
+    fs::write(&binary, tampered_binary(stage)?)?;
     let process = Process::new(node, to, Binaries { aggregator: binary, ..Binaries::current()? });
     process.start().map(|()| process)
 }
@@ -125,16 +139,18 @@ async fn ask_for_key(stage: &Stage, node: &Node) -> Result<Key> {
     patiently("get a key from the tampered build", ask).await
 }
 
-/// Logs the current offer again, with `key` in place of the honest one.
-async fn log_offer(stage: &Stage, key: Key) -> Result<Offer> {
+/// Logs the current offer again, with `key` and the entry `build` in place of the honest ones.
+async fn log_offer(stage: &Stage, key: Key, build: Hash) -> Result<Offer> {
     let (trust, ledger) = (Arc::new(stage.deployment().trust()?), stage.deployment().ledger()?);
     let read = async || Ok(ledger.follow(LogPosition::default(), &trust.ledger).await?.0);
     let mut catalog = Catalog::new(trust.clone());
     catalog.advance(patiently("read the ledger", read).await?);
     let honest = catalog.current_offer(Slot::at(catalog.position().time())).context("there is no offer")?;
+    // Phones never read this. It keeps the day's releases from waiting for his group, which will be gone.
+    let unused = Close { key: key.terms.public, slots: key.terms.slots, closing: Closing::Unused };
     let key = Entry::Key(key);
-    let offer = Offer { keys: vec![key.id().into()], ..honest.offer().clone() };
-    let entries = [key, Entry::Offer(offer.clone())];
+    let offer = Offer { builds: vec![build], keys: vec![key.id().into()], ..honest.offer().clone() };
+    let entries = [key, Entry::Close(unused), Entry::Offer(offer.clone())];
     patiently("log the tampered build's key", async || Ok(ledger.append(&entries).await?)).await?;
     Ok(offer)
 }

@@ -210,12 +210,12 @@ async fn kill_the_leader(stage: &Stage, crowd: &Crowd, before: &Numbers) -> Resu
 async fn offer_a_tampered_build(stage: &Stage, crowd: &Crowd) -> Result<()> {
     heading(5, "The operator cheats");
     let cheat = screen::during("tampering", Cheat::start(stage)).await?;
-    aside("He alters the aggregator, runs it on a genuine chip, and offers its key");
-    aside("to phones. He does not publish the build, since anyone could then read it.");
+    aside("He alters the aggregator, runs it on a genuine chip, logs it and offers");
+    aside("its key to phones. Its source is not what he says, so no endorser signs for it.");
     let (refusal, published) = (crowd.refuse(cheat.front(), ENCORE_PHONES).await?, stage.build()?);
     ensure!(cheat.uploads() == 0, "a phone sent its counts to the tampered build");
     let (tampered, published) = (cheat.build().short(), published.short());
-    done(format!("The chip attests to build {tampered}, where the ledger lists {published}"));
+    done(format!("The chip attests to build {tampered}, and the endorsers to {published}"));
     done(format!("All {ENCORE_PHONES} phones refused it ({refusal}), and it was sent no upload"));
     Ok(())
 }

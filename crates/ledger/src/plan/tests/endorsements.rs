@@ -87,3 +87,29 @@ fn trial_endorsers_renew_weekly_and_phones_are_shown_new_endorsements_only_every
     world.go_to_day(500);
     assert!(world.has_offer(), "a simulated clock may jump past the end of every endorsement");
 }
+
+/// Otherwise every phone would need one more round trip on that day.
+#[test]
+fn a_view_includes_an_endorsement_for_just_the_phones_that_may_lack_it() {
+    let mut world = World { is_trial: true, ..World::new(&[OLD]) };
+    // For each day: the log's size and the endorsements that a phone had after checking in.
+    let mut phones: Vec<(u64, Vec<Hash>)> = Vec::new();
+    let mut days_with_any = 0;
+    for day in 0..100 {
+        world.go_to_day(day);
+        let tree = world.catalog.entries().iter().map(|entry| Hash::leaf(entry)).collect();
+        let log = log_copy::LogCopy { catalog: world.catalog.clone(), tree, note: String::new() };
+        let views = log_copy::Views::of(&log, world.catalog.current_offer(world.now).unwrap()).unwrap();
+        let named = &world.offer(world.now).endorsements;
+        for (days_away, (size, held)) in (1..).zip(phones.iter().rev().take(30)) {
+            let view: protocol::View = protocol::decode(&views.since(&log, *size).unwrap()).unwrap();
+            let included = view.entries.iter().map(|proven| Hash::leaf(&proven.entry));
+            let included: Vec<_> = included.filter(|id| named.contains(id)).collect();
+            let lacking: Vec<_> = named.iter().copied().filter(|id| !held.contains(id)).collect();
+            assert_eq!(included, lacking, "on day {day}, after {days_away} days away");
+            days_with_any += usize::from(days_away == 1 && !included.is_empty());
+        }
+        phones.push((log.tree.size(), named.clone()));
+    }
+    assert_eq!(days_with_any, 4);
+}
