@@ -41,7 +41,7 @@ pub static TRUST: LazyLock<Arc<Trust>> = LazyLock::new(|| {
 });
 pub static DIGEST: LazyLock<Hash> = LazyLock::new(|| TRUST.digest());
 /// For releases, whose quotes the aggregator's state never reads.
-pub static QUOTE: LazyLock<Quote> = LazyLock::new(|| key(0, TODAY).quote);
+pub static QUOTE: LazyLock<Quote> = LazyLock::new(|| quote(&BUILD));
 /// The one list of names that the blob store holds.
 pub static LIST: LazyLock<Bytes> = LazyLock::new(|| encode(&vec!["PT", "BR"]).into());
 

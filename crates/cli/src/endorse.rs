@@ -39,10 +39,11 @@ pub enum Command {
         #[command(flatten)]
         place: Place,
     },
-    /// Endorse a chip, once you know who holds its machine and trust them not to tamper with it
+    /// Endorse logged chips, once you know who holds their machines and trust them not to tamper with them
     Chip {
-        /// Its id, in full
-        id: Hash,
+        /// Their ids in full, as the machines' keeper gives them to you
+        #[arg(required = true)]
+        ids: Vec<Hash>,
         #[command(flatten)]
         place: Place,
     },
@@ -97,9 +98,25 @@ pub async fn run(command: Command) -> Result<()> {
             let logged: Vec<_> = endorser.read_log().await?.0.catalog().builds().values().cloned().collect();
             let measurement = checkout.reproduce_one_of(&logged)?;
             say!("Commit {} builds to the logged measurement {measurement}.", checkout.commit);
-            endorser.add(Subject::Build(measurement)).await?;
+            endorser.add(vec![Subject::Build(measurement)]).await?;
         }
-        Command::Chip { id, place } => Endorser::open(&place)?.add(Subject::Chip(id)).await?,
+        Command::Chip { ids, place } => {
+            let mut endorser = Endorser::open(&place)?;
+            let catalog = endorser.read_log().await?.0.catalog();
+            for id in &ids {
+                let certificate = catalog.chips().get(id).with_context(|| {
+                    format!("the ledger has no chip {id}; it logs one once its aggregator has started")
+                })?;
+                let chip = certificate.verify(&catalog.trust().vendor)?;
+                say!(
+                    "Chip {} has hardware id {}, and {}.",
+                    id.short(),
+                    hex::encode(chip.hardware_id()),
+                    chip.level()
+                );
+            }
+            endorser.add(ids.into_iter().map(Subject::Chip).collect()).await?;
+        }
         Command::Withdraw { subject, home } => {
             let subject = Home::open(&home)?.withdraw(&subject)?;
             say!("You will not renew {subject}. Your endorsements of it run out within 45 days.");
@@ -162,10 +179,10 @@ impl Endorser {
     }
 
     /// The list is saved first, so if the endorsement cannot be logged now, the next renewal logs it.
-    async fn add(&mut self, subject: Subject) -> Result<()> {
-        self.home.add(subject)?;
+    async fn add(&mut self, subjects: Vec<Subject>) -> Result<()> {
+        subjects.into_iter().try_for_each(|subject| self.home.add(subject))?;
         if !self.renew().await.context("it is on your list, so `tally endorse renew` will finish this")? {
-            say!("Your endorsement of {subject} is in the ledger already.");
+            say!("Your endorsement is in the ledger already.");
         }
         Ok(())
     }

@@ -45,7 +45,10 @@ impl Survey {
                 let one_serves = |survey: &Self| groups.iter().any(|group| survey.is_ready(group.id));
                 timeout(FIRST_OFFER_WITHIN, self.wait_until(one_serves)).await.unwrap_or(Ok(()))?;
                 let (like, binary) = self.newest_serving_group().await?;
-                self.make_group(if at.is_empty() { like.addresses() } else { at.to_vec() }, weight, &binary)?
+                match at {
+                    [] => self.make_group(like.addresses(), weight, &binary, Some(like.id))?,
+                    _ => self.make_group(at.to_vec(), weight, &binary, None)?,
+                }
             }
         };
         self.list_new_groups().await?;
@@ -75,7 +78,7 @@ impl Survey {
         persist(publish).await??;
         let Upgrade { new, old } = self.upgrade_to(build)?;
         for group in old.iter().skip(new.len()) {
-            self.make_group(group.addresses(), group.weight, &binary)?;
+            self.make_group(group.addresses(), group.weight, &binary, Some(group.id))?;
         }
         self.list_new_groups().await?;
         self.upgrade_to(build)
@@ -220,12 +223,18 @@ impl Survey {
     }
 
     /// Under a number that no group has ever had.
-    fn make_group(&self, at: Vec<String>, weight: Weight, binary: &[u8]) -> Result<GroupId> {
+    fn make_group(
+        &self,
+        at: Vec<String>,
+        weight: Weight,
+        binary: &[u8],
+        beside: Option<GroupId>,
+    ) -> Result<GroupId> {
         let mut editing = Editing::begin(&self.deployment)?;
         let listed = self.directory.added.keys().chain(&self.directory.drained).copied();
         let last = addresses(&editing.topology).into_keys().chain(listed).max().map_or(0, |last| last.0);
         let id = GroupId(last.checked_add(1).context("no number is left for another group")?);
-        editing.add_group(id, weight, &at, binary).map(|()| id)
+        editing.add_group(id, weight, &at, binary, beside).map(|()| id)
     }
 
     async fn list_new_groups(&mut self) -> Result<()> {

@@ -27,44 +27,55 @@ pub(crate) struct ChipMaker {
     pub trial_endorsers: Vec<Signer>,
 }
 
+/// A chip, and the endorsements that its aggregator shows to its peers. There may be none yet.
+pub(crate) struct EndorsedChip {
+    pub chip: Chip,
+    pub endorsements: Vec<Endorsement>,
+}
+
 impl ChipMaker {
     pub fn of(deployment: &Deployment) -> Result<Self> {
         let (vendor, trust) = (deployment.vendor()?, deployment.trust()?);
         Ok(Self { vendor, trust, trial_endorsers: deployment.trial_endorsers()? })
     }
 
-    /// Makes a chip, and writes the two files that it hands to the aggregator.
-    pub fn install(&self, folder: &MachineFolder, host: HostConfig) -> Result<chip::Config> {
-        let (chip, chip_endorsements) = self.make();
+    /// A new chip, with any trial endorsers' word for it.
+    pub fn make(&self) -> EndorsedChip {
+        let (chip, today) = (self.vendor.make_chip(), Slot::at(real_ms() / 1000).day());
+        let subject = Subject::Chip(chip_id(chip.certificate()));
+        let quorum = self.trial_endorsers.iter().take(self.trust.chip_endorsers.quorum);
+        let endorsements =
+            quorum.map(|signer| signer.endorse(&self.trust, [subject].into(), today)).collect();
+        EndorsedChip { chip, endorsements }
+    }
+}
+
+impl EndorsedChip {
+    /// Writes the two files that the chip hands to the aggregator, and returns its own configuration.
+    pub fn install(self, folder: &MachineFolder, trust: &Trust, host: HostConfig) -> Result<chip::Config> {
         let config = chip::Config {
-            chip,
+            chip: self.chip,
             binary: Binaries::beside("tally").aggregator,
             trust: "aggregator-trust.bin".into(),
             host: "aggregator-host.json".into(),
         };
-        let host = HostConfig { chip_endorsements, ..host };
-        write(&folder.path().join(&config.trust), SECRET, encode(&self.trust))?;
+        let host = HostConfig { chip_endorsements: self.endorsements, ..host };
+        write(&folder.path().join(&config.trust), SECRET, encode(trust))?;
         write(&folder.path().join(&config.host), SECRET, serde_json::to_vec_pretty(&host)?)?;
         Ok(config)
-    }
-
-    /// A chip, and any trial endorsers' word for it.
-    pub fn make(&self) -> (Chip, Vec<Endorsement>) {
-        let (chip, today) = (self.vendor.make_chip(), Slot::at(real_ms() / 1000).day());
-        let subject = Subject::Chip(chip_id(chip.certificate()));
-        let endorse = |signer: &Signer| signer.endorse(&self.trust, [subject].into(), today);
-        let endorsements =
-            self.trial_endorsers.iter().take(self.trust.chip_endorsers.quorum).map(endorse).collect();
-        (chip, endorsements)
     }
 }
 
 impl MachineFolder {
     /// The chip of this machine's aggregator, and the endorsements that it shows.
     pub fn chip_evidence(&self) -> Result<ChipEvidence> {
-        let config: chip::Config = read_toml(&self.config(Role::Aggregator))?;
-        let endorsements = self.aggregator_host()?.1.chip_endorsements;
-        Ok(ChipEvidence { certificate: config.chip.certificate().clone(), endorsements })
+        let EndorsedChip { chip, endorsements } = self.chip()?;
+        Ok(ChipEvidence { certificate: chip.certificate().clone(), endorsements })
+    }
+
+    pub(crate) fn chip(&self) -> Result<EndorsedChip> {
+        let chip = read_toml::<chip::Config>(&self.config(Role::Aggregator))?.chip;
+        Ok(EndorsedChip { chip, endorsements: self.aggregator_host()?.1.chip_endorsements })
     }
 
     /// Takes effect when the aggregator next starts.
@@ -98,7 +109,7 @@ pub fn admit_chip(machine: &MachineFolder, catalog: &Catalog) -> Result<Hash> {
     let evidence =
         ChipEvidence { certificate, endorsements: newest.into_values().filter_map(signed).collect() };
     let advice = || match catalog.chips().contains_key(&id) {
-        true => format!("ask the endorsers to run `tally endorse --chip {id}`, and then try again"),
+        true => format!("ask the endorsers to run `tally endorse chip {id}`, and then try again"),
         false => "start the machine, so that the ledger logs its chip, and then try again".to_owned(),
     };
     evidence.require_endorsed(catalog.trust()).map_err(|why| anyhow::anyhow!("{why}; {}", advice()))?;

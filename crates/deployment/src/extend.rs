@@ -12,7 +12,7 @@ use transport::{MOVES_FILE, Party};
 
 use crate::{
     AggregatorPort, Deployment, Machine, MachineFolder, Node, Options, Role, Service, Topology,
-    chips::ChipMaker,
+    chips::{ChipMaker, EndorsedChip},
     files::{PROGRAM, SECRET, write, write_toml},
     folder::TOPOLOGY,
     moves::Moves,
@@ -33,26 +33,35 @@ impl<'a> Editing<'a> {
         Ok(Self { deployment, topology: deployment.topology()?, _lock: lock })
     }
 
-    /// Makes a machine of `group` at each of `addresses`, on ports above any in use there. Each gets a new chip and
-    /// its own copy of `binary`.
+    /// Makes a machine of `group` at each of `addresses`, on ports above any in use there. Each gets its own copy of
+    /// `binary`. It gets a new chip, unless it runs `beside` another group's machines and so on their chips.
     pub fn add_group(
         &mut self,
         group: GroupId,
         weight: Weight,
         addresses: &[String],
         binary: &[u8],
+        beside: Option<GroupId>,
     ) -> Result<()> {
+        let is_host = |machine: &&Machine| machine.aggregator.is_some_and(|it| Some(it.group) == beside);
+        let hosts: Vec<_> = self
+            .topology
+            .machines
+            .iter()
+            .filter(is_host)
+            .map(|it| self.deployment.machine(&it.name))
+            .collect();
         let (before, build) = (self.topology.machines.len(), Some(Hash::of(binary)));
         let moves = Moves::read(self.deployment)?;
         for (number, address) in (1..).zip(addresses) {
-            let beside = || self.topology.machines.iter().filter(|machine| machine.address == *address);
+            let here = || self.topology.machines.iter().filter(|machine| machine.address == *address);
             let after = |node: Node| node.port.saturating_add(node.role.services().len() as u16);
             let usual = self.topology.machines.iter().find_map(|machine| Some(machine.aggregator?.port));
-            let port = beside().flat_map(Machine::nodes).map(after).max().or(usual).unwrap_or_default();
+            let port = here().flat_map(Machine::nodes).map(after).max().or(usual).unwrap_or_default();
             let mut machine = Machine {
                 name: format!("aggregator-{group}-{number}"),
                 address: address.clone(),
-                listen: beside().find_map(|machine| machine.listen.clone()),
+                listen: here().find_map(|machine| machine.listen.clone()),
                 aggregator: Some(AggregatorPort { group, port }),
                 build,
                 ..Machine::default()
@@ -64,7 +73,11 @@ impl<'a> Editing<'a> {
         }
         self.topology.weights.insert(group, weight);
         self.topology.check()?;
-        self.topology.machines[before..].iter().try_for_each(|machine| self.write_folder(machine, binary))?;
+        let maker = ChipMaker::of(self.deployment)?;
+        for (place, machine) in self.topology.machines[before..].iter().enumerate() {
+            let chip = hosts.get(place).map_or_else(|| Ok(maker.make()), MachineFolder::chip)?;
+            self.write_folder(machine, binary, chip)?;
+        }
         // Commit point. Folders that the topology does not name have never run, and are made again.
         self.save()
     }
@@ -93,7 +106,7 @@ impl<'a> Editing<'a> {
         host::replace_file(self.deployment.path().join(TOPOLOGY), text.as_bytes())
     }
 
-    fn write_folder(&self, machine: &Machine, binary: &[u8]) -> Result<()> {
+    fn write_folder(&self, machine: &Machine, binary: &[u8], chip: EndorsedChip) -> Result<()> {
         let (deployment, nodes) = (self.deployment, self.topology.nodes());
         let (folder, node) = (deployment.machine(&machine.name), &machine.nodes()[0]);
         if folder.path().exists() && !folder.data(Role::Aggregator).exists() {
@@ -120,7 +133,7 @@ impl<'a> Editing<'a> {
             checkpoint_every_bytes: Options::default().checkpoint_every_bytes,
             outage_after_ms: Options::default().outage_after_ms,
         };
-        let chip = ChipMaker::of(deployment)?.install(&folder, host)?;
+        let chip = chip.install(&folder, &deployment.trust()?, host)?;
         write_toml(&folder.config(node.role), &chip)?;
         write_toml(&folder.description(), machine)?;
         write(&folder.path().join(MOVES_FILE), SECRET, Moves::read(deployment)?.text())?;

@@ -286,7 +286,7 @@ impl<'a> Writer<'a, '_> {
             trust: trust.clone(),
             trial_endorsers: trial_endorsers.signers(),
         };
-        maker.install(folder, host)
+        maker.make().install(folder, trust, host)
     }
 
     fn front(

@@ -5,7 +5,12 @@ use std::{fs, path::PathBuf};
 use anyhow::{Context, Result};
 use host::real_ms;
 
-use crate::{Deployment, Role, chips::ChipMaker, files::write_toml, read_toml};
+use crate::{
+    Deployment, Role,
+    chips::{ChipMaker, EndorsedChip},
+    files::write_toml,
+    read_toml,
+};
 
 /// Gives the machine `name` a new chip, and its replicas empty disks. It keeps its name and address, so no other
 /// machine's files change. The old chip, and whatever data is here, go to the folder that is returned.
@@ -24,7 +29,7 @@ pub fn replace_machine(deployment: &Deployment, name: &str) -> Result<PathBuf> {
             keep(machine.data(role))?;
         }
         if role == Role::Aggregator {
-            let (chip, endorsements) = maker.make();
+            let EndorsedChip { chip, endorsements } = maker.make();
             let config = chip::Config { chip, ..read_toml(&machine.config(role))? };
             keep(machine.config(role))?;
             write_toml(&machine.config(role), &config)?;
