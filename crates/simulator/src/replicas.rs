@@ -35,6 +35,8 @@ struct Seen {
     notes_sent: u64,
     /// Every receipt that must still be honoured.
     receipts: Vec<Receipt>,
+    /// How often the group has reported a loss, and so voided its receipts.
+    losses: u32,
     /// When each receipt came.
     receipt_times: Vec<Duration>,
     writes_are_held: bool,
@@ -46,6 +48,12 @@ struct Seen {
     statuses: Vec<Option<Status>>,
     /// By machine: its state after a barrier. A process fills in its own whenever it is missing.
     states: Vec<Option<Notebook>>,
+}
+
+/// The receipts that had been given by some moment. They are void if a loss is reported later.
+struct Owed {
+    receipts: Vec<Receipt>,
+    losses: u32,
 }
 
 /// Plays a few rounds of faults.
@@ -92,7 +100,7 @@ impl Group {
             tls_server,
             checkpoint_every_bytes: self.checkpoint_every_bytes,
         };
-        let (receipts_at_start, stop) = (self.seen.borrow().receipts.clone(), host::shutdown_signal());
+        let (receipts_at_start, stop) = (self.owed(), host::shutdown_signal());
         self.seen.borrow_mut().statuses[me] = None;
         let replica = Replica::start(config, transport::listen(&address(me)).await?, ()).await?;
         tokio::select! {
@@ -103,6 +111,11 @@ impl Group {
         }
         replica.hand_over().await;
         Ok(())
+    }
+
+    fn owed(&self) -> Owed {
+        let seen = self.seen.borrow();
+        Owed { receipts: seen.receipts.clone(), losses: seen.losses }
     }
 
     async fn write(&self, replica: &Replica<Notebook>) {
@@ -123,10 +136,12 @@ impl Group {
         }
     }
 
-    async fn read(&self, replica: &Replica<Notebook>, me: usize, receipts_at_start: Vec<Receipt>) {
+    async fn read(&self, replica: &Replica<Notebook>, me: usize, receipts_at_start: Owed) {
         let mut receipts_at_start = Some(receipts_at_start);
-        let demand = |notebook: &Notebook, receipts: &[Receipt], when: &str| {
-            if let (Err(error), false) = (notebook.check(receipts), self.seen.borrow().majority_is_lost) {
+        let demand = |notebook: &Notebook, owed: Owed, when: &str| {
+            let seen = self.seen.borrow();
+            let is_void = seen.majority_is_lost || seen.losses != owed.losses;
+            if let (Err(error), false) = (notebook.check(&owed.receipts), is_void) {
                 conclude(Err(error.context(format!("{}, {when}", name(me)))));
             }
         };
@@ -137,16 +152,17 @@ impl Group {
             self.seen.borrow_mut().statuses[me] = Some(status);
             if receipts_at_start.is_some()
                 && let Ok(notebook) = replica.read(Notebook::clone)
+                && let Some(owed) = receipts_at_start.take()
             {
-                demand(&notebook, &receipts_at_start.take().unwrap_or_default(), "at its first read");
+                demand(&notebook, owed, "at its first read");
             }
             if is_asked || rand::random_ratio(1, 40) {
-                let receipts = self.seen.borrow().receipts.clone();
+                let owed = self.owed();
                 let Ok(Ok(())) = tokio::time::timeout(20 * LOOK_EVERY, replica.barrier()).await else {
                     continue;
                 };
                 let Ok(notebook) = replica.read(Notebook::clone) else { continue };
-                demand(&notebook, &receipts, "after a barrier");
+                demand(&notebook, owed, "after a barrier");
                 if is_asked {
                     self.seen.borrow_mut().states[me] = Some(notebook);
                 }
@@ -211,6 +227,7 @@ impl System for Rc<Group> {
             ensure!(!reports_a_loss, "a loss was reported, although most disks were intact");
         } else if reports_a_loss {
             seen.receipts.clear();
+            seen.losses += 1;
         }
         Ok(())
     }

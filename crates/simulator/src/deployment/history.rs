@@ -2,7 +2,7 @@
 
 use std::{fs, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use checker::history::{Event, Fault, Undone, read};
 
 use crate::faults::{Peers, Record};
@@ -12,8 +12,8 @@ pub fn judge(path: &str, faults: &[Record], began: Duration) -> Result<()> {
     let history = fs::read(path).context("the fleet left no history")?;
     let mut events = read(&history[..]);
     let start = events.next();
-    let faults = faults.iter().flat_map(|fault| events_of(fault, began)).map(Ok);
-    let judgement = checker::judge(start.into_iter().chain(faults).chain(events))?;
+    let struck = faults.iter().flat_map(|fault| events_of(fault, began)).map(Ok);
+    let judgement = checker::judge(start.into_iter().chain(struck).chain(events))?;
     eprintln!("{judgement}");
     let findings = judgement.promises.iter().flat_map(|promise| &promise.checks);
     let mut broken = findings.filter(|finding| finding.violations > 0).map(|finding| {
@@ -24,7 +24,13 @@ pub fn judge(path: &str, faults: &[Record], began: Duration) -> Result<()> {
             finding.examples.first().map_or("", |it| it)
         )
     });
-    ensure!(judgement.ok(), "{}", broken.next().unwrap_or_else(|| judgement.gaps.join("; ")));
+    if let Some(broken) = broken.next() {
+        bail!(broken);
+    }
+    // A lost majority can take every slot of so short a run. The judge has checked each excuse, but had nothing to count.
+    let may_show_little = faults.iter().any(|fault| fault.majority_lost.is_some());
+    let is_excused = |gap: &String| may_show_little && gap.starts_with("the run had no case");
+    ensure!(judgement.gaps.iter().all(is_excused), "{}", judgement.gaps.join("; "));
     Ok(())
 }
 

@@ -231,7 +231,13 @@ impl Faults<'_> {
             }
             _ => ("wipe-disk", "gets an empty disk".to_owned(), Image::empty()),
         };
+        // Until the round is over, we cannot tell whether a majority that was lost in it has caught up again.
+        let peers = Some(host.server.peers);
+        let adds_to_a_loss =
+            self.records.iter().any(|record| record.undone.is_none() && record.majority_lost == peers);
         self.record(action, &[victim], &what);
+        self.records.last_mut().expect("it was just recorded").majority_lost =
+            peers.filter(|_| adds_to_a_loss);
         self.hosts[victim].may_find_damage |= fault == Fault::DamagedDisk;
         kernel().stop(machine, Stop::Kill);
         kernel().restore(machine, &data, &image);
