@@ -63,4 +63,5 @@ up one such situation, and leave only the details to the seed.
 | A cold start overlooks invited machines; it overlooks pending members | 17, 152 |
 
 A witness that never syncs its rename survived 60 seeds of the deployment: the other witnesses cover for it, so no client sees harm. That is why a
-seed also fails if an idle server leaves anything unsynced, or if a replica finds damage that no fault caused.
+seed also fails if a server leaves a file unsynced for good, or if a replica finds damage that no fault caused. An issuer that never syncs
+the name of its register was like it: the judge caught that in one campaign, and missed it in the next.

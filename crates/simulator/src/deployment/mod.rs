@@ -29,8 +29,8 @@ const CLOCK: &str = "/proc/self/cwd/clock.json";
 /// The servers have this long to start, and the fleet to log its jobs, before the load begins.
 const SET_UP_S: u64 = 8;
 
-/// By this long before the load, the set-up is over and the servers are idle.
-const JUST_BEFORE: Duration = Duration::from_secs(1);
+/// No fault begins this soon in the load, by when every role has written something.
+const WARM_UP: Duration = Duration::from_secs(1);
 
 /// No fault begins this close to the end of the load, so that receipts can be seen to resume.
 const CALM: Duration = Duration::from_secs(8);
@@ -57,9 +57,8 @@ pub fn play(only_round: Option<Round>, random: &mut Random) -> Result<String> {
 
     let mut faults = Faults::start(&cluster, only_round, random)?;
     let until_start = began.saturating_sub(kernel().now);
-    sleep(until_start.saturating_sub(JUST_BEFORE));
-    faults.demand_that_disks_are_synced()?;
-    sleep(JUST_BEFORE);
+    sleep(until_start + WARM_UP);
+    faults.demand_that_files_get_synced()?;
     while kernel().now < calm && report.borrow().is_none() {
         faults.play_round(calm)?;
     }

@@ -8,7 +8,7 @@ mod aim;
 mod kinds;
 mod rounds;
 
-use std::{fmt, path::PathBuf, rc::Rc, thread::sleep, time::Duration};
+use std::{collections::BTreeSet, fmt, path::PathBuf, rc::Rc, thread::sleep, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use rand::{
@@ -26,7 +26,7 @@ use crate::{
 /// How soon after a round every server must be serving again.
 const RECOVERS_WITHIN: Duration = Duration::from_secs(20);
 
-/// How soon an idle system must have synced all that it wrote.
+/// How soon a healthy server must have synced what it wrote.
 const SYNCED_WITHIN: Duration = Duration::from_secs(3);
 
 /// A replica logs this when it finds its disk damaged, and goes on as if it were empty.
@@ -195,16 +195,17 @@ impl<'a> Faults<'a> {
         }
     }
 
-    /// Waits until each server in turn has been seen with all its data synced. What stays unsynced while nothing
-    /// happens would be lost by a power cut at any time, even if this run's faults do not show what harm that does.
-    pub fn demand_that_disks_are_synced(&self) -> Result<()> {
-        let deadline = kernel().now + SYNCED_WITHIN;
-        for Host { server, .. } in &self.hosts {
-            let unsynced = || kernel().find_unsynced(&server.data);
-            while let Some(path) = unsynced() {
-                ensure!(kernel().now < deadline, "{} never syncs {}", server.name, path.display());
-                sleep(Duration::from_millis(1));
-            }
+    /// Waits until each file that is unsynced now has been synced or removed. One that never is would be lost by a power
+    /// cut at any later time, even if this run's faults do not show what harm that does.
+    pub fn demand_that_files_get_synced(&self) -> Result<()> {
+        let unsynced = || -> BTreeSet<_> {
+            self.hosts.iter().flat_map(|host| kernel().unsynced_under(&host.server.data)).collect()
+        };
+        let (mut left, deadline) = (unsynced(), kernel().now + SYNCED_WITHIN);
+        while let Some(path) = left.first() {
+            ensure!(kernel().now < deadline, "{} is never synced", path.display());
+            sleep(Duration::from_millis(1));
+            left = &left & &unsynced();
         }
         Ok(())
     }

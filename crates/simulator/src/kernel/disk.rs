@@ -121,23 +121,17 @@ impl Inodes {
         }
     }
 
-    pub fn find_unsynced(&self, id: InodeId, path: &Path) -> Option<PathBuf> {
-        let is_unsynced = match &self.0[id].kind {
-            Kind::File(file) => !file.unsynced_pages.is_empty(),
-            // A file that was removed and comes back does no harm.
-            Kind::Folder(folder)
-                if folder.entries.iter().any(|(name, id)| folder.durable.get(name) != Some(id)) =>
-            {
-                true
-            }
+    /// Adds each path, from `path` down, whose bytes or name a power cut could lose.
+    pub fn find_unsynced(&self, id: InodeId, path: &Path, found: &mut BTreeSet<PathBuf>) {
+        match &self.0[id].kind {
+            Kind::File(file) => found.extend((!file.unsynced_pages.is_empty()).then(|| path.to_owned())),
             Kind::Folder(folder) => {
-                return folder
-                    .entries
-                    .iter()
-                    .find_map(|(name, id)| self.find_unsynced(*id, &path.join(name)));
+                for (name, id) in &folder.entries {
+                    found.extend((folder.durable.get(name) != Some(id)).then(|| path.join(name)));
+                    self.find_unsynced(*id, &path.join(name), found);
+                }
             }
-        };
-        is_unsynced.then(|| path.to_owned())
+        }
     }
 
     pub fn image_of(&self, id: InodeId) -> Image {

@@ -1,6 +1,7 @@
 //! The file system's calls. All machines share one tree, in which each has a folder on its own disk.
 
 use std::{
+    collections::BTreeSet,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -103,10 +104,13 @@ impl Kernel {
         inode.map_or(Image::empty(), |inode| self.inodes.image_of(inode))
     }
 
-    /// A file or folder under `path` that a power cut could change, if there is one.
-    pub fn find_unsynced(&mut self, path: &Path) -> Option<PathBuf> {
-        let inode = self.find(AT_FDCWD, &path.to_string_lossy()).ok()?;
-        self.inodes.find_unsynced(inode, path)
+    /// The paths under `folder` whose bytes or names a power cut could lose.
+    pub fn unsynced_under(&mut self, folder: &Path) -> BTreeSet<PathBuf> {
+        let mut found = BTreeSet::new();
+        if let Ok(inode) = self.find(AT_FDCWD, &folder.to_string_lossy()) {
+            self.inodes.find_unsynced(inode, folder, &mut found);
+        }
+        found
     }
 
     /// Replaces what is at `path` with a durable copy of `image`, on the disk of `machine`.
