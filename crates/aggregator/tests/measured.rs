@@ -11,7 +11,7 @@ const LIBRARIES: &str = "aws-lc-rs axum base64 bytes chacha20 futures-util hashb
 
 /// Where `unsafe` is allowed: starting a process, the issuer's calls to AWS-LC, the processor's vector instructions,
 /// the assembly that hides masks from the optimiser and marks secrets for the taint check,
-/// and tests that stand in for the kernel's syncs, the random generator or the allocator.
+/// and tests that stand in for the kernel or its syncs, the random generator or the allocator.
 const UNSAFE: &[&str] = &[
     "chip/src/launch.rs",
     "constant-time/src",
@@ -19,6 +19,7 @@ const UNSAFE: &[&str] = &[
     "issuer/src/rsa.rs",
     "x25519-batch/src/vector",
     "power-cut/src/intercept.rs",
+    "simulator/src/kernel",
     "cli/tests/attacks/randomness.rs",
     "phone/tests/timing.rs",
 ];
