@@ -3,7 +3,7 @@
 //! A call that records checks its row against the schema and puts it in the queue. It does no I/O and cannot fail, so
 //! an app can make it from any thread. What goes wrong is counted instead.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::atomic::Ordering::Relaxed};
 
 use phone::{Change, ColumnError, Columns, Event, WARNINGS, Warning, WarningId};
 
@@ -104,7 +104,7 @@ impl Tally {
 
 impl Tally {
     fn record(&self, table: &str, columns: HashMap<String, Value>) -> WarningId {
-        let (id, given) = (WarningId::random(), to_pairs(columns));
+        let (id, given) = (WarningId(self.next_id.fetch_add(1, Relaxed)), to_pairs(columns));
         self.enqueue(&format!("a row of {table}"), |description| {
             let columns = self.schema.check_event(table, &given, description)?;
             let event =

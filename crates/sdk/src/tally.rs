@@ -1,11 +1,11 @@
 //! The one object that an app holds: opening it, and the user's choices.
 
 use std::{
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, atomic::AtomicU64},
     time::Duration,
 };
 
-use phone::{Config, Phone, Schema};
+use phone::{Config, Phone, Schema, WarningId};
 
 use crate::{Deployment, Https, TallyError, Upload, folder::Folder, history, queue::Queue, store::Store};
 
@@ -23,6 +23,10 @@ pub struct Tally {
     pub(crate) https: Mutex<Arc<dyn Https>>,
     pub(crate) folder: Folder,
     pub(crate) schema: Schema,
+    /// The id of the next event. Ids count up from a number that is drawn when the folder is opened, so that recording
+    /// never uses the random generator. Its first use in a process takes tens of milliseconds, and if a warning could
+    /// pay for that, the check-in of a phone that had seen one would be that much quicker (P7).
+    pub(crate) next_id: AtomicU64,
 }
 
 #[uniffi::export]
@@ -49,7 +53,8 @@ impl Tally {
             // The app may have been killed in the middle of opting out.
             history::wipe(&folder)?;
         }
-        Ok(Self { store: Store::open(phone)?, config, https: https.into(), folder, schema })
+        let next_id = WarningId::random().0.into();
+        Ok(Self { store: Store::open(phone)?, config, https: https.into(), folder, schema, next_id })
     }
 
     /// Says whether this phone may report the domains of links, such as `example.com`. Ask the user first. While it is

@@ -1,6 +1,7 @@
 """The operator with a stopwatch, against the real SDK and relay. `crates/cli/tests/commands/sdk.rs` runs it.
 
-Half of the phones have no warnings, and half have 1,000. Each fetches tokens, checks in, loses its receipt, sends the
+Half of the phones have no warnings. The other half have recorded 1,000, and record another before each task and during
+each request, as if the operator had sent them a link. Each fetches tokens, checks in, loses its receipt, sends the
 upload again and updates its model. Every pause that the phone makes, before a request or before it returns to the app, is
 compared between the two halves. Network time is left out, since it could only hide a difference.
 
@@ -34,12 +35,15 @@ class Stopwatch:
 
     def __init__(self):
         self.pauses, self.task, self.since = {}, "open", time.perf_counter()
+        # What happens to the phone while the stopwatch is not running.
+        self.meanwhile = lambda: None
 
     def note(self, event):
         self.pauses.setdefault(f"{self.task}: {event}", time.perf_counter() - self.since)
         self.since = time.perf_counter()
 
     def run(self, task, call):
+        self.meanwhile()
         self.task, self.since = task, time.perf_counter()
         result = call()
         self.note("returns")
@@ -57,6 +61,7 @@ class Watched(Https):
                 raise ConnectionResetError
             return self.server.send(request)
         finally:
+            self.stopwatch.meanwhile()
             self.stopwatch.since = time.perf_counter()
 
 
@@ -83,22 +88,33 @@ def prepared():
     return [quiet, warned]
 
 
-def live_a_day(template, credential):
+def live_a_day(template, is_warned, credential):
     """Returns the phone's pauses, the sizes of its files, and whether its upload told a job anything."""
     with tempfile.TemporaryDirectory() as folder:
         shutil.copytree(template, folder, dirs_exist_ok=True)
         watch = Stopwatch()
         relay = Watched(tally_sdk.https(DEPLOYMENT), watch)
         issuer = Watched(tally_sdk.issuer(DEPLOYMENT, lambda: credential), watch)
-        tally = watch.run("open", lambda: Events(folder, DEPLOYMENT, relay)).tally
+        events = watch.run("open", lambda: Events(folder, DEPLOYMENT, relay))
+        tally = events.tally
+
+        def meanwhile():
+            if is_warned:
+                warn(events)
+            # Both halves use the bindings last, so that the processor's caches are as warm for one as for the other.
+            tally.recording_errors()
+
+        watch.meanwhile = meanwhile
         assert until_done(lambda: watch.run("tokens", lambda: tally.fetch_tokens(issuer))) == "stocked"
         relay.loses_receipts = True
         while watch.run("check-in", tally.check_in).code != "unanswered":
             pass
+        tally.flush()
         sizes = {file.name: file.stat().st_size for file in Path(folder).iterdir() if file.name != "checkpoint"}
         relay.loses_receipts = False
         assert until_done(lambda: watch.run("retry", tally.check_in)) == "saved"
         watch.run("model", tally.update_model)
+        tally.flush()
         return watch.pauses, sizes, any(job.counts for job in tally.history()[0].jobs)
 
 
@@ -113,8 +129,10 @@ def main():
     templates = prepared()
     kinds = [number % 2 for number in range(len(CREDENTIALS))]
     random.shuffle(kinds)
-    with get_context("spawn").Pool(12) as pool:
-        days = pool.starmap(live_a_day, [(templates[kind], it) for kind, it in zip(kinds, CREDENTIALS)], chunksize=1)
+    # Each phone has a new process, so that work which a process does only once is timed too.
+    with get_context("spawn").Pool(12, maxtasksperchild=1) as pool:
+        phones = [(templates[kind], kind == 1, credential) for kind, credential in zip(kinds, CREDENTIALS)]
+        days = pool.starmap(live_a_day, phones, chunksize=1)
     pauses = defaultdict(lambda: ([], []))
     for kind, (day, _, _) in zip(kinds, days):
         for event, pause in day.items():
