@@ -102,6 +102,7 @@ def life(seed, phone_class=Recorded, meter_class=Meter):
             serial=day,
             slots=range(24 * day, 24 * day + 24),
             builds=[],
+            endorsements=[],
             keys={},
             jobs=ids,
             models=[],

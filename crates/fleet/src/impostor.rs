@@ -12,7 +12,7 @@ use http::{Method, Request, Response, StatusCode};
 use http_body_util::Full;
 use hyper::service::service_fn;
 use protocol::{
-    Build, CheckedOffer, Entry, Hash, Key, KeyTerms, Offer, ProvenEntry, UploadSecret, View, encode,
+    Build, CheckedOffer, Entry, GroupId, Hash, Key, KeyTerms, Offer, ProvenEntry, UploadSecret, View, encode,
 };
 use rustls::crypto::aws_lc_rs::default_provider;
 use serde::de::DeserializeOwned;
@@ -20,7 +20,7 @@ use tlog::{Checkpoint, Signer};
 use tokio::task::JoinHandle;
 use transport::{Limits, RequestBody, read_body};
 
-use crate::{https::Call, world::World};
+use crate::{https::Call, prepare::persist, world::World};
 
 /// What an impostor tells phones.
 #[derive(Clone, Copy)]
@@ -31,6 +31,8 @@ pub enum Lie {
     Fork,
     /// The true checkpoint, with an offer of another binary's key that is not in it.
     UnloggedBuild,
+    /// The true ledger, in which he has logged another binary, its key and an offer of it. No endorser has signed for it.
+    UnendorsedBuild,
 }
 
 /// Answers a share of phones' attempts until it is dropped.
@@ -45,6 +47,8 @@ struct Liar {
     lie: Lie,
     log: Signer,
     chip: Chip,
+    /// The id of the offer that he has really logged, if he has.
+    logged_offer: Option<Hash>,
 }
 
 impl Impostor {
@@ -56,7 +60,11 @@ impl Impostor {
         let log = Signer::log(world.trust.ledger.log.name(), ledger.log_seed.bytes());
         let chip = config_of::<chip::Config>(&world.deployment, Role::Aggregator)?.chip;
 
-        let liar = Arc::new(Liar { world: world.clone(), lie, log, chip });
+        let mut liar = Liar { world: world.clone(), lie, log, chip, logged_offer: None };
+        if let Lie::UnendorsedBuild = lie {
+            liar.logged_offer = Some(persist("log an unendorsed build", || liar.log_forgery()).await?);
+        }
+        let liar = Arc::new(liar);
         let service = service_fn(move |request| {
             let liar = liar.clone();
             async move {
@@ -111,12 +119,14 @@ impl Liar {
         let true_offer = mirror.proven(&offer.id(), &tree, size)?;
         let mut forged = match self.lie {
             Lie::Stale(_) => Vec::new(),
+            Lie::UnendorsedBuild => vec![mirror.proven(&self.logged_offer?, &tree, size)?],
             // With no proof of their own, they borrow one.
-            Lie::UnloggedBuild => {
-                self.forge(offer).map(|entry| ProvenEntry { entry, ..true_offer.clone() }).into()
-            }
+            Lie::UnloggedBuild => self
+                .forge(offer)
+                .map(|entry| ProvenEntry { entry: encode(&entry).into(), ..true_offer.clone() })
+                .into(),
             Lie::Fork => {
-                let (entries, first) = (self.forge(offer), size);
+                let (entries, first) = (self.forge(offer).map(|entry| Bytes::from(encode(&entry))), size);
                 entries.iter().for_each(|entry| tree.push(Hash::leaf(entry)));
                 size = tree.size();
                 checkpoint =
@@ -137,14 +147,27 @@ impl Liar {
         })
     }
 
+    /// Logs the forgery, and the true offer again behind it, so that honest fronts never show his. Returns its id.
+    async fn log_forgery(&self) -> Result<Hash> {
+        let offer =
+            self.world.mirror.borrow().as_it_was(Duration::ZERO).context("there is no offer")?.1.clone();
+        let [build, key, forged] = self.forge(&offer);
+        let (id, again) =
+            (forged.id(), Offer { serial: u64::MAX - offer.offer().serial, ..offer.offer().clone() });
+        self.world.deployment.ledger()?.append(&[build, key, forged, Entry::Offer(again)]).await?;
+        Ok(id)
+    }
+
     /// Another binary, a key that a genuine chip says it holds, and last an offer of that key alone.
-    fn forge(&self, offer: &CheckedOffer) -> [Bytes; 3] {
+    /// The offer has no jobs, so that no release waits for that key.
+    fn forge(&self, offer: &CheckedOffer) -> [Entry; 3] {
         let measurement = Hash::of(b"an aggregator that keeps what it is sent");
         let build = Entry::Build(Build { measurement, commit: "unknown".into(), compilers: Vec::new() });
         let secret = UploadSecret::new(&measurement.0);
         let terms = KeyTerms {
             public: secret.public(),
             ml_kem: secret.ml_kem(),
+            group: GroupId(u32::MAX),
             readers: [measurement].into(),
             ..KeyTerms::clone(&offer.keys()[0])
         };
@@ -154,9 +177,10 @@ impl Liar {
         let offer = Entry::Offer(Offer {
             builds: vec![build.id()],
             keys: vec![key.id().into()],
+            jobs: Vec::new(),
             ..offer.offer().clone()
         });
-        [build, key, offer].map(|entry| encode(&entry).into())
+        [build, key, offer]
     }
 }
 

@@ -122,9 +122,9 @@ pub async fn play(
 
 fn start_publishing(world: &Arc<World>, jobs: &Jobs, busy: &TaskTracker, tasks: &mut JoinSet<Result<()>>) {
     let builds = world.workload.publish.iter().filter(|publish| publish.kind == PublishKind::Aggregator);
-    let (logged, unlogged): (Vec<_>, Vec<_>) = builds.partition(|build| build.logged);
-    for build in unlogged {
-        tasks.spawn(publish::unlogged_build(world.clone(), build.at_s));
+    let (honest, rogue): (Vec<_>, Vec<_>) = builds.partition(|build| build.logged && build.endorsed);
+    for build in rogue {
+        tasks.spawn(publish::rogue_build(world.clone(), build.at_s, build.logged));
     }
     if !world.share.leads() {
         return;
@@ -135,7 +135,7 @@ fn start_publishing(world: &Arc<World>, jobs: &Jobs, busy: &TaskTracker, tasks: 
     for (version, model) in world.workload.models().filter(|(_, model)| model.logged) {
         tasks.spawn(busy.track_future(publish::model(world.clone(), version, model.at_s)));
     }
-    let times = logged.iter().map(|build| build.at_s).collect();
+    let times = honest.iter().map(|build| build.at_s).collect();
     tasks.spawn(busy.track_future(publish::builds(world.clone(), times)));
 }
 

@@ -20,8 +20,8 @@ use crate::{
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const TIMEOUT: Duration = Duration::from_secs(5);
 
-const UNLOGGED_BUILD_SHARE: f64 = 0.1;
-const UNLOGGED_BUILD_ANSWERS_FOR: Duration = Duration::from_secs(5);
+const ROGUE_BUILD_SHARE: f64 = 0.1;
+const ROGUE_BUILD_ANSWERS_FOR: Duration = Duration::from_secs(5);
 
 /// The files of the model numbered `version`. Simulated phones hash them, but draw their warnings from the workload.
 pub fn model_files(version: u64) -> BTreeMap<String, Vec<u8>> {
@@ -90,10 +90,11 @@ async fn upgrade(world: &World, binary: &mut Option<Bytes>) -> Result<()> {
     survey.apply_now().await.map(drop)
 }
 
-/// From `at_s`, has a build that was never logged answer some attempts.
-pub async fn unlogged_build(world: Arc<World>, at_s: f64) -> Result<()> {
+/// From `at_s`, has a build that nobody has endorsed answer some attempts.
+pub async fn rogue_build(world: Arc<World>, at_s: f64, is_logged: bool) -> Result<()> {
     world.timeline.until(at_s).await;
-    let _impostor = Impostor::start(&world, Lie::UnloggedBuild, UNLOGGED_BUILD_SHARE).await?;
-    sleep(UNLOGGED_BUILD_ANSWERS_FOR).await;
+    let lie = if is_logged { Lie::UnendorsedBuild } else { Lie::UnloggedBuild };
+    let _impostor = Impostor::start(&world, lie, ROGUE_BUILD_SHARE).await?;
+    sleep(ROGUE_BUILD_ANSWERS_FOR).await;
     Ok(())
 }

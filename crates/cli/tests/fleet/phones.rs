@@ -152,6 +152,7 @@ fn phones_refuse_what_the_witnessed_ledger_does_not_hold() {
               {{ at_s = 0, kind = "model", adopt = 0.5, adopt_h = 1 }},
               {{ at_s = 1, kind = "model", adopt = 0.3, adopt_h = 0, logged = false }},
               {{ at_s = 0, kind = "aggregator", logged = false }},
+              {{ at_s = 4, kind = "aggregator", endorsed = false }},
             ]
             fault = [
               {{ at_s = 2, action = "fork-view", role = "ledger", for_s = 4, share = 0.3 }},
@@ -163,6 +164,7 @@ fn phones_refuse_what_the_witnessed_ledger_does_not_hold() {
     );
     assert_eq!(run.victims().len(), 2);
     assert!(run.count("/failed_attempts/not-logged") > 0, "the unlogged build was never offered");
+    assert!(run.count("/failed_attempts/unendorsed") > 0, "the unendorsed build was never offered");
     assert!(run.count("/failed_attempts/unwitnessed") + run.count("/failed_attempts/fork") > 0);
     assert!(run.count("/models/adopted") > 0 && run.count("/models/refused") > 0);
     // Only a stale view has an upload sealed for an earlier slot than one that was sealed long before it.

@@ -144,6 +144,8 @@ pub struct Publish {
     pub adopt_h: f64,
     #[serde(default = "yes")]
     pub logged: bool,
+    #[serde(default = "yes")]
+    pub endorsed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]

@@ -150,7 +150,9 @@ async fn log_offer(stage: &Stage, key: Key, build: Hash) -> Result<Offer> {
     let unused = Close { key: key.terms.public, slots: key.terms.slots, closing: Closing::Unused };
     let key = Entry::Key(key);
     let offer = Offer { builds: vec![build], keys: vec![key.id().into()], ..honest.offer().clone() };
-    let entries = [key, Entry::Close(unused), Entry::Offer(offer.clone())];
+    // The honest offer follows at once, so that only his own front shows his.
+    let honest = Offer { serial: catalog.offer_count() + 1, ..honest.offer().clone() };
+    let entries = [key, Entry::Close(unused), Entry::Offer(offer.clone()), Entry::Offer(honest)];
     patiently("log the tampered build's key", async || Ok(ledger.append(&entries).await?)).await?;
     Ok(offer)
 }
