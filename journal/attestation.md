@@ -15,6 +15,7 @@ no enclave hardware, so we emulate it. The emulation is worth something only if 
   the next caller, and a paused chip is a paused processor anyway.
 
 ## A quote is 224 bytes, and does not carry its data
+This format has since been [replaced by AMD's](sev-snp-evidence.md), which keeps the second property.
 The checker supplies the data and the trust digest as arguments, so neither comparison can be forgotten. Certificates,
 quotes, sealing keys and TLS bindings each have their own label. A test flips each of a quote's 1,792 bits.
 

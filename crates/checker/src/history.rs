@@ -189,6 +189,8 @@ pub struct Key {
     pub build: String,
     /// The measurements of all builds that may read what is sent to it.
     pub readers: Vec<String>,
+    /// The id of the chip that quoted it.
+    pub chip: String,
 }
 
 /// The signed text of a checkpoint, without its signatures.
@@ -506,7 +508,8 @@ pub enum Logged {
     /// `endorser` is its name in the phones' policy. It is `None` for any other key, and if the signature is false.
     Endorsement {
         endorser: Option<String>,
-        builds: Vec<String>,
+        /// Builds' measurements and chips' ids.
+        subjects: Vec<String>,
         first_day: u32,
         last_day: u32,
     },

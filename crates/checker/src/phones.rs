@@ -116,8 +116,8 @@ fn destination(evidence: &Evidence, ledger: &Ledger, upload: &Upload) -> Result<
             .iter()
             .any(|id| matches!(find(id), Some(Logged::Build { measurement }) if measurement == build))
     };
-    let is_endorsed = |build: &String| {
-        let endorsers = endorsements.iter().filter_map(|id| endorser_of(find(id)?, build, upload.slot));
+    let is_endorsed = |subject: &String| {
+        let endorsers = endorsements.iter().filter_map(|id| endorser_of(find(id)?, subject, upload.slot));
         endorsers.collect::<HashSet<_>>().len() >= ENDORSERS_NEEDED
     };
     let rules = [
@@ -133,6 +133,10 @@ fn destination(evidence: &Evidence, ledger: &Ledger, upload: &Upload) -> Result<
             "a build that too few endorsers vouch for can read it",
         ),
         (
+            find(&key.chip) == Some(&Logged::Chip) && is_endorsed(&key.chip),
+            "its key is from a chip that is not logged, or that too few endorsers vouch for",
+        ),
+        (
             *jobs == offer.jobs && jobs.iter().all(|id| find(id) == Some(&Logged::Job)),
             "a job of its is not logged",
         ),
@@ -140,11 +144,11 @@ fn destination(evidence: &Evidence, ledger: &Ledger, upload: &Upload) -> Result<
     rules.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, broken)| Err(broken))
 }
 
-/// The endorser who vouches for `build` in `entry`, if that holds on the day of `slot`.
-fn endorser_of<'a>(entry: &'a Logged, build: &String, slot: u32) -> Option<&'a String> {
-    let Logged::Endorsement { endorser, builds, first_day, last_day } = entry else { return None };
+/// The endorser who vouches for `subject` in `entry`, if that holds on the day of `slot`.
+fn endorser_of<'a>(entry: &'a Logged, subject: &String, slot: u32) -> Option<&'a String> {
+    let Logged::Endorsement { endorser, subjects, first_day, last_day } = entry else { return None };
     let is_current = (*first_day..=*last_day).contains(&(slot / SLOTS_PER_DAY));
     endorser
         .as_ref()
-        .filter(|_| is_current && last_day - first_day < MAX_ENDORSED_DAYS && builds.contains(build))
+        .filter(|_| is_current && last_day - first_day < MAX_ENDORSED_DAYS && subjects.contains(subject))
 }

@@ -106,8 +106,8 @@ impl Recorder {
     /// recorded as held by no known build.
     pub fn key(&self, public: PublicKey, checked: impl FnOnce() -> Option<CheckedKey>) -> u32 {
         self.number(&self.keys, public.0, |key| {
-            let (group, build, readers) = checked()
-                .map(|key| (Some(key.group.0), key.build(), texts(&key.readers)))
+            let (group, build, readers, chip) = checked()
+                .map(|key| (Some(key.group.0), key.build(), texts(&key.readers), key.chip()))
                 .unwrap_or_default();
             Event::Key(history::Key {
                 key,
@@ -115,6 +115,7 @@ impl Recorder {
                 group,
                 build: build.to_string(),
                 readers,
+                chip: chip.to_string(),
             })
         })
     }
@@ -231,13 +232,10 @@ fn logged(entry: Entry, trust: &Trust, endorsers: &Endorsers) -> Logged {
             let message = terms.message(&trust.digest());
             let is_genuine = Ed25519.is_valid(&terms.endorser.0.0, &message, signature.as_flattened());
             let endorser = endorsers.keys.iter().find(|(_, key)| **key == terms.endorser && is_genuine);
-            let builds = terms.subjects.iter().filter_map(|subject| match subject {
-                Subject::Build(measurement) => Some(measurement),
-                Subject::Chip(_) => None,
-            });
+            let subjects = terms.subjects.iter().map(|(Subject::Build(hash) | Subject::Chip(hash))| hash);
             Logged::Endorsement {
                 endorser: endorser.map(|(name, _)| name.clone()),
-                builds: texts(builds),
+                subjects: texts(subjects),
                 first_day: terms.first_day.0,
                 last_day: terms.last_day.0,
             }

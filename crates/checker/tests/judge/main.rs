@@ -363,6 +363,19 @@ fn a_phone_sends_only_to_builds_that_two_endorsers_vouch_for() {
 }
 
 #[test]
+fn a_phone_sends_only_to_a_logged_chip_that_two_endorsers_vouch_for() {
+    caught(&["logged-destination"], |run| {
+        find!(run, Entry, |it| it.index == run::CHIP as u64).logged = Logged::Job
+    });
+    caught(&["logged-destination"], |run| {
+        let Logged::Endorsement { subjects, .. } = &mut find!(run, Entry, |it| it.index == 8).logged else {
+            panic!()
+        };
+        subjects.retain(|subject| *subject != id(run::CHIP));
+    });
+}
+
+#[test]
 fn a_phone_relies_only_on_what_is_logged() {
     let spoils: [fn(&mut Run); 5] = [
         |run| find!(run, Key, |it| it.key == 0).build = "rogue".into(),

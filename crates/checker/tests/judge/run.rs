@@ -17,6 +17,8 @@ pub const VARIANCES: [u64; 2] = [25, 225];
 pub const THRESHOLD: u64 = 40;
 /// So the first window is due at 975 ms, and the second at 1,875 ms.
 pub const HOUR_MS: u64 = 75;
+/// Where the chip is in the ledger.
+pub const CHIP: usize = 10;
 const REGIONS: u64 = 100;
 /// Holds fewer than k phones, and only awkward uploads.
 pub const TINY_REGION: u64 = REGIONS;
@@ -35,7 +37,7 @@ const HOSTILE: u64 = 4;
 pub const STUFFED: u64 = 1 << 20;
 
 /// Entries before the first close.
-pub const OPENING: usize = 10;
+pub const OPENING: usize = 11;
 
 pub struct Run(pub Vec<Event>);
 
@@ -105,6 +107,7 @@ impl Run {
                 group: Some(0),
                 build: "v1".into(),
                 readers: vec!["v1".into()],
+                chip: id(CHIP),
             }),
             checkpoint(0, 1),
             checkpoint(1, OPENING),
@@ -300,7 +303,7 @@ pub fn endorsement(endorser: Option<&str>, build: &str, days: std::ops::RangeInc
     let (first_day, last_day) = days.into_inner();
     Logged::Endorsement {
         endorser: endorser.map(Into::into),
-        builds: vec![build.into()],
+        subjects: vec![build.into(), id(CHIP)],
         first_day,
         last_day,
     }
@@ -324,6 +327,7 @@ fn ledger() -> Vec<Logged> {
         jobs,
         models: vec![id(1)],
     });
+    all.push(Logged::Chip);
     for (window, slots) in WINDOWS.into_iter().enumerate() {
         all.push(Logged::Close { public: "key".into(), slots, closing: "frozen".into() });
         all.extend((0..4).map(|job| release_entry(job, slots, numbers(job, window))));

@@ -103,8 +103,14 @@ fn history(world: &World, jobs: &[CheckedJob]) -> Vec<Event> {
         fronts: None,
         share: None,
     };
-    let key =
-        history::Key { key: 0, public: String::new(), group: None, build: String::new(), readers: vec![] };
+    let key = history::Key {
+        key: 0,
+        public: String::new(),
+        group: None,
+        build: String::new(),
+        readers: vec![],
+        chip: String::new(),
+    };
     let mut events = vec![
         Event::Start(start),
         Event::Limit(history::Limit { days: 28, epsilon: 4.0, delta: 1e-9 }),

@@ -5,10 +5,13 @@
 use std::{collections::BTreeMap, hint::black_box};
 
 use bytes::Bytes;
-use constant_time::checker::{is_watching, reports, secret_bytes};
+use constant_time::{
+    checker::{is_watching, reports, secret_bytes},
+    classify,
+};
 use counting::Block;
 use privacy::Noise;
-use protocol::{Cell, CheckedJob, CohortKey, Counter, Domain, Job, Standing};
+use protocol::{Cell, CheckedJob, CohortKey, Counter, Domain, Job, Standing, UploadSecret, xwing::Recipient};
 
 use super::{group::Group, world::*};
 use crate::{
@@ -53,8 +56,20 @@ fn assert_still_secret(name: &str, bytes: &[u8], at_least: usize) {
     assert!(!is_watching() || secret_bytes(bytes) >= at_least, "{name} no longer count as secret");
 }
 
+/// The host can have an upload opened as often as it likes, so ML-KEM must not show what it decrypts. All that it
+/// computes from its secret key also follows from the ciphertext, so it is enough to mark that.
+fn decapsulate() {
+    let secret = UploadSecret::new(&random());
+    let recipient = Recipient::new(&secret.ml_kem(), secret.public()).unwrap();
+    let (_, mut encapsulation) = recipient.encapsulate(&[7; 64]).unwrap();
+    classify(encapsulation.split_last_chunk_mut::<32>().unwrap().0);
+    let shared = step("ML-KEM", || secret.decapsulate_all(&[&encapsulation]));
+    assert_still_secret("the shared secrets", &shared[0].as_ref().unwrap()[..], 32);
+}
+
 /// Panics at the first step that Valgrind reports, or if a total is wrong.
 pub fn check() {
+    decapsulate();
     let mut world = World::new();
     let mut groups = [0, 1].map(|id| world.group(id));
     let keys = groups.each_mut().map(|group| world.log_key_of(group, &[]));
