@@ -2,7 +2,7 @@
 //! is made once and served to every phone that has that size.
 
 use bytes::Bytes;
-use protocol::{CheckedOffer, Day, Hash, MAX_ENDORSED_DAYS, ProvenEntry, Slots, View, encode};
+use protocol::{CheckedOffer, Day, Hash, MAX_ENDORSED_DAYS, ProvenEntry, Slot, Slots, View, encode};
 
 use crate::{LogCopy, memo::Memo};
 
@@ -70,6 +70,8 @@ fn last_size_without(log: &LogCopy, offer: &CheckedOffer, endorsement: &Hash) ->
     let lacking =
         log.catalog.offers_during(recently).rfind(|it| !it.offer().endorsements.contains(endorsement));
     let Some(last_day_without) = lacking.map(|offer| offer.slots().start.day()) else { return 0 };
-    let logged_next_day = log.catalog.offers_during(Day(last_day_without.0.saturating_add(2)).slots()).next();
+    // After an outage some days have no offer, and the next that has one serves as well.
+    let later = Slots { start: Day(last_day_without.0.saturating_add(2)).slots().start, end: Slot(u32::MAX) };
+    let logged_next_day = log.catalog.offers_during(later).next();
     logged_next_day.and_then(|offer| log.catalog.index_of(&offer.id())).unwrap_or(u64::MAX)
 }
