@@ -132,7 +132,11 @@ pub async fn see_started(survey: &mut Survey, groups: &[Group], folder: &Folder)
     for group in groups {
         say!("Group {} runs from these folders:", group.id);
         for machine in &group.machines {
-            say!("  {}  at {}", folder.dir.join("machines").join(&machine.name).display(), machine.address);
+            let path = folder.dir.join("machines").join(&machine.name);
+            for node in machine.nodes().iter().filter(|node| node.role == Role::Aggregator) {
+                let last_port = usize::from(node.port) + node.role.services().len() - 1;
+                say!("  {}  at {}, ports {} to {last_port}", path.display(), node.host, node.port);
+            }
         }
     }
     say!(

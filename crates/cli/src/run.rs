@@ -1,5 +1,7 @@
 //! `tally run`: one node, in the foreground. `tally up`, or a service manager, starts it.
 
+mod full_disk;
+
 use std::{
     env, fs,
     path::{Path, PathBuf, absolute},
@@ -9,6 +11,8 @@ use anyhow::{Context, Result, bail};
 use deployment::{Role, read_toml};
 use protocol::Hash;
 
+pub use self::full_disk::DISK_FULL;
+use self::full_disk::wait_for_room;
 use crate::files::read;
 
 #[derive(clap::Args)]
@@ -29,21 +33,37 @@ pub async fn run(args: Args) -> Result<()> {
     env::set_current_dir(&folder).with_context(|| format!("cannot enter {}", folder.display()))?;
     transport::heed_moves();
     match args.role {
-        Role::Witness => tokio::select! {
-            outcome = witness::run(read_toml(&path)?) => outcome,
-            // A write that is under way runs to its end, and the ledger asks again for what it did not get.
-            () = host::shutdown_signal() => Ok(()),
-        },
-        Role::Ledger => ledger::run(read_toml(&path)?, host::shutdown_signal()).await,
+        Role::Witness => {
+            let config: witness::Config = read_toml(&path)?;
+            wait_for_room(&config.folder, &config.listen).await?;
+            tokio::select! {
+                outcome = witness::run(config) => outcome,
+                // A write that is under way runs to its end, and the ledger asks again for what it did not get.
+                () = host::shutdown_signal() => Ok(()),
+            }
+        }
+        Role::Ledger => {
+            let config: ledger::Config = read_toml(&path)?;
+            wait_for_room(&config.folder, &config.listen).await?;
+            ledger::run(config, host::shutdown_signal()).await
+        }
+        Role::Issuer => {
+            let config: issuer::Config = read_toml(&path)?;
+            wait_for_room(&config.folder, &config.listen_status).await?;
+            issuer::run(config).await
+        }
+        // These two serve phones without writing to a disk.
         Role::Front => front::run(read_toml(&path)?).await,
-        Role::Issuer => issuer::run(read_toml(&path)?).await,
         Role::Relay => relay::run(read_toml(&path)?).await,
         Role::Aggregator => {
             let config: chip::Config = read_toml(&path)?;
             let own = Some(folder.join(&config.binary)).filter(|own| own.exists());
             let binary =
                 aggregator.or(own).unwrap_or(env::current_exe()?.with_file_name("").join(&config.binary));
-            refuse_another_builds_data(&binary, &config.host)?;
+            let host: aggregator::HostConfig = serde_json::from_slice(&read(&config.host)?)
+                .with_context(|| format!("cannot understand {}", config.host.display()))?;
+            wait_for_room(&host.folder, &host.listen_host).await?;
+            refuse_another_builds_data(&binary, &host.folder)?;
             chip::run(chip::Config { binary, ..config }).await
         }
     }
@@ -51,10 +71,8 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// A build cannot unseal another's files, and takes them for a corrupt disk. A whole group that was rebuilt and
 /// restarted would so lose every open slot. The host therefore notes, beside the data, which build it is for.
-fn refuse_another_builds_data(binary: &Path, host: &Path) -> Result<()> {
-    let host: aggregator::HostConfig = serde_json::from_slice(&read(host)?)
-        .with_context(|| format!("cannot understand {}", host.display()))?;
-    let (data, note, build) = (&host.folder, host.folder.with_extension("build"), Hash::of(&read(binary)?));
+fn refuse_another_builds_data(binary: &Path, data: &Path) -> Result<()> {
+    let (note, build) = (data.with_extension("build"), Hash::of(&read(binary)?));
     let has_data = fs::read_dir(data).is_ok_and(|mut files| files.next().is_some());
     match fs::read_to_string(&note).ok().and_then(|text| owner_in(&text)) {
         Some(owner) if owner == build => Ok(()),

@@ -1,14 +1,16 @@
 //! `tally status`.
 
+mod causes;
 mod clocks;
 
 use anyhow::{Result, ensure};
-use deployment::{Node, NodeStatus, Operator, Role};
+use deployment::{Deployment, FrontStatus, Node, NodeStatus, Operator, Role};
 use ledger::{Missing, Why};
-use protocol::Hash;
+use protocol::{Hash, Trust};
 use serde::Serialize;
 use serde_json::json;
 
+use self::causes::{Findings, has_full_disk};
 use crate::{
     output::{self, date, period, say, table},
     target::Folder,
@@ -43,19 +45,21 @@ pub async fn run(args: Args) -> Result<()> {
     let deployment = args.folder.open()?;
     let nodes = deployment.topology()?.nodes();
     let operator = Operator::new(&deployment)?;
-    let answers = operator.statuses(&nodes).await;
+    let answers = operator.patient_statuses(&nodes).await;
     let up: Vec<_> =
         nodes.iter().zip(&answers).filter_map(|(node, answer)| Some((node, answer.as_ref().ok()?))).collect();
-    let name = deployment.trust()?.deployment;
-    ensure!(!up.is_empty(), "no node of {name} answers; start it with `tally up{}`", args.folder.option());
+    let Trust { deployment: name, ledger: policy, .. } = deployment.trust()?;
+    let any_answers = !up.is_empty() || answers.iter().any(has_full_disk);
+    ensure!(any_answers, "no node of {name} answers; start it with `tally up{}`", args.folder.option());
 
     let wrong_clocks = clocks::wrong_clocks(&up);
     let lines: Vec<_> = (nodes.iter().zip(&answers))
         .map(|(node, answer)| match answer {
             Ok(status) => line(node, status, &up, wrong_clocks.get(&node.name)),
             Err(error) => {
-                let note = Some(error.to_string());
-                Line { name: node.name.clone(), state: "down".to_owned(), note, ..Line::default() }
+                let state = if has_full_disk(answer) { "disk full" } else { "down" };
+                let note = Some(last_words(&deployment, node).unwrap_or_else(|| error.to_string()));
+                Line { name: node.name.clone(), state: state.to_owned(), note, ..Line::default() }
             }
         })
         .collect();
@@ -66,10 +70,22 @@ pub async fn run(args: Args) -> Result<()> {
         None => Err("No ledger replica can say which releases are overdue.".to_owned()),
     };
     let weights = ledger.map(|(_, status)| &status.weights);
+    let causes = Findings {
+        nodes: &nodes,
+        answers: &answers,
+        wrong_clocks: &wrong_clocks,
+        missing: missing.as_deref().unwrap_or_default(),
+        witness_quorum: policy.quorum,
+    }
+    .causes();
     if args.json {
-        output::json(
-            &json!({ "deployment": name, "nodes": lines, "weights": weights, "missing_releases": missing.ok() }),
-        )?;
+        output::json(&json!({
+            "deployment": name,
+            "nodes": lines,
+            "weights": weights,
+            "missing_releases": missing.ok(),
+            "problems": causes,
+        }))?;
     } else {
         let heading = ["NODE", "STATE", "LAG", "ENTRIES", "WITNESSED (UTC)", "BUILD", "NOTE"];
         say!("Deployment {name}\n\n{}", table(heading, lines.into_iter().map(row)));
@@ -82,14 +98,14 @@ pub async fn run(args: Args) -> Result<()> {
             Err(why) => say!("\n{why}"),
         }
     }
-    ensure!(
-        wrong_clocks.is_empty(),
-        "the clock is wrong on {}; see TallyClockWrong in docs/operations.md",
-        Vec::from_iter(wrong_clocks.into_keys()).join(", ")
-    );
-    let serving = up.iter().filter(|(_, status)| status.waiting_for().is_none()).count();
-    ensure!(serving == nodes.len(), "only {serving} of {} nodes are serving", nodes.len());
+    ensure!(causes.is_empty(), "{}", causes.join("\n also: "));
     Ok(())
+}
+
+/// The error with which `node` ended, if it runs on this machine and that is the last line of its log.
+fn last_words(deployment: &Deployment, node: &Node) -> Option<String> {
+    let tail = deployment.machine(&node.machine).log_tail(node.role);
+    Some(format!("it stopped: {}", tail.lines().last()?.strip_prefix("error: ")?))
 }
 
 fn show_missing(missing: &[Missing]) {
@@ -114,9 +130,11 @@ fn show_missing(missing: &[Missing]) {
 }
 
 fn line(node: &Node, status: &NodeStatus, up: &[(&Node, &NodeStatus)], wrong_clock: Option<&String>) -> Line {
+    let is_cut_off = |front: &FrontStatus| !front.follows_ledger || !front.unreachable_groups.is_empty();
     let state = match &status.replica {
         Some(replica) => format!("{:?}", replica.role).to_lowercase(),
         None if status.waiting_for().is_some() => "starting".to_owned(),
+        None if status.front.as_ref().is_some_and(is_cut_off) => "cut off".to_owned(),
         None => "serving".to_owned(),
     };
     let lag = status.replica.as_ref().and_then(|own| {
@@ -139,6 +157,7 @@ fn line(node: &Node, status: &NodeStatus, up: &[(&Node, &NodeStatus)], wrong_clo
             .cloned()
             .into_iter()
             .chain(note)
+            .chain(status.problems.iter().cloned())
             .reduce(|first, second| format!("{first}; {second}")),
     }
 }

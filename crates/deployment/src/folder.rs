@@ -204,6 +204,11 @@ impl MachineFolder {
         self.path.join(format!("logs/{role}.log"))
     }
 
+    /// The last few kilobytes of that, or nothing if there is no such file.
+    pub fn log_tail(&self, role: Role) -> String {
+        crate::process::read_tail(&self.log(role)).unwrap_or_default()
+    }
+
     /// Where the machine of a group that was added later has the aggregator that it runs.
     pub fn own_build(&self) -> PathBuf {
         self.path.join("tally-aggregator")

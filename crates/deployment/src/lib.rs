@@ -63,6 +63,6 @@ pub use node::{Node, Role, Service};
 pub use outside_witness::{join_as_witness, make_witness_key, witness_addresses};
 pub use process::{Binaries, Process};
 pub use replace::replace_machine;
-pub use status::{NodeStatus, Operator};
+pub use status::{FrontStatus, NodeStatus, Operator};
 pub use survey::{Group, Phase, Survey};
 pub use topology::{AggregatorPort, Machine, Port, Shape, Topology};

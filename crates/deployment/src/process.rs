@@ -225,7 +225,7 @@ impl Process {
 
     /// The last lines of its log, indented for quoting in an error.
     pub fn log_tail(&self) -> String {
-        let tail = read_tail(&self.log_path()).unwrap_or_default();
+        let tail = self.folder.log_tail(self.node.role);
         let lines: Vec<_> = tail.lines().map(|line| format!("\n    | {line}")).collect();
         lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].concat()
     }
@@ -332,7 +332,7 @@ fn wait_until(limit: Duration, mut done: impl FnMut() -> bool) -> bool {
     true
 }
 
-fn read_tail(path: &Path) -> io::Result<String> {
+pub(crate) fn read_tail(path: &Path) -> io::Result<String> {
     let (mut file, mut tail) = (File::open(path)?, Vec::new());
     file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(LOG_TAIL_BYTES)))?;
     file.take(LOG_TAIL_BYTES).read_to_end(&mut tail)?;

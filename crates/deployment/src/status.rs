@@ -7,12 +7,14 @@ use futures_util::future::join_all;
 use host::ClockReading;
 use protocol::{GroupId, Hash, PublicKey, Weight, service::STATUS_PATH};
 use serde::Deserialize;
-use transport::{Bytes, Client, Method, Party, RoleToken};
+use transport::{Bytes, CallError, Client, Method, Party, RoleToken};
 
 use crate::{Deployment, Node, Role, Service};
 
 /// A paused node never answers, and callers ask every node at once.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// One lost packet can cost a second, so a node is asked this often before it is called down.
+const STATUS_TRIES: usize = 4;
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What the roles' answers to `GET /status` have in common.
@@ -39,8 +41,30 @@ pub struct NodeStatus {
     /// What the deployment lacks, as this node sees it, though the node itself may be serving.
     #[serde(rename = "waiting_for")]
     pub note: Option<String>,
+    /// Why the ledger's leader cannot publish checkpoints.
+    pub stalled: Option<String>,
+    /// Whatever else the node knows to be wrong, in words.
+    #[serde(default)]
+    pub problems: Vec<String>,
+    /// Of a front.
+    pub front: Option<FrontStatus>,
     /// What keeps an issuer from signing.
     lacks: Option<String>,
+}
+
+/// Whether uploads can get through a front, and whether they do.
+#[derive(Clone, Debug, Deserialize)]
+pub struct FrontStatus {
+    /// Whether it has an offer for phones.
+    pub has_offer: bool,
+    /// Whether its last read of the ledger worked.
+    pub follows_ledger: bool,
+    /// The groups on offer from which it has lately had no word of a quorum.
+    pub unreachable_groups: Vec<GroupId>,
+    /// Or since it started, if there has been none.
+    pub seconds_since_receipt: u64,
+    /// In the hour that ended with that receipt.
+    pub receipts_in_hour_before: u64,
 }
 
 /// Reaches nodes with the operator's token. Clones share their connections.
@@ -84,6 +108,20 @@ impl Operator {
     /// How each of `nodes` is, asked all at once.
     pub async fn statuses(&self, nodes: impl IntoIterator<Item = &Node>) -> Vec<Result<NodeStatus>> {
         join_all(nodes.into_iter().map(|node| self.status(node))).await
+    }
+
+    /// As [`statuses`](Self::statuses), for a person to read: a node that is silent is asked again.
+    pub async fn patient_statuses(&self, nodes: &[Node]) -> Vec<Result<NodeStatus>> {
+        let ask = async |node| {
+            for _ in 1..STATUS_TRIES {
+                match self.status(node).await {
+                    Err(error) if matches!(error.downcast_ref(), Some(CallError::TimedOut { .. })) => {}
+                    answer => return answer,
+                }
+            }
+            self.status(node).await
+        };
+        join_all(nodes.iter().map(ask)).await
     }
 
     /// The releases that should be out and are not, by the ledger replica `node`.

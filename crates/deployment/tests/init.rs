@@ -153,3 +153,21 @@ fn a_bad_topology_is_refused_with_the_reason() {
     assert!(refusal(|t| drop(t.machines.remove(1))).contains("4 witnesses, not 3"));
     assert!(refusal(|t| drop(t.machines.pop())).contains("3 or 5 aggregators, not 2"));
 }
+
+#[tokio::test]
+async fn a_node_whose_first_answer_is_lost_is_not_called_down() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let (folder, listener) = (tempdir().unwrap(), transport::listen("127.0.0.1:0").await.unwrap());
+    let deployment = init(&local(Shape::default()), folder.path(), Options::default()).unwrap();
+    let mut witness = deployment.topology().unwrap().nodes().remove(0);
+    witness.port = listener.local_addr().unwrap().port();
+    tokio::spawn(async move {
+        let _never_answered = listener.accept().await.unwrap();
+        while let Ok((mut socket, _)) = listener.accept().await {
+            _ = socket.read(&mut [0; 1024]).await;
+            _ = socket.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\n{}").await;
+        }
+    });
+    let operator = deployment::Operator::new(&deployment).unwrap();
+    operator.patient_statuses(&[witness]).await.remove(0).unwrap();
+}

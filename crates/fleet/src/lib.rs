@@ -47,6 +47,7 @@ pub mod workload;
 mod world;
 
 pub use accounts::Accounts;
+pub use links::Links;
 pub use report::Report;
 pub use run::{Options, Target, run};
 pub use schedule::Schedule;

@@ -36,6 +36,8 @@ const LONGEST_CALL: Duration = Duration::from_secs(6);
 const REMIND_EVERY: Duration = Duration::from_millis(250);
 /// A replica counts as live for this long after it said that it has a quorum.
 const LIVE_FOR: Duration = Duration::from_millis(500);
+/// The group counts as reachable for this long after any replica said so. It outlasts an election.
+const REACHABLE_FOR: Duration = Duration::from_secs(3);
 /// A replica that answers nothing at all for this long, while it has a batch, is passed over unless it is live. One that
 /// is only busy keeps answering earlier batches, so overload does not double the work.
 const SILENCE: Duration = Duration::from_millis(100);
@@ -53,6 +55,8 @@ pub struct Dispatcher {
     replicas: Vec<Arc<Replica>>,
     turn: AtomicUsize,
     reminders: JoinSet<()>,
+    /// When any replica last answered a reminder with the news that it has a quorum.
+    heard_of_quorum: Arc<Mutex<Option<Instant>>>,
 }
 
 struct Replica {
@@ -105,15 +109,25 @@ impl Dispatcher {
             replicas: addresses.into_iter().map(replica).collect(),
             turn: AtomicUsize::new(0),
             reminders: JoinSet::new(),
+            heard_of_quorum: Arc::default(),
         }
     }
 
     /// Starts the tasks that show each replica how far the group had got when it answered us.
     pub fn with_reminders(mut self, entrance: &Entrance) -> Self {
         for replica in &self.replicas {
-            self.reminders.spawn(replica.clone().keep_reminding(entrance.clone()));
+            self.reminders
+                .spawn(replica.clone().keep_reminding(entrance.clone(), self.heard_of_quorum.clone()));
         }
         self
+    }
+
+    /// Whether a batch could be saved now. Reminders tell us, so this is known even when no uploads come.
+    pub fn reaches_quorum(&self) -> bool {
+        self.heard_of_quorum
+            .lock()
+            .expect("no holder panics")
+            .is_some_and(|then| then.elapsed() < REACHABLE_FOR)
     }
 
     /// One outcome for each upload, or `None` if no replica answered in time.
@@ -172,10 +186,17 @@ impl Dispatcher {
 
 impl Replica {
     /// Each replica has a task of its own for this, so a frozen one delays nothing.
-    async fn keep_reminding(self: Arc<Self>, entrance: Entrance) {
+    async fn keep_reminding(
+        self: Arc<Self>,
+        entrance: Entrance,
+        heard_of_quorum: Arc<Mutex<Option<Instant>>>,
+    ) {
         loop {
             let has_quorum = self.watermarks.remind(&self.client, &self.address, entrance.is_open()).await;
             *self.had_quorum.lock().expect("no holder panics") = has_quorum.then(Instant::now);
+            if has_quorum {
+                *heard_of_quorum.lock().expect("no holder panics") = Some(Instant::now());
+            }
             sleep(REMIND_EVERY).await;
         }
     }

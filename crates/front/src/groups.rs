@@ -97,6 +97,15 @@ impl Groups {
         in_use.peek().is_some() && in_use.all(|is_backed_up| is_backed_up)
     }
 
+    /// Whether a replica of `group` has lately told this front that it has a quorum.
+    pub fn reaches(&self, group: GroupId) -> bool {
+        self.get(group).is_some_and(|route| route.batcher.reaches_quorum())
+    }
+
+    pub fn reaches_any(&self) -> bool {
+        self.routes.read().expect("no writer panics").values().any(|route| route.batcher.reaches_quorum())
+    }
+
     /// Takes in a copy of the directory that came from the ledger.
     pub fn learn(&self, copy: DirectoryCopy) {
         // An empty directory has nothing that could need giving back.

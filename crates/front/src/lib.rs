@@ -23,6 +23,7 @@ mod problems;
 mod public;
 mod server;
 mod spares;
+mod status;
 mod vitals;
 mod watermarks;
 

@@ -15,11 +15,12 @@ use ledger_client::Shelf;
 use protocol::{Hash, encode, service::RELAY_CHECKPOINT_PATH};
 use tlog::TilePath;
 use tokio::{sync::Semaphore, time::timeout};
-use transport::Problem;
+use transport::{Problem, StatusCode};
 
 use crate::{
     blobs::Blobs,
     entrance::Entrance,
+    groups::Groups,
     mirror::{Log, Mirror},
 };
 
@@ -31,11 +32,12 @@ const FETCH_WAIT: Duration = Duration::from_secs(2);
 struct Shared {
     mirror: Mirror,
     blobs: Blobs,
+    groups: Arc<Groups>,
     entrance: Entrance,
     fetches: Arc<Semaphore>,
 }
 
-pub fn router(mirror: Mirror, blobs: Blobs, entrance: Entrance) -> Router {
+pub fn router(mirror: Mirror, blobs: Blobs, groups: Arc<Groups>, entrance: Entrance) -> Router {
     Router::new()
         .route("/log/checkpoint", get(checkpoint))
         .route(RELAY_CHECKPOINT_PATH, get(checkpoint_for_relay))
@@ -45,16 +47,19 @@ pub fn router(mirror: Mirror, blobs: Blobs, entrance: Entrance) -> Router {
         .fallback(async || {
             Problem::not_found("no_such_path", "nothing is served at this path; see docs/protocol.md")
         })
-        .with_state(Shared { mirror, blobs, entrance, fetches: Semaphore::new(MAX_FETCHES).into() })
+        .with_state(Shared { mirror, blobs, groups, entrance, fetches: Semaphore::new(MAX_FETCHES).into() })
 }
 
 async fn checkpoint(State(shared): State<Shared>) -> Result<Response, Problem> {
     shared.look(|log| Ok(([(CACHE_CONTROL, "no-cache")], log.note.clone()).into_response()))
 }
 
+/// The status 203 tells the relay that this front can reach no group. A header would not do, since relays read none.
 async fn checkpoint_for_relay(shared: State<Shared>) -> Result<Response, Problem> {
     shared.entrance.hear_relay();
-    checkpoint(shared).await
+    let status =
+        if shared.groups.reaches_any() { StatusCode::OK } else { StatusCode::NON_AUTHORITATIVE_INFORMATION };
+    Ok((status, checkpoint(shared).await?).into_response())
 }
 
 async fn tile(State(shared): State<Shared>, Path(path): Path<String>) -> Result<Response, Problem> {

@@ -3,16 +3,15 @@
 use std::sync::Arc;
 
 use anyhow::Context;
-use axum::{Json, Router, routing::get};
 use host::Clock;
 use ledger_client::Ledger;
-use protocol::{PublicKey, service::STATUS_PATH};
 use serving::{Callers, Certificates, Threads, Tls};
 use transport::{Client, Limits, Party, health_routes, listen, serve};
 
 use crate::{
     Config, batcher::Batcher, blobs::Blobs, console, dispatch::Dispatcher, engineers, entrance::Entrance,
     gateway::Gateway, groups::Groups, mirror::Mirror, oidc::Provider, phones::Phones, public, spares::Spares,
+    status,
 };
 
 /// Serves until SIGTERM or SIGINT, and then drains.
@@ -39,8 +38,9 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
         Groups::follow(config.groups, client, batcher, ledger.clone(), mirror.clone(), spares.clone()).await;
     let blobs = Blobs::start(ledger.clone(), spares, &mirror);
     let provider = config.oidc.map(Provider::follow).transpose()?;
-    let others = public::router(mirror.clone(), blobs.clone(), entrance).merge(console::router()).merge(
-        engineers::router(
+    let others = public::router(mirror.clone(), blobs.clone(), groups.clone(), entrance)
+        .merge(console::router())
+        .merge(engineers::router(
             mirror.clone(),
             ledger,
             blobs,
@@ -48,33 +48,16 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
             config.schema,
             engineers::Access { tokens: config.grants, provider },
             config.endorsers,
-        ),
-    );
+        ));
     let phones = Arc::new(Phones::new(mirror.clone(), groups, gateway, others));
     let vitals = phones.vitals.clone();
 
     let health = health_routes(certificates.monitored_with(vitals.clone()), Some(&config.callers));
-    tokio::spawn(serve(
-        status_listener,
-        config.callers.guard(&[], status(mirror, phones.gateway.keys(), certificates)).merge(health),
-    ));
+    let status = status::router(mirror, vitals.clone(), phones.gateway.keys(), certificates);
+    tokio::spawn(serve(status_listener, config.callers.guard(&[], status).merge(health)));
     threads.first().spawn(serving::serve(listener, tls, phones, Limits::default(), threads.clone()));
     tracing::info!(listen = config.listen, "started");
     host::shutdown_signal().await;
     vitals.drain.run().await;
     Ok(())
-}
-
-fn status(mirror: Mirror, gateway_keys: Vec<PublicKey>, certificates: Arc<Certificates>) -> Router {
-    let report = move || async move {
-        let position = mirror.read(|catalog| catalog.position().clone());
-        Json(serde_json::json!({
-            "log_size": position.as_ref().map(|position| position.size()),
-            "witnessed_time": position.as_ref().map(|position| position.time()),
-            "gateway_keys": gateway_keys,
-            "has_offer": mirror.look(|log| log.views.is_some()).unwrap_or(false),
-            "problems": certificates.problems(),
-        }))
-    };
-    Router::new().route(STATUS_PATH, get(report))
 }

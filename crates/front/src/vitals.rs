@@ -2,15 +2,18 @@
 //! A front cannot open uploads, so none of this can depend on what is in them (P7).
 
 use std::{
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Instant,
 };
 
-use protocol::{Verdict, service::Outcome};
+use protocol::{GroupId, Verdict, service::Outcome};
 use serving::{Drain, Outcomes};
 use transport::{Health, Metrics};
 
-use crate::mirror::Mirror;
+use crate::{groups::Groups, mirror::Mirror};
 
 /// A receipt, one that refuses the token, each code that means "send it again", and all other refusals.
 const OUTCOMES: [&str; 6] = ["receipt", "refused", "no_quorum", "overloaded", "unknown_offer", "invalid"];
@@ -19,6 +22,7 @@ const BUCKETS_MS: [u64; 7] = [10, 25, 50, 100, 250, 500, 1000];
 
 pub struct Vitals {
     mirror: Mirror,
+    groups: Arc<Groups>,
     pub drain: Drain,
     uploads: Outcomes,
     buckets: [AtomicU64; BUCKETS_MS.len() + 1],
@@ -26,14 +30,39 @@ pub struct Vitals {
 }
 
 impl Vitals {
-    pub fn new(mirror: Mirror) -> Self {
+    pub fn new(mirror: Mirror, groups: Arc<Groups>) -> Self {
         Self {
             mirror,
+            groups,
             drain: Drain::default(),
             uploads: Outcomes::new(&OUTCOMES),
             buckets: Default::default(),
             waited_us: 0.into(),
         }
+    }
+
+    pub fn has_offer(&self) -> bool {
+        self.mirror.look(|log| log.views.is_some()) == Some(true)
+    }
+
+    /// A front that does not goes on showing phones an old hour, and soon their uploads are too late.
+    pub fn follows_ledger(&self) -> bool {
+        self.mirror.contact().borrow().is_some()
+    }
+
+    /// Each group that phones are offered, and whether this front can get uploads to it.
+    pub fn groups_on_offer(&self) -> Vec<(GroupId, bool)> {
+        let offered = self.mirror.look(|log| Some(log.current_offer()?.weights().collect::<Vec<_>>()));
+        offered
+            .flatten()
+            .into_iter()
+            .flatten()
+            .map(|(group, _)| (group, self.groups.reaches(group)))
+            .collect()
+    }
+
+    pub fn receipts(&self) -> u64 {
+        self.uploads.total("receipt")
     }
 
     /// Counts an upload that was not passed on, by the code of its refusal.
@@ -61,11 +90,21 @@ impl Vitals {
 
 impl Health for Vitals {
     fn is_ready(&self) -> bool {
-        !self.drain.has_begun() && self.mirror.look(|log| log.views.is_some()) == Some(true)
+        !self.drain.has_begun() && self.has_offer() && self.groups.reaches_any()
     }
 
     fn measure(&self, metrics: &mut Metrics) {
         self.mirror.read(|catalog| metrics.log(catalog.position().size(), catalog.position().time()));
+        metrics.gauge("front_has_offer", "Whether it has an offer for phones.", self.has_offer().into());
+        metrics.describe(
+            "front_reaches",
+            "gauge",
+            "Whether it is in touch with the ledger, and with each group on offer.",
+        );
+        metrics.sample("front_reaches{target=\"the ledger\"}", u8::from(self.follows_ledger()));
+        for (group, is_reachable) in self.groups_on_offer() {
+            metrics.sample(&format!("front_reaches{{target=\"group {group}\"}}"), u8::from(is_reachable));
+        }
         self.drain.measure(metrics);
         self.uploads.measure(metrics, "uploads_total", "Uploads, by answer. A retry counts again.");
         metrics.describe(

@@ -1,6 +1,6 @@
 //! Whose a credential is: the one place where a messenger's account service is plugged in.
 
-use std::time::Duration;
+use std::{sync::Mutex, time::Duration};
 
 use anyhow::{Context, Result};
 use aws_lc_rs::hmac;
@@ -41,7 +41,12 @@ pub enum Accounts {
 /// [`Accounts`], ready to be asked.
 pub(crate) enum Doorman {
     Signed(Seed),
-    Service { client: Client, address: String },
+    Service {
+        client: Client,
+        address: String,
+        /// Why the last question to it got no verdict, if it got none.
+        failure: Mutex<Option<String>>,
+    },
 }
 
 /// The credential that [`Accounts::Signed`] takes for `account`: both it and its HMAC-SHA256 in hex, with a dot between.
@@ -57,7 +62,11 @@ impl Doorman {
             Accounts::Service { address, ca_pem } => {
                 let client = ca_pem.map_or(Ok(Client::plain()), |pem| https(&pem));
                 let client = client.context("the account service's ca_pem is not a certificate")?;
-                Ok(Self::Service { client: client.with_response_limit(MAX_ANSWER_BYTES), address })
+                Ok(Self::Service {
+                    client: client.with_response_limit(MAX_ANSWER_BYTES),
+                    address,
+                    failure: Mutex::default(),
+                })
             }
         }
     }
@@ -67,8 +76,19 @@ impl Doorman {
         let shown = headers.get(AUTHORIZATION).ok_or_else(unknown)?;
         match self {
             Self::Signed(seed) => signed_account(seed, shown).ok_or_else(unknown),
-            Self::Service { client, address } => ask(client, address, shown).await,
+            Self::Service { client, address, failure } => {
+                let verdict = ask(client, address, shown).await;
+                *failure.lock().expect("no holder panics") = verdict.as_ref().err().cloned();
+                verdict.map_err(|_| silent())?.ok_or_else(unknown)
+            }
         }
+    }
+
+    /// For `tally status`.
+    pub fn problem(&self) -> Option<String> {
+        let Self::Service { failure, .. } = self else { return None };
+        let failure = failure.lock().expect("no holder panics").clone()?;
+        Some(format!("the account service gives no verdict: {failure}"))
     }
 }
 
@@ -78,17 +98,16 @@ fn signed_account(seed: &Seed, shown: &HeaderValue) -> Option<Bytes> {
     hmac::verify(&signing_key(seed), &account, &hex::decode(signature).ok()?).ok().map(|()| account.into())
 }
 
-/// What the service says in refusing may name the account, so none of it is passed on.
-async fn ask(client: &Client, address: &str, shown: &HeaderValue) -> Result<Bytes, Problem> {
-    let silent =
-        || Problem::unavailable("accounts_unavailable", "the account service gave no answer; try later");
+/// The account, or `None` if the credential is refused. What the service says in refusing may name the account, so none
+/// of it is passed on.
+async fn ask(client: &Client, address: &str, shown: &HeaderValue) -> Result<Option<Bytes>, String> {
     let request = Request::get(ACCOUNT_PATH).header(AUTHORIZATION, shown).body(Bytes::new());
-    let answer = client.send(address, request.map_err(|_| unknown())?, SERVICE_TIMEOUT).await;
-    let answer = answer.map_err(|_| silent())?;
+    let Ok(request) = request else { return Ok(None) };
+    let answer = client.send(address, request, SERVICE_TIMEOUT).await.map_err(|error| error.to_string())?;
     match answer.status {
-        StatusCode::OK if !answer.body.is_empty() => Ok(answer.body),
-        StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => Err(unknown()),
-        _ => Err(silent()),
+        StatusCode::OK if !answer.body.is_empty() => Ok(Some(answer.body)),
+        StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => Ok(None),
+        status => Err(format!("{address} answers {status}, and names no account")),
     }
 }
 
@@ -102,6 +121,10 @@ fn https(ca_pem: &str) -> Result<Client> {
 
 fn signing_key(seed: &Seed) -> hmac::Key {
     hmac::Key::new(hmac::HMAC_SHA256, seed.bytes())
+}
+
+fn silent() -> Problem {
+    Problem::unavailable("accounts_unavailable", "the account service gave no answer; try later")
 }
 
 fn unknown() -> Problem {

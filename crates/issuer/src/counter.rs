@@ -36,7 +36,7 @@ const OUTCOMES: [&str; 8] = [
 pub struct Counter {
     pub calendar: Calendar,
     pub drain: Drain,
-    doorman: Doorman,
+    pub(crate) doorman: Doorman,
     clerk: Clerk,
     waiting: Semaphore,
     outcomes: Outcomes,

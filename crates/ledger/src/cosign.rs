@@ -3,7 +3,7 @@
 //! Each witness is called at its own pace, always about the newest round. A round ends with the first
 //! quorum, so a slow witness delays nobody, and skips the rounds that it missed.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
 use replica::Unavailable;
@@ -12,7 +12,7 @@ use tokio::{
     sync::watch,
     time::{sleep, timeout},
 };
-use witness::client::Witness;
+use witness::client::{Error, Witness};
 
 use crate::{
     deposit::Deposit,
@@ -27,6 +27,8 @@ use crate::{
 const RENEW_EVERY: Duration = Duration::from_secs(5 * 60);
 /// How often instead while witnessed time is further than that behind this machine's clock.
 const RENEW_STALE_EVERY: Duration = Duration::from_secs(5);
+/// How often, between rounds, the witnesses are asked whether they are there.
+const PROBE_EVERY: Duration = Duration::from_secs(10);
 /// How long a round waits for a quorum.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(5);
 /// How much longer it waits for a better one, if there is something wrong with the first one's clocks.
@@ -47,6 +49,8 @@ pub(crate) struct Cosigning {
 struct Round {
     signed: Signed,
     answers: watch::Sender<Vec<Answer>>,
+    /// Why each witness that has failed in this round did, by name.
+    failures: watch::Sender<BTreeMap<String, String>>,
 }
 
 type Rounds = watch::Sender<Option<Arc<Round>>>;
@@ -54,8 +58,8 @@ type Rounds = watch::Sender<Option<Arc<Round>>>;
 /// Why a round published nothing.
 #[derive(Debug, thiserror::Error)]
 enum Stall {
-    #[error("only {have} witnesses cosign, and {need} are needed: see that the others are up")]
-    NoQuorum { have: usize, need: usize },
+    #[error("only {have} witnesses cosign, and {need} are needed{silent}")]
+    NoQuorum { have: usize, need: usize, silent: String },
     #[error(transparent)]
     Clocks(#[from] WrongClocks),
     #[error(transparent)]
@@ -104,6 +108,24 @@ impl Cosigning {
             tokio::select! {
                 grown = node.wait_for(|state| (state.tree.size() > size).then_some(())) => grown?,
                 () = node.clock.inner().sleep(RENEW_EVERY.saturating_sub(age).max(RENEW_STALE_EVERY)) => {}
+                () = self.quorum_goes_missing() => {}
+            }
+        }
+    }
+
+    /// Ends the wait between rounds early, so that the next round reports an outage of the witnesses within seconds.
+    async fn quorum_goes_missing(&self) {
+        loop {
+            sleep(PROBE_EVERY).await;
+            let answers = join_all(self.witnesses.iter().map(Witness::status)).await;
+            // Other people's witnesses have no such path, but their 404 shows that they are there.
+            let is_there = |answer: &&Result<_, Error>| match answer {
+                Err(Error::Call(_)) => false,
+                Err(Error::Refused(problem)) => !problem.status.is_server_error(),
+                _ => true,
+            };
+            if answers.iter().filter(is_there).count() < self.policy.quorum {
+                return;
             }
         }
     }
@@ -116,6 +138,7 @@ impl Cosigning {
         let round = Arc::new(Round {
             signed: signed.expect("the seed was checked against the log's key"),
             answers: watch::Sender::default(),
+            failures: watch::Sender::default(),
         });
         rounds.send_replace(Some(round.clone()));
         let witnessed = self.gather(node, &round, last_witnessed).await?;
@@ -133,7 +156,11 @@ impl Cosigning {
             Reference { last_witnessed, clock: node.clock.read() }.choose(answers, need)
         };
         if !wait_for_answers(&mut answers, need, ROUND_TIMEOUT).await {
-            return Err(Stall::NoQuorum { have: answers.borrow().len(), need });
+            let (answers, failures) = (answers.borrow(), round.failures.borrow());
+            let names = self.witnesses.iter().map(|witness| witness.key().name());
+            let silent = names.filter(|name| answers.iter().all(|answer| answer.witness != *name));
+            let why = |name| format!("; {name}: {}", failures.get(name).map_or("no answer", |why| why));
+            return Err(Stall::NoQuorum { have: answers.len(), need, silent: silent.map(why).collect() });
         }
         let mut choice = choose();
         if !choice.as_ref().is_ok_and(|choice| choice.is_unanimous) {
@@ -173,6 +200,7 @@ async fn call(node: &Node, witness: &Witness, mut rounds: watch::Receiver<Option
                 }
             }
             Err(error) => {
+                round.failures.send_modify(|all| drop(all.insert(name.to_owned(), error.to_string())));
                 if pause.is_none() {
                     tracing::warn!("{name} is not cosigning: {error}");
                 }

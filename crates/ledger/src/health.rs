@@ -26,6 +26,8 @@ impl Health for Node {
             "Requests from fronts, aggregators and operators.",
         );
         metrics.sample("ledger_requests_total", self.requests.load(Relaxed));
+        let help = "Whether it leads, and cannot have its checkpoints witnessed.";
+        metrics.gauge("ledger_stalled", help, status.stalled.is_some().into());
         let whole = status.waiting_for.is_none();
         metrics.gauge("offer_whole", "Whether a witnessed offer names every group.", whole.into());
         if let Ok(bytes) = self.replica.read(|state| state.blobs.bytes_in_memory()) {

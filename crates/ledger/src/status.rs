@@ -27,16 +27,19 @@ pub struct Status {
     pub waiting_for: Option<String>,
     /// What will stop the deployment unless its operator acts, in words.
     pub problems: Vec<String>,
+    /// If it leads and cannot publish checkpoints: why not. Until it can, time stands still and nothing is released.
+    pub stalled: Option<String>,
 }
 
 impl Status {
     pub(crate) fn of(node: &Node) -> Self {
         let replica = node.replica.status();
         let stalled = node.stalled.borrow().clone().filter(|_| replica.role == Role::Leader);
+        let refusal = node.replica.read(|state| state.gate.refusal().map(str::to_owned)).ok().flatten();
+        let stalled = refusal.or(stalled);
         let look = |state: &State| {
-            let refusal = state.gate.refusal().map(str::to_owned);
             let published = state.published.as_ref().map(|published| (published.size, published.time));
-            (published, refusal.or(stalled).or_else(|| lacking(state, &node.groups(state), &node.endorsers)))
+            (published, stalled.clone().or_else(|| lacking(state, &node.groups(state), &node.endorsers)))
         };
         let (published, waiting_for) =
             node.replica.read(look).unwrap_or_else(|error| (None, Some(error.to_string())));
@@ -46,7 +49,17 @@ impl Status {
         let offered = |state: &State| Some(state.catalog.current_offer(state.slot()?)?.weights().collect());
         let weights = node.replica.read(offered).ok().flatten().unwrap_or_default();
         let problems = first_to_expire(node).and_then(expiry_warning).into_iter().collect();
-        Self { clock: node.clock.read(), waiting_for, problems, replica, log_size, witnessed_time, weights }
+        let stalled = stalled.filter(|_| replica.role == Role::Leader);
+        Self {
+            clock: node.clock.read(),
+            waiting_for,
+            problems,
+            stalled,
+            replica,
+            log_size,
+            witnessed_time,
+            weights,
+        }
     }
 }
 

@@ -60,6 +60,11 @@ impl Shown {
         Some(shown)
     }
 
+    /// Unlike [`views`](Self::views), this does not count as a phone's read.
+    pub fn has_offer(&self) -> bool {
+        self.views.is_some()
+    }
+
     pub fn blob(&self, hash: &Hash) -> Option<Bytes> {
         self.blobs.get(hash).cloned()
     }

@@ -20,6 +20,11 @@ impl Outcomes {
         }
     }
 
+    /// How many there have been of `outcome`.
+    pub fn total(&self, outcome: &str) -> u64 {
+        self.0.iter().find(|(name, _)| *name == outcome).map_or(0, |(_, count)| count.load(Relaxed))
+    }
+
     /// Writes them as the counter `name`, labelled by outcome.
     pub fn measure(&self, metrics: &mut Metrics, name: &str, help: &str) {
         metrics.describe(name, "counter", help);

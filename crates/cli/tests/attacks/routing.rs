@@ -9,7 +9,7 @@ use protocol::service::{BUNDLE_PATH, Batch, decode_batch};
 use transport::Bytes;
 
 use crate::{
-    relayed::{careless, relay},
+    relayed::{careless, relay, relayed_phone},
     toolkit::{jobs::*, *},
 };
 
@@ -113,11 +113,22 @@ fn a_front_that_is_up_but_cannot_reach_the_group_is_passed_over_until_it_can() {
     assert!(sent.iter().all(|upload| send(&operator, upload)), "an upload needed a second try");
     assert_eq!(BTreeSet::from_iter(bundles(&peepholes[1]).concat()), BTreeSet::from_iter(sent.clone()));
 
+    // Encapsulated uploads are not hedged. They must avoid that front because it has said that it is cut off.
+    let encapsulated = |site| {
+        let mut phone = relayed_phone(&operator, site);
+        persist("a receipt", || {
+            phone.check_in_with(operator.now(), |it| careless(&operator, &relay(&operator), 0, it))
+        });
+    };
+    peepholes[0].take();
+    (10..16).for_each(encapsulated);
+    assert!(peepholes[0].take().iter().all(|seen| seen.head.uri.path() != oblivious::PATH));
+
     std::fs::write(&path, whole).unwrap();
     operator.cluster.process("front-1").unwrap().restart().unwrap();
     until("the first front to have the group back", || {
         send(&operator, &sent[0]) && bundles(&peepholes[1]).is_empty()
     });
     operator.end_first_hour();
-    assert_eq!(uploads(&operator.census().unwrap()), once_each(0..10));
+    assert_eq!(uploads(&operator.census().unwrap()), once_each(0..16));
 }

@@ -143,6 +143,7 @@ fn other_parties_run_witnesses_whose_seeds_the_operator_never_sees() {
 fn a_front_and_a_witness_move_to_new_addresses() {
     let (site, elsewhere) = (Site::initialised(), Loopback::reserve().unwrap());
     let mut up = site.up();
+    site.ok("build publish --commit one");
     // With two witnesses gone from where the ledger was told to dial, a quorum needs one at its new address.
     for name in ["front-1", "witness-1", "witness-2"] {
         site.ok(&format!("machine replace {name} --address {}", elsewhere.address()));

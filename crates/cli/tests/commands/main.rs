@@ -20,6 +20,7 @@ mod monitoring;
 mod names;
 mod newcomers;
 mod operating;
+mod outages;
 mod outsiders;
 mod prometheus;
 mod questions;

@@ -17,6 +17,7 @@ use rustls::{ClientConnection, StreamOwned};
 use transport::{Bytes, Client, Method, StatusCode};
 
 use crate::{
+    prometheus::promtool_test,
     running::{open, persist, start, to_front, wait_until_offered},
     site::{PATIENCE, Site, TALLY, has_row, repository},
 };
@@ -54,8 +55,7 @@ async fn until_answers(node: &Node, path: &str, wanted: StatusCode) {
 
 #[test]
 fn the_alerts_pass_their_tests_and_each_has_a_procedure() {
-    let tests = repository("deploy/alerts.test.yml");
-    shell(&Site::empty(), &format!("promtool test rules '{}'", tests.display()), "");
+    promtool_test(&repository("deploy/alerts.test.yml"));
     let (rules, tests, manual) =
         (read("deploy/alerts.yml"), read("deploy/alerts.test.yml"), read("docs/operations.md"));
     let alerts: Vec<_> = rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")).collect();
@@ -108,10 +108,11 @@ async fn every_node_gives_what_the_alerts_read_to_a_token_that_can_do_no_more() 
     }
     let words = |text: &str| -> BTreeSet<String> {
         let words = text.split(|c: char| !c.is_alphanumeric() && c != '_');
-        words.filter(|word| word.starts_with("tally_")).map(str::to_owned).collect()
+        words.filter(|word| word.starts_with("tally_") && !word.ends_with('_')).map(str::to_owned).collect()
     };
     let (wanted, given) = (words(&(read("deploy/alerts.yml") + &manual)), words(&pages));
-    assert_eq!(wanted.difference(&given).collect::<Vec<_>>(), [""; 0]);
+    // That one exists only while a disk is full, which `outages` brings about.
+    assert_eq!(wanted.difference(&given).collect::<Vec<_>>(), ["tally_disk_full"]);
 
     for process in cluster.processes().iter() {
         let log = fs::read_to_string(process.log_path()).unwrap();

@@ -84,6 +84,10 @@ fn a_cluster_stops_at_ctrl_c_and_starts_again_with_its_data() {
 fn a_node_that_dies_is_started_again_and_votes_again() {
     let site = Site::initialised();
     let mut up = site.up();
+    eventually(|| {
+        site.run("status").err().filter(|said| said.contains("no offer for phones")).ok_or("it passes".into())
+    });
+    site.ok("build publish --commit abc123");
     for name in ["aggregator-0-1", "ledger-1", "witness-1", "front-1", "issuer-1"] {
         let [pid] = site.processes(&format!("machines/{name}/"))[..] else {
             panic!("{name} is not one process")
@@ -112,6 +116,7 @@ fn machines_run_from_their_own_folders_and_carry_on_when_one_is_declared_lost() 
     }
     let start = |name: &&str| site.start(&format!("up --dir {name} --machine {name}"));
     let mut ups: Vec<_> = names.iter().map(start).collect();
+    eventually(|| site.run("build publish --commit abc123"));
     eventually(|| site.run("status"));
     let model = site.ok("model publish --version 1 @models/1");
     site.fails("machine lost server-c", "still answers");
@@ -125,7 +130,7 @@ fn machines_run_from_their_own_folders_and_carry_on_when_one_is_declared_lost() 
     eventually(|| {
         site.run("status")
             .err()
-            .filter(|said| said.contains("only 12 of 15"))
+            .filter(|said| said.contains("only 13 of 16"))
             .ok_or_else(|| format!("{:?}", site.run("status")))
     });
 }

@@ -1,0 +1,244 @@
+//! From the nodes' answers to what is wrong with the deployment. No I/O.
+//!
+//! One fault has many symptoms: a full disk stops a replica, so its group has no leader, so fronts cannot reach the group,
+//! so no upload is saved. The checks run from causes to symptoms, so the first sentence names what must be mended.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+use deployment::{FrontStatus, Node, NodeStatus, Role};
+use ledger::{Missing, Why};
+use protocol::GroupId;
+use transport::Problem;
+
+use crate::run::DISK_FULL;
+
+/// As in the alert TallyUploadsStopped: this long with no receipt is an outage, after an hour that had this many.
+const SILENT_SECONDS: u64 = 120;
+const BUSY_HOUR_RECEIPTS: u64 = 600;
+/// An idle log is cosigned every five minutes, so a node that lacks two checkpoints in a row is not following it.
+const BEHIND_SECONDS: u64 = 10 * 60;
+
+/// All that `tally status` has learnt.
+pub struct Findings<'a> {
+    pub nodes: &'a [Node],
+    /// One for each node.
+    pub answers: &'a [Result<NodeStatus>],
+    pub wrong_clocks: &'a BTreeMap<String, String>,
+    pub missing: &'a [Missing],
+    pub witness_quorum: usize,
+}
+
+impl<'a> Findings<'a> {
+    /// A sentence for each thing that is wrong, causes before symptoms.
+    pub fn causes(&self) -> Vec<String> {
+        [
+            Vec::from_iter(self.wrong_clocks()),
+            Vec::from_iter(self.full_disks()),
+            self.mixed_builds(),
+            self.no_leaders(),
+            Vec::from_iter(self.too_few_witnesses()),
+            Vec::from_iter(self.ledger_stalled()),
+            self.roles_down(),
+            self.reported_by(&[Role::Issuer, Role::Front]),
+            self.fronts_cut_off(),
+            Vec::from_iter(self.no_offer()),
+            self.reported_by(&[Role::Relay]),
+            Vec::from_iter(self.uploads_stopped()),
+            Vec::from_iter(self.overdue_releases()),
+            // These warn of what is to come, so they must not hide an outage.
+            self.reported_by(&[Role::Ledger]),
+            Vec::from_iter(self.not_serving()),
+        ]
+        .concat()
+    }
+
+    fn wrong_clocks(&self) -> Option<String> {
+        let names = list(self.wrong_clocks.keys())?;
+        Some(see("TallyClockWrong", format!("the clock is wrong on {names}")))
+    }
+
+    fn full_disks(&self) -> Option<String> {
+        let names = list(self.all().filter(|(_, answer)| has_full_disk(answer)).map(|(node, _)| &node.name))?;
+        Some(see("TallyDiskFull", format!("the disk is full on {names}")))
+    }
+
+    fn mixed_builds(&self) -> Vec<String> {
+        let describe = |group: GroupId| {
+            let mut builds = BTreeMap::<_, Vec<_>>::new();
+            for (node, status) in self.up(Role::Aggregator).filter(|(node, _)| node.group == Some(group)) {
+                builds.entry(status.measurement?).or_default().push(&*node.name);
+            }
+            let each =
+                builds.iter().map(|(build, names)| format!("{} on {}", build.short(), names.join(" and ")));
+            let each = list(each).filter(|_| builds.len() > 1)?;
+            Some(see(
+                "TallyMixedBuilds",
+                format!("group {group} runs different builds, which cannot work together: {each}"),
+            ))
+        };
+        self.groups().into_iter().filter_map(describe).collect()
+    }
+
+    fn no_leaders(&self) -> Vec<String> {
+        let describe = |group: Option<GroupId>| {
+            let role = if group.is_some() { Role::Aggregator } else { Role::Ledger };
+            let why = match self.down(|node| (node.role, node.group) == (role, group)) {
+                Some(names) => format!("there is no answer from {names}"),
+                None => "its replicas all answer, so they are starting or cannot reach each other".to_owned(),
+            };
+            let what = group.map_or("the ledger has no leader, so nothing is released".to_owned(), |group| {
+                format!("group {group} has no leader, so it takes no uploads")
+            });
+            see("TallyNoLeader", format!("{what}: {why}"))
+        };
+        let replicated = [None].into_iter().chain(self.groups().into_iter().map(Some));
+        replicated.filter(|group| self.leader(*group).is_none()).map(describe).collect()
+    }
+
+    fn too_few_witnesses(&self) -> Option<String> {
+        let (count, need) = (self.up(Role::Witness).count(), self.witness_quorum);
+        let down = self.down(|node| node.role == Role::Witness).filter(|_| count < need)?;
+        Some(see(
+            "TallyTimeStopped",
+            format!("{need} witnesses must cosign, but there is no answer from {down}"),
+        ))
+    }
+
+    fn ledger_stalled(&self) -> Option<String> {
+        let why = self.leader(None)?.stalled.as_ref()?;
+        Some(see("TallyTimeStopped", format!("the ledger can publish nothing: {why}")))
+    }
+
+    fn roles_down(&self) -> Vec<String> {
+        let roles = [
+            (Role::Front, "TallyNoFront", "no front is up, so no upload can be saved"),
+            (Role::Relay, "TallyNoRelay", "no relay is up, so phones cannot check in"),
+            (Role::Issuer, "TallyNoIssuer", "the issuer is down, so phones cannot renew their tokens"),
+        ];
+        let describe = |(role, alert, what)| {
+            let down = self.down(|node| node.role == role).filter(|_| self.up(role).next().is_none())?;
+            Some(see(alert, format!("{what}: there is no answer from {down}")))
+        };
+        roles.into_iter().filter_map(describe).collect()
+    }
+
+    /// Replicas often have the same problem, which is then said once.
+    fn reported_by(&self, roles: &[Role]) -> Vec<String> {
+        let mut reports: Vec<(&String, Vec<&str>)> = Vec::new();
+        for (node, status) in roles.iter().flat_map(|role| self.up(*role)) {
+            for problem in &status.problems {
+                match reports.iter_mut().find(|(known, _)| *known == problem) {
+                    Some((_, names)) => names.push(&node.name),
+                    None => reports.push((problem, vec![&node.name])),
+                }
+            }
+        }
+        reports.into_iter().map(|(problem, names)| format!("{}: {problem}", names.join(", "))).collect()
+    }
+
+    /// A front cannot tell a cut from a group that is down. It is a cut if the other side has a leader.
+    fn fronts_cut_off(&self) -> Vec<String> {
+        let describe = |group: Option<GroupId>| {
+            let misses = |front: &FrontStatus| {
+                group.map_or(!front.follows_ledger, |it| front.unreachable_groups.contains(&it))
+            };
+            let names = list(self.fronts().filter(|(_, front)| misses(front)).map(|(name, _)| name))?;
+            let target = group.map_or("the ledger".to_owned(), |group| format!("group {group}"));
+            self.leader(group)?;
+            Some(see("TallyFrontCutOff", format!("{names} cannot reach {target}, although it has a leader")))
+        };
+        [None].into_iter().chain(self.groups().into_iter().map(Some)).filter_map(describe).collect()
+    }
+
+    fn no_offer(&self) -> Option<String> {
+        let names = list(self.fronts().filter(|(_, front)| !front.has_offer).map(|(name, _)| name))?;
+        let why = self
+            .leader(None)?
+            .note
+            .as_deref()
+            .unwrap_or("the ledger has one, which it has not passed on yet");
+        Some(see("TallyNoOffer", format!("there is no offer for phones at {names}: {why}")))
+    }
+
+    fn uploads_stopped(&self) -> Option<String> {
+        let silent = self.fronts().map(|(_, front)| front.seconds_since_receipt).min()?;
+        let before: u64 = self.fronts().map(|(_, front)| front.receipts_in_hour_before).sum();
+        let what = format!(
+            "no upload has been saved for {} minutes, after {before} in the hour before; if nothing else is wrong, phones \
+             cannot reach the relays, or refuse what they are offered",
+            silent / 60
+        );
+        (silent >= SILENT_SECONDS && before >= BUSY_HOUR_RECEIPTS).then(|| see("TallyUploadsStopped", what))
+    }
+
+    fn overdue_releases(&self) -> Option<String> {
+        let overdue: Vec<_> = self.missing.iter().filter(|missing| missing.why.is_overdue()).collect();
+        let now = self.up(Role::Ledger).filter_map(|(_, status)| status.witnessed_time).max()?;
+        let is_behind = |group: &GroupId| {
+            self.leader(Some(*group))
+                .is_some_and(|leader| leader.witnessed_time.unwrap_or(0) + BEHIND_SECONDS < now)
+        };
+        let why = match (self.groups().into_iter().find(is_behind), overdue.first()?.why) {
+            (Some(group), _) => format!("group {group} has a leader, but it cannot reach the ledger"),
+            (None, Why::NotClosed) => {
+                "a group has not closed its slots; after an outage it first gives phones an hour to retry"
+                    .to_owned()
+            }
+            (None, Why::NotDrafted) => {
+                "its coordinator has not logged it, and its leader's log says why".to_owned()
+            }
+            (None, _) => "its numbers have not reached the ledger".to_owned(),
+        };
+        Some(see("TallyReleaseOverdue", format!("{} release(s) are overdue: {why}", overdue.len())))
+    }
+
+    fn not_serving(&self) -> Option<String> {
+        let serving = self.answers.iter().flatten().filter(|status| status.waiting_for().is_none()).count();
+        (serving < self.nodes.len())
+            .then(|| format!("only {serving} of {} nodes are serving", self.nodes.len()))
+    }
+
+    fn all(&self) -> impl Iterator<Item = (&'a Node, &'a Result<NodeStatus>)> + use<'a> {
+        self.nodes.iter().zip(self.answers)
+    }
+
+    fn up(&self, role: Role) -> impl Iterator<Item = (&'a Node, &'a NodeStatus)> + use<'a> {
+        self.all()
+            .filter(move |(node, _)| node.role == role)
+            .filter_map(|(node, answer)| Some((node, answer.as_ref().ok()?)))
+    }
+
+    /// The names of those among the `wanted` nodes that gave no status, if there are any.
+    fn down(&self, wanted: impl Fn(&Node) -> bool) -> Option<String> {
+        list(self.all().filter(|(node, answer)| wanted(node) && answer.is_err()).map(|(node, _)| &node.name))
+    }
+
+    fn fronts(&self) -> impl Iterator<Item = (&'a str, &'a FrontStatus)> + use<'a> {
+        self.up(Role::Front).filter_map(|(node, status)| Some((&*node.name, status.front.as_ref()?)))
+    }
+
+    fn groups(&self) -> BTreeSet<GroupId> {
+        self.nodes.iter().filter_map(|node| node.group).collect()
+    }
+
+    /// Of `group`, or with `None` of the ledger.
+    fn leader(&self, group: Option<GroupId>) -> Option<&'a NodeStatus> {
+        let replicas = self.all().filter(|(node, _)| node.group == group);
+        replicas.filter_map(|(_, answer)| answer.as_ref().ok()).find(|status| status.is_leader())
+    }
+}
+
+pub fn has_full_disk(answer: &Result<NodeStatus>) -> bool {
+    let problem = answer.as_ref().err().and_then(|error| error.downcast_ref::<Problem>());
+    problem.is_some_and(|problem| problem.code == DISK_FULL)
+}
+
+fn see(alert: &str, what: String) -> String {
+    format!("{what}; see {alert} in docs/operations.md")
+}
+
+/// `None` if there are no items.
+fn list(items: impl Iterator<Item = impl ToString>) -> Option<String> {
+    items.map(|item| item.to_string()).reduce(|first, next| format!("{first}, {next}"))
+}
