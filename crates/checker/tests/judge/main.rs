@@ -397,9 +397,9 @@ fn accepted_checkpoints_lie_on_one_history() {
             run.add(saw(phone, 2, refused));
         }
     };
-    allowed(show(10, Some(0), Some("fork")));
-    caught(&["same-size-same-root", "one-history"], show(10, None, None));
-    caught(&["consistent-checkpoints", "one-history"], show(11, Some(0), None));
+    allowed(show(OPENING as u64, Some(0), Some("fork")));
+    caught(&["same-size-same-root", "one-history"], show(OPENING as u64, None, None));
+    caught(&["consistent-checkpoints", "one-history"], show(OPENING as u64 + 1, Some(0), None));
     caught(&["one-history"], show(99, None, None));
     caught(&["consistent-checkpoints"], |run| run.add(saw(Some(0), 0, None)));
     allowed(|run| {
