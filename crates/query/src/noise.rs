@@ -2,13 +2,16 @@
 
 use privacy::METER_DAYS;
 use protocol::{Job, JobError};
-use question::CHECK_INS;
+use question::{CHECK_INS, Formula, Notes};
 use spending::daily_rho_at_bounds;
 
 use crate::{Fleet, Schema, lives::Lives};
 
 /// The share of a job's answers that the default noise lets an uneven fleet hold back.
 const HELD_BACK: f64 = 0.005;
+/// The same for a job with a rate or an average. An answer that adds to a numerator costs more, and so is held back sooner.
+/// That lowers the rate, by more than its interval allows for if much is held back.
+const HELD_BACK_FROM_RATES: f64 = 0.0005;
 /// Whatever the guesses say, the budget pays for one counter at its cap this many times.
 const CAPS_AFFORDED: f64 = 4.0;
 
@@ -68,8 +71,10 @@ fn sensible(job: &Job, schema: &Schema) -> Vec<f64> {
         };
         sizes.iter().zip(caps(job)).map(column).collect()
     };
+    let has_rate = Notes::of(job).measures.iter().any(|it| matches!(it.formula, Formula::Ratio { .. }));
+    let most = if has_rate { HELD_BACK_FROM_RATES } else { HELD_BACK };
     let is_enough = |scale| {
-        job.clone().with_noise(&at_scale(scale)).map_or(true, |it| lives.share_held_back(&it) <= HELD_BACK)
+        job.clone().with_noise(&at_scale(scale)).map_or(true, |it| lives.share_held_back(&it) <= most)
     };
     let (mut low, mut high) = (pace.sqrt().recip(), 1000.0 / pace.sqrt());
     for _ in 0..9 {
