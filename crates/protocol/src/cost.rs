@@ -19,6 +19,10 @@ const UNPACKING_COHORTS: u64 = 64;
 const ADDING_CELLS: u64 = 4;
 /// Many cells outgrow the processor's nearest cache. With this many, each takes twice as long to compare.
 const CACHED_CELLS: u64 = 40;
+/// A table that outgrows the caches, and is copied after each snapshot, costs this much more for each total.
+const TOTAL_WORK: u64 = 4;
+/// Records are copied a few times on their way to a block, at this cost for each bit.
+const RECORD_BIT_WORK: u64 = 32;
 /// The work of copying one upload's cells aside, for a large job.
 const STORING_WORK: u64 = 1 << 14;
 /// Measured on one server core: see `journal/oblivious-counting.md`.
@@ -109,8 +113,10 @@ impl Job {
         let windows =
             u64::from(self.releases.last().map_or(0, |longest| longest.length / self.releases[0].length));
         if self.is_small() {
-            let work = self.scanning_work();
-            let memory_bytes = windows * (WINDOW_BYTES + 8 * self.cohorts() * self.columns() as u64);
+            let totals = self.cohorts() * self.columns() as u64;
+            let work =
+                self.scanning_work() + TOTAL_WORK * totals + RECORD_BIT_WORK * self.section_bits() as u64;
+            let memory_bytes = windows * (WINDOW_BYTES + 8 * totals);
             return ServerCost {
                 work,
                 memory_bytes,

@@ -171,6 +171,31 @@ fn the_example_trial_gives_the_largest_models_rate_to_a_fifth_of_a_point_and_tel
     assert!(covered >= 0.94 && both_covered >= 0.94 && margin <= 0.002 && both_margin < 0.005);
 }
 
+/// Each phone has one row, so this interval has no slack, and a month of the fleet is too few releases to judge it.
+#[test]
+fn the_interval_of_the_share_of_phones_warned_covers_the_truth() {
+    let mut dice = ChaCha8Rng::seed_from_u64(7);
+    let mut job = Release::of(include_str!("../../../examples/jobs/warning-rate.sql"));
+    for phones in [2_000_000, 24_000_000] {
+        let trial = |_| {
+            let warned = Binomial::new(phones, 0.02).unwrap().sample(&mut dice);
+            for (phones, seen) in [(warned, 1), (phones - warned, 0)] {
+                job.add(
+                    phones,
+                    &[Row(vec![
+                        ("model_version", Value::Integer(4)),
+                        ("warnings_seen", Value::Integer(seen)),
+                    ])],
+                );
+            }
+            job.measures(&mut dice)[0][0]
+        };
+        let (covered, _) = coverage(&(0..20_000).map(trial).collect::<Vec<_>>(), 0.02);
+        println!("the share warned among {phones} phones: covered {covered:.4}");
+        assert!(covered >= 0.94, "{phones} phones: {covered}");
+    }
+}
+
 #[test]
 fn intervals_of_percentiles_and_averages_cover_the_truth() {
     let mut dice = ChaCha8Rng::seed_from_u64(3);

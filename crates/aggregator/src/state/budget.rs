@@ -8,10 +8,10 @@ use protocol::{CheckedOffer, ServerCost};
 
 use super::{Command, Records};
 
-/// Hashing an upload's id and looking it up takes up to a microsecond, in a table that has outgrown the caches.
-const ID_WORK: u64 = 500_000;
-/// Enough for one block of uploads under the heaviest offer that is admitted.
-const COMMAND_WORK: u64 = Block::RECORDS as u64 * (ServerCost::MAX_WORK + ID_WORK);
+/// Hashing an upload's id and inserting it takes up to a microsecond and a half, while the table grows into fresh memory.
+const ID_WORK: u64 = 750_000;
+/// As much as counting one block of uploads under the heaviest offer that is admitted.
+const COMMAND_WORK: u64 = Block::RECORDS as u64 * ServerCost::MAX_WORK;
 
 /// The work that one command has been given so far.
 #[derive(Default)]
@@ -20,8 +20,7 @@ pub(super) struct Budget {
 }
 
 impl Budget {
-    /// Takes on `work` if it fits. The first piece of work always does, so that an offer which was never admitted only
-    /// slows a group, and cannot stop it.
+    /// Takes on `work` if it fits. The first piece of work always does, so that no offer can stop a group.
     pub fn take(&mut self, work: u64) -> bool {
         let total = self.used.saturating_add(work);
         let fits = self.used == 0 || total <= COMMAND_WORK;

@@ -1,6 +1,9 @@
 //! The keys that a group holds.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use protocol::{Closing, GroupId, Hash, KeyTerms, Slot, UploadSecret, service::KeyRequest};
 use serde::{Deserialize, Serialize};
@@ -19,6 +22,9 @@ pub(super) struct HeldKey {
     pub secret: Option<Secret>,
     /// It has expired, and no release needs its counts. It stays, so that it is not taken for a key that was lost.
     pub is_finished: bool,
+    /// The jobs whose releases of these slots are all charged. One long release keeps a month of keys alive, and uploads would
+    /// wait while all their jobs were looked through again. This only saves time, so snapshots leave it out.
+    pub done_jobs: BTreeSet<Hash>,
     /// A slot is open until it is here.
     pub closings: BTreeMap<Slot, Closing>,
     /// How many uploads were counted in each open slot that has been sent any.
@@ -72,6 +78,7 @@ impl HeldKey {
             terms,
             secret,
             is_finished: false,
+            done_jobs: BTreeSet::new(),
             closings,
             uploads: BTreeMap::new(),
             counts: Counts::default(),

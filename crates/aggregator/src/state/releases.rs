@@ -7,12 +7,12 @@ use std::{
 
 use bytes::Bytes;
 use protocol::{
-    Catalog, CheckedJob, CheckedKey, Closing, GroupId, Hash, PublicKey, ReleaseEntry, Scheduled, Slot, Slots,
-    Standing, coordinator,
+    Catalog, CheckedJob, CheckedKey, Closing, GroupId, Hash, LoggedJob, PublicKey, ReleaseEntry, Scheduled,
+    Slot, Slots, Standing, coordinator,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Partial, State};
+use super::{HeldKey, Partial, State};
 use crate::draft::reveal;
 
 /// A release that this group coordinates and has no draft of.
@@ -67,7 +67,7 @@ impl State {
     /// The releases that `group` should draft now.
     pub fn releases_due(&self, group: GroupId) -> Vec<Due> {
         let outstanding: BTreeMap<_, _> =
-            self.live_keys().flat_map(|key| outstanding(&self.catalog, key.terms.slots)).collect();
+            self.live_keys().flat_map(|key| outstanding(&self.catalog, key)).collect();
         let due = outstanding.into_iter().filter_map(|((job, slots), standing)| {
             let Standing::Ready(keys) = standing else { return None };
             let drafted = self.drafts.get(&(job, slots)).is_some_and(HeldDraft::is_whole);
@@ -147,7 +147,13 @@ impl State {
             None => may_yet_be_charged(catalog, &draft.entry),
         });
         for key in self.keys.values_mut().filter(|key| !key.is_finished && !key.closings.is_empty()) {
-            let outstanding = outstanding(catalog, key.terms.slots);
+            let is_charged = |logged: &&LoggedJob| {
+                logged.job.ranges_during(key.terms.slots).all(|slots| logged.releases.contains_key(&slots))
+            };
+            let charged: Vec<_> =
+                undone_jobs(catalog, key).filter(is_charged).map(|it| it.job.id()).collect();
+            key.done_jobs.extend(charged);
+            let outstanding = outstanding(catalog, key);
             let needed = |job: &Hash, window: &Slots| {
                 let of_job = outstanding.range((*job, Slots::starting(Slot(0), 0))..);
                 of_job.take_while(|((of, _), _)| of == job).any(|((_, slots), _)| slots.covers(*window))
@@ -194,19 +200,21 @@ fn may_yet_be_charged(catalog: &Catalog, entry: &ReleaseEntry) -> bool {
     logged.job.scheduled(entry.slots).is_some_and(|due| catalog.standing(logged, &due).needs_counts())
 }
 
-/// The releases that cover any of `during` and may still need counts, by job and range.
-fn outstanding(catalog: &Catalog, during: Slots) -> BTreeMap<(Hash, Slots), Standing> {
-    let offered: BTreeSet<_> = catalog.offers_during(during).flat_map(|offer| &offer.offer().jobs).collect();
+/// The jobs that were offered in the slots of `key`, less its [done](HeldKey::done_jobs) ones.
+fn undone_jobs<'a>(catalog: &'a Catalog, key: &HeldKey) -> impl Iterator<Item = &'a LoggedJob> + use<'a> {
+    let offered = catalog.offers_during(key.terms.slots).flat_map(|offer| &offer.offer().jobs);
+    let undone: BTreeSet<_> = offered.filter(|id| !key.done_jobs.contains(id)).collect();
+    undone.into_iter().map(|id| &catalog.jobs()[id])
+}
+
+/// The releases that cover any slot of `key` and may still need counts, by job and range.
+fn outstanding(catalog: &Catalog, key: &HeldKey) -> BTreeMap<(Hash, Slots), Standing> {
     let mut outstanding = BTreeMap::new();
-    for (id, logged) in offered.into_iter().map(|id| (*id, &catalog.jobs()[id])) {
-        // One long release keeps a month of keys alive, and nearly all their jobs are done. Uploads wait meanwhile.
-        if logged.job.ranges_during(during).all(|slots| logged.releases.contains_key(&slots)) {
-            continue;
-        }
-        for release in logged.job.schedule_during(during) {
+    for logged in undone_jobs(catalog, key) {
+        for release in logged.job.schedule_during(key.terms.slots) {
             let standing = catalog.standing(logged, &release);
             if standing.needs_counts() {
-                outstanding.insert((id, release.slots), standing);
+                outstanding.insert((logged.job.id(), release.slots), standing);
             }
         }
     }

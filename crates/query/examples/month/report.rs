@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use privacy::Noise;
 use protocol::{Hash, ReleaseKind, Slots};
 use query::{HeldBack, Total, Turnout};
-use question::{Notes, WARNINGS};
+use question::{CHECK_INS, Formula, Notes, WARNINGS};
 
 use crate::{
     bars::Bars,
@@ -51,7 +51,10 @@ pub fn print(series: &Series, world: &World, seed: u64, bars: &mut Bars) {
     for kind in series.job.releases.iter().filter(|_| series.is_released()) {
         let releases = release(series, kind, &mut noise);
         print_accuracy(series, kind, &releases, bars);
-        print_intervals(series, kind, &mut noise, bars);
+        // In a wave the share of phones that are warned changes from day to day, so it has no lasting value to cover.
+        if world.kind != Kind::Wave || series.question.from != CHECK_INS {
+            print_intervals(series, kind, &mut noise, bars);
+        }
         if kind.length == 24
             && series.question.from == WARNINGS
             && series.job.slots.start == slot(0)
@@ -126,8 +129,11 @@ fn print_intervals(series: &Series, kind: &ReleaseKind, noise: &mut Noise, bars:
             .chunks(1)
             .map(|it| format!("{:.4} ± {:.4} in {:.1}%", it[0].truth, it[0].widest_margin, covered(it)));
         println!("  {} is covered, by cohort: {}", measure.name, each.collect::<Vec<_>>().join(", "));
-        let what = format!("% of intervals that cover {} in {}", measure.name, series.job.name);
-        bars.at_least(&what, covered(&cohorts), 94.0);
+        println!("  {} is covered {:.1}% of the time in all", measure.name, covered(&cohorts));
+        let is_rate = matches!(measure.formula, Formula::Ratio { .. });
+        cohorts
+            .iter()
+            .for_each(|cohort| bars.add_coverage(if is_rate { "rates" } else { "percentiles" }, cohort));
         // The newest model is the largest.
         if (series.job.name.as_str(), measure.name.as_str()) == ("new-model-trial", "overruled") {
             let what = "points either way in the largest model's overrule rate, on the worst day";

@@ -105,7 +105,7 @@ fn an_ordinary_round_is_one_command() {
     let (world, [group], _) = World::collecting(job(4000));
     let headers = [0, 1, 2].map(|slot| world.header(&group, slot));
     let record = world.record(&headers[0], &[]);
-    assert_eq!(round(&world, headers.into_iter().zip([3, 20, 1500]), &record).len(), 1);
+    assert_eq!(round(&world, headers.into_iter().zip([3, 20, 1000]), &record).len(), 1);
 }
 
 /// The longest that each kind of step has taken.
