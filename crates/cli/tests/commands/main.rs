@@ -11,6 +11,7 @@ mod clocks;
 mod company;
 mod console;
 mod demo;
+mod endorsing;
 mod installing;
 mod issuing;
 mod lab;

@@ -38,7 +38,7 @@ fn read(name: &str) -> String {
     fs::read_to_string(repository(name)).unwrap()
 }
 
-async fn get(client: &Client, node: &Node, path: &str) -> anyhow::Result<(StatusCode, String)> {
+pub async fn get(client: &Client, node: &Node, path: &str) -> anyhow::Result<(StatusCode, String)> {
     let answer =
         client.call(Method::GET, &node.address(Service::Status), path, Bytes::new(), PATIENCE).await?;
     Ok((answer.status, String::from_utf8(answer.body.into())?))
