@@ -31,6 +31,23 @@ a refusal; real phones would have tried again.
 
 We do not know why 47,723 check-ins waited 5 s when the group had a leader again within a second or two. That is most of a second of the group's traffic.
 
+## A fourth try, with phones that retry
+First we tried to reproduce those 47,723 on one group with two fronts and two relays, at 40,000 a second. **We could not.** The leader's power cut left 8,211 refused and none unanswered.
+The refusals are explained: a front holds at most 16,384 uploads for a group, and an election takes half a second.
+
+The phones of `tally load` now back off and retry until they are saved, and the report says why attempts failed. On the same machines, with post-quantum uploads at 50,000 a second and the same
+cut, all 3,001,161 were saved and the totals were exact.
+
+Then we offered a million a second to `3ef7019`: 16 groups, 16 fronts, and 34 generators of eight cores, each with a relay beside it so as to spare the tunnel. **It missed.**
+
+- Four generators fell behind. Nothing bounded their retries, and the two that we looked at had grown to over 10 GB. They wrote no record, so **no release could be checked**.
+  Each thread now has at most 4,096 check-ins under way, as in a whole day's run. That has not been tried at this size.
+- The other 30 saved 52,877,117 of 52,946,340, which is 99.87%, at a p99 of 2.1 s. They retried 3.3 million refusals. The p99 was worst from the 7th to the 30th second, *before* the cut in the 33rd.
+  So some part was overloaded already, and we did not find which.
+- All 69,223 that were not saved had been told `closed`. An hour lasts 5 s in these runs, so a phone that is refused for ten seconds has missed its slot, where a real one has an hour or more.
+
+The earlier generator counted `closed` as no answer, so the 47,723 may have been the same thing. That is a guess. The next try needs a slower clock, and generators at under half their cores.
+
 ## One group alone
 | Offered, for 20 s | Saved | p99, ms | The leader's machine, of 4 cores |
 |---|---|---|---|

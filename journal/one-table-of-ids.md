@@ -59,3 +59,13 @@ Raft, sealed files and transfer over TLS in one process, with made-up ids and no
 | From starting with an empty disk to voting, under 3,000 ids a second | **39 s** |
 | Commits meanwhile | p50 2.3 ms, p99 11 ms, slowest 29 ms |
 | Peak memory of all three replicas | 17.0 GB |
+
+Later we did it with real server processes, and with real uploads, which took 45 minutes to send. Tokens were off, which halves that time and leaves the table the same. All was on one
+virtual machine of eight cores, so the transfer crossed loopback and one disk. The servers had four of the cores. One run of `3f21502`:
+
+```sh
+tally bench --json --tokens off --mode direct --rate 3000 --server-cores 4 \
+  --fault wipe-follower --ids 375000000 --seconds 180 --hour-s 90
+```
+
+The wiped replica voted again after **70 s**. All 540,591 check-ins of the trial were saved, at a p99 of 57 ms and 93 in the worst second. The largest replica took 5,728 MB, and every release was right.

@@ -58,6 +58,9 @@ We had no disk of 100 operations a second. We held each `fdatasync` of the real 
 and offered 800 fetches a second for 10 s. In three runs, on a machine with twice as much work as cores, it signed 7,990, 7,993 and 7,992 of the 8,000.
 The p99 was 215 ms, and it made 97 or 98 writes and as many syncs. The few others got no signature, and we did not record why.
 
+Later we had such a disk: a virtual machine's, capped at 100 operations a second, on which an append and a sync took 90 ms. A Python client offered fetches for 10 s at a time, each on
+a new connection, and checked every signature. At 600 a second the p99 was 393, 228 and 230 ms, and at 1,000 a second 245, 452 and 308. All 47,885 were signed.
+
 ## The check in the enclave
 The fastest of 200 rounds of 50, in µs, on a busy Xeon:
 
