@@ -68,7 +68,7 @@ had 830 phones waiting before any fault, against 99. We did not run both builds 
   simulator adds a millisecond or two, and a full one lets through what it can finish. First attempts never wait. The report's `retry_lag_ms` says how
   much was held back: a median of about 4 s in these runs, so the servers met a smaller storm than real phones on that schedule would make.
 
-## Fast retries through the relay: still not shown at full rate
+## Fast retries through the relay: what the simulator could show
 `workloads/retry-storm.toml` stops every aggregator for 30 s at 3,000 a second, while phones retry every few seconds without end. `tools/bars retry-storm` demands that the
 backlog be gone within 60 s, and that the simulator held no retry back.
 
@@ -78,3 +78,17 @@ backlog be gone within 60 s, and that the simulator held no retry back.
 | One machine with three times as much work as cores, at a third of the rate | Cleared 16 s after the aggregators returned, with every check-in saved. Retries were held back by 6 s at the median |
 
 Neither run tests the bar: the first measured the tunnel, and the second met a smaller storm.
+
+## A generator that holds nothing back
+A whole simulated phone is too dear to retry on time, so the storm moved to the benchmark, whose phones only seal and check receipts. `tally bench --fault outage` kills every aggregator for the
+second quarter of the trial. Each phone then retries on a new connection, after a random part of a backoff that doubles from 0.2 to 4 s, and ignores `Retry-After`. The report says how late attempts began.
+
+`--mode direct --rate 3000 --seconds 120 --hour-s 60` at `3ef7019`, one run each, on a quiet EPYC of 32 cores without IFMA:
+
+| Servers' cores | Attempts a second, at most | Backlog gone after | Not saved | Attempts' lateness, p99 |
+|---|---|---|---|---|
+| Six | 52,000 | **10.9 s** | 0 | 215 ms |
+| Two | 70,000 | Never, while the load lasted | 28,049 | 1,647 ms |
+
+Two cores could not have met the bar: it takes 4,500 a second, and they hold about 3,400. But they saved only about 1,500 a second during the storm, because a connection that is turned away still
+costs an accept, a read and a close. So a relay needs room for refusing as well as for serving. Refusing before the hello is parsed might help, and was not built.
