@@ -34,7 +34,7 @@ pub enum Round {
     LastGoodCopy,
     /// Replicas are killed between a write and its sync, or their syncs fail, and soon afterwards they lose power
     UnsyncedWrites,
-    /// Random faults, among which a group loses most of its disks. Later rounds may bring back a disk from before that
+    /// Random faults, among which a group loses most of its disks. Once that has happened, such a round brings back an old disk
     LostMajority,
     /// Half of the witnesses freeze while a release is being made, for longer than anyone waits for the ledger
     StalledRelease,
@@ -71,10 +71,10 @@ impl Faults<'_> {
                 self.stall_a_release(random)?
             }
             (Round::IssuerPowerCuts, _, Some(issuer)) => self.keep_cutting_power(issuer, random)?,
-            (Round::LostMajority, 3.., _)
-                if self.records.iter().all(|record| record.majority_lost.is_none()) =>
-            {
-                self.strike_at_random(focus, deadline, Some(Fault::LoseMajority))?
+            (Round::LostMajority, 3.., _) => {
+                let has_had_one = self.records.iter().any(|record| record.majority_lost.is_some());
+                let fault = if has_had_one { Fault::OldDisk } else { Fault::LoseMajority };
+                self.strike_at_random(focus, deadline, Some(fault))?
             }
             _ => self.strike_at_random(focus, deadline, None)?,
         }
