@@ -41,3 +41,8 @@ The first brought a bug of its own, which a few of the deployment's seeds found.
 connection stayed in TCP's backoff, and a vote that was sent on it later came a second late. Polls now run to their timeouts.
 
 The fifth was found by the round that was written to test the fourth.
+
+## On real processes
+In the default deployment, at 100 check-ins a second, we cut off a follower for 6 s, and then the leader for 10 s, twice. The longest time without a receipt
+was 10,092 ms before these changes, and 618 ms after them. That is one run of each, on a busy machine. The proxies that make those cuts do not
+make TCP back off, so the simulator is the harder test.

@@ -3,7 +3,7 @@
 //! A seed's run changes whenever the code does, so no test relies on one seed. Each plays a kind of round that is aimed
 //! at its bug, for enough seeds to catch it.
 
-use std::process::Command;
+use std::{process::Command, thread::available_parallelism};
 
 #[test]
 fn whole_deployments_keep_their_promises_and_repeat_exactly() {
@@ -45,7 +45,9 @@ fn a_replay_with_its_log_is_the_same_run_and_another_seed_is_not() {
 }
 
 fn passes(arguments: &str) {
-    let output = simulator(&format!("run {arguments}"));
+    // These tests run side by side, and a deployment takes some 200 MB.
+    let jobs = available_parallelism().map_or(1, usize::from).min(8);
+    let output = simulator(&format!("run {arguments} --jobs {jobs}"));
     assert!(
         output.ends_with(" passed, 0 failed\n"),
         "{output}\nTo see a seed's log: simulator replay SEED, with the --scenario and --round of `{arguments}`"
