@@ -1,5 +1,7 @@
 # The demo: a clock that waits, and a cheat that is real
 
+The demo has since become a sandbox, with other numbers and times: see [the-demo-as-a-sandbox.md](the-demo-as-a-sandbox.md).
+
 **The problem.** The demo has to pass a day in under 90 s on two cores, and be right on a machine of any speed. At a
 fixed compression a slow machine falls behind the clock, and its phones get `closed` receipts.
 

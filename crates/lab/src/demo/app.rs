@@ -26,6 +26,8 @@ const LINKS_A_DAY: usize = 6;
 const SCAM_SHARE: f64 = 0.4;
 /// The share of scams that belong to one large campaign, on a few domains.
 const CAMPAIGN_SHARE: f64 = 0.25;
+const CAMPAIGN_DOMAINS: [(&str, u32); 3] =
+    [("redelivery.example", 6), ("customs.test", 3), ("depot.invalid", 1)];
 /// The chance that the user reports a scam which the classifier missed.
 const REPORTS_UNWARNED: f64 = 0.3;
 
@@ -80,7 +82,9 @@ impl App {
     fn meet_a_link(&self, version: u32, time: u64, dice: &mut impl Rng) -> Vec<Event> {
         let mut link = links::random(dice, scam_share(Slot::at(time).day()));
         if link.is_scam && dice.random_bool(CAMPAIGN_SHARE) {
-            link.url = links::scam(dice, links::Scam::Parcel);
+            let (domain, _) =
+                CAMPAIGN_DOMAINS.choose_weighted(dice, |(_, weight)| *weight).expect("the weights are sound");
+            link.url = format!("https://postowl.{domain}/track/fee/{}", dice.random_range(10_000..100_000));
         }
         let drawn = self.guesses.events(&DrawnRow::default(), WARNINGS, dice);
         let message = pick(&drawn[0], &["link_category", "sender"]);

@@ -16,7 +16,7 @@ use console::style;
 use deployment::{Binaries, Shape};
 use front::api::ReleaseReport;
 use indicatif::ProgressBar;
-use protocol::{Day, GroupId, Hash, Slots};
+use protocol::{Day, GroupId, Hash, Slot, Slots};
 use query::Fleet;
 use tempfile::TempDir;
 use transport::Bytes;
@@ -30,6 +30,7 @@ use self::{
 };
 use crate::{door::Door, output::say, switch::Switch};
 
+const CHARTED_JOB: &str = "daily-warnings";
 /// Phones that are shown the tampered build.
 const ENCORE_PHONES: u32 = 200;
 /// The story's clock moves by this many hours at a time, which is quicker than by one.
@@ -43,7 +44,7 @@ pub struct Args {
     /// Stop the phones and the clock at the end, and leave the cluster up
     #[arg(long, conflicts_with = "exit")]
     freeze: bool,
-    /// How many phones check in each day [default: 5,000 for each core, from 15,000 to 40,000]
+    /// How many phones check in each day [default: 6,000 for each core, from 12,000 to 36,000]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(100..=1_000_000))]
     phones: Option<u32>,
     /// How many days the story lasts
@@ -86,8 +87,8 @@ async fn story(args: &Args, folder: &TempDir) -> Result<()> {
     let (stage, crowd) = set_up(args, folder).await?;
     let last_day = Day(stage.first_day.0 + args.days - 1);
     let truth = live_the_days(&stage, &crowd, last_day).await?;
-    let numbers = show_numbers(&stage, &crowd, last_day, &truth).await?;
-    kill_the_leader(&stage, &crowd, &numbers).await?;
+    let (numbers, hour) = show_numbers(&stage, &crowd, last_day, &truth).await?;
+    kill_the_leader(&stage, &crowd, hour, &numbers).await?;
     offer_a_tampered_build(&stage, &crowd).await?;
     if args.exit {
         return Ok(());
@@ -103,7 +104,7 @@ async fn story(args: &Args, folder: &TempDir) -> Result<()> {
     if args.freeze {
         std::future::pending::<()>().await;
     }
-    match days::keep_going(&stage, &crowd, last_day.slots().end.plus(2)).await? {}
+    match days::keep_going(&stage, &crowd, hour.plus(1)).await? {}
 }
 
 async fn set_up(args: &Args, folder: &TempDir) -> Result<(Stage, Crowd)> {
@@ -118,7 +119,7 @@ async fn set_up(args: &Args, folder: &TempDir) -> Result<(Stage, Crowd)> {
         done("A relay stands before the front, which never learns a phone's address");
     }
     let cores = available_parallelism().map_or(1, usize::from);
-    let phones = args.phones.unwrap_or(5_000 * cores.clamp(3, 8) as u32);
+    let phones = args.phones.unwrap_or(6_000 * cores.clamp(2, 6) as u32);
     let crowd = screen::during("publishing", async {
         stage.publish().await?;
         Crowd::gather(&stage, phones).await
@@ -160,15 +161,12 @@ async fn live_the_days(stage: &Stage, crowd: &Crowd, last_day: Day) -> Result<Tr
     Ok(truth)
 }
 
-async fn show_numbers(stage: &Stage, crowd: &Crowd, day: Day, truth: &Truth) -> Result<Numbers> {
+/// Also returns the hour that has come by then.
+async fn show_numbers(stage: &Stage, crowd: &Crowd, day: Day, truth: &Truth) -> Result<(Numbers, Slot)> {
     heading(3, "The last day closes, and its totals come out with noise (ε = 4)");
-    let release = async {
-        // Uploads may come up to an hour late, so the day is released after one in the morning.
-        days::live(stage, crowd, Slots::starting(day.slots().end, 1), &ProgressBar::hidden()).await?;
-        stage.jump_to(day.slots().end.plus(1))?;
-        read_numbers(stage, day.slots()).await
-    };
-    let numbers = screen::during("releasing", release).await?;
+    let released = days::until_released(stage, crowd, stage.job(CHARTED_JOB), day);
+    let hour = screen::during("releasing", released).await?;
+    let numbers = read_numbers(stage, day.slots()).await?;
     say!("\n{}\n", chart::bars(&numbers.report, truth));
     aside("± and ├─┤ are 95% intervals. Only the simulator knows the true counts.");
     scaling(truth).iter().for_each(aside);
@@ -180,10 +178,10 @@ async fn show_numbers(stage: &Stage, crowd: &Crowd, day: Day, truth: &Truth) -> 
     say!("\n{}\n", chart::overruled(&read("overruled-warnings").await?));
     say!("{}\n", chart::domains(&read("scam-domains").await?));
     aside("Nobody listed these domains. Each phone named one, and never a subdomain or a path.");
-    Ok(numbers)
+    Ok((numbers, hour))
 }
 
-async fn kill_the_leader(stage: &Stage, crowd: &Crowd, before: &Numbers) -> Result<()> {
+async fn kill_the_leader(stage: &Stage, crowd: &Crowd, hour: Slot, before: &Numbers) -> Result<()> {
     heading(4, "The aggregators' leader is killed");
     let leader = async || stage.cluster.leader(Some(GroupId(0))).await.ok_or(anyhow::anyhow!("none leads"));
     let (old, killed) = (patiently("find the leader", leader).await?, Instant::now());
@@ -192,7 +190,7 @@ async fn kill_the_leader(stage: &Stage, crowd: &Crowd, before: &Numbers) -> Resu
     let (old_name, new_name, seconds) = (&old.node().name, &new.node().name, killed.elapsed().as_secs_f64());
     done(format!("{old_name} is dead; {new_name} took over in {seconds:.1} s"));
 
-    let hour = Slots::starting(before.report.slots.end.plus(1), 1);
+    let hour = Slots::starting(hour, 1);
     let truth = screen::during("checking in", days::live(stage, crowd, hour, &ProgressBar::hidden())).await?;
     done(format!("{} more phones checked in without it", grouped(truth.phones)));
 
@@ -263,7 +261,7 @@ fn suggest_commands(stage: &Stage) -> Result<()> {
 }
 
 async fn read_numbers(stage: &Stage, slots: Slots) -> Result<Numbers> {
-    let job = stage.job("daily-warnings");
+    let job = stage.job(CHARTED_JOB);
     let read = async || {
         let (report, raw) =
             (stage.reader.release(job, slots).await?, stage.reader.raw_release(job, slots).await?);

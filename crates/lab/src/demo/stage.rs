@@ -27,7 +27,8 @@ const JOBS: [(&str, &str); 4] = [
 const PATIENCE: Duration = Duration::from_secs(120);
 const PAUSE: Duration = Duration::from_millis(25);
 /// The clock runs this fast for this long after each jump, so that the ledger soon has the new time witnessed.
-const RUSH_SPEED: u64 = 1200;
+/// If it ran much further, the releases that the jump made due would be reported as overdue.
+const RUSH_SPEED: u64 = 60;
 const RUSH_SECONDS: u64 = 2;
 
 pub struct Stage {

@@ -19,6 +19,8 @@ use super::{
 
 /// Bounds the memory of a trial, and the time that counting takes after the deadline.
 const MAX_RECORDS_BYTES: usize = 32 << 20;
+/// The same for the cohorts whose truth is kept.
+const MAX_COHORTS: usize = 1 << 20;
 /// A column with more values than this is simulated with its first so many.
 const MAX_VALUES: u64 = 1_000_000;
 
@@ -76,7 +78,9 @@ impl Simulation<'_> {
             let had_rows = self.live(&mut dice, &mut uploads);
             // Most phones have no rows, and take less time than a look at the clock.
             let should_look = had_rows || done.is_multiple_of(1 << 16);
-            if should_look && (uploads.records.len() >= most_bytes || Instant::now() >= effort.deadline) {
+            let is_full =
+                uploads.records.len() >= most_bytes || uploads.truth.len() >= MAX_COHORTS / effort.threads;
+            if should_look && (is_full || Instant::now() >= effort.deadline) {
                 return (uploads, done);
             }
         }

@@ -55,6 +55,9 @@ fn cells(kind: Kind, Number { released, truth }: &Number, is_withheld: bool) -> 
 
 pub fn notes(report: &Report) -> Vec<String> {
     let mut notes = source(report);
+    if 10.0 * report.scale > report.threshold as f64 {
+        notes.push("With so large a factor, under ten phones can lift a cohort over the threshold. Do not trust the small cohorts.".into());
+    }
     notes.push(
         "Each released number has a 95% interval. The true one beside it has no bounds, meter or noise."
             .into(),
@@ -98,7 +101,7 @@ fn source(Report { source, scale, hours, day, .. }: &Report) -> Vec<String> {
     match *source {
         Source::Simulated { fleet, phones } => {
             let mut notes = vec![format!(
-                "This is one release of {hours} hours, on day {day} of the job, from {} simulated phones. Their events are \
+                "This is one {hours}-hour release, on day {day} of the job, from {} simulated phones. Their events are \
                  drawn from the schema's guesses.",
                 HumanCount(fleet)
             )];
