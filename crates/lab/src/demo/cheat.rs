@@ -50,10 +50,11 @@ impl Cheat {
     pub async fn start(stage: &Stage) -> Result<Self> {
         let aggregator = launch(stage)?;
         let key = ask_for_key(stage, aggregator.node()).await?;
-        let chip = stage.deployment().machine(NAME).chip_evidence()?.certificate;
-        let build = key.clone().check(&stage.deployment().trust()?, Some(&chip))?.build();
+        let certificate = stage.deployment().machine(NAME).chip_evidence()?.certificate;
+        let build = key.clone().check(&stage.deployment().trust()?, Some(&certificate))?.build();
+        let chip = key.chip;
         let offer = log_offer(stage, key, publish(stage).await?).await?;
-        let (view, tree) = patiently("prove the offer", async || prove(stage, &offer).await).await?;
+        let (view, tree) = patiently("prove the offer", async || prove(stage, &offer, chip).await).await?;
 
         let uploads = Arc::new(AtomicU64::new(0));
         let counter = uploads.clone();
@@ -157,8 +158,8 @@ async fn log_offer(stage: &Stage, key: Key, build: Hash) -> Result<Offer> {
     Ok(offer)
 }
 
-/// A view of `offer` that lacks only its consistency proof, and the tree from which to make one.
-async fn prove(stage: &Stage, offer: &Offer) -> Result<(View, Tree)> {
+/// A view of `offer`, whose key `chip` quoted, that lacks only its consistency proof, and the tree from which to make one.
+async fn prove(stage: &Stage, offer: &Offer, chip: Hash) -> Result<(View, Tree)> {
     let (trust, ledger) = (stage.deployment().trust()?, stage.deployment().ledger()?);
     let (log, witnessed) = ledger.follow(LogPosition::default(), &trust.ledger).await?;
     let tree: Tree = log.entries().iter().map(|entry| Hash::leaf(entry)).collect();
@@ -170,7 +171,7 @@ async fn prove(stage: &Stage, offer: &Offer) -> Result<(View, Tree)> {
         checkpoint: witnessed.note().to_owned(),
         consistency: Vec::new(),
         offer: proven(&Entry::Offer(offer.clone()).id()).context("it is not witnessed yet")?,
-        entries: offer.named().filter_map(proven).collect(),
+        entries: offer.named().chain([&chip]).filter_map(proven).collect(),
     };
     Ok((view, tree))
 }

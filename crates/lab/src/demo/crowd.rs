@@ -157,7 +157,7 @@ impl Crowd {
     pub async fn refuse(&self, front: &str, count: u32) -> Result<&'static str> {
         let mut reasons = BTreeSet::new();
         for number in 0..count {
-            let mut phone = self.0.scout.lock().await.clone();
+            let mut phone = Phone::open(self.0.config.clone(), MemoryStorage::default())?;
             self.0.app.live_a_day(&mut phone, number, self.0.clock.now())?;
             match self.0.call(&mut phone, front).await {
                 Err(refusal) if refusal.advice() == Advice::Report => reasons.insert(refusal.code()),
