@@ -34,4 +34,8 @@ These were weighed on paper.
   other aggregators what the operator, the ledger and the fronts sent it.
 - A front still does harm within its role. It can drop uploads, read releases, publish builds and models, create and retire jobs, and
   show a group a false watermark, which loses the open slots.
-- Tokens cannot be changed without making every configuration again.
+
+## Later: rotation
+At first tokens could not be changed without making every configuration again. A server now keeps a set of hashes, so it can accept two
+generations at once, and `tally role-tokens` changes them in three rolling restarts. Two restarts would do if a caller fell back to its old
+token after a 401, but that puts a retry into every client, the measured one included, to save one step of a rare procedure.

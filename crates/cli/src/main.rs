@@ -15,6 +15,7 @@ mod model;
 mod monitoring;
 mod relay;
 mod release;
+mod role_tokens;
 mod run;
 mod schema;
 mod sdk;
@@ -96,6 +97,9 @@ enum Command {
     /// Change the key that phones encapsulate their uploads to
     #[command(subcommand)]
     Gateway(gateway::Command),
+    /// Rotate the tokens with which nodes and the operator call each other
+    #[command(subcommand)]
+    RoleTokens(role_tokens::Command),
     /// Run a relay that hides phones from a deployment's operator, until Ctrl-C
     Relay(relay::Args),
     /// Tell replicas about their machines
@@ -146,6 +150,7 @@ async fn main() -> ExitCode {
         Command::Witness(command) => witness::run(command),
         Command::Endorse(command) => endorse::run(command).await,
         Command::Gateway(command) => gateway::run(command).await,
+        Command::RoleTokens(command) => role_tokens::run(command).await,
         Command::Relay(args) => relay::run(args).await,
         Command::Machine(command) => machine::run(command).await,
         Command::Completions(args) => completions::run(&args),

@@ -167,7 +167,7 @@ impl Deployment {
         self.path.join(format!("admin/{holder}.token"))
     }
 
-    fn read_token<T: FromStr<Err = NotABearerToken>>(&self, holder: &str) -> Result<T> {
+    pub(crate) fn read_token<T: FromStr<Err = NotABearerToken>>(&self, holder: &str) -> Result<T> {
         let path = self.token_path(holder);
         read(&path)?.trim().parse().with_context(|| format!("{} does not hold a token", path.display()))
     }

@@ -96,7 +96,11 @@ impl NodeStatus {
 impl Operator {
     /// Needs the deployment's `admin/` folder.
     pub fn new(deployment: &Deployment) -> Result<Self> {
-        Ok(Self { token: deployment.operator_token()?, client: Client::plain() })
+        deployment.operator_token().map(Self::with_token)
+    }
+
+    pub(crate) fn with_token(token: RoleToken) -> Self {
+        Self { token, client: Client::plain() }
     }
 
     /// How `node` is. It has a second to say.

@@ -47,7 +47,7 @@ pub struct RoleToken(BearerToken);
 /// How a server recognises each party: by the SHA-256, in hex, of the token that it is shown. It is no secret.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(transparent)]
-pub struct Callers(BTreeMap<Party, String>);
+pub struct Callers(BTreeMap<String, Party>);
 
 impl RoleToken {
     /// A fresh token for an operator.
@@ -84,11 +84,16 @@ impl RoleToken {
         let shown = [Operator, Ledger, Aggregator, Front, Issuer]
             .map(|role| (role, self.for_role(role).shown_to(server)));
         let shown = shown.into_iter().chain([(Monitor, self.for_metrics())]);
-        Callers(shown.map(|(party, token)| (party, fingerprint(token.reveal().as_bytes()))).collect())
+        Callers(shown.map(|(party, token)| (fingerprint(token.reveal().as_bytes()), party)).collect())
     }
 }
 
 impl Callers {
+    /// Recognises `others` too, as a server must while tokens are being rotated.
+    pub fn extend(&mut self, others: Self) {
+        self.0.extend(others.0);
+    }
+
     /// Lets only the operator and `allowed` use the routes that `router` has now. Their handlers can extract the caller
     /// as an `Extension<Party>`. Another party is answered 403, and a stranger 401.
     pub fn guard<S: Clone + Send + Sync + 'static>(
@@ -120,9 +125,7 @@ impl Callers {
             .filter(|(scheme, _)| scheme.eq_ignore_ascii_case(SCHEME.as_bytes()))
             .ok_or_else(|| refuse("no_token", "this needs a token; send `Authorization: Bearer <token>`"))?;
         // Hashes are compared, so the time taken says nothing of use about a token.
-        let shown = fingerprint(shown);
-        let caller = self.0.iter().find_map(|(party, expected)| (*expected == shown).then_some(*party));
-        caller.ok_or_else(|| {
+        self.0.get(&fingerprint(shown)).copied().ok_or_else(|| {
             refuse("wrong_token", "this server does not know that token; is it another deployment's?")
         })
     }

@@ -17,6 +17,7 @@ use transport::{
 };
 
 use crate::{
+    newcomers::Newcomers,
     running::{fetch, open, persist},
     site::{PATIENCE, Site, TALLY, eventually},
 };
@@ -258,4 +259,48 @@ async fn a_front_can_give_back_only_a_directory_that_the_ledger_gave_it() {
         Ok(())
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stolen_tokens_are_rotated_away_while_phones_check_in() {
+    let intruder = Intruder::in_a_default_deployment().await;
+    let (site, phones) = (&intruder.site, Newcomers::of(intruder.site.deployment()));
+    let mut stolen = Vec::new();
+    for role in [Party::Operator, Ledger, Aggregator, Front, Issuer, Monitor] {
+        stolen.extend(
+            [Ledger, Aggregator, Front, Issuer].map(|server| (server, intruder.bearer(role, server))),
+        );
+    }
+    let how_many_are_known = async || {
+        let mut known = 0;
+        for (server, token) in &stolen {
+            let status = intruder.send(token.clone(), &get(*server, "/metrics", &[])).await;
+            known += usize::from(status != StatusCode::UNAUTHORIZED);
+        }
+        known
+    };
+    // Between any two roles' restarts, nodes with the old and the new configuration must work together.
+    let roll_out = async || {
+        for role in [Role::Aggregator, Role::Ledger, Role::Front, Role::Issuer] {
+            for process in intruder.cluster.with_role(role) {
+                process.stop();
+                process.start().unwrap();
+                persist(async || site.run("status")).await;
+            }
+            persist(async || phones.check_in("", host::real_ms() / 1000).await).await;
+        }
+    };
+
+    site.fails("role-tokens switch", "role-tokens add");
+    site.ok("role-tokens add");
+    site.fails("role-tokens switch", "does not accept the new tokens");
+    site.fails("role-tokens retire", "role-tokens switch");
+    roll_out().await;
+    eventually(|| site.run("role-tokens switch"));
+    roll_out().await;
+    assert_eq!(how_many_are_known().await, stolen.len());
+    site.ok("role-tokens retire");
+    roll_out().await;
+    assert_eq!(how_many_are_known().await, 0);
+    eventually(|| site.run("model publish --version 1 @models/1"));
 }
