@@ -34,3 +34,22 @@ The first version took every bucket to have the same noise. That stopped being t
 
 The percentiles were placed just inside a bucket, with a gap beside them, to make them hard. An interval says nothing of rows that the
 bounds cut off: it is for the first three rows of each phone. Nor does it cover what meters hold back.
+
+## With meters
+
+The figures above have no meter. The simulated fleet of `crates/query/examples/month` now releases the example jobs' rates and percentiles too, and compares each day's
+interval with the value of the other 27 days, with no meter and no noise.
+
+The first run showed a coverage of 0%, which was our mistake: its truth divided a count of each phone's first three rows by a count of all of them.
+
+The next showed a real fault. In the skewed fleet, `missed` was covered 92.2% of the time and `overruled` 93.4%, and in the largest cohort 85% and 90%. Yet every phone there behaves
+alike. The cause is the meter itself: an answer that adds to a numerator has a higher price, so it is held back sooner, and the rate reads low. We could have had the phone decide
+by the price at the numerator's bound, but that changes the protocol and wastes budget. Instead the plan gives a job with a rate enough noise to hold back 0.05% of answers, where other
+jobs hold back 0.5%. The two rates are now covered 96.9% and 99.9% of the time, and the largest model's interval is no wider.
+
+One measure still reads under 94% by itself: the share of phones warned, at 92.8% in the even and the skewed fleets, and 94.5% in the uneven one. No meter touches that job. Its
+interval has no slack, and a month gives only 112 draws of chance, which is too few to tell 93% from 95%. `measures.rs` gives the same job 20,000 draws, and finds 95.1% to 95.3%.
+After seeing that, we made the simulation judge all rates together. It still prints each.
+
+**Domains.** With six-hourly releases, a domain that 900 phones would name was found 97% of the time in the skewed fleet, and only 71% on its worst day, when 14% of answers were held back. A
+quarter of 900 is too close to the threshold of 206. The example now releases every eight hours, and found it every time.

@@ -72,6 +72,13 @@ by planting four leaks on a real table. We also planted five in the real code, o
 by a record's byte, an allocation sized by a noisy number, a copy of a secret length, and the removal of the optimisation barrier on masks. Each failed the
 check. So without the barrier the compiler really does put branches back.
 
+**The shipped bytes.** That check runs the library with a driver of its own, so its machine code is not what we ship. Comparing the two programs' disassembly would have
+covered only functions that are never inlined. But the shipped build keeps its marks, so we run it as it is, under Valgrind, in a real cluster. A chip launches only an ELF file with no
+arguments, so the test gives it a two-line program that becomes Valgrind. We expected Raft's timeouts to make that unworkable. It takes about 35 s.
+
+Its first run gave one report, in code that the library's check never reaches: a replica compares the hash of a snapshot's tags with the one that it wrote. Those tags are ciphertext,
+so it was no leak, and they are now declassified. It did show that a mark is followed from an upload through Raft and into a snapshot.
+
 ## Measurements
 
 On an otherwise idle virtual machine with 32 cores of an EPYC, with a relay and tokens. *Before* is `c7cb546`. *After* is `ce4a236` with only `0df2e0a` and
@@ -89,5 +96,5 @@ The host withheld much processor time during the second and third runs *after*, 
 from 131 to 185 µs, and the aggregators' share of the total fell from 36% to 35%. So we believe the first pair's 1.05 more than the last pair's 1.31, but did not
 run it again.
 
-The pause is that of counting alone. It leaves out the table of ids and checkpoints, and under overload one command can hold up to five rounds. The scratch
+The pause is that of counting alone, and has since been [bounded and measured whole](bounding-the-pause.md). The scratch
 file stayed in the page cache, apart from its syncs; a slow disk has not been measured.
