@@ -21,7 +21,7 @@ as `tally audit release` does, but that grows with the deployment's age. It chec
 lets out only what it coordinated and what was charged.
 
 The console was harder, since its scripts came from the front and could draw anything. `tally console` already ran on the engineer's machine, as a proxy. It now serves the pages from its own
-binary, and answers the two routes for numbers with the command line's code. A console opened at a front's own address still trusts that front, and the manual says so.
+binary, and answers the routes for jobs and numbers with the command line's code. The first version checked only the numbers, so a front could still list one job's true releases under another's name. A console opened at a front's own address still trusts that front, and the manual says so.
 
 **A trap in the front's cache.** It remembered good releases by the hash of their blob. A forged entry can name another release's genuine blob, so it now remembers the entry's id.
 A25 tries that, with six other forgeries.

@@ -21,7 +21,10 @@ use anyhow::Result;
 use axum::{
     Router,
     extract::Request,
-    http::header::HOST,
+    http::{
+        HeaderName,
+        header::{CONTENT_DISPOSITION, CONTENT_SECURITY_POLICY, HOST},
+    },
     response::{IntoResponse, Response},
     routing::get,
 };
@@ -36,6 +39,10 @@ use crate::{output::say, target::Folder};
 const MAX_BODY_BYTES: usize = 1 << 20;
 /// Longer than a front waits for the witnesses.
 const TIMEOUT: Duration = Duration::from_secs(25);
+
+/// Keeps a browser from showing or running what a front sends as if it were one of our pages.
+const NEVER_A_PAGE: [(HeaderName, &str); 2] =
+    [(CONTENT_DISPOSITION, "attachment"), (CONTENT_SECURITY_POLICY, "sandbox; default-src 'none'")];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -109,7 +116,9 @@ async fn pass_on(client: &Client, fronts: &[String], request: Request) -> Result
     let mut why = "the deployment lists none".to_owned();
     for front in fronts {
         match client.send(front, request.clone(), TIMEOUT).await {
-            Ok(answer) => return Ok((answer.status, answer.headers, answer.body).into_response()),
+            Ok(answer) => {
+                return Ok((answer.status, answer.headers, NEVER_A_PAGE, answer.body).into_response());
+            }
             Err(error) => why = error.to_string(),
         }
     }

@@ -1,6 +1,6 @@
-//! The API's two routes for labelled numbers, answered on this machine from verified releases.
+//! The API's routes from which the console shows results, answered on this machine from verified jobs and releases.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use anyhow::Result;
 use axum::{
@@ -14,8 +14,10 @@ use axum::{
     routing::get,
 };
 use deployment::Deployment;
-use front::api::{Client, Error, Format, ReleaseReport, Selection, VerifyingClient};
-use protocol::{Endorsers, Slot, Slots, Trust};
+use front::api::{
+    Client, Error, Format, JobReport, ReleaseReport, ReleaseSummary, Selection, VerifyingClient,
+};
+use protocol::{Endorsers, Job, Slot, Slots, Trust};
 use rustls::ClientConfig;
 use transport::{Problem, StatusCode};
 
@@ -35,9 +37,43 @@ pub(super) fn router(deployment: &Deployment) -> Result<Router> {
         endorsers: deployment.endorsers()?,
     };
     Ok(Router::new()
+        .route("/api/jobs/{job}", get(job))
+        .route("/api/jobs/{job}/releases", get(releases))
         .route("/api/jobs/{job}/releases/{start}/{end}", get(release))
         .route("/api/jobs/{job}/export/{format}", get(export))
         .with_state(Arc::new(public)))
+}
+
+/// True numbers would still mislead under another job's question.
+async fn job(
+    State(public): State<Arc<Public>>,
+    Path(series): Path<String>,
+    headers: HeaderMap,
+) -> Result<Json<JobReport>, Problem> {
+    let client = public.client(&headers)?;
+    let verify = async {
+        let claimed = client.job(&series).await?;
+        let verified = public.verifying(client.clone()).await?.job(&series, claimed.summary.id).await?;
+        Ok(JobReport { job: Job::clone(&verified.job), ..claimed })
+    };
+    verify.await.map(Json).map_err(as_problem)
+}
+
+/// The console asks for each release by its job's id, so those must be of the job or name that it shows.
+async fn releases(
+    State(public): State<Arc<Public>>,
+    Path(series): Path<String>,
+    headers: HeaderMap,
+) -> Result<Json<Vec<ReleaseSummary>>, Problem> {
+    let client = public.client(&headers)?;
+    let verify = async {
+        let (listed, verifying) = (client.releases(&series).await?, public.verifying(client.clone()).await?);
+        for id in listed.iter().map(|release| release.job).collect::<BTreeSet<_>>() {
+            verifying.job(&series, id).await?;
+        }
+        Ok(listed)
+    };
+    verify.await.map(Json).map_err(as_problem)
 }
 
 async fn release(

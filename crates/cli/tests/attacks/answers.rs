@@ -177,6 +177,17 @@ fn a42_a_front_that_serves_invented_numbers_is_caught_by_the_command_line_and_th
             assert!(!is_shown && text.contains("the front's release is refused"), "{text}");
         }
     }
+
+    // Another job's true releases, under this one's name.
+    let (list, job) = ("/api/jobs/census/releases", "/api/jobs/census");
+    assert!(in_console(list).0 && in_console(job).0);
+    liar.lie(list, serde_json::to_vec(&wait(api.releases("other")).unwrap()).unwrap());
+    liar.lie(job, serde_json::to_vec(&wait(api.job("other")).unwrap()).unwrap());
+    for (is_shown, text) in
+        [in_console(list), in_console(job), on_command_line(&["release", "get", "census"])]
+    {
+        assert!(!is_shown && text.contains("another job than was asked for"), "{text}");
+    }
 }
 
 fn invented(job: &Job) -> Release {
