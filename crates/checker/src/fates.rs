@@ -7,7 +7,7 @@ use crate::{
     answers::Released,
     evidence::{Evidence, Upload},
     findings::{Check, Findings, Span},
-    history::{Job, SERIAL_COLUMN},
+    history::{Job, Reply, SERIAL_COLUMN},
     losses::Losses,
     tokens::barred_by,
     totals::Bounds,
@@ -41,6 +41,17 @@ pub fn judge(
         evidence.uploads.iter().map(|upload| known_to_sender(evidence, losses, upload)).collect();
     for release in released.iter().filter(|release| is_serial(release.job)) {
         read_serials(evidence, losses, release, &mut fates, findings);
+    }
+    // A group that has lost its key closes that key's later slots as unused, and its next key may be offered only a slot
+    // later. The slot between is not collected, so nothing that was sealed for it may be in any total.
+    for asked in evidence.asked.iter().filter(|asked| asked.reply == Reply::NotCollected) {
+        let job = &evidence.jobs[&asked.job];
+        if is_serial(job) && evidence.groups_lost.iter().any(|(_, lost_ms)| *lost_ms <= asked.done_ms) {
+            for place in evidence.uploads_to(job, asked.slots).filter(|place| !evidence.uploads[*place].saved)
+            {
+                fates[place] = Fate::Dropped;
+            }
+        }
     }
     // A stale view can offer no job at all. An upload under it is in no total, whatever became of it.
     let has_jobs = |upload: &Upload| !evidence.offers[&upload.offer].jobs.is_empty();

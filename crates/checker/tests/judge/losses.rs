@@ -61,6 +61,23 @@ fn a_group_may_lose_only_the_slots_that_had_begun_when_it_came_back() {
 }
 
 #[test]
+fn after_a_loss_an_upload_to_a_slot_that_was_not_collected_must_count_nowhere() {
+    let judge = |has_a_loss| {
+        let mut run = Run::clean();
+        run.answer(SERIAL, 0, &Reply::NotCollected);
+        if has_a_loss {
+            lose_group(&mut run, 0);
+        }
+        let judgement = run.judge();
+        let mut checks = judgement.promises.iter().flat_map(|promise| &promise.checks);
+        let finds_it_counted = checks.any(|it| it.check == "exact-totals" && it.violations > 0);
+        (judgement.gaps.iter().any(|gap| gap.contains("have no receipt")), finds_it_counted)
+    };
+    // The other jobs' totals hold one upload that got no receipt.
+    assert_eq!([judge(false), judge(true)], [(true, false), (false, true)]);
+}
+
+#[test]
 fn a_second_report_of_the_same_loss_excuses_no_further_slot() {
     for front_was_cut_off in [false, true] {
         caught(&["releases-arrive"], |run| {

@@ -10,6 +10,7 @@ use crate::faults::{Peers, Record};
 /// Fails if the history at `path`, whose times count from `began`, breaks a promise.
 pub fn judge(path: &str, faults: &[Record], began: Duration) -> Result<()> {
     let history = fs::read(path).context("the fleet left no history")?;
+    String::from_utf8_lossy(&history).lines().for_each(|line| tracing::debug!(target: "history", "{line}"));
     let mut events = read(&history[..]);
     let start = events.next();
     let struck = faults.iter().flat_map(|fault| events_of(fault, began)).map(Ok);
