@@ -24,9 +24,8 @@ It is read back from the packed record with the aggregator's own reader, so it s
 committed with the upload, so no crash lets bytes leave that the history lacks. The cost is that 30 days of a phone's
 counts stay on it in the clear, until an opt-out. Simulated phones keep none of it.
 
-**Not done.** Kotlin and Swift were generated and not compiled: no toolchain for either was at hand. For the same reason
-the size is of a stripped Linux build: 2,496,960 bytes, or 1,168,666 compressed, with the `phone` profile at a1058b2. The `dev`
-profile gave 4.6 MB and 1.8 MB, before tokens and the relay.
+**Later changes.** At first Kotlin and Swift were only generated, every app wrote its own HTTPS, and recording blocked and threw. See
+[sdk-recording.md](sdk-recording.md), [sdk-daily-work.md](sdk-daily-work.md), [sdk-typed-calls.md](sdk-typed-calls.md) and [sdk-size.md](sdk-size.md) for what replaced that.
 
 **Checking columns.** The first SDK took any columns. Its own documented example left out `link_category`, so the README's job,
 which filters on that column, ignored it, while the check-in said `saved`. A misspelt column did the same. No server can notice

@@ -5,9 +5,9 @@ import kotlin.system.exitProcess
 import tally.events.* // made by `tally sdk generate kotlin`
 import tally.sdk.*
 
-/** A real app loads the model that the daily work keeps fresh, and updates it only when it has none. */
 fun describe(events: Events) {
-    val model = events.tally.updateModel()
+    // The daily work keeps the model fresh, but the first launch has none.
+    val model = try { events.tally.loadModel() } catch (_: TallyException.Model) { events.tally.updateModel() }
     events.phone.describe(model.version.toInt(), appVersion = 6, Platform.ANDROID, Language.PT, Region.PT)
     events.tally.nameDomains(true) // only if the user has agreed
 }

@@ -16,8 +16,10 @@ from tally_sdk import Action, issuer, read_deployment
 
 
 def describe(events: Events) -> None:
-    """A real app loads the model that the daily work keeps fresh, and updates it only when it has none."""
-    model = events.tally.update_model()
+    try:
+        model = events.tally.load_model()  # the daily work keeps it fresh
+    except Exception:
+        model = events.tally.update_model()  # the first launch has none
     events.phone.describe(model_version=model.version, app_version=6, platform="android", language="pt", region="PT")
     events.tally.name_domains(True)  # only if the user has agreed
 

@@ -1,6 +1,6 @@
 //! `tally up`: runs nodes, starts again any that die, and follows the topology as groups come and go.
 
-use std::{path::PathBuf, thread, time::Duration};
+use std::{env, fs, path::PathBuf, thread, time::Duration};
 
 use anyhow::{Result, bail};
 use deployment::{Binaries, Cluster, MachineFolder, Process};
@@ -112,12 +112,19 @@ async fn become_ready(cluster: &Cluster, folder: &Folder) -> Result<()> {
         say!("Phones get their tokens at https://{issuer}");
     }
     say!("Ctrl-C stops it. In another terminal:");
-    say!("  tally build publish{dir} --commit \"$(git rev-parse HEAD)\"");
+    say!("  tally build publish{dir} --commit {}", source_commit());
     say!("  tally model publish{dir} --version 1 models/1");
     say!("  tally job create{dir} examples/jobs/warnings-by-region.sql");
     say!("  tally status{dir}");
     say!("  tally console{dir}");
     Ok(())
+}
+
+/// Shell words for the commit that these programs were built from. A package records it; a clone has to be asked.
+fn source_commit() -> String {
+    let recorded = env::current_exe()
+        .and_then(|tally| fs::read_to_string(tally.with_file_name("../share/tally/COMMIT")));
+    recorded.map_or("\"$(git rev-parse HEAD)\"".into(), |commit| commit.trim().into())
 }
 
 async fn settle(processes: &[Process]) -> Result<()> {

@@ -165,7 +165,8 @@ pub(crate) fn seen_column(table: &str) -> String {
 }
 
 impl WarningId {
-    /// A name for an event that is about to be recorded.
+    /// A name for an event that is about to be recorded. The first random number in a process is slow to draw, so a real
+    /// phone must draw one when it starts, whether or not it will record anything (P7).
     pub fn random() -> Self {
         Self(u64::from_le_bytes(*crate::random()))
     }

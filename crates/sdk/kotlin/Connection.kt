@@ -62,7 +62,7 @@ private class Connection(
     @Synchronized
     override fun send(request: Request): Response {
         val message = okhttp3.Request.Builder().url("https://$address${request.path}").header("User-Agent", "tally")
-        credential?.let { message.header("Authorization", "Bearer ${it()}") }
+        credential?.let { message.header("Authorization", "Bearer ${it().trim()}") }
         request.body?.let { message.post(RequestBody.create(MediaType.parse(request.contentType), it)) }
         try {
             client.newCall(message.build()).execute().use { answer ->

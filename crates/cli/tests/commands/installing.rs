@@ -42,6 +42,8 @@ fn the_packages_install_and_run_the_quick_start() {
     shell(&site, "rm -r root/usr/local");
 
     let mut up = follow_the_quick_start(&site);
+    let commit = fs::read_to_string(site.path("root/usr/share/tally/COMMIT")).unwrap();
+    up.wait_for(&format!("tally build publish --commit {commit}"));
     check_in_from_the_wheel_and_the_jar(&site);
     assert!(up.signal(Signal::INT).success(), "{}", up.output());
 

@@ -57,7 +57,7 @@ class _Connection(Https):
         if request.body is not None:
             headers["Content-Type"] = request.content_type
         if self._credential is not None:
-            headers["Authorization"] = f"Bearer {self._credential()}"
+            headers["Authorization"] = f"Bearer {self._credential().strip()}"
         with self._lock:
             if time.monotonic() - self._last_used > _IDLE_SECONDS:
                 self._close()

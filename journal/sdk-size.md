@@ -1,0 +1,25 @@
+# Keeping the library under 3 MB
+
+**The problem.** The manual said 2.5 MB. When we went to write a test for the limit, the library had 3,565,400 bytes, and ML-KEM, endorsements and SEV-SNP were still to come.
+Nothing had been checking, and the list of public suffixes had arrived since.
+
+`nm --size-sort -SC target/phone/libtally_sdk.so`, summed by crate, showed where the bytes were. Sizes are of the stripped library for x86-64 Linux.
+
+| Step | Bytes |
+|---|---|
+| As it was | 3,565,400 |
+| `psl2` for `psl`, which compiles the list into 665 KB of code; and the queue and the daily work added | 3,082,704 |
+| `opt-level = "z"` for `"s"` | 2,997,376 |
+| ML-KEM and endorsements added | 3,098,048 |
+| AWS-LC as portable C, without its assembly | 2,594,848 |
+| SEV-SNP's checks added | 2,631,936 |
+
+We had expected more of `"z"` than 85 KB. The large items were tables: AWS-LC's assembly for Curve25519 comes in two variants, each with two tables of 48 KB, and its key parsing links all of them in.
+
+**What it cost.**
+- The list in `psl2` was older than the one in `psl`. We gave both a host under each of the 10,178 ASCII rules of the newer list. They differed for 252, and `psl2` kept the shorter
+  domain each time, so it gave away no more. Update it before each release of an app.
+- Portable SHA-256 is slower. Rewriting the state file took 4.8 to 6.0 ms of processor time, where the old library took 2.6 to 2.9; that also includes the file's growth by half. It must fit in a fixed 100 ms, so a phone may be
+  about 16 times slower than this machine. Under the heaviest offer, 100 of 100 warned phones still finished counting in time.
+
+**Left to try.** The date in the history costs about 45 KB of `jiff`, and blind RSA about 65 KB of big integers that AWS-LC also has. No build for ARM has been measured.
