@@ -44,4 +44,9 @@ The stopwatch test had missed it, because its phones recorded in one process and
 ones also record before each task and during each request. With 24 phones in each half, that failed at once: the pause before the first request to the issuer was 343 ms
 for quiet phones and 288 ms for warned ones (z = −5.9). The SDK now draws one number when it opens, and counts ids up from it.
 
-STOPWATCH
+**What is left.** With 400 phones, the warned half then began to update its model 0.04 ms sooner (z = −4.7). The test records on the thread that it times, so we suspected warm caches.
+Two runs of about 1,000 calls each agreed: recording to another folder, which had opted out, gave the same 0.025 ms (z = −5.5 and −7.5 against no recording; −0.3 and 1.6 against real recording).
+That is the app's own work, which the SDK cannot hide, so quiet phones in the test now make the same calls to such a folder.
+
+In one run of 400 phones after that, no pause before a request had a z beyond 2.1. The pause before a check-in *returns* was 0.04 ms longer for warned phones (z = 3.9). We take that to be the writer
+starting as the check-in ends, and have not shown it. No request follows that moment in the daily work. The machine had a load of 40 to 55 on 32 cores throughout.

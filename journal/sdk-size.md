@@ -14,7 +14,7 @@ Nothing had been checking, and the list of public suffixes had arrived since.
 | AWS-LC as portable C, without its assembly | 2,594,848 |
 | SEV-SNP's checks added | 2,631,936 |
 
-We had expected more of `"z"` than 85 KB. The large items were tables: AWS-LC's assembly for Curve25519 comes in two variants, each with two tables of 48 KB, and its key parsing links all of them in.
+We had expected more of `"z"` than 85 KB. The large items were tables: AWS-LC's assembly for Curve25519 comes in two variants, each with two tables of 48 KB.
 
 **What it cost.**
 - The list in `psl2` was older than the one in `psl`. We gave both a host under each of the 10,178 ASCII rules of the newer list. They differed for 252, and `psl2` kept the shorter

@@ -1,7 +1,7 @@
 """The operator with a stopwatch, against the real SDK and relay. `crates/cli/tests/commands/sdk.rs` runs it.
 
 Half of the phones have no warnings. The other half have recorded 1,000, and record another before each task and during
-each request, as if the operator had sent them a link. Each fetches tokens, checks in, loses its receipt, sends the
+each request to the relay, as if the operator had sent them a link. Each fetches tokens, checks in, loses its receipt, sends the
 upload again and updates its model. Every pause that the phone makes, before a request or before it returns to the app, is
 compared between the two halves. Network time is left out, since it could only hide a difference.
 
@@ -97,15 +97,15 @@ def live_a_day(template, is_warned, credential):
         issuer = Watched(tally_sdk.issuer(DEPLOYMENT, lambda: credential), watch)
         events = watch.run("open", lambda: Events(folder, DEPLOYMENT, relay))
         tally = events.tally
-
-        def meanwhile():
-            if is_warned:
-                warn(events)
-            # Both halves use the bindings last, so that the processor's caches are as warm for one as for the other.
-            tally.recording_errors()
-
-        watch.meanwhile = meanwhile
+        if is_warned:
+            warn(events)
         assert until_done(lambda: watch.run("tokens", lambda: tally.fetch_tokens(issuer))) == "stocked"
+
+        # Calling the bindings warms this thread's caches, and that alone makes its next call 25 microseconds quicker. So
+        # from here on a quiet phone makes the same calls, to a folder that has opted out and keeps nothing.
+        decoy = Events(tempfile.mkdtemp(), DEPLOYMENT, relay)
+        decoy.tally.opt_out()
+        watch.meanwhile = lambda: warn(events if is_warned else decoy)
         relay.loses_receipts = True
         while watch.run("check-in", tally.check_in).code != "unanswered":
             pass
