@@ -33,12 +33,12 @@ moves an hour at a time, because the user's job may be hourly. A day is stretche
 Each jump used to run on for 40 minutes, so that the ledger noticed it soon. That made `tally status` call releases overdue, and two minutes are enough.
 
 ## Measurements
-Release build, pinned to two cores of a machine whose other work had a load of 40 to 70. One run each.
+Release build, pinned to two cores of a machine whose other work had a load of 35 to 70. One run each.
 
-| | 15,000 phones |
-|---|---|
-| The story, with four days | 72 s |
-| From creating a daily job in the browser to its first point | 45 s |
+| | 15,000 phones | 12,000 phones |
+|---|---|---|
+| The story, with four days | 72 s | 66 s |
+| From creating a daily job in the browser to its first point | 45 s | 40 s |
 
-A new daily job waits for midnight, a day and an hour, so the worst case was too near a minute, and two cores now get 12,000 phones. That run went on for 31 simulated days in 15 minutes,
+A new daily job waits for midnight, a day and an hour, and these jobs were created early in a day, which is nearly the worst case. Two cores now get 12,000 phones, to leave some margin. The first run went on for 31 simulated days in 15 minutes,
 through a renewal of the jobs and a new run of tokens, and lost no release. The phones' process stayed at 120 MB, and the cluster's folder grew to 470 MB.
