@@ -42,3 +42,6 @@ Release build, pinned to two cores of a machine whose other work had a load of 3
 
 A new daily job waits for midnight, a day and an hour, and these jobs were created early in a day, which is nearly the worst case. Two cores now get 12,000 phones, to leave some margin. The first run went on for 31 simulated days in 15 minutes,
 through a renewal of the jobs and a new run of tokens, and lost no release. The phones' process stayed at 120 MB, and the cluster's folder grew to 470 MB.
+
+Another run, with 600 phones, went on for 60 simulated days, which is longer than any endorsement lasts. Early in it we paused the front and the relay for 12 s each, and then killed a witness,
+a ledger replica and an aggregator for good. The phones carried on, and all 301 releases of the charted job that were due came out. That run did not compare the totals with the truth.
