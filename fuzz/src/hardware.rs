@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use aggregator::HostConfig;
+use aggregator_host::HostConfig;
 use attest::{
     Identity, Peers, Quote, RaTls,
     bus::{self, Launch, Request},

@@ -90,6 +90,7 @@ ENTRY = choice(
     watermark=fields(group=U32, generation=fixed(16), batches=fixed(8)),
     endorsement=fields(terms=ENDORSEMENT_TERMS, signature=B64),
     chip=BYTES,
+    nonce=B32,
 )
 
 TRUST = fields(

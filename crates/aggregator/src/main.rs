@@ -1,18 +1,22 @@
 //! `tally-aggregator`. Only a chip launches it; it takes no arguments and reads no environment.
+//!
+//! Standard input is the chip's socket, and standard output is the host's.
 
-mod logging;
+use std::{error::Error, io, os::fd::AsFd, process::ExitCode};
 
-use std::process::ExitCode;
+use attest::Hardware;
 
-// One thread only moves messages. Opening, counting and drawing noise have their own, as Raft does.
-#[tokio::main(flavor = "current_thread")]
-async fn main() -> ExitCode {
-    tracing::subscriber::set_global_default(logging::Logger).expect("no logger was set before");
-    match aggregator::run().await {
+fn main() -> ExitCode {
+    match run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("tally-aggregator: {error}");
             ExitCode::FAILURE
         }
     }
+}
+
+fn run() -> Result<(), Box<dyn Error>> {
+    let hardware = Hardware::inherited()?;
+    Ok(aggregator::serve(hardware, io::stdout().as_fd().try_clone_to_owned()?.into())?)
 }

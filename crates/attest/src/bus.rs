@@ -11,9 +11,9 @@ use zeroize::Zeroizing;
 
 use crate::Identity;
 
-/// The longest trust or host configuration.
+/// The longest trust configuration.
 pub const MAX_CONFIGURATION: usize = 1 << 20;
-const MAX_MESSAGE: usize = 2 * MAX_CONFIGURATION + 1024;
+const MAX_MESSAGE: usize = MAX_CONFIGURATION + 1024;
 
 /// What a chip tells the program that it has launched.
 #[derive(Serialize, Deserialize)]
@@ -22,8 +22,6 @@ pub struct Launch {
     pub identity: Identity,
     /// The bytes whose hash is `identity.trust`.
     pub trust: Vec<u8>,
-    /// Whatever else the host wants to say. Nothing vouches for it.
-    pub host: Vec<u8>,
 }
 
 /// What a program may ask. Neither names an identity: the chip supplies the one that it measured.

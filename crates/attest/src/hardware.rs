@@ -68,11 +68,6 @@ impl Hardware {
         &self.launch.trust
     }
 
-    /// What the host says about addresses, folders and the like. Untrusted.
-    pub fn host_configuration(&self) -> &[u8] {
-        &self.launch.host
-    }
-
     /// What the chip measured.
     pub fn identity(&self) -> Identity {
         self.launch.identity

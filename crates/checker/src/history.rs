@@ -502,6 +502,7 @@ pub enum Logged {
         share: (u32, u32),
         numbers: String,
     },
+    Nonce,
     Watermark {
         group: u32,
     },

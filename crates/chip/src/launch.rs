@@ -2,9 +2,8 @@
 
 use std::{
     fs, io,
-    os::{fd::OwnedFd, unix::process::ExitStatusExt},
+    os::{fd::OwnedFd, unix::net::UnixStream},
     path::{Path, PathBuf},
-    process::ExitStatus,
 };
 
 use anyhow::{Context, ensure};
@@ -14,10 +13,7 @@ use rustix::{
     process::{self, DumpableBehavior, Pid, Signal},
 };
 use serde::{Deserialize, Serialize};
-use tokio::{
-    process::{Child, Command},
-    signal::unix::{SignalKind, signal},
-};
+use tokio::process::{Child, Command};
 
 use crate::{Chip, image::Image};
 
@@ -31,52 +27,41 @@ pub struct Config {
     pub binary: PathBuf,
     /// The trust configuration. Its exact bytes are hashed into every quote and the sealing key.
     pub trust: PathBuf,
-    /// The host configuration, which is handed over unmeasured.
+    /// The configuration of the program's host. The chip does not read it.
     pub host: PathBuf,
 }
 
-/// Launches the program and serves it until it ends. If it fails, this whole process exits with its
-/// status (128 plus the number of a fatal signal, as in a shell).
+/// Launches the program, which is killed when the result is dropped or the calling thread ends, however that happens.
+/// Also returns the host's end of the socket that is the program's standard output.
 ///
-/// The program has no arguments and an empty environment, and shares our output, working directory
-/// and process group. SIGTERM and SIGINT are passed on. It is killed when the calling thread ends,
-/// however that happens.
-pub async fn run(config: Config) -> anyhow::Result<()> {
+/// The program has no arguments and an empty environment, and shares our standard error, working directory and process
+/// group. It ignores SIGTERM and SIGINT, since its host still needs it while it shuts down.
+pub fn launch(config: &Config) -> anyhow::Result<(Child, UnixStream)> {
     // A core dump of this process would hold the chip's secret.
     process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
-    // Caught from before the launch, so that one which arrives meanwhile is passed on too.
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let mut program = launch(&config)?;
-    let status = loop {
-        let signal = tokio::select! {
-            status = program.wait() => break status?,
-            _ = terminate.recv() => Signal::TERM,
-            _ = interrupt.recv() => Signal::INT,
-        };
-        // It has an id only until we have waited for it, so this cannot hit a stranger.
-        if let Some(id) = program.id().and_then(|id| Pid::from_raw(id.cast_signed())) {
-            process::kill_process(id, signal)?;
-        }
-    };
-    if status.success() { Ok(()) } else { std::process::exit(exit_code(status)) }
-}
-
-fn launch(config: &Config) -> anyhow::Result<Child> {
     let binary = config.binary.display();
     let image = Image::load(&config.binary).with_context(|| format!("cannot load the binary {binary}"))?;
-    let (trust, host) = (configuration("trust", &config.trust)?, configuration("host", &config.host)?);
-    let socket = config.chip.attach(image.measurement, trust, host)?;
+    let to_chip = config.chip.attach(image.measurement, configuration("trust", &config.trust)?)?;
+    let (to_program, to_host) = UnixStream::pair()?;
 
     let mut command = Command::new(image.path());
     // The environment could load other code into the program (LD_PRELOAD), or change what it does.
-    command.arg0(&config.binary).env_clear().stdin(OwnedFd::from(socket)).kill_on_drop(true);
+    command.arg0(&config.binary).env_clear().kill_on_drop(true);
+    command.stdin(OwnedFd::from(to_chip)).stdout(OwnedFd::from(to_host));
     let chip = process::getpid();
     #[allow(unsafe_code)]
-    // SAFETY: between fork and exec this only makes two system calls. It neither allocates nor locks.
+    // SAFETY: between fork and exec this only makes four system calls. It neither allocates nor locks.
     unsafe {
-        command.pre_exec(move || die_with(chip));
+        command.pre_exec(move || {
+            libc::signal(libc::SIGTERM, libc::SIG_IGN);
+            libc::signal(libc::SIGINT, libc::SIG_IGN);
+            die_with(chip)
+        });
     }
-    command.spawn().with_context(|| format!("cannot execute {binary}; was it built for this machine?"))
+    let program = command
+        .spawn()
+        .with_context(|| format!("cannot execute {binary}; was it built for this machine?"))?;
+    Ok((program, to_program))
 }
 
 fn die_with(chip: Pid) -> io::Result<()> {
@@ -90,8 +75,4 @@ fn configuration(kind: &str, path: &Path) -> anyhow::Result<Vec<u8>> {
     let bytes = fs::read(path).with_context(|| format!("cannot read {name}"))?;
     ensure!(bytes.len() <= MAX_CONFIGURATION, "{name} is longer than the {MAX_CONFIGURATION} bytes allowed");
     Ok(bytes)
-}
-
-fn exit_code(status: ExitStatus) -> i32 {
-    status.code().unwrap_or_else(|| 128 + status.signal().unwrap_or_default())
 }

@@ -60,13 +60,23 @@ pub async fn run(args: Args) -> Result<()> {
             let own = Some(folder.join(&config.binary)).filter(|own| own.exists());
             let binary =
                 aggregator.or(own).unwrap_or(env::current_exe()?.with_file_name("").join(&config.binary));
-            let host: aggregator::HostConfig = serde_json::from_slice(&read(&config.host)?)
+            let host: aggregator_host::HostConfig = serde_json::from_slice(&read(&config.host)?)
                 .with_context(|| format!("cannot understand {}", config.host.display()))?;
             wait_for_room(&host.folder, &host.listen_host).await?;
             refuse_another_builds_data(&binary, &host.folder)?;
-            chip::run(chip::Config { binary, ..config }).await
+            let config = chip::Config { binary, ..config };
+            // One thread is enough to move messages, and costs less than several. Raft and the enclave have their own.
+            let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
+            tokio::task::spawn_blocking(move || runtime()?.block_on(run_aggregator(&config, host))).await?
         }
     }
+}
+
+async fn run_aggregator(config: &chip::Config, host: aggregator_host::HostConfig) -> Result<()> {
+    let trust = protocol::decode(&read(&config.trust)?)
+        .with_context(|| format!("cannot understand {}", config.trust.display()))?;
+    let (_enclave, socket) = chip::launch(config)?;
+    aggregator_host::run(host, trust, socket).await
 }
 
 /// A build cannot unseal another's files, and takes them for a corrupt disk. A whole group that was rebuilt and

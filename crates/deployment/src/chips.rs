@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, fs, path::PathBuf};
 
-use aggregator::HostConfig;
+use aggregator_host::HostConfig;
 use anyhow::{Context, Result};
 use chip::{Chip, Vendor};
 use endorsing::Signer;

@@ -117,7 +117,7 @@ impl<'a> Editing<'a> {
             |to: &Node| replica::Machine { name: to.machine.clone(), address: to.address(Service::Peers) };
         let ledger = nodes.iter().filter(|node| node.role == Role::Ledger);
         let operator = deployment.operator_token()?;
-        let host = aggregator::HostConfig {
+        let host = aggregator_host::HostConfig {
             group: node.group.expect("an aggregator has a group"),
             machine: node.machine.clone(),
             machines: nodes.iter().filter(|other| other.is_peer_of(node)).map(peer).collect(),

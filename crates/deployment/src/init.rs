@@ -264,7 +264,7 @@ impl<'a> Writer<'a, '_> {
         listen: impl Fn(Service) -> String,
         folder: &MachineFolder,
     ) -> Result<chip::Config> {
-        let host = aggregator::HostConfig {
+        let host = aggregator_host::HostConfig {
             group: node.group.expect("an aggregator has a group"),
             machine: node.machine.clone(),
             machines: self.peers(node),

@@ -116,7 +116,7 @@ fn listen_anew(deployment: &Deployment, machine: &Machine, node: &Node) -> Resul
         }),
         Role::Aggregator => {
             let path = folder.path().join(read_toml::<chip::Config>(&path)?.host);
-            let host = aggregator::HostConfig {
+            let host = aggregator_host::HostConfig {
                 listen_host: at(Service::Main),
                 listen_peers: at(Service::Peers),
                 listen_partials: at(Service::Partials),

@@ -167,6 +167,7 @@ fn blobs_named_by(entry: Entry) -> Vec<Name> {
         | Entry::Offer(_)
         | Entry::Close(_)
         | Entry::Endorsement(_)
+        | Entry::Nonce(_)
         | Entry::Watermark(_) => Vec::new(),
     }
 }

@@ -124,7 +124,8 @@ impl Blobs {
         self.pieces.iter().map(|(hash, piece)| {
             // If that ever fails, a restart is better than a file that would pass for the piece for good.
             let piece = piece.clone();
-            let bytes = Box::new(|| piece.expect("the bytes of a frozen part on disk are not asked for"));
+            let bytes =
+                Box::new(|| piece.ok_or(std::io::Error::other("a piece that is on disk was asked for")));
             Part { role: role_of(hash), frozen: true, bytes }
         })
     }

@@ -108,6 +108,7 @@ fn replica_config(config: &Config) -> replica::Config {
         me: config.machine.clone(),
         folder: config.folder.clone(),
         sealing_key: derive(b"tally ledger files v1\n"),
+        program: String::new(),
         tls_client,
         tls_server,
         checkpoint_every_bytes: config.checkpoint_every_bytes,

@@ -14,7 +14,9 @@ pub(crate) fn may_append(caller: Party, entry: &[u8]) -> bool {
     caller == Party::Operator
         || decode(entry).is_ok_and(|entry| match entry {
             Entry::Build(_) | Entry::Model(_) | Entry::Endorsement(_) => caller == Party::Front,
-            Entry::Close(_) | Entry::Release(_) | Entry::Watermark(_) => caller == Party::Aggregator,
+            Entry::Close(_) | Entry::Release(_) | Entry::Watermark(_) | Entry::Nonce(_) => {
+                caller == Party::Aggregator
+            }
             Entry::Chip(_) | Entry::Job(_) | Entry::Key(_) | Entry::Offer(_) => false,
         })
 }

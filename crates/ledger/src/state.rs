@@ -1,6 +1,6 @@
 //! What the replicas agree on: the entries, the newest witnessed checkpoint, the blobs and the directory.
 
-use std::{collections::BTreeSet, error::Error, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 
 use bytes::Bytes;
 use ledger_client::Directory;
@@ -155,25 +155,9 @@ impl State {
     }
 }
 
-impl StateMachine for State {
-    type Context = Context;
-    type Command = Command;
-    /// False if entries or a blob were refused.
-    type Reply = bool;
-
-    fn new(context: &Context) -> Self {
-        Self {
-            catalog: Catalog::new(context.trust.clone()),
-            tree: Tree::default(),
-            published: None,
-            gate: Gate::Unchecked,
-            blobs: Blobs::default(),
-            directory: Directory::default(),
-            changes: context.changes.clone(),
-        }
-    }
-
-    fn apply(&mut self, command: Command) -> bool {
+impl State {
+    /// Applies `command`. Returns false if its entries or its blob are refused.
+    pub(crate) fn accept(&mut self, command: Command) -> bool {
         match command {
             Command::Append(_) | Command::AppendPlanned { .. } if self.gate != Gate::Open => return false,
             Command::AppendJob { jobs, .. }
@@ -200,6 +184,29 @@ impl StateMachine for State {
         self.changes.send_replace(());
         true
     }
+}
+
+impl StateMachine for State {
+    type Context = Context;
+    type Command = Command;
+    /// False if entries or a blob were refused.
+    type Reply = bool;
+
+    fn new(context: &Context) -> Self {
+        Self {
+            catalog: Catalog::new(context.trust.clone()),
+            tree: Tree::default(),
+            published: None,
+            gate: Gate::Unchecked,
+            blobs: Blobs::default(),
+            directory: Directory::default(),
+            changes: context.changes.clone(),
+        }
+    }
+
+    fn apply(&mut self, command: Command) -> io::Result<bool> {
+        Ok(self.accept(command))
+    }
 
     fn cold_started(&mut self, _: replica::Generation, _: Option<replica::Loss>) {
         // Three old disks look as whole as three current ones, so the witnesses are asked either way.
@@ -214,15 +221,20 @@ impl StateMachine for State {
             blobs: self.blobs.index().clone(),
             directory: self.directory.clone(),
         };
-        let log =
-            Part { role: "log".to_owned(), frozen: false, bytes: Box::new(move || encode(&saved).into()) };
+        let log = Part {
+            role: "log".to_owned(),
+            frozen: false,
+            bytes: Box::new(move || Ok(encode(&saved).into())),
+        };
         [log].into_iter().chain(self.blobs.parts()).collect()
     }
 
-    fn restore(context: &Context, parts: Vec<(String, Bytes)>) -> Result<Self, Box<dyn Error + Send + Sync>> {
-        let saved: Saved = decode(&parts.first().ok_or("the checkpoint has no parts")?.1)?;
+    fn restore(context: &Context, parts: Vec<(String, Bytes)>) -> io::Result<Self> {
+        let saved: Saved = decode(&parts.first().ok_or(io::Error::other("the checkpoint has no parts"))?.1)
+            .map_err(io::Error::other)?;
         let pieces = parts.iter().filter_map(|(role, _)| blobs::piece_in(role));
-        let blobs = Blobs::restore(saved.blobs, pieces).ok_or("the checkpoint lacks a piece of a blob")?;
+        let blobs = Blobs::restore(saved.blobs, pieces)
+            .ok_or(io::Error::other("the checkpoint lacks a piece of a blob"))?;
         let mut state = Self { gate: saved.gate, blobs, directory: saved.directory, ..Self::new(context) };
         state.append(saved.entries);
         if let Some(published) = saved.published {
@@ -235,8 +247,9 @@ impl StateMachine for State {
         blobs::piece_in(role).is_some()
     }
 
-    fn shelved(&mut self, is_on_disk: &dyn Fn(&str) -> bool) {
-        self.blobs.shelved(is_on_disk);
+    fn shelved(&mut self, roles: &[&str]) {
+        let roles: BTreeSet<_> = roles.iter().copied().collect();
+        self.blobs.shelved(&|role| roles.contains(role));
     }
 }
 

@@ -33,6 +33,8 @@ pub enum Entry {
     Endorsement(Endorsement),
     /// The vendor's certificate for an aggregator's chip.
     Chip(ChipCertificate),
+    /// A random number that an enclave drew at its start. A checkpoint that holds it shows that enclave a fresh time.
+    Nonce(Hash),
 }
 
 impl Entry {

@@ -23,7 +23,7 @@ pub struct LogUpdate {
 }
 
 /// New entries and a new time, proven to be what the witnesses cosigned. It can be encoded only so that it can
-/// pass through the Raft log of the aggregator that checked it.
+/// pass through the Raft log of an aggregator's hosts. No enclave takes one from outside.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Advance {
     pub(crate) from: u64,
@@ -49,6 +49,11 @@ impl LogPosition {
     /// How many entries have been read.
     pub fn size(&self) -> u64 {
         self.frontier.size()
+    }
+
+    /// The root of the Merkle tree over those entries.
+    pub fn root(&self) -> Hash {
+        self.frontier.root()
     }
 
     /// The latest witnessed time seen, in Unix seconds; 0 before any.

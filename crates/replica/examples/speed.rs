@@ -34,7 +34,9 @@ impl StateMachine for Sink {
         Self
     }
 
-    fn apply(&mut self, _: Bytes) {}
+    fn apply(&mut self, _: Bytes) -> std::io::Result<()> {
+        Ok(())
+    }
 
     fn cold_started(&mut self, _: replica::Generation, _: Option<replica::Loss>) {}
 
@@ -42,7 +44,7 @@ impl StateMachine for Sink {
         Vec::new()
     }
 
-    fn restore((): &(), _: Vec<(String, Bytes)>) -> Outcome<Self> {
+    fn restore((): &(), _: Vec<(String, Bytes)>) -> std::io::Result<Self> {
         Ok(Self)
     }
 }
@@ -121,6 +123,7 @@ async fn start(root: &Path, machines: &[Machine], me: usize) -> Outcome<Replica<
         me: machines[me].name.clone(),
         folder: root.join(&machines[me].name),
         sealing_key: [2; 32].into(),
+        program: String::new(),
         tls_client,
         tls_server,
         checkpoint_every_bytes: 64 << 20,

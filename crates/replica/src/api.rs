@@ -1,6 +1,6 @@
 //! What a user of this crate supplies, and what it is told.
 
-use std::error::Error;
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -28,7 +28,24 @@ pub trait StateMachine: Send + Sync + Sized + 'static {
     fn new(context: &Self::Context) -> Self;
 
     /// Must be deterministic, and may be given the same command twice.
-    fn apply(&mut self, command: Self::Command) -> Self::Reply;
+    ///
+    /// An error stops the replica, which never skips a command. If its kind is `InvalidData`, and it recurs as the log is
+    /// replayed at the next start, the disk is set aside as damaged. The same goes for errors in restoring a checkpoint.
+    fn apply(&mut self, command: Self::Command) -> io::Result<Self::Reply>;
+
+    /// Awaited before this machine adds an encoded command to its log. If applying the command needs something that is
+    /// kept outside the log, such as a key, this is where it is fetched and synced. After an error the command is not taken.
+    fn prepare_for_command(
+        _: &Self::Context,
+        _encoded: &[u8],
+    ) -> impl Future<Output = io::Result<()>> + Send {
+        async { Ok(()) }
+    }
+
+    /// The same for each part of another machine's checkpoint.
+    fn prepare_for_part(_: &Self::Context, _role: &str) -> impl Future<Output = io::Result<()>> + Send {
+        async { Ok(()) }
+    }
 
     /// Applied in log order at the start of each generation, the very first included.
     ///
@@ -40,10 +57,7 @@ pub trait StateMachine: Send + Sync + Sized + 'static {
     fn checkpoint(&self) -> Vec<Part>;
 
     /// Rebuilds the state from the parts of a checkpoint, in the order in which they were given.
-    fn restore(
-        context: &Self::Context,
-        parts: Vec<(String, Bytes)>,
-    ) -> Result<Self, Box<dyn Error + Send + Sync>>;
+    fn restore(context: &Self::Context, parts: Vec<(String, Bytes)>) -> io::Result<Self>;
 
     /// Whether the frozen part `role` is read only by [`read_part`](crate::Replica::read_part). If so,
     /// [`restore`](Self::restore) is given none of its bytes.
@@ -53,10 +67,12 @@ pub trait StateMachine: Send + Sync + Sized + 'static {
 
     /// Shows the state each such part once, just after [`restore`](Self::restore) and before any command, so that it can
     /// build an index. Several threads call this at once.
-    fn index_part(&self, _role: &str, _bytes: &[u8]) {}
+    fn index_part(&self, _role: &str, _bytes: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
 
     /// Says which such parts are on this machine's disk, where each stays while every checkpoint names it.
-    fn shelved(&mut self, _is_on_disk: &dyn Fn(&str) -> bool) {}
+    fn shelved(&mut self, _roles: &[&str]) {}
 
     /// Asked after each command: whether a checkpoint should be taken soon, however little log there is. The files of
     /// parts that the state has dropped are deleted only then.
@@ -74,7 +90,7 @@ pub struct Part {
     /// skipped transfer reveals whether their contents changed.
     pub frozen: bool,
     /// Produces the contents. Not called for a frozen part that is already on disk.
-    pub bytes: Box<dyn FnOnce() -> Bytes + Send>,
+    pub bytes: Box<dyn FnOnce() -> io::Result<Bytes> + Send>,
 }
 
 /// Everything that one replica needs to know.
@@ -83,6 +99,8 @@ pub struct Config {
     pub deployment: String,
     /// The group's name within the deployment.
     pub group: String,
+    /// Names the code that this machine runs, if machines must run the same to work together.
+    pub program: String,
     /// Every machine of the group, this one included.
     pub machines: Vec<Machine>,
     /// This machine's name.

@@ -34,4 +34,4 @@ pub use api::{
 pub use cold_start::{Generation, Loss};
 #[cfg(fuzzing)]
 pub use disk::fuzzing;
-pub use handle::Replica;
+pub use handle::{Replica, check_folder};

@@ -1,7 +1,5 @@
 //! A state machine that remembers every command, and what its clients were told.
 
-use std::error::Error;
-
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use replica::{Generation, Loss, Part, StateMachine};
@@ -46,9 +44,9 @@ impl StateMachine for Notebook {
         Self::default()
     }
 
-    fn apply(&mut self, (note, _): (u64, Bytes)) -> usize {
+    fn apply(&mut self, (note, _): (u64, Bytes)) -> std::io::Result<usize> {
         self.notes.push(note);
-        self.notes.len() - 1
+        Ok(self.notes.len() - 1)
     }
 
     fn cold_started(&mut self, generation: Generation, loss: Option<Loss>) {
@@ -62,7 +60,7 @@ impl StateMachine for Notebook {
         let part = |role: String, frozen, notes: &[u64], reported_loss: Option<Generation>| {
             let bytes =
                 Bytes::from(postcard::to_stdvec(&(notes, reported_loss)).expect("numbers can be encoded"));
-            Part { role, frozen, bytes: Box::new(|| bytes) }
+            Part { role, frozen, bytes: Box::new(|| Ok(bytes)) }
         };
         let chunks = self.notes.chunks_exact(FROZEN_EVERY);
         let rest = part("the rest".into(), false, chunks.remainder(), self.reported_loss);
@@ -73,10 +71,11 @@ impl StateMachine for Notebook {
         frozen.chain([rest]).collect()
     }
 
-    fn restore((): &(), parts: Vec<(String, Bytes)>) -> Result<Self, Box<dyn Error + Send + Sync>> {
+    fn restore((): &(), parts: Vec<(String, Bytes)>) -> std::io::Result<Self> {
         let mut notebook = Self::default();
         for (_, bytes) in parts {
-            let (notes, reported_loss): (Vec<u64>, _) = postcard::from_bytes(&bytes)?;
+            let (notes, reported_loss): (Vec<u64>, _) =
+                postcard::from_bytes(&bytes).map_err(std::io::Error::other)?;
             notebook.notes.extend(notes);
             notebook.reported_loss = reported_loss;
         }

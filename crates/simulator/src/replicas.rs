@@ -96,6 +96,7 @@ impl Group {
             me: name(me),
             folder: folder(me).join("data"),
             sealing_key: [me as u8; 32].into(),
+            program: String::new(),
             tls_client,
             tls_server,
             checkpoint_every_bytes: self.checkpoint_every_bytes,

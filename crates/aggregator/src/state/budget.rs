@@ -6,8 +6,6 @@
 use counting::Block;
 use protocol::{CheckedOffer, ServerCost};
 
-use super::{Command, Records};
-
 /// Hashing an upload's id and inserting it takes up to a microsecond and a half, while the table grows into fresh memory.
 const ID_WORK: u64 = 750_000;
 /// As much as counting one block of uploads under the heaviest offer that is admitted.
@@ -15,11 +13,15 @@ const COMMAND_WORK: u64 = Block::RECORDS as u64 * ServerCost::MAX_WORK;
 
 /// The work that one command has been given so far.
 #[derive(Default)]
-pub(super) struct Budget {
+pub(crate) struct Budget {
     used: u64,
 }
 
 impl Budget {
+    pub fn beginning_with(work: u64) -> Self {
+        Self { used: work }
+    }
+
     /// Takes on `work` if it fits. The first piece of work always does, so that no offer can stop a group.
     pub fn take(&mut self, work: u64) -> bool {
         let total = self.used.saturating_add(work);
@@ -35,22 +37,4 @@ impl Budget {
 pub(crate) fn work_of(offer: &CheckedOffer, uploads: usize) -> u64 {
     let cost: ServerCost = offer.layout().jobs().map(|job| job.server_cost()).sum();
     cost.work.saturating_mul(Block::RECORDS as u64).saturating_add(ID_WORK * uploads as u64)
-}
-
-impl Command {
-    /// The commands that count `records`, in order. Each comes with its [`work_of`].
-    pub fn counting(records: impl IntoIterator<Item = (Records, u64)>) -> Vec<Self> {
-        let (mut commands, mut budget) = (Vec::new(), Budget::default());
-        for (records, work) in records {
-            let fits = budget.take(work);
-            match commands.last_mut() {
-                Some(Self::Count(last)) if fits => last.push(records),
-                _ => {
-                    commands.push(Self::Count(vec![records]));
-                    budget = Budget { used: work };
-                }
-            }
-        }
-        commands
-    }
 }

@@ -1,25 +1,31 @@
 //! Bytes that only grow, and that are too many for memory: they move to the disk in immutable chunks.
 //!
-//! A chunk is a frozen part of the checkpoint. So it is sealed, written once, sent to replicas that lack it, and deleted
-//! when no checkpoint names it any more. It stays in memory only until the next checkpoint has been written.
+//! The host stores each chunk once, as a part of a snapshot, and deletes it when no snapshot names it any more. A long release
+//! can keep a chunk for months. So it is not sealed under the day's sealing key, which could then not be dropped, but under a
+//! secret that belongs to its log and is erased with it.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use protocol::{Hash, Malformed, encode};
-use replica::Part;
+use protocol::{Hash, encode};
 use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::{
+    api::Refusal,
+    seal::{Purpose, Secret},
+};
 
 /// Bytes are gathered in pages of about this size, so that no append or checkpoint has to copy many of them.
 const PAGE_BYTES: usize = 64 << 10;
 const PAGES_PER_CHUNK: usize = 64;
-const ROLE_PREFIX: &str = "chunk ";
 
 /// It encodes without the contents of its chunks, which are parts of their own.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct ChunkLog {
     /// A hash of what the log is for, and of the public cause of every append so far.
     lineage: Hash,
+    secret: Secret,
     chunks: Vec<Chunk>,
     /// What comes after the chunks: some full pages, and the one that is being filled.
     pages: Vec<Bytes>,
@@ -33,15 +39,17 @@ pub(crate) struct Chunk {
     /// whether two clones hold the same cells.
     pub name: Hash,
     pub length: usize,
-    /// `None` once it is on this machine's disk.
+    secret: Secret,
+    /// `None` once the host has stored it.
     #[serde(skip)]
     pages: Option<Arc<[Bytes]>>,
 }
 
 impl ChunkLog {
     /// An empty log. No other log may have the same `purpose`.
-    pub fn new(purpose: &impl Serialize) -> Self {
-        Self { lineage: Hash::of(&encode(purpose)), chunks: Vec::new(), pages: Vec::new(), page: Vec::new() }
+    pub fn new(purpose: &impl Serialize, storage_secret: &Secret) -> Self {
+        let (lineage, secret) = (Hash::of(&encode(purpose)), storage_secret.derive(&("chunks", purpose)));
+        Self { lineage, secret, chunks: Vec::new(), pages: Vec::new(), page: Vec::new() }
     }
 
     /// Has `write` append the bytes of each of `items`. No item is split between chunks.
@@ -68,7 +76,7 @@ impl ChunkLog {
         if length > 0 {
             let start: usize = self.chunks.iter().map(|chunk| chunk.length).sum();
             let name = Hash::of(&encode(&(self.lineage, start, length)));
-            self.chunks.push(Chunk { name, length, pages: Some(pages.into()) });
+            self.chunks.push(Chunk { name, length, secret: self.secret.clone(), pages: Some(pages.into()) });
         }
     }
 
@@ -77,47 +85,35 @@ impl ChunkLog {
         (self.pages.is_empty() && self.page.is_empty()).then_some(&self.chunks)
     }
 
-    /// All of it that is not on disk only, in pieces that split no item.
-    pub fn in_memory(&self) -> impl Iterator<Item = Bytes> {
-        let chunks = self.chunks.iter().filter_map(Chunk::in_memory);
-        chunks.chain(self.pages.iter().cloned()).chain([Bytes::copy_from_slice(&self.page)])
+    pub fn chunks(&self) -> &[Chunk] {
+        &self.chunks
     }
 
-    /// Whether one of its chunks has `role`.
-    pub fn holds(&self, role: &str) -> bool {
-        let name = role.strip_prefix(ROLE_PREFIX).and_then(|name| name.parse().ok());
-        self.chunks.iter().any(|chunk| Some(chunk.name) == name)
+    /// What comes after the chunks, in pieces that split no item.
+    pub fn tail(&self) -> impl Iterator<Item = &[u8]> {
+        self.pages.iter().map(|page| &page[..]).chain([&self.page[..]])
+    }
+
+    /// Marks the tail as secret again, for the taint check, after it has been through a snapshot.
+    pub fn classify(&mut self) {
+        for page in &mut self.pages {
+            let mut bytes = page.to_vec();
+            constant_time::classify(&mut bytes);
+            *page = bytes.into();
+        }
+        constant_time::classify(&mut self.page);
     }
 
     pub fn takes_disk(&self) -> bool {
         self.chunks.iter().any(|chunk| chunk.pages.is_none())
     }
 
-    /// One part for each chunk.
-    pub fn parts(&self) -> impl Iterator<Item = Part> {
-        self.chunks.iter().cloned().map(|chunk| Part {
-            role: chunk.role(),
-            frozen: true,
-            // If that ever fails, a restart is better than a file that would pass for the chunk for good.
-            bytes: Box::new(move || chunk.in_memory().expect("a part that is on disk is not asked for")),
-        })
-    }
-
-    /// Takes back its [`parts`](Self::parts) after it was decoded. One that stayed on disk comes empty.
-    pub fn restore(&mut self, mut next: impl FnMut() -> Result<Bytes, Malformed>) -> Result<(), Malformed> {
-        for chunk in &mut self.chunks {
-            chunk.pages = Some(next()?).filter(|bytes| !bytes.is_empty()).map(|bytes| [bytes].into());
-        }
-        Ok(())
-    }
-
-    /// Frees the memory of the chunks that have reached the disk.
-    pub fn shelved(&mut self, is_on_disk: &dyn Fn(&str) -> bool) {
-        for chunk in self.chunks.iter_mut().filter(|chunk| chunk.pages.is_some()) {
-            if is_on_disk(&chunk.role()) {
-                chunk.pages = None;
-            }
-        }
+    /// Frees the memory of the chunks with these names.
+    pub fn free_chunks(&mut self, names: &BTreeSet<Hash>) {
+        self.chunks
+            .iter_mut()
+            .filter(|chunk| names.contains(&chunk.name))
+            .for_each(|chunk| chunk.pages = None);
     }
 
     fn end_page(&mut self) {
@@ -128,17 +124,12 @@ impl ChunkLog {
 }
 
 impl Chunk {
-    pub fn has_role(role: &str) -> bool {
-        role.starts_with(ROLE_PREFIX)
+    /// Its sealed bytes, unless the host has stored them already.
+    pub fn seal(&self) -> Option<Bytes> {
+        Some(self.secret.seal(Purpose::Chunk(self.name), &Zeroizing::new(self.pages.as_ref()?.concat())))
     }
 
-    /// What [`replica::Replica::read_part`] knows it by.
-    pub fn role(&self) -> String {
-        format!("{ROLE_PREFIX}{}", self.name)
-    }
-
-    /// Its bytes, unless they must be read from the disk.
-    pub fn in_memory(&self) -> Option<Bytes> {
-        self.pages.as_ref().map(|pages| pages.concat().into())
+    pub fn open(&self, sealed: &[u8]) -> Result<Zeroizing<Vec<u8>>, Refusal> {
+        self.secret.open(Purpose::Chunk(self.name), sealed)
     }
 }

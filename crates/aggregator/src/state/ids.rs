@@ -2,43 +2,43 @@
 //! spent. It belongs to the group and not to a key, because a group can have two keys in one day.
 //!
 //! The table is in memory. Its fingerprints also go, in order of arrival, into a log whose chunks are kept only on disk.
-//! A checkpoint writes each chunk once, and a restore builds the table from them again.
+//! A snapshot writes each chunk once, and a restore builds the table from them again.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Mutex,
+};
 
-use bytes::Bytes;
 use id_table::{Fingerprint, IdTable, Use};
-use protocol::{Day, Hash, Malformed, Nullifier, Slot, UploadId, decode, encode};
-use replica::Part;
+use protocol::{Day, Hash, Nullifier, UploadId};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use zeroize::Zeroizing;
 
-use super::{Secret, chunks::ChunkLog};
+use super::chunks::ChunkLog;
+use crate::{
+    api::{PartName, Refusal},
+    seal::{Secret, parse},
+    snapshot::{NextPart, Part},
+};
 
 /// A table with more fingerprints than this takes milliseconds to free.
 const MAX_FREED_IN_LINE: usize = 1 << 20;
 
 #[derive(Default)]
-pub(super) struct Ids {
+pub(crate) struct Ids {
     /// Earlier days have been forgotten, so they take no more uploads, even under a key made since.
     first_day: Option<Day>,
     days: BTreeMap<Day, DayIds>,
-}
-
-/// What a checkpoint's outline says of [`Ids`]. Each day is a part of its own, followed by its chunks.
-#[derive(Serialize, Deserialize)]
-pub(super) struct IdsOutline {
-    first_day: Option<Day>,
-    days: Vec<Day>,
+    /// The chunks of a restored state that the host has yet to show it.
+    unindexed: Mutex<BTreeSet<Hash>>,
 }
 
 /// It encodes without its table, and without the chunks from which that is restored.
 #[derive(Serialize, Deserialize)]
-pub(super) struct DayIds {
+pub(crate) struct DayIds {
     /// The key of the fingerprints. It decides verdicts, so every replica has the same. It is secret, because phones
     /// can grind the ids of uploads and choose the nonces of tokens.
-    key: [u8; 32],
+    key: Secret,
     count: usize,
     log: ChunkLog,
     #[serde(skip)]
@@ -55,22 +55,26 @@ impl Ids {
         self.days.values().map(|day| day.count).sum()
     }
 
-    /// The table of `day`, which must not have been forgotten. A new one derives its key from `secret`.
-    pub fn on(&mut self, day: Day, secret: &Secret) -> &mut DayIds {
-        self.days.entry(day).or_insert_with(|| DayIds {
-            key: secret.derive(b"tally id table\n"),
+    /// The table of `day`, which must not have been forgotten. A new one derives its key from `storage_secret`.
+    pub fn on(&mut self, day: Day, storage_secret: &Secret) -> Result<&mut DayIds, Refusal> {
+        // A table with a chunk left out would take that chunk's uploads for new ones.
+        if !self.unindexed.get_mut().expect("no holder panics").is_empty() {
+            return Err(Refusal::because("this state has not been shown all its chunks of ids"));
+        }
+        Ok(self.days.entry(day).or_insert_with(|| DayIds {
+            key: storage_secret.derive(&"id table"),
             count: 0,
-            log: ChunkLog::new(&("ids", day)),
+            log: ChunkLog::new(&("ids", day), storage_secret),
             table: IdTable::default(),
-        })
+        }))
     }
 
-    /// Says that every slot before `slot` is closed. Forgets the days that are over, and returns whether there were any.
-    pub fn close_before(&mut self, slot: Slot) -> bool {
-        self.first_day = self.first_day.max(Some(slot.day()));
-        let kept = self.days.split_off(&slot.day());
+    /// Forgets the days before `day`, and returns whether there were any. It is called whenever a slot has ended.
+    pub fn forget_before(&mut self, day: Day) -> bool {
+        self.first_day = self.first_day.max(Some(day));
+        let kept = self.days.split_off(&day);
         let forgotten = std::mem::replace(&mut self.days, kept);
-        // Until they are in a chunk, the newest fingerprints are written again by every checkpoint.
+        // Until they are in a chunk, the newest fingerprints are written again by every snapshot.
         self.days.values_mut().for_each(|day| day.log.end_chunk());
         let were_any = !forgotten.is_empty();
         if forgotten.values().any(|day| day.count > MAX_FREED_IN_LINE) {
@@ -80,40 +84,44 @@ impl Ids {
         were_any
     }
 
-    pub fn write(&self, parts: &mut Vec<Part>) -> IdsOutline {
-        for (day, ids) in &self.days {
-            let copy = DayIds { log: ids.log.clone(), table: IdTable::default(), ..*ids };
-            let bytes = Box::new(move || Bytes::from_owner(Zeroizing::new(encode(&copy))));
-            parts.push(Part { role: format!("ids {}", day.0), frozen: false, bytes });
-            parts.extend(ids.log.parts());
+    pub fn capture(&self, parts: &mut Vec<Part>) {
+        parts.push(Part::of((self.first_day, Vec::from_iter(self.days.keys().copied()))));
+        for ids in self.days.values() {
+            let (key, log) = (ids.key.clone(), ids.log.clone());
+            parts.push(Part::of(DayIds { key, log, count: ids.count, table: IdTable::default() }));
+            parts.extend(
+                ids.log.chunks().iter().map(|chunk| Part::Chunk(PartName::Ids(chunk.name), chunk.clone())),
+            );
         }
-        IdsOutline { first_day: self.first_day, days: self.days.keys().copied().collect() }
     }
 
-    /// Takes back its parts. Those that stayed on disk come empty, and are given to [`Self::index`] afterwards.
-    pub fn read(
-        outline: IdsOutline,
-        mut next: impl FnMut() -> Result<Bytes, Malformed>,
-    ) -> Result<Self, Malformed> {
-        let mut days = BTreeMap::new();
-        for day in outline.days {
-            let mut ids: DayIds = decode(&next()?)?;
-            ids.log.restore(&mut next)?;
-            ids.log.in_memory().for_each(|bytes| ids.table.restore(fingerprints(&bytes), 0));
+    /// The inverse of [`Self::capture`]. The chunks are given to [`Self::index`] afterwards.
+    pub fn restore(next: NextPart<'_>) -> Result<Self, Refusal> {
+        let (first_day, listed): (_, Vec<Day>) = parse(&next()?)?;
+        let (mut days, mut unindexed) = (BTreeMap::new(), BTreeSet::new());
+        for day in listed {
+            let ids: DayIds = parse(&next()?)?;
+            ids.log.tail().for_each(|bytes| ids.table.restore(fingerprints(bytes), 0));
+            unindexed.extend(ids.log.chunks().iter().map(|chunk| chunk.name));
             days.insert(day, ids);
         }
-        Ok(Self { first_day: outline.first_day, days })
+        Ok(Self { first_day, days, unindexed: Mutex::new(unindexed) })
     }
 
-    /// Puts the fingerprints of the chunk `role` back into their table, if it is one of ours.
-    pub fn index(&self, role: &str, bytes: &[u8]) {
-        if let Some(day) = self.days.values().find(|day| day.log.holds(role)) {
-            day.table.restore(fingerprints(bytes), day.count);
+    /// Puts the fingerprints of the chunk `name` back into their table. Several threads may do this at once.
+    pub fn index(&self, name: Hash, sealed: &[u8]) -> Result<(), Refusal> {
+        let unindexed = || self.unindexed.lock().expect("no holder panics");
+        for day in self.days.values().filter(|_| unindexed().contains(&name)) {
+            if let Some(chunk) = day.log.chunks().iter().find(|chunk| chunk.name == name) {
+                day.table.restore(fingerprints(&chunk.open(sealed)?), day.count);
+                unindexed().remove(&name);
+            }
         }
+        Ok(())
     }
 
-    pub fn shelved(&mut self, is_on_disk: &dyn Fn(&str) -> bool) {
-        self.days.values_mut().for_each(|day| day.log.shelved(is_on_disk));
+    pub fn free_chunks(&mut self, names: &BTreeSet<Hash>) {
+        self.days.values_mut().for_each(|day| day.log.free_chunks(names));
     }
 }
 
@@ -125,7 +133,7 @@ impl DayIds {
         uploads: impl Iterator<Item = (&'a UploadId, Option<&'a Nullifier>)>,
     ) -> Vec<Use> {
         let hash = |label: u8, id: &[u8; 16]| {
-            Sha256::new().chain_update(self.key).chain_update([label]).chain_update(id).finalize()
+            Sha256::new().chain_update(self.key.bytes()).chain_update([label]).chain_update(id).finalize()
         };
         let fingerprint = |(id, nullifier): (&UploadId, Option<&Nullifier>)| {
             let name = nullifier.map_or_else(|| hash(b'u', id), |nullifier| hash(b't', nullifier));

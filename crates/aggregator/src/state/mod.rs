@@ -1,232 +1,223 @@
-//! What a group's replicas agree on. Every change is a [`Command`], applied in Raft's order. No I/O.
+//! A state: what one history of commands has counted. Honest hosts give every replica the same commands in the same order,
+//! so that all hold the same state. Privacy does not depend on that.
 
 mod budget;
-mod checkpoint;
 mod chunks;
-mod closing;
 mod counts;
-mod fronts;
-#[cfg(fuzzing)]
-#[path = "../../../../fuzz/inside/aggregator.rs"]
-pub mod fuzzing;
-mod grace;
-mod history;
 mod ids;
-mod keys;
-mod releases;
-#[cfg(feature = "taint-check")]
-#[path = "tests"]
-#[allow(dead_code, missing_docs, reason = "the check borrows the tests' helpers")]
-pub mod taint_check {
-    mod group;
-    pub mod taint;
-    mod world;
-}
-#[cfg(test)]
-mod tests;
-mod uploads;
 
-use std::{collections::BTreeMap, error::Error, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
+use constant_time::classify;
+use id_table::Use;
 use protocol::{
-    Advance, Catalog, Entry, Generation, GroupId, Hash, PublicKey, ReleaseEntry, Slot, Slots, Trust, Verdict,
-    Watermark, decode,
-    service::{KeyRequest, Reminder},
+    Catalog, CheckedOffer, Day, Hash, Header, LogUpdate, Nullifier, PublicKey, Slot, Slots, Trust, UploadId,
+    Verdict,
 };
-use replica::{Loss, Part, StateMachine};
 use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
 
 pub(crate) use self::{
-    budget::work_of,
+    budget::{Budget, work_of},
     chunks::Chunk,
-    counts::Partial,
-    grace::Service,
-    keys::{MAX_MINTS_PER_DAY, Secret},
-    releases::{Charged, Due, PartialName, Piece, Withheld},
-    uploads::{Recipient, Records},
 };
 use self::{
-    closing::Doubt, counts::Counts, fronts::Fronts, grace::Grace, history::History, ids::Ids, keys::HeldKey,
-    releases::HeldDraft,
+    counts::{Counts, Partial},
+    ids::Ids,
+};
+use crate::{
+    api::{PartialId, Refusal, StateSummary},
+    seal::{Secret, parse},
+    snapshot::{NextPart, Part},
 };
 
 pub(crate) struct State {
-    group: GroupId,
-    catalog: Catalog,
-    keys: BTreeMap<PublicKey, HeldKey>,
-    ids: Ids,
-    /// Keys made since witnessed time entered its day.
-    minted_today: u32,
-    /// By job and range.
-    drafts: BTreeMap<(Hash, Slots), HeldDraft>,
-    /// Acknowledged uploads may be missing, and the slots that they were in have not been marked yet.
-    doubt: Doubt,
-    history: History,
-    fronts: Fronts,
-    grace: Grace,
-    /// Chunks have been dropped, and only a checkpoint will delete their files. This is not replicated.
-    has_stale_files: bool,
+    pub catalog: Catalog,
+    pub ids: Ids,
+    /// For each upload key that has been sent anything that a release may still need.
+    keys: BTreeMap<PublicKey, Counts>,
+    /// The slots that take no more uploads, of the days whose ids are not forgotten.
+    closed: BTreeSet<(Slot, PublicKey)>,
 }
 
-#[derive(Clone)]
-pub(crate) struct Context {
-    pub trust: Arc<Trust>,
-    pub group: GroupId,
-}
-
-/// Each is harmless when applied a second time.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum Command {
-    /// Counts uploads.
-    Count(Vec<Records>),
-    /// Takes in news from the ledger.
-    Follow(Advance),
-    /// Makes a key from `secret`, unless one that answers `request` is held or today's are all made.
-    Mint { group: GroupId, request: KeyRequest, secret: Secret },
-    /// Freezes every open slot before `before`, and forgets the ids of the days that are over.
-    Close { before: Slot, mark: Hash },
-    /// Rollback detection. If the state lacks one of this front's watermarks, the group was rolled back, and it
-    /// stops counting until the slots that may be short are marked lost.
-    HearFront(Reminder),
-    /// Says that fronts cannot commit, so that the time which passes does not count towards slots' grace.
-    InterruptService,
-    /// Says that they can again.
-    ResumeService,
-    /// Ends a doubt, by marking every slot that it touches as lost.
-    GiveUpDoubtfulSlots,
-    /// Stores part of a release that has not been charged.
-    Draft(Piece),
-    /// Forgets a release that the blob store now holds.
-    Published(ReleaseEntry),
-    /// Counts more of the records that were waiting for a block when their slots closed, if there were too many for one command.
-    CountLeftovers,
-}
-
+/// Opened uploads that share a header, with what a replica needs to count them without the upload key.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Reply {
-    /// To [`Command::Count`]: for each [`Records`], a verdict for each of its uploads, or none for "retry".
-    pub verdicts: Vec<Vec<Verdict>>,
-    /// Where the history stands with this command in it.
-    pub watermark: Watermark,
+pub(crate) struct Records {
+    pub header: Header,
+    /// The key's slots, and the builds that may read what is sent to it, as the opener's keyring has them.
+    pub key_slots: Slots,
+    pub readers: BTreeSet<Hash>,
+    /// Derived from the upload key. The secrets of the table of ids and of chunks are derived from it in turn.
+    pub storage_secret: Secret,
+    /// For each upload: its id, its token's nullifier if the offer needs one, and its record.
+    pub bytes: Bytes,
 }
 
 impl State {
-    pub fn catalog(&self) -> &Catalog {
-        &self.catalog
+    pub fn new(trust: Arc<Trust>) -> Self {
+        Self {
+            catalog: Catalog::new(trust),
+            ids: Ids::default(),
+            keys: BTreeMap::new(),
+            closed: BTreeSet::new(),
+        }
     }
 
-    fn follow(&mut self, advance: Advance) {
-        let entries = advance.entries().to_vec();
-        // Only the last page of a long update has a time.
-        let (time_before, reaches_checkpoint) = (self.catalog.position().time(), advance.time() > 0);
-        let today = |catalog: &Catalog| Slot::at(catalog.position().time()).day();
-        let (before, taken) = (today(&self.catalog), self.catalog.advance(advance));
-        if today(&self.catalog) > before {
-            self.minted_today = 0;
+    pub fn summary(&self, dropped_chunks: bool) -> StateSummary {
+        let has_leftovers = |(key, counts): (_, &Counts)| {
+            counts.waiting_slots().any(|slot| is_closed(&self.closed, &self.ids, key, slot))
+        };
+        StateSummary {
+            log_size: self.catalog.position().size(),
+            remembered_ids: self.ids.len(),
+            has_leftovers: self.keys.iter().any(has_leftovers),
+            dropped_chunks,
         }
-        self.erase_expired_secrets();
-        if taken && !entries.is_empty() {
-            self.compare_closes_with_ledger();
-            for entry in entries {
-                match decode(&entry) {
-                    Ok(Entry::Release(entry)) => self.compare_charge_with_drafts(&entry),
-                    Ok(Entry::Watermark(entry)) if entry.group == self.group => {
-                        self.read_watermark(entry.watermark)
-                    }
-                    _ => {}
-                }
+    }
+
+    /// Every replica checks the witnesses' signatures for itself, so the host cannot make up an entry or a time.
+    pub fn follow(&mut self, update: LogUpdate) -> Result<StateSummary, Refusal> {
+        let checked = self.catalog.position().clone().check(update, &self.catalog.trust().ledger);
+        let (advance, _) = checked.map_err(Refusal::because)?;
+        let has_entries = !advance.entries().is_empty();
+        self.catalog.advance(advance);
+        let dropped_chunks = has_entries && self.forget_what_no_release_needs();
+        Ok(self.summary(dropped_chunks))
+    }
+
+    /// The host decides when to close. Closing early or late only changes which uploads are counted, as dropping them would.
+    pub fn close(&mut self, slots: Vec<(PublicKey, Slot)>, forget_before: Option<Day>) -> StateSummary {
+        for (key, slot) in slots {
+            self.closed.insert((slot, key));
+            self.keys.get_mut(&key).into_iter().for_each(|counts| counts.close(slot));
+        }
+        let dropped_chunks = forget_before.is_some_and(|day| self.ids.forget_before(day));
+        self.closed.retain(|(slot, _)| !self.ids.has_forgotten(slot.day()));
+        let mut budget = Budget::default();
+        for (key, counts) in &mut self.keys {
+            counts.count_leftovers(|slot| is_closed(&self.closed, &self.ids, key, slot), &mut budget);
+        }
+        self.summary(dropped_chunks)
+    }
+
+    /// Counts each upload that is new to its day and whose token, if it needs one, is too. Adds how many to `new_uploads`.
+    /// Returns each upload's verdict, or none at all if this state has not seen their offer.
+    pub fn count(
+        &mut self,
+        records: Records,
+        new_uploads: &mut Vec<(PublicKey, Slot, usize)>,
+    ) -> Result<Vec<Verdict>, Refusal> {
+        let Records { header, key_slots, readers, storage_secret, bytes } = records;
+        let Some(offer) = self.catalog.offer(&header.offer) else { return Ok(Vec::new()) };
+        let mut bytes = Zeroizing::new(Vec::from(bytes));
+        let uploads: Vec<_> =
+            bytes.chunks_exact_mut(Records::stride(offer)).map(|it| Records::split(offer, it)).collect();
+        if is_closed(&self.closed, &self.ids, &header.key, header.slot) {
+            return Ok(vec![Verdict::Closed; uploads.len()]);
+        }
+        let ids = self.ids.on(header.slot.day(), &storage_secret)?;
+        let uses = ids.insert(uploads.iter().map(|(id, nullifier, _)| (*id, *nullifier)));
+        let mut verdicts = Vec::with_capacity(uploads.len());
+        let mut fresh = Vec::with_capacity(uploads.len());
+        for ((id, _, record), known) in uploads.into_iter().zip(uses) {
+            // Exactly once: a retry is acknowledged again, but not counted again.
+            if known == Use::First {
+                fresh.push((id, record));
             }
-            self.forget_what_no_release_needs();
+            verdicts.push(if known == Use::Second { Verdict::Refused } else { Verdict::Saved });
         }
-        if taken && reaches_checkpoint {
-            self.grace.pass(time_before, self.catalog.position().time());
-            self.note_fresh_checkpoint();
+        let counts = self.keys.entry(header.key).or_insert_with(|| Counts::new(key_slots, readers));
+        counts.add(offer, &header, &storage_secret, &fresh);
+        new_uploads.push((header.key, header.slot, fresh.len()));
+        Ok(verdicts)
+    }
+
+    /// The partial aggregate `id`, if the build `requester` may have it.
+    pub fn partial(&self, id: PartialId, requester: Hash) -> Result<Partial, Refusal> {
+        let not_ready = || Refusal::because("by this group's ledger, that release cannot be computed now");
+        let logged = self.catalog.jobs().get(&id.job).ok_or_else(not_ready)?;
+        let release = logged.job.scheduled(id.slots).ok_or_else(not_ready)?;
+        // Counts are erased only when no release needs them, so these are all still here.
+        if !self.catalog.standing(logged, &release).needs_counts() {
+            return Err(not_ready());
         }
+        match self.keys.get(&id.key) {
+            Some(counts) if counts.may_be_read_by(requester) => {
+                counts.partial(&logged.job, id.slots).ok_or_else(not_ready)
+            }
+            Some(_) => Err(Refusal::because("the build that asks is not one of the key's readers")),
+            None => Ok(Partial::empty(&logged.job)),
+        }
+    }
+
+    pub fn chunk_of_cells(&self, name: Hash) -> Option<Chunk> {
+        self.keys.values().flat_map(Counts::chunks).find(|chunk| chunk.name == name).cloned()
+    }
+
+    /// Frees the memory of the chunks that the host says it has stored. If it lies, it only loses them.
+    pub fn free_chunks(&mut self, names: &BTreeSet<Hash>) {
+        self.keys.values_mut().for_each(|counts| counts.free_chunks(names));
+        self.ids.free_chunks(names);
+    }
+
+    /// All of the state but its catalog. This is quick, since parts share their memory with the state.
+    pub fn capture(&self) -> Vec<Part> {
+        let mut parts = vec![Part::of((self.closed.clone(), Vec::from_iter(self.keys.keys().copied())))];
+        self.ids.capture(&mut parts);
+        self.keys.values().for_each(|counts| counts.capture(&mut parts));
+        parts
+    }
+
+    /// The inverse of [`Self::capture`], for a state that has only its catalog.
+    pub fn restore(&mut self, next: NextPart<'_>) -> Result<(), Refusal> {
+        let keys: Vec<PublicKey>;
+        (self.closed, keys) = parse(&next()?)?;
+        self.ids = Ids::restore(next)?;
+        for key in keys {
+            self.keys.insert(key, Counts::restore(&self.catalog, next)?);
+        }
+        Ok(())
+    }
+
+    /// Returns whether any chunk on the host's disk was dropped.
+    fn forget_what_no_release_needs(&mut self) -> bool {
+        let mut dropped_chunks = false;
+        for counts in self.keys.values_mut() {
+            let outstanding = self.catalog.outstanding_releases(counts.key_slots());
+            dropped_chunks |= counts.retain(|job, window| {
+                let of_job = outstanding.range((*job, Slots::starting(Slot(0), 0))..);
+                of_job.take_while(|((of, _), _)| of == job).any(|((_, slots), _)| slots.covers(*window))
+            });
+        }
+        self.keys.retain(|_, counts| !counts.is_empty());
+        dropped_chunks
     }
 }
 
-impl StateMachine for State {
-    type Context = Context;
-    type Command = Command;
-    type Reply = Reply;
+/// A day whose ids are forgotten takes no upload again, under any key, since a retry could no longer be recognised.
+fn is_closed(closed: &BTreeSet<(Slot, PublicKey)>, ids: &Ids, key: &PublicKey, slot: Slot) -> bool {
+    closed.contains(&(slot, *key)) || ids.has_forgotten(slot.day())
+}
 
-    fn new(context: &Context) -> Self {
-        let catalog = Catalog::new(context.trust.clone());
-        Self {
-            group: context.group,
-            catalog,
-            keys: BTreeMap::new(),
-            ids: Ids::default(),
-            minted_today: 0,
-            drafts: BTreeMap::new(),
-            doubt: Doubt::None,
-            history: History::default(),
-            fronts: Fronts::default(),
-            grace: Grace::default(),
-            has_stale_files: false,
-        }
+impl Records {
+    /// The bytes that each upload takes.
+    pub fn stride(offer: &CheckedOffer) -> usize {
+        let token = if offer.needs_token() { size_of::<Nullifier>() } else { 0 };
+        size_of::<UploadId>() + token + offer.layout().bytes()
     }
 
-    fn apply(&mut self, command: Command) -> Self::Reply {
-        let mut verdicts = Vec::new();
-        match command {
-            Command::Count(records) => {
-                verdicts.extend(records.iter().map(|records| self.count(records).unwrap_or_default()));
-                if verdicts.iter().any(|verdicts| !verdicts.is_empty()) {
-                    self.history.step();
-                }
-            }
-            Command::Follow(advance) => self.follow(advance),
-            Command::Mint { group, request, secret } => self.mint(group, request, secret),
-            Command::Close { before, mark } => {
-                self.close(before, mark);
-                self.count_leftovers();
-            }
-            Command::CountLeftovers => self.count_leftovers(),
-            Command::HearFront(reminder) => self.hear_front(reminder),
-            Command::InterruptService => self.grace.service = Service::Interrupted,
-            Command::ResumeService => self.resume_service(),
-            Command::GiveUpDoubtfulSlots => self.give_up_doubtful_slots(),
-            Command::Draft(piece) => self.store_draft(piece),
-            Command::Published(entry) => self.forget_draft(&entry),
-        }
-        Reply { verdicts, watermark: self.watermark() }
-    }
-
-    fn cold_started(&mut self, generation: replica::Generation, loss: Option<Loss>) {
-        self.history.begin(Generation { number: generation.number, nonce: generation.tag });
-        self.fronts.await_all();
-        self.grace.service = Service::Resuming(self.watermark());
-        match loss {
-            Some(Loss::UpTo(newest)) => self.doubt_generations_up_to(newest.number),
-            Some(Loss::Anything) => self.doubt_generations_up_to(u64::MAX),
-            None => {}
-        }
-    }
-
-    fn checkpoint(&self) -> Vec<Part> {
-        checkpoint::write(self)
-    }
-
-    fn restore(context: &Context, parts: Vec<(String, Bytes)>) -> Result<Self, Box<dyn Error + Send + Sync>> {
-        Ok(checkpoint::read(context, parts)?)
-    }
-
-    fn stays_on_disk(role: &str) -> bool {
-        Chunk::has_role(role)
-    }
-
-    fn shelved(&mut self, is_on_disk: &dyn Fn(&str) -> bool) {
-        self.keys.values_mut().for_each(|key| key.counts.shelved(is_on_disk));
-        self.ids.shelved(is_on_disk);
-    }
-
-    fn index_part(&self, role: &str, bytes: &[u8]) {
-        self.ids.index(role, bytes);
-    }
-
-    fn take_checkpoint_request(&mut self) -> bool {
-        std::mem::take(&mut self.has_stale_files)
+    /// One upload's id, nullifier and record. The record is marked as secret again, for the taint check.
+    fn split<'a>(
+        offer: &CheckedOffer,
+        bytes: &'a mut [u8],
+    ) -> (&'a UploadId, Option<&'a Nullifier>, &'a [u8]) {
+        let (ids, record) = bytes.split_at_mut(bytes.len() - offer.layout().bytes());
+        classify(record);
+        let (id, nullifier) = ids.split_first_chunk().expect("a stride begins with an id");
+        (id, nullifier.first_chunk(), record)
     }
 }

@@ -116,6 +116,7 @@ fn summary(entry: &Entry) -> (&'static str, String) {
         Entry::Release(release) => {
             ("release", format!("job {}, {}", release.job.short(), period(release.slots)))
         }
+        Entry::Nonce(nonce) => ("nonce", nonce.short()),
         Entry::Watermark(watermark) => ("watermark", format!("group {}", watermark.group)),
         Entry::Endorsement(Endorsement { terms, .. }) => {
             let subjects: Vec<_> = terms.subjects.iter().map(ToString::to_string).collect();

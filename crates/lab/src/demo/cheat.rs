@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use aggregator::HostConfig;
+use aggregator_host::HostConfig;
 use anyhow::{Context, Result};
 use axum::{
     Router,

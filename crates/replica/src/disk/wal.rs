@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
@@ -74,6 +75,8 @@ pub(crate) struct Wal {
     /// The length at which the newest segment ends.
     ends_at: u64,
     max_spares: usize,
+    /// How many entries, from the log's very first, are known to have left the disk.
+    pub deleted: Arc<AtomicU64>,
 }
 
 impl Wal {
@@ -121,7 +124,16 @@ impl Wal {
             (checkpoint_every_bytes / SEGMENTS_PER_CHECKPOINT).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
         let max_spares = (checkpoint_every_bytes / segment_bytes) as usize + 2;
         let ends_at = (segment_bytes as f64 * first_share) as u64;
-        Ok(Self { folder, head, appender, spares, segment_bytes, ends_at, max_spares })
+        Ok(Self {
+            folder,
+            head,
+            appender,
+            spares,
+            segment_bytes,
+            ends_at,
+            max_spares,
+            deleted: Arc::default(),
+        })
     }
 
     pub fn standing(&self) -> &Standing {
@@ -154,8 +166,10 @@ impl Wal {
         if count == 0 {
             return Ok(());
         }
+        let highest = self.head.segments[count - 1].highest_index;
         self.spares.extend(self.head.segments.drain(..count).map(|segment| segment.file));
         self.folder.sealer.write(&self.folder.log(), HEAD, &self.head)?;
+        self.deleted.fetch_max(highest + 1, Ordering::Relaxed);
         let surplus = self.spares.len().saturating_sub(self.max_spares);
         self.spares.drain(..surplus).try_for_each(|file| fs::remove_file(path(&self.folder, file)))
     }

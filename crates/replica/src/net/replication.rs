@@ -14,7 +14,7 @@ use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
-use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use openraft::{EntryPayload, RaftNetworkFactory, RaftNetworkV2};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep};
@@ -26,8 +26,8 @@ use crate::StateMachine;
 use crate::disk::checkpoint::Manifest;
 use crate::ids::{Generation, NodeId};
 use crate::node::Member;
-use crate::raft::{LogId, Types, Vote};
-use crate::store::{Snapshot, Store};
+use crate::raft::{Action, LogId, Types, Vote};
+use crate::store::{Site, Snapshot, Store};
 
 const VOTE_TIMEOUT: Duration = Duration::from_secs(1);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -309,9 +309,22 @@ impl<S: StateMachine> RaftNetworkV2<Types> for Client<S> {
 }
 
 /// The follower's side. Raft answers each message only once its entries are durable.
+/// Raft is not given an entry, and so cannot acknowledge it, until this machine has all that it takes to apply it.
+async fn prepare<S: StateMachine>(site: Arc<Site<S>>, append: Append) -> io::Result<Append> {
+    for entry in &append.entries {
+        if let EntryPayload::Normal(Action::Command(command)) = &entry.payload {
+            S::prepare_for_command(&site.context, command).await?;
+        }
+    }
+    Ok(append)
+}
+
 pub(crate) async fn receive<S: StateMachine>(wire: Wire, member: &Member<S>) -> io::Result<()> {
     let Wire { reader, mut writer } = wire;
-    let mut results = pin!(member.raft.stream_append(reader.into_stream()));
+    let site = member.store.site.clone();
+    let prepared = reader.into_stream().then(move |append| prepare(site.clone(), append));
+    let until_one_fails = prepared.scan((), |(), append| std::future::ready(append.ok()));
+    let mut results = pin!(member.raft.stream_append(until_one_fails));
     while let Some(Ok(result)) = results.next().await {
         within(IDLE_TIMEOUT, writer.send(&Receipt::new(result))).await?;
     }

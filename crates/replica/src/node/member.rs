@@ -77,6 +77,7 @@ impl<S: StateMachine> Member<S> {
 
     /// Returns the encoded reply, or `None` if this id does not lead, or stops leading.
     pub async fn commit(&self, command: Bytes) -> Option<Bytes> {
+        S::prepare_for_command(&self.store.site.context, &command).await.ok()?;
         self.raft.client_write(Action::Command(command)).await.ok().map(|written| written.data)
     }
 

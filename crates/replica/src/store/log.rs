@@ -30,6 +30,7 @@ pub(crate) struct Log {
     standing: Mutex<Standing>,
     tasks: mpsc::Sender<Task>,
     unwritten: Arc<Semaphore>,
+    pub deleted: Arc<std::sync::atomic::AtomicU64>,
 }
 
 impl Log {
@@ -37,7 +38,7 @@ impl Log {
         let (tasks, queue) = mpsc::channel();
         let entries = Arc::new(Mutex::new(entries));
         let standing = Mutex::new(wal.standing().clone().after_restart());
-        let shared = entries.clone();
+        let (shared, deleted) = (entries.clone(), wal.deleted.clone());
         std::thread::Builder::new().name("replica-log".into()).spawn(move || {
             if let Err(error) = writer::run(wal, queue, || shared.lock().committed) {
                 alarm.raise(format_args!("writing its log failed ({error})"));
@@ -47,6 +48,7 @@ impl Log {
             entries,
             standing,
             tasks,
+            deleted,
             unwritten: Arc::new(Semaphore::new(MAX_UNWRITTEN_BYTES as usize)),
         })
     }

@@ -1,6 +1,5 @@
 //! openraft's own tests of a log and a state machine, run on ours.
 
-use std::error::Error;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -37,7 +36,9 @@ impl StateMachine for Stateless {
         Self
     }
 
-    fn apply(&mut self, (): ()) {}
+    fn apply(&mut self, (): ()) -> std::io::Result<()> {
+        Ok(())
+    }
 
     fn cold_started(&mut self, _: crate::Generation, _: Option<crate::Loss>) {}
 
@@ -45,7 +46,7 @@ impl StateMachine for Stateless {
         Vec::new()
     }
 
-    fn restore((): &(), _: Vec<(String, Bytes)>) -> Result<Self, Box<dyn Error + Send + Sync>> {
+    fn restore((): &(), _: Vec<(String, Bytes)>) -> std::io::Result<Self> {
         Ok(Self)
     }
 }

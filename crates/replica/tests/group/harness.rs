@@ -84,6 +84,7 @@ impl Group {
             me: self.name(me),
             folder: self.folder(me),
             sealing_key: [me as u8; 32].into(),
+            program: String::new(),
             tls_client,
             tls_server,
             checkpoint_every_bytes: self.checkpoint_every_bytes,

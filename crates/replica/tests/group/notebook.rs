@@ -1,7 +1,6 @@
 //! A state machine that remembers everything, so that tests can see what was kept.
 
 use std::collections::BTreeSet;
-use std::error::Error;
 
 use bytes::Bytes;
 use replica::{Generation, Loss, Part, StateMachine};
@@ -45,13 +44,13 @@ impl StateMachine for Notebook {
         Self::default()
     }
 
-    fn apply(&mut self, command: Command) -> usize {
+    fn apply(&mut self, command: Command) -> std::io::Result<usize> {
         match command {
             Command::Note(number, _) => self.notes.push(number),
             Command::Freeze(bytes) if self.frozen.contains(&bytes) => {}
             Command::Freeze(bytes) => self.frozen.push(bytes),
         }
-        self.notes.len()
+        Ok(self.notes.len())
     }
 
     fn cold_started(&mut self, generation: Generation, loss: Option<Loss>) {
@@ -63,14 +62,15 @@ impl StateMachine for Notebook {
         let part = |(number, bytes): (usize, Bytes)| Part {
             role: format!("part {number}"),
             frozen: number > 0,
-            bytes: Box::new(|| bytes),
+            bytes: Box::new(|| Ok(bytes)),
         };
         [live].into_iter().chain(self.frozen.iter().cloned()).enumerate().map(part).collect()
     }
 
-    fn restore((): &(), parts: Vec<(String, Bytes)>) -> Result<Self, Box<dyn Error + Send + Sync>> {
+    fn restore((): &(), parts: Vec<(String, Bytes)>) -> std::io::Result<Self> {
         let mut parts = parts.into_iter().map(|(_, bytes)| bytes);
-        let (notes, cold_starts) = postcard::from_bytes(&parts.next().ok_or("no parts")?)?;
+        let (notes, cold_starts) =
+            postcard::from_bytes(&parts.next().unwrap_or_default()).map_err(std::io::Error::other)?;
         Ok(Self { notes, cold_starts, frozen: parts.collect() })
     }
 }

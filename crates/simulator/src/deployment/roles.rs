@@ -1,8 +1,8 @@
 //! The main function of each role. They call what `tally run` and `tally-aggregator` call.
 
-use std::{env, fs, os::fd::AsRawFd};
+use std::{env, fs, os::unix::net::UnixStream, thread};
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use deployment::{MachineFolder, Role, read_toml};
 use protocol::Hash;
 use tokio::runtime::Builder;
@@ -13,13 +13,10 @@ pub const FIRST_BUILD: &str = "/tally-aggregator";
 pub fn run(role: Role, machine: &MachineFolder) -> Result<()> {
     env::set_current_dir(machine.path())?;
     let config = machine.config(role);
-    if role == Role::Aggregator {
-        attach_chip(machine, &read_toml(&config)?)?;
-        return run_to_exit(Builder::new_current_thread(), async {
-            aggregator::run().await.map_err(|it| anyhow!(it))
-        });
-    }
     transport::heed_moves();
+    if role == Role::Aggregator {
+        return run_aggregator(machine, &read_toml(&config)?);
+    }
     run_to_exit(Builder::new_multi_thread(), async {
         match role {
             Role::Witness => witness::run(read_toml(&config)?).await,
@@ -37,10 +34,16 @@ pub fn run_to_exit<T>(mut runtime: Builder, main: impl Future<Output = Result<T>
     Box::leak(Box::new(runtime.enable_all().build()?)).block_on(main)
 }
 
-/// Makes the chip's socket this process's standard input, as a launch does.
-fn attach_chip(machine: &MachineFolder, config: &chip::Config) -> Result<()> {
-    let binary = fs::read(machine.own_build()).or_else(|_| fs::read(FIRST_BUILD))?;
-    let socket = config.chip.attach(Hash::of(&binary), fs::read(&config.trust)?, fs::read(&config.host)?)?;
-    crate::kernel::kernel().make_standard_input(socket.as_raw_fd());
-    Ok(())
+/// The enclave has threads in its host's process, since the two live and die as one anyway.
+fn run_aggregator(machine: &MachineFolder, config: &chip::Config) -> Result<()> {
+    let (binary, trust) =
+        (fs::read(machine.own_build()).or_else(|_| fs::read(FIRST_BUILD))?, fs::read(&config.trust)?);
+    let hardware = config.chip.pretend(Hash::of(&binary), &trust)?;
+    let (to_enclave, to_host) = UnixStream::pair()?;
+    thread::spawn(move || aggregator::serve(hardware, to_host));
+    let host = serde_json::from_slice(&fs::read(&config.host)?)?;
+    run_to_exit(
+        Builder::new_current_thread(),
+        aggregator_host::run(host, protocol::decode(&trust)?, to_enclave),
+    )
 }

@@ -148,11 +148,6 @@ impl Kernel {
         Ok(self.give_descriptor(self.current_process(), self.description_of(descriptor)?, lowest))
     }
 
-    /// Makes one of the current process's descriptors its standard input too.
-    pub fn make_standard_input(&mut self, descriptor: i32) {
-        self.close(0).and_then(|_| self.duplicate(descriptor, 0)).expect("both descriptors are open");
-    }
-
     pub(super) fn close(&mut self, descriptor: i32) -> Outcome {
         let process = self.current_process();
         let id = self.processes[process].descriptors.remove(&descriptor).ok_or(libc::EBADF)?;

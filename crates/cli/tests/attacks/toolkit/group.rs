@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path};
 
-use aggregator::HostConfig;
+use aggregator_host::HostConfig;
 use anyhow::{Result, ensure};
 use deployment::{Binaries, Loopback, MachineFolder, Node, Process, Role, Service, read_toml};
 use protocol::{

@@ -1,4 +1,4 @@
-//! What an aggregator tells its monitors. The host knows it all already.
+//! What an aggregator tells its monitors.
 
 use transport::{Health, Metrics};
 
@@ -11,7 +11,7 @@ impl Health for Node {
 
     fn measure(&self, metrics: &mut Metrics) {
         metrics.describe("build_info", "gauge", "The build, as its chip measured it.");
-        metrics.sample(&format!("build_info{{measurement=\"{}\"}}", self.measurement()), 1);
+        metrics.sample(&format!("build_info{{measurement=\"{}\"}}", self.measurement), 1);
         for (name, help, value) in self.replica.status().gauges() {
             metrics.gauge(name, help, value);
         }

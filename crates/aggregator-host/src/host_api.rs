@@ -1,7 +1,8 @@
-//! What the operator's processes may ask: see [`protocol::service`]. No answer depends on a phone's counts.
+//! What the operator's processes may ask: see [`protocol::service`].
 
 use std::{sync::Arc, time::Duration};
 
+use aggregator::Request;
 use axum::{
     Router,
     body::Body,
@@ -24,7 +25,7 @@ use transport::{Callers, Party, Problem, StatusCode, read_body};
 use crate::{
     ledger_copy,
     node::Node,
-    state::{Command, MAX_MINTS_PER_DAY, Secret, Service},
+    state::{Command, MAX_MINTS_PER_DAY, NewKey, Service},
     watermarks,
 };
 
@@ -68,30 +69,41 @@ async fn key(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Probl
     if request.slots.days_touched() != 1 {
         return Err(Problem::bad_request("bad_slots", "a key's slots must lie within one day"));
     }
-    request.readers.insert(node.measurement());
-    let held =
-        || node.replica.read(|state| state.key_for(node.group, &request).cloned()).map_err(unavailable);
+    request.readers.insert(node.measurement);
+    let KeyRequest { slots, readers } = request;
+    let held = || {
+        node.replica.read(|state| state.key_for(node.group, slots, &readers).cloned()).map_err(unavailable)
+    };
+    let failed = |error| Problem::unavailable("no_key", error);
     if held()?.is_none() {
-        if node.replica.read(|state| state.minted_today()).map_err(unavailable)? >= MAX_MINTS_PER_DAY {
+        let (minted, has_begun) = node
+            .replica
+            .read(|state| (state.minted_today(), state.sealing_key().is_some()))
+            .map_err(unavailable)?;
+        if minted >= MAX_MINTS_PER_DAY {
             let detail = format!("this group has made {MAX_MINTS_PER_DAY} keys today; ask again tomorrow");
             return Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, "too_many_keys", detail));
         }
-        // Commit point. A key is shown to nobody until a majority holds its secret.
-        let mint = Command::Mint { group: node.group, request: request.clone(), secret: Secret::generate() };
-        node.replica.propose(mint).await.map_err(unavailable)?;
+        // A key that is drawn and never committed stays in the keyring until it expires.
+        if !has_begun || !node.replica.has_quorum() {
+            return Err(unavailable(Unavailable::NoQuorum));
+        }
+        let generate = Request::GenerateUploadKey { slots, readers: readers.clone() };
+        let key = NewKey::Upload(node.enclave.call(generate).await.map_err(failed)?);
+        // Commit point. A key is shown to nobody until a majority has synced its secret.
+        node.replica.propose(Command::AddKey(key)).await.map_err(unavailable)?;
         node.replica.barrier().await.map_err(unavailable)?;
     }
     let terms = held()?.ok_or_else(|| unavailable(Unavailable::CatchingUp))?;
-    let quote =
-        node.hardware.quote(&terms.digest()).map_err(|error| Problem::unavailable("no_quote", error))?;
-    Ok(encode(&Key::new(terms, quote)))
+    let key: Key = node.enclave.call(Request::QuoteKey(terms.public)).await.map_err(failed)?;
+    Ok(encode(&key))
 }
 
 async fn status(State(node): State<Arc<Node>>) -> impl IntoResponse {
     let position = node.replica.read(|state| state.catalog().position().clone()).ok();
     let status = serde_json::json!({
         "replica": node.replica.status(),
-        "measurement": node.measurement(),
+        "measurement": node.measurement,
         "log_size": position.as_ref().map(|position| position.size()),
         "witnessed_time": position.as_ref().map(|position| position.time()),
         "lacks": node.lacks(),

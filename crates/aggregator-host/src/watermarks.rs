@@ -57,11 +57,19 @@ pub(crate) async fn log(node: &Node) {
 }
 
 async fn log_if_due(node: &Node) -> Result<(), Setback> {
-    let Some(entry) = node.replica.read(|state| state.watermark_to_log())? else { return Ok(()) };
-    let entry = Entry::Watermark(entry);
-    node.ledger.append(std::slice::from_ref(&entry)).await?;
+    let mut entries =
+        Vec::from_iter(node.replica.read(|state| state.watermark_to_log())?.map(Entry::Watermark));
+    let is_logged =
+        |entry: &Entry| node.replica.read(|state| state.catalog().index_of(&entry.id()).is_some());
+    // The enclave opens nothing until it has read its own nonce back, or has had the time from a peer that did.
+    let nonce = Entry::Nonce(node.keyring.nonce);
+    if !node.keyring.is_fresh() && !is_logged(&nonce)? {
+        entries.push(nonce);
+    }
+    let Some(last) = entries.last() else { return Ok(()) };
+    node.ledger.append(&entries).await?;
     // The watermark moves on meanwhile, and a second one would be due until the state has read this one back.
-    while node.replica.read(|state| state.catalog().index_of(&entry.id()).is_none())? {
+    while !is_logged(last)? {
         tokio::time::sleep(LOOK_EVERY).await;
     }
     Ok(())

@@ -4,31 +4,25 @@
 //! **draft** and commit the numbers, **log** their hash, and **publish** them if the ledger charged that entry.
 //! A large job's draft can take minutes, so those are made in a loop of their own, and hold nothing else up.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
+use aggregator::{Request, api::Sealed};
 use bytes::Bytes;
-use futures_util::{StreamExt, future::try_join_all, stream};
+use futures_util::{StreamExt, stream};
 use ledger_client::Shelf;
-use protocol::{CheckedKey, Entry, decode};
-use tokio::{
-    sync::{Mutex, Notify, mpsc},
-    task::spawn_blocking,
-};
+use protocol::Entry;
+use tokio::sync::{Mutex, Notify};
 
 use crate::{
-    draft::Drawn,
     node::{Node, Setback},
-    partial,
-    scratch::ScratchFile,
-    state::{Charged, Chunk, Command, Due},
+    preparing::prepare,
+    state::{Command, Due, HeldDraft, Piece, State},
 };
 
 /// Releases that are worked on side by side.
 const AT_ONCE: usize = 8;
 /// A large draft is committed in pieces, so that uploads can pass between them.
 const PIECE_BYTES: usize = 1 << 20;
-/// A large job's cells are sorted in this much memory, and on disk if there are more.
-const SORT_MEMORY_BYTES: usize = 32 << 20;
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
@@ -41,7 +35,7 @@ pub(crate) async fn release(node: &Node) {
         if !large.is_empty() {
             large_is_due.notify_one();
         }
-        each(small, |due| draft_small(node, due)).await
+        each(small, |due| draft(node, due)).await
     };
     let quick_pass = || async {
         let (drafted, logged, published) =
@@ -76,55 +70,21 @@ async fn repeat<F: Future<Output = Result<(), Setback>>>(pass: impl Fn() -> F, w
     }
 }
 
-async fn draft_small(node: &Node, due: Due) -> Result<(), Setback> {
-    let tables = partials(node, &due).await?;
-    let keys = due.keys.clone();
-    let drawn = spawn_blocking(move || Drawn::of_tables(&due.job, &due.release(), &tables)).await??;
-    commit(node, drawn, &keys).await
-}
-
-/// Streams every key's chunks to a thread that sorts them. Only one sort runs at a time, to bound memory and disk.
+/// Only one large job is sorted at a time, to bound memory and disk.
 async fn draft_large(node: &Node, due: Due, sorting: &Mutex<()>) -> Result<(), Setback> {
-    let lists = partials(node, &due).await?;
-    let lists = lists.iter().map(|list| decode(list)).collect::<Result<Vec<Vec<Chunk>>, _>>()?;
     let _turn = sorting.lock().await;
-
-    let (keys, release) = (due.keys.clone(), (due.job.id(), due.slots));
-    let bytes = lists.iter().flatten().map(|chunk| chunk.length as u64).fold(0, u64::saturating_add);
-    let (wanted, (fetched, mut received)) = (Arc::new(()), mpsc::channel(1));
-    let mut scratch = ScratchFile::new(node.folder.clone(), SORT_MEMORY_BYTES, Arc::downgrade(&wanted));
-    let sort = spawn_blocking(move || {
-        let chunks = std::iter::from_fn(|| received.blocking_recv());
-        Drawn::of_cells(&due.job, &due.release(), bytes, chunks, &mut scratch)
-    });
-    let keys = &keys;
-    let fetch = async move {
-        for (key, chunk) in
-            keys.iter().zip(&lists).flat_map(|(key, list)| list.iter().map(move |it| (key, it)))
-        {
-            // The sort stops listening if it has failed, or if the release is too large.
-            let Ok(room) = fetched.reserve().await else { break };
-            room.send(partial::fetch(node, key, release, Some(chunk.name)).await?);
-        }
-        Ok::<_, Setback>(())
-    };
-    let (fetching, drawn) = tokio::join!(fetch, sort);
-    fetching?;
-    commit(node, drawn??, keys).await?;
+    draft(node, due).await?;
     node.news.notify_one();
     Ok(())
 }
 
-async fn partials(node: &Node, due: &Due) -> Result<Vec<Bytes>, Setback> {
-    try_join_all(due.keys.iter().map(|key| partial::fetch(node, key, (due.job.id(), due.slots), None))).await
-}
-
-async fn commit(node: &Node, drawn: Drawn, keys: &[Arc<CheckedKey>]) -> Result<(), Setback> {
-    let draft = drawn.attest(keys, |data| node.hardware.quote(data))?;
-    let pieces: Vec<_> = draft.pieces(PIECE_BYTES).collect();
+async fn draft(node: &Node, due: Due) -> Result<(), Setback> {
+    let (entry, Sealed { key: sealing_key, bytes }) = prepare(node, &due).await?;
+    let of = bytes.len().div_ceil(PIECE_BYTES);
     // Commit point, at the last piece. Crash earlier: nothing has left, and the noise is drawn afresh. Crash
     // later: every leader goes on with these same bytes.
-    for piece in pieces {
+    for (number, piece) in bytes.chunks(PIECE_BYTES).enumerate() {
+        let piece = Piece { entry, sealing_key, number, of, bytes: bytes.slice_ref(piece) };
         node.replica.propose(Command::Draft(piece)).await?;
     }
     Ok(())
@@ -140,13 +100,15 @@ async fn log_all(node: &Node) -> Result<(), Setback> {
 }
 
 async fn publish_all(node: &Node) -> Result<(), Setback> {
-    each(node.replica.read(|state| state.charged_releases())?, |charged| publish(node, charged)).await
+    let charged = node.replica.read(|state| state.charged_releases().cloned().collect())?;
+    each(charged, |draft| publish(node, draft)).await
 }
 
-/// The only place where numbers leave the aggregators.
-async fn publish(node: &Node, charged: Charged) -> Result<(), Setback> {
-    let entry = *charged.entry();
-    node.ledger.put_blob(Shelf::Private, spawn_blocking(|| charged.numbers()).await?).await?;
+async fn publish(node: &Node, draft: HeldDraft) -> Result<(), Setback> {
+    let (entry, state) =
+        (draft.entry, node.replica.read(State::enclave_state)?.ok_or("the group has no state")?);
+    let numbers: Bytes = node.enclave.call(Request::Reveal(state, entry, draft.sealed())).await?;
+    node.ledger.put_blob(Shelf::Private, numbers).await?;
     node.replica.propose(Command::Published(entry)).await?;
     tracing::info!(job = %entry.job.short(), slots = %entry.slots, "released");
     Ok(())

@@ -8,7 +8,8 @@ use std::{
 use protocol::{Entry, Hash, MAX_ENTRY_BYTES, Slot, Watermark};
 
 use crate::{
-    node::{Node, Setback, random},
+    keyring_upkeep::rotate_if_due,
+    node::{Node, Setback},
     state::{Command, Service},
 };
 
@@ -39,9 +40,13 @@ struct LastLook {
 pub(crate) async fn follow(node: &Node) {
     let mut steadiness = Steadiness::default();
     let mut last_look = LastLook { at: Instant::now() - LOOK_BACK, watermark: None };
-    let mut complained = false;
+    let (mut sealing_key, mut complained) = (None, false);
     loop {
-        match step(node, &mut steadiness, &mut last_look).await {
+        let stepped = async {
+            rotate_if_due(node, &mut sealing_key).await?;
+            step(node, &mut steadiness, &mut last_look).await
+        };
+        match stepped.await {
             Ok(()) => complained = false,
             Err(why) => {
                 if !std::mem::replace(&mut complained, true) {
@@ -59,11 +64,13 @@ async fn step(node: &Node, steadiness: &mut Steadiness, last_look: &mut LastLook
     let news = node.ledger.follow(position.clone(), &node.trust.ledger).await;
     // Before the state learns the time, so that an outage is never taken for time in service.
     note_service(node, last_look).await?;
-    let (advance, _) = news?;
+    let (advance, witnessed) = news?;
     let (time, has_entries) = (advance.time(), !advance.entries().is_empty());
     if has_entries || time > position.time() {
         for page in advance.pages(ENTRIES_PER_COMMAND) {
-            let followed = node.replica.propose(Command::Follow(page)).await;
+            // Only the last page of a long update has a time.
+            let checkpoint = (page.time() > 0).then(|| witnessed.note().to_owned());
+            let followed = node.replica.propose(Command::Follow(page, checkpoint)).await;
             node.contact().note_proposal(followed.is_ok(), Instant::now());
             followed?;
         }
@@ -85,7 +92,7 @@ async fn step(node: &Node, steadiness: &mut Steadiness, last_look: &mut LastLook
     if let Some(before) = steadiness.note(Instant::now(), first_not_due)
         && node.replica.read(|state| state.has_open_slot_before(before))?
     {
-        node.replica.propose(Command::Close { before, mark: Hash(*random()) }).await?;
+        node.replica.propose(Command::Close { before, mark: Hash(*host::Seed::generate().bytes()) }).await?;
     }
     while node.replica.read(|state| state.has_leftovers())? {
         node.replica.propose(Command::CountLeftovers).await?;

@@ -1,4 +1,4 @@
-//! What the host tells an aggregator.
+//! How the host of an aggregator is configured.
 
 use std::{collections::BTreeMap, path::PathBuf};
 
@@ -7,7 +7,7 @@ use replica::Machine;
 use serde::{Deserialize, Serialize};
 use transport::{Callers, RoleToken};
 
-/// Where things are. It comes through the chip as JSON, is not measured, and can cost only time if it lies.
+/// Where things are. The enclave is told none of it but its group.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct HostConfig {
@@ -26,11 +26,11 @@ pub struct HostConfig {
     pub listen_host: String,
     /// Where the group's other replicas reach it.
     pub listen_peers: String,
-    /// Where other groups ask it for partials.
+    /// Where other hosts ask its enclave for keys and partial aggregates.
     pub listen_partials: String,
     /// The ledger's replicas.
     pub ledger: Vec<String>,
-    /// The `listen_partials` ports of every group so far. Later ones are found in the ledger's directory.
+    /// The `listen_partials` ports of every group so far, this one included. Later ones are found in the ledger's directory.
     pub groups: BTreeMap<GroupId, Vec<String>>,
     /// The aggregators' token, for calling the ledger.
     pub token: RoleToken,

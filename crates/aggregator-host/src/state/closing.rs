@@ -65,16 +65,12 @@ impl State {
     }
 
     pub(super) fn close(&mut self, before: Slot, mark: Hash) {
-        if !self.is_current() {
-            return;
-        }
         for key in self.keys.values_mut() {
             for slot in key.open_slots().filter(|slot| *slot < before).collect::<Vec<_>>() {
                 key.close(slot, Closing::Frozen { mark, confirmed: self.fronts.confirm(slot) });
             }
         }
         self.fronts.forget_before(before);
-        self.has_stale_files |= self.ids.close_before(before);
     }
 
     /// Takes in evidence that a generation numbered `number`, or an earlier one, acknowledged something that we lack.
@@ -162,8 +158,9 @@ impl HeldKey {
 
     /// The slot never counts an upload again.
     fn close(&mut self, slot: Slot, closing: Closing) {
-        self.closings.insert(slot, closing);
-        self.counts.close(slot);
+        if self.closings.insert(slot, closing).is_none() {
+            self.just_closed.push(slot);
+        }
         self.uploads.remove(&slot);
     }
 }

@@ -1,0 +1,205 @@
+//! The host's end of the channel to its enclave. See [`aggregator::api`] for what can be asked.
+
+use std::{
+    collections::BTreeMap,
+    io::{self, BufReader},
+    os::unix::net::UnixStream,
+    sync::{Arc, Mutex, MutexGuard},
+    thread,
+};
+
+use aggregator::{
+    Request,
+    api::{Ask, Refusal, Reply, Setup, Started},
+    channel::{read_frame, write_frame},
+};
+use bytes::Bytes;
+use protocol::encode;
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::sync::{mpsc, watch};
+
+/// A running enclave. Cheap to clone.
+#[derive(Clone)]
+pub struct Enclave(Arc<Channel>);
+
+struct Channel {
+    socket: Mutex<UnixStream>,
+    lanes: Arc<Mutex<Lanes>>,
+    has_ended: watch::Receiver<()>,
+}
+
+#[derive(Default)]
+struct Lanes {
+    /// Where each open lane's messages go.
+    inboxes: BTreeMap<u32, mpsc::UnboundedSender<Bytes>>,
+    /// Lanes with no request under way. Each has a thread waiting in the enclave.
+    idle: Vec<Lane>,
+    opened: u32,
+    has_ended: bool,
+}
+
+struct Lane {
+    number: u32,
+    inbox: mpsc::UnboundedReceiver<Bytes>,
+}
+
+/// One request that is under way. Dropping it makes the enclave give up at its next question.
+pub struct Call {
+    enclave: Enclave,
+    /// `None` once the request is done.
+    lane: Option<Lane>,
+}
+
+/// What the enclave says next about a request.
+pub enum Step<T> {
+    /// It waits for [`Call::answer`].
+    Ask(Ask),
+    /// It has finished.
+    Done(T),
+}
+
+impl Enclave {
+    /// Sets up the enclave at the other end of `socket`. This blocks.
+    pub fn start(socket: UnixStream, setup: &Setup) -> io::Result<(Self, Started)> {
+        write_frame(&socket, 0, &encode(setup))?;
+        let mut reader = BufReader::new(socket.try_clone()?);
+        let started = parse(&read_frame(&mut reader).map_err(|_| ended())?.1)?;
+
+        let (lanes, (running, has_ended)) = (Arc::new(Mutex::new(Lanes::default())), watch::channel(()));
+        let shared = lanes.clone();
+        thread::Builder::new().name("enclave".into()).spawn(move || {
+            while let Ok((number, message)) = read_frame(&mut reader) {
+                lock(&shared).inboxes.get(&number).map(|inbox| inbox.send(message));
+            }
+            *lock(&shared) = Lanes { has_ended: true, ..Lanes::default() };
+            drop(running);
+        })?;
+        Ok((Self(Arc::new(Channel { socket: Mutex::new(socket), lanes, has_ended })), started))
+    }
+
+    /// Makes a request to which the enclave has no questions.
+    pub async fn call<T: DeserializeOwned>(&self, request: Request) -> io::Result<T> {
+        self.begin(request)?.next().await?.done()
+    }
+
+    /// The same, for a thread that may block.
+    pub fn call_blocking<T: DeserializeOwned>(&self, request: Request) -> io::Result<T> {
+        self.begin(request)?.next_blocking()?.done()
+    }
+
+    /// Sends a request.
+    pub fn begin(&self, request: Request) -> io::Result<Call> {
+        let lane = lock(&self.0.lanes).take()?;
+        let call = Call { enclave: self.clone(), lane: Some(lane) };
+        call.send(&encode(&request))?;
+        Ok(call)
+    }
+
+    /// Resolves when the enclave's process has ended.
+    pub async fn ended(&self) -> io::Error {
+        _ = self.0.has_ended.clone().changed().await;
+        ended()
+    }
+}
+
+impl Drop for Channel {
+    fn drop(&mut self) {
+        // That ends the enclave, and the thread that reads from it.
+        _ = lock(&self.socket).shutdown(std::net::Shutdown::Both);
+    }
+}
+
+impl Lanes {
+    fn take(&mut self) -> io::Result<Lane> {
+        if self.has_ended {
+            return Err(ended());
+        }
+        Ok(self.idle.pop().unwrap_or_else(|| {
+            let (sender, inbox) = mpsc::unbounded_channel();
+            self.opened = self.opened.wrapping_add(1);
+            self.inboxes.insert(self.opened, sender);
+            Lane { number: self.opened, inbox }
+        }))
+    }
+}
+
+impl Call {
+    /// Waits for the enclave's next question, or for its answer. A [`Refusal`] is the error's inner cause.
+    pub async fn next<T: DeserializeOwned>(&mut self) -> io::Result<Step<T>> {
+        let message = self.lane.as_mut().ok_or_else(out_of_turn)?.inbox.recv().await;
+        self.read(message)
+    }
+
+    /// The same, for a thread that may block.
+    pub fn next_blocking<T: DeserializeOwned>(&mut self) -> io::Result<Step<T>> {
+        let message = self.lane.as_mut().ok_or_else(out_of_turn)?.inbox.blocking_recv();
+        self.read(message)
+    }
+
+    /// Answers the enclave's last question.
+    pub fn answer(&self, answer: &impl Serialize) -> io::Result<()> {
+        // The first byte keeps the message from being empty.
+        self.send(&encode(&(0u8, answer)))
+    }
+
+    fn read<T: DeserializeOwned>(&mut self, message: Option<Bytes>) -> io::Result<Step<T>> {
+        let answer = match parse(&message.ok_or_else(ended)?)? {
+            Reply::Ask(ask) => return Ok(Step::Ask(ask)),
+            Reply::Done(answer) => answer,
+        };
+        lock(&self.enclave.0.lanes).idle.extend(self.lane.take());
+        match answer {
+            Ok(answer) => parse(&answer).map(Step::Done),
+            // To a replica that is reading its own disk, this kind of error means that the disk is damaged.
+            Err(why @ Refusal::Unsealing(_)) => Err(io::Error::new(io::ErrorKind::InvalidData, why)),
+            Err(why) => Err(io::Error::other(why)),
+        }
+    }
+
+    fn send(&self, message: &[u8]) -> io::Result<()> {
+        let lane = self.lane.as_ref().ok_or_else(out_of_turn)?;
+        write_frame(&*lock(&self.enclave.0.socket), lane.number, message).map_err(|_| ended())
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        if let Some(lane) = &self.lane {
+            _ = self.send(&[]);
+            lock(&self.enclave.0.lanes).inboxes.remove(&lane.number);
+        }
+    }
+}
+
+impl<T> Step<T> {
+    /// The answer, where no question is expected.
+    pub fn done(self) -> io::Result<T> {
+        match self {
+            Self::Done(answer) => Ok(answer),
+            Self::Ask(_) => Err(out_of_turn()),
+        }
+    }
+}
+
+/// Whether the enclave refused a request for this reason.
+pub fn is_refusal(error: &io::Error, why: &Refusal) -> bool {
+    error.get_ref().and_then(|cause| cause.downcast_ref()) == Some(why)
+}
+
+pub(crate) fn out_of_turn() -> io::Error {
+    io::Error::other(
+        "the enclave and its host do not understand each other; run the `tally` that belongs to this build",
+    )
+}
+
+fn ended() -> io::Error {
+    io::Error::other("the enclave has stopped")
+}
+
+fn parse<T: DeserializeOwned>(message: &[u8]) -> io::Result<T> {
+    postcard::from_bytes(message).map_err(|_| out_of_turn())
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder panics")
+}

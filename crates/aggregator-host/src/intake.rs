@@ -1,0 +1,72 @@
+//! A batch of uploads, from ciphertext to receipts. Only the enclave of the replica that takes the batch opens it: Raft carries
+//! the sealed records. Any replica can, and fronts prefer the leader unless it is late.
+
+use std::{io, sync::Arc, thread::available_parallelism};
+
+use aggregator::{
+    Request,
+    api::{Opened, Refusal},
+};
+use futures_util::future::try_join_all;
+use protocol::{
+    Receipt,
+    service::{Batch, Outcome},
+};
+use replica::{Replica, Unavailable};
+use tokio::sync::Semaphore;
+
+use crate::{
+    enclave::{Enclave, is_refusal},
+    rounds::Answer,
+    state::{Command, State},
+};
+
+#[derive(Clone)]
+pub(crate) struct Intake {
+    replica: Replica<State>,
+    enclave: Enclave,
+    cores: Arc<Semaphore>,
+}
+
+impl Intake {
+    pub fn new(replica: Replica<State>, enclave: Enclave) -> Self {
+        let cores = Arc::new(Semaphore::new(available_parallelism().map_or(1, usize::from)));
+        Self { replica, enclave, cores }
+    }
+
+    /// After an error, the batch may still have been counted; sending it again does no harm.
+    pub async fn take(self, uploads: Batch) -> Answer {
+        let core = self.cores.acquire().await.expect("the semaphore is never closed");
+        let request =
+            self.replica.read(|state| state.request_to_open(uploads))?.ok_or(Unavailable::CatchingUp)?;
+        let Opened { mut outcomes, commands, keys, receipt_keys } =
+            self.enclave.call(request).await.map_err(obstacle)?;
+        drop(core);
+        if commands.is_empty() {
+            return Ok((outcomes, None));
+        }
+
+        // Commit point. The verdicts are decided as each command is applied, after a majority's fsync.
+        let propose = |records| self.replica.propose(Command::Count { keys: keys.clone(), records });
+        let replies = try_join_all(commands.into_iter().map(propose)).await?;
+        let watermark = replies.iter().map(|reply| reply.watermark).max_by_key(|it| it.batches);
+        // One watermark must vouch for every receipt, and cannot if a cold start came between two commands.
+        if replies.iter().any(|reply| Some(reply.watermark.generation) != watermark.map(|it| it.generation)) {
+            return Err(Unavailable::NoQuorum);
+        }
+
+        let verdicts = replies.into_iter().map(|reply| reply.verdicts).collect();
+        let receipts: Vec<(usize, Receipt)> =
+            self.enclave.call(Request::WriteReceipts { receipt_keys, verdicts }).await.map_err(obstacle)?;
+        receipts.into_iter().for_each(|(place, receipt)| outcomes[place] = Outcome::Receipt(receipt));
+        Ok((outcomes, watermark))
+    }
+}
+
+/// The front will try another replica.
+fn obstacle(error: io::Error) -> Unavailable {
+    if !is_refusal(&error, &Refusal::NotFresh) {
+        tracing::warn!("a batch of uploads was turned away: {error}");
+    }
+    Unavailable::CatchingUp
+}

@@ -1,0 +1,171 @@
+//! Keeping the enclave's keyring on this machine's disk.
+//!
+//! Keys are never in the Raft log, which only names them. A host accepts an entry or a snapshot that names a key only once it has
+//! fetched that key from a peer and synced it. So a key is on a majority of disks by the time that its entry is committed,
+//! and every disk can read its own log.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use aggregator::{
+    Request,
+    api::{KeyringSummary, SealingKeyId},
+};
+use bytes::Bytes;
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use protocol::{Day, Hash, PublicKey, Slot};
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::{Mutex, watch},
+    task::spawn_blocking,
+};
+
+use crate::{
+    enclave::Enclave,
+    peers::{Pass, Peer, Wanted},
+};
+
+const FILE: &str = "keyring";
+
+/// Names a key that a log entry or a snapshot needs.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum KeyName {
+    /// A sealing key.
+    Sealing(SealingKeyId),
+    /// An upload key, and the end of its slots.
+    Upload(PublicKey, Slot),
+}
+
+pub(crate) struct Keyring {
+    enclave: Enclave,
+    /// The enclave's nonce, which names this process.
+    pub nonce: Hash,
+    path: PathBuf,
+    /// Where the hosts of this group's machines give their keys.
+    peers: Vec<String>,
+    pass: Pass,
+    /// What is on the disk.
+    synced: watch::Sender<KeyringSummary>,
+    /// Whether this process has written the file. It is locked during a write, so that an older keyring cannot replace a newer one.
+    has_written: Arc<Mutex<bool>>,
+    is_fresh: watch::Sender<bool>,
+    /// Why keys could not be had from peers, at the last attempt.
+    obstacle: watch::Sender<Option<String>>,
+}
+
+impl KeyName {
+    /// Whether a keyring has this key, or knows that it has expired and is not needed.
+    fn is_settled_in(self, keyring: &KeyringSummary) -> bool {
+        match self {
+            Self::Sealing(id) => keyring.sealing_keys.contains(&id),
+            Self::Upload(key, end) => {
+                keyring.upload_keys.contains(&key) || end <= Slot::first_not_overdue(keyring.time)
+            }
+        }
+    }
+}
+
+impl Keyring {
+    /// The sealed keyring in `folder`, if there is one.
+    pub fn read(folder: &Path) -> io::Result<Option<Bytes>> {
+        match fs::read(folder.join(FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            read => Ok(Some(read?.into())),
+        }
+    }
+
+    /// Keeps a keyring that does not unseal, since the cause may be only the wrong chip. The first is never replaced.
+    pub fn set_aside(folder: &Path) -> io::Result<()> {
+        let aside = folder.join("keyring-set-aside");
+        if aside.try_exists()? { Ok(()) } else { fs::rename(folder.join(FILE), aside) }
+    }
+
+    pub fn new(enclave: Enclave, nonce: Hash, folder: &Path, peers: Vec<String>, pass: Pass) -> Self {
+        let (synced, has_written, is_fresh, obstacle) = Default::default();
+        Self { enclave, nonce, path: folder.join(FILE), peers, pass, synced, has_written, is_fresh, obstacle }
+    }
+
+    /// Whether the enclave had a fresh time when it was last asked. Once it has one, it keeps it.
+    pub fn is_fresh(&self) -> bool {
+        *self.is_fresh.borrow()
+    }
+
+    /// Why the keys of the group cannot be had, if that is so.
+    pub fn obstacle(&self) -> Option<String> {
+        self.obstacle.borrow().clone()
+    }
+
+    pub fn has_sealing_key_before(&self, day: Day) -> bool {
+        self.synced.borrow().sealing_keys.iter().any(|key| key.day < day)
+    }
+
+    /// What the enclave holds now.
+    pub async fn describe(&self) -> io::Result<KeyringSummary> {
+        let summary: KeyringSummary = self.enclave.call(Request::DescribeKeyring).await?;
+        self.is_fresh.send_if_modified(|is_fresh| summary.is_fresh && !std::mem::replace(is_fresh, true));
+        Ok(summary)
+    }
+
+    /// Has the enclave drop the sealing keys of the days before `drop_before`, and syncs what it then holds.
+    pub async fn save(&self, drop_before: Day) -> io::Result<()> {
+        let mut has_written = self.has_written.clone().lock_owned().await;
+        let (sealed, summary): (Bytes, KeyringSummary) =
+            self.enclave.call(Request::SaveKeyring { drop_before }).await?;
+        let (path, synced) = (self.path.clone(), self.synced.clone());
+        // The lock goes with the write, which runs to its end even if our caller gives up.
+        spawn_blocking(move || {
+            if !*has_written || summary != *synced.borrow() {
+                host::replace_file(path, &sealed).map_err(|error| io::Error::other(format!("{error:#}")))?;
+                synced.send_replace(summary);
+                *has_written = true;
+            }
+            Ok(())
+        })
+        .await?
+    }
+
+    /// Returns once `key` is on this machine's disk.
+    pub async fn secure(&self, key: KeyName) -> io::Result<()> {
+        if key.is_settled_in(&self.synced.borrow()) {
+            return Ok(());
+        }
+        if !key.is_settled_in(&self.describe().await?) {
+            self.take_from_a_peer(Some(key)).await?;
+        }
+        self.save(Day(0)).await?;
+        match key.is_settled_in(&self.synced.borrow()) {
+            true => Ok(()),
+            false => Err(io::Error::other("the peer's keyring lacked the key")),
+        }
+    }
+
+    /// Has the enclave take the keyring of the first peer to answer that holds `key`, or with no key, whose time is fresh.
+    pub async fn take_from_a_peer(&self, key: Option<KeyName>) -> io::Result<()> {
+        let dial = |address| Peer::dial(address, self.pass, Wanted::Keys(self.nonce, key));
+        let mut dialling: FuturesUnordered<_> = self.peers.iter().map(String::as_str).map(dial).collect();
+        let mut failure = io::Error::other("no other replica of the group has it");
+        while let Some(dialled) = dialling.next().await {
+            let Ok(peer) = dialled else { continue };
+            match peer.carry(self.enclave.begin(Request::TakeKeys)?).await {
+                Ok(()) => {
+                    self.obstacle.send_replace(None);
+                    return Ok(());
+                }
+                Err(why) => failure = why,
+            }
+        }
+        if key.is_some() && self.obstacle.send_replace(Some(failure.to_string())).is_none() {
+            tracing::warn!("this replica cannot get its group's keys: {failure}");
+        }
+        Err(failure)
+    }
+
+    /// Whether the enclave with the nonce `asker` would get what it wants from ours. See [`Wanted::Keys`].
+    pub async fn can_give(&self, asker: Hash, key: Option<KeyName>) -> io::Result<bool> {
+        let ours = self.describe().await?;
+        Ok(asker != self.nonce && key.map_or(ours.is_fresh, |key| key.is_settled_in(&ours)))
+    }
+}

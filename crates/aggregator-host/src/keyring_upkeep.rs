@@ -1,0 +1,83 @@
+//! The keyring's chores: getting a fresh time, drawing each day's sealing key, and dropping the keys that nothing needs.
+
+use std::time::Duration;
+
+use aggregator::{Request, api::SealingKeyId};
+use protocol::{Day, Generation};
+use tokio::time::sleep;
+
+use crate::{
+    keyring::KeyName,
+    node::{Node, Setback},
+    state::Command,
+};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+
+/// What the state needed of the keyring, at one place in the log.
+#[derive(Clone, Copy)]
+struct Need {
+    generation: Generation,
+    index: u64,
+    /// Neither that state nor any later entry needs a sealing key of an earlier day.
+    first_day: Day,
+}
+
+/// Runs for ever, on every replica.
+pub(crate) async fn run(node: &Node) {
+    let mut pause = FIRST_PAUSE;
+    // A leader also logs its nonce, which is how a group that has cold-started gets its first fresh time.
+    while !node.keyring.describe().await.is_ok_and(|keyring| keyring.is_fresh) {
+        if node.keyring.take_from_a_peer(None).await.is_err() {
+            sleep(pause).await;
+            // A replica that has caught up is being waited for.
+            pause =
+                if node.replica.read(|_| ()).is_ok() { FIRST_PAUSE } else { LONGEST_PAUSE.min(2 * pause) };
+        }
+    }
+    let (mut noted, mut day_saved) = (None, None);
+    loop {
+        if let Err(why) = drop_unneeded_keys(node, &mut noted, &mut day_saved).await {
+            tracing::debug!("old keys are not dropped yet: {why}");
+        }
+        sleep(LONGEST_PAUSE).await;
+    }
+}
+
+/// A sealing key is dropped once the log that it sealed has left this disk. An upload key expires by itself in the enclave,
+/// at midnight, and leaves the disk when the keyring is next saved.
+async fn drop_unneeded_keys(
+    node: &Node,
+    noted: &mut Option<Need>,
+    day_saved: &mut Option<Day>,
+) -> Result<(), Setback> {
+    let (generation, first_day, today) = node
+        .replica
+        .read(|state| (state.watermark().generation, state.first_day_of_sealing_keys(), state.today()))?;
+    let now = Need { generation, first_day, index: node.replica.status().applied };
+    let earlier = *noted.filter(|need| need.generation == generation).get_or_insert(now);
+    let is_deleted = node.replica.has_deleted(earlier.index);
+    *noted = Some(if is_deleted { now } else { earlier });
+    let drop_before = if is_deleted { earlier.first_day.min(first_day) } else { Day(0) };
+    if node.keyring.has_sealing_key_before(drop_before) || *day_saved != Some(today) {
+        node.keyring.save(drop_before).await?;
+        *day_saved = Some(today);
+    }
+    Ok(())
+}
+
+/// The leader's part. `drawn` is the last key that it drew, which it proposes again rather than draw another.
+pub(crate) async fn rotate_if_due(node: &Node, drawn: &mut Option<SealingKeyId>) -> Result<(), Setback> {
+    let (in_use, today) = node.replica.read(|state| (state.sealing_key(), state.today()))?;
+    if in_use.is_some_and(|key| key.day >= today) {
+        return Ok(());
+    }
+    let key = match drawn.filter(|key| key.day == today) {
+        Some(key) => key,
+        None => *drawn.insert(node.enclave.call(Request::GenerateSealingKey(today)).await?),
+    };
+    node.keyring.secure(KeyName::Sealing(key)).await?;
+    node.replica.propose(Command::AddKey(crate::state::NewKey::Sealing(key))).await?;
+    Ok(())
+}

@@ -1,0 +1,33 @@
+//! The host of an aggregator's enclave: its network, its disk and its place in a Raft group.
+//!
+//! The host sees no phone's counts, and nothing here protects privacy. It protects against accidents: with honest hosts, an
+//! acknowledged upload survives the loss of any minority of a group's machines, and a greater loss is reported.
+//!
+//! `state` is what a group's hosts agree on. The other modules each drive one trip through it and through the enclave:
+//!
+//! - an upload: `host_api` → `rounds` → `intake` → [Raft] → `state` → a receipt;
+//! - the ledger: `following` → [Raft] → `state`, and back out as `close` entries;
+//! - rollback detection: `watermarks` → [Raft] → `state`, and back out as `watermark` entries;
+//! - a key: `keyring` → [Raft] → every other machine's `keyring`, through `peers`;
+//! - a release: `releasing` → `preparing` → [Raft] → the ledger → the blob store.
+
+mod config;
+mod contact;
+pub mod enclave;
+mod following;
+mod health;
+mod host_api;
+mod intake;
+mod keyring;
+mod keyring_upkeep;
+mod ledger_copy;
+mod node;
+pub mod peers;
+mod preparing;
+mod releasing;
+mod rounds;
+mod state;
+mod watermarks;
+
+pub use config::HostConfig;
+pub use node::run;

@@ -1,0 +1,100 @@
+//! The state as the parts of a checkpoint: an outline, the ledger's entries, and then the enclave's snapshot.
+
+use std::{collections::BTreeMap, io};
+
+use bytes::Bytes;
+use protocol::{PublicKey, decode, encode};
+use replica::{Part, StateMachine};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::{
+    Context, Doubt, EnclaveState, Fronts, Grace, History, State,
+    keys::{HeldKey, SealingKeys},
+    releases::HeldDraft,
+};
+use crate::keyring::KeyName;
+
+const ENTRIES_PER_PART: usize = 1024;
+/// The outline's role ends with the keys that the checkpoint needs, so that a replica can fetch them before it accepts it.
+const OUTLINE: &str = "outline, which needs the keys ";
+
+#[derive(Serialize, Deserialize)]
+struct Outline {
+    time: u64,
+    entry_parts: usize,
+    sealing_keys: SealingKeys,
+    keys: BTreeMap<PublicKey, HeldKey>,
+    minted_today: u32,
+    drafts: Vec<HeldDraft>,
+    doubt: Doubt,
+    history: History,
+    fronts: Fronts,
+    grace: Grace,
+}
+
+pub(super) fn write(state: &State) -> Vec<Part> {
+    let mut parts = Vec::new();
+    for (number, entries) in state.catalog.entries().chunks(ENTRIES_PER_PART).enumerate() {
+        let full = entries.len() == ENTRIES_PER_PART;
+        let role = if full { format!("entries {number}") } else { "last entries".to_owned() };
+        parts.push(part(role, full, entries.to_vec()));
+    }
+    let outline = Outline {
+        time: state.catalog.position().time(),
+        entry_parts: parts.len(),
+        sealing_keys: state.sealing_keys,
+        keys: state.keys.clone(),
+        minted_today: state.minted_today,
+        drafts: state.drafts.values().cloned().collect(),
+        doubt: state.doubt,
+        history: state.history.clone(),
+        fronts: state.fronts.clone(),
+        grace: state.grace.clone(),
+    };
+    parts.insert(0, part(format!("{OUTLINE}{}", hex::encode(encode(&state.needed_keys()))), false, outline));
+    if let Some((inside, key)) = state.inside.as_ref().zip(state.sealing_key()) {
+        // A checkpoint can fail only as it is written, so that is when this failure shows.
+        let failing =
+            |error| vec![Part { role: "sealed".into(), frozen: false, bytes: Box::new(|| Err(error)) }];
+        parts.extend(inside.parts(key).unwrap_or_else(failing));
+    }
+    parts
+}
+
+pub(super) fn read(context: &Context, parts: Vec<(String, Bytes)>) -> io::Result<State> {
+    let mut parts = parts.into_iter();
+    let outline: Outline = value_of(parts.next())?;
+    let mut state = State::new(context);
+    for _ in 0..outline.entry_parts {
+        value_of::<Vec<Bytes>>(parts.next())?.into_iter().for_each(|entry| drop(state.catalog.push(entry)));
+    }
+    state.catalog.witness(outline.time);
+    state.sealing_keys = outline.sealing_keys;
+    if state.sealing_key().is_some() {
+        state.inside =
+            Some(EnclaveState::restore(&context.enclave, state.catalog.entries(), parts.collect())?);
+    }
+    state.keys = outline.keys;
+    state.drafts =
+        outline.drafts.into_iter().map(|draft| ((draft.entry.job, draft.entry.slots), draft)).collect();
+    state.minted_today = outline.minted_today;
+    state.doubt = outline.doubt;
+    state.history = outline.history;
+    state.fronts = outline.fronts;
+    state.grace = outline.grace;
+    Ok(state)
+}
+
+/// The keys that a checkpoint needs, if `role` is that of its outline.
+pub(super) fn keys_named_by(role: &str) -> io::Result<Vec<KeyName>> {
+    let Some(names) = role.strip_prefix(OUTLINE) else { return Ok(Vec::new()) };
+    decode(&hex::decode(names).map_err(io::Error::other)?).map_err(io::Error::other)
+}
+
+fn part(role: String, frozen: bool, value: impl Serialize + Send + 'static) -> Part {
+    Part { role, frozen, bytes: Box::new(move || Ok(encode(&value).into())) }
+}
+
+fn value_of<T: DeserializeOwned>(part: Option<(String, Bytes)>) -> io::Result<T> {
+    postcard::from_bytes(&part.ok_or(io::Error::other("a part is missing"))?.1).map_err(io::Error::other)
+}

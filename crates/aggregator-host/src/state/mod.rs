@@ -1,0 +1,283 @@
+//! What a group's replicas agree on. Every change is a [`Command`], applied in Raft's order.
+//!
+//! The counts and the ids are inside the enclave, which each command is passed on to as far as it concerns them. All the rest
+//! is here, and is public.
+
+mod checkpoint;
+mod closing;
+mod enclave_state;
+mod fronts;
+mod grace;
+mod history;
+mod keys;
+mod releases;
+mod uploads;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+};
+
+use aggregator::{Request, api::Sealed};
+use bytes::Bytes;
+use protocol::{
+    Advance, Catalog, Day, Entry, Generation, GroupId, Hash, LogUpdate, PublicKey, ReleaseEntry, Slot, Slots,
+    Trust, Watermark, decode, service::Reminder,
+};
+use replica::{Loss, Part, StateMachine};
+use serde::{Deserialize, Serialize};
+
+use self::{
+    closing::Doubt,
+    enclave_state::EnclaveState,
+    fronts::Fronts,
+    grace::Grace,
+    history::History,
+    keys::{HeldKey, SealingKeys},
+};
+pub(crate) use self::{
+    enclave_state::role_of_cells,
+    grace::Service,
+    keys::{MAX_MINTS_PER_DAY, NewKey},
+    releases::{Due, HeldDraft, Piece},
+};
+use crate::{enclave::Enclave, keyring::Keyring};
+
+pub(crate) struct State {
+    group: GroupId,
+    enclave: Enclave,
+    /// Made when the group gets its first sealing key.
+    inside: Option<EnclaveState>,
+    /// Our own copy. The enclave trusts only the one that it has checked itself.
+    catalog: Catalog,
+    sealing_keys: SealingKeys,
+    keys: BTreeMap<PublicKey, HeldKey>,
+    /// Upload keys made since witnessed time entered its day.
+    minted_today: u32,
+    /// By job and range.
+    drafts: BTreeMap<(Hash, Slots), HeldDraft>,
+    /// Acknowledged uploads may be missing, and the slots that they were in have not been marked yet.
+    doubt: Doubt,
+    history: History,
+    fronts: Fronts,
+    grace: Grace,
+    /// Something has been dropped whose files only a checkpoint will delete. This is not replicated.
+    has_stale_files: bool,
+}
+
+#[derive(Clone)]
+pub(crate) struct Context {
+    pub trust: Arc<Trust>,
+    pub group: GroupId,
+    pub enclave: Enclave,
+    pub keyring: Arc<Keyring>,
+}
+
+/// Each is idempotent: applying it a second time does no harm.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Command {
+    /// Begins to use a key. It comes first, so that its first byte tells it from other commands.
+    AddKey(NewKey),
+    /// Counts uploads, which are for `keys`.
+    Count { keys: BTreeSet<PublicKey>, records: Sealed },
+    /// Takes in news from the ledger. Its last page comes with the witnessed checkpoint, for the enclave.
+    Follow(Advance, Option<String>),
+    /// Freezes every open slot before `before`, and forgets the ids of the days that are over.
+    Close { before: Slot, mark: Hash },
+    /// Counts more of the records that were waiting for a block when their slots closed, if there were too many for one command.
+    CountLeftovers,
+    /// Rollback detection. If the state lacks one of this front's watermarks, the group was rolled back, and it
+    /// stops counting until the slots that may be short are marked lost.
+    HearFront(Reminder),
+    /// Says that fronts cannot commit, so that the time which passes does not count towards slots' grace.
+    InterruptService,
+    /// Says that they can again.
+    ResumeService,
+    /// Ends a doubt, by marking every slot that it touches as lost.
+    GiveUpDoubtfulSlots,
+    /// Stores part of a release that has not been charged.
+    Draft(Piece),
+    /// Forgets a release that the blob store now holds.
+    Published(ReleaseEntry),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Reply {
+    /// To [`Command::Count`]: the enclave's verdicts, or none for "retry".
+    pub verdicts: Option<Sealed>,
+    /// Where the history stands with this command in it.
+    pub watermark: Watermark,
+}
+
+impl State {
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    /// The day, by witnessed time.
+    pub fn today(&self) -> Day {
+        Slot::at(self.catalog.position().time()).day()
+    }
+
+    /// The enclave's name for the counts that belong to this state.
+    pub fn enclave_state(&self) -> Option<aggregator::api::StateId> {
+        self.inside.as_ref().map(|inside| inside.id)
+    }
+
+    fn follow(&mut self, advance: Advance, checkpoint: Option<String>) -> io::Result<()> {
+        let entries = advance.entries().to_vec();
+        let (time_before, day_before) = (self.catalog.position().time(), self.today());
+        if !self.catalog.advance(advance) {
+            return Ok(());
+        }
+        if self.today() > day_before {
+            self.minted_today = 0;
+        }
+        if !entries.is_empty() {
+            self.compare_closes_with_ledger();
+            for entry in entries {
+                match decode(&entry) {
+                    Ok(Entry::Release(entry)) => self.compare_charge_with_drafts(&entry),
+                    Ok(Entry::Watermark(entry)) if entry.group == self.group => {
+                        self.read_watermark(entry.watermark)
+                    }
+                    _ => {}
+                }
+            }
+            self.forget_what_no_release_needs();
+        }
+        let (Some(checkpoint), Some(inside)) = (checkpoint, &self.inside) else { return Ok(()) };
+        let entries = self.catalog.entries()[inside.summary.log_size as usize..].to_vec();
+        let update = LogUpdate { checkpoint, size: self.catalog.position().size(), entries };
+        self.tell_enclave(|state| Request::Follow(state, update))?;
+        self.grace.pass(time_before, self.catalog.position().time());
+        self.note_fresh_checkpoint();
+        Ok(())
+    }
+
+    /// Tells the enclave which slots the command in hand has closed, if there are any or `anyway`.
+    fn close_in_enclave(&mut self, forget_before: Option<Day>, anyway: bool) -> io::Result<()> {
+        let mut slots = Vec::new();
+        for (public, key) in &mut self.keys {
+            slots.extend(key.just_closed.drain(..).map(|slot| (*public, slot)));
+        }
+        if slots.is_empty() && !anyway {
+            return Ok(());
+        }
+        self.tell_enclave(|state| Request::Close { state, slots, forget_before })
+    }
+
+    fn tell_enclave(&mut self, request: impl FnOnce(aggregator::api::StateId) -> Request) -> io::Result<()> {
+        if let Some(inside) = &mut self.inside {
+            inside.summary = inside.call(request(inside.id))?;
+            self.has_stale_files |= inside.summary.dropped_chunks;
+        }
+        Ok(())
+    }
+}
+
+impl StateMachine for State {
+    type Context = Context;
+    type Command = Command;
+    type Reply = Reply;
+
+    fn new(context: &Context) -> Self {
+        Self {
+            group: context.group,
+            enclave: context.enclave.clone(),
+            inside: None,
+            catalog: Catalog::new(context.trust.clone()),
+            sealing_keys: SealingKeys::default(),
+            keys: BTreeMap::new(),
+            minted_today: 0,
+            drafts: BTreeMap::new(),
+            doubt: Doubt::None,
+            history: History::default(),
+            fronts: Fronts::default(),
+            grace: Grace::default(),
+            has_stale_files: false,
+        }
+    }
+
+    fn apply(&mut self, command: Command) -> io::Result<Reply> {
+        let mut verdicts = None;
+        match command {
+            Command::AddKey(NewKey::Sealing(key)) => self.add_sealing_key(key)?,
+            // The enclave's state must miss nothing, and there is none yet. Whoever proposed these will do so again.
+            Command::AddKey(_) | Command::Follow(..) if self.inside.is_none() => {}
+            Command::AddKey(NewKey::Upload(terms)) => self.add_upload_key(*terms),
+            Command::Count { keys, records } => verdicts = self.count(&keys, records)?,
+            Command::Follow(advance, checkpoint) => {
+                self.follow(advance, checkpoint)?;
+                self.close_in_enclave(None, false)?;
+            }
+            Command::Close { .. } if !self.is_current() => {}
+            Command::Close { before, mark } => {
+                self.close(before, mark);
+                self.close_in_enclave(Some(before.day()), true)?;
+            }
+            Command::CountLeftovers => self.close_in_enclave(None, true)?,
+            Command::HearFront(reminder) => self.hear_front(reminder),
+            Command::InterruptService => self.grace.service = Service::Interrupted,
+            Command::ResumeService => self.resume_service(),
+            Command::GiveUpDoubtfulSlots => {
+                self.give_up_doubtful_slots();
+                self.close_in_enclave(None, false)?;
+            }
+            Command::Draft(piece) => self.store_draft(piece),
+            Command::Published(entry) => self.forget_draft(&entry),
+        }
+        Ok(Reply { verdicts, watermark: self.watermark() })
+    }
+
+    async fn prepare_for_command(context: &Context, encoded: &[u8]) -> io::Result<()> {
+        match encoded.starts_with(&[0]).then(|| postcard::from_bytes(encoded)) {
+            Some(Ok(Command::AddKey(key))) => context.keyring.secure(key.name()).await,
+            _ => Ok(()),
+        }
+    }
+
+    async fn prepare_for_part(context: &Context, role: &str) -> io::Result<()> {
+        for key in checkpoint::keys_named_by(role)? {
+            context.keyring.secure(key).await?;
+        }
+        Ok(())
+    }
+
+    fn cold_started(&mut self, generation: replica::Generation, loss: Option<Loss>) {
+        self.history.begin(Generation { number: generation.number, nonce: generation.tag });
+        self.fronts.await_all();
+        self.grace.service = Service::Resuming(self.watermark());
+        match loss {
+            Some(Loss::UpTo(newest)) => self.doubt_generations_up_to(newest.number),
+            Some(Loss::Anything) => self.doubt_generations_up_to(u64::MAX),
+            None => {}
+        }
+    }
+
+    fn checkpoint(&self) -> Vec<Part> {
+        checkpoint::write(self)
+    }
+
+    fn restore(context: &Context, parts: Vec<(String, Bytes)>) -> io::Result<Self> {
+        checkpoint::read(context, parts)
+    }
+
+    fn stays_on_disk(role: &str) -> bool {
+        enclave_state::is_chunk(role)
+    }
+
+    fn shelved(&mut self, roles: &[&str]) {
+        // If the enclave has stopped, so will this process.
+        _ = self.inside.as_ref().filter(|_| !roles.is_empty()).map(|inside| inside.free_chunks(roles));
+    }
+
+    fn index_part(&self, role: &str, bytes: &[u8]) -> io::Result<()> {
+        self.inside.as_ref().map_or(Ok(()), |inside| inside.index(role, bytes))
+    }
+
+    fn take_checkpoint_request(&mut self) -> bool {
+        std::mem::take(&mut self.has_stale_files)
+    }
+}

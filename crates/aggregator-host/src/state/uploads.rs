@@ -1,0 +1,61 @@
+//! When the enclave may count. It counts whatever it is given, so this is where an honest host holds back what would
+//! earn a false receipt.
+
+use std::{collections::BTreeSet, io};
+
+use aggregator::{
+    Request,
+    api::{Counted, Sealed},
+};
+use protocol::{PublicKey, service::Batch};
+
+use super::State;
+
+impl State {
+    /// The request that opens `uploads`, unless the group has only just begun.
+    pub fn request_to_open(&self, uploads: Batch) -> Option<Request> {
+        // The keyring may hold more, from a history that was rolled back. The group reports those keys as lost.
+        let keys = self.live_keys().map(|key| key.terms.public).collect();
+        Some(Request::Open {
+            state: self.inside.as_ref()?.id,
+            keys,
+            sealing_key: self.sealing_key()?,
+            uploads,
+        })
+    }
+
+    /// How many uploads the open slots hold.
+    pub fn open_ids(&self) -> usize {
+        self.keys.values().flat_map(|key| key.uploads.values()).sum()
+    }
+
+    /// How many uploads the enclave remembers, of the days that are not over.
+    pub fn remembered_ids(&self) -> usize {
+        self.inside.as_ref().map_or(0, |inside| inside.summary.remembered_ids)
+    }
+
+    /// Whether some closed slot has records that are not counted yet. Its releases wait for them.
+    pub fn has_leftovers(&self) -> bool {
+        self.inside.as_ref().is_some_and(|inside| inside.summary.has_leftovers)
+    }
+
+    /// Returns the sealed verdicts on `records`, which are for `keys`. `None` means "retry", and changes nothing.
+    pub(super) fn count(
+        &mut self,
+        keys: &BTreeSet<PublicKey>,
+        records: Sealed,
+    ) -> io::Result<Option<Sealed>> {
+        // A slot that is open here may have been released since a backup.
+        let may_count = self.is_current()
+            && self.sealing_keys.include(records.key)
+            && keys.iter().all(|key| self.keys.contains_key(key));
+        let Some(inside) = self.inside.as_mut().filter(|_| may_count) else { return Ok(None) };
+        let Counted { verdicts, new_uploads, summary } = inside.call(Request::Count(inside.id, records))?;
+        inside.summary = summary;
+        for (key, slot, count) in new_uploads {
+            self.keys.entry(key).and_modify(|key| *key.uploads.entry(slot).or_default() += count);
+        }
+        self.history.step();
+        Ok(Some(verdicts))
+    }
+}

@@ -1,0 +1,185 @@
+//! What an enclave holds, and where each request goes.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard},
+};
+
+use attest::{Hardware, Peers, RaTls};
+use bytes::Bytes;
+use protocol::{Entry, Hash, Key, Trust, decode, encode};
+use serde::de::DeserializeOwned;
+
+use crate::{
+    api::{Ask, Refusal, Request, Setup, Started, StateId},
+    keyring::Keyring,
+    seal::{Secret, parse, random},
+    state::State,
+};
+
+/// One running enclave.
+pub struct Enclave {
+    pub(crate) hardware: Hardware,
+    pub(crate) trust: Arc<Trust>,
+    /// Attests the other replicas of this group.
+    pub(crate) same_build: RaTls,
+    /// Attests other groups, whatever their build.
+    pub(crate) any_build: RaTls,
+    /// Seals what only this process will open again.
+    pub(crate) process_secret: Secret,
+    /// The id of the ledger entry that holds this process's nonce.
+    nonce_entry: Hash,
+    keyring: Mutex<Keyring>,
+    /// There is usually one, and a second while a snapshot is restored. More give the host nothing that a clone would not.
+    states: Mutex<BTreeMap<StateId, Arc<RwLock<State>>>>,
+}
+
+/// The host, as one request sees it.
+pub trait Host {
+    /// Waits for the host's answer, which may be any bytes at all.
+    fn ask_encoded(&mut self, ask: Ask) -> Result<Bytes, Refusal>;
+}
+
+impl dyn Host + '_ {
+    pub(crate) fn ask<T: DeserializeOwned>(&mut self, ask: Ask) -> Result<T, Refusal> {
+        parse(&self.ask_encoded(ask)?)
+    }
+}
+
+impl Enclave {
+    /// Starts an enclave, with no state yet.
+    pub fn start(hardware: Hardware, setup: Setup) -> Result<(Self, Started), Refusal> {
+        let trust: Arc<Trust> = Arc::new(decode(hardware.trust_configuration()).map_err(Refusal::because)?);
+        trust.ledger.check().map_err(Refusal::because)?;
+        let attested_tls = |peers| {
+            RaTls::new(&hardware, trust.clone(), encode(&setup.chip_endorsements), peers)
+                .map_err(Refusal::because)
+        };
+        let (same_build, any_build) = (attested_tls(Peers::SameBuild)?, attested_tls(Peers::AnyBuild)?);
+        let chip_secret = Secret::from(*hardware.sealing_key().map_err(Refusal::because)?);
+        let (keyring, kept_keyring) = Keyring::load(chip_secret, setup.group, setup.keyring);
+        let (measurement, nonce) = (hardware.identity().measurement, Hash(*random()));
+        let certificate = hardware.certificate().map_err(Refusal::because)?;
+        let started = Started { measurement, certificate, nonce, kept_keyring, host_key: keyring.host_key() };
+        let enclave = Self {
+            hardware,
+            trust,
+            same_build,
+            any_build,
+            process_secret: Secret::generate(),
+            nonce_entry: Entry::Nonce(nonce).id(),
+            keyring: Mutex::new(keyring),
+            states: Mutex::default(),
+        };
+        Ok((enclave, started))
+    }
+
+    /// Does what `request` asks, and returns the encoded answer.
+    pub fn answer(&self, request: Request, host: &mut dyn Host) -> Result<Bytes, Refusal> {
+        let answer = match request {
+            Request::DescribeKeyring => encode(&self.keyring().summary()),
+            Request::GenerateSealingKey(day) => encode(&self.keyring().generate_sealing_key(day)),
+            Request::GenerateUploadKey { slots, mut readers } => {
+                readers.insert(self.measurement());
+                encode(&self.keyring().generate_upload_key(slots, readers)?)
+            }
+            Request::QuoteKey(public) => {
+                let key = self.keyring().upload_key(&public).ok_or(Refusal::because("no such upload key"))?;
+                let quote = self.hardware.quote(&key.terms.digest()).map_err(Refusal::because)?;
+                encode(&Key::new(key.terms.clone(), quote))
+            }
+            Request::SaveKeyring { drop_before } => encode(&self.keyring().save(drop_before)),
+            Request::GiveKeys => encode(&self.give_keys(host)?),
+            Request::TakeKeys => encode(&self.take_keys(host)?),
+
+            Request::NewState(id) => encode(&self.add_state(id, State::new(self.trust.clone()))),
+            Request::DropState(id) => {
+                // A large state takes a while to free, so that happens after the lock is released.
+                let state = self.states.lock().expect("no holder panics").remove(&id);
+                encode(&drop(state))
+            }
+            Request::Follow(id, update) => encode(&self.change(id, |state| {
+                let summary = state.follow(update)?;
+                self.note_time_of(state);
+                Ok(summary)
+            })?),
+            Request::Close { state, slots, forget_before } => {
+                encode(&self.change(state, |state| Ok(state.close(slots, forget_before)))?)
+            }
+
+            Request::Open { state, keys, sealing_key, uploads } => {
+                encode(&self.open(state, &keys, sealing_key, &uploads)?)
+            }
+            Request::Count(id, command) => encode(&self.count(id, &command)?),
+            Request::WriteReceipts { receipt_keys, verdicts } => {
+                encode(&self.write_receipts(&receipt_keys, verdicts)?)
+            }
+
+            Request::Snapshot(id, sealing_key) => encode(&self.snapshot(id, sealing_key, host)?),
+            Request::Restore(id, manifest) => {
+                let state = self.restore(&manifest, host)?;
+                let summary = state.summary(false);
+                self.add_state(id, state);
+                encode(&summary)
+            }
+            Request::IndexChunk(id, name, sealed) => {
+                encode(&self.read(id, |state| state.ids.index(name, &sealed))??)
+            }
+            Request::ChunksStored(id, names) => {
+                encode(&self.change(id, |state| Ok(state.free_chunks(&names)))?)
+            }
+            Request::SealChunk(id, name) => {
+                encode(&self.read(id, |state| state.chunk_of_cells(name))?.and_then(|chunk| chunk.seal()))
+            }
+
+            Request::GivePartial(id, partial) => encode(&self.give_partial(id, partial, host)?),
+            Request::PrepareRelease { state, job, slots, sort_memory_bytes } => {
+                encode(&self.prepare_release(state, job, slots, sort_memory_bytes, host)?)
+            }
+            Request::Reveal(id, entry, numbers) => encode(&self.reveal(id, entry, &numbers)?),
+        };
+        Ok(answer.into())
+    }
+
+    /// Our own build, as the chip measured it.
+    pub(crate) fn measurement(&self) -> Hash {
+        self.hardware.identity().measurement
+    }
+
+    pub(crate) fn keyring(&self) -> MutexGuard<'_, Keyring> {
+        self.keyring.lock().expect("no holder panics")
+    }
+
+    /// Looks at a state, between two changes.
+    pub(crate) fn read<T>(&self, id: StateId, look: impl FnOnce(&State) -> T) -> Result<T, Refusal> {
+        let state = self.state(id)?;
+        let state: RwLockReadGuard<'_, State> = state.read().expect("no holder panics");
+        Ok(look(&state))
+    }
+
+    /// Changes a state. Only one change runs at a time, so two cores cannot both count an upload.
+    pub(crate) fn change<T>(
+        &self,
+        id: StateId,
+        change: impl FnOnce(&mut State) -> Result<T, Refusal>,
+    ) -> Result<T, Refusal> {
+        change(&mut self.state(id)?.write().expect("no holder panics"))
+    }
+
+    fn state(&self, id: StateId) -> Result<Arc<RwLock<State>>, Refusal> {
+        let state = self.states.lock().expect("no holder panics").get(&id).cloned();
+        state.ok_or(Refusal::because("the enclave no longer holds that state"))
+    }
+
+    fn add_state(&self, id: StateId, state: State) {
+        self.note_time_of(&state);
+        self.states.lock().expect("no holder panics").insert(id, Arc::new(RwLock::new(state)));
+    }
+
+    /// Freshness. A catalog moves only from one witnessed checkpoint to another. So if it holds our nonce, its time is
+    /// newer than our start, however old the disks that we were started from.
+    fn note_time_of(&self, state: &State) {
+        let is_fresh = state.catalog.index_of(&self.nonce_entry).is_some();
+        self.keyring().note_time(state.catalog.position().time(), is_fresh);
+    }
+}

@@ -1,0 +1,185 @@
+//! The keyring: a machine's upload keys and sealing keys, and the time by which they expire.
+//!
+//! Keys are drawn here. They leave only sealed to this machine's chip, or over mutual RA-TLS to the same build. They are never
+//! in a command or a snapshot, so replaying those cannot bring back a key that was erased, or give one other terms.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use protocol::{Day, GroupId, Hash, KeyTerms, PublicKey, Slot, Slots, UploadSecret};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Enclave, Host,
+    api::{KeyringSummary, Refusal, SealingKeyId},
+    peer,
+    seal::{Purpose, Secret, encode_secret, parse, random},
+};
+
+pub(crate) struct Keyring {
+    /// The key that the chip gives only to this build, under this trust configuration.
+    chip_secret: Secret,
+    /// Drawn when the keyring was begun, and never shared.
+    identity: Secret,
+    group: GroupId,
+    /// The latest witnessed time that we, or a peer, have verified. It never falls.
+    time: u64,
+    is_fresh: bool,
+    sealing_keys: BTreeMap<SealingKeyId, Secret>,
+    upload_keys: BTreeMap<PublicKey, Arc<UploadKey>>,
+}
+
+/// An upload key, with the terms that were fixed when it was drawn.
+pub(crate) struct UploadKey {
+    pub terms: KeyTerms,
+    pub seed: Secret,
+    pub secret: UploadSecret,
+}
+
+/// A keyring as it is stored, or sent to a peer.
+#[derive(Serialize, Deserialize)]
+struct Keys {
+    group: GroupId,
+    time: u64,
+    sealing_keys: BTreeMap<SealingKeyId, Secret>,
+    upload_keys: Vec<(KeyTerms, Secret)>,
+}
+
+/// Keeps a keyring from passing for any other message between two enclaves.
+const LABEL: &[u8] = b"tally keyring v1\n";
+
+impl Enclave {
+    pub(crate) fn give_keys(&self, host: &mut dyn Host) -> Result<(), Refusal> {
+        peer::give(&self.same_build, host, LABEL, |_| {
+            let keyring = self.keyring();
+            Ok(encode_secret(&(keyring.keys(), keyring.is_fresh)))
+        })
+    }
+
+    /// The handshake shows that the peer is running now. So if its time is newer than its own start, we count it as fresh too.
+    pub(crate) fn take_keys(&self, host: &mut dyn Host) -> Result<(), Refusal> {
+        let (_, message) = peer::take(&self.same_build, host, LABEL)?;
+        let (keys, is_fresh) = parse(&message)?;
+        self.keyring().add(keys, is_fresh)
+    }
+}
+
+impl Keyring {
+    /// The keyring that was `saved`, and true. If there is none, or it does not unseal, an empty one and false.
+    pub fn load(chip_secret: Secret, group: GroupId, saved: Option<Bytes>) -> (Self, bool) {
+        let saved = saved.and_then(|sealed| chip_secret.open_value(Purpose::Keyring, &sealed).ok());
+        let mut keyring = Self {
+            chip_secret,
+            identity: Secret::generate(),
+            group,
+            time: 0,
+            is_fresh: false,
+            sealing_keys: BTreeMap::new(),
+            upload_keys: BTreeMap::new(),
+        };
+        let Some((identity, keys)) = saved else { return (keyring, false) };
+        let is_ours = keyring.add(keys, false).is_ok();
+        if is_ours {
+            keyring.identity = identity;
+        }
+        (keyring, is_ours)
+    }
+
+    pub fn save(&mut self, drop_before: Day) -> (Bytes, KeyringSummary) {
+        self.sealing_keys.retain(|id, _| id.day >= drop_before);
+        (self.chip_secret.seal_value(Purpose::Keyring, &(&self.identity, self.keys())), self.summary())
+    }
+
+    pub fn summary(&self) -> KeyringSummary {
+        KeyringSummary {
+            sealing_keys: self.sealing_keys.keys().copied().collect(),
+            upload_keys: self.upload_keys.keys().copied().collect(),
+            time: self.time,
+            is_fresh: self.is_fresh,
+        }
+    }
+
+    pub fn host_key(&self) -> [u8; 32] {
+        self.identity.derive(&"the host's files").into()
+    }
+
+    pub fn generate_sealing_key(&mut self, day: Day) -> SealingKeyId {
+        let id = SealingKeyId { day, random: *random().first_chunk().expect("there are 32 bytes") };
+        self.sealing_keys.insert(id, Secret::generate());
+        id
+    }
+
+    pub fn sealing_key(&self, id: SealingKeyId) -> Result<Secret, Refusal> {
+        let missing =
+            || Refusal::Unsealing(format!("anything under a key of day {} that its keyring lacks", id.day.0));
+        self.sealing_keys.get(&id).cloned().ok_or_else(missing)
+    }
+
+    pub fn generate_upload_key(
+        &mut self,
+        slots: Slots,
+        readers: BTreeSet<Hash>,
+    ) -> Result<KeyTerms, Refusal> {
+        if slots.days_touched() != 1 {
+            return Err(Refusal::because("a key's slots must lie within one day"));
+        }
+        let seed = Secret::generate();
+        let secret = UploadSecret::new(seed.bytes());
+        let terms =
+            KeyTerms { public: secret.public(), ml_kem: secret.ml_kem(), group: self.group, slots, readers };
+        self.upload_keys.insert(terms.public, Arc::new(UploadKey { terms: terms.clone(), seed, secret }));
+        self.erase_expired_keys();
+        Ok(terms)
+    }
+
+    pub fn upload_key(&self, public: &PublicKey) -> Option<Arc<UploadKey>> {
+        self.upload_keys.get(public).cloned()
+    }
+
+    /// The key with which to open uploads, unless it has expired. Only a fresh time can show that it has not.
+    pub fn key_to_open_with(&self, public: &PublicKey) -> Result<Option<Arc<UploadKey>>, Refusal> {
+        match self.upload_key(public) {
+            Some(_) if !self.is_fresh => Err(Refusal::NotFresh),
+            key => Ok(key),
+        }
+    }
+
+    /// Takes in a time that the witnesses cosigned. It `is_fresh` if it is known to be newer than this process.
+    pub fn note_time(&mut self, time: u64, is_fresh: bool) {
+        self.time = self.time.max(time);
+        self.is_fresh |= is_fresh;
+        self.erase_expired_keys();
+    }
+
+    /// A key expires when its last slot ended longer ago than any phone goes on resending. So an intruder who comes later,
+    /// with old disks and recorded uploads, finds an enclave that will not open them.
+    fn erase_expired_keys(&mut self) {
+        let oldest_in_use = Slot::first_not_overdue(self.time);
+        self.upload_keys.retain(|_, key| key.terms.slots.end > oldest_in_use);
+    }
+
+    fn keys(&self) -> Keys {
+        let upload_keys =
+            self.upload_keys.values().map(|key| (key.terms.clone(), key.seed.clone())).collect();
+        Keys { group: self.group, time: self.time, sealing_keys: self.sealing_keys.clone(), upload_keys }
+    }
+
+    fn add(&mut self, keys: Keys, is_fresh: bool) -> Result<(), Refusal> {
+        if keys.group != self.group {
+            return Err(Refusal::because(format!("those are the keys of group {}", keys.group)));
+        }
+        for (id, secret) in keys.sealing_keys {
+            self.sealing_keys.entry(id).or_insert(secret);
+        }
+        for (terms, seed) in keys.upload_keys {
+            let public = terms.public;
+            let expand = || Arc::new(UploadKey { terms, secret: UploadSecret::new(seed.bytes()), seed });
+            self.upload_keys.entry(public).or_insert_with(expand);
+        }
+        self.note_time(keys.time, is_fresh);
+        Ok(())
+    }
+}
