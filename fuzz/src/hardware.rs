@@ -30,7 +30,7 @@ pub fn quote_seeds() -> Vec<Vec<u8>> {
 /// What a peer shows in the place of a certificate. Only the genuine key and quote pass, beside enough endorsements.
 pub fn certificates(input: &[u8]) -> bool {
     static TLS: LazyLock<RaTls> = LazyLock::new(|| {
-        let hardware = CHIP.pretend(BUILD, &encode(&**TRUST), &[]).unwrap();
+        let hardware = CHIP.pretend(BUILD, &encode(&**TRUST)).unwrap();
         RaTls::new(&hardware, TRUST.clone(), Vec::new(), Peers::AnyBuild).unwrap()
     });
     let peer = TLS.peer(&input.into());

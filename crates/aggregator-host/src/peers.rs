@@ -69,7 +69,7 @@ impl Peer {
         let patience = if matches!(wanted, Wanted::Chunk(_)) { CHUNK_TIMEOUT } else { TIMEOUT };
         match within(patience, peer.0.read_u8()).await? {
             1 => Ok(peer),
-            _ => Err(io::Error::other(format!("{address} does not have it yet"))),
+            _ => Err(io::Error::other("it does not hold it, or not yet")),
         }
     }
 

@@ -60,6 +60,7 @@ fn group_of(due: &Due, key: PublicKey) -> Result<GroupId, Setback> {
 struct Search {
     wanted: Option<PartialId>,
     untried: Vec<String>,
+    has_reached_one: bool,
 }
 
 impl Search {
@@ -76,15 +77,26 @@ impl Search {
             return Ok((if is_here { Source::Here } else { Source::Nowhere }, None));
         }
         if is_first_try {
-            self.untried = node.replicas_of(group).await?;
+            (self.untried, self.has_reached_one) = (node.replicas_of(group).await?, false);
         }
         while !self.untried.is_empty() {
             let address = self.untried.remove(0);
-            if let Ok(peer) = Peer::dial(&address, node.pass, Wanted::Partial(id)).await {
-                node.prefer(group, &address);
-                return Ok((Source::Peer, Some(peer)));
+            match Peer::dial(&address, node.pass, Wanted::Partial(id)).await {
+                Ok(peer) => {
+                    node.prefer(group, &address);
+                    self.has_reached_one = true;
+                    return Ok((Source::Peer, Some(peer)));
+                }
+                Err(why) if self.untried.is_empty() && !self.has_reached_one => {
+                    return Err(format!(
+                        "group {group} gave no partial; the last replica asked was {address}: {why}"
+                    )
+                    .into());
+                }
+                Err(_) => {}
             }
         }
+        // Only the enclave knows why it refused what it was given.
         Ok((Source::Nowhere, None))
     }
 }

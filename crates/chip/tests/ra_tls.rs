@@ -29,7 +29,7 @@ fn vendor() -> Vendor {
 }
 
 fn enclave(build: &[u8], trust: &[u8], peers: Peers) -> RaTls {
-    let hardware = vendor().make_chip().pretend(Hash::of(build), trust, b"").unwrap();
+    let hardware = vendor().make_chip().pretend(Hash::of(build), trust).unwrap();
     RaTls::new(&hardware, vendor().roots(), Vendor::ENDORSEMENT.into(), peers).unwrap()
 }
 
@@ -173,7 +173,7 @@ fn a3_a_recorded_handshake_is_refused_on_another_connection() {
 
 #[test]
 fn a_quote_of_the_key_made_for_another_purpose_is_refused() {
-    let hardware = vendor().make_chip().pretend(Hash::of(BUILD), TRUST, b"").unwrap();
+    let hardware = vendor().make_chip().pretend(Hash::of(BUILD), TRUST).unwrap();
     let misused = impostor(|key| {
         [key, &postcard::to_stdvec(&(hardware.quote(&Hash::of(key)).unwrap(), Vendor::ENDORSEMENT)).unwrap()]
             .concat()
@@ -183,7 +183,7 @@ fn a_quote_of_the_key_made_for_another_purpose_is_refused() {
 
 #[test]
 fn a_genuine_chip_that_nobody_vouches_for_is_refused_whatever_builds_are_allowed() {
-    let stolen = vendor().make_chip().pretend(Hash::of(BUILD), TRUST, b"").unwrap();
+    let stolen = vendor().make_chip().pretend(Hash::of(BUILD), TRUST).unwrap();
     let thief = RaTls::new(&stolen, vendor().roots(), Vec::new(), Peers::AnyBuild).unwrap();
     for peers in [Peers::SameBuild, Peers::AnyBuild] {
         for reason in reasons(&enclave(BUILD, TRUST, peers), shown_by(&thief)) {
@@ -194,7 +194,7 @@ fn a_genuine_chip_that_nobody_vouches_for_is_refused_whatever_builds_are_allowed
 
 #[test]
 fn a_home_made_chip_is_refused() {
-    let fake = Vendor::generate().make_chip().pretend(Hash::of(BUILD), TRUST, b"").unwrap();
+    let fake = Vendor::generate().make_chip().pretend(Hash::of(BUILD), TRUST).unwrap();
     let rogue = RaTls::new(&fake, vendor().roots(), Vendor::ENDORSEMENT.into(), Peers::SameBuild).unwrap();
     assert_eq!(reasons(&genuine(), shown_by(&rogue)), [0; 2].map(|_| QuoteError::UnknownChip.into()));
 }

@@ -4,7 +4,8 @@ mod program;
 
 use std::{
     env, fs,
-    io::{BufRead, BufReader},
+    io::{BufRead, BufReader, Write},
+    net::Shutdown,
     os::unix::process::CommandExt,
     path::Path,
     process::{Child, Command, Stdio},
@@ -34,20 +35,28 @@ fn main() -> anyhow::Result<()> {
         return program::main();
     }
     if arguments[0] == "chip" {
-        return tokio::runtime::Runtime::new()?.block_on(chip::run(serde_json::from_str(&arguments[1])?));
+        return tokio::runtime::Runtime::new()?.block_on(host(serde_json::from_str(&arguments[1])?));
     }
     let trials = trials![
         a_program_is_measured_and_gets_the_same_key_after_a_restart,
         a_program_is_shielded_from_its_host,
         a1_a_build_altered_in_one_byte_is_refused_and_cannot_unseal,
         a2_the_genuine_build_with_other_witnesses_is_refused_and_cannot_unseal,
-        the_chip_exits_with_its_programs_status,
-        signals_are_passed_on,
+        a_program_ignores_the_signals_that_ask_its_host_to_stop,
         even_a_paused_program_dies_with_its_chip,
         a_program_run_without_a_chip_says_what_to_do,
         a_script_is_not_launched,
     ];
     libtest_mimic::run(&Arguments::from_args(), trials).exit()
+}
+
+/// Launches the program, gives it its task, prints its report, and exits as it does.
+async fn host(config: Config) -> anyhow::Result<()> {
+    let (mut program, mut socket) = chip::launch(&config)?;
+    socket.write_all(&fs::read(&config.host)?)?;
+    socket.shutdown(Shutdown::Write)?;
+    println!("{}", BufReader::new(socket).lines().next().transpose()?.unwrap_or_default());
+    std::process::exit(program.wait().await?.code().unwrap_or(-1))
 }
 
 fn a_program_is_measured_and_gets_the_same_key_after_a_restart() {
@@ -94,20 +103,14 @@ fn a2_the_genuine_build_with_other_witnesses_is_refused_and_cannot_unseal() {
     assert_eq!(rogue.status(), Some(REFUSED));
 }
 
-fn the_chip_exits_with_its_programs_status() {
-    for status in [0, 42] {
-        let mut running = Running::start(&vendor().make_chip(), &genuine(), TRUST, Task::Exit(status));
-        assert_eq!(running.status(), Some(status));
-    }
-}
-
-fn signals_are_passed_on() {
+fn a_program_ignores_the_signals_that_ask_its_host_to_stop() {
+    let running = Running::start(&vendor().make_chip(), &genuine(), TRUST, Task::Listen);
     for signal in [Signal::TERM, Signal::INT] {
-        let mut running = Running::start(&vendor().make_chip(), &genuine(), TRUST, Task::Listen);
-        kill_process(Pid::from_child(&running.chip), signal).unwrap();
-        // Had the signal killed the chip itself, there would be no exit code.
-        assert_eq!(running.status(), Some(128 + signal.as_raw()));
+        kill_process(Pid::from_raw(running.report.id).unwrap(), signal).unwrap();
     }
+    let mut caller =
+        Running::start(&vendor().make_chip(), &genuine(), TRUST, Task::Call(running.report.address));
+    assert_eq!(caller.status(), Some(0));
 }
 
 fn even_a_paused_program_dies_with_its_chip() {

@@ -2,8 +2,9 @@
 
 use std::{
     env,
-    io::{Read, Write},
+    io::{self, Read, Write},
     net::{SocketAddr, TcpListener, TcpStream},
+    os::{fd::AsFd, unix::net::UnixStream},
     process,
 };
 
@@ -18,7 +19,7 @@ pub const QUOTED: Hash = Hash([9; 32]);
 /// The exit status of a program whose call was refused.
 pub const REFUSED: i32 = 3;
 
-/// The host configuration.
+/// What the host says.
 #[derive(Serialize, Deserialize)]
 pub enum Task {
     Exit(i32),
@@ -61,7 +62,8 @@ pub fn main() -> anyhow::Result<()> {
 
     let tls = RaTls::new(&hardware, vendor().roots(), Vendor::ENDORSEMENT.into(), Peers::SameBuild)?;
     let mut byte = [0];
-    match serde_json::from_slice(hardware.host_configuration())? {
+    let to_host = UnixStream::from(io::stdout().as_fd().try_clone_to_owned()?);
+    match serde_json::from_reader(to_host)? {
         Task::Exit(status) => process::exit(status),
         Task::Listen => loop {
             let mut peer = StreamOwned::new(ServerConnection::new(tls.server())?, listener.accept()?.0);

@@ -112,8 +112,8 @@ impl Tap {
                         numbers.insert((release.slots.start, release.numbers));
                         steps.push((Step::LogRelease, release.slots.start));
                     }
-                    Entry::Watermark(_) => {}
-                    _ => panic!("aggregators log only closes, releases and watermarks"),
+                    Entry::Watermark(_) | Entry::Nonce(_) => {}
+                    _ => panic!("aggregators log only closes, releases, watermarks and nonces"),
                 }
             }
         }

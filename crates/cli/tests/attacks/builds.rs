@@ -1,7 +1,12 @@
 //! Getting a secret to a program other than the logged one.
 
-use std::sync::Arc;
+use std::{
+    io::{self, Read},
+    sync::Arc,
+};
 
+use aggregator::api::PartialId;
+use aggregator_host::peers::{Pass, Peer, Wanted};
 use attest::{Peers, RaTls};
 use deployment::{Service, Shape};
 use host::Seed;
@@ -11,11 +16,11 @@ use protocol::{
     chip_id, encode,
 };
 use rustls::{
-    ClientConfig, SignatureScheme,
+    ClientConfig, ClientConnection, SignatureScheme, StreamOwned,
+    pki_types::CertificateDer,
     sign::{CertifiedKey, SingleCertAndKey},
 };
 use tlog::Signer;
-use transport::{CallError, Client, Method, Response, StatusCode};
 
 use crate::toolkit::{jobs::*, *};
 
@@ -72,18 +77,21 @@ fn a3_a_genuine_quote_is_refused_with_another_key_on_another_connection_or_after
         assert_eq!(offer_key(&operator, requoted(swapped), DAY.slots()), Err("bad-key"));
     }
 
-    // A program of his own is let in, and so is shown the aggregator's quote. With that quote it is not.
+    // A program of his own is shown the aggregator's quote. It gets no keys, with its own quote or with that one.
     let replica = &operator.group().replicas[0];
     let own = own_program(replica, &operator.trust, Hash::of(b"his own program"));
-    let ask = |tls| ask_for_partial(tls, replica, genuine.terms.public);
-    let quote = persist("a handshake", || ask(own.client())).peer.unwrap();
+    let ask = |tls: Arc<_>| persist("a handshake", || ask_for_keys(Arc::clone(&tls), replica));
+    let same_build = own_program(replica, &operator.trust, operator.build.measurement);
+    assert!(!ask(same_build.client()).bytes.is_empty());
+    let Message { quote, bytes } = ask(own.client());
+    assert!(bytes.is_empty());
     assert_eq!(own.peer(&quote).unwrap().measurement(), operator.build.measurement);
     let mut replay = ClientConfig::clone(&own.client());
     let signer =
         replay.client_auth_cert_resolver.resolve(&[], &[SignatureScheme::ED25519]).unwrap().key.clone();
     replay.client_auth_cert_resolver =
-        Arc::new(SingleCertAndKey::from(CertifiedKey::new(vec![(*quote).clone()], signer)));
-    assert!(ask(Arc::new(replay)).is_err());
+        Arc::new(SingleCertAndKey::from(CertifiedKey::new(vec![quote], signer)));
+    assert!(ask(Arc::new(replay)).bytes.is_empty());
 
     let (stale, tomorrow) = (operator.offer(), hours(24, 48));
     operator.advance_to(24);
@@ -129,9 +137,10 @@ fn a18_a_build_logged_later_gets_nothing_that_was_sent_to_earlier_keys() {
     group.gateway.draft();
     let dumper = own_program(&group.replicas[0], &operator.trust, rogue.measurement);
     let ask = |key| ask_for_partial(dumper.client(), &group.replicas[0], key);
-    let partial = persist("the late key's partial", || anyhow::Ok(ask(late_key.public)?.ok()?)).body;
-    assert_eq!(partial, [partial_name(late_key.public), vec![0]].concat(), "it lists no chunk of cells");
-    assert_eq!(persist("an answer", || ask(early_key.public)).status, StatusCode::FORBIDDEN);
+    let partial = persist("the late key's partial", || ask(late_key.public)).bytes;
+    // After its label come its length, and the length of its list.
+    assert_eq!(partial[32..], [1, 0, 0, 0, 0, 0, 0, 0, 0], "it lists no chunk of cells");
+    assert!(persist("an answer", || ask(early_key.public)).bytes.is_empty());
 
     group.gateway.hold(Held::Nothing);
     assert_eq!(uploads(&operator.census().unwrap()), once_each([1, 2]));
@@ -216,7 +225,7 @@ pub fn offer_key(operator: &Operator, key: Key, slots: Slots) -> Result<(), &'st
 
 /// The attested TLS of a program with `measurement`, launched by the chip of `machine`.
 pub fn own_program(machine: &Replica, trust: &Trust, measurement: Hash) -> RaTls {
-    let hardware = machine.chip().chip.pretend(measurement, &encode(trust), b"").unwrap();
+    let hardware = machine.chip().chip.pretend(measurement, &encode(trust)).unwrap();
     RaTls::new(&hardware, Arc::new(trust.clone()), encode(&machine.host().chip_endorsements), Peers::AnyBuild)
         .unwrap()
 }
@@ -226,11 +235,32 @@ fn quoted_build(key: &Key) -> Hash {
     Hash(*key.report.with_data(&[0; 64])[attest::report::field::MEASUREMENT..].first_chunk().unwrap())
 }
 
-fn partial_name(key: PublicKey) -> Vec<u8> {
-    encode(&(key, id(&census()), census().slots, None::<Hash>))
+/// Asks the enclave of a replica for the census's partial aggregate under `key`.
+pub fn ask_for_partial(tls: Arc<ClientConfig>, of: &Replica, key: PublicKey) -> io::Result<Message> {
+    ask(tls, of, Wanted::Partial(PartialId { key, job: id(&census()), slots: census().slots }))
 }
 
-pub fn ask_for_partial(tls: Arc<ClientConfig>, of: &Replica, key: PublicKey) -> Result<Response, CallError> {
-    let address = of.address(Service::Partials);
-    wait(Client::tls(tls).call(Method::POST, &address, "/v1/partials", partial_name(key).into(), TIMEOUT))
+/// Asks it for its keyring.
+pub fn ask_for_keys(tls: Arc<ClientConfig>, of: &Replica) -> io::Result<Message> {
+    ask(tls, of, Wanted::Keys(Hash::default(), None))
+}
+
+/// What an enclave showed in its handshake, and all that it then sent.
+pub struct Message {
+    quote: CertificateDer<'static>,
+    pub bytes: Vec<u8>,
+}
+
+/// Fails if the replica's host will not ask its enclave. If the enclave refuses, the message has no bytes.
+fn ask(tls: Arc<ClientConfig>, of: &Replica, wanted: Wanted) -> io::Result<Message> {
+    let (address, pass) = (of.address(Service::Partials), Pass::of(&of.host().token));
+    let socket = wait(async { Peer::dial(&address, pass, wanted).await?.into_stream().into_std() })?;
+    socket.set_nonblocking(false)?;
+    let mut stream =
+        StreamOwned::new(ClientConnection::new(tls, "enclave".try_into().unwrap()).unwrap(), socket);
+    let mut bytes = Vec::new();
+    // The connection just ends, with or without a message.
+    _ = stream.read_to_end(&mut bytes);
+    let quote = stream.conn.peer_certificates().ok_or(io::Error::other("there was no handshake"))?[0].clone();
+    Ok(Message { quote, bytes })
 }

@@ -7,7 +7,7 @@ use host::Seed;
 use protocol::{Entry, Key, KeyTerms, UploadSecret, encode};
 
 use crate::{
-    builds::{ask_for_partial, offer_key, own_program},
+    builds::{ask_for_keys, ask_for_partial, offer_key, own_program},
     toolkit::*,
 };
 
@@ -32,22 +32,21 @@ fn a43_a_stolen_chip_cannot_quote_a_key_fetch_a_partial_or_join_a_group() {
 
     // He poses as the genuine build, and shows the endorsements of one of the group's own chips.
     let replica = &group.replicas[0];
-    let hardware = stolen.pretend(measurement, &encode(&operator.trust), b"").unwrap();
+    let hardware = stolen.pretend(measurement, &encode(&operator.trust)).unwrap();
     let borrowed = encode(&replica.host().chip_endorsements);
     let thief = RaTls::new(&hardware, Arc::new(operator.trust.clone()), borrowed, Peers::AnyBuild).unwrap();
     let endorsed = own_program(replica, &operator.trust, measurement);
-    persist("the same call from an endorsed chip", || {
-        ask_for_partial(endorsed.client(), replica, genuine.public)
-    });
-    assert!(ask_for_partial(thief.client(), replica, genuine.public).is_err());
+    let gets_keys =
+        |tls: &RaTls| !persist("an answer", || ask_for_keys(tls.client(), replica)).bytes.is_empty();
+    assert_eq!([gets_keys(&endorsed), gets_keys(&thief)], [true, false]);
 
     // He puts it in one of the group's machines, which runs the genuine build.
     let (mole, own_chip) = (&group.replicas[2], group.replicas[2].chip().chip);
     mole.process.kill();
     mole.set_chip(stolen);
     mole.process.start().unwrap();
-    mole.wait_for("it to be refused", |_| mole.output().lines().last().unwrap().contains("is waiting for"));
-    assert!(mole.output().contains("no peer will accept this replica"));
+    mole.wait_for("it to be refused", |_| mole.output().contains("cannot get its group's keys"));
+    assert!(mole.output().contains("no peer will give this replica its keys"));
     let voters = |status: &serde_json::Value| status["replica"]["voters"].as_array().map(Vec::len);
     replica.wait_for("its seat to go", |status| voters(status) == Some(2));
     assert!(mole.wait_for("its status", |_| true)["open_ids"].is_null());
@@ -57,4 +56,12 @@ fn a43_a_stolen_chip_cannot_quote_a_key_fetch_a_partial_or_join_a_group() {
     mole.set_chip(own_chip);
     group.start();
     group.holds(1);
+
+    group.gateway.hold(Held::Releases);
+    operator.end_first_hour();
+    group.gateway.draft();
+    let partial =
+        |tls: &RaTls| persist("an answer", || ask_for_partial(tls.client(), replica, genuine.public)).bytes;
+    find("the partial to be given to an endorsed chip", || partial(&endorsed).pop());
+    assert!(partial(&thief).is_empty());
 }

@@ -4,13 +4,14 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs,
     os::{fd::OwnedFd, unix::net::UnixStream},
     path::{Path, PathBuf},
-    process::{Command, Stdio},
+    process::Command,
     thread,
 };
 
+use aggregator::api::KeyringSummary;
+use aggregator_host::enclave::Enclave;
 use attest::{
     Identity, Peers, RaTls,
     bus::{self, Launch, Request},
@@ -51,7 +52,7 @@ fn seeds_credentials_and_chips_are_unguessable() {
         (chip::Vendor::for_tests(), Identity { measurement: Hash([1; 32]), trust: Hash([2; 32]) });
     assert_unguessable("a chip's sealing key", || ((), vendor.make_chip().sealing_key(identity)));
 
-    let hardware = vendor.make_chip().pretend(identity.measurement, b"trust", b"host").unwrap();
+    let hardware = vendor.make_chip().pretend(identity.measurement, b"trust").unwrap();
     assert_unguessable("an aggregator's TLS key", || {
         let client = RaTls::new(&hardware, vendor.roots(), Vec::new(), Peers::SameBuild).unwrap().client();
         let own = client.client_auth_cert_resolver.resolve(&[], &[rustls::SignatureScheme::ED25519]);
@@ -208,16 +209,14 @@ fn a_disk_does_not_open_for_one_who_knows_all_but_a_bit_of_the_chips_sealing_key
     }
 }
 
-/// Starts the genuine binary on `disk`, and plays its chip. Every answer is the real chip's, except the sealing key.
+/// Starts the genuine binary on the keyring of `disk`, and plays its chip. Every answer is the real chip's, except the sealing key.
+/// Every other file is sealed under a key from that keyring.
 fn opens(operator: &Operator, replica: &Replica, disk: &Files, sealing_key: [u8; 32]) -> bool {
-    replica.set_disk(disk);
-    let (data, chip) = (replica.process.data_folder(), replica.chip().chip);
-    let mut host = replica.host();
-    host.folder = data.clone();
+    let chip = replica.chip().chip;
     let identity = Identity { measurement: operator.build.measurement, trust: operator.trust.digest() };
-    let launch =
-        Launch { identity, trust: encode(&operator.trust), host: serde_json::to_vec(&host).unwrap() };
-    let (socket, its_socket) = UnixStream::pair().unwrap();
+    let launch = Launch { identity, trust: encode(&operator.trust) };
+    let ((socket, to_chip), (to_enclave, to_host)) =
+        (UnixStream::pair().unwrap(), UnixStream::pair().unwrap());
     thread::spawn(move || -> std::io::Result<()> {
         bus::send(&socket, &launch)?;
         loop {
@@ -228,11 +227,15 @@ fn opens(operator: &Operator, replica: &Replica, disk: &Files, sealing_key: [u8;
         }
     });
     let mut command = Command::new(genuine_binary());
-    let mut aggregator = command.stdin(OwnedFd::from(its_socket)).stderr(Stdio::null()).spawn().unwrap();
-    // Whichever it makes of the disk, it then begins a log segment of its own, and names that in a new head.
-    let head = Path::new("sealed/log/head");
-    until("a new head", || fs::read(data.join(head)).is_ok_and(|new| new != disk[head]));
-    aggregator.kill().unwrap();
+    let mut aggregator =
+        command.stdin(OwnedFd::from(to_chip)).stdout(OwnedFd::from(to_host)).spawn().unwrap();
+    let keyring = Some(disk[Path::new("keyring")].clone().into());
+    let setup =
+        aggregator::api::Setup { group: replica.host().group, keyring, chip_endorsements: Vec::new() };
+    let (enclave, started) = Enclave::start(to_enclave, &setup).unwrap();
+    let keys: KeyringSummary = enclave.call_blocking(aggregator::Request::DescribeKeyring).unwrap();
+    assert_eq!(keys.sealing_keys.is_empty(), !started.kept_keyring);
+    drop(enclave);
     aggregator.wait().unwrap();
-    !replica.disk().keys().any(|path| path.starts_with("set-aside-first"))
+    started.kept_keyring
 }

@@ -44,7 +44,7 @@ fn a15_a_key_logged_many_times_or_reached_by_many_routes_is_summed_once() {
     operator.end_first_hour();
     let replicas = || operator.groups.iter().flat_map(|group| &group.replicas);
     until("the coordinator to ask itself", || {
-        replicas().any(|replica| replica.output().contains("does not hold the partial's key"))
+        replicas().any(|replica| replica.output().contains("does not hold it"))
     });
     assert!(operator.groups.iter().all(|group| group.gateway.drafts().is_empty()));
 

@@ -25,7 +25,7 @@ pub enum Held {
     #[default]
     Nothing,
     Releases,
-    /// All but the first watermark of a cold start, without which a group takes no uploads.
+    /// All but the nonces of a cold start, without which a group takes no uploads.
     Everything,
 }
 
@@ -145,7 +145,8 @@ impl State {
 }
 
 fn is_nonce(entry: &Entry) -> bool {
-    matches!(entry, Entry::Watermark(entry) if entry.watermark.batches == 0)
+    matches!(entry, Entry::Nonce(_))
+        || matches!(entry, Entry::Watermark(entry) if entry.watermark.batches == 0)
 }
 
 async fn pass(

@@ -63,6 +63,10 @@ impl Group {
             replica.edit_host(|host| {
                 (host.listen_host, host.listen_peers) = (address(Service::Main), address(Service::Peers));
                 host.listen_partials = address(Service::Partials);
+                host.groups.insert(
+                    host.group,
+                    replicas.iter().map(|peer| peer.address(Service::Partials)).collect(),
+                );
                 host.machines
                     .iter_mut()
                     .zip(&replicas)
