@@ -1,9 +1,6 @@
 //! Where a scheduled release stands, judged from the ledger alone.
 
-use std::{
-    collections::BTreeMap,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use privacy::Charge;
 use tlog::Hash;

@@ -112,8 +112,10 @@ impl State {
         if is_new && !self.keys.contains_key(&terms.public) && self.minted_today < MAX_MINTS_PER_DAY {
             self.minted_today += 1;
             let (closings, uploads, done_jobs, just_closed) = Default::default();
-            self.keys
-                .insert(terms.public, HeldKey { terms, is_finished: false, closings, uploads, done_jobs, just_closed });
+            self.keys.insert(
+                terms.public,
+                HeldKey { terms, is_finished: false, closings, uploads, done_jobs, just_closed },
+            );
         }
     }
 

@@ -1,15 +1,19 @@
 //! Which releases are due, and the pending releases that the group holds until the ledger has charged them.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use aggregator::api::{PartialId, Sealed, SealingKeyId, StateId};
 use bytes::Bytes;
 use protocol::{
-    Catalog, CheckedJob, CheckedKey, Closing, GroupId, ReleaseEntry, Slot, Slots, Standing, coordinator,
+    Catalog, CheckedJob, CheckedKey, Closing, GroupId, Hash, LoggedJob, ReleaseEntry, Slot, Slots, Standing,
+    coordinator,
 };
 use serde::{Deserialize, Serialize};
 
-use super::State;
+use super::{HeldKey, State};
 
 /// A release that this group coordinates and has no draft of.
 pub(crate) struct Due {
@@ -43,7 +47,7 @@ impl State {
     pub fn releases_due(&self, group: GroupId) -> Vec<Due> {
         let Some(state) = self.enclave_state() else { return Vec::new() };
         let outstanding: BTreeMap<_, _> =
-            self.live_keys().flat_map(|key| self.catalog.outstanding_releases(key.terms.slots)).collect();
+            self.live_keys().flat_map(|key| outstanding(&self.catalog, key)).collect();
         let due = outstanding.into_iter().filter_map(|((job, slots), standing)| {
             let Standing::Ready(keys) = standing else { return None };
             let drafted = self.drafts.get(&(job, slots)).is_some_and(HeldDraft::is_whole);
@@ -111,11 +115,16 @@ impl State {
             None => may_yet_be_charged(catalog, &draft.entry),
         });
         let oldest_in_use = Slot::first_not_overdue(catalog.position().time());
-        for key in
-            self.keys.values_mut().filter(|key| !key.is_finished && key.terms.slots.end <= oldest_in_use)
-        {
-            key.is_finished =
-                key.open_slots().next().is_none() && catalog.outstanding_releases(key.terms.slots).is_empty();
+        for key in self.keys.values_mut().filter(|key| !key.is_finished && !key.closings.is_empty()) {
+            let is_charged = |logged: &&LoggedJob| {
+                logged.job.ranges_during(key.terms.slots).all(|slots| logged.releases.contains_key(&slots))
+            };
+            let charged: Vec<_> =
+                undone_jobs(catalog, key).filter(is_charged).map(|it| it.job.id()).collect();
+            key.done_jobs.extend(charged);
+            key.is_finished = key.terms.slots.end <= oldest_in_use
+                && key.open_slots().next().is_none()
+                && outstanding(catalog, key).is_empty();
         }
     }
 }
@@ -138,4 +147,25 @@ fn charged(catalog: &Catalog, entry: &ReleaseEntry) -> Option<ReleaseEntry> {
 fn may_yet_be_charged(catalog: &Catalog, entry: &ReleaseEntry) -> bool {
     let Some(logged) = catalog.jobs().get(&entry.job) else { return false };
     logged.job.scheduled(entry.slots).is_some_and(|due| catalog.standing(logged, &due).needs_counts())
+}
+
+/// The jobs that were offered in the slots of `key`, less its [done](HeldKey::done_jobs) ones.
+fn undone_jobs<'a>(catalog: &'a Catalog, key: &HeldKey) -> impl Iterator<Item = &'a LoggedJob> + use<'a> {
+    let offered = catalog.offers_during(key.terms.slots).flat_map(|offer| &offer.offer().jobs);
+    let undone: BTreeSet<_> = offered.filter(|id| !key.done_jobs.contains(id)).collect();
+    undone.into_iter().map(|id| &catalog.jobs()[id])
+}
+
+/// The releases that cover any slot of `key` and may still need counts, by job and range.
+fn outstanding(catalog: &Catalog, key: &HeldKey) -> BTreeMap<(Hash, Slots), Standing> {
+    let mut outstanding = BTreeMap::new();
+    for logged in undone_jobs(catalog, key) {
+        for release in logged.job.schedule_during(key.terms.slots) {
+            let standing = catalog.standing(logged, &release);
+            if standing.needs_counts() {
+                outstanding.insert((logged.job.id(), release.slots), standing);
+            }
+        }
+    }
+    outstanding
 }

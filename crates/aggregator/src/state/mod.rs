@@ -48,8 +48,7 @@ pub(crate) struct State {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Records {
     pub header: Header,
-    /// The key's slots, and the builds that may read what is sent to it, as the opener's keyring has them.
-    pub key_slots: Slots,
+    /// The builds that may read what is sent to the key, as the opener's keyring has them.
     pub readers: BTreeSet<Hash>,
     /// Derived from the upload key. The secrets of the table of ids and of chunks are derived from it in turn.
     pub storage_secret: Secret,
@@ -111,7 +110,7 @@ impl State {
         records: Records,
         new_uploads: &mut Vec<(PublicKey, Slot, usize)>,
     ) -> Result<Vec<Verdict>, Refusal> {
-        let Records { header, key_slots, readers, storage_secret, bytes } = records;
+        let Records { header, readers, storage_secret, bytes } = records;
         let Some(offer) = self.catalog.offer(&header.offer) else { return Ok(Vec::new()) };
         let mut bytes = Zeroizing::new(Vec::from(bytes));
         let uploads: Vec<_> =
@@ -130,7 +129,7 @@ impl State {
             }
             verdicts.push(if known == Use::Second { Verdict::Refused } else { Verdict::Saved });
         }
-        let counts = self.keys.entry(header.key).or_insert_with(|| Counts::new(key_slots, readers));
+        let counts = self.keys.entry(header.key).or_insert_with(|| Counts::new(readers));
         counts.add(offer, &header, &storage_secret, &fresh);
         new_uploads.push((header.key, header.slot, fresh.len()));
         Ok(verdicts)
@@ -185,13 +184,18 @@ impl State {
 
     /// Returns whether any chunk on the host's disk was dropped.
     fn forget_what_no_release_needs(&mut self) -> bool {
+        let catalog = &self.catalog;
+        let is_needed = |job: &Hash, window: &Slots| {
+            let logged = &catalog.jobs()[job];
+            logged
+                .job
+                .schedule_during(*window)
+                .iter()
+                .any(|release| catalog.standing(logged, release).needs_counts())
+        };
         let mut dropped_chunks = false;
         for counts in self.keys.values_mut() {
-            let outstanding = self.catalog.outstanding_releases(counts.key_slots());
-            dropped_chunks |= counts.retain(|job, window| {
-                let of_job = outstanding.range((*job, Slots::starting(Slot(0), 0))..);
-                of_job.take_while(|((of, _), _)| of == job).any(|((_, slots), _)| slots.covers(*window))
-            });
+            dropped_chunks |= counts.retain(is_needed);
         }
         self.keys.retain(|_, counts| !counts.is_empty());
         dropped_chunks

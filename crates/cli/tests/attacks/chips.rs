@@ -40,6 +40,14 @@ fn a43_a_stolen_chip_cannot_quote_a_key_fetch_a_partial_or_join_a_group() {
         |tls: &RaTls| !persist("an answer", || ask_for_keys(tls.client(), replica)).bytes.is_empty();
     assert_eq!([gets_keys(&endorsed), gets_keys(&thief)], [true, false]);
 
+    group.gateway.hold(Held::Releases);
+    operator.end_first_hour();
+    group.gateway.draft();
+    let partial =
+        |tls: &RaTls| persist("an answer", || ask_for_partial(tls.client(), replica, genuine.public)).bytes;
+    find("the partial to be given to an endorsed chip", || partial(&endorsed).pop());
+    assert!(partial(&thief).is_empty());
+
     // He puts it in one of the group's machines, which runs the genuine build.
     let (mole, own_chip) = (&group.replicas[2], group.replicas[2].chip().chip);
     mole.process.kill();
@@ -55,13 +63,6 @@ fn a43_a_stolen_chip_cannot_quote_a_key_fetch_a_partial_or_join_a_group() {
     mole.process.kill();
     mole.set_chip(own_chip);
     group.start();
-    group.holds(1);
-
-    group.gateway.hold(Held::Releases);
-    operator.end_first_hour();
-    group.gateway.draft();
-    let partial =
-        |tls: &RaTls| persist("an answer", || ask_for_partial(tls.client(), replica, genuine.public)).bytes;
-    find("the partial to be given to an endorsed chip", || partial(&endorsed).pop());
-    assert!(partial(&thief).is_empty());
+    group.gateway.hold(Held::Nothing);
+    assert_eq!(jobs::uploads(&operator.census().unwrap()), jobs::once_each([1]));
 }

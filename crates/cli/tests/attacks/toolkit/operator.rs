@@ -150,9 +150,9 @@ impl Operator {
 
     /// A copy of the genuine binary in which one letter of a message is changed.
     pub fn altered_binary(&self) -> (PathBuf, Build) {
-        let (mut binary, message) = (fs::read(genuine_binary()).unwrap(), b"a batch holds at most");
+        let (mut binary, message) = (fs::read(genuine_binary()).unwrap(), b"no such upload key");
         let at = binary.windows(message.len()).position(|bytes| bytes == message).unwrap();
-        binary[at] = b'A';
+        binary[at] = b'N';
         let path = self.folder.path().join("altered");
         fs::write(&path, &binary).unwrap();
         (path, Build { measurement: Hash::of(&binary), commit: "altered".into(), compilers: Vec::new() })
