@@ -15,6 +15,9 @@ A checkpoint that holds the nonce is newer than the start, and applying it erase
 We had expected to need a nonce for each process as well. It is not needed: a process reads its state only once a running leader has admitted its new Raft id and it has caught up, and that leader's
 generation has a nonce of its own. So restarting one replica still needs no ledger.
 
+That argument rested on Raft's being inside the enclave. When [it moved out](an-enclave-without-io.md), each process did get a nonce of its own, and the secrets moved to a keyring.
+A replica that restarts alone now has its fresh time from a running peer.
+
 ## What it cost
 A group that cold-starts while the ledger is down used to answer `closed` for slots that it knew to be closed. A receipt needs the upload to be opened, so it now says "retry".
 The attack test A10 expected the old answer under a stale ledger. It now demands that nothing is opened there, and that the answer under the true ledger is `closed`.

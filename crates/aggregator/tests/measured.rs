@@ -2,12 +2,11 @@
 
 use std::{collections::BTreeSet, fs, path::Path, process::Command};
 
-const MEASURED: &str = "aggregator attest constant-time counting id-table ledger-client privacy protocol replica tlog transport x25519-batch";
+const MEASURED: &str = "aggregator attest constant-time counting id-table privacy protocol tlog x25519-batch";
 
 /// The libraries that a measured crate may name.
-const LIBRARIES: &str = "aws-lc-rs axum base64 bytes chacha20 futures-util hashbrown hex hmac http http-body-util \
-    hyper hyper-util ml-kem openraft parking_lot postcard rustix rustls serde serde_json sha2 shake thiserror tokio \
-    tokio-rustls tracing zeroize";
+const LIBRARIES: &str = "aws-lc-rs base64 bytes chacha20 hashbrown hex hmac ml-kem parking_lot postcard rustix rustls \
+    serde sha2 shake thiserror zeroize";
 
 /// Where `unsafe` is allowed: starting a process, the issuer's calls to AWS-LC, the processor's vector instructions,
 /// the assembly that hides masks from the optimiser and marks secrets for the taint check,
