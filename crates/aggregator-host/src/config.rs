@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, path::PathBuf};
 
+use host::Seed;
 use protocol::{Endorsement, GroupId};
 use replica::Machine;
 use serde::{Deserialize, Serialize};
@@ -34,6 +35,8 @@ pub struct HostConfig {
     pub groups: BTreeMap<GroupId, Vec<String>>,
     /// The aggregators' token, for calling the ledger.
     pub token: RoleToken,
+    /// The secret by which the hosts of all the deployment's aggregators know each other. It protects no phone's counts.
+    pub peer_seed: Seed,
     /// Who may call `listen_host`.
     pub callers: Callers,
     /// How much log is written between checkpoints.

@@ -63,7 +63,7 @@ pub(crate) struct Node {
 
 /// Runs one replica, for the enclave at the other end of `socket`, until SIGTERM or SIGINT. `trust` is the enclave's own.
 pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow::Result<()> {
-    let (stop, trust, pass) = (host::shutdown_signal(), Arc::new(trust), Pass::of(&config.token));
+    let (stop, trust, pass) = (host::shutdown_signal(), Arc::new(trust), Pass::of(&config.peer_seed));
     let (from_fronts, from_groups) =
         (listen(&config.listen_host).await?, listen(&config.listen_partials).await?);
     let from_peers = listen(&config.listen_peers).await?;
@@ -128,8 +128,7 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
 
 /// All but what only the enclave can say.
 fn replica_config(config: &HostConfig, trust: &Trust) -> replica::Config {
-    let seed = Hash::of_parts(&[b"tally aggregator hosts v1\n", config.token.reveal().as_bytes()]);
-    let (tls_client, tls_server) = host::pinned_tls(&seed.0);
+    let (tls_client, tls_server) = host::pinned_tls(config.peer_seed.bytes());
     replica::Config {
         deployment: trust.deployment.clone(),
         group: format!("group {}", config.group),

@@ -10,6 +10,7 @@ use aggregator::{
     api::{Ask, PartialId},
 };
 use bytes::Bytes;
+use host::Seed;
 use protocol::{Hash, decode, encode};
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -18,7 +19,7 @@ use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
 };
-use transport::{ACCEPT_PAUSE, Party, RoleToken};
+use transport::ACCEPT_PAUSE;
 
 use crate::{
     enclave::{Call, Step, out_of_turn},
@@ -55,9 +56,9 @@ pub struct Pass(Hash);
 pub struct Peer(TcpStream);
 
 impl Pass {
-    /// The pass that goes with the aggregators' token.
-    pub fn of(token: &RoleToken) -> Self {
-        Self(Hash::of(token.shown_to(Party::Aggregator).reveal().as_bytes()))
+    /// The pass that goes with the hosts' shared secret.
+    pub fn of(peer_seed: &Seed) -> Self {
+        Self(Hash::of_parts(&[b"tally aggregator hosts' pass v1\n", peer_seed.bytes()]))
     }
 }
 

@@ -106,6 +106,23 @@ impl<'a> Editing<'a> {
         host::replace_file(self.deployment.path().join(TOPOLOGY), text.as_bytes())
     }
 
+    /// The secret that the hosts of all aggregators share, from the folder of one that has it already.
+    fn peer_seed(&self) -> Result<host::Seed> {
+        let of_machine = |node: &Node| -> Result<host::Seed> {
+            let folder = self.deployment.machine(&node.machine);
+            let path =
+                folder.path().join(crate::read_toml::<chip::Config>(&folder.config(Role::Aggregator))?.host);
+            Ok(serde_json::from_slice::<aggregator_host::HostConfig>(&fs::read(path)?)?.peer_seed)
+        };
+        let nodes = self.topology.nodes();
+        let found =
+            nodes.iter().filter(|node| node.role == Role::Aggregator).find_map(|node| of_machine(node).ok());
+        anyhow::Context::context(
+            found,
+            "no aggregator's folder is here; put one back under machines/, and try again",
+        )
+    }
+
     fn write_folder(&self, machine: &Machine, binary: &[u8], chip: EndorsedChip) -> Result<()> {
         let (deployment, nodes) = (self.deployment, self.topology.nodes());
         let (folder, node) = (deployment.machine(&machine.name), &machine.nodes()[0]);
@@ -126,6 +143,7 @@ impl<'a> Editing<'a> {
             listen_host: listen(Service::Main),
             listen_peers: listen(Service::Peers),
             listen_partials: listen(Service::Partials),
+            peer_seed: self.peer_seed()?,
             ledger: ledger.map(|node| node.address(Service::Main)).collect(),
             groups: addresses(&self.topology).into_iter().map(|(id, at)| (id, at.partials)).collect(),
             token: operator.for_role(Party::Aggregator),

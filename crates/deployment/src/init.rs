@@ -108,6 +108,7 @@ struct Secrets {
     vendor: Vendor,
     log: Seed,
     ledger_peers: Seed,
+    aggregator_peers: Seed,
     /// Behind the credentials that the issuer takes, if there is one.
     accounts: Option<Seed>,
     gateway: Option<Seed>,
@@ -164,6 +165,7 @@ impl Secrets {
             vendor,
             log,
             ledger_peers: Seed::generate(),
+            aggregator_peers: Seed::generate(),
             accounts: topology.machines.iter().any(|machine| machine.issuer.is_some()).then(Seed::generate),
             gateway: topology.gateway.then(Seed::generate),
             witnesses,
@@ -276,6 +278,7 @@ impl<'a> Writer<'a, '_> {
             ledger: self.ledger_replicas(node),
             groups: self.groups(node, Service::Partials),
             token: self.secrets.operator.for_role(Party::Aggregator),
+            peer_seed: self.secrets.aggregator_peers.clone(),
             callers: self.secrets.operator.callers_of(Party::Aggregator),
             checkpoint_every_bytes: self.options.checkpoint_every_bytes,
             outage_after_ms: self.options.outage_after_ms,

@@ -83,8 +83,11 @@ fn configure(
             Role::Aggregator => {
                 let path = folder.path().join(read_toml::<chip::Config>(&path)?.host);
                 let (token, callers) = of(Party::Aggregator);
-                let host =
-                    aggregator::HostConfig { token, callers, ..serde_json::from_slice(&fs::read(&path)?)? };
+                let host = aggregator_host::HostConfig {
+                    token,
+                    callers,
+                    ..serde_json::from_slice(&fs::read(&path)?)?
+                };
                 replace_file(&path, &serde_json::to_vec_pretty(&host)?)?;
             }
         }

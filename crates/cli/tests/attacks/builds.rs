@@ -253,7 +253,7 @@ pub struct Message {
 
 /// Fails if the replica's host will not ask its enclave. If the enclave refuses, the message has no bytes.
 fn ask(tls: Arc<ClientConfig>, of: &Replica, wanted: Wanted) -> io::Result<Message> {
-    let (address, pass) = (of.address(Service::Partials), Pass::of(&of.host().token));
+    let (address, pass) = (of.address(Service::Partials), Pass::of(&of.host().peer_seed));
     let socket = wait(async { Peer::dial(&address, pass, wanted).await?.into_stream().into_std() })?;
     socket.set_nonblocking(false)?;
     let mut stream =

@@ -23,13 +23,6 @@ fn a43_a_stolen_chip_cannot_quote_a_key_fetch_a_partial_or_join_a_group() {
     group.save(&upload);
     let (genuine, measurement) = (operator.key().terms, operator.build.measurement);
 
-    // He makes a key whose secret he knows, and the chip says that the genuine build holds it.
-    let secret = UploadSecret::new(Seed::generate().bytes());
-    let terms = KeyTerms { public: secret.public(), ml_kem: secret.ml_kem(), ..genuine.clone() };
-    let quote = stolen.quote(Identity { measurement, trust: operator.trust.digest() }, &terms.digest());
-    operator.append(&[Entry::Chip(stolen.certificate().clone())]);
-    assert_eq!(offer_key(&operator, Key::new(terms, quote), DAY.slots()), Err("unendorsed"));
-
     // He poses as the genuine build, and shows the endorsements of one of the group's own chips.
     let replica = &group.replicas[0];
     let hardware = stolen.pretend(measurement, &encode(&operator.trust)).unwrap();
@@ -51,7 +44,7 @@ fn a43_a_stolen_chip_cannot_quote_a_key_fetch_a_partial_or_join_a_group() {
     // He puts it in one of the group's machines, which runs the genuine build.
     let (mole, own_chip) = (&group.replicas[2], group.replicas[2].chip().chip);
     mole.process.kill();
-    mole.set_chip(stolen);
+    mole.set_chip(stolen.clone());
     mole.process.start().unwrap();
     mole.wait_for("it to be refused", |_| mole.output().contains("cannot get its group's keys"));
     assert!(mole.output().contains("no peer will give this replica its keys"));
@@ -65,4 +58,11 @@ fn a43_a_stolen_chip_cannot_quote_a_key_fetch_a_partial_or_join_a_group() {
     group.start();
     group.gateway.hold(Held::Nothing);
     assert_eq!(jobs::uploads(&operator.census().unwrap()), jobs::once_each([1]));
+
+    // He makes a key whose secret he knows, and the chip says that the genuine build holds it.
+    let secret = UploadSecret::new(Seed::generate().bytes());
+    let terms = KeyTerms { public: secret.public(), ml_kem: secret.ml_kem(), ..genuine.clone() };
+    let quote = stolen.quote(Identity { measurement, trust: operator.trust.digest() }, &terms.digest());
+    operator.append(&[Entry::Chip(stolen.certificate().clone())]);
+    assert_eq!(offer_key(&operator, Key::new(terms, quote), DAY.slots()), Err("unendorsed"));
 }

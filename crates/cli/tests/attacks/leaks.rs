@@ -13,7 +13,7 @@ const PHONES_PER_GROUP: u64 = 120;
 const PHONES: u64 = 2 * PHONES_PER_GROUP;
 /// The outline, the ledger's entries, each of two jobs' counts, and the day's ids with their one chunk.
 const PARTS: usize = 6;
-/// Only a batch or a large draft makes a longer record.
+/// Once the keys are logged, only a batch or a large draft makes a longer record.
 const LARGE_RECORD_BYTES: usize = 4096;
 /// A record names Raft ids, which are random and take 9 or 10 bytes each, and indexes, which depend on timing.
 const RECORD_SLACK_BYTES: usize = 16;
@@ -99,7 +99,7 @@ fn run(k: u64, is_one_garbled: bool, sites: impl Fn(u64) -> Vec<u64>) -> Run {
     let shape = Shape { groups: 2, ..Shape::default() };
     let operator = Setup { shape, jobs: vec![job.clone(), dense()], tapped: true }.start();
     let (groups, mut upload_sizes, mut statuses) = (&operator.groups, BTreeSet::new(), Vec::new());
-    let mut pages = Vec::new();
+    let (mut pages, mut record_sizes) = (Vec::new(), Vec::new());
     for (number, group) in (0..).zip(groups) {
         let first = u64::from(number) * PHONES_PER_GROUP;
         let mut batch = operator.uploads_to(number, (first..first + PHONES_PER_GROUP).map(&sites));
@@ -109,6 +109,7 @@ fn run(k: u64, is_one_garbled: bool, sites: impl Fn(u64) -> Vec<u64>) -> Run {
         upload_sizes.extend(batch.iter().map(|upload| upload.len()));
         group.save(&batch);
         group.holds(batch.len());
+        record_sizes.push(last_large_record(group));
         statuses.push(status(group));
         pages.push(metrics(group));
         group.gateway.hold(Held::Releases);
@@ -120,7 +121,7 @@ fn run(k: u64, is_one_garbled: bool, sites: impl Fn(u64) -> Vec<u64>) -> Run {
     statuses.extend(groups.iter().map(status));
     pages.extend(groups.iter().map(metrics));
 
-    let record_sizes = groups.iter().flat_map(large_records).collect();
+    record_sizes.extend(groups.iter().map(last_large_record));
     let partials = operator.wiretap.turns().into_iter();
     let partials = partials.filter(|turn| turn.to == (Role::Aggregator, Service::Partials) && turn.is_answer);
     let seen = Seen {
@@ -166,7 +167,7 @@ fn status(group: &Group) -> Value {
 }
 
 /// The least over the replicas, since one that lags writes several commands as one record.
-fn large_records(group: &Group) -> [usize; 2] {
+fn last_large_record(group: &Group) -> usize {
     let applied = |status: &Value| status["replica"]["applied"].as_u64();
     let furthest =
         group.replicas.iter().map(|replica| applied(&replica.wait_for("its status", |_| true))).max();
@@ -174,10 +175,9 @@ fn large_records(group: &Group) -> [usize; 2] {
         replica.wait_for("it to catch up", |status| Some(applied(status)) >= furthest);
         let segments = replica.disk().into_iter().filter(|(path, _)| files::is_segment(path));
         let sizes = segments.flat_map(|(_, bytes)| files::records(&bytes)).map(|(_, size)| size);
-        let large: Vec<_> = sizes.filter(|size| *size > LARGE_RECORD_BYTES).collect();
-        [large[0], large[large.len() - 1]]
+        sizes.filter(|size| *size > LARGE_RECORD_BYTES).last().unwrap()
     };
-    group.replicas.iter().map(of_replica).reduce(|a, b| [a[0].min(b[0]), a[1].min(b[1])]).unwrap()
+    group.replicas.iter().map(of_replica).min().unwrap()
 }
 
 fn checkpoint(group: &Group) -> Vec<usize> {
