@@ -1,172 +1,167 @@
-//! The fuzzer's way in to the aggregator's private state. It is compiled as a module of that crate, and only
-//! under `--cfg fuzzing`.
+//! The fuzzer's way in to the enclave's private state. It is compiled as a module of that crate, and only under `--cfg fuzzing`.
 
 #![allow(missing_docs)]
 
-use std::sync::Arc;
+use std::{cell::RefCell, sync::Arc};
 
-use attest::Quote;
+use attest::{Hardware, Quote};
 use bytes::Bytes;
 use counting::{Block, Table, copy_cells};
 use protocol::{
-    AttestedRelease, Catalog, CheckedJob, Entry, GroupId, Hash, Header, Layout, PublicKey, Release,
-    ReleaseEntry, Scheduled, Slot, Slots, Trust, Verdict, Watermark, decode, encode,
-    service::{KeyRequest, Outcome, Reminder},
+    AttestedRelease, Catalog, CheckedJob, Day, GroupId, Hash, Header, KeyTerms, Layout, PublicKey, Release,
+    Scheduled, Slot, Slots, UploadSecret, Verdict, decode, service::Outcome,
 };
-use replica::StateMachine;
+use zeroize::Zeroizing;
 
-use super::{Chunk, Command, Context, Due, PartialName, Records, State};
+use super::UploadKey;
 use crate::{
+    Enclave, Host, Request,
+    api::{Ask, PartName, PartialId, Refusal, SealingKeyId, Setup},
     draft::{Draft, Drawn, reveal},
-    intake,
-    scratch::ScratchFile,
+    scratch::SealedScratch,
+    seal::{Secret, parse},
+    snapshot::Part,
+    state::{Chunk, Records, State},
 };
 
-const GROUP: GroupId = GroupId(0);
-const PIECE_BYTES: usize = 128;
-
-/// One group's state, and what its leader would do next.
-pub struct Group {
-    state: State,
-    trust: Hash,
+/// A whole enclave, with one state and one upload key.
+pub struct Opener {
+    enclave: Enclave,
+    key: PublicKey,
+    sealing_key: SealingKeyId,
 }
 
-/// A command for the Raft log.
-pub struct Order(Command);
+/// One state, with no enclave around it, so that a run depends on nothing but its input.
+pub struct Counter(State);
 
-/// A release that was due: its numbers, and the commands that store them.
-pub struct Drafted {
-    pub job: Arc<CheckedJob>,
-    pub keys: Vec<PublicKey>,
-    pub release: Release,
-    pub pieces: Vec<Order>,
+/// A snapshot: its mutable parts in the clear, and its chunks of ids as they are sealed.
+#[derive(Clone)]
+pub struct Saved {
+    pub parts: Vec<Vec<u8>>,
+    pub chunks: Vec<(Hash, Bytes)>,
 }
 
-impl Order {
-    pub fn mint(secret: [u8; 32], slots: Slots, build: Hash) -> Self {
-        let request = KeyRequest { slots, readers: [build].into() };
-        Self(Command::Mint { group: GROUP, request, secret: secret.into() })
-    }
+/// A host that is never asked anything.
+struct Absent;
 
-    /// `bytes` are ids and records, by turns.
-    pub fn count(header: Header, bytes: Vec<u8>) -> Self {
-        Self(Command::Count(vec![Records { header, bytes: bytes.into() }]))
-    }
-
-    pub fn hear_front(front: u8, shown: Watermark) -> Self {
-        Self(Command::HearFront(Reminder { front: [front; 8], watermarks: vec![shown], serves_phones: true }))
-    }
-
-    pub fn service(running: bool) -> Self {
-        Self(if running { Command::ResumeService } else { Command::InterruptService })
-    }
-
-    pub fn close_before(before: Slot) -> Self {
-        Self(Command::Close { before, mark: Hash::default() })
-    }
-
-    pub fn give_up() -> Self {
-        Self(Command::GiveUpDoubtfulSlots)
+impl Host for Absent {
+    fn ask_encoded(&mut self, _: Ask) -> Result<Bytes, Refusal> {
+        unreachable!("nothing here needs the host")
     }
 }
 
-impl Group {
-    pub fn new(catalog: Catalog) -> Self {
-        let (trust, empty) =
-            (catalog.trust().digest(), State::new(&Context { trust: catalog.trust().clone(), group: GROUP }));
-        Self { state: State { catalog, ..empty }, trust }
-    }
-
-    pub fn restore(trust: Arc<Trust>, parts: Vec<Bytes>) -> Option<Self> {
-        let parts = parts.into_iter().map(|bytes| (String::new(), bytes)).collect();
-        Some(Self {
-            state: State::restore(&Context { trust: trust.clone(), group: GROUP }, parts).ok()?,
-            trust: trust.digest(),
-        })
-    }
-
-    pub fn checkpoint(&self) -> Vec<Bytes> {
-        self.state.checkpoint().into_iter().map(|part| (part.bytes)()).collect()
-    }
-
-    pub fn cold_started(&mut self, number: u64, may_have_lost: bool) {
-        let generation = replica::Generation { number, tag: number };
-        self.state.cold_started(generation, may_have_lost.then_some(replica::Loss::Anything));
-    }
-
-    pub fn apply(&mut self, order: &Order) -> Vec<Vec<Verdict>> {
-        self.state.apply(order.0.clone()).verdicts
+impl Opener {
+    /// It has read `catalog`, has a fresh time, and holds the key with these `terms` and this `seed`.
+    pub fn new(hardware: Hardware, catalog: Catalog, terms: KeyTerms, seed: [u8; 32]) -> Self {
+        let setup = Setup { group: GroupId(0), keyring: None, chip_endorsements: Vec::new() };
+        let (enclave, _) = Enclave::start(hardware, setup).unwrap();
+        enclave.answer(Request::NewState(0), &mut Absent).unwrap();
+        enclave.change(0, |state| state.catalog = catalog).unwrap();
+        let (key, secret) = (terms.public, UploadSecret::new(&seed));
+        enclave.keyring().upload_keys.insert(key, Arc::new(UploadKey { terms, seed: seed.into(), secret }));
+        enclave.keyring().note_time(0, true);
+        let sealing_key = enclave.keyring().generate_sealing_key(Day(0));
+        Self { enclave, key, sealing_key }
     }
 
     /// Opens, counts and answers a batch.
-    pub fn take(&mut self, batch: &[Bytes]) -> Vec<Outcome> {
-        let (records, opened) =
-            intake::open(batch, &self.trust, |header| Ok(self.state.recipient(header))).unwrap();
-        opened.answer(self.state.apply(Command::Count(records)).verdicts)
+    pub fn take(&self, batch: &[Bytes]) -> Vec<Outcome> {
+        let mut opened = self.enclave.open(0, &[self.key].into(), self.sealing_key, batch).unwrap();
+        let count = |command| Some(self.enclave.count(0, command).unwrap().verdicts);
+        let verdicts = opened.commands.iter().map(count).collect();
+        for (place, receipt) in self.enclave.write_receipts(&opened.receipt_keys, verdicts).unwrap() {
+            opened.outcomes[place] = Outcome::Receipt(receipt);
+        }
+        opened.outcomes
     }
 
-    pub fn open_ids(&self) -> usize {
-        self.state.open_ids()
+    pub fn remembered_ids(&self) -> usize {
+        self.enclave.read(0, |state| state.ids.len()).unwrap()
+    }
+}
+
+impl Counter {
+    pub fn new(catalog: Catalog) -> Self {
+        let mut state = State::new(catalog.trust().clone());
+        state.catalog = catalog;
+        Self(state)
     }
 
-    /// The size of a record under `header`, if the group would open it.
-    pub fn record_bytes(&self, header: &Header) -> Option<usize> {
-        self.state.recipient(header).ok().map(|recipient| recipient.offer.layout().bytes())
+    pub fn catalog(&self) -> &Catalog {
+        &self.0.catalog
     }
 
-    /// All that is new in `ledger`, as if it had been witnessed.
-    pub fn follow(&self, ledger: &Catalog) -> Order {
-        let from = self.state.catalog.position().size();
-        let advance = (from, ledger.position().time(), &ledger.entries()[from as usize..]);
-        Order(Command::Follow(decode(&encode(&advance)).unwrap()))
+    /// Takes in the entries that are new, under a witnessed checkpoint.
+    pub fn follow(&mut self, checkpoint: String, entries: &[Bytes]) {
+        let new = entries[self.0.catalog.position().size() as usize..].to_vec();
+        self.0.follow(protocol::LogUpdate { checkpoint, size: entries.len() as u64, entries: new }).unwrap();
     }
 
-    pub fn close(&self, mark: Hash) -> Order {
-        Order(Command::Close { before: Slot::first_not_due(self.state.catalog.position().time()), mark })
+    /// `bytes` are ids and records, by turns, for a key that `reader` may read.
+    pub fn count(&mut self, header: Header, reader: Hash, bytes: Vec<u8>) -> Vec<Verdict> {
+        let storage_secret = Secret::from(Hash::from(header.key).0);
+        let records = Records { header, readers: [reader].into(), storage_secret, bytes: bytes.into() };
+        self.0.count(records, &mut Vec::new()).unwrap()
     }
 
-    pub fn unlogged_closes(&self) -> Vec<Entry> {
-        self.state.unlogged_closes(GROUP).into_iter().map(Entry::Close).collect()
+    pub fn close(&mut self, slots: Vec<(PublicKey, Slot)>, forget_before: Option<Day>) {
+        self.0.close(slots, forget_before);
     }
 
-    pub fn unlogged_watermark(&self) -> Vec<Entry> {
-        self.state.watermark_to_log().into_iter().map(Entry::Watermark).collect()
-    }
-
-    pub fn unlogged_releases(&self) -> Vec<Entry> {
-        self.state.unlogged_releases().map(Entry::Release).collect()
-    }
-
-    pub fn drafts(&self, quote: &Quote) -> Vec<Drafted> {
-        let draft = |Due { job, slots, keys }| {
-            let mut partials = Vec::new();
-            for key in &keys {
-                let name = PartialName { key: key.public, job: job.id(), slots };
-                let partial = self.state.partial(&name, &key.build()).ok()?;
-                if job.is_small() {
-                    partials.push(partial.to_bytes());
-                } else {
-                    let listed: Vec<Chunk> = decode(&partial.to_bytes()).unwrap();
-                    partials.extend(
-                        listed.iter().map(|it| partial.chunk(&it.name).unwrap().in_memory().unwrap()),
-                    );
+    pub fn save(&self) -> Saved {
+        let mut saved = Saved { parts: Vec::new(), chunks: Vec::new() };
+        for part in self.0.capture() {
+            match part {
+                Part::Mutable(encode) => saved.parts.push(encode().to_vec()),
+                Part::Chunk(PartName::Ids(name), chunk) => {
+                    saved.chunks.extend(chunk.seal().map(|it| (name, it)))
                 }
+                Part::Chunk(..) => {}
             }
-            let draft = draft_of(&job, &job.scheduled(slots).unwrap(), &partials, quote).unwrap();
-            let pieces = draft.pieces(PIECE_BYTES).map(|piece| Order(Command::Draft(piece))).collect();
-            let whole: Vec<_> = draft.pieces(PIECE_BYTES).map(|piece| piece.bytes).collect();
-            let AttestedRelease { release, .. } = decode(&reveal(&job, &draft.entry, &whole)).unwrap();
-            Some(Drafted { job, keys: keys.iter().map(|key| key.public).collect(), release, pieces })
-        };
-        self.state.releases_due(GROUP).into_iter().filter_map(draft).collect()
+        }
+        saved
     }
 
-    /// The numbers that may leave, each with the command that says that they have.
-    pub fn charged(&self) -> Vec<(ReleaseEntry, Bytes, Order)> {
-        let with_entry = self.state.charged_releases().into_iter().map(|charged| (*charged.entry(), charged));
-        with_entry
-            .map(|(entry, charged)| (entry, charged.numbers(), Order(Command::Published(entry))))
-            .collect()
+    /// The sealed chunks of cells that are still in memory, by name.
+    pub fn chunks_of_cells(&self) -> Vec<(Hash, Bytes)> {
+        let sealed = |part| match part {
+            Part::Chunk(PartName::Cells(name), chunk) => Some((name, chunk.seal()?)),
+            _ => None,
+        };
+        self.0.capture().into_iter().filter_map(sealed).collect()
+    }
+
+    pub fn restore(catalog: Catalog, saved: &Saved) -> Option<Self> {
+        let (Self(mut state), mut parts) = (Self::new(catalog), saved.parts.iter());
+        state
+            .restore(&mut || parts.next().cloned().map(Zeroizing::new).ok_or(Refusal::because("no more")))
+            .ok()?;
+        saved.chunks.iter().try_for_each(|(name, sealed)| state.ids.index(*name, sealed)).ok()?;
+        Some(Self(state))
+    }
+
+    /// The release of what `keys` counted, if each gives `reader` its partial. `chunk` finds a sealed chunk of cells.
+    pub fn release(
+        &self,
+        (job, slots): (&CheckedJob, Slots),
+        keys: &[PublicKey],
+        reader: Hash,
+        chunk: impl Fn(Hash) -> Bytes,
+        quote: &Quote,
+    ) -> Option<Release> {
+        let mut partials = Vec::new();
+        for key in keys {
+            let partial =
+                self.0.partial(PartialId { key: *key, job: job.id(), slots }, reader).ok()?.to_bytes();
+            if job.is_small() {
+                partials.push(partial.to_vec().into());
+            } else {
+                let listed: Vec<Chunk> = parse(&partial).unwrap();
+                partials.extend(listed.iter().map(|it| it.open(&chunk(it.name)).unwrap().to_vec().into()));
+            }
+        }
+        let draft = draft_of(job, &job.scheduled(slots).unwrap(), &partials, quote).unwrap();
+        Some(decode::<AttestedRelease>(&reveal(job, &draft.entry, draft.contents)).unwrap().release)
     }
 }
 
@@ -186,19 +181,19 @@ pub fn partial_of(layout: &Layout, section: usize, record: &[u8]) -> Bytes {
 /// What the host would see of a draft of the job's first release, unless the partials are refused.
 pub fn draft_size(job: &CheckedJob, partials: &[Bytes], quote: &Quote) -> Option<usize> {
     draft_of(job, &job.schedule()[0], partials, quote)
-        .map(|draft| draft.pieces(usize::MAX).map(|piece| piece.bytes.len()).sum())
+        .map(|draft| draft.contents.0.len() + draft.contents.1.len())
 }
 
 fn draft_of(job: &CheckedJob, release: &Scheduled<'_>, partials: &[Bytes], quote: &Quote) -> Option<Draft> {
-    draw(job, release, partials)?.attest(&[], |_| Ok::<_, ()>(quote.clone())).ok()
-}
-
-fn draw(job: &CheckedJob, release: &Scheduled<'_>, partials: &[Bytes]) -> Option<Drawn> {
-    if job.is_small() {
-        return Drawn::of_tables(job, release, partials).ok();
-    }
-    // With memory for all the cells, it never touches the disk.
-    let mut scratch = ScratchFile::new(Default::default(), usize::MAX, Default::default());
-    let bytes = partials.iter().map(|partial| partial.len() as u64).sum();
-    Drawn::of_cells(job, release, bytes, partials.iter().cloned(), &mut scratch).ok()
+    let partials: Vec<_> = partials.iter().map(|partial| Zeroizing::new(partial.to_vec())).collect();
+    let drawn = if job.is_small() {
+        Drawn::of_tables(job, release, &partials).ok()?
+    } else {
+        // With memory for all the cells, it never stores a tile.
+        let (mut host, bytes) = (Absent, partials.iter().map(|partial| partial.len() as u64).sum());
+        let host = RefCell::new(&mut host as &mut dyn Host);
+        let mut scratch = SealedScratch::new(&host, usize::MAX);
+        Drawn::of_cells(job, release, bytes, partials.into_iter().map(Ok), &mut scratch).ok()?
+    };
+    drawn.attest(&[], |_| Ok::<_, ()>(quote.clone())).ok()
 }

@@ -77,7 +77,7 @@ impl SealedCheckpoint {
         let part = |bytes: &'static [u8]| Part {
             role: String::new(),
             frozen: false,
-            bytes: Box::new(|| bytes.into()),
+            bytes: Box::new(|| Ok(bytes.into())),
         };
         Shelf::open(folder.clone()).unwrap().write(Progress::default(), PARTS.map(part).into()).unwrap();
         let paths = fs::read_dir(folder.checkpoint()).unwrap().map(|file| file.unwrap().path());

@@ -2,15 +2,14 @@
 
 use std::{path::Path, sync::LazyLock};
 
-use aggregator::fuzzing::{Group, Order};
+use aggregator::fuzzing::{Counter, Saved};
 use bytes::Bytes;
-use protocol::{Entry, decode, encode};
 use replica::fuzzing::{SealedCheckpoint, SealedSegment};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    operator::{OPERATOR, TRUST},
-    script, uploads, write_script,
+    operator::{BUILD, OPERATOR},
+    script, write_script,
 };
 
 const MAX_DAMAGES: usize = 8;
@@ -96,32 +95,25 @@ fn damaged(file: &[u8], damages: &[u8]) -> Vec<u8> {
     file
 }
 
-/// The parts of an aggregator's checkpoint, less the ledger's entries. What restores can be written out again.
+/// The parts of an enclave's snapshot, as they are once unsealed. What restores can be written out again.
 pub fn restore(input: &[u8]) -> bool {
-    // Tables need only their jobs, and a key's quote would cost more to check than all the rest.
-    static JOBS: LazyLock<Bytes> = LazyLock::new(|| {
-        let is_job = |entry: &&Bytes| matches!(decode(entry), Ok(Entry::Job(_)));
-        encode(&OPERATOR.catalog.entries().iter().filter(is_job).collect::<Vec<_>>()).into()
-    });
-    let mut parts: Vec<_> = input.split(|byte| *byte == *PART_END).map(Bytes::copy_from_slice).collect();
-    parts.insert(1, JOBS.clone());
-    Group::restore(TRUST.clone(), parts).map(|group| group.checkpoint()).is_some()
+    let parts = input.split(|byte| *byte == *PART_END).map(<[u8]>::to_vec).collect();
+    let restored = Counter::restore(OPERATOR.catalog.clone(), &Saved { parts, chunks: Vec::new() });
+    restored.map(|state| state.save()).is_some()
 }
 
 pub fn restore_seeds() -> Vec<Vec<u8>> {
     vec![RESTORE_SEED.join(&*PART_END)]
 }
 
-static RESTORE_SEED: LazyLock<Vec<Bytes>> = LazyLock::new(|| {
-    let mut group = uploads::group();
-    group.apply(&Order::count(OPERATOR.header(), [0x55; 64].into()));
-    // Records that wait to be counted would need their offer.
-    group.apply(&Order::close_before(OPERATOR.header().slot.plus(1)));
-    let mut parts = group.checkpoint();
-    parts.remove(1);
-    parts
+static RESTORE_SEED: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
+    let (mut state, header) = (Counter::new(OPERATOR.catalog.clone()), OPERATOR.header());
+    let record_bytes = OPERATOR.catalog.offer(&header.offer).unwrap().layout().bytes();
+    state.count(header, BUILD, vec![0x55; 16 + record_bytes]);
+    state.close(vec![(header.key, header.slot)], None);
+    state.save().parts
 });
 
 /// A byte that the seed lacks. With lengths in its place, no number in a part could grow by a byte.
 static PART_END: LazyLock<u8> =
-    LazyLock::new(|| (0x60..).find(|byte| !RESTORE_SEED.concat().contains(byte)).unwrap());
+    LazyLock::new(|| (0..=u8::MAX).rev().find(|byte| !RESTORE_SEED.concat().contains(byte)).unwrap());

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use aggregator_host::HostConfig;
+use aggregator::api::Setup;
 use attest::{
     Identity, Peers, Quote, RaTls,
     bus::{self, Launch, Request},
@@ -53,13 +53,14 @@ pub fn certificate_seeds() -> Vec<Vec<u8>> {
     vec![[&KEY_AND_QUOTE[..], &encode(&encode(&*ENDORSEMENTS))].concat()]
 }
 
-/// Each message on the chip's socket, and the host's configuration that the first one carries.
+/// Each message on the chip's socket, and the host's first message and requests.
 pub fn chip(input: &[u8]) -> bool {
     match input {
         [0, rest @ ..] => bus::receive::<Launch>(rest).is_ok(),
         [1, rest @ ..] => bus::receive::<Request>(rest).is_ok(),
         [2, rest @ ..] => bus::receive::<Quote>(rest).is_ok(),
-        [_, rest @ ..] => serde_json::from_slice::<HostConfig>(rest).is_ok(),
+        [3, rest @ ..] => postcard::from_bytes::<Setup>(rest).is_ok(),
+        [_, rest @ ..] => postcard::from_bytes::<aggregator::Request>(rest).is_ok(),
         [] => false,
     }
 }
@@ -70,10 +71,13 @@ pub fn chip_seeds() -> Vec<Vec<u8>> {
         bus::send(&mut socket, message).unwrap();
         socket
     }
-    let host = r#"{"group":0,"machine":"a","machines":[{"name":"a","address":"a:1"}],"folder":"f",
-        "listen_host":"a:2","listen_peers":"a:1","listen_partials":"a:3","ledger":["l:1"],"groups":{"0":["a:3"]},
-        "token":"0123456789abcdef","callers":{"front":"00"},"checkpoint_every_bytes":1,"outage_after_ms":1}"#;
-    let launch =
-        Launch { identity: Identity { measurement: BUILD, trust: *DIGEST }, trust: vec![1], host: vec![2] };
-    numbered([sent(&launch), sent(&Request::Quote(BUILD)), sent(&quote(&BUILD)), host.into()])
+    let setup = Setup { group: KEY.terms.group, keyring: None, chip_endorsements: ENDORSEMENTS.clone() };
+    let launch = Launch { identity: Identity { measurement: BUILD, trust: *DIGEST }, trust: vec![1] };
+    numbered([
+        sent(&launch),
+        sent(&Request::Quote(BUILD)),
+        sent(&quote(&BUILD)),
+        encode(&setup),
+        encode(&aggregator::Request::QuoteKey(KEY.terms.public)),
+    ])
 }

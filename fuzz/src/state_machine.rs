@@ -1,19 +1,19 @@
-//! An aggregator group under a hostile operator: any entries, commands late or twice, restarts and rollbacks.
+//! An enclave's state under a hostile host: any entries, commands late or twice, early closes, restarts and rollbacks.
 //!
-//! A draft without noise holds exactly the uploads that were answered `saved`, each once (P1), unless the group
-//! was rolled back. One range never lets out two sets of numbers (P2). A restart changes nothing.
+//! A release without noise holds exactly the uploads that this state's history answered `saved`, each once. A restart
+//! changes nothing.
 
 use std::collections::BTreeMap;
 
-use aggregator::fuzzing::{Drafted, Group, Order};
+use aggregator::fuzzing::{Counter, Saved};
 use bytes::Bytes;
-use protocol::{CheckedJob, Entry, Hash, Header, Slot, Slots, Verdict, Watermark};
+use protocol::{Catalog, CheckedJob, Day, Hash, Header, PublicKey, Release, Slot, Slots, Standing, Verdict};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     entries::cells,
-    operator::{BUILD, Move, OPERATOR, Operator, TODAY, TRUST, secret},
-    pick, script, uploads, write_script,
+    operator::{BUILD, Move, OPERATOR, Operator, QUOTE, TODAY, head, note},
+    pick, script, write_script,
 };
 
 const MAX_STEPS: usize = 40;
@@ -28,154 +28,147 @@ enum Step {
         record: Bytes,
     },
     Operator(Move),
-    Mint {
-        secret: u8,
+    Follow,
+    Close {
+        key: u8,
         slots: Slots,
     },
-    Follow,
-    Close,
-    HearFront(u8, Watermark),
-    Service(bool),
-    LogWatermark,
-    GiveUp,
-    LogCloses,
-    /// Only the first pieces of each draft are committed.
-    Draft {
-        pieces: u8,
-    },
-    LogReleases,
-    Publish,
-    /// An earlier command comes again.
+    Forget(Day),
+    Release,
+    /// An earlier upload comes again.
     Repeat(u8),
     Restart,
     BackUp,
-    RollBack {
-        noticed: bool,
-    },
+    RollBack,
 }
+
+/// The offer and record of each upload that was saved, by its header's key and slot, and its id.
+type Uploads = BTreeMap<(Hash, Slot, u8), (Hash, Vec<u8>)>;
 
 struct Run {
     operator: Operator,
-    group: Group,
-    applied: Vec<Order>,
-    backup: Option<Vec<Bytes>>,
-    rolled_back: bool,
-    /// The offer and record of each upload that was saved, by its header's key and slot, and its id.
-    saved: BTreeMap<(Hash, Slot, u8), (Hash, Vec<u8>)>,
-    published: BTreeMap<(Hash, Slots), Hash>,
-    drafted: bool,
+    state: Counter,
+    sent: Vec<(Header, u8, Vec<u8>)>,
+    saved: Uploads,
+    backup: Option<(Catalog, Saved, Uploads)>,
+    /// Every sealed chunk that the host has been given.
+    disk: BTreeMap<Hash, Bytes>,
+    released: bool,
 }
 
-/// Returns whether the group got as far as a draft.
+/// Returns whether the state got as far as a release.
 pub fn run(input: &[u8]) -> bool {
-    let mut run = Run {
-        operator: OPERATOR.clone(),
-        group: uploads::group(),
-        applied: Vec::new(),
-        backup: None,
-        rolled_back: false,
-        saved: BTreeMap::new(),
-        published: BTreeMap::new(),
-        drafted: false,
-    };
+    let (operator, state) = (OPERATOR.clone(), Counter::new(OPERATOR.catalog.clone()));
+    let (sent, saved, backup, disk, released) = Default::default();
+    let mut run = Run { operator, state, sent, saved, backup, disk, released };
     script(input).take(MAX_STEPS).for_each(|step| run.step(step));
-    run.drafted
+    run.released
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let upload = |id| Step::Upload { offer: 0, key: 0, slot: TODAY.start, id, record: vec![0x55; 16].into() };
     let story = |before: Vec<Step>, after: Vec<Step>| {
-        let due = Step::Operator(Move::Time(26));
-        let close = [due, Step::Follow, Step::Close, upload(3), Step::LogCloses, Step::Follow];
-        let release = [Step::Draft { pieces: 9 }, Step::LogReleases, Step::Follow, Step::Publish];
-        [write_script(&before), write_script(&close), write_script(&release), write_script(&after)].concat()
+        let slots = Slots::starting(TODAY.start, 2);
+        let close = [Step::Close { key: 0, slots }, upload(3), Step::Forget(TODAY.start.day())];
+        let log = [Move::Time(27), Move::Close { key: 0, slots, closing: 0 }].map(Step::Operator);
+        [&before[..], &close, &log, &[Step::Follow, Step::Release], &after].map(write_script).concat()
     };
-    let second_key = vec![
-        Step::Mint { secret: 1, slots: Slots::starting(TODAY.start, 2) },
-        Step::Operator(Move::Key { secret: 1, slots: Slots::starting(TODAY.start, 2) }),
-        Step::Operator(Move::Offer {
-            slots: Slots::starting(TODAY.start, 2),
-            keys: vec![1],
-            jobs: vec![0],
-            models: vec![],
-        }),
-    ];
     vec![
         story(vec![upload(0), upload(1), Step::Repeat(0)], vec![]),
-        story(vec![upload(0), Step::Restart, upload(0)], vec![upload(2)]),
-        story(
-            vec![Step::BackUp, upload(0)],
-            vec![Step::RollBack { noticed: false }, Step::LogWatermark, Step::Follow, Step::GiveUp],
-        ),
-        story(second_key, vec![]),
+        story(vec![upload(0), Step::Restart, upload(0)], vec![Step::Restart, upload(2), Step::Release]),
+        story(vec![upload(1), Step::BackUp, upload(0)], vec![Step::RollBack, Step::Repeat(0), Step::Follow]),
     ]
 }
 
 impl Run {
     fn step(&mut self, step: Step) {
+        let key = |number| pick(&self.operator.logged.keys, number).unwrap().1;
         match step {
-            Step::Upload { offer, key, slot, id, record } => {
-                let logged = &self.operator.logged;
-                let (offer, key) =
-                    (*pick(&logged.offers, offer).unwrap(), pick(&logged.keys, key).unwrap().1);
-                self.upload(Header { offer, key, slot }, id, record.into());
+            Step::Upload { offer, key: number, slot, id, record } => {
+                let offer = *pick(&self.operator.logged.offers, offer).unwrap();
+                self.upload(Header { offer, key: key(number), slot }, id, record.into());
             }
             Step::Operator(Move::Job(job)) if is_slow(&job) => {}
             Step::Operator(step) => _ = self.operator.make(step),
-            Step::Mint { secret: number, slots } if slots.days_touched() == 1 => {
-                self.apply(Order::mint(secret(number), slots, BUILD))
+            Step::Follow => {
+                let (ledger, tree) = (&self.operator.catalog, self.operator.tree());
+                self.state
+                    .follow(note(&head(&tree, tree.size()), ledger.position().time()), ledger.entries());
             }
-            Step::Mint { .. } => {}
-            Step::Follow => self.apply(self.group.follow(&self.operator.catalog)),
-            Step::Close => self.apply(self.group.close(Hash([self.applied.len() as u8; 32]))),
-            Step::HearFront(front, shown) => self.apply(Order::hear_front(front, shown)),
-            Step::Service(running) => self.apply(Order::service(running)),
-            Step::LogWatermark => self.log(self.group.unlogged_watermark()),
-            Step::GiveUp => self.apply(Order::give_up()),
-            Step::LogCloses => self.log(self.group.unlogged_closes()),
-            Step::Draft { pieces } => {
-                for draft in self.group.drafts(&crate::operator::QUOTE) {
-                    self.check(&draft);
-                    draft.pieces.into_iter().take(pieces.into()).for_each(|piece| self.apply(piece));
+            Step::Close { key: number, slots } => {
+                self.state.close(slots.iter().take(48).map(|slot| (key(number), slot)).collect(), None)
+            }
+            Step::Forget(day) => self.state.close(Vec::new(), Some(day)),
+            Step::Release => self.release(),
+            Step::Repeat(number) => {
+                if let Some((header, id, record)) = pick(&self.sent, number).cloned() {
+                    self.upload(header, id, record);
                 }
             }
-            Step::LogReleases => self.log(self.group.unlogged_releases()),
-            Step::Publish => {
-                for (entry, numbers, published) in self.group.charged() {
-                    let first = self.published.entry((entry.job, entry.slots)).or_insert(entry.numbers);
-                    assert_eq!(*first, Hash::of(&numbers));
-                    assert_eq!(self.operator.catalog.jobs()[&entry.job].releases[&entry.slots], entry);
-                    self.apply(published);
-                }
-            }
-            Step::Repeat(number) => drop(pick(&self.applied, number).map(|order| self.group.apply(order))),
             Step::Restart => {
-                let parts = self.group.checkpoint();
-                self.group = Group::restore(TRUST.clone(), parts.clone()).unwrap();
-                assert_eq!(self.group.checkpoint(), parts);
+                let saved = self.snapshot();
+                self.state = Counter::restore(self.state.catalog().clone(), &saved).unwrap();
+                assert_eq!(self.state.save().parts, saved.parts);
             }
-            Step::BackUp => self.backup = Some(self.group.checkpoint()),
-            Step::RollBack { noticed } => {
-                let Some(parts) = self.backup.clone() else { return };
-                (self.group, self.rolled_back) = (Group::restore(TRUST.clone(), parts).unwrap(), true);
-                self.group.cold_started(self.applied.len() as u64, noticed);
+            Step::BackUp => {
+                self.backup = Some((self.state.catalog().clone(), self.snapshot(), self.saved.clone()))
+            }
+            Step::RollBack => {
+                let Some((catalog, snapshot, saved)) = self.backup.clone() else { return };
+                (self.state, self.saved) = (Counter::restore(catalog, &snapshot).unwrap(), saved);
             }
         }
     }
 
+    /// A snapshot with every chunk that the host has ever stored, whether or not this state needs it.
+    fn snapshot(&mut self) -> Saved {
+        let Saved { parts, chunks } = self.state.save();
+        self.disk.extend(chunks.into_iter().chain(self.state.chunks_of_cells()));
+        Saved { parts, chunks: self.disk.clone().into_iter().collect() }
+    }
+
+    /// Only what an enclave would open is counted.
     fn upload(&mut self, header: Header, id: u8, mut record: Vec<u8>) {
-        let Some(size) = self.group.record_bytes(&header) else { return };
-        record.resize(size, 0);
-        let order = Order::count(header, [&[id; 16][..], &record].concat());
-        if self.group.apply(&order) == [[Verdict::Saved]] {
-            self.saved.entry((header.key.into(), header.slot, id)).or_insert((header.offer, record));
-            self.applied.push(order);
+        let Some(offer) = self.state.catalog().offer(&header.offer) else { return };
+        if !offer.slots().contains(header.slot) || !offer.keys().iter().any(|key| key.public == header.key) {
+            return;
+        }
+        record.resize(offer.layout().bytes(), 0);
+        // A real id follows from the whole upload, so no other header or record can have it.
+        let name = Hash::of(&protocol::encode(&(header.offer, header.key, header.slot, id, &record)));
+        if self
+            .saved
+            .get(&(header.key.into(), header.slot, id))
+            .is_some_and(|it| *it != (header.offer, record.clone()))
+        {
+            return;
+        }
+        if self.state.count(header, BUILD, [&name.0[..16], &record].concat()) == [Verdict::Saved] {
+            self.saved.insert((header.key.into(), header.slot, id), (header.offer, record.clone()));
+        }
+        self.sent.push((header, id, record));
+    }
+
+    fn release(&mut self) {
+        self.snapshot();
+        let catalog = self.state.catalog();
+        for logged in catalog.jobs().values() {
+            for release in logged.job.schedule() {
+                let Standing::Ready(keys) = catalog.standing(logged, &release) else { continue };
+                let keys: Vec<_> = keys.iter().map(|key| key.public).collect();
+                let chunk = |name| self.disk[&name].clone();
+                if let Some(release) =
+                    self.state.release((&logged.job, release.slots), &keys, BUILD, chunk, &QUOTE)
+                {
+                    self.released = true;
+                    self.check(&logged.job, &keys, &release);
+                }
+            }
         }
     }
 
-    fn check(&mut self, Drafted { job, keys, release, .. }: &Drafted) {
-        self.drafted = true;
-        if self.rolled_back || job.budget.is_some() {
+    fn check(&self, job: &CheckedJob, keys: &[PublicKey], release: &Release) {
+        if job.budget.is_some() {
             return;
         }
         let mut expected = BTreeMap::<protocol::CohortKey, Vec<i64>>::new();
@@ -192,22 +185,9 @@ impl Run {
                     .for_each(|(sum, n)| *sum += i64::from(*n));
             }
         }
-        expected.retain(|_, sums| sums[0] as u64 >= gate(job, release.slots));
+        expected.retain(|_, sums| sums[0] as u64 >= job.scheduled(release.slots).unwrap().calibration.gate);
         assert_eq!(expected, release.rows.iter().map(|row| (row.cohort, row.values.clone())).collect());
     }
-
-    fn apply(&mut self, order: Order) {
-        self.group.apply(&order);
-        self.applied.push(order);
-    }
-
-    fn log(&mut self, entries: Vec<Entry>) {
-        entries.into_iter().for_each(|entry| _ = self.operator.log(entry));
-    }
-}
-
-fn gate(job: &CheckedJob, slots: Slots) -> u64 {
-    job.scheduled(slots).unwrap().calibration.gate
 }
 
 /// Long jobs and large arrays add time and no new paths.

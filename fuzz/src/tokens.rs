@@ -1,8 +1,8 @@
 //! Tokens: what an issuer, a phone and an aggregator each read. The seeds are the published vectors.
 
-use std::{cell::RefCell, sync::LazyLock};
+use std::sync::LazyLock;
 
-use aggregator::fuzzing::{Group, Order};
+use aggregator::fuzzing::Opener;
 use phone::Blinding;
 use protocol::{
     Entry, Header, IssuerKey, Offer, RSA_BYTES, TokenRequest, TokenTerms, Verdict, decode, encode,
@@ -12,7 +12,8 @@ use serde_json::Value;
 
 use crate::{
     numbered,
-    operator::{self, BUILD, DIGEST, OPERATOR, TODAY, secret},
+    operator::{self, DIGEST, OPERATOR, TODAY},
+    uploads,
 };
 
 static VECTORS: LazyLock<Value> =
@@ -65,26 +66,23 @@ fn issuer(bytes: &[u8]) -> bool {
 
 /// What a dishonest phone may seal in place of a token. None has been signed for this deployment, so none counts.
 fn upload(token: &[u8]) -> bool {
-    thread_local!(static GUARDED: RefCell<(Group, Header, usize)> = RefCell::new(guarded()));
-    GUARDED.with_borrow_mut(|(group, header, record_bytes)| {
-        let plaintext = [&vec![0x55; *record_bytes], token].concat();
-        let (upload, receipts) = operator::upload(1, &OPERATOR.catalog, header, &plaintext);
-        let outcome = group.take(&[upload.into()])[0];
-        assert!([Outcome::Invalid, Outcome::Receipt(receipts.write(Verdict::Refused))].contains(&outcome));
-        assert_eq!(group.open_ids(), 0);
-        outcome != Outcome::Invalid
-    })
+    static GUARDED: LazyLock<(Opener, Header, usize)> = LazyLock::new(guarded);
+    let (enclave, header, record_bytes) = &*GUARDED;
+    let plaintext = [&vec![0x55; *record_bytes], token].concat();
+    let (upload, receipts) = operator::upload(1, &OPERATOR.catalog, header, &plaintext);
+    let outcome = enclave.take(&[upload.into()])[0];
+    assert!([Outcome::Invalid, Outcome::Receipt(receipts.write(Verdict::Refused))].contains(&outcome));
+    assert_eq!(enclave.remembered_ids(), 0);
+    outcome != Outcome::Invalid
 }
 
-/// A group whose offer needs tokens, a header for it, and the size of a record.
-fn guarded() -> (Group, Header, usize) {
+/// An enclave whose offer needs tokens, a header for it, and the size of a record.
+fn guarded() -> (Opener, Header, usize) {
     let (mut operator, header) = (OPERATOR.clone(), OPERATOR.header());
     let free = OPERATOR.catalog.offer(&header.offer).unwrap();
     let offer = Entry::Offer(Offer { issuers: vec![KEY.clone()], ..free.offer().clone() });
     assert!(operator.log(offer.clone()));
-    let mut group = Group::new(operator.catalog);
-    group.apply(&Order::mint(secret(0), TODAY, BUILD));
-    (group, Header { offer: offer.id(), ..header }, free.layout().bytes())
+    (uploads::enclave(operator.catalog), Header { offer: offer.id(), ..header }, free.layout().bytes())
 }
 
 fn vector(name: &str) -> Vec<u8> {

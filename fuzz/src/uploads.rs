@@ -1,18 +1,18 @@
 //! Counts on their way in: sealed by a phone, in the clear, and summed by another group.
 
-use std::{cell::RefCell, sync::LazyLock};
+use std::sync::LazyLock;
 
-use aggregator::fuzzing::{self, Group, Order};
+use aggregator::fuzzing::{self, Opener};
 use bytes::Bytes;
 use protocol::{
-    Layout, decode, encode,
+    Catalog, Layout, decode, encode,
     service::{Batch, Outcome},
 };
 
 use crate::{
     entries::cells,
     numbered,
-    operator::{BUILD, OPERATOR, TODAY, secret, upload},
+    operator::{BUILD, CHIP, OPERATOR, TODAY, TRUST, key, secret, upload},
 };
 
 static GENUINE: LazyLock<Batch> = LazyLock::new(|| {
@@ -20,24 +20,21 @@ static GENUINE: LazyLock<Batch> = LazyLock::new(|| {
     [1, 2].map(|phone| upload(phone, &OPERATOR.catalog, &OPERATOR.header(), &record).0.into()).into()
 });
 
-/// A group that has read the [`OPERATOR`]'s ledger, and holds the key on offer.
-pub fn group() -> Group {
-    static MINT: LazyLock<Order> = LazyLock::new(|| Order::mint(secret(0), TODAY, BUILD));
-    let mut group = Group::new(OPERATOR.catalog.clone());
-    group.apply(&MINT);
-    group
+/// An enclave that has read `catalog`, and holds the [`OPERATOR`]'s first key.
+pub fn enclave(catalog: Catalog) -> Opener {
+    Opener::new(CHIP.pretend(BUILD, &encode(&**TRUST)).unwrap(), catalog, key(0, TODAY).terms, secret(0))
 }
 
 /// A batch. Exactly the uploads that phones sealed get a receipt, and however often they come they count once.
 pub fn batches(input: &[u8]) -> bool {
-    thread_local!(static GROUP: RefCell<Group> = RefCell::new(group()));
+    static ENCLAVE: LazyLock<Opener> = LazyLock::new(|| enclave(OPERATOR.catalog.clone()));
     let Ok(batch) = decode::<Batch>(input) else { return false };
-    let outcomes = GROUP.with_borrow_mut(|group| group.take(&batch));
+    let outcomes = ENCLAVE.take(&batch);
     assert_eq!(outcomes.len(), batch.len());
     for (upload, outcome) in batch.iter().zip(outcomes) {
         assert_eq!(matches!(outcome, Outcome::Receipt(_)), GENUINE.contains(upload));
     }
-    assert!(GROUP.with_borrow(Group::open_ids) <= GENUINE.len());
+    assert!(ENCLAVE.remembered_ids() <= GENUINE.len());
     let header = OPERATOR.header();
     batch.iter().any(|bytes| protocol::Upload::parse(bytes).is_ok_and(|upload| upload.header == header))
 }

@@ -5,7 +5,7 @@
 //! closes the lane.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, btree_map::Entry},
     io::{self, BufReader, IoSlice, Read, Write},
     os::unix::net::UnixStream,
     sync::{Arc, Mutex, mpsc},
@@ -36,11 +36,11 @@ pub fn serve(hardware: Hardware, socket: UnixStream) -> io::Result<()> {
             lanes.remove(&number);
             continue;
         }
-        if !lanes.contains_key(&number) {
+        if let Entry::Vacant(unused) = lanes.entry(number) {
             let (sender, messages) = mpsc::channel();
             let (lane, enclave) = (Lane { number, messages, writer: writer.clone() }, enclave.clone());
             thread::Builder::new().spawn(move || lane.run(&enclave))?;
-            lanes.insert(number, sender);
+            unused.insert(sender);
         }
         _ = lanes[&number].send(message);
     }

@@ -101,10 +101,10 @@ impl Enclave {
             Request::Follow(id, update) => encode(&self.change(id, |state| {
                 let summary = state.follow(update)?;
                 self.note_time_of(state);
-                Ok(summary)
-            })?),
+                Ok::<_, Refusal>(summary)
+            })??),
             Request::Close { state, slots, forget_before } => {
-                encode(&self.change(state, |state| Ok(state.close(slots, forget_before)))?)
+                encode(&self.change(state, |state| state.close(slots, forget_before))?)
             }
 
             Request::Open { state, keys, sealing_key, uploads } => {
@@ -125,9 +125,7 @@ impl Enclave {
             Request::IndexChunk(id, name, sealed) => {
                 encode(&self.read(id, |state| state.ids.index(name, &sealed))??)
             }
-            Request::ChunksStored(id, names) => {
-                encode(&self.change(id, |state| Ok(state.free_chunks(&names)))?)
-            }
+            Request::ChunksStored(id, names) => encode(&self.change(id, |state| state.free_chunks(&names))?),
             Request::SealChunk(id, name) => {
                 encode(&self.read(id, |state| state.chunk_of_cells(name))?.and_then(|chunk| chunk.seal()))
             }
@@ -158,12 +156,8 @@ impl Enclave {
     }
 
     /// Changes a state. Only one change runs at a time, so two cores cannot both count an upload.
-    pub(crate) fn change<T>(
-        &self,
-        id: StateId,
-        change: impl FnOnce(&mut State) -> Result<T, Refusal>,
-    ) -> Result<T, Refusal> {
-        change(&mut self.state(id)?.write().expect("no holder panics"))
+    pub(crate) fn change<T>(&self, id: StateId, change: impl FnOnce(&mut State) -> T) -> Result<T, Refusal> {
+        Ok(change(&mut self.state(id)?.write().expect("no holder panics")))
     }
 
     fn state(&self, id: StateId) -> Result<Arc<RwLock<State>>, Refusal> {

@@ -3,6 +3,10 @@
 //! Keys are drawn here. They leave only sealed to this machine's chip, or over mutual RA-TLS to the same build. They are never
 //! in a command or a snapshot, so replaying those cannot bring back a key that was erased, or give one other terms.
 
+#[cfg(fuzzing)]
+#[path = "../../../fuzz/inside/aggregator.rs"]
+pub mod fuzzing;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,

@@ -9,7 +9,7 @@
 
 mod shard;
 
-use parking_lot::Mutex;
+use std::sync::Mutex;
 
 use crate::shard::Shard;
 
@@ -82,7 +82,7 @@ impl Default for IdTable {
 impl IdTable {
     /// Remembers `fingerprint`, unless its name is known.
     pub fn insert(&mut self, fingerprint: Fingerprint) -> Use {
-        self.shards[fingerprint.shard()].get_mut().insert(fingerprint)
+        self.shards[fingerprint.shard()].get_mut().expect("no holder panics").insert(fingerprint)
     }
 
     /// Puts back `part` of the fingerprints that a table held, of which there are `total` in all. Several threads may do
@@ -92,7 +92,7 @@ impl IdTable {
         let mut part: Vec<_> = part.collect();
         part.sort_unstable_by_key(|fingerprint| fingerprint.shard());
         for fingerprints in part.chunk_by(|a, b| a.shard() == b.shard()) {
-            let mut shard = self.shards[fingerprints[0].shard()].lock();
+            let mut shard = self.shards[fingerprints[0].shard()].lock().expect("no holder panics");
             shard.reserve(total / SHARDS);
             fingerprints.iter().for_each(|fingerprint| _ = shard.insert(*fingerprint));
         }
@@ -100,7 +100,7 @@ impl IdTable {
 
     /// The memory that its cells take.
     pub fn bytes(&self) -> usize {
-        self.shards.iter().map(|shard| shard.lock().bytes()).sum()
+        self.shards.iter().map(|shard| shard.lock().expect("no holder panics").bytes()).sum()
     }
 }
 

@@ -3,7 +3,7 @@
 //! Its cells lie in blocks of one size, and it grows by gaining blocks. So it never frees memory, and leaves the
 //! allocator no holes that are too small to use again.
 
-use parking_lot::Mutex;
+use std::sync::Mutex;
 
 use crate::{Fingerprint, SHARD_BITS, Use};
 
@@ -84,12 +84,12 @@ impl Shard {
 impl Drop for Shard {
     fn drop(&mut self) {
         self.blocks.iter_mut().for_each(|block| block.fill(Cell::EMPTY));
-        SPARE_BLOCKS.lock().append(&mut self.blocks);
+        SPARE_BLOCKS.lock().expect("no holder panics").append(&mut self.blocks);
     }
 }
 
 fn empty_block() -> Block {
-    let spare = SPARE_BLOCKS.lock().pop();
+    let spare = SPARE_BLOCKS.lock().expect("no holder panics").pop();
     spare.unwrap_or_else(|| Box::new([Cell::EMPTY; BLOCK_CELLS]))
 }
 
