@@ -166,6 +166,10 @@ impl Shared {
         let Some((is_lost, group, index)) = self.mirror.read(look).flatten() else { return false };
         let settled = self.mirror.contact().borrow().is_some_and(|since| since.elapsed() > GIVE_BACK_WITHIN);
         let has_forgotten = async {
+            // A group is removed only once it has nothing left to hand over.
+            if self.groups.directory().removed.contains(&group) {
+                return Some(true);
+            }
             let route = self.groups.get(group)?;
             let answer = route.replicas.call(Method::GET, UNPUBLISHED_PATH, Bytes::new(), ASK_TIMEOUT);
             let held: Unpublished = decode(&answer.await.ok()?.ok().ok()?.body).ok()?;
