@@ -4,19 +4,26 @@ use std::{
     collections::BTreeMap,
     io::{self, BufReader},
     os::unix::net::UnixStream,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicU32, Ordering},
+    },
     thread,
+    time::Duration,
 };
 
 use aggregator::{
     Request,
-    api::{Ask, Refusal, Reply, Setup, Started},
+    api::{Ask, KeyringSummary, Refusal, Reply, Setup, Started},
     channel::{read_frame, write_frame},
 };
 use bytes::Bytes;
 use protocol::encode;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::{mpsc, watch};
+
+const TICK: Duration = Duration::from_secs(1);
+const MAX_SILENT_TICKS: u32 = 6;
 
 /// A running enclave. Cheap to clone.
 #[derive(Clone)]
@@ -93,6 +100,29 @@ impl Enclave {
         let call = Call { enclave: self.clone(), lane: Some(lane) };
         call.send(&encode(&request))?;
         Ok(call)
+    }
+
+    /// Hangs up on the enclave if it stops answering, which [`ended`](Self::ended) then reports. Otherwise a host whose enclave
+    /// had frozen would go on leading its group, and nothing would be counted.
+    pub fn watch(&self) -> io::Result<()> {
+        let (enclave, socket) = (self.clone(), lock(&self.0.socket).try_clone()?);
+        let silent_ticks = Arc::new(AtomicU32::new(0));
+        let reset = silent_ticks.clone();
+        // Sending can block too, so the thread that counts is not the one that asks.
+        thread::Builder::new().name("enclave-ping".into()).spawn(move || {
+            while enclave.call_blocking::<KeyringSummary>(Request::DescribeKeyring).is_ok() {
+                reset.store(0, Ordering::Relaxed);
+                thread::sleep(TICK);
+            }
+        })?;
+        // Ticks are counted, and not time, so that a pause of the whole machine is not held against the enclave.
+        thread::Builder::new().name("enclave-watch".into()).spawn(move || {
+            while silent_ticks.fetch_add(1, Ordering::Relaxed) < MAX_SILENT_TICKS {
+                thread::sleep(TICK);
+            }
+            _ = socket.shutdown(std::net::Shutdown::Both);
+        })?;
+        Ok(())
     }
 
     /// Resolves when the enclave's process has ended.
@@ -193,7 +223,9 @@ pub(crate) fn out_of_turn() -> io::Error {
 }
 
 fn ended() -> io::Error {
-    io::Error::other("the enclave has stopped")
+    io::Error::other(
+        "the enclave has stopped, or has not answered for five seconds; start this replica again",
+    )
 }
 
 fn parse<T: DeserializeOwned>(message: &[u8]) -> io::Result<T> {

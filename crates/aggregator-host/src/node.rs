@@ -153,6 +153,7 @@ async fn start_enclave(
     let setup =
         Setup { group: config.group, keyring: stored, chip_endorsements: config.chip_endorsements.clone() };
     let (enclave, started) = Enclave::start(socket, &setup).context("cannot start the enclave")?;
+    enclave.watch()?;
     if setup.keyring.is_some() && !started.kept_keyring {
         Keyring::set_aside(&config.folder).with_context(cannot_use)?;
     }

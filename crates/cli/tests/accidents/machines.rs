@@ -6,6 +6,7 @@ use anyhow::ensure;
 use deployment::{Process, Role};
 use futures_util::future::join_all;
 use phone::Verdict;
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::sleep;
 
 use crate::stage::{Stage, cut_power, eventually, hours, slot};
@@ -150,6 +151,24 @@ async fn a_killed_leader_is_known_to_have_ended_and_a_frozen_one_is_only_timed_o
         (notices() > 0).then_some(()).ok_or("none has")
     })
     .await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_whose_enclave_freezes_stops_so_that_its_group_goes_on() {
+    let stage = Stage::start().await;
+    stage.save_some().await;
+    let [leader, others @ ..] = stage.aggregators().await;
+    let threads = fs::read_dir(format!("/proc/{}/task", leader.pid().unwrap())).unwrap().flatten();
+    let children: String = threads.flat_map(|it| fs::read_to_string(it.path().join("children"))).collect();
+    kill_process(Pid::from_raw(children.trim().parse().unwrap()).unwrap(), Signal::STOP).unwrap();
+
+    stage.save_some().await;
+    stage.until_two_vote(others).await;
+    assert!(leader.check_alive().unwrap_err().to_string().contains("the enclave has stopped"));
+    leader.kill();
+    stage.recover().await;
     stage.go_to(3).await;
     stage.assert_whole(1).await;
 }

@@ -175,7 +175,7 @@ fn last_large_record(group: &Group) -> usize {
         replica.wait_for("it to catch up", |status| Some(applied(status)) >= furthest);
         let segments = replica.disk().into_iter().filter(|(path, _)| files::is_segment(path));
         let sizes = segments.flat_map(|(_, bytes)| files::records(&bytes)).map(|(_, size)| size);
-        sizes.filter(|size| *size > LARGE_RECORD_BYTES).last().unwrap()
+        sizes.rev().find(|size| *size > LARGE_RECORD_BYTES).unwrap()
     };
     group.replicas.iter().map(of_replica).min().unwrap()
 }

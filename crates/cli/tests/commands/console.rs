@@ -82,13 +82,8 @@ fn the_console_of_a_new_deployment_explains_itself() {
     let site = Site::initialised();
     let (_up, mut door) = (site.up(), site.start("console"));
     eventually(|| site.run("job list"));
-    let children = |chip: &rustix::process::Pid| {
-        let threads = fs::read_dir(format!("/proc/{}/task", chip.as_raw_nonzero())).unwrap();
-        threads
-            .map(|thread| fs::read_to_string(thread.unwrap().path().join("children")).unwrap())
-            .collect::<String>()
-    };
-    let aggregators: String = site.processes("aggregator.toml").iter().map(children).collect();
+    let aggregators: String =
+        site.processes("aggregator.toml").iter().map(|pid| format!("{} ", pid.as_raw_nonzero())).collect();
     in_a_browser("empty.test.js", &[("LINK", &link(&mut door)), ("AGGREGATORS", aggregators.trim())]);
 }
 
