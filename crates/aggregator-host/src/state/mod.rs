@@ -11,6 +11,8 @@ mod grace;
 mod history;
 mod keys;
 mod releases;
+#[cfg(test)]
+mod tests;
 mod uploads;
 
 use std::{

@@ -1,6 +1,6 @@
 //! The operator guesses a secret from what is public, or waits for one to come twice.
 //!
-//! The noise and its salt are tested in the same way in the aggregator's `state::tests::randomness`.
+//! The noise and its salt are tested in the same way in the aggregator's `tests::randomness`.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

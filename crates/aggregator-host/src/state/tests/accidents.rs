@@ -6,7 +6,7 @@ use protocol::{CheckedJob, Close, Closing, Entry, Standing, decode};
 
 use super::{
     group::{
-        Answer::{self, Closed, Retry, Saved},
+        Answer::{Closed, Retry, Saved},
         Group,
     },
     world::*,
@@ -22,8 +22,8 @@ fn f4_a_batch_ordered_just_after_its_slot_s_close_is_told_closed() {
     let batch = [world.upload(&group, 0, &[(0, 1)]), world.upload(&group, 1, &[(0, 1)])];
     let (count, opened) = group.open(&batch);
     group.apply(group.closing());
-    let outcomes = opened.answer(group.apply(count));
-    assert_eq!([0, 1].map(|at| Answer::read(outcomes[at], &batch[at])), [Closed, Saved]);
+    let verdicts = group.apply_all(count);
+    assert_eq!(group.answer(&batch, &opened, verdicts), [Closed, Saved]);
     world.settle(&mut [group]);
     assert_eq!(world.released(&job, hour(0)).unwrap(), [(0, [1, 1])].into());
 }
@@ -244,7 +244,7 @@ fn another_group_s_loss_does_not_touch_a_release_that_was_charged() {
     world.settle(&mut groups);
     world.settle(&mut groups);
     let Standing::Charged(entry) = world.standing(&job, hour(0)) else { panic!("not charged") };
-    assert!(groups.iter_mut().all(|group| group.send(&world.upload(group, 1, &[])) == Saved));
+    assert!(groups.iter_mut().all(|group| group.send(&world.upload(group.id, 1, &[])) == Saved));
     let other = 1 - world.catalog.drafter(&entry).unwrap().group.0;
     world.settle(&mut [world.group(other)]);
     assert!(!world.catalog.draft_is_lost(&entry));
@@ -296,10 +296,9 @@ fn a_checkpoint_with_a_huge_number_anywhere_in_its_outline_cannot_stop_the_proce
     group.save(&world, 0, &[(0, 1)]);
     let parts: Vec<_> = group.checkpoint().into_iter().map(|(role, _, bytes)| (role, bytes)).collect();
     let (outline, huge) = (&parts[0].1, protocol::encode(&(1u64 << 60)));
-    let context = crate::state::Context { trust: world.catalog.trust().clone(), group: group.id };
     for at in 0..outline.len() {
         let mut parts = parts.clone();
         parts[0].1 = [&outline[..at], &huge, &outline[at + 1..]].concat().into();
-        _ = <crate::state::State as replica::StateMachine>::restore(&context, parts);
+        _ = <crate::state::State as replica::StateMachine>::restore(&group.context, parts);
     }
 }

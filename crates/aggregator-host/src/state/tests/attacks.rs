@@ -1,16 +1,18 @@
 //! The operator tries to have an upload counted twice, or released twice, or read by a build of his own.
 
-use protocol::{
-    Close, Closing, Entry, GroupId, Hash, KeyTerms, ReleaseEntry, Slots, Standing, UploadSecret,
-    service::KeyRequest,
-};
+use aggregator::api::PartialId;
+use protocol::{Close, Closing, Entry, GroupId, Hash, KeyTerms, ReleaseEntry, Slots, Standing, UploadSecret};
 
 use super::{
     accidents::closed_with_uploads,
     group::Answer::{Closed, Invalid, Saved},
+    partials::Withheld,
     world::*,
 };
-use crate::state::{Command, PartialName, Withheld};
+
+fn not_a_reader() -> Withheld {
+    Withheld::ByEnclave("the build that asks is not one of the key's readers".into())
+}
 
 #[test]
 fn a8_an_upload_that_is_relabelled_or_reframed_does_not_open() {
@@ -61,10 +63,10 @@ fn a10_an_upload_replayed_after_its_id_has_expired_is_not_counted_again() {
     group.apply(group.closing());
     assert_eq!(group.state.open_ids(), 0);
 
-    group.apply(Command::Follow(earlier_time));
+    group.apply(earlier_time);
     let mut group = group.copy();
     assert_eq!(group.send(&upload), Closed);
-    group.apply(count);
+    group.apply_all(count);
     world.pass(3);
     world.settle(&mut [group]);
     assert_eq!(world.released(&job, job.slots).unwrap(), [(0, [1, 1])].into());
@@ -115,12 +117,12 @@ fn a12_of_two_clones_fed_different_uploads_only_the_one_whose_close_was_logged_g
         clone.follow(&world);
         clone.apply(clone.closing());
     }
-    let name = PartialName { key: world.terms(&first).public, job: job.id(), slots: hour(0) };
-    assert_eq!(second.partial(name, GENUINE), Err(Withheld::NotReady));
+    let name = PartialId { key: world.terms(&first).public, job: job.id(), slots: hour(0) };
+    assert_eq!(second.partial(&world, name, GENUINE), Err(Withheld::ByHost));
     first.log_closes(&mut world);
     second.log_closes(&mut world);
     second.follow(&world);
-    assert_eq!(second.partial(name, GENUINE), Err(Withheld::NotReady));
+    assert_eq!(second.partial(&world, name, GENUINE), Err(Withheld::ByHost));
 
     world.settle(&mut [first]);
     world.settle(&mut [second]);
@@ -153,7 +155,8 @@ fn a15_a_key_that_is_logged_and_offered_many_times_is_summed_once() {
 
 #[test]
 fn a15_a_clone_at_another_group_s_address_is_not_summed_in_its_place() {
-    let (mut world, mut groups, _) = World::collecting::<2>(job(DENSE));
+    let (mut world, mut groups, job) = World::collecting::<2>(job(DENSE));
+    groups.iter_mut().for_each(|group| _ = group.save(&world, 0, &[(0, 1)]));
     world.pass(0);
     for at in [0, 1, 0] {
         groups[at].close(&mut world);
@@ -161,7 +164,13 @@ fn a15_a_clone_at_another_group_s_address_is_not_summed_in_its_place() {
     let coordinator = groups.iter().find(|group| !group.due().is_empty()).unwrap();
     let mut impostor = coordinator.copy();
     impostor.id = GroupId(1 - coordinator.id.0);
-    assert_eq!(coordinator.draft(&coordinator.due()[0], &[impostor]).err(), Some(Withheld::KeyNotHeld));
+    let name = PartialId { key: world.terms(&impostor).public, job: job.id(), slots: hour(0) };
+    assert_eq!(impostor.partial(&world, name, GENUINE), Err(Withheld::ByHost));
+    // A dishonest host gets no more than if he had dropped the other group's uploads.
+    assert!(
+        impostor.partial_from_enclave(&world, name, GENUINE).unwrap().concat().iter().all(|byte| *byte == 0)
+    );
+    assert!(coordinator.draft(&coordinator.due()[0], &[impostor]).is_err());
 }
 
 #[test]
@@ -191,35 +200,29 @@ fn a18_a_build_logged_later_gets_nothing_that_was_sent_to_earlier_keys() {
     world.pass(0);
     group.close(&mut world);
 
-    let name = |key| PartialName { key, job: job.id(), slots: hour(0) };
-    assert_eq!(group.partial(name(old), ROGUE), Err(Withheld::NotAReader));
-    assert!(group.partial(name(old), GENUINE).unwrap().concat().iter().any(|byte| *byte != 0));
-    assert!(group.partial(name(new), ROGUE).unwrap().concat().iter().all(|byte| *byte == 0));
+    let name = |key| PartialId { key, job: job.id(), slots: hour(0) };
+    assert_eq!(group.partial(&world, name(old), ROGUE), Err(not_a_reader()));
+    assert!(group.partial(&world, name(old), GENUINE).unwrap().concat().iter().any(|byte| *byte != 0));
+    assert!(group.partial(&world, name(new), ROGUE).unwrap().concat().iter().all(|byte| *byte == 0));
     assert_eq!(group.due().len(), 1, "only a build that may read every key coordinates");
 }
 
 #[test]
 fn a18_logging_a_group_s_key_first_under_other_terms_does_not_change_its_readers() {
     let mut world = World::new();
-    let (mut group, secret) = (world.group(0), [7; 32]);
-    let request = KeyRequest { slots: TODAY.slots(), readers: [GENUINE].into() };
-    group.apply(Command::Mint { group: group.id, request, secret: secret.into() });
-    let secret = UploadSecret::new(&secret);
-    let (key, ml_kem) = (secret.public(), secret.ml_kem());
+    let mut group = world.group(0);
+    let terms = KeyTerms { readers: [GENUINE, ROGUE].into(), ..group.mint(TODAY.slots(), &[]).unwrap() };
+    let key = terms.public;
+    world.log_nonce_of(&group);
     world.log_build(ROGUE);
-    let terms = KeyTerms {
-        public: key,
-        ml_kem,
-        group: group.id,
-        slots: TODAY.slots(),
-        readers: [GENUINE, ROGUE].into(),
-    };
     let (entry, job) = (world.log_key(ROGUE, terms), world.log_job(job(DENSE)));
     world.log_offer(&[entry], &[&job]);
+    group.follow(&world);
+    group.save(&world, 0, &[(0, 1)]);
     world.pass(0);
     group.close(&mut world);
-    let name = PartialName { key, job: job.id(), slots: hour(0) };
-    assert_eq!(group.partial(name, ROGUE), Err(Withheld::NotAReader));
+    let name = PartialId { key, job: job.id(), slots: hour(0) };
+    assert_eq!(group.partial(&world, name, ROGUE), Err(not_a_reader()));
 }
 
 #[test]

@@ -1,19 +1,12 @@
 //! What happens at the limits on keys, counts and releases.
 
-use protocol::{
-    AttestedRelease, Counter, Entry, Hash, Job, MAX_RELEASE_BYTES, Standing, decode, service::KeyRequest,
-};
+use protocol::{AttestedRelease, Counter, Hash, Job, MAX_RELEASE_BYTES, Standing, decode};
 
 use super::{
-    group::{Group, attested},
+    group::Group,
     world::{CAP, SPARSE, TODAY, World, hour, job},
 };
-use crate::{
-    draft::Drawn,
-    node::random,
-    scratch::ScratchFile,
-    state::{Command, MAX_MINTS_PER_DAY},
-};
+use crate::state::{Command, MAX_MINTS_PER_DAY};
 
 /// As little room as a job can have.
 fn widest() -> Job {
@@ -36,32 +29,34 @@ fn the_room_in_a_release_is_all_that_its_largest_encoding_allows() {
 
 #[test]
 fn a_release_is_too_large_by_the_number_of_uploads_to_all_its_keys_and_says_so() {
-    let (mut world, [mut group], job) = World::collecting(widest());
-    let release = job.scheduled(hour(0)).unwrap();
-    let draft = |uploads: u64| {
-        let cells = vec![0; uploads as usize * job.stored_bytes()];
-        let mut scratch = ScratchFile::new(std::env::temp_dir(), usize::MAX, Default::default());
-        attested(
-            Drawn::of_cells(&job, &release, cells.len() as u64, [cells.into()].into_iter(), &mut scratch)
-                .unwrap(),
-        )
+    let closed_with = |beyond_the_room: u64| {
+        let (mut world, mut groups, job) = World::collecting::<2>(widest());
+        let room = job.room_in(job.scheduled(hour(0)).unwrap().calibration).unwrap();
+        groups[0].count_forged(&world, 0..u128::from(room / 2), &[]);
+        groups[1].count_forged(&world, u128::from(room / 2)..u128::from(room + beyond_the_room), &[]);
+        world.pass(0);
+        [0, 1, 0].into_iter().for_each(|at| groups[at].close(&mut world));
+        let at = groups.iter().position(|group| !group.due().is_empty()).unwrap();
+        let pieces = groups[at].draft(&groups[at].due()[0], &groups).unwrap();
+        (world, groups.into_iter().nth(at).unwrap(), job, pieces)
     };
-    let room = job.room_in(release.calibration).unwrap();
-    let (fitting, too_large) = (draft(room), draft(room + 1));
-    assert!(!fitting.entry.is_too_large && too_large.entry.is_too_large);
+    let entry_of = |pieces: &[Command]| match &pieces[0] {
+        Command::Draft(piece) => piece.entry,
+        _ => unreachable!(),
+    };
+    assert!(!entry_of(&closed_with(0).3).is_too_large);
+    let (mut world, mut group, job, pieces) = closed_with(1);
+    let too_large = entry_of(&pieces);
+    assert!(too_large.is_too_large);
 
-    world.pass(0);
-    group.close(&mut world);
-    too_large.pieces(8).for_each(|piece| _ = group.apply(Command::Draft(piece)));
-    world.log(Entry::Release(too_large.entry));
+    group.apply_all(pieces);
+    group.log_releases(&mut world);
     group.follow(&world);
     assert!(matches!(world.standing(&job, hour(0)), Standing::Charged(entry) if entry.is_too_large));
-    let blob = group.state.charged_releases().pop().unwrap().numbers();
+    let blob = group.reveal(group.state.charged_releases().next().unwrap()).unwrap();
     let AttestedRelease { release, attestation } = decode(&blob).unwrap();
     assert!(
-        release.rows.is_empty()
-            && attestation.terms.is_too_large
-            && Hash::of(&blob) == too_large.entry.numbers
+        release.rows.is_empty() && attestation.terms.is_too_large && Hash::of(&blob) == too_large.numbers
     );
     assert!(group.due().is_empty() && !group.state.is_in_doubt());
 }
@@ -69,9 +64,7 @@ fn a_release_is_too_large_by_the_number_of_uploads_to_all_its_keys_and_says_so()
 #[test]
 fn a_group_makes_only_so_many_keys_in_a_witnessed_day() {
     let mints = |group: &mut Group, reader: u32| {
-        let request = KeyRequest { slots: TODAY.slots(), readers: [Hash::of(&reader.to_le_bytes())].into() };
-        group.apply(Command::Mint { group: group.id, request: request.clone(), secret: (*random()).into() });
-        group.state.key_for(group.id, &request).is_some()
+        group.mint(TODAY.slots(), &[Hash::of(&reader.to_le_bytes())]).is_some()
     };
     let mut world = World::new();
     let mut group = world.group(0);

@@ -1,7 +1,8 @@
 //! P1: each upload counts once, within its bounds.
 
+use aggregator::{Request, api::KeyringSummary};
 use privacy::Fraction;
-use protocol::{Entry, Hash, Job, ReleaseKind, Slots, Standing, UploadId};
+use protocol::{Entry, Hash, Job, PublicKey, ReleaseKind, Slot, Slots, Standing, UploadId};
 
 use super::{
     group::{
@@ -10,7 +11,6 @@ use super::{
     },
     world::*,
 };
-use crate::state::{Command, Records};
 
 /// The ids in a frozen part.
 const CHUNK: u128 = 64 * 4682;
@@ -47,15 +47,9 @@ fn an_upload_counts_once_however_often_it_is_sent_and_whatever_restarts() {
 #[test]
 fn ids_are_remembered_across_the_chunks_of_a_checkpoint() {
     let (mut world, [mut group], job) = World::collecting(job(DENSE));
-    let header = world.header(&group, 0);
-    let record = world.record(&header, &[(3, 1)]);
-    let count = |ids: std::ops::Range<u128>| {
-        let bytes = ids.map(u128::to_le_bytes).flat_map(|id: UploadId| [&id[..], &record].concat());
-        Command::Count(vec![Records { header, bytes: bytes.collect() }])
-    };
     // Each round sends everything again, and stops just short of, at, or just past a chunk's end.
     for end in [CHUNK - 1, CHUNK, CHUNK + 1, 2 * CHUNK, 2 * CHUNK + 7] {
-        group.apply(count(0..end));
+        group.count_forged(&world, 0..end, &[(3, 1)]);
         group.shelve();
         group = group.copy();
         assert_eq!(group.state.open_ids() as u128, end);
@@ -72,21 +66,15 @@ fn ids_are_remembered_across_the_chunks_of_a_checkpoint() {
 fn a_disk_from_another_history_lends_no_ids() {
     let (world, [mut group], _) = World::collecting(job(DENSE));
     let mut clone = group.copy();
-    let header = world.header(&group, 0);
-    let record = world.record(&header, &[(3, 1)]);
-    let count = |ids: std::ops::Range<u128>| {
-        let bytes = ids.map(u128::to_le_bytes).flat_map(|id: UploadId| [&id[..], &record].concat());
-        Command::Count(vec![Records { header, bytes: bytes.collect() }])
-    };
-    group.apply(count(0..CHUNK));
-    clone.apply(count(1..CHUNK + 1));
+    group.count_forged(&world, 0..CHUNK, &[(3, 1)]);
+    clone.count_forged(&world, 1..CHUNK + 1, &[(3, 1)]);
 
     let on_disk = clone.checkpoint();
     let fetched = group.checkpoint().into_iter().map(|part| {
         on_disk.iter().find(|(role, frozen, _)| *frozen && *role == part.0).cloned().unwrap_or(part)
     });
     let mut learner = group.restored(fetched.collect());
-    learner.apply(count(0..1));
+    learner.count_forged(&world, 0..1, &[(3, 1)]);
     assert_eq!(learner.state.open_ids() as u128, CHUNK, "upload 0 was counted again");
 }
 
@@ -165,7 +153,11 @@ fn an_upload_outside_a_job_s_slots_counts_only_for_the_others() {
 fn counts_and_then_the_key_are_erased_once_nothing_needs_them() {
     let (mut world, mut groups, _) = World::collecting::<1>(job(DENSE));
     let upload = groups[0].save(&world, 0, &[(0, 1)]);
-    let holds_counts = |groups: &[Group]| groups[0].state.keys.values().any(|key| !key.counts.is_empty());
+    // The enclave's snapshot begins with its closed slots, and the keys for which it holds any counts.
+    let holds_counts = |groups: &[Group]| {
+        let (_, _, first) = groups[0].contents().into_iter().find(|(role, ..)| role == "sealed 0").unwrap();
+        !protocol::decode::<(Vec<(Slot, PublicKey)>, Vec<PublicKey>)>(&first).unwrap().1.is_empty()
+    };
     world.pass(2);
     world.settle(&mut groups);
     assert!(holds_counts(&groups), "the four-hour release still needs them");
@@ -178,6 +170,7 @@ fn counts_and_then_the_key_are_erased_once_nothing_needs_them() {
     world.log_build(ROGUE);
     world.settle(&mut groups);
     assert_eq!(groups[0].state.live_keys().count(), 0);
+    assert!(groups[0].ask::<KeyringSummary>(Request::DescribeKeyring).upload_keys.is_empty());
     assert!(
         groups[0].copy().state.unlogged_closes(groups[0].id).is_empty(),
         "an erased key is not a lost one"
@@ -195,7 +188,7 @@ fn a_key_opens_nothing_a_day_after_its_last_slot_though_a_long_release_still_nee
         world.settle(&mut groups);
         assert_eq!(groups[0].copy().send(&upload), answer);
     }
-    assert!(groups[0].state.keys.values().all(|key| key.secret.is_none()));
+    assert!(groups[0].ask::<KeyringSummary>(Request::DescribeKeyring).upload_keys.is_empty());
 
     world.pass(7 * 24);
     world.settle(&mut groups);
@@ -212,15 +205,15 @@ fn a_long_log_is_taken_in_by_pages_and_restored_from_parts() {
     world.log(Entry::Job(Job { k: 0, ..job(DENSE) }));
     world.pass(0);
     let mut paged = whole.copy();
-    let mut pages = world.news(paged.state.catalog().position(), 3).unwrap().pages(1000);
+    let mut pages = world.pages(paged.state.catalog().position(), 3, 1000).unwrap();
     let last = pages.pop().unwrap();
     for page in pages {
-        paged.apply(Command::Follow(page.clone()));
-        paged.apply(Command::Follow(page));
+        paged.apply(page.clone());
+        paged.apply(page);
         assert_eq!(paged.state.catalog().position().time(), slot(0).time());
     }
-    paged.apply(Command::Follow(last));
+    paged.apply(last);
     whole.follow(&world);
     assert_eq!(paged.copy().state.catalog().entries(), world.catalog.entries());
-    assert!(paged.checkpoint() == whole.checkpoint());
+    assert!(paged.contents() == whole.contents());
 }

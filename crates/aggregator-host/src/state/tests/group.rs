@@ -1,45 +1,48 @@
-//! One group's state, driven a step at a time as its leader would drive it.
+//! One group's state, over a real enclave on a thread, driven a step at a time as its leader would drive it.
 
 use std::{
     collections::BTreeMap,
-    convert::Infallible,
+    os::unix::net::UnixStream,
     sync::{
-        Arc, LazyLock,
+        Arc,
         atomic::{AtomicU64, Ordering},
     },
+    thread,
 };
 
-use attest::Identity;
+use aggregator::{
+    Request,
+    api::{self, Opened, Setup},
+};
 use bytes::Bytes;
-use chip::{Chip, Vendor};
-use privacy::Calibration;
 use protocol::{
-    AttestedRelease, CheckedJob, Entry, GroupId, Hash, Release, Scheduled, Verdict, Watermark, decode,
-    encode,
+    Entry, GroupId, Hash, KeyTerms, Receipt, Slots, Verdict, Watermark, decode, encode,
     service::{Outcome, Reminder},
 };
 use replica::{Generation, Loss, Part, StateMachine};
+use serde::de::DeserializeOwned;
+use tempfile::TempDir;
 
-use super::world::{GENUINE, Sealed, World};
+use super::{
+    broken_chip::BrokenChip,
+    world::{GENUINE, Sealed, TODAY, World, random},
+};
 use crate::{
-    draft::{Draft, Drawn, reveal},
-    intake::{OpenedBatch, open},
-    node::random,
-    scratch::ScratchFile,
-    state::{Charged, Chunk, Command, Context, Due, PartialName, State, Withheld},
+    enclave::Enclave,
+    keyring::Keyring,
+    state::{Command, Context, Due, HeldDraft, NewKey, State},
 };
 
-/// Small, so that every draft has several pieces.
-const PIECE_BYTES: usize = 64;
-/// Small, so that a few dozen uploads are already sorted on disk.
-const SORT_MEMORY_BYTES: usize = 1024;
-
-pub struct Group {
+pub(crate) struct Group {
     pub id: GroupId,
     pub state: State,
-    context: Context,
+    pub context: Context,
+    /// Opens and forges what the enclave seals.
+    pub chip: Arc<BrokenChip>,
+    /// Where the keyring would be saved.
+    folder: Arc<TempDir>,
     /// The parts that stay on disk, by role.
-    disk: BTreeMap<String, Bytes>,
+    pub disk: BTreeMap<String, Bytes>,
 }
 
 /// An [`Outcome`] as its phone reads it.
@@ -56,13 +59,46 @@ pub enum Answer {
 pub type File = (String, bool, Bytes);
 
 impl Group {
-    pub fn new(id: GroupId, context: Context) -> Self {
-        Self { id, state: State::new(&context), context, disk: BTreeMap::new() }
+    /// Starts an enclave, and gives the group its first sealing key.
+    pub fn start(id: GroupId, world: &World) -> Self {
+        let (hardware, (ours, theirs)) = (world.hardware(GENUINE), UnixStream::pair().unwrap());
+        let chip_secret = *hardware.sealing_key().unwrap();
+        thread::spawn(move || aggregator::serve(hardware, theirs));
+        let setup = Setup { group: id, keyring: None, chip_endorsements: world.chip_endorsements() };
+        let (enclave, started) = Enclave::start(ours, &setup).unwrap();
+        let sealing_key = enclave.call_blocking(Request::GenerateSealingKey(TODAY)).unwrap();
+        let chip = Arc::new(BrokenChip::steal_from(&enclave, chip_secret));
+
+        let (folder, pass) = (Arc::new(TempDir::new().unwrap()), decode(&[0; 32]).unwrap());
+        let keyring = Keyring::new(enclave.clone(), started.nonce, folder.path(), Vec::new(), pass).into();
+        let context = Context { trust: world.catalog.trust().clone(), group: id, enclave, keyring };
+        let mut group =
+            Self { id, state: State::new(&context), context, chip, folder, disk: BTreeMap::new() };
+        group.apply(Command::AddKey(NewKey::Sealing(sealing_key)));
+        assert!(group.state.take_checkpoint_request());
+        group
     }
 
-    /// Applies `command` as it would come out of the Raft log.
-    pub fn apply(&mut self, command: Command) -> Vec<Vec<Verdict>> {
-        self.state.apply(postcard::from_bytes(&encode(&command)).unwrap()).verdicts
+    /// Makes a request that the enclave must answer.
+    pub fn ask<T: DeserializeOwned>(&self, request: Request) -> T {
+        self.context.enclave.call_blocking(request).unwrap()
+    }
+
+    /// Applies `command` as it would come out of the Raft log. Returns the verdicts, if it counted anything.
+    pub fn apply(&mut self, command: Command) -> Option<api::Sealed> {
+        self.state.apply(postcard::from_bytes(&encode(&command)).unwrap()).unwrap().verdicts
+    }
+
+    pub fn apply_all(&mut self, commands: Vec<Command>) -> Vec<Option<api::Sealed>> {
+        commands.into_iter().map(|command| self.apply(command)).collect()
+    }
+
+    /// Has the enclave draw an upload key. Returns the key that the group then holds for those terms, if any.
+    pub fn mint(&mut self, slots: Slots, readers: &[Hash]) -> Option<KeyTerms> {
+        let drawn: KeyTerms =
+            self.ask(Request::GenerateUploadKey { slots, readers: readers.iter().copied().collect() });
+        self.apply(Command::AddKey(NewKey::Upload(drawn.clone().into())));
+        self.state.key_for(self.id, slots, &drawn.readers).cloned()
     }
 
     pub fn cold_start(&mut self, may_have_lost: bool) {
@@ -72,7 +108,7 @@ impl Group {
     /// Returns the new generation, whose number is above that of every earlier one, as the clock would make it.
     pub fn cold_start_with(&mut self, loss: Option<Loss>) -> Generation {
         static CLOCK: AtomicU64 = AtomicU64::new(1);
-        let tag = u64::from_le_bytes(*random().first_chunk().unwrap());
+        let tag = u64::from_le_bytes(random());
         let generation = Generation { number: CLOCK.fetch_add(1, Ordering::Relaxed), tag };
         self.state.cold_started(generation, loss);
         generation
@@ -80,7 +116,7 @@ impl Group {
 
     pub fn checkpoint(&self) -> Vec<File> {
         let file = |part: Part| {
-            let bytes = self.disk.get(&part.role).cloned().unwrap_or_else(part.bytes);
+            let bytes = self.disk.get(&part.role).cloned().unwrap_or_else(|| (part.bytes)().unwrap());
             (part.role, part.frozen, bytes)
         };
         self.state.checkpoint().into_iter().map(file).collect()
@@ -89,10 +125,11 @@ impl Group {
     /// Writes a checkpoint, and lets the state free what stays on disk.
     pub fn shelve(&mut self) {
         self.disk = staying(&self.checkpoint());
-        self.state.shelved(&|role| self.disk.contains_key(role));
+        self.state.shelved(&self.disk.keys().map(String::as_str).collect::<Vec<_>>());
     }
 
-    /// The group as it would come back from a checkpoint taken now: a restart, a backup or a clone.
+    /// The group as it would come back from a checkpoint taken now: a restart, a backup or a clone. Its state is
+    /// another of the same enclave's, so the two share a keyring.
     pub fn copy(&self) -> Self {
         self.restored(self.checkpoint())
     }
@@ -104,22 +141,38 @@ impl Group {
         };
         let parts = files.into_iter().map(part).collect();
         let state = State::restore(&self.context, parts).unwrap();
-        disk.iter().for_each(|(role, bytes)| state.index_part(role, bytes));
-        Self { id: self.id, state, context: self.context.clone(), disk }
+        disk.iter().for_each(|(role, bytes)| state.index_part(role, bytes).unwrap());
+        let (context, chip, folder) = (self.context.clone(), self.chip.clone(), self.folder.clone());
+        Self { id: self.id, state, context, chip, folder, disk }
     }
 
-    /// The command that would count `uploads`, and what is needed to answer them.
-    pub fn open(&self, uploads: &[Sealed]) -> (Command, OpenedBatch) {
-        let batch: Vec<_> = uploads.iter().map(|upload| upload.bytes.clone()).collect();
-        let trust = self.context.trust.digest();
-        let (records, opened) = open(&batch, &trust, |header| Ok(self.state.recipient(header))).unwrap();
-        (Command::Count(records), opened)
+    /// The commands that would count `uploads`, and what is needed to answer them.
+    pub fn open(&self, uploads: &[Sealed]) -> (Vec<Command>, Opened) {
+        let batch = uploads.iter().map(|upload| upload.bytes.clone()).collect();
+        let opened: Opened = self.ask(self.state.request_to_open(batch).unwrap());
+        let count =
+            |records: &api::Sealed| Command::Count { keys: opened.keys.clone(), records: records.clone() };
+        (opened.commands.iter().map(count).collect(), opened)
+    }
+
+    /// What the phones that sent `uploads` are told.
+    pub fn answer(
+        &self,
+        uploads: &[Sealed],
+        opened: &Opened,
+        verdicts: Vec<Option<api::Sealed>>,
+    ) -> Vec<Answer> {
+        let receipts: Vec<(usize, Receipt)> =
+            self.ask(Request::WriteReceipts { receipt_keys: opened.receipt_keys.clone(), verdicts });
+        let mut outcomes = opened.outcomes.clone();
+        receipts.into_iter().for_each(|(place, receipt)| outcomes[place] = Outcome::Receipt(receipt));
+        outcomes.into_iter().zip(uploads).map(|(outcome, upload)| Answer::read(outcome, upload)).collect()
     }
 
     pub fn send_all(&mut self, uploads: &[Sealed]) -> Vec<Answer> {
-        let (count, opened) = self.open(uploads);
-        let outcomes = opened.answer(self.apply(count));
-        outcomes.into_iter().zip(uploads).map(|(outcome, upload)| Answer::read(outcome, upload)).collect()
+        let (commands, opened) = self.open(uploads);
+        let verdicts = self.apply_all(commands);
+        self.answer(uploads, &opened, verdicts)
     }
 
     pub fn send(&mut self, upload: &Sealed) -> Answer {
@@ -128,18 +181,18 @@ impl Group {
 
     /// Sends a new upload, which must be saved.
     pub fn save(&mut self, world: &World, slot: u32, cells: &[(u64, u32)]) -> Sealed {
-        let upload = world.upload(self, slot, cells);
+        let upload = world.upload(self.id, slot, cells);
         assert_eq!(self.send(&upload), Answer::Saved);
         upload
     }
 
     pub fn follow(&mut self, world: &World) {
-        self.apply(Command::Follow(world.news(self.state.catalog().position(), 3).unwrap()));
+        self.apply(world.news(self.state.catalog().position(), 3).unwrap());
     }
 
     /// The command that closes what is due by the group's witnessed time.
     pub fn closing(&self) -> Command {
-        Command::Close { before: self.state.first_not_due(), mark: Hash(*random()) }
+        Command::Close { before: self.state.first_not_due(), mark: Hash(random()) }
     }
 
     /// Takes a reminder from the front numbered `front`.
@@ -173,51 +226,11 @@ impl Group {
         self.state.releases_due(self.id)
     }
 
-    /// The counts of the partial `name` as they would be sent to the build `asker`: a table, or the contents of each chunk.
-    pub fn partial(&self, name: PartialName, asker: Hash) -> Result<Vec<Bytes>, Withheld> {
-        let partial = self.state.partial(&name, &asker)?;
-        if self.state.catalog().jobs()[&name.job].job.is_small() {
-            return Ok(vec![partial.to_bytes()]);
-        }
-        let contents = |listed: Chunk| {
-            partial
-                .chunk(&listed.name)
-                .unwrap()
-                .in_memory()
-                .unwrap_or_else(|| self.disk[&listed.role()].clone())
-        };
-        Ok(decode::<Vec<Chunk>>(&partial.to_bytes()).unwrap().into_iter().map(contents).collect())
-    }
-
-    /// The commands that store a new draft of `due`. The host routes each key's group to one of `groups`.
-    pub fn draft(&self, due: &Due, groups: &[Group]) -> Result<Vec<Command>, Withheld> {
-        let mut partials = Vec::new();
-        for key in &due.keys {
-            let holder = [self].into_iter().chain(groups).find(|group| group.id == key.group);
-            let name = PartialName { key: key.public, job: due.job.id(), slots: due.slots };
-            partials.extend(holder.ok_or(Withheld::KeyNotHeld)?.partial(name, GENUINE)?);
-        }
-        let draft = draft_of(&due.job, &due.release(), &partials).unwrap();
-        Ok(draft.pieces(PIECE_BYTES).map(Command::Draft).collect())
-    }
-
     /// Drafts whatever is due from the group's own counts, and says what it committed.
     pub fn draft_alone(&mut self) -> Vec<Command> {
         let pieces: Vec<_> = self.due().iter().flat_map(|due| self.draft(due, &[]).unwrap()).collect();
         pieces.iter().for_each(|piece| _ = self.apply(piece.clone()));
         pieces
-    }
-
-    /// A new draft of the first release that is due, in which a cohort needs only a noisy count of one to appear.
-    pub fn draft_without_threshold(&self) -> Release {
-        let Due { job, slots, keys } = self.due().remove(0);
-        let partial =
-            self.partial(PartialName { key: keys[0].public, job: job.id(), slots }, GENUINE).unwrap();
-        let mut release = job.scheduled(slots).unwrap();
-        let calibration = Calibration { threshold: 1, ..release.calibration.clone() };
-        release.calibration = &calibration;
-        let draft = draft_of(&job, &release, &partial).unwrap();
-        revealed(&job, &draft)
     }
 
     pub fn log_releases(&self, world: &mut World) {
@@ -226,12 +239,20 @@ impl Group {
 
     /// Lets out all the numbers that may leave, but does not yet record that.
     pub fn hand_over(&self, world: &mut World) -> Vec<Command> {
-        let hand_over = |charged: Charged| {
-            let entry = *charged.entry();
-            world.store(&charged.numbers());
-            Command::Published(entry)
+        let hand_over = |draft: &HeldDraft| {
+            world.store(&self.reveal(draft).unwrap());
+            Command::Published(draft.entry)
         };
-        self.state.charged_releases().into_iter().map(hand_over).collect()
+        // A dishonest host would ask for the others too.
+        let is_charged = |draft: &HeldDraft| self.state.charged_releases().any(|it| it.entry == draft.entry);
+        assert!(self.state.drafts.values().all(|draft| is_charged(draft) || self.reveal(draft).is_none()));
+        self.state.charged_releases().map(hand_over).collect()
+    }
+
+    /// The blob of `draft`, if the enclave lets it out.
+    pub fn reveal(&self, draft: &HeldDraft) -> Option<Bytes> {
+        let request = Request::Reveal(self.state.enclave_state()?, draft.entry, draft.sealed());
+        self.context.enclave.call_blocking(request).ok()
     }
 
     pub fn publish(&mut self, world: &mut World) {
@@ -239,31 +260,10 @@ impl Group {
     }
 }
 
-/// A draft from tables or from the contents of chunks, as the job calls for. `None` if they are refused.
-pub fn draft_of(job: &CheckedJob, release: &Scheduled<'_>, partials: &[Bytes]) -> Option<Draft> {
-    if job.is_small() {
-        return Drawn::of_tables(job, release, partials).ok().map(attested);
+impl From<&Group> for GroupId {
+    fn from(group: &Group) -> Self {
+        group.id
     }
-    let (wanted, bytes) = (Arc::new(()), partials.iter().map(Bytes::len).sum::<usize>());
-    let memory_bytes = SORT_MEMORY_BYTES.max(bytes / 4);
-    let mut scratch = ScratchFile::new(std::env::temp_dir(), memory_bytes, Arc::downgrade(&wanted));
-    Drawn::of_cells(job, release, bytes as u64, partials.iter().cloned(), &mut scratch).ok().map(attested)
-}
-
-/// By a chip that nobody trusts. The state never looks at a release's quote.
-pub fn attested(drawn: Drawn) -> Draft {
-    static CHIP: LazyLock<Chip> = LazyLock::new(|| Vendor::generate().make_chip());
-    let identity = Identity { measurement: GENUINE, trust: Hash::default() };
-    let Ok(draft) = drawn.attest(&[], |data| Ok::<_, Infallible>(CHIP.quote(identity, data)));
-    draft
-}
-
-/// The numbers in `draft`, whose blob must have the hash that its entry names.
-pub fn revealed(job: &CheckedJob, draft: &Draft) -> Release {
-    let pieces: Vec<_> = draft.pieces(PIECE_BYTES).map(|piece| piece.bytes).collect();
-    let blob = reveal(job, &draft.entry, &pieces);
-    assert_eq!(Hash::of(&blob), draft.entry.numbers);
-    decode::<AttestedRelease>(&blob).unwrap().release
 }
 
 fn staying(files: &[File]) -> BTreeMap<String, Bytes> {
@@ -272,7 +272,7 @@ fn staying(files: &[File]) -> BTreeMap<String, Bytes> {
 }
 
 impl Answer {
-    pub fn read(outcome: Outcome, upload: &Sealed) -> Self {
+    fn read(outcome: Outcome, upload: &Sealed) -> Self {
         match outcome {
             Outcome::Receipt(receipt) => match upload.receipt_key.check(&receipt).expect("a genuine receipt")
             {

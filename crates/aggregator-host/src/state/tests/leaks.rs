@@ -2,18 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use aggregator::api::PartialId;
 use bytes::Bytes;
 use counting::Block;
 use protocol::{Job, encode};
 
-use super::{
-    group::{Group, draft_of, revealed},
-    world::*,
-};
-use crate::state::PartialName;
-
-/// Things that the target might have sent.
-const SECRETS: [&[(u64, u32)]; 4] = [&[], &[(0, 1)], &[(0, CAP), (5, CAP), (9, CAP)], &[(7, 1)]];
+use super::{group::Group, world::*};
 
 #[test]
 fn a13_clones_with_the_same_numbers_make_entries_that_differ_as_much_as_any() {
@@ -42,8 +36,8 @@ fn a14_no_size_shows_whether_the_target_lifted_a_cohort_over_the_threshold() {
             group.send_all(&target);
             world.pass(0);
             group.close(&mut world);
-            let name = PartialName { key: world.terms(&group).public, job: job.id(), slots: hour(0) };
-            seen.extend(group.partial(name, GENUINE).unwrap().iter().map(Bytes::len));
+            let name = PartialId { key: world.terms(&group).public, job: job.id(), slots: hour(0) };
+            seen.extend(group.partial(&world, name, GENUINE).unwrap().iter().map(Bytes::len));
             seen.extend(group.draft_alone().iter().map(|piece| encode(piece).len()));
             seen.extend(group.checkpoint().iter().map(|(_, _, bytes)| bytes.len()));
             sizes.insert(seen);
@@ -52,45 +46,6 @@ fn a14_no_size_shows_whether_the_target_lifted_a_cohort_over_the_threshold() {
         }
         assert_eq!(rows, [0, 1].into(), "the target did decide whether the cohort appeared");
         assert_eq!(sizes.len(), 1, "{sizes:?}");
-    }
-}
-
-#[test]
-fn a14_a_rogue_partial_cannot_make_a_draft_s_success_depend_on_the_target() {
-    // Every cohort is one short of the gate, with the longest count there is.
-    let words = [[99, u64::MAX]; DENSE as usize].into_iter().flatten();
-    let rogue: Bytes = words.flat_map(u64::to_le_bytes).collect();
-    for cohorts in [DENSE, SPARSE] {
-        let sizes = SECRETS.map(|secret| {
-            let (mut world, [mut group], job) = World::collecting(Job { k: 100, ..job(cohorts) });
-            group.save(&world, 0, secret);
-            world.pass(0);
-            group.close(&mut world);
-            let name = PartialName { key: world.terms(&group).public, job: job.id(), slots: hour(0) };
-            let whole = if job.is_small() { rogue.clone() } else { rogue.slice(..job.stored_bytes() * 9) };
-            [whole.slice(1..), whole].map(|rogue| {
-                let partials = [group.partial(name, GENUINE).unwrap(), vec![rogue]].concat();
-                draft_of(&job, &job.scheduled(hour(0)).unwrap(), &partials)
-                    .map(|draft| draft.pieces(usize::MAX).map(|piece| piece.bytes.len()).sum::<usize>())
-            })
-        });
-        assert!(
-            matches!(sizes[0], [None, Some(_)]) && sizes.iter().all(|each| *each == sizes[0]),
-            "{sizes:?}"
-        );
-    }
-}
-
-/// If a sum could wrap around, its cohort would be released only while the honest count was below the rogue's choice.
-#[test]
-fn a14_a_rogue_partial_cannot_make_a_sum_wrap_around() {
-    let job = World::new().log_job(job(1));
-    let table = |uploads: u64| Bytes::from([uploads, 0].map(u64::to_le_bytes).concat());
-    for honest in [0, 1, 2] {
-        let draft =
-            draft_of(&job, &job.scheduled(hour(0)).unwrap(), &[table(honest), table(u64::MAX)]).unwrap();
-        let release = revealed(&job, &draft);
-        assert_eq!(release.rows[0].values, [1 << 62, 0]);
     }
 }
 
@@ -111,8 +66,10 @@ fn a17_a_checkpoint_after_one_upload_has_the_same_files_whatever_it_held() {
         };
         let files: BTreeSet<_> = SECRETS.map(after).map(outside).into();
         assert_eq!(files.len(), 1, "{files:?}");
-        let counts: Vec<_> = files.iter().flatten().filter(|(role, ..)| role.contains("counts")).collect();
-        assert_eq!(counts.len(), usize::from(cohorts == DENSE));
+        let sealed_parts =
+            |clone: &Group| clone.checkpoint().iter().filter(|it| it.0.starts_with("sealed ")).count();
+        let new_tables = sealed_parts(&after(SECRETS[0])) - sealed_parts(&group);
+        assert_eq!(new_tables, usize::from(cohorts == DENSE));
         assert!(
             files.iter().flatten().all(|(_, frozen, _)| !frozen),
             "all is written again, even if unchanged"
@@ -134,7 +91,7 @@ fn a13_clones_name_their_chunks_alike_only_if_they_took_the_same_uploads() {
     let [first, again, other] = clones.map(|mut clone| {
         clone.follow(&world);
         clone.apply(clone.closing());
-        clone.checkpoint().into_iter().find(|(_, frozen, _)| *frozen).unwrap()
+        clone.contents().into_iter().find(|(role, ..)| role.starts_with("chunk of cells")).unwrap()
     });
     assert!(first == again && first.2 == other.2 && first.0 != other.0);
 }

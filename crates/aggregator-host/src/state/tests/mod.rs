@@ -1,22 +1,22 @@
-//! The state machine under real uploads, real quotes and a really witnessed log, with no sockets, disks or
-//! clocks. A test named `a…` or `f…` makes the attack, or tells the accident, of that label.
+//! The state machine over a real enclave, under real uploads, real quotes and a really witnessed log, with no network, disks
+//! or clocks. A test named `a…` or `f…` makes the attack, or tells the accident, of that label.
+//!
+//! The noise and the enclave's other secrets are tested in the enclave's own crate.
 
 mod accidents;
 mod attacks;
 mod bounds;
+mod broken_chip;
 mod counting;
 mod grace;
 mod group;
 mod large_group;
 mod leaks;
-mod noise;
+mod partials;
 mod pauses;
 mod random;
-mod randomness;
 mod rollbacks;
 mod scale;
 mod stored_cells;
-#[allow(dead_code, reason = "only Valgrind can catch the planted leaks")]
-mod taint;
 mod tokens;
 mod world;

@@ -1,6 +1,7 @@
 //! How long one step holds the state, and so keeps uploads from being applied.
 //!
-//! `tools/bars pause` runs the measurement, in the release profile. It reads the thread's processor time.
+//! `tools/bars pause` runs the measurement, in the release profile. It reads the processor time of the whole process, which
+//! is the host's and the enclave's together.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -14,8 +15,12 @@ use rand::Rng;
 use replica::StateMachine;
 use rustix::time::{ClockId, clock_gettime};
 
-use super::{group::Group, world::*};
-use crate::state::{Command, Records, work_of};
+use super::{
+    broken_chip::{BrokenChip, Records},
+    group::Group,
+    world::*,
+};
+use crate::state::Command;
 
 const LONGEST_PAUSE: Duration = Duration::from_millis(10);
 /// A round that lacked one upload of being full, and then took the largest batch.
@@ -40,11 +45,9 @@ fn shaped(cohorts: Option<u64>, caps: &[u32], max_cohorts: u32) -> Job {
     job
 }
 
-/// A world that offers as many copies of `job` as are admitted.
-fn full_of(job: &Job) -> (World, Group, Vec<Arc<CheckedJob>>) {
-    let mut world = World::new();
-    let mut group = world.group(0);
-    let (key, mut jobs) = (world.log_key_of(&mut group, &[]), Vec::new());
+/// Offers as many copies of `job` as are admitted.
+fn offer_all_copies(job: &Job, world: &mut World, group: &mut Group) -> Vec<Arc<CheckedJob>> {
+    let (key, mut jobs) = (world.log_key_of(group, &[]), Vec::new());
     let is_admitted = |jobs: &[Arc<CheckedJob>]| {
         jobs.iter().map(|job| job.server_cost()).sum::<ServerCost>().check().is_ok()
             && Layout::new(jobs.into()).is_some()
@@ -55,45 +58,56 @@ fn full_of(job: &Job) -> (World, Group, Vec<Arc<CheckedJob>>) {
     }
     jobs.pop();
     world.log_offer(&[key], &jobs.iter().map(|job| &**job).collect::<Vec<_>>());
-    (world, group, jobs)
+    jobs
 }
 
 /// The commands for a round with so many new uploads under each header, all of which say `record`.
-fn round(world: &World, uploads: impl IntoIterator<Item = (Header, usize)>, record: &[u8]) -> Vec<Command> {
-    let blocks = uploads.into_iter().flat_map(|(header, uploads)| {
-        (0..uploads).step_by(Block::RECORDS).map(move |done| (header, (uploads - done).min(Block::RECORDS)))
-    });
-    Command::counting(blocks.map(|(header, uploads)| {
-        let mut bytes = [&UploadId::default(), record].concat().repeat(uploads);
-        let ids = bytes.chunks_mut(size_of::<UploadId>() + record.len());
-        ids.for_each(|upload| rand::rng().fill_bytes(&mut upload[..size_of::<UploadId>()]));
-        (
-            Records { header, bytes: bytes.into() },
-            work_of(world.catalog.offer(&header.offer).unwrap(), uploads),
-        )
-    }))
+fn round(
+    world: &World,
+    group: &Group,
+    uploads: impl IntoIterator<Item = (Header, usize)>,
+    record: &[u8],
+) -> Vec<Command> {
+    let copies = uploads.into_iter().flat_map(|(header, uploads)| vec![world.seal(&header, record); uploads]);
+    with_new_ids(&group.chip, &group.open(&copies.collect::<Vec<_>>()).0, record)
+}
+
+/// The same `commands`, with a new id for each upload.
+fn with_new_ids(chip: &BrokenChip, commands: &[Command], record: &[u8]) -> Vec<Command> {
+    let renew = |records: &mut Records| {
+        let mut bytes = records.bytes.to_vec();
+        let uploads = bytes.chunks_mut(size_of::<UploadId>() + record.len());
+        uploads.for_each(|upload| rand::rng().fill_bytes(&mut upload[..size_of::<UploadId>()]));
+        records.bytes = bytes.into();
+    };
+    commands.iter().map(|command| chip.forge(command, |all| all.iter_mut().for_each(renew))).collect()
 }
 
 #[test]
 fn under_the_heaviest_offer_a_command_counts_one_block_and_the_totals_are_exact() {
-    let (mut world, mut group, jobs) = full_of(&shaped(Some(16_000), &[5], 4));
+    let mut world = World::new();
+    let mut group = world.group(0);
+    let jobs = offer_all_copies(&shaped(Some(16_000), &[5], 4), &mut world, &mut group);
     group.follow(&world);
     let headers = [0, 1, 2].map(|slot| world.header(&group, slot));
-    let commands = round(&world, headers.map(|header| (header, 700)), &world.record(&headers[0], &[(7, 2)]));
+    let commands =
+        round(&world, &group, headers.map(|header| (header, 700)), &world.record(&headers[0], &[(7, 2)]));
     assert_eq!(commands.len(), 6);
     commands.into_iter().for_each(|command| _ = group.apply(command));
 
     world.pass(2);
     group.follow(&world);
     group.apply(group.closing());
-    let waiting =
-        |group: &Group| group.state.keys.values().flat_map(|key| key.counts.waiting_slots()).count();
-    assert_eq!(waiting(&group), 2, "closing counted one slot's leftovers");
+    assert!(group.state.has_leftovers());
     // A leader that takes over now may log the closes first. It must not release short.
     group.log_closes(&mut world);
     group.follow(&world);
     let mut group = group.copy();
-    assert!(group.due().iter().all(|due| group.draft(due, &[]).is_ok() == (due.slots == hour(0))));
+    assert_eq!(group.due().len(), 3 * jobs.len());
+    assert!(
+        group.due().iter().all(|due| group.draft(due, &[]).is_ok() == (due.slots == hour(0))),
+        "closing counted one slot's leftovers"
+    );
     world.settle(std::slice::from_mut(&mut group));
     for (job, number) in jobs.iter().flat_map(|job| [0, 1, 2].map(|number| (job, number))) {
         assert_eq!(world.released(job, hour(number)).unwrap(), [(7, [700, 1400])].into());
@@ -105,7 +119,7 @@ fn an_ordinary_round_is_one_command() {
     let (world, [group], _) = World::collecting(job(4000));
     let headers = [0, 1, 2].map(|slot| world.header(&group, slot));
     let record = world.record(&headers[0], &[]);
-    assert_eq!(round(&world, headers.into_iter().zip([3, 20, 1000]), &record).len(), 1);
+    assert_eq!(round(&world, &group, headers.into_iter().zip([3, 20, 1000]), &record).len(), 1);
 }
 
 /// The longest that each kind of step has taken.
@@ -114,7 +128,7 @@ struct Stopwatch(BTreeMap<&'static str, Duration>);
 
 impl Stopwatch {
     fn time<T>(&mut self, step: &'static str, work: impl FnOnce() -> T) -> T {
-        let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+        let now = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap();
         let (start, done) = (now(), work());
         let (taken, longest) = (now() - start, self.0.entry(step).or_default());
         *longest = taken.max(*longest);
@@ -124,13 +138,13 @@ impl Stopwatch {
     /// A replica decodes a command while it holds the state, so that is timed too.
     fn apply(&mut self, step: &'static str, group: &mut Group, commands: impl IntoIterator<Item = Command>) {
         for bytes in commands.into_iter().map(|command| encode(&command)) {
-            self.time(step, || group.state.apply(postcard::from_bytes(&bytes).unwrap()));
+            self.time(step, || group.state.apply(postcard::from_bytes(&bytes).unwrap()).unwrap());
         }
     }
 
     fn follow(&mut self, group: &mut Group, world: &World) {
         let news = world.news(group.state.catalog().position(), 3).unwrap();
-        self.apply("follow", group, [Command::Follow(news)]);
+        self.apply("follow", group, [news]);
     }
 
     fn print(&self, name: &str) -> Duration {
@@ -145,16 +159,21 @@ impl Stopwatch {
 fn worst_day(mut world: World, group: &mut Group) -> Stopwatch {
     let mut watch = Stopwatch::default();
     watch.follow(group, &world);
-    let headers: Vec<_> = (0..OPEN_SLOTS).map(|slot| world.header(group, slot)).collect();
+    let headers: Vec<_> = (0..OPEN_SLOTS).map(|slot| world.header(group.id, slot)).collect();
     let record = vec![0x55; world.catalog.offer(&headers[0].offer).unwrap().layout().bytes()];
-    let in_every_slot = |uploads| round(&world, headers.iter().map(|header| (*header, uploads)), &record);
+    let in_every_slot =
+        |uploads| round(&world, group, headers.iter().map(|header| (*header, uploads)), &record);
+    let [all_but_one, one, half] = [Block::RECORDS - 1, 1, Block::RECORDS / 2].map(in_every_slot);
+    let largest = round(&world, group, [(headers[0], LARGEST_ROUND)], &record);
+    let chip = group.chip.clone();
+    let renewed = |commands: &[Command]| with_new_ids(&chip, commands, &record);
     for _ in 0..3 {
-        watch.apply("count", group, in_every_slot(Block::RECORDS - 1));
+        watch.apply("count", group, renewed(&all_but_one));
         let _being_written = watch.time("snapshot", || group.state.checkpoint());
-        watch.apply("count", group, in_every_slot(1));
-        watch.apply("count", group, round(&world, [(headers[0], LARGEST_ROUND)], &record));
+        watch.apply("count", group, renewed(&one));
+        watch.apply("count", group, renewed(&largest));
     }
-    watch.apply("count", group, in_every_slot(Block::RECORDS / 2));
+    watch.apply("count", group, half);
     world.pass(OPEN_SLOTS - 1);
     watch.follow(group, &world);
     let _being_written = watch.time("snapshot", || group.state.checkpoint());
@@ -187,7 +206,8 @@ fn worst_month() -> Stopwatch {
         watch.follow(&mut group, &world);
         let headers: Vec<_> = (24 * day..24 * day + 24).map(|slot| (world.header(&group, slot), 1)).collect();
         let record = world.record(&headers[0].0, &[]);
-        watch.apply("count", &mut group, round(&world, headers, &record));
+        let commands = round(&world, &group, headers, &record);
+        watch.apply("count", &mut group, commands);
         watch.time("snapshot", || group.state.checkpoint());
         watch.time("list releases", || group.due());
         world.pass(24 * day + 23);
@@ -197,19 +217,19 @@ fn worst_month() -> Stopwatch {
 }
 
 #[test]
-#[ignore = "a measurement, which needs the release profile and 1.5 GB"]
+#[ignore = "a measurement, which needs the release profile and 4 GB"]
 fn the_longest_pause() {
     let (world, [mut filled], _) = World::collecting(shaped(Some(4000), &[5], 4));
     let (header, mut watch) = (world.header(&filled, 0), Stopwatch::default());
+    let record = world.record(&header, &[]);
+    let largest = round(&world, &filled, [(header, LARGEST_ROUND)], &record);
     while (filled.state.remembered_ids() as u64) < protocol::FLEET_UPLOADS_PER_DAY {
-        watch.apply(
-            "count",
-            &mut filled,
-            round(&world, [(header, LARGEST_ROUND)], &world.record(&header, &[])),
-        );
+        let commands = with_new_ids(&filled.chip, &largest, &record);
+        watch.apply("count", &mut filled, commands);
     }
     watch.time("snapshot", || filled.state.checkpoint());
     let mut longest = watch.print("one job, while 40 million ids arrive");
+    filled.shelve();
 
     for (name, job) in [
         ("one cohort", shaped(Some(1), &[], 1)),
@@ -223,10 +243,11 @@ fn the_longest_pause() {
         ("large, a million cohorts", shaped(Some(1_000_000), &[], 1)),
         ("large, opaque keys", shaped(None, &[], 1)),
     ] {
-        let (world, mut group, jobs) = full_of(&job);
-        std::mem::swap(&mut group.state.ids, &mut filled.state.ids);
+        let (mut world, mut group) = (world.fork(), filled.copy());
+        let jobs = offer_all_copies(&job, &mut world, &mut group);
         longest = longest.max(worst_day(world, &mut group).print(&format!("{} jobs of {name}", jobs.len())));
-        std::mem::swap(&mut group.state.ids, &mut filled.state.ids);
+        // Waiting for this keeps the freeing of a table out of the next measurement.
+        group.ask::<()>(aggregator::Request::DropState(group.state.enclave_state().unwrap()));
     }
     longest = longest.max(worst_month().print("100 jobs, for four weeks"));
     println!("longest pause: {:.2} ms", longest.as_secs_f64() * 1e3);

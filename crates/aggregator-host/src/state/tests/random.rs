@@ -1,11 +1,15 @@
 //! Seeded runs of commands that come late, twice or never, against a naive model of what must be released.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, rc::Rc};
 
-use protocol::{Slots, Verdict};
+use aggregator::api::Opened;
+use protocol::Slots;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-use super::{group::Group, world::*};
+use super::{
+    group::{Answer, Group},
+    world::*,
+};
 use crate::state::Command;
 
 const SEEDS: u64 = 24;
@@ -33,8 +37,8 @@ struct Run {
     /// One replica of each group that is often restored from a checkpoint, and one that never is.
     restored: [Group; 2],
     steady: [Group; 2],
-    /// Every command ever proposed, its group, and the phone whose upload it holds.
-    proposed: Vec<(usize, Command, Option<usize>)>,
+    /// Every command ever proposed, its group, and the phone whose upload it holds, as that was opened.
+    proposed: Vec<(usize, Command, Option<(usize, Rc<Opened>)>)>,
     phones: Vec<Phone>,
     /// How many slots are past their grace.
     passed: u32,
@@ -75,7 +79,7 @@ impl Run {
             }
             55..68 => {
                 let news = self.world.news(group.state.catalog().position(), 3).unwrap();
-                self.propose(at, Command::Follow(news), None);
+                self.propose(at, news, None);
             }
             68..73 => self.propose(at, group.closing(), None),
             73..79 => group.log_closes(&mut self.world),
@@ -110,12 +114,15 @@ impl Run {
 
     fn send(&mut self, phone: usize) {
         let Phone { group, upload, .. } = &self.phones[phone];
-        let (count, _) = self.restored[*group].open(std::slice::from_ref(upload));
-        self.propose(*group, count, Some(phone));
+        let (mut commands, opened) = self.restored[*group].open(std::slice::from_ref(upload));
+        // There is none if the group has not seen the upload's offer.
+        if let Some(count) = commands.pop() {
+            self.propose(*group, count, Some((phone, opened.into())));
+        }
     }
 
     /// One command in ten is held up, until a later step happens to deliver it.
-    fn propose(&mut self, group: usize, command: Command, phone: Option<usize>) {
+    fn propose(&mut self, group: usize, command: Command, phone: Option<(usize, Rc<Opened>)>) {
         self.proposed.push((group, command, phone));
         if self.rng.random_bool(0.9) {
             self.deliver(self.proposed.len() - 1);
@@ -124,16 +131,19 @@ impl Run {
 
     fn deliver(&mut self, number: usize) {
         let (group, command, phone) = self.proposed[number].clone();
-        let reply = self.restored[group].apply(command.clone());
-        assert_eq!(reply, self.steady[group].apply(command));
-        if let Some(phone) = phone {
-            self.phones[phone].saved |= reply == [[Verdict::Saved]];
+        let verdicts =
+            [&mut self.restored[group], &mut self.steady[group]].map(|it| it.apply(command.clone()));
+        if let Some((phone, opened)) = phone {
+            let upload = std::slice::from_ref(&self.phones[phone].upload);
+            let [restored, steady] = verdicts.map(|it| self.steady[group].answer(upload, &opened, vec![it]));
+            assert_eq!(restored, steady);
+            self.phones[phone].saved |= restored == [Answer::Saved];
         }
     }
 
     fn finish(&mut self, seed: u64) {
         for (restored, steady) in self.restored.iter().zip(&self.steady) {
-            assert!(restored.checkpoint() == steady.checkpoint(), "seed {seed}: the replicas differ");
+            assert!(restored.contents() == steady.contents(), "seed {seed}: the replicas differ");
         }
         self.world.pass(3);
         self.world.settle(&mut self.restored);

@@ -1,30 +1,22 @@
 //! A large job's cells: they move to the disk, come back from it, and are dropped.
 
-use protocol::{Header, UploadId};
 use replica::StateMachine;
 
 use super::{
     group::{File, Group},
     world::*,
 };
-use crate::state::{Command, Records, State};
 
 /// Their cells fill one chunk and part of another.
 const UPLOADS: u64 = 300_000;
 
 /// Counts the uploads with these `ids`, each of which names `cohort`.
 fn count(group: &mut Group, world: &World, ids: std::ops::Range<u64>, cohort: u64) {
-    let header: Header = world.header(group, 0);
-    let record = world.record(&header, &[(cohort, 2)]);
-    let bytes =
-        ids.map(|id| u128::from(id).to_le_bytes()).flat_map(|id: UploadId| [&id[..], &record].concat());
-    group.apply(Command::Count(vec![Records { header, bytes: bytes.collect() }]));
+    group.count_forged(world, ids.map(u128::from), &[(cohort, 2)]);
 }
 
 fn chunks(group: &Group) -> Vec<File> {
-    // The chunks of ids come last.
-    let files = group.checkpoint().into_iter().take_while(|(role, ..)| !role.starts_with("ids "));
-    files.filter(|(role, ..)| State::stays_on_disk(role)).collect()
+    group.checkpoint().into_iter().filter(|(role, ..)| role.starts_with("chunk of cells")).collect()
 }
 
 #[test]

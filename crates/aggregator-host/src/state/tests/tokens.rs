@@ -11,7 +11,6 @@ use super::{
     group::{Answer::*, Group},
     world::*,
 };
-use crate::node::random;
 
 pub struct Issuer(KeyPair);
 
@@ -33,7 +32,7 @@ impl Issuer {
     pub fn token(&self, world: &World, day: Day, place: u64) -> Vec<u8> {
         let keys = &world.catalog.current_offer(slot(0)).unwrap().offer().keys;
         let picks = |nonce: &[u8; 32]| pick(keys, token_lot(nonce, day)) == Some(place as usize % keys.len());
-        let nonce = std::iter::repeat_with(|| *random()).find(picks).unwrap();
+        let nonce = std::iter::repeat_with(random).find(picks).unwrap();
         let message = TokenTerms::new(&token_challenge(&world.catalog.trust().digest(), day), &self.key())
             .message(&nonce);
         let mut signature = [0; 256];

@@ -1,124 +1,17 @@
-//! All that surrounds a group: a vendor, a witnessed log, a blob store and phones.
+//! The world of the enclave's own tests, and what it can do with whole groups.
 
-use std::{collections::BTreeMap, sync::Arc};
+#[path = "../../../../aggregator/src/tests/world.rs"]
+mod surroundings;
 
-use attest::Identity;
-use bytes::Bytes;
-use chip::{Chip, Vendor};
-use privacy::{Budget, Fraction};
-use protocol::{
-    Advance, Build, Catalog, Cell, CheckedJob, Counter, Day, Dimension, Domain, Entry, GRACE_SECONDS,
-    GroupId, Hash, Header, IssuerKey, Job, Key, KeyTerms, LogPosition, LogUpdate, Offer, ReceiptKey, Release,
-    ReleaseKind, Slot, Slots, Standing, Trust, decode, encode, seal, service::KeyRequest,
-};
-use tlog::{Checkpoint, Policy, Signer, Tree};
+use std::sync::Arc;
 
+use protocol::{CheckedJob, Entry, GroupId, Hash, Job, KeyTerms, LogPosition};
+
+pub use self::surroundings::*;
 use super::group::Group;
-use crate::{
-    node::random,
-    state::{Command, Context},
-};
-
-pub const TODAY: Day = Day(20_000);
-pub const GENUINE: Hash = Hash([1; 32]);
-/// A build of the operator's own, which does whatever he likes.
-pub const ROGUE: Hash = Hash([2; 32]);
-/// Numbers of cohorts that make a job small, and large.
-pub const DENSE: u64 = 10;
-pub const SPARSE: u64 = 1 << 40;
-/// The bounds of [`job`].
-pub const MAX_COHORTS: usize = 3;
-pub const CAP: u32 = 5;
-
-/// A release's rows: for each cohort, the uploads that named it and its counter.
-pub type Table = BTreeMap<u64, [i64; 2]>;
-
-pub struct World {
-    pub catalog: Catalog,
-    /// Every release that has left an aggregator, by hash.
-    pub blobs: BTreeMap<Hash, Release>,
-    /// What the next offer will name.
-    pub issuers: Vec<IssuerKey>,
-    /// The day that the next key and offer will be for.
-    pub day: Day,
-    chip: Chip,
-    log: Signer,
-    witnesses: [Signer; 4],
-}
-
-/// An upload, and what its phone keeps.
-#[derive(Clone)]
-pub struct Sealed {
-    pub bytes: Bytes,
-    pub receipt_key: ReceiptKey,
-}
-
-/// The slot `number` hours into [`TODAY`].
-pub fn slot(number: u32) -> Slot {
-    TODAY.slots().start.plus(number)
-}
-
-/// That slot alone.
-pub fn hour(number: u32) -> Slots {
-    Slots::starting(slot(number), 1)
-}
-
-/// A job with no noise and no threshold, released for each of today's first four hours and for all four.
-pub fn job(cohorts: u64) -> Job {
-    let half = Fraction::new(1, 2).unwrap();
-    Job {
-        name: "warnings".into(),
-        question: String::new(),
-        notes: String::new(),
-        dimensions: vec![Dimension {
-            column: "site".into(),
-            domain: Domain::Range { first: 0, count: cohorts },
-        }],
-        counters: vec![Counter { name: "shown".into(), cap: CAP }],
-        max_cohorts: MAX_COHORTS as u32,
-        k: 1,
-        slots: Slots::starting(slot(0), 4),
-        budget: None,
-        releases: vec![ReleaseKind::new(1, half), ReleaseKind::new(4, half)],
-    }
-}
-
-/// The same with noise.
-pub fn noisy_job(cohorts: u64) -> Job {
-    Job { budget: Some(Budget { epsilon: 20.0, delta: 1e-6 }), ..job(cohorts) }
-}
+use crate::state::Command;
 
 impl World {
-    /// At the start of [`TODAY`], with only the genuine build logged.
-    pub fn new() -> Self {
-        let (vendor, log) = (Vendor::for_tests(), Signer::log("log", &[0; 32]));
-        let witnesses = [1, 2, 3, 4].map(|n| Signer::witness(&format!("witness{n}"), &[n; 32]));
-        let ledger =
-            Policy { log: log.vkey(), witnesses: witnesses.iter().map(Signer::vkey).collect(), quorum: 3 };
-        let trust = Trust {
-            deployment: "test".into(),
-            no_noise_jobs: true,
-            days_per_token: protocol::RunLength::ONE_DAY,
-            vendor: vendor.key(),
-            chip_endorsers: Default::default(),
-            ledger,
-        };
-        let catalog = Catalog::new(Arc::new(trust));
-        let mut world = Self {
-            catalog,
-            blobs: BTreeMap::new(),
-            issuers: Vec::new(),
-            day: TODAY,
-            chip: vendor.make_chip(),
-            log,
-            witnesses,
-        };
-        world.catalog.witness(slot(0).time());
-        world.log(Entry::Chip(world.chip.certificate().clone()));
-        world.log_build(GENUINE);
-        world
-    }
-
     /// A world in which `job` is on offer, and the `N` groups that collect it.
     pub fn collecting<const N: usize>(job: Job) -> (Self, [Group; N], Arc<CheckedJob>) {
         let mut world = Self::new();
@@ -132,109 +25,37 @@ impl World {
 
     /// A group of the genuine build, with empty disks.
     pub fn group(&self, id: u32) -> Group {
-        Group::new(GroupId(id), Context { trust: self.catalog.trust().clone(), group: GroupId(id) })
-    }
-
-    /// Appends `entry` unless it is there already, as the ledger does.
-    pub fn log(&mut self, entry: Entry) -> Hash {
-        if self.catalog.index_of(&entry.id()).is_none() {
-            _ = self.catalog.push(encode(&entry).into());
-        }
-        entry.id()
-    }
-
-    pub fn log_build(&mut self, measurement: Hash) -> Hash {
-        self.log(Entry::Build(Build { measurement, commit: "unknown".into(), compilers: Vec::new() }))
-    }
-
-    pub fn log_job(&mut self, job: Job) -> Arc<CheckedJob> {
-        let id = self.log(Entry::Job(job.calibrated().unwrap()));
-        self.catalog.jobs()[&id].job.clone()
+        Group::start(GroupId(id), self)
     }
 
     /// Has `group` mint a key for today which its own build and `readers` may read.
     pub fn log_key_of(&mut self, group: &mut Group, readers: &[Hash]) -> Hash {
-        let readers = readers.iter().copied().chain([GENUINE]).collect();
-        let request = KeyRequest { slots: self.day.slots(), readers };
-        group.apply(Command::Mint { group: group.id, request: request.clone(), secret: (*random()).into() });
-        let terms = group.state.key_for(group.id, &request).unwrap().clone();
+        self.log_nonce_of(group);
+        let terms = group.mint(self.day.slots(), readers).unwrap();
         self.log_key(GENUINE, terms)
     }
 
-    /// `terms`, quoted for `build` by the chip of another machine each time.
-    pub fn log_key(&mut self, build: Hash, terms: KeyTerms) -> Hash {
-        let identity = Identity { measurement: build, trust: self.catalog.trust().digest() };
-        self.log(Entry::Key(Key::new(terms.clone(), self.chip.quote(identity, &terms.digest()))))
+    /// An enclave opens nothing until it has read its nonce in the ledger.
+    pub fn log_nonce_of(&mut self, group: &Group) {
+        self.log(Entry::Nonce(group.context.keyring.nonce));
     }
 
-    /// Offers `jobs` under `keys` for all of today, and names every build.
-    pub fn log_offer(&mut self, keys: &[Hash], jobs: &[&CheckedJob]) -> Hash {
-        self.log(Entry::Offer(Offer {
-            endorsements: Vec::new(),
-            serial: self.catalog.offer_count(),
-            gateway: None,
-            issuers: self.issuers.clone(),
-            slots: self.day.slots(),
-            builds: self.catalog.builds().keys().copied().collect(),
-            keys: keys.iter().copied().map(Into::into).collect(),
-            jobs: jobs.iter().map(|job| job.id()).collect(),
-            models: vec![],
-        }))
+    /// The commands that follow the log after `position`, in pages of so many `entries`, if a follower would believe it
+    /// with the cosignatures of the first `witnesses`.
+    pub fn pages(&self, position: &LogPosition, witnesses: usize, entries: usize) -> Option<Vec<Command>> {
+        let update = self.update(position.size(), witnesses);
+        let checkpoint = update.checkpoint.clone();
+        let (advance, _) = position.clone().check(update, &self.catalog.trust().ledger).ok()?;
+        let follow = |page: protocol::Advance| {
+            let checkpoint = (page.time() > 0).then(|| checkpoint.clone());
+            Command::Follow(page, checkpoint)
+        };
+        Some(advance.pages(entries).into_iter().map(follow).collect())
     }
 
-    /// Moves witnessed time to the first second at which the slot `number` is past its grace.
-    pub fn pass(&mut self, number: u32) {
-        self.catalog.witness(slot(number + 1).time() + GRACE_SECONDS);
-    }
-
-    /// The log after `position`, cosigned now by the first `witnesses`, if a follower would believe it.
-    pub fn news(&self, position: &LogPosition, witnesses: usize) -> Option<Advance> {
-        let entries = self.catalog.entries();
-        let (tree, size) =
-            (entries.iter().map(|entry| Hash::leaf(entry)).collect::<Tree>(), entries.len() as u64);
-        let head = Checkpoint { origin: "log".into(), size, root: tree.root(size).unwrap() };
-        let cosign = |witness: &Signer| witness.cosign(&head, self.catalog.position().time());
-        let checkpoint =
-            self.log.sign(&head) + &self.witnesses[..witnesses].iter().map(cosign).collect::<String>();
-        let update = LogUpdate { checkpoint, size, entries: entries[position.size() as usize..].to_vec() };
-        position.clone().check(update, &self.catalog.trust().ledger).ok().map(|(advance, _)| advance)
-    }
-
-    /// What a phone would put on an upload to `group` in the slot `number`, by the latest offer.
-    pub fn header(&self, group: &Group, number: u32) -> Header {
-        let offer = self.catalog.current_offer(slot(number)).unwrap();
-        let key = offer.keys().iter().find(|key| key.group == group.id).unwrap();
-        Header { offer: offer.id(), key: key.public, slot: slot(number) }
-    }
-
-    /// A record that says `cells`, each a cohort and its count, in every job of the offer.
-    pub fn record(&self, header: &Header, cells: &[(u64, u32)]) -> Vec<u8> {
-        let cell = |&(cohort, count): &(u64, u32)| Cell { cohort: cohort.into(), counts: vec![count] };
-        self.catalog
-            .offer(&header.offer)
-            .unwrap()
-            .layout()
-            .pack(|_| cells.iter().map(cell).collect())
-            .to_vec()
-    }
-
-    pub fn seal(&self, header: &Header, record: &[u8]) -> Sealed {
-        self.seal_with(header, record, [*random(), *random()].as_flattened().try_into().unwrap())
-    }
-
-    /// A key that is not logged is given some other ML-KEM half.
-    pub fn seal_with(&self, header: &Header, record: &[u8], random: &[u8; 64]) -> Sealed {
-        let logged = self.catalog.key(&header.key).map(|(key, _)| key.ml_kem.clone());
-        let ml_kem = logged.unwrap_or_else(|| protocol::UploadSecret::new(&[0; 32]).ml_kem());
-        let (bytes, receipt_key) =
-            seal(&self.catalog.trust().digest(), header, &ml_kem, record, random).unwrap();
-        Sealed { bytes: bytes.into(), receipt_key }
-    }
-
-    /// An honest phone's upload to `group` in the slot `number`.
-    pub fn upload(&self, group: &Group, number: u32, cells: &[(u64, u32)]) -> Sealed {
-        let header = self.header(group, number);
-        self.seal(&header, &self.record(&header, cells))
+    /// The same in one command.
+    pub fn news(&self, position: &LogPosition, witnesses: usize) -> Option<Command> {
+        self.pages(position, witnesses, u32::MAX as usize)?.pop()
     }
 
     /// Lets `groups` close, log, draft and publish whatever they can.
@@ -252,22 +73,6 @@ impl World {
             groups[at].follow(self);
             groups[at].publish(self);
         }
-    }
-
-    pub fn standing(&self, job: &CheckedJob, slots: Slots) -> Standing {
-        self.catalog.standing(&self.catalog.jobs()[&job.id()], &job.scheduled(slots).unwrap())
-    }
-
-    /// Stores numbers that an aggregator has let out.
-    pub fn store(&mut self, numbers: &[u8]) {
-        self.blobs.insert(Hash::of(numbers), decode::<protocol::AttestedRelease>(numbers).unwrap().release);
-    }
-
-    /// What an engineer would be shown.
-    pub fn released(&self, job: &CheckedJob, slots: Slots) -> Option<Table> {
-        let Standing::Charged(entry) = self.standing(job, slots) else { return None };
-        let rows = self.blobs.get(&entry.numbers)?.rows.iter();
-        Some(rows.map(|row| (row.cohort.number().unwrap(), row.values[..].try_into().unwrap())).collect())
     }
 
     /// The terms of the key that `group` has on offer.

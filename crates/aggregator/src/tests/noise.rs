@@ -8,7 +8,7 @@ use privacy::{Budget, Calibration};
 use protocol::{Cell, CheckedJob, Job, Layout, Release, Scheduled};
 
 use super::{
-    group::{draft_of, revealed},
+    drafts::{draft_of, revealed},
     world::*,
 };
 
@@ -94,8 +94,7 @@ fn draw(job: &CheckedJob, partials: &[Bytes]) -> Release {
 }
 
 fn draw_for(job: &CheckedJob, release: &Scheduled<'_>, partials: &[Bytes]) -> Release {
-    let draft = draft_of(job, release, partials).unwrap();
-    revealed(job, &draft)
+    revealed(job, draft_of(job, release, partials).unwrap())
 }
 
 fn mean_product(a: &[f64], b: &[f64]) -> f64 {

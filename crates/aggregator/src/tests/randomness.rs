@@ -1,0 +1,101 @@
+//! P2 and P7: the aggregator's secrets come from the random generator, and follow from nothing that is published.
+
+use std::collections::BTreeSet;
+
+use entropy::{assert_unguessable, hidden_bytes};
+use privacy::Budget;
+use protocol::{GroupId, Job, Release};
+
+use super::{
+    drafts::release_without_threshold,
+    machine::{Machine, start},
+    world::*,
+};
+use crate::{
+    keyring::Keyring,
+    seal::{Purpose, Secret, random},
+};
+
+/// Makes a new release of the same uploads each time it is called, as a clone of the group would.
+fn releaser(job: Job) -> impl Fn() -> Release {
+    let (mut world, machine, job) = Machine::collecting(job);
+    let upload =
+        |number: u64| world.upload(machine.group, 0, &[0, 3, 6].map(|first| (first + number % 3, 1)));
+    let uploads: Vec<_> = (0..300).map(upload).collect();
+    machine.save_all(&uploads);
+    machine.close_first_slot(&mut world);
+    let partial = machine.partial(&job);
+    move || release_without_threshold(&job, &partial)
+}
+
+#[test]
+fn the_noise_follows_from_nothing_in_the_release_and_the_salt_from_nothing_known_before() {
+    for cohorts in [DENSE, SPARSE] {
+        // The noise is wide enough that no two draws of it come out alike.
+        let release = releaser(Job { budget: Some(Budget { epsilon: 2.0, delta: 1e-3 }), ..job(cohorts) });
+        assert_eq!(release().rows.len(), 9);
+        assert_unguessable("the noise", || {
+            let Release { salt, rows, .. } = release();
+            (salt, rows.into_iter().map(|row| row.values).collect::<Vec<_>>())
+        });
+        assert_unguessable("the salt", || ((), release().salt));
+    }
+}
+
+fn empty_keyring() -> Keyring {
+    Keyring::load([0; 32].into(), GroupId(0), None).0
+}
+
+#[test]
+fn an_upload_key_is_unguessable() {
+    assert_unguessable("an upload key", || {
+        let mut keyring = empty_keyring();
+        (keyring.host_key(), keyring.generate_upload_key(TODAY.slots(), [GENUINE].into()).unwrap().public)
+    });
+}
+
+#[test]
+fn a_sealing_key_follows_from_nothing_that_the_host_is_told() {
+    assert_unguessable("a sealing key", || {
+        let mut keyring = empty_keyring();
+        let id = keyring.generate_sealing_key(TODAY);
+        ((keyring.host_key(), id), *keyring.sealing_key(id).unwrap().bytes())
+    });
+}
+
+#[test]
+fn what_an_enclave_draws_as_it_starts_is_unguessable_and_independent() {
+    let world = World::new();
+    let draw = || {
+        let (enclave, started) = start(&world, GroupId(0));
+        [started.nonce.0, started.host_key, *enclave.process_secret.bytes()]
+    };
+    for (place, name) in ["the nonce", "the host's key", "the process's secret"].into_iter().enumerate() {
+        assert_unguessable(name, || {
+            let mut others = draw();
+            let secret = std::mem::take(&mut others[place]);
+            (others, secret)
+        });
+    }
+}
+
+/// Clones share their secrets and every counter, so only the salt keeps two messages from sharing a key and a nonce.
+#[test]
+fn the_key_of_each_sealed_message_follows_from_a_salt_of_24_fresh_bytes() {
+    let ciphertext = || ((), Secret::from([0; 32]).seal(Purpose::Command, &[0; 32]).slice(..32));
+    assert_eq!(hidden_bytes(ciphertext), Some(24));
+}
+
+/// The tests above replace the generator's output, so this one looks at the real thing.
+#[test]
+fn every_bit_from_the_generator_varies_and_no_value_comes_twice() {
+    const DRAWS: usize = 4096;
+    let draws: Vec<[u8; 32]> = (0..DRAWS).map(|_| *random()).collect();
+    let words: BTreeSet<_> = draws.iter().flat_map(|draw| draw.as_chunks::<8>().0).collect();
+    assert_eq!(words.len(), 4 * DRAWS);
+    for bit in 0..256 {
+        let ones = draws.iter().filter(|draw| draw[bit / 8] >> (bit % 8) & 1 == 1).count();
+        // Eight standard deviations.
+        assert!(ones.abs_diff(DRAWS / 2) < 256, "bit {bit} was set in {ones} of {DRAWS} draws");
+    }
+}
