@@ -30,7 +30,9 @@ fn a_stranger_relays_from_public_facts_and_no_phone_is_stranded_by_a_new_key() {
     eventually(|| site.run("build publish --commit test"));
 
     fs::create_dir_all(party.path("tally-local/public")).unwrap();
-    for name in ["trust.toml", "fronts.txt", "ca.pem"].map(|name| format!("tally-local/public/{name}")) {
+    for name in ["trust.toml", "endorsers.toml", "fronts.txt", "ca.pem"]
+        .map(|name| format!("tally-local/public/{name}"))
+    {
         fs::copy(site.path(&name), party.path(&name)).unwrap();
     }
     let host = party.loopback.address();
