@@ -31,6 +31,8 @@ fn releases_match_a_naive_model_and_restored_replicas_match_those_that_never_sto
     );
 }
 
+type Proposal = (usize, Command, Option<(usize, Rc<Opened>)>);
+
 struct Run {
     rng: StdRng,
     world: World,
@@ -38,7 +40,7 @@ struct Run {
     restored: [Group; 2],
     steady: [Group; 2],
     /// Every command ever proposed, its group, and the phone whose upload it holds, as that was opened.
-    proposed: Vec<(usize, Command, Option<(usize, Rc<Opened>)>)>,
+    proposed: Vec<Proposal>,
     phones: Vec<Phone>,
     /// How many slots are past their grace.
     passed: u32,
