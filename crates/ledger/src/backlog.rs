@@ -1,7 +1,9 @@
 //! The releases that should be out and are not, judged from the log and the blob store.
 
 use ledger_client::Shelf;
-use protocol::{GRACE_SECONDS, Hash, Slot, Slots, Standing};
+use std::sync::Arc;
+
+use protocol::{CheckedKey, GRACE_SECONDS, Hash, Slot, Slots, Standing};
 use replica::Unavailable;
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +68,7 @@ fn of_job(state: &State, job: &Hash) -> Vec<Missing> {
     };
     let end = Slot::at(published.time.saturating_sub(GRACE_SECONDS + ALLOWED_SECONDS));
     let due = logged.job.schedule_during(Slots { start: Slot(end.0.saturating_sub(OVERDUE_FOR_SLOTS)), end });
+    let is_removed = |key: &Arc<CheckedKey>| state.directory.removed.contains(&key.group);
     let missing = due.into_iter().filter(|release| release.slots.end <= end).filter_map(|release| {
         let why = match state.catalog.standing(logged, &release) {
             Standing::NotCollected => return None,
@@ -77,6 +80,8 @@ fn of_job(state: &State, job: &Hash) -> Vec<Missing> {
                 return None;
             }
             Standing::Charged(entry) if state.catalog.draft_is_lost(&entry) => Why::Lost,
+            // A group is removed only once it has nothing left to hand over.
+            Standing::Charged(entry) if state.catalog.drafter(&entry).is_some_and(is_removed) => Why::Lost,
             Standing::Charged(_) => Why::NotStored,
         };
         let is_news = why.is_overdue() || release.slots.end.plus(MENTIONED_FOR_SLOTS) > end;
