@@ -1,15 +1,12 @@
 //! The TLS that the benchmark's phones ask for. It decides much of what a connection costs the servers.
 
-use std::sync::Arc;
-
 use anyhow::Result;
 use deployment::Deployment;
 use fleet::https::Dialer;
 use rustls::{
-    ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
-    client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
+    ClientConfig, RootCertStore, SignatureScheme,
     crypto::aws_lc_rs::{default_provider, kx_group},
-    pki_types::{CertificateDer, ServerName, UnixTime, pem::PemObject},
+    pki_types::{CertificateDer, pem::PemObject},
 };
 use serde::Serialize;
 
@@ -23,28 +20,11 @@ pub enum Tls {
     Light,
 }
 
-/// Asks for these kinds of signature, and accepts whatever comes.
-#[derive(Debug)]
-struct AnyServer(Vec<SignatureScheme>);
-
 impl Tls {
     /// Opens such connections to the servers of `deployment`.
     pub(crate) fn dialer(self, deployment: &Deployment) -> Result<Dialer> {
-        Ok(Dialer::new(&self.config(deployment)?))
-    }
-
-    /// The same, but it checks no signature of the server's. The server does the same work, and one core can stand for
-    /// more phones.
-    pub(crate) fn credulous_dialer(self, deployment: &Deployment) -> Result<Dialer> {
-        let mut config = self.config(deployment)?;
-        let schemes = config.crypto_provider().signature_verification_algorithms.supported_schemes();
-        config.dangerous().set_certificate_verifier(Arc::new(AnyServer(schemes)));
-        Ok(Dialer::new(&config))
-    }
-
-    fn config(self, deployment: &Deployment) -> Result<ClientConfig> {
         if self == Self::Light {
-            return Ok(ClientConfig::clone(&*deployment.tls()?));
+            return Ok(Dialer::new(&*deployment.tls()?));
         }
         let mut provider = default_provider();
         provider.kx_groups = vec![kx_group::X25519MLKEM768, kx_group::X25519, kx_group::SECP256R1];
@@ -59,7 +39,7 @@ impl Tls {
             ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions()?;
         let mut config = config.with_root_certificates(roots).with_no_client_auth();
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-        Ok(config)
+        Ok(Dialer::new(&config))
     }
 
     /// About how many bytes the phone's hello has, and the server's answer to it.
@@ -68,40 +48,5 @@ impl Tls {
             Self::Phone => (1450, 1800),
             Self::Light => (250, 700),
         }
-    }
-}
-
-impl ServerCertVerifier for AnyServer {
-    fn verify_server_cert(
-        &self,
-        _: &CertificateDer<'_>,
-        _: &[CertificateDer<'_>],
-        _: &ServerName<'_>,
-        _: &[u8],
-        _: UnixTime,
-    ) -> Result<ServerCertVerified, Error> {
-        Ok(ServerCertVerified::assertion())
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        _: &[u8],
-        _: &CertificateDer<'_>,
-        _: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, Error> {
-        Ok(HandshakeSignatureValid::assertion())
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        _: &[u8],
-        _: &CertificateDer<'_>,
-        _: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, Error> {
-        Ok(HandshakeSignatureValid::assertion())
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.0.clone()
     }
 }
