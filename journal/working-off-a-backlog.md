@@ -92,3 +92,6 @@ second quarter of the trial. Each phone then retries on a new connection, after 
 
 Two cores could not have met the bar: it takes 4,500 a second, and they hold about 3,400. But they saved only about 1,500 a second during the storm, because a connection that is turned away still
 costs an accept, a read and a close. So a relay needs room for refusing as well as for serving. Refusing before the hello is parsed might help, and was not built.
+
+We put the 215 ms down to the generator's CPU, and spared its phones the checking of certificates (`54332af`, since removed). **That was a wrong guess.** A second run on six cores had 201 ms, with 55,500
+attempts a second, and the backlog was gone after 11.8 s. We do not know the cause. It is a tenth of the mean backoff, where the simulator's was 5 s, but it is over the 100 ms that `tools/bars` allows.
