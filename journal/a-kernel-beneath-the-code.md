@@ -65,3 +65,15 @@ up one such situation, and leave only the details to the seed.
 A witness that never syncs its rename survived 60 seeds of the deployment: the other witnesses cover for it, so no client sees harm. That is why a
 seed also fails if a server leaves a file unsynced for good, or if a replica finds damage that no fault caused. An issuer that never syncs
 the name of its register was like it: the judge caught that in one campaign, and missed it in the next.
+
+## What the first campaigns found
+Several thousand seeds were played while the simulator was being built. None showed a wrong answer, or an unexcused loss.
+
+- Three stalls in recovery, which [have their own page](a-cut-that-moves.md).
+- A gap in the judge. When a group loses every disk, its next key may be offered only from the following slot, and the slot between is truthfully
+  "not collected". The judge did not know that this settles the fate of the uploads that were sealed for it, and said that it had too little evidence.
+- Mistakes in the simulator's own checks after a lost majority. It held a read to receipts that a reported loss had voided, and it failed a short run
+  whose every slot was rightly reported lost.
+
+After those were mended, seeds 3,001 to 4,500 all passed, at 2.5 s of processor time each, and so did 277 more that were aimed at lost majorities.
+The slowest recovery took 5.7 s. The two slow ones that we read, in an earlier campaign, were the ledger's deliberate wait of 5 s after it has been refilled.
