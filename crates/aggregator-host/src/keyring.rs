@@ -77,10 +77,17 @@ impl Keyring {
         }
     }
 
-    /// Keeps a keyring that does not unseal, since the cause may be only the wrong chip. The first is never replaced.
-    pub fn set_aside(folder: &Path) -> io::Result<()> {
-        let aside = folder.join("keyring-set-aside");
-        if aside.try_exists()? { Ok(()) } else { fs::rename(folder.join(FILE), aside) }
+    /// Keeps the keyring `sealed`, which does not unseal, since the cause may be only the wrong chip or build.
+    ///
+    /// The replica is about to set its data aside too, and only this keyring can ever read that. So none is replaced by a later one.
+    pub fn set_aside(folder: &Path, sealed: &[u8]) -> io::Result<()> {
+        let aside = folder.join(format!("{FILE}-set-aside-{}", Hash::of(sealed).short()));
+        fs::rename(folder.join(FILE), &aside)?;
+        tracing::warn!(
+            "this replica's keyring does not unseal with this chip and build. It is now {}; keep it for as long as the data that is set aside",
+            aside.display()
+        );
+        Ok(())
     }
 
     pub fn new(enclave: Enclave, nonce: Hash, folder: &Path, peers: Vec<String>, pass: Pass) -> Self {
@@ -167,5 +174,25 @@ impl Keyring {
     pub async fn can_give(&self, asker: Hash, key: Option<KeyName>) -> io::Result<bool> {
         let ours = self.describe().await?;
         Ok(asker != self.nonce && key.map_or(ours.is_fresh, |key| key.is_settled_in(&ours)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_keyring_that_is_set_aside_is_kept_even_if_another_was_before() {
+        let folder = tempfile::tempdir().unwrap();
+        for sealed in ["after the wrong chip", "after the wrong build"] {
+            fs::write(folder.path().join(FILE), sealed).unwrap();
+            Keyring::set_aside(folder.path(), sealed.as_bytes()).unwrap();
+            // The new, empty keyring takes its place.
+            fs::write(folder.path().join(FILE), "").unwrap();
+        }
+        let files = fs::read_dir(folder.path()).unwrap();
+        let mut kept: Vec<_> = files.map(|file| fs::read_to_string(file.unwrap().path()).unwrap()).collect();
+        kept.sort();
+        assert_eq!(kept, ["", "after the wrong build", "after the wrong chip"]);
     }
 }

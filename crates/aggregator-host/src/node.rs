@@ -154,8 +154,8 @@ async fn start_enclave(
         Setup { group: config.group, keyring: stored, chip_endorsements: config.chip_endorsements.clone() };
     let (enclave, started) = Enclave::start(socket, &setup).context("cannot start the enclave")?;
     enclave.watch()?;
-    if setup.keyring.is_some() && !started.kept_keyring {
-        Keyring::set_aside(&config.folder).with_context(cannot_use)?;
+    if let Some(sealed) = setup.keyring.filter(|_| !started.kept_keyring) {
+        Keyring::set_aside(&config.folder, &sealed).with_context(cannot_use)?;
     }
     let peers = config.groups.get(&config.group).cloned().unwrap_or_default();
     let keyring = Keyring::new(enclave.clone(), started.nonce, &config.folder, peers, pass);
