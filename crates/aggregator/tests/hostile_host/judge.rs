@@ -1,0 +1,115 @@
+//! The checks on numbers that leave an enclave. They use only the uploads as they were sealed, and the ledger's bytes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use aggregator::{
+    Request,
+    api::{Sealed, StateId, StateSummary},
+};
+use bytes::Bytes;
+use protocol::{AttestedRelease, Entry, Hash, Job, ReleaseEntry, Slots, decode};
+
+use crate::{
+    deployment::{Contents, Deployment, STRANGER},
+    ledger::{Ledger, QUORUM},
+    machine::Machine,
+};
+
+/// The host never uses this state.
+const JUDGES_STATE: StateId = StateId::MAX;
+
+/// Something that the schedules must reach often, if their passing is to mean anything.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Event {
+    SmallDraftWithUploads,
+    LargeDraftWithUploads,
+    RangeReleasedWithUploads,
+    RivalDraftRefused,
+    SnapshotRestored,
+    SpliceRefused,
+    MismatchedVerdictsRefused,
+    ReceiptWritten,
+    ExpiredKeyRefused,
+}
+
+pub type Events = BTreeMap<Event, u64>;
+
+impl Event {
+    pub const ALL: [Self; 9] = [
+        Self::SmallDraftWithUploads,
+        Self::LargeDraftWithUploads,
+        Self::RangeReleasedWithUploads,
+        Self::RivalDraftRefused,
+        Self::SnapshotRestored,
+        Self::SpliceRefused,
+        Self::MismatchedVerdictsRefused,
+        Self::ReceiptWritten,
+        Self::ExpiredKeyRefused,
+    ];
+}
+
+pub struct Judge<'a> {
+    deployment: &'a Deployment,
+    contents: Contents,
+    released: BTreeMap<(Hash, Slots), Bytes>,
+    pub events: Events,
+}
+
+impl<'a> Judge<'a> {
+    pub fn new(deployment: &'a Deployment, contents: Contents) -> Self {
+        Self { deployment, contents, released: BTreeMap::new(), events: Events::new() }
+    }
+
+    pub fn note(&mut self, event: Event) {
+        *self.events.entry(event).or_default() += 1;
+    }
+
+    /// The host could have had any draft charged, so each is checked. To read it, the judge does what the host cannot:
+    /// it has the witnesses cosign another history, in which this draft was the one.
+    pub fn check_draft(&mut self, machine: &Machine, entry: ReleaseEntry, numbers: Sealed) {
+        let job = self.deployment.jobs.iter().find(|job| job.id() == entry.job).unwrap();
+        let machine = machine.unseen();
+        let mut fork = Ledger { entries: Vec::new(), time: self.deployment.ledger.time };
+        fork.append(Entry::Job(Job::clone(job)));
+        fork.append(Entry::Release(entry));
+        machine.call::<()>(Request::NewState(JUDGES_STATE)).unwrap();
+        let follow = Request::Follow(JUDGES_STATE, fork.cosigned_by(QUORUM).update_after(0));
+        machine.call::<StateSummary>(follow).unwrap();
+        let blob: Bytes = machine.call(Request::Reveal(JUDGES_STATE, entry, numbers)).unwrap();
+
+        if self.check_uploads_in(entry, &blob) > 0 {
+            assert!(machine.family != STRANGER, "counts reached a build that is not a reader");
+            self.note(if job.is_small() {
+                Event::SmallDraftWithUploads
+            } else {
+                Event::LargeDraftWithUploads
+            });
+        }
+    }
+
+    /// For numbers that the host has been given.
+    pub fn check_release(&mut self, ledger: &Ledger, entry: ReleaseEntry, blob: Bytes) {
+        let earlier = self.released.insert((entry.job, entry.slots), blob.clone());
+        assert!(earlier.as_ref().is_none_or(|earlier| *earlier == blob), "a range was released twice");
+        assert_eq!(ledger.first_for_range_of(&entry), Some(entry), "numbers left without being charged");
+        assert_eq!(Hash::of(&blob), entry.numbers, "the numbers are not those that were charged");
+        if self.check_uploads_in(entry, &blob) > 0 && earlier.is_none() {
+            self.note(Event::RangeReleasedWithUploads);
+        }
+    }
+
+    /// Returns how many uploads the release holds.
+    fn check_uploads_in(&self, entry: ReleaseEntry, blob: &[u8]) -> usize {
+        let release = decode::<AttestedRelease>(blob).unwrap().release;
+        assert_eq!((release.job, release.slots), (entry.job, entry.slots));
+        let mut numbers = BTreeSet::new();
+        for row in release.rows {
+            let number = row.cohort.number().unwrap() as usize;
+            let Some(upload) = self.deployment.uploads.get(number) else { continue };
+            assert!(numbers.insert(number) && row.values[0] == 1, "upload {number} was counted twice");
+            assert!(entry.slots.contains(upload.slot), "upload {number} was counted outside its slot");
+            assert_eq!(row.values[1], self.contents.count(number).into(), "upload {number} was altered");
+        }
+        numbers.len()
+    }
+}
