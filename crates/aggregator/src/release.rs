@@ -10,7 +10,6 @@ use crate::{
     Enclave, Host,
     api::{Ask, PartialId, Refusal, Sealed, StateId},
     draft::{Drawn, reveal},
-    partial::as_table,
     scratch::SealedScratch,
     seal::{Purpose, parse},
     state::Chunk,
@@ -43,8 +42,7 @@ impl Enclave {
             partials.push(self.fetch_partial(state, key, id, host)?);
         }
         let drawn = if job.is_small() {
-            let tables: Vec<_> = partials.into_iter().map(as_table).collect();
-            Drawn::of_tables(&job, &release, &tables).map_err(Refusal::because)?
+            Drawn::of_tables(&job, &release, &partials).map_err(Refusal::because)?
         } else {
             let mut chunks = Vec::new();
             for (key, list) in keys.iter().zip(partials) {
@@ -54,7 +52,7 @@ impl Enclave {
             let host = std::cell::RefCell::new(&mut *host);
             let cells = chunks.iter().map(|(key, chunk)| {
                 let sealed: Bytes = host.borrow_mut().ask(Ask::Chunk(*key, chunk.name))?;
-                chunk.open(&sealed).map(as_table)
+                chunk.open(&sealed)
             });
             Drawn::of_cells(&job, &release, bytes, cells, &mut SealedScratch::new(&host, sort_memory_bytes))?
         };

@@ -1,9 +1,10 @@
 //! The tests that need the enclave's insides. Most others drive it through its host, in `aggregator-host`.
 //!
-//! None of this is in the shipped build.
+//! The `taint-check` feature builds `taint` and its helpers. None of this is in the shipped build.
 
 #[cfg(test)]
 mod drafts;
+mod errands;
 #[cfg(test)]
 mod leaks;
 mod machine;
@@ -15,4 +16,6 @@ mod randomness;
 mod scale;
 #[cfg(test)]
 mod scratch;
+#[allow(dead_code, reason = "only Valgrind can catch the planted leaks")]
+pub mod taint;
 mod world;

@@ -1,23 +1,29 @@
-//! P8: takes uploads through two groups to a charged release, while Valgrind follows their records and the noise.
+//! P8: takes uploads through two enclaves to a charged release, while Valgrind follows their records and the noise.
 //!
-//! `make oblivious` runs this in the release profile. As an ordinary test it checks only the totals.
+//! Whatever is sealed loses its marks, so after each step this also checks that the secrets have got them back.
+//! `make oblivious` runs it in the release profile. As an ordinary test it checks only the totals.
 
-use std::{collections::BTreeMap, hint::black_box};
+use std::{cell::RefCell, collections::BTreeMap, hint::black_box, io};
 
 use bytes::Bytes;
 use constant_time::{
     checker::{is_watching, reports, secret_bytes},
-    classify,
+    classify, declassify_bytes,
 };
-use counting::Block;
+use counting::{Block, Scratch, Table};
 use privacy::Noise;
-use protocol::{Cell, CheckedJob, CohortKey, Counter, Domain, Job, Standing, UploadSecret, xwing::Recipient};
-
-use super::{group::Group, world::*};
-use crate::{
-    node::random,
-    state::{Command, PartialName},
+use protocol::{
+    Cell, CheckedJob, CheckedOffer, CohortKey, Counter, Domain, Entry, GroupId, Job, Standing, Upload,
+    UploadSecret, service::Outcome, xwing::Recipient,
 };
+use zeroize::Zeroizing;
+
+use super::{
+    errands::{Store, prepare_release},
+    machine::{Disk, Machine, STATE},
+    world::*,
+};
+use crate::{Host, Request, draft::Drawn, scratch::SealedScratch, snapshot::Part};
 
 /// The first group fills a block and begins another.
 const UPLOADS: [usize; 2] = [Block::RECORDS + 20, 30];
@@ -71,19 +77,22 @@ fn decapsulate() {
 pub fn check() {
     decapsulate();
     let mut world = World::new();
-    let mut groups = [0, 1].map(|id| world.group(id));
-    let keys = groups.each_mut().map(|group| world.log_key_of(group, &[]));
+    let machines = [0, 1].map(|id| Machine::new(&mut world, GroupId(id)));
     let jobs: Vec<_> = jobs().into_iter().map(|job| world.log_job(job)).collect();
-    world.log_offer(&keys, &jobs.iter().map(|job| &**job).collect::<Vec<_>>());
+    let offer = world.log_offer(
+        &machines.each_ref().map(|it| it.key_entry),
+        &jobs.iter().map(|job| &**job).collect::<Vec<_>>(),
+    );
+    let offer = world.catalog.offer(&offer).unwrap().clone();
     let mut expected = vec![BTreeMap::<CohortKey, Vec<i64>>::new(); jobs.len()];
+    let mut store = Store::default();
 
-    for (group, uploads) in groups.iter_mut().zip(UPLOADS) {
-        group.follow(&world);
-        let header = world.header(group, 0);
-        let layout = world.catalog.offer(&header.offer).unwrap().layout();
+    for (machine, uploads) in machines.iter().zip(UPLOADS) {
+        machine.follow(&world);
+        let (header, layout) = (world.header(machine.group, 0), offer.layout());
         let upload = |number: usize| {
             let record = match number % 4 {
-                0 => std::iter::repeat_with(|| *random()).flatten().take(layout.bytes()).collect(),
+                0 => std::iter::repeat_with(random::<32>).flatten().take(layout.bytes()).collect(),
                 _ => layout.pack(|job| cells(job, number)).to_vec(),
             };
             for (section, sums) in expected.iter_mut().enumerate() {
@@ -97,46 +106,38 @@ pub fn check() {
             world.seal(&header, &record)
         };
         let uploads: Vec<_> = (0..uploads).map(upload).collect();
+        step("opening", || check_that_records_are_marked(machine, &offer, &uploads[..2]));
         // The batches overlap, so some uploads are retries.
-        for batch in [&uploads[..15], &uploads[10..]] {
-            let (count, opened) = step("opening", || group.open(batch));
-            let Command::Count(records) = &count else { unreachable!() };
-            let records: Vec<_> = records.iter().map(|records| &records.bytes[..]).collect();
-            assert_still_secret("the records", &records.concat(), batch.len() * layout.bytes());
-            let verdicts = step("counting", || group.apply(count));
-            step("receipts", || opened.answer(verdicts));
-            let files = step("checkpoint", || group.checkpoint());
-            *group = step("restore", || group.restored(files));
+        for (first, end) in [(0, 15), (10, uploads.len())] {
+            step("opening, counting and receipts", || machine.save_all(&uploads[first..end]));
+            let cell_bytes: usize =
+                layout.jobs().filter(|job| !job.is_small()).map(|job| job.stored_bytes()).sum();
+            let held = end % Block::RECORDS * layout.bytes() + end * cell_bytes;
+            assert!(
+                !is_watching() || marks_in(machine).iter().sum::<usize>() >= held,
+                "records or cells lost their marks"
+            );
+            restart(machine, &world, &mut store);
         }
     }
 
-    world.pass(0);
-    for _ in 0..2 {
-        step("closing", || groups.iter_mut().for_each(|group| group.close(&mut world)));
-    }
-    step("moving cells to disk", || groups[0].shelve());
-    step("partials", || {
-        for (group, job) in groups.iter().flat_map(|group| jobs.iter().map(move |job| (group, job))) {
-            let name = PartialName { key: world.terms(group).public, job: job.id(), slots: hour(0) };
-            assert_still_secret("the partials", &group.partial(name, GENUINE).unwrap().concat(), 1);
-        }
-    });
+    step("closing", || machines.iter().for_each(|machine| machine.close_first_slot(&mut world)));
+    machines[0].follow(&world);
     let drawn = step("noise", || Noise::from_seed([0; 32]).gaussian(1 << 40).unwrap());
     assert_still_secret("the draws", &drawn.to_le_bytes(), 1);
-    for at in 0..groups.len() {
-        for due in groups[at].due() {
-            let kind = if due.job.is_small() { "small" } else { "large" };
-            let name = format!("pending release of a {kind} job, with cells of {} bits", due.job.cell_bits());
-            let pieces = step(&name, || groups[at].draft(&due, &groups).unwrap());
-            let Command::Draft(first) = &pieces[0] else { unreachable!() };
-            assert_still_secret("the numbers after the salt", &first.bytes[32..], 1);
-            pieces.into_iter().for_each(|piece| _ = groups[at].apply(piece));
-        }
-        groups[at] = step("checkpoint and restore of pending releases", || groups[at].copy());
-        step("charging and publishing", || {
-            groups[at].log_releases(&mut world);
-            groups[at].follow(&world);
-            groups[at].publish(&mut world);
+    for job in &jobs {
+        step("a partial aggregate", || check_that_partials_are_marked(&machines[1], job));
+    }
+    // The first group's chunks will come from its disk, and the second's from its memory.
+    restart(&machines[0], &world, &mut store);
+    for job in &jobs {
+        let kind = if job.is_small() { "small" } else { "large" };
+        let name = format!("pending release of a {kind} job, with cells of {} bits", job.cell_bits());
+        let (entry, numbers) = step(&name, || prepare_release(&machines, job, &store));
+        step("charging and revealing", || {
+            world.log(Entry::Release(entry));
+            machines[0].follow(&world);
+            world.store(&machines[0].ask::<Bytes>(Request::Reveal(STATE, entry, numbers)));
         });
     }
 
@@ -151,6 +152,76 @@ pub fn check() {
     assert_eq!(reports(), 0, "Valgrind reported something between the steps");
 }
 
+/// How many bytes are marked in each mutable part of the state.
+fn marks_in(machine: &Machine) -> Vec<usize> {
+    let marks = |part| match part {
+        Part::Mutable(encode) => Some(secret_bytes(&encode())),
+        Part::Chunk(..) => None,
+    };
+    machine.enclave.read(STATE, |state| state.capture()).unwrap().into_iter().filter_map(marks).collect()
+}
+
+/// Replaces the state by its own snapshot, in which every part must regain its marks.
+fn restart(machine: &Machine, world: &World, store: &mut Store) {
+    let before = marks_in(machine);
+    step("snapshot and restore", || store.snapshot_and_restore(machine, world));
+    let after = marks_in(machine);
+    let is_regained =
+        before.len() == after.len() && before.iter().zip(&after).all(|(before, after)| after >= before);
+    assert!(is_regained, "a restored state has lost marks: {before:?} became {after:?}");
+}
+
+fn check_that_records_are_marked(machine: &Machine, offer: &CheckedOffer, uploads: &[Sealed]) {
+    let parsed: Vec<_> =
+        uploads.iter().map(|upload| Upload::parse(&upload.bytes).unwrap()).enumerate().collect();
+    let (header, key) = (parsed[0].1.header, machine.enclave.keyring().upload_key(&machine.key).unwrap());
+    let mut outcomes = vec![Outcome::Invalid; uploads.len()];
+    let (records, _) = machine.enclave.open_block(header, parsed, offer, &key, &mut outcomes);
+    assert_still_secret("the records", &records.bytes, uploads.len() * offer.layout().bytes());
+}
+
+/// A partial is marked when it leaves. It arrives with no marks, and must get them back before anything is computed from it.
+fn check_that_partials_are_marked(machine: &Machine, job: &CheckedJob) {
+    let sent = machine.partial(job).concat();
+    let mut arrived = Zeroizing::new(sent.clone());
+    declassify_bytes(&mut arrived);
+    if job.is_small() {
+        assert_still_secret("the table that is sent", &sent, 1);
+        let table = Table::from_bytes(job, &arrived).unwrap().to_bytes();
+        return assert_still_secret("the table that arrives", &table, table.len());
+    }
+    let (mut disk, release) = (Disk::default(), job.scheduled(hour(0)).unwrap());
+    let host = RefCell::new(&mut disk as &mut dyn Host);
+    let mut scratch = WatchedScratch { inner: SealedScratch::new(&host, 0), writes: 0 };
+    let drawn = Drawn::of_cells(job, &release, arrived.len() as u64, [Ok(arrived)].into_iter(), &mut scratch);
+    assert!(scratch.writes > 0, "the cells were sorted in memory");
+    let draft = drawn.unwrap().attest(&[], |data| machine.enclave.hardware.quote(data)).unwrap();
+    assert_still_secret("the numbers after the salt", &draft.contents.0[32..], 1);
+}
+
+/// Checks the marks of the cells that go into a sort's first tile, and of every tile that comes back.
+struct WatchedScratch<S> {
+    inner: S,
+    writes: usize,
+}
+
+impl<S: Scratch> Scratch for WatchedScratch<S> {
+    fn memory_bytes(&self) -> usize {
+        self.inner.memory_bytes()
+    }
+
+    fn write(&mut self, place: usize, tile: &mut [u8]) -> io::Result<()> {
+        assert_still_secret("the cells that arrive", tile, usize::from(self.writes == 0));
+        self.writes += 1;
+        self.inner.write(place, tile)
+    }
+
+    fn read(&mut self, place: usize, tile: &mut [u8]) -> io::Result<()> {
+        declassify_bytes(tile);
+        self.inner.read(place, tile).map(|()| assert_still_secret("a tile that comes back", tile, tile.len()))
+    }
+}
+
 /// Up to two cells, in one of a few cohorts or in a rare one.
 fn cells(job: &CheckedJob, upload: usize) -> Vec<Cell> {
     let cohorts = [upload as u64 % 3, upload as u64].into_iter().take(upload % 3);
@@ -161,12 +232,11 @@ fn cells(job: &CheckedJob, upload: usize) -> Vec<Cell> {
 
 /// Leaks a counted upload in each of the ways that P8 rules out, and panics unless Valgrind reports every one.
 pub fn check_that_leaks_are_caught() {
-    let (mut world, [mut group], job): (_, [Group; 1], _) = World::collecting(job(DENSE));
-    group.save(&world, 0, &[(0, 1)]);
-    world.pass(0);
-    group.close(&mut world);
-    let name = PartialName { key: world.terms(&group).public, job: job.id(), slots: hour(0) };
-    let table: Bytes = group.copy().partial(name, GENUINE).unwrap().remove(0);
+    let (mut world, machine, job) = Machine::collecting(job(DENSE));
+    machine.save_all(&[world.upload(machine.group, 0, &[(0, 1)])]);
+    machine.close_first_slot(&mut world);
+    restart(&machine, &world, &mut Store::default());
+    let table: Bytes = machine.partial(&job).remove(0);
     let secret = || usize::from(black_box(&table)[0]);
 
     let leaks: [(&str, &dyn Fn()); 4] = [

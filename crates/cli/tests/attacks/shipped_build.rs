@@ -2,7 +2,7 @@
 //! that it puts on its secrets. `make oblivious` builds it and runs this. See `docs/oblivious.md`.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
     path::{Path, PathBuf},
     process::Command,
@@ -56,13 +56,45 @@ fn reports(folder: &Path) -> Vec<String> {
     texts.split("== \n").filter(|report| !report.trim().is_empty()).map(str::to_owned).collect()
 }
 
+fn shipped() -> PathBuf {
+    std::env::var_os("SHIPPED_AGGREGATOR").expect("SHIPPED_AGGREGATOR names the binary to check").into()
+}
+
 #[test]
 #[ignore = "`make oblivious` runs it, with the release build"]
 fn p8_no_branch_or_address_in_the_shipped_aggregator_follows_from_a_record_or_the_noise() {
-    let shipped =
-        std::env::var_os("SHIPPED_AGGREGATOR").expect("SHIPPED_AGGREGATOR names the binary to check");
+    let leaks = reports_of_a_run(&shipped());
+    assert!(leaks.is_empty(), "something depends on a secret:\n{}", leaks.join("\n"));
+}
+
+/// The test above would also pass if the marks did nothing. So this runs a copy that differs only in never taking a mark off.
+/// Valgrind must then take its ciphertext for a secret, and report every replica as it writes some to its host.
+#[test]
+#[ignore = "`make oblivious` runs it, with the release build"]
+fn p8_the_marks_of_the_shipped_aggregator_reach_valgrind() {
+    // Two of Valgrind's requests. The second only asks whether it is running.
+    let [unmark, harmless] = [0x4d43_0002_u32, 0x1001].map(u32::to_le_bytes);
+    let (mut binary, folder) = (fs::read(shipped()).unwrap(), tempfile::tempdir().unwrap());
+    while let Some(at) = binary.windows(4).position(|code| code == unmark) {
+        binary[at..][..4].copy_from_slice(&harmless);
+    }
+    let copy = folder.path().join("tally-aggregator");
+    fs::write(&copy, binary).unwrap();
+    fs::set_permissions(&copy, fs::metadata(shipped()).unwrap().permissions()).unwrap();
+
+    let is_ciphertext =
+        |report: &&String| report.contains("Syscall param") && report.contains("points to uninit");
+    let reports = reports_of_a_run(&copy);
+    // Each line of a report begins with `==`, the process's id, and `==`.
+    let processes: BTreeSet<_> =
+        reports.iter().filter(is_ciphertext).map(|report| report.split("==").nth(1)).collect();
+    assert!(processes.len() >= 6, "not every replica marked its secrets");
+}
+
+/// Runs `aggregator` under Valgrind in two groups, until every job is released with the right totals.
+fn reports_of_a_run(aggregator: &Path) -> Vec<String> {
     let folder = tempfile::tempdir().unwrap();
-    let launcher = launcher(Path::new(&shipped), folder.path());
+    let launcher = launcher(aggregator, folder.path());
     let shape = Shape { groups: 2, ..Shape::default() };
     let mut operator = Setup { shape, jobs: jobs(), ..Setup::default() }.prepare();
     operator.build.measurement = Hash::of(&fs::read(&launcher).unwrap());
@@ -120,13 +152,7 @@ fn p8_no_branch_or_address_in_the_shipped_aggregator_follows_from_a_record_or_th
         assert!(job.budget.is_some() || released == expected, "the totals are wrong");
     }
     drop(operator);
-
-    // Valgrind takes ciphertext for a secret too, and says so when it is written. That shows that the marks work.
-    let is_ciphertext =
-        |report: &String| report.contains("Syscall param") && report.contains("points to uninit");
-    let (written, leaks): (Vec<_>, Vec<_>) = reports(folder.path()).into_iter().partition(is_ciphertext);
-    assert!(leaks.is_empty(), "something depends on a secret:\n{}", leaks.join("\n"));
-    assert!(written.len() >= 6, "not every replica marked its secrets");
+    reports(folder.path())
 }
 
 /// Up to two cells, in a few cohorts.
