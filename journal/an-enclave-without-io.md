@@ -56,3 +56,54 @@ has given it the time. Upload keys are erased from the keyring 24 hours after th
 
 **What it does not claim.** A broken chip that is admitted to a group gets the keyring. It cannot read logs whose keys have been dropped, unless the operator also kept the old keyrings and their chips. And since it can forge
 a state that honest enclaves will carry forward, daily keys do not heal a group afterwards: that takes a new group.
+
+## Attacking it
+The plan was to attack this design on paper before building it. That is not what happened: the attack came after a first build. It was a reading of this page and then of every line of the enclave,
+as an operator would read them who may clone enclaves, replay and reorder anything, log anything, and run builds of his own. A reader who has the code is drawn to what the code already thinks about,
+so this is weaker evidence than an attack on the design alone would have been.
+
+### What held
+| Attempt | Why it fails |
+|---|---|
+| Restore new counts with old ids, or change the state between two parts of a snapshot | The manifest fixes each sealed part's hash and place, and all parts are captured under one lock |
+| Withhold a chunk of ids, or give a clone's in its place | The state counts nothing until it has every chunk. A chunk opens only under its name, which follows from the fingerprints in it |
+| Have a day's ids forgotten, and count its commands again | A forgotten day is closed under every key, and snapshots remember that |
+| Count one command in two lanes at once | Deduplication and counting happen under one write lock |
+| Give one key's partial aggregate twice, or another range's, or a keyring in its place. Replay or reflect a connection | The enclave lists the keys itself, and each message begins with a label inside the TLS connection |
+| Have a build that is no reader ask for counts, or log an honest public key under other terms | The readers come from the keyring, travel in the sealed command, and are checked against the peer's quote |
+| Supply chunks from a key of the operator's own build, under honest names | They need the honest chunks' secret. His tables can only saturate a sum |
+| Choose so little memory that the sort goes wrong, and one cohort gets several rows of noise | Columnsort holds back enough rows for any size of tile, down to one row. Each tile is sealed with the number of its write |
+| Draft a range many times, and reveal two drafts, or one draft's numbers under another's entry | The numbers are sealed with their entry, and the enclave's own catalog must show that very entry as charged |
+| Learn counts from sizes, errors or chunk names | Sizes follow from the ledger and the number of uploads. Names are hashes of ids, and a release's hash is salted |
+| Start from an old keyring, with an old checkpoint or with a lying witness | Only a checkpoint that holds the new nonce is fresh, and its time is the median of the cosignatures. That needs a quorum of three or more |
+
+### What did not
+- **A keyring could be overwritten while its data was kept.** A replica that cannot unseal its folder sets the data aside, in case the cause is only the wrong chip or build. The host kept only the first keyring that ever failed,
+  and the operator was never told to delete it. So after one such accident, starting a group on the wrong build would have made its data unreadable for good. Now every such keyring is kept.
+- **Opened records were freed without being wiped**, because they had been moved out of the buffer that wipes itself. That is mended. Large jobs' pages and the TLS library's buffers are still not wiped.
+- **Freshness passes from peer to peer.** One enclave of the group that has been left running with an old time makes every old disk usable, even disks from after that time, and even if it holds no key itself.
+  An enclave that is not fresh also gives its expired keys to any endorsed chip. Refusing would not help, since a broken chip can claim to be a fresh peer. Both remain, and the threat model says what follows.
+- **A sealing key that is proposed two days late can hold up a follower.** A leader would have to be paused between syncing the key and proposing it. Every replica then drops the key at once as too old, so a follower that was away at that moment
+  can fetch it from nobody, and waits until a checkpoint replaces the entry. This is from reading alone. It loses nothing, and remains.
+
+### The test
+`crates/aggregator/tests/hostile_host` makes 115 random moves for each seed, against real enclaves of two groups and one build that is no reader. There are 24 sealed uploads, half of them with tokens, three upload keys, a witnessed log,
+and a small job and a large one without noise. Each upload names a cohort of its own, so a release shows which uploads it holds. Every draft is checked, and not only those that the host has charged:
+the test has the witnesses cosign a second history for the purpose. One seed in four is run again with other counts, and the host must see the same sizes, errors and chunk names. The test does not measure time.
+
+10,000 seeds passed, in one run of four minutes on eight threads. They reached:
+
+| What | How often |
+|---|---|
+| Drafts that held uploads, of the small job and of the large one | 24,706 and 17,329 |
+| Ranges released with uploads in them | 22,041 |
+| Refusals to reveal a draft whose range was charged for another | 10,033 |
+| Snapshots restored, and spliced ones refused | 59,887 and 47,662 |
+| Mismatched verdicts refused | 7,517 |
+| Refusals to open uploads under an expired key | 40,304 |
+
+The first two versions of the test broke no promise and proved nothing. In one the chip had no endorsement, so every handshake failed, and in the next the uploads counted zero, which is an empty cell.
+Both were caught only because the test demands that its schedules reach releases with uploads in them.
+
+Nine bugs were planted, and the 200 seeds of `make test` caught each. Seven failed within the first ten seeds. The hardest was a restore that ignores the manifest's hashes, which took between 9 and 72 seeds in five runs,
+because the spliced parts must still decode and an upload must then be counted again.
