@@ -29,8 +29,13 @@ pub fn judge(path: &str, faults: &[Record], began: Duration) -> Result<()> {
         bail!(broken);
     }
     // A lost majority can take every slot of so short a run. The judge has checked each excuse, but had nothing to count.
-    let may_show_little = faults.iter().any(|fault| fault.majority_lost.is_some());
-    let is_excused = |gap: &String| may_show_little && gap.starts_with("the run had no case");
+    let has_lost_slots = faults.iter().any(|fault| fault.majority_lost.is_some())
+        && judgement.excused.iter().any(|excuse| excuse.contains("was reported lost"));
+    let needs_a_release = ["acknowledged-counted", "numbers-are-charged"];
+    let is_excused = |gap: &String| {
+        let check = gap.strip_prefix("the run had no case for ");
+        has_lost_slots && check.is_some_and(|check| needs_a_release.contains(&check))
+    };
     ensure!(judgement.gaps.iter().all(is_excused), "{}", judgement.gaps.join("; "));
     Ok(())
 }
