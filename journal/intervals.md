@@ -51,5 +51,8 @@ One measure still reads under 94% by itself: the share of phones warned, at 92.8
 interval has no slack, and a month gives only 112 draws of chance, which is too few to tell 93% from 95%. `measures.rs` gives the same job 20,000 draws, and finds 95.1% to 95.3%.
 After seeing that, we made the simulation judge all rates together. It still prints each.
 
+A review found that too weak: most rates are covered 97% of the time or more, so the pool could hide one that was really short. Every other measure is again
+held to 94% by itself, and `measures.rs` holds this one to it.
+
 **Domains.** With six-hourly releases, a domain that 900 phones would name was found 97% of the time in the skewed fleet, and only 71% on its worst day, when 14% of answers were held back. A
 quarter of 900 is too close to the threshold of 206. The example now releases every eight hours, and found it every time.

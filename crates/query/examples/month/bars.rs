@@ -8,8 +8,7 @@ use crate::{intervals::Coverage, life::Kind};
 #[derive(Default)]
 pub struct Bars {
     figures: Vec<(String, bool)>,
-    /// How many intervals covered the truth, and how many there were. One measure alone has only 28 days of chance in each
-    /// cohort, which moves its coverage by a point or two, so all rates are judged together, and all percentiles.
+    /// How many intervals covered the truth, and how many there were, for all rates together and for all percentiles.
     coverage: BTreeMap<&'static str, (usize, usize)>,
 }
 

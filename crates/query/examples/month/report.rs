@@ -130,6 +130,11 @@ fn print_intervals(series: &Series, kind: &ReleaseKind, noise: &mut Noise, bars:
             .map(|it| format!("{:.4} ± {:.4} in {:.1}%", it[0].truth, it[0].widest_margin, covered(it)));
         println!("  {} is covered, by cohort: {}", measure.name, each.collect::<Vec<_>>().join(", "));
         println!("  {} is covered {:.1}% of the time in all", measure.name, covered(&cohorts));
+        // The share of phones that are warned has too few days of chance here. `tests/measures.rs` holds it to this bar.
+        if series.question.from != CHECK_INS {
+            let what = format!("% of intervals that cover {} in {}", measure.name, series.job.name);
+            bars.at_least(&what, covered(&cohorts), 94.0);
+        }
         let is_rate = matches!(measure.formula, Formula::Ratio { .. });
         cohorts
             .iter()
