@@ -156,11 +156,11 @@ async fn poll<S: StateMachine>(node: &Arc<Node<S>>) -> Poll {
 fn describe_wait(peers: &Peers, machines: &Machines, failures: &BTreeMap<MachineId, io::Error>) -> String {
     let describe = |machine: &MachineId| match failures.get(machine) {
         Some(error) if error.kind() != io::ErrorKind::TimedOut => {
-            format!("{} ({error})", peers.name(*machine))
+            format!("{}: {error}", peers.name(*machine))
         }
-        _ => format!("{} (it is silent)", peers.name(*machine)),
+        _ => format!("{}: it is silent", peers.name(*machine)),
     };
-    // This is how TLS reports a peer whose certificate, and so whose quote, is refused.
+    // This is how a refused certificate is reported, and a refused greeting.
     let is_refused = |error: &io::Error| error.kind() == io::ErrorKind::InvalidData;
     let advice = if machines.iter().filter_map(|machine| failures.get(machine)).any(is_refused) {
         "a machine that fails its handshake is up, but its build or its configuration differs from this one's"
@@ -168,8 +168,9 @@ fn describe_wait(peers: &Peers, machines: &Machines, failures: &BTreeMap<Machine
         "start or replace what is down, or declare it lost"
     };
     format!(
-        "a quorum, or for {} to answer; {advice}",
-        machines.iter().map(describe).collect::<Vec<_>>().join(" and ")
+        "a quorum, or for {} to answer ({}); {advice}",
+        peers.names(machines.iter().copied()).join(" and "),
+        machines.iter().map(describe).collect::<Vec<_>>().join("; ")
     )
 }
 
