@@ -50,4 +50,6 @@ fun main(args: Array<String>) {
         else -> usage()
     }
     tally.flush() // because this process ends here
+    // Recording never throws, so a refused row shows only here. These are for the developer: never send them anywhere.
+    tally.recordingErrors().forEach { System.err.println(it.message) }
 }

@@ -7,6 +7,9 @@ To try it without waiting for the daily work's random moments:
 
     app.py PUBLIC FOLDER fetch-tokens CREDENTIAL
     app.py PUBLIC FOLDER check-in
+
+PUBLIC is the deployment's public/ folder. FOLDER is where this phone keeps its files, and is made if it is missing.
+CREDENTIAL is what `tally credential ACCOUNT` prints. Every task but `warn` describes the phone, so run one of them first.
 """
 
 import sys
@@ -60,6 +63,9 @@ def main(public: str, folder: str, *task: str) -> None:
         case _:
             sys.exit(__doc__)
     tally.flush()  # because this process ends here
+    # Recording never throws, so a refused row shows only here. These are for the developer: never send them anywhere.
+    for error in tally.recording_errors():
+        print(error.message, file=sys.stderr)
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail};
 use cli::{guesses::Guesses, lab};
 use front::api::{Client, JobReport, JobState, JobSummary, Role};
-use protocol::{Counter, Dimension, Domain, Job, ReleaseKind, Slot};
+use protocol::{Counter, Dimension, Domain, GRACE_SECONDS, Job, ReleaseKind, Slot};
 use query::{Fleet, ReleasePlan};
 use question::{Formula, Measure, Notes, Question};
 use serde::Serialize;
@@ -126,7 +126,12 @@ async fn create(path: &Path, target: &Target) -> Result<()> {
     show(&report);
     let plan = query::plan(&job, &file.schema, &Fleet::default())?;
     plan.releases.iter().filter_map(ReleasePlan::about_room).for_each(|warning| say!("\n{warning}"));
-    say!("\nLogged. Follow it with: tally release list{} {}", target.folder.option(), job.name);
+    say!("\nLogged. It counts no upload that is made before {} UTC.", date(job.slots.start.time()));
+    if let Some(shortest) = job.releases.first() {
+        let due = job.slots.start.plus(shortest.length).time() + GRACE_SECONDS;
+        say!("Its first release is due at {} UTC.", date(due));
+    }
+    say!("Follow it with: tally release list{} {}", target.folder.option(), job.name);
     Ok(())
 }
 

@@ -26,6 +26,9 @@ use crate::{
   tally release export warnings-by-region --hours 24 --format parquet > daily.parquet")]
 pub enum Command {
     /// List a job's releases, past and to come
+    ///
+    /// A release is `open` until about an hour after its period ends, even if the period has not begun. MISSED is the
+    /// number of its hours in which phones were not asked the job's question.
     List(List),
     /// Print a release's numbers, with 95% intervals
     Get(Get),
@@ -220,7 +223,7 @@ fn choose(releases: &[ReleaseSummary], number: Option<usize>) -> Result<&Release
         let out = releases.iter().filter(|release| release.standing == ReleaseStanding::Released);
         let latest = out.max_by_key(|release| (release.slots.end, release.slots.start));
         return latest
-            .context("none of this job's releases is out; `tally release list` shows where each stands, and --wait waits");
+            .context("none of this job's releases is out; add --wait to wait for the first, or see where each stands with `tally release list`");
     };
     let release = number.checked_sub(1).and_then(|index| releases.get(index));
     release.with_context(|| format!("this job's releases are numbered 1 to {}", releases.len()))

@@ -96,9 +96,12 @@ impl Plan {
 
     fn cost_to_servers(&self) -> Section {
         let ServersCost { cpu_seconds, disk_bytes, share_of_work, share_of_disk, refusal } = &self.servers;
+        let time = match cpu_seconds {
+            0 => "under a second".into(),
+            seconds => format!("about {} s", grouped(*seconds as f64)),
+        };
         let mut sentences = vec![format!(
-            "Counting 40 million uploads a day takes about {} s of processor time, and {} of what all jobs may have.",
-            grouped(*cpu_seconds as f64),
+            "Counting 40 million uploads a day takes {time} of processor time, and {} of what all jobs may have.",
             percent(*share_of_work)
         )];
         sentences.push(match *disk_bytes as f64 / 1e9 {

@@ -9,7 +9,9 @@ export async function jobs({ query }) {
   // The public record has every job whole, but would not notice a token that has stopped working.
   const [{ witnessed_time: now }, { jobs }] = await Promise.all([get("time"), get("transparency")]);
   const create = h("a", { class: "button primary", href: "#/new" }, "New job");
-  const lead = "A job is a question put to the fleet. Each has a privacy budget, which its releases spend.";
+  const lead =
+    "A job is a question put to the fleet. Each phone has its own privacy budget, epsilon (ε), for each job. " +
+    "This shows the most that any phone can have spent. A job with none left goes on, with the phones that spent less.";
   if (jobs.length === 0) {
     return page(
       heading("Jobs", lead),

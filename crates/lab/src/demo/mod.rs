@@ -238,7 +238,11 @@ fn scaling(truth: &Truth) -> [String; 3] {
 
 /// What the console says at the top of every page.
 fn banner(truth: &Truth, is_frozen: bool) -> String {
-    let clock = if is_frozen { "Its clock has stopped." } else { "A day here takes a minute at most." };
+    let clock = if is_frozen {
+        "Its clock has stopped."
+    } else {
+        "Dates and waits are by its own clock, on which a day takes about a minute or less."
+    };
     format!("This is the demo. {clock} {}", scaling(truth).join(" "))
 }
 

@@ -122,7 +122,9 @@ fn source(Report { source, scale, hours, day, .. }: &Report) -> Vec<String> {
                 }
             }];
             notes.extend((!names_phones).then(|| {
-                "The file has no column named phone, so each row was taken for another phone's.".into()
+                "The file has no column named phone, so every row was counted as a different phone. If a column says whose \
+                 event a row is, rename it to phone: the bounds on each phone will then cut what they would in life."
+                    .into()
             }));
             notes.extend((*scale > 1.0).then(|| format!("Each phone was counted {scale} times. {unscaled}")));
             notes
