@@ -109,6 +109,15 @@ impl Keyring {
         self.synced.borrow().sealing_keys.iter().any(|key| key.day < day)
     }
 
+    /// Makes sure of every key that a replica which has caught up needs. Whatever was in the way of others no longer matters.
+    pub async fn secure_all(&self, keys: Vec<KeyName>) -> io::Result<()> {
+        for key in keys {
+            self.secure(key).await?;
+        }
+        self.obstacle.send_replace(None);
+        Ok(())
+    }
+
     /// What the enclave holds now.
     pub async fn describe(&self) -> io::Result<KeyringSummary> {
         let summary: KeyringSummary = self.enclave.call(Request::DescribeKeyring).await?;

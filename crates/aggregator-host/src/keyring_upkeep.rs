@@ -1,4 +1,5 @@
-//! The keyring's chores: getting a fresh time, drawing each day's sealing key, and dropping the keys that nothing needs.
+//! The keyring's chores: getting a fresh time and any key that is missing, drawing each day's sealing key,
+//! and dropping the keys that nothing needs.
 
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use tokio::time::sleep;
 use crate::{
     keyring::KeyName,
     node::{Node, Setback},
-    state::Command,
+    state::{Command, State},
 };
 
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
@@ -38,6 +39,10 @@ pub(crate) async fn run(node: &Node) {
     }
     let (mut noted, mut day_saved) = (None, None);
     loop {
+        // Keys are otherwise fetched only for what comes from a peer, and a keyring may be older than the log beside it.
+        if let Ok(needed) = node.replica.read(State::needed_keys) {
+            _ = node.keyring.secure_all(needed).await;
+        }
         if let Err(why) = drop_unneeded_keys(node, &mut noted, &mut day_saved).await {
             tracing::debug!("old keys are not dropped yet: {why}");
         }

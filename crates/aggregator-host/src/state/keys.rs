@@ -88,7 +88,7 @@ impl State {
     }
 
     /// The keys that a replica must have, to go on from this state.
-    pub(super) fn needed_keys(&self) -> Vec<KeyName> {
+    pub fn needed_keys(&self) -> Vec<KeyName> {
         let upload_keys = self.live_keys().map(|key| KeyName::Upload(key.terms.public, key.terms.slots.end));
         let sealing_keys: BTreeSet<_> = self.sealing_keys_in_use().collect();
         sealing_keys.into_iter().map(KeyName::Sealing).chain(upload_keys).collect()
