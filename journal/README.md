@@ -116,6 +116,7 @@ Where a later decision replaced part of a page, this index says so.
 - [A second binary for simulators, attackers and judges](a-second-binary.md)
 - [The demo: a clock that waits, and a cheat that is real](demo.md). Replaced in part (the demo that ended with its story): see [the-demo-as-a-sandbox](the-demo-as-a-sandbox.md).
 - [The demo as a sandbox](the-demo-as-a-sandbox.md)
+- [A newcomer's first hour](a-newcomers-first-hour.md)
 
 ## Testing
 - [Judging a run from outside](history-checker.md)

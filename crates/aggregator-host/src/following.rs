@@ -85,7 +85,9 @@ async fn step(node: &Node, steadiness: &mut Steadiness, last_look: &mut LastLook
         return Ok(());
     }
     if node.replica.read(|state| state.is_in_doubt())? {
-        tracing::warn!("acknowledged uploads may have been lost; the slots that were open are marked lost");
+        tracing::warn!(
+            "acknowledged uploads may have been lost; any slots that they can be in are marked lost"
+        );
         node.replica.propose(Command::GiveUpDoubtfulSlots).await?;
     }
     let first_not_due = node.replica.read(|state| state.first_not_due())?;

@@ -3,7 +3,7 @@
 use protocol::{Close, Closing, GroupId, Hash, PublicKey, ReleaseEntry, Slot, Slots};
 use serde::{Deserialize, Serialize};
 
-use super::{State, history::Number, keys::HeldKey};
+use super::{State, keys::HeldKey};
 
 /// Phones may have seen a witnessed time this much later than ours, from another quorum of cosignatures.
 const TIME_SLACK_SECONDS: u64 = 600;
@@ -78,8 +78,9 @@ impl State {
     pub(super) fn doubt_generations_up_to(&mut self, number: u64) {
         if self.keys.is_empty() {
             // Keys that were lost whole need no doubt: the ledger names them, and so they are reported lost.
-            self.history.reported_before = Number(self.watermark().generation.number);
-        } else if number >= self.history.reported_before.0 {
+            self.history.note_empty();
+        } else if self.awaits_ledger() || !self.history.has_reported(number) {
+            // Only the ledger knows the true order of generations, so until it has been read nothing is dismissed.
             self.doubt = self.doubt.max(Doubt::GenerationsUpTo(number));
         }
     }
@@ -116,17 +117,18 @@ impl State {
 
     /// Only slots whose close the ledger confirms are known to be whole.
     pub(super) fn give_up_doubtful_slots(&mut self) {
-        let (start, last) = match self.doubt {
-            _ if self.awaits_ledger() => return,
+        if self.awaits_ledger() {
+            return;
+        }
+        let last = match std::mem::replace(&mut self.doubt, Doubt::None) {
             Doubt::None => return,
-            Doubt::GenerationsUpTo(number) => {
-                let start = self.history.start_after(number);
-                (start, last_slot_in_use_at(start.time))
+            Doubt::GenerationsUpTo(number) if self.history.has_reported(number) => return,
+            Doubt::GenerationsUpTo(number) => last_slot_in_use_at(self.history.report(number)),
+            Doubt::SlotsUntilNow => {
+                self.history.report(u64::MAX);
+                self.last_slot_in_use()
             }
-            Doubt::SlotsUntilNow => (self.history.start_after(u64::MAX), self.last_slot_in_use()),
         };
-        self.doubt = Doubt::None;
-        self.history.reported_before = start.number;
         for key in self.keys.values_mut() {
             for slot in key.terms.slots.iter().filter(|slot| *slot <= last) {
                 if self.catalog.closing(&key.terms.public, slot).is_none() {

@@ -32,25 +32,24 @@ pub(super) struct History {
     pub started_at: Option<u64>,
     /// The same for every generation that got so far, oldest first.
     starts: VecDeque<Start>,
-    /// What generations with a lower number than this may have lost has been marked lost already.
-    pub reported_before: Number,
+    /// This generation began with no keys, so whatever came before it is reported lost through the ledger.
+    began_empty: bool,
     /// The last of this generation's watermarks that the ledger holds, and the witnessed time when it was read.
     logged: (Watermark, u64),
 }
 
 /// When a generation started.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct Start {
-    /// The generation's number.
-    pub number: Number,
+struct Start {
+    /// Every generation with a lower number than this had ended by then. At first it is the generation's own number.
+    #[serde(with = "postcard::fixint::le")]
+    after_all_below: u64,
     /// A witnessed time that is no earlier than its cold start.
     #[serde(with = "postcard::fixint::le")]
-    pub time: u64,
+    time: u64,
+    /// Whether the slots that had begun by then have been given up already.
+    is_reported: bool,
 }
-
-/// The number of a generation, in a fixed size.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct Number(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl State {
     /// Where the group's history has got to.
@@ -99,8 +98,13 @@ impl State {
         if logged.generation == self.history.now.generation {
             self.history.logged = (logged, self.catalog.position().time());
         } else if logged.batches > 0 {
-            // A first watermark is only a nonce, and acknowledges nothing.
             self.check_watermark(logged);
+        } else {
+            // A first watermark is only a nonce, and acknowledges nothing. But it shows that its generation started after all
+            // those that we have noted, whatever its number says. Numbers come from hosts' clocks, which can be wrong.
+            for start in &mut self.history.starts {
+                start.after_all_below = start.after_all_below.min(logged.generation.number);
+            }
         }
     }
 
@@ -128,7 +132,7 @@ impl Default for History {
             past: [none; MAX_PAST_GENERATIONS].into(),
             started_at: Some(0),
             starts: [Start::default(); MAX_PAST_GENERATIONS].into(),
-            reported_before: Number(0),
+            began_empty: false,
             logged: (none, 0),
         }
     }
@@ -142,19 +146,32 @@ impl History {
     pub fn begin(&mut self, generation: Generation) {
         let ended = std::mem::replace(&mut self.now, Watermark { generation, batches: 0 });
         self.remember(ended);
-        self.started_at = None;
+        (self.started_at, self.began_empty) = (None, false);
     }
 
-    /// The first start after the generation numbered `number`, or the latest start if none is known to be after it.
-    pub fn start_after(&self, number: u64) -> Start {
-        let latest = self.starts[MAX_PAST_GENERATIONS - 1];
-        self.starts.iter().copied().find(|start| start.number.0 > number).unwrap_or(latest)
+    /// Whether all that generations up to `number` can have counted has been given up already.
+    pub fn has_reported(&self, number: u64) -> bool {
+        self.starts.iter().any(|start| start.is_reported && start.after_all_below > number)
+    }
+
+    /// Notes that it is being given up now. Returns the time by which those generations had ended: that of the first start
+    /// after them, or of the latest if none is known to be.
+    pub fn report(&mut self, number: u64) -> u64 {
+        let place = self.starts.iter().position(|start| start.after_all_below > number);
+        let start = &mut self.starts[place.unwrap_or(MAX_PAST_GENERATIONS - 1)];
+        start.is_reported = true;
+        start.time
+    }
+
+    pub fn note_empty(&mut self) {
+        self.began_empty = self.started_at.is_none();
     }
 
     fn note_start(&mut self, time: u64) {
         self.started_at = Some(time);
+        let is_reported = std::mem::take(&mut self.began_empty);
         self.starts.pop_front();
-        self.starts.push_back(Start { number: Number(self.now.generation.number), time });
+        self.starts.push_back(Start { after_all_below: self.now.generation.number, time, is_reported });
     }
 
     fn first(&self) -> Watermark {

@@ -95,7 +95,7 @@ pub fn play_with_another_build(random: &mut Random) -> Result<String> {
     wait_for_line("is waiting for", Duration::from_secs(10));
     let complaint = cluster.complaint().unwrap_or_default();
     let names_the_cause =
-        complaint.contains("aggregator-0-1 (the peer runs build") && !complaint.contains("what is down");
+        complaint.contains("aggregator-0-1 runs build") && !complaint.contains("what is down");
     ensure!(names_the_cause, "the cause is not named: {complaint}");
     Ok("the other build is named".into())
 }

@@ -1,7 +1,7 @@
 //! Every disk goes back, and the ledger or a front shows it.
 
 use protocol::{Entry, Standing};
-use replica::Loss;
+use replica::{Loss, StateMachine};
 
 use super::{
     group::{
@@ -134,11 +134,35 @@ fn p6_late_evidence_of_a_rollback_costs_only_the_slots_that_the_abandoned_histor
         restored[0].cold_start_with(is_on_a_disk.then_some(Loss::UpTo(later.0)));
         restored[0].catch_up(&mut world);
         restored[0].hear(1, if is_on_a_disk { vec![] } else { vec![later.1] });
-        assert_eq!(restored[0].state.is_in_doubt(), !was_reported);
         world.pass(2);
         world.settle(&mut restored);
         assert!(matches!(world.standing(&job, hour(0)), Standing::Lost));
         assert_eq!(world.released(&job, hour(1)).unwrap(), [(0, [1, 2])].into());
+    }
+}
+
+/// A backup is restored on hosts whose clocks are behind, and counts for a while. Then a disk of the history that it replaced wins
+/// a cold start, since its generations have higher numbers.
+#[test]
+fn f13_a_generation_that_a_wrong_clock_numbered_too_low_is_not_taken_for_an_old_one() {
+    for is_on_a_disk in [true, false] {
+        let (mut world, [mut group], job) = World::collecting(job(DENSE));
+        let mut restored = group.copy();
+        let too_low = group.copy().cold_start_with(None);
+        group.cold_start(true);
+        group.close(&mut world);
+
+        world.catalog.witness(slot(1).time());
+        restored.state.cold_started(too_low, None);
+        restored.catch_up(&mut world);
+        restored.save(&world, 1, &[(0, 1)]);
+
+        group.cold_start_with(is_on_a_disk.then_some(Loss::UpTo(too_low)));
+        group.hear(1, if is_on_a_disk { vec![] } else { vec![restored.state.watermark()] });
+        group.catch_up(&mut world);
+        world.pass(2);
+        world.settle(&mut [group]);
+        assert!(matches!(world.standing(&job, hour(1)), Standing::Lost));
     }
 }
 
