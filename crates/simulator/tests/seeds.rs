@@ -27,6 +27,11 @@ fn a_cold_start_does_not_wait_for_a_machine_that_lost_power_in_it() {
 }
 
 #[test]
+fn a_replica_builds_on_no_record_that_a_failed_sync_left_only_in_the_cache() {
+    passes("1 20 --scenario replicas --round dropped-writes");
+}
+
+#[test]
 fn a_replica_of_another_build_is_named_as_the_reason_for_waiting() {
     passes("1 1 --scenario another-build");
 }

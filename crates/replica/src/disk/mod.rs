@@ -47,6 +47,14 @@ fn sync(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
 }
 
+/// Makes the next read of a file come from the disk.
+///
+/// After a failed sync, Linux keeps the pages that it could not write, and no later sync writes them. A process that
+/// read them would build on a record that vanishes at the next power cut.
+fn drop_from_cache(path: &Path) -> io::Result<()> {
+    Ok(rustix::fs::fadvise(File::open(path)?, 0, None, rustix::fs::Advice::DontNeed)?)
+}
+
 fn read_if_present(path: &Path) -> io::Result<Option<Vec<u8>>> {
     match std::fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::folder::Folder;
 use super::seal::{Chain, Salt, random};
 use super::segment::{self, Appender};
-use super::{damaged, sync};
+use super::{damaged, drop_from_cache, sync};
 use crate::cold_start::Standing;
 use crate::raft::{Entry, LogId};
 
@@ -108,6 +108,9 @@ impl Wal {
             spares.retain(|spare| *spare != segment.file);
             // A killed predecessor may have left a frame that is readable but not yet durable.
             sync(&path(&folder, segment.file))?;
+            if end.is_none() {
+                drop_from_cache(&path(&folder, segment.file))?;
+            }
             let mut file = fs::read(path(&folder, segment.file))?;
             let key = folder.sealer.key(SEGMENT, &segment.salt);
             chain = segment::read(&mut file, &key, segment.start, end, |body| {

@@ -34,6 +34,8 @@ pub enum Round {
     LastGoodCopy,
     /// Replicas are killed between a write and its sync, or their syncs fail, and soon afterwards they lose power
     UnsyncedWrites,
+    /// Every replica's disk drops a write that can still be read, and the group runs on before it loses power
+    DroppedWrites,
     /// Random faults, among which a group loses most of its disks. Once that has happened, such a round brings back an old disk
     LostMajority,
     /// Half of the witnesses freeze while a release is being made, for longer than anyone waits for the ledger
@@ -67,6 +69,7 @@ impl Faults<'_> {
             (Round::InterruptedColdStart, 3.., _) => return self.interrupt_a_cold_start(&replicas, random),
             (Round::LastGoodCopy, 3, _) => self.leave_one_good_copy(&replicas, random)?,
             (Round::UnsyncedWrites, 3.., _) => self.lose_unsynced_writes(&replicas, random)?,
+            (Round::DroppedWrites, 3.., _) => self.drop_writes(&replicas)?,
             (Round::StalledRelease, ..) if self.system.until_next_close().is_some() => {
                 self.stall_a_release(random)?
             }
@@ -189,6 +192,15 @@ impl Faults<'_> {
         self.heal()?;
         self.supervise()?;
         sleep(pick_ms(random, &[0, 30, 300]));
+        self.restart(replicas, Stop::PowerCut)
+    }
+
+    fn drop_writes(&mut self, replicas: &[usize]) -> Result<()> {
+        replicas.iter().for_each(|replica| self.spoil_disk(*replica, DiskHealth::DroppingWrites));
+        sleep(Duration::from_millis(500));
+        self.heal()?;
+        self.supervise()?;
+        sleep(Duration::from_secs(1));
         self.restart(replicas, Stop::PowerCut)
     }
 

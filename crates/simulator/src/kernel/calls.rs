@@ -213,6 +213,7 @@ fn about_files(number: c_long, call: Arguments) -> Result<Option<usize>, i32> {
         SYS_readlink => return kernel().find(AT_FDCWD, call.text(0)).and(Err(EINVAL)),
         SYS_chdir => kernel().enter_folder(call.text(0))?,
         SYS_getcwd => kernel().name_working_folder(call.buffer(0))?,
+        SYS_fadvise64 if call.int(3) == POSIX_FADV_DONTNEED => files::drop_from_cache(descriptor)?,
         SYS_fadvise64 | SYS_sync_file_range => 0,
         // Callers fall back on reading and writing.
         SYS_copy_file_range | SYS_sendfile | SYS_splice => return Err(ENOSYS),

@@ -213,6 +213,13 @@ impl File {
         self.unsynced_pages.clear();
     }
 
+    /// Reads now give what is on the disk. A file that still has pages to write stays as it is.
+    pub fn drop_from_cache(&mut self) {
+        if self.unsynced_pages.is_empty() {
+            self.contents.pages = self.durable.pages.clone();
+        }
+    }
+
     fn lose_power(&mut self, random: &mut Random) {
         if !self.unsynced_pages.is_empty() || self.contents.length != self.durable.length {
             let length = if random.random() { self.contents.length } else { self.durable.length };

@@ -73,6 +73,14 @@ pub(super) fn write(descriptor: i32, bytes: &[u8], offset: Option<usize>) -> Out
     Ok(bytes.len())
 }
 
+/// Acts on the whole file, whatever part of it was named.
+pub(super) fn drop_from_cache(descriptor: i32) -> Outcome {
+    let mut kernel = kernel();
+    let inode = kernel.open_file(descriptor)?.inode;
+    kernel.inodes.file(inode)?.drop_from_cache();
+    Ok(0)
+}
+
 pub(super) fn sync(descriptor: i32) -> Outcome {
     let (inode, machine, delay) = {
         let mut kernel = kernel();
