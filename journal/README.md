@@ -70,6 +70,7 @@ Where a later decision replaced part of a page, this index says so.
 - [The write-ahead log and checkpoints](write-ahead-log.md). Replaced in part (its place inside the enclave): see [an-enclave-without-io](an-enclave-without-io.md).
 - [Restarts and cold start](restarts-and-cold-start.md)
 - [A cut that moves, and a step that nobody answers](a-cut-that-moves.md)
+- [A failed sync and the page cache](a-failed-sync-and-the-page-cache.md)
 - [A killed leader is noticed by its closed connections](failover.md)
 - [A close belongs to a key, and carries a random mark](closes-and-loss.md)
 - [A slot's grace counts only time in service](grace-counts-time-in-service.md)

@@ -77,3 +77,15 @@ Several thousand seeds were played while the simulator was being built. None sho
 
 After those were mended, seeds 3,001 to 4,500 all passed, at 2.5 s of processor time each, and so did 277 more that were aimed at lost majorities.
 The slowest recovery took 5.7 s. The two slow ones that we read, in an earlier campaign, were the ledger's deliberate wait of 5 s after it has been refilled.
+
+## The first 10,000 seeds
+They were played at `3c3d74f`, in about eight minutes on 96 cores. 9,996 passed.
+
+| Seed | What happened | What was done |
+|---|---|---|
+| 3793 | A replica went on saying that it lacked keys, after it had stopped needing them | Mended |
+| 8704 | A failed sync left a record in the page cache alone. The replica restarted and built on it, and found a hole in its log after a later power cut | Mended: [see here](a-failed-sync-and-the-page-cache.md) |
+| 7918 | Every disk was wiped on hosts whose clocks were behind. An old disk then won a cold start, and the loss was taken for one already reported | Mended [in the aggregator](one-rollback-costs-slots-once.md#what-it-relies-on). The replica scenario's own state machine has no ledger to consult, so it can still fail this way |
+| 6238 | Two disks were wiped and the third was old, while one wiped machine was cut off. The other two started from the old disk and reported nothing | Open. No disk that answered knew of the lost commands, so `replica` alone cannot see this. An aggregator relies on its watermarks here, but the scenario still demands a report |
+
+Seeds play differently after any change to the code, so `make simulate` may still end with one or two failures of these last two kinds.

@@ -107,3 +107,19 @@ Both were caught only because the test demands that its schedules reach releases
 
 Nine bugs were planted, and the 200 seeds of `make test` caught each. Seven failed within the first ten seeds. The hardest was a restore that ignores the manifest's hashes, which took between 9 and 72 seeds in five runs,
 because the spliced parts must still decode and an upload must then be counted again.
+
+## Results
+| | Before | After | Goal |
+|---|---|---|---|
+| Measured lines, with comments and blank lines | 17,976 | 11,312 | 9,000: missed |
+| Libraries | 108 | 41 | 45 |
+| Processor time of a check-in, all servers (median of seven alternated runs) | 505 µs | 491 µs | At most 5% more |
+| The aggregators' share of that, host and enclave together | 123 µs | 127 µs | |
+
+The machine drifted by more than the difference, so the total did not really fall. The aggregators were dearer in all seven pairs. Scaled by the relay and the issuer, which did not change,
+the boundary costs about 11 µs, or 2% of a check-in.
+
+Two things broke that the design had not foreseen, both because one process became two:
+- **An enclave can freeze while its host runs on.** The host kept its leadership and answered nobody. A test of the console found this. The host now watches its enclave.
+- **A keyring can be older than the log beside it.** Keys were fetched only for what came from a peer, so a replica whose keyring file alone had gone back never got an upload key that its own log named.
+  The independent check found this. A replica that has caught up now fetches every key that its state needs.

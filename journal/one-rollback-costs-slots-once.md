@@ -27,8 +27,12 @@ This replaced a special case for wiped groups. It also mended a sibling that no 
 used to cost the slots that were open at the later one.
 
 ## What it relies on
-With one rollback, a wrong clock can only widen the loss, because the recovery is numbered after the backup's generation and starts after the abandoned history has ended. To hide a loss it takes
-three restores of the whole group between two histories, with a clock that was set back in between.
+The order of generations must be right. We first took it from their numbers alone, and reasoned that a wrong clock could hide a loss only after three restores of the whole group.
+That was wrong. The simulator's seed 7918 (at `3c3d74f`) showed that one is enough: a group is restored on hosts whose clocks are 30 seconds behind, and so numbers its recovery
+below the history that it replaced. When a disk of that history later wins a cold start, the recovery looks like a leftover from long ago, and its uploads vanish unreported.
+
+So the ledger now corrects the order. Every generation logs a nonce before it counts anything. A nonce that a group reads after one of its own starts belongs to a generation that began later,
+whatever its number says, and no evidence is dismissed until the ledger has been read. A unit test in `state/tests/rollbacks.rs` plays this case.
 
 A clone that ran on beside its original breaks the argument that one generation ended before the next began. If its disk is spliced in, only the slots that had begun when the later of the two
 started are reported lost. Its closes still contradict the original's on the ledger, as before. P1 is promised against accidents, and privacy does not depend on any of this.

@@ -5,13 +5,18 @@ use std::{
     os::unix::fs::symlink,
     path::{Path, PathBuf},
     process::Command,
+    time::Duration,
 };
 
 use anyhow::{Context, ensure};
-use deployment::{Process, Role};
+use deployment::{Process, Role, Service};
 use ledger_client::{Directory, Shelf};
 use phone::Verdict;
-use protocol::{Entry, ReleaseEntry, decode};
+use protocol::{
+    Entry, Hash, Key, ReleaseEntry, decode, encode,
+    service::{KEYS_PATH, KeyRequest},
+};
+use transport::{Client, Method, Party};
 
 use crate::stage::{Stage, cut_power, eventually, hours, job, slot};
 
@@ -287,6 +292,37 @@ async fn lose_disks_in_hour_3(accident: impl AsyncFnOnce(&Stage)) {
     assert!(complaint.contains("will never be released"), "{complaint}");
     stage.assert_whole(4).await;
     assert_eq!(stage.counted(long, hours(4, 2)).await, stage.acknowledged(hours(4, 2)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_whose_keyring_is_older_than_its_log_gets_the_missing_upload_key_from_a_peer() {
+    let stage = Stage::start().await;
+    stage.save_some().await;
+    // The last machine wins a cold start among equal logs.
+    // A leader does not ask its peers for the time, which would bring their keys too.
+    let victim = stage.all(Role::Aggregator)[2];
+    let keyring = victim.data_folder().join("keyring");
+    let older = fs::read(&keyring).unwrap();
+    let client = Client::plain()
+        .with_token(stage.cluster.deployment().operator_token().unwrap().shown_to(Party::Aggregator));
+    let request = encode(&KeyRequest { slots: hours(5, 1), readers: [Hash([7; 32])].into() });
+    let ask_for_the_key = async || {
+        let address = victim.node().address(Service::Main);
+        let call =
+            client.call(Method::POST, &address, KEYS_PATH, request.clone().into(), Duration::from_secs(5));
+        anyhow::Ok(decode::<Key>(&call.await?.ok()?.body)?.terms)
+    };
+    let terms = eventually("a new key", ask_for_the_key).await;
+
+    // With every machine down, the key cannot come with an entry from a leader.
+    cut_power(stage.all(Role::Aggregator));
+    assert_ne!(fs::read(&keyring).unwrap(), older);
+    fs::write(&keyring, older).unwrap();
+    stage.recover().await;
+    assert_eq!(eventually("the same key", ask_for_the_key).await, terms);
+    stage.save_some().await;
+    stage.go_to(4).await;
+    stage.assert_whole(1).await;
 }
 
 /// Stops every node of `role` for as long as it takes to copy its disk.
