@@ -1,8 +1,8 @@
 # Making the benchmark able to fail
 
-Five bars could not be read from `tally bench`: it either did not measure them, or could not have shown a miss. All
-figures here are single runs on a 32-core Xeon that was busy with other work (a load average of 20 to 110). They
-explain choices, and are not results; those are in [earlier-benchmarks.md](earlier-benchmarks.md).
+Five bars could not be read from `tally bench`: it either did not measure them, or could not have shown a miss. The
+figures of the first five sections are single runs on a 32-core Xeon that was busy with other work (a load average of 20 to 110). They
+explain choices, and are not results; those are in [earlier-benchmarks.md](earlier-benchmarks.md). The last two sections are results, from a quiet machine.
 
 ## Overload: the generator was the queue
 
@@ -57,3 +57,24 @@ size in its history, which is harsher than life: real tails thin out, and a log 
 model, by arithmetic, 30,000/s falls below 99% at about 18,000 entries, or four months. The cheap remedy would be to let
 caches keep the views of old sizes for five minutes, the interval at which an idle checkpoint is renewed. We did not,
 since a miss costs the front one proof and the ledger nothing.
+
+## The enclave split: a small cost on a drifting machine
+
+**Problem.** [The split](an-enclave-without-io.md) may add at most 5% to a check-in, but runs of one build differ by more than that. A search for the capacity would add its own 4% of error, so we fixed the rate.
+
+`tally bench --json --mode direct --rate 2500 --seconds 12` ran on `4cca007` and `43ba754` in turn, on an otherwise idle EPYC virtual machine without AVX-512 IFMA. These are all the runs, in order.
+Each saved all of about 30,000 check-ins, and checked 86 to 90 exact numbers. CPU is in µs for each check-in. It is counted by process group, and a list of processes in each run showed every enclave in its host's group.
+
+| Pair | All servers: before | After | Aggregators: before | After | Relay and issuer: before | After | p99, ms: before | After |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 448 | 471 | 110 | 124 | 296 | 304 | 73 | 76 |
+| 2 | 476 | 484 | 116 | 127 | 315 | 313 | 75 | 76 |
+| 3 | 493 | 491 | 119 | 127 | 329 | 320 | 78 | 77 |
+| 4 | 505 | 534 | 123 | 140 | 336 | 345 | 79 | 79 |
+| 5 | 522 | 515 | 129 | 133 | 346 | 337 | 82 | 78 |
+| 6 | 529 | 490 | 127 | 127 | 354 | 318 | 83 | 78 |
+| 7 | 518 | 501 | 126 | 129 | 345 | 327 | 79 | 77 |
+
+The same build went from 448 to 529 µs in five minutes, so the totals cannot show a change of a few per cent: the pairs' ratios run from 0.93 to 1.06, with a median of 1.00.
+But the relay and the issuer did not change, so they measure the machine's speed during each run. The aggregators took between 0.358 and 0.372 of their time before the split, and between 0.393 and 0.408 after it.
+Those ranges do not overlap. The medians differ by 9%, which is about 11 µs, or 2% of the whole.
