@@ -78,3 +78,31 @@ Each saved all of about 30,000 check-ins, and checked 86 to 90 exact numbers. CP
 The same build went from 448 to 529 µs in five minutes, so the totals cannot show a change of a few per cent: the pairs' ratios run from 0.93 to 1.06, with a median of 1.00.
 But the relay and the issuer did not change, so they measure the machine's speed during each run. The aggregators took between 0.358 and 0.372 of their time before the split, and between 0.393 and 0.408 after it.
 Those ranges do not overlap. The medians differ by 9%, which is about 11 µs, or 2% of the whole.
+
+## The headline after the split
+
+`tally bench --json --mode direct --tls phone --seconds 8` ran on `e72b7f2` and `7695885` in turn, on the same kind of machine. These are all the runs, in order. None refused a check-in or left one unanswered,
+each checked 44 to 46 exact numbers, and no thread of phones was over 23% busy. The columns from CPU to the floor are µs for each check-in.
+
+| Commit | A second, for each core | CPU | Operator | Relay | Issuer | Aggregators | Front | Ledger, witnesses | Floor | p99, ms | Saved |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `e72b7f2` | 392 | 2,346 | 1,626 | 720 | 1,243 | 210 | 99 | 75 | 867 | 63 | 6,292 |
+| `7695885` | 1,705 | 465 | 225 | 240 | 75 | 116 | 11 | 22 | 184 | 90 | 27,468 |
+| `e72b7f2` | 377 | 2,445 | 1,729 | 715 | 1,351 | 207 | 94 | 78 | 897 | 67 | 6,054 |
+| `7695885` | 1,489 | 515 | 253 | 262 | 81 | 133 | 13 | 27 | 183 | 91 | 23,937 |
+| `e72b7f2` | 342 | 2,432 | 1,724 | 708 | 1,321 | 227 | 100 | 76 | 871 | 59 | 5,498 |
+| `7695885` | 1,688 | 465 | 227 | 239 | 73 | 118 | 11 | 25 | 182 | 91 | 27,116 |
+
+The three pairs give 4.4, 3.9 and 4.9 times the rate, for 1/7.2, 1/6.8 and 1/7.6 of the operator's CPU. So each pair meets both bars.
+
+That comparison favours the faster build, which spreads its fixed costs over more check-ins. So each turn began with a run at an equal rate, `--rate 1500 --server-cores 6`:
+
+| Commit | CPU | Operator | Issuer | Aggregators | p99, ms |
+|---|---|---|---|---|---|
+| `e72b7f2` | 2,415, 2,589, 2,226 | 1,659, 1,785, 1,542 | 1,369, 1,471, 1,272 | 161, 173, 148 | 54, 55, 52 |
+| `7695885` | 581, 630, 612 | 329, 355, 346 | 80, 85, 82 | 169, 183, 177 | 74, 75, 75 |
+
+There the operator pays 1/5.0, 1/5.0 and 1/4.5, **which misses the sixth**. Nearly all of his saving is the issuer's. The aggregators cost a little more than the baseline's, and the p99 is 20 ms longer.
+
+Before the split, `54abd62` had done 1,437, 1,838 and 1,458 for each core, with medians of 522 µs in all and 249 for the operator, or 335 at the equal rate. Those runs were on another machine, and their range
+holds all three of the new ones, so we claim no gain from 1,458 to 1,688. Light TLS was not measured again.
