@@ -57,20 +57,6 @@ has given it the time. Upload keys are erased from the keyring 24 hours after th
 **What it does not claim.** A broken chip that is admitted to a group gets the keyring. It cannot read logs whose keys have been dropped, unless the operator also kept the old keyrings and their chips. And since it can forge
 a state that honest enclaves will carry forward, daily keys do not heal a group afterwards: that takes a new group.
 
-## What it costs
-The host now sends every upload to its enclave over a socket, and every replica unseals the commands in its log. The bar was that a check-in may cost at most 5% more CPU, over all servers.
-We ran `4cca007`, from just before the split, and `43ba754` in turn, seven times each, at 2,500 check-ins a second in the default deployment. These are the medians, with the ranges in brackets.
-
-| | Before | After |
-|---|---|---|
-| All servers, µs for each check-in | 505 (448 to 529) | 491 (471 to 534) |
-| The three aggregators, hosts and enclaves together, µs | 123 (110 to 129) | 127 (124 to 140) |
-| p99, ms | 79 (73 to 83) | 77 (76 to 79) |
-
-**The bar is met, but the split is not free.** The lower total is the machine's drift: two of the seven pairs were over 5% dearer, and one was 7% cheaper. The aggregators were dearer in all seven.
-Measured against the relay and the issuer of the same run, which the split did not touch, they cost 9% more. That is about 11 µs, or **2% of a check-in**. We did not profile where it goes.
-Every check-in was saved, and every release matched. [All the runs](measuring-the-bars.md#the-enclave-split-a-small-cost-on-a-drifting-machine) are listed.
-
 ## Attacking it
 The plan was to attack this design on paper before building it. That is not what happened: the attack came after a first build. It was a reading of this page and then of every line of the enclave,
 as an operator would read them who may clone enclaves, replay and reorder anything, log anything, and run builds of his own. A reader who has the code is drawn to what the code already thinks about,
@@ -130,10 +116,23 @@ because the spliced parts must still decode and an upload must then be counted a
 | Processor time of a check-in, all servers (median of seven alternated runs) | 505 µs | 491 µs | At most 5% more |
 | The aggregators' share of that, host and enclave together | 123 µs | 127 µs | |
 
-The machine drifted by more than the difference, so the total did not really fall. The aggregators were dearer in all seven pairs. Scaled by the relay and the issuer, which did not change,
-the boundary costs about 11 µs, or 2% of a check-in.
+The total did not really fall: the boundary [costs about 2%](#what-it-costs) of a check-in.
 
 Two things broke that the design had not foreseen, both because one process became two:
 - **An enclave can freeze while its host runs on.** The host kept its leadership and answered nobody. A test of the console found this. The host now watches its enclave.
 - **A keyring can be older than the log beside it.** Keys were fetched only for what came from a peer, so a replica whose keyring file alone had gone back never got an upload key that its own log named.
   The independent check found this. A replica that has caught up now fetches every key that its state needs.
+
+## What it costs
+The host now sends every upload to its enclave over a socket, and every replica unseals the commands in its log. The bar was that a check-in may cost at most 5% more CPU, over all servers.
+We ran `4cca007`, from just before the split, and `43ba754` in turn, seven times each, at 2,500 check-ins a second in the default deployment. These are the medians, with the ranges in brackets.
+
+| | Before | After |
+|---|---|---|
+| All servers, µs for each check-in | 505 (448 to 529) | 491 (471 to 534) |
+| The three aggregators, hosts and enclaves together, µs | 123 (110 to 129) | 127 (124 to 140) |
+| p99, ms | 79 (73 to 83) | 77 (76 to 79) |
+
+**The bar is met, but the split is not free.** The lower total is the machine's drift: two of the seven pairs were over 5% dearer, and one was 7% cheaper. The aggregators were dearer in all seven.
+Measured against the relay and the issuer of the same run, which the split did not touch, they cost 9% more. That is about 11 µs, or **2% of a check-in**. We did not profile where it goes.
+Every check-in was saved, and every release matched. [All the runs](measuring-the-bars.md#the-enclave-split-a-small-cost-on-a-drifting-machine) are listed.
