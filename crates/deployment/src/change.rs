@@ -3,6 +3,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fs,
     time::Duration,
 };
 
@@ -14,7 +15,7 @@ use tokio::time::timeout;
 use transport::Bytes;
 
 use crate::{
-    Group, Machine, Phase, Survey,
+    Binaries, Group, Machine, Phase, Survey,
     extend::{Editing, addresses},
     survey::persist,
 };
@@ -55,13 +56,27 @@ impl Survey {
         self.group(id)
     }
 
-    /// With the binary that it runs, from the ledger.
+    /// With the binary that it runs.
     pub async fn newest_serving_group(&self) -> Result<(Group, Bytes)> {
         let group = self.undrained_groups()?.into_iter().rfind(|group| self.is_ready(group.id));
         let group = group.context("no group is serving yet; `tally status` says why")?;
         let build = group.build.expect("it has given a key");
-        let binary = persist(|| self.ledger.blob(Shelf::Public, &build)).await?;
-        Ok((group, binary.context("the ledger lacks the serving build's binary; publish it again")?))
+        let binary = match persist(|| self.ledger.blob(Shelf::Public, &build)).await? {
+            Some(binary) => binary,
+            None => self.local_copy(&group, build).context(
+                "neither the ledger nor this machine has the serving build's binary; \
+                 publish it again with `tally build publish`",
+            )?,
+        };
+        Ok((group, binary))
+    }
+
+    /// A ledger that has lost every disk gets its entries back from the witnesses, but not the binaries.
+    fn local_copy(&self, group: &Group, build: Hash) -> Option<Bytes> {
+        let own = group.machines.iter().map(|machine| self.deployment.machine(&machine.name).own_build());
+        let installed = Binaries::current().ok().map(|binaries| binaries.aggregator);
+        let mut copies = own.chain(installed).filter_map(|path| fs::read(path).ok());
+        copies.find(|binary| Hash::of(binary) == build).map(Bytes::from)
     }
 
     /// Logs `binary`, and makes a group of it beside each group of another build, with that group's weight. Once they are
