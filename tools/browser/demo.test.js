@@ -141,8 +141,14 @@ browse("anyone can read the public record", async (page) => {
 });
 
 browse("a job is planned as it is typed, and created with the keyboard alone", async (page) => {
+  // The first page arrives between Tab and Enter, and must leave the focus where it is.
+  let letItLoad;
+  const mayLoad = new Promise((resolve) => (letItLoad = resolve));
+  await page.route("**/api/**", (route) => mayLoad.then(() => route.continue()));
   await page.goto(link);
   await tabTo(page, page.getByRole("link", { name: "Jobs", exact: true }));
+  letItLoad();
+  await page.locator("main h1").waitFor();
   await page.keyboard.press("Enter");
   await see(rowOf(page, "daily-warnings"), /ε \d\.\d+ spent, \d\.\d+ left/);
   await see(rowOf(page, "daily-warnings"), /in \d hours/);

@@ -48,11 +48,13 @@ async function show() {
   }
 
   main.replaceChildren(loading());
+  const focused = document.activeElement;
   const address = { id, query: new URLSearchParams(query), signal };
   const contents = await (whyNotSignedIn ? signIn(show, whyNotSignedIn) : contentsOf(page, address));
   if (signal.aborted) return;
   main.replaceChildren(contents);
-  (main.querySelector("[autofocus]") ?? main).focus({ preventScroll: true });
+  // Someone who has moved the keyboard's focus while the page loaded is about to use it.
+  if (document.activeElement === focused) (main.querySelector("[autofocus]") ?? main).focus({ preventScroll: true });
 }
 
 /** Finishes a sign-in, if the provider has just sent the browser back. Gives the reason if that fails. */
