@@ -136,4 +136,6 @@ Where a later decision replaced part of a page, this index says so.
 - [Breaking the system at random](fault-campaign.md)
 - [Checking from outside](checking-from-outside.md)
 - [An independent check under faults](an-independent-fault-check.md)
+- [The fault check before the split](the-fault-check-before-the-split.md). Replaced by [the page on reliability](../docs/reliability.md).
+- [A keyring that is older than its log](a-keyring-older-than-its-log.md)
 - [Earlier fault runs](earlier-fault-runs.md)

@@ -1,7 +1,7 @@
 # An independent check under faults
 
 Someone who had written none of the code listed what the documents promise, wrote workloads against those sentences, and played them twice.
-[The page on reliability](../docs/reliability.md) has the second round. The first was on `ce4a236`: 94 runs, with about 2,200 faults and 2.9 million saved uploads.
+[Another page](the-fault-check-before-the-split.md) has the second round. The first was on `ce4a236`: 94 runs, with about 2,200 faults and 2.9 million saved uploads.
 
 | Found | Cause | Now |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Earlier fault runs
 
-This was the page on reliability until [the present one](../docs/reliability.md) replaced it. Its figures are of older builds, most of them
+This was the page on reliability until [a later one](the-fault-check-before-the-split.md) replaced it. Its figures are of older builds, most of them
 without tokens or a relay.
 
 A fault may cost time, but never a right answer. This page says how that was checked, and what was seen, bad runs
