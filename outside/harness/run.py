@@ -125,11 +125,20 @@ class Run:
     def strained(self, episode):
         with Lateness(self.cluster, episode.late) if episode.late else contextlib.nullcontext():
             if episode.rush:
-                shed = self.rush.shed.value
-                self.rush.wanted.set()
-                self.cluster.wait_until("a front sheds a new upload", lambda: self.rush.shed.value > shed)
+                self.begin_rush()
             yield
             self.rush.wanted.clear()
+
+    def begin_rush(self):
+        """A group may count as fast as Python sends, so its batches are delayed until a front's queue overflows."""
+        machines, delays = self.cluster.machines.values(), self.cluster.network.delays
+        fronts, replicas = ([m.name for m in machines if m.role == role] for role in ["front", "aggregator"])
+        before, shed = dict(delays), self.rush.shed.value
+        delays.update({(front, replica): rush.DELAY_S for front in fronts for replica in replicas})
+        self.rush.wanted.set()
+        self.cluster.wait_until("a front sheds a new upload", lambda: self.rush.shed.value > shed)
+        delays.clear()
+        delays.update(before)
 
     def hold(self, seconds):
         end = time.monotonic() + seconds

@@ -22,10 +22,12 @@ from .owner import OwnedPhone
 CONNECTIONS = 80
 NEW_IN_A_WAVE = 24
 ENCAPSULATED = 0.15
+# Longer than a wave takes to send, and shorter than a front waits for a group.
+DELAY_S = 1
 BARE = multiplexed.post("/v1/upload", "application/octet-stream")
 WRAPPED = multiplexed.post(oblivious.PATH, oblivious.CONTENT_TYPE)
 
-Request = namedtuple("Request", "upload slot headers body attempt")
+Request = namedtuple("Request", "upload key slot headers body attempt")
 
 
 class Signals:
@@ -69,22 +71,25 @@ class Rush:
         except Refusal:
             return time.sleep(0.05)
         upload, gateway = phone.seal(verified, phone.count(verified), token, "rushed"), verified.offer.gateway
+        key = verified.key_id
         if self.chance.random() < 0.75:
-            return self.new.append(self.request(upload, self.chance.random() < 0.5 and gateway))
+            return self.new.append(self.request(upload, key, self.chance.random() < 0.5 and gateway))
         with self.new_route() as route:
             if upload.receipts.get(route.post(upload.body)) == "saved":
-                self.saved.append(self.request(upload, self.chance.random() < ENCAPSULATED and gateway))
+                self.saved.append(self.request(upload, key, self.chance.random() < ENCAPSULATED and gateway))
 
-    def request(self, upload, gateway):
+    def request(self, upload, key, gateway):
         name = routes.name_of(upload.body)
         if not gateway:
-            return Request(name, upload.slot, BARE, upload.body, None)
+            return Request(name, key, upload.slot, BARE, upload.body, None)
         attempt = oblivious.Encapsulation(gateway, oblivious.inner_request(upload.body))
-        return Request(name, upload.slot, WRAPPED, attempt.request, attempt)
+        return Request(name, key, upload.slot, WRAPPED, attempt.request, attempt)
 
     def wave(self, front):
         new = [self.new.pop() for _ in range(NEW_IN_A_WAVE)]
-        requests = self.chance.choices(list(self.saved), k=CONNECTIONS * STREAMS)
+        # A wave fills the queue of only one group, so all its copies are for one key.
+        copied = [request for request in self.saved if request.key == self.saved[-1].key]
+        requests = self.chance.choices(copied, k=CONNECTIONS * STREAMS)
         # Most of the new ones come late, when the front is fullest.
         places = range(len(requests) // 2, len(requests))
         for place, request in zip(self.chance.sample(places, len(new)), new, strict=True):
