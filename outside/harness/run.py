@@ -1,6 +1,7 @@
 """One run, from `tally init` to the last release."""
 
 import contextlib
+import itertools
 import json
 import multiprocessing
 import random
@@ -123,20 +124,24 @@ class Run:
 
     @contextlib.contextmanager
     def strained(self, episode):
-        with Lateness(self.cluster, episode.late) if episode.late else contextlib.nullcontext():
-            if episode.rush:
-                self.begin_rush()
+        with (
+            Lateness(self.cluster, episode.late) if episode.late else contextlib.nullcontext(),
+            self.rushed() if episode.rush else contextlib.nullcontext(),
+        ):
             yield
-            self.rush.wanted.clear()
 
-    def begin_rush(self):
-        """A group may count as fast as Python sends, so its batches are delayed until a front's queue overflows."""
+    @contextlib.contextmanager
+    def rushed(self):
+        """A group may count as fast as Python sends, so its batches are delayed until the rush is over."""
         machines, delays = self.cluster.machines.values(), self.cluster.network.delays
         fronts, replicas = ([m.name for m in machines if m.role == role] for role in ["front", "aggregator"])
         before, shed = dict(delays), self.rush.shed.value
-        delays.update({(front, replica): rush.DELAY_S for front in fronts for replica in replicas})
+        delays.update({link: delays.get(link, 0) + rush.DELAY_S for link in itertools.product(fronts, replicas)})
         self.rush.wanted.set()
         self.cluster.wait_until("a front sheds a new upload", lambda: self.rush.shed.value > shed)
+        self.cluster.wait_until("the next wave waits for its answers", self.rush.waiting.is_set)
+        yield
+        self.rush.wanted.clear()
         delays.clear()
         delays.update(before)
 

@@ -35,6 +35,8 @@ class Signals:
 
     def __init__(self, processes):
         self.wanted = processes.Event()
+        # Set while a whole wave has been sent, and is not yet answered.
+        self.waiting = processes.Event()
         # New uploads that were refused as `overloaded`.
         self.shed = processes.Value("q", 0)
 
@@ -72,7 +74,9 @@ class Rush:
             return time.sleep(0.05)
         upload, gateway = phone.seal(verified, phone.count(verified), token, "rushed"), verified.offer.gateway
         key = verified.key_id
-        if self.chance.random() < 0.75:
+        # A post is slow during a rush, so then one in each slot must do.
+        has_enough = self.signals.wanted.is_set() and self.saved and self.saved[-1].slot == upload.slot
+        if has_enough or self.chance.random() < 0.75:
             return self.new.append(self.request(upload, key, self.chance.random() < 0.5 and gateway))
         with self.new_route() as route:
             if upload.receipts.get(route.post(upload.body)) == "saved":
@@ -112,9 +116,12 @@ class Rush:
                 connections.append(Multiplexed(front, self.context))
             for number, connection in enumerate(connections):
                 connection.send(requests[number * STREAMS : (number + 1) * STREAMS])
+            self.signals.waiting.set()
             for connection in connections:
                 yield from connection.answers()
         except OSError:
             for connection in self.connections.pop(front):
                 connection.close()
             raise
+        finally:
+            self.signals.waiting.clear()

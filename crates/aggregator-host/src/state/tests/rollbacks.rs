@@ -134,8 +134,10 @@ fn p6_late_evidence_of_a_rollback_costs_only_the_slots_that_the_abandoned_histor
         restored[0].cold_start_with(is_on_a_disk.then_some(Loss::UpTo(later.0)));
         restored[0].catch_up(&mut world);
         restored[0].hear(1, if is_on_a_disk { vec![] } else { vec![later.1] });
+        assert_eq!(restored[0].state.is_in_doubt(), !was_reported || is_on_a_disk);
         world.pass(2);
         world.settle(&mut restored);
+        assert!(!restored[0].state.is_in_doubt());
         assert!(matches!(world.standing(&job, hour(0)), Standing::Lost));
         assert_eq!(world.released(&job, hour(1)).unwrap(), [(0, [1, 2])].into());
     }
