@@ -97,9 +97,18 @@ fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
     site.ok("group remove 0");
     (1..=3).for_each(|number| up.wait_for(&format!("Stopped aggregator-0-{number} for good")));
     eventually(|| site.processes("aggregator-0-").is_empty().then_some(()).ok_or("it still runs".to_owned()));
+    // The ledger has lost the serving build's binary, so a new group can have it only from the serving group's folders.
+    let rename_copies = |from: &str, to: &str| {
+        for number in 1..=3 {
+            let folder = site.path(&format!("tally-local/machines/aggregator-1-{number}"));
+            fs::rename(folder.join(from), folder.join(to)).unwrap();
+        }
+    };
+    rename_copies("tally-aggregator", "hidden");
     site.fails("group add", "publish it again");
-    site.ok("build publish new --commit two");
+    rename_copies("hidden", "tally-aggregator");
     assert!(site.ok("group add --weight 120 --now").contains("Group 2 is serving"));
+    site.ok("build publish new --commit two");
     assert!(up.signal(Signal::INT).success());
     let _up = site.up();
     wait_for_row(&site, "group list", "2 serving");
