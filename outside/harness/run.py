@@ -126,19 +126,23 @@ class Run:
     def strained(self, episode):
         with (
             Lateness(self.cluster, episode.late) if episode.late else contextlib.nullcontext(),
-            self.rushed() if episode.rush else contextlib.nullcontext(),
+            self.rushed(episode) if episode.rush else contextlib.nullcontext(),
         ):
             yield
 
     @contextlib.contextmanager
-    def rushed(self):
-        """A group may count as fast as Python sends, so its batches are delayed until the rush is over."""
+    def rushed(self, episode):
+        """A group may count as fast as Python sends, so its batches are delayed to fill the queue."""
         machines, delays = self.cluster.machines.values(), self.cluster.network.delays
         fronts, replicas = ([m.name for m in machines if m.role == role] for role in ["front", "aggregator"])
         before, shed = dict(delays), self.rush.shed.value
         delays.update({link: delays.get(link, 0) + rush.DELAY_S for link in itertools.product(fronts, replicas)})
         self.rush.wanted.set()
         self.cluster.wait_until("a front sheds a new upload", lambda: self.rush.shed.value > shed)
+        if episode.late:
+            # A late leader must stand out from its followers when the blows fall.
+            delays.clear()
+            delays.update(before)
         self.cluster.wait_until("the next wave waits for its answers", self.rush.waiting.is_set)
         yield
         self.rush.wanted.clear()

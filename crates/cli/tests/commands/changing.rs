@@ -97,18 +97,8 @@ fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
     site.ok("group remove 0");
     (1..=3).for_each(|number| up.wait_for(&format!("Stopped aggregator-0-{number} for good")));
     eventually(|| site.processes("aggregator-0-").is_empty().then_some(()).ok_or("it still runs".to_owned()));
-    // The ledger has lost the serving build's binary, so a new group can have it only from the serving group's folders.
-    let rename_copies = |from: &str, to: &str| {
-        for number in 1..=3 {
-            let folder = site.path(&format!("tally-local/machines/aggregator-1-{number}"));
-            fs::rename(folder.join(from), folder.join(to)).unwrap();
-        }
-    };
-    rename_copies("tally-aggregator", "hidden");
-    site.fails("group add", "publish it again");
-    rename_copies("hidden", "tally-aggregator");
+    // The ledger has lost the serving build's binary, so the new group gets it from the serving group's folders.
     assert!(site.ok("group add --weight 120 --now").contains("Group 2 is serving"));
-    site.ok("build publish new --commit two");
     assert!(up.signal(Signal::INT).success());
     let _up = site.up();
     wait_for_row(&site, "group list", "2 serving");
@@ -116,6 +106,14 @@ fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
     // Group 1 was made with 80. A ledger that had forgotten its 30 would say that this is to come back.
     assert!(!site.ok("group list").contains("will weigh"));
     wait_for_row(&site, "status", "on offer: 1=30 2=120");
+
+    for number in 1..=3 {
+        fs::remove_file(site.path(&format!("tally-local/machines/aggregator-2-{number}/tally-aggregator")))
+            .unwrap();
+    }
+    site.fails("group add", "publish it again");
+    site.ok("build publish new --commit two");
+    assert!(site.ok("group add --now").contains("Group 3 is serving"));
 }
 
 #[test]
