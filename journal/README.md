@@ -121,6 +121,7 @@ Where a later decision replaced part of a page, this index says so.
 
 ## Testing
 - [Judging a run from outside](history-checker.md)
+- [A rush that could not overflow](a-rush-that-could-not-overflow.md)
 - [What lost disks excuse](what-lost-disks-excuse.md)
 - [Simulating a fleet](fleet.md)
 - [Tokens for simulated phones](tokens-for-simulated-phones.md)
