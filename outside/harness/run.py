@@ -136,13 +136,11 @@ class Run:
         machines, delays = self.cluster.machines.values(), self.cluster.network.delays
         fronts, replicas = ([m.name for m in machines if m.role == role] for role in ["front", "aggregator"])
         before, shed = dict(delays), self.rush.shed.value
-        delays.update({link: delays.get(link, 0) + rush.DELAY_S for link in itertools.product(fronts, replicas)})
+        # The delay would hide a late leader among its followers.
+        if not episode.late:
+            delays.update(dict.fromkeys(itertools.product(fronts, replicas), rush.DELAY_S))
         self.rush.wanted.set()
         self.cluster.wait_until("a front sheds a new upload", lambda: self.rush.shed.value > shed)
-        if episode.late:
-            # A late leader must stand out from its followers when the blows fall.
-            delays.clear()
-            delays.update(before)
         self.cluster.wait_until("the next wave waits for its answers", self.rush.waiting.is_set)
         yield
         self.rush.wanted.clear()
