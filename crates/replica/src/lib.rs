@@ -22,6 +22,7 @@ pub mod cold_start;
 mod disk;
 mod handle;
 mod ids;
+mod locks;
 mod net;
 mod node;
 mod raft;

@@ -49,6 +49,14 @@ fn a_replay_with_its_log_is_the_same_run_and_another_seed_is_not() {
     assert_ne!(quiet.0, fingerprint("replay 4 --quiet").0);
 }
 
+/// Which waiter such a lock wakes depends on its address, so about one deployment in 60 would not repeat.
+#[test]
+fn the_simulator_links_no_lock_whose_fairness_depends_on_addresses() {
+    let program = std::fs::read(env!("CARGO_BIN_EXE_simulator")).unwrap();
+    // Its panics name its source files.
+    assert!(!String::from_utf8_lossy(&program).contains("/parking_lot_core-"), "it links parking_lot");
+}
+
 fn passes(arguments: &str) {
     // These tests run side by side, and a deployment takes some 200 MB.
     let jobs = available_parallelism().map_or(1, usize::from).min(8);

@@ -9,7 +9,6 @@ use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use openraft::raft::{TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
@@ -19,6 +18,7 @@ use super::wire::{IDLE_TIMEOUT, Peers, Purpose, Redial, Target, Wire};
 use super::{refused, within};
 use crate::cold_start::{Lineage, Plan, Report};
 use crate::ids::{Generation, MachineId, Machines, NodeId, Position};
+use crate::locks::Mutex;
 use crate::raft::Types;
 
 /// The most calls that may be queued on, or answered at once for, one connection.

@@ -7,7 +7,6 @@ use std::sync::{Arc, mpsc};
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
-use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Semaphore, oneshot};
 
 use super::entries::Entries;
@@ -16,6 +15,7 @@ use crate::alarm::Alarm;
 use crate::cold_start::Standing;
 use crate::disk::wal::Wal;
 use crate::ids::NodeId;
+use crate::locks::{Mutex, MutexGuard};
 use crate::raft::{Entry, LogId, Membership, Types, Vote, weight};
 
 /// Raft waits once this much is queued for a slow disk.

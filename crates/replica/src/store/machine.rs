@@ -7,11 +7,11 @@ use futures_util::{Stream, TryStreamExt};
 use openraft::RaftSnapshotBuilder;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias;
-use parking_lot::Mutex;
 
 use super::{Store, blocking};
 use crate::disk::checkpoint::{Manifest, Progress};
 use crate::ids::NodeId;
+use crate::locks::Mutex;
 use crate::raft::{LogId, SnapshotMeta, StoredMembership, Types};
 use crate::{Part, StateMachine};
 
@@ -83,7 +83,7 @@ impl<S: StateMachine> RaftSnapshotBuilder<Types> for Builder<S> {
     type SnapshotData = Arc<Manifest>;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let taken = self.taken.get_mut().take();
+        let taken = self.taken.lock().take();
         let (progress, parts) = taken.ok_or_else(|| io::Error::other("taking a checkpoint panicked"))?;
         let (store, meta) = (self.store.clone(), progress.meta());
         let written = self.store.shelve(move |shelf| {

@@ -3,12 +3,11 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use host::pinned_tls;
-use parking_lot::Mutex;
 use replica::{Config, Machine, Replica, Role, StartError, Status, Unavailable};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
@@ -213,7 +212,7 @@ impl Group {
             reply = replica.propose(Command::Note(number, SECRET.repeat(bytes / SECRET.len()).into())) => reply?,
             _ = slot.changed() => return Err(Unavailable::Stopped),
         };
-        self.acknowledged.lock().insert(number);
+        self.acknowledged.lock().unwrap().insert(number);
         Ok(())
     }
 
@@ -278,7 +277,7 @@ impl Group {
     /// Every machine that is up votes, holds every acknowledged note, and agrees on their order.
     /// No cold start but the first reported a loss.
     pub async fn check_nothing_lost(&self) {
-        let acknowledged = self.acknowledged.lock().clone();
+        let acknowledged = self.acknowledged.lock().unwrap().clone();
         let mut previous: Vec<u64> = Vec::new();
         for machine in self.up() {
             let votes = || matches!(self.status(machine).role, Role::Follower | Role::Leader);

@@ -25,7 +25,7 @@ fn f7_a_power_cut_before_any_sync_damages_nothing_and_loses_nothing_acknowledged
         group.read(0, |_| ()).await;
         in_first_start = disk.take_crash_points();
         for _ in 0..NOTES {
-            let acknowledged = group.acknowledged.lock().clone();
+            let acknowledged = group.acknowledged.lock().unwrap().clone();
             group.try_write(0, NOTE_BYTES).await.unwrap();
             crash_points.extend(disk.take_crash_points().into_iter().map(|it| (it, acknowledged.clone())));
         }
@@ -44,7 +44,7 @@ fn f7_a_power_cut_before_any_sync_damages_nothing_and_loses_nothing_acknowledged
             group.kill_all().await;
             let Some((image, acknowledged)) = crash_points.pop() else { return };
             disk.restore(&image).unwrap();
-            *group.acknowledged.lock() = acknowledged;
+            *group.acknowledged.lock().unwrap() = acknowledged;
         }
     };
     runtime.block_on(restart);

@@ -295,7 +295,7 @@ async fn p6_one_disk_from_a_history_that_the_group_has_abandoned_does_not_win_a_
         for (machine, backup) in early.iter().enumerate() {
             if is_wiped { group.wipe(machine) } else { group.restore(machine, backup) }
         }
-        group.acknowledged.lock().clear();
+        group.acknowledged.lock().unwrap().clear();
         group.start_all().await;
         group.write(0, 5).await;
         group.until_voters(&[0, 1, 2]).await;
@@ -304,7 +304,7 @@ async fn p6_one_disk_from_a_history_that_the_group_has_abandoned_does_not_win_a_
         group.kill_all().await;
         group.restore(0, &abandoned);
         group.start_all().await;
-        let acknowledged = group.acknowledged.lock().clone();
+        let acknowledged = group.acknowledged.lock().unwrap().clone();
         for machine in 0..3 {
             assert!(group.read(machine, |it| it.lacks(&acknowledged)).await.is_empty());
             // The state is told that only what came before its recovery is missing, which it has dealt with already.

@@ -14,7 +14,7 @@ async fn a_barrier_shows_every_commit_on_every_machine() {
     let group = Group::running(3, RARELY).await;
     for round in 0..30 {
         group.write(round % 3, 1).await;
-        let acknowledged = group.acknowledged.lock().clone();
+        let acknowledged = group.acknowledged.lock().unwrap().clone();
         assert!(group.read((round / 3) % 3, |it| it.lacks(&acknowledged)).await.is_empty());
     }
 }
