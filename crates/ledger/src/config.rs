@@ -12,7 +12,7 @@ use replica::Machine;
 use serde::{Deserialize, Serialize};
 use tlog::Signer;
 use transport::{Callers, Client, Party, RoleToken};
-use witness::client::Witness;
+use witness::{LogKey, client::Witness};
 
 /// Everything that one ledger replica needs. Addresses are `host:port`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -103,7 +103,8 @@ impl Config {
         for key in &policy.witnesses {
             let address = self.witnesses.get(key.name());
             let address = address.with_context(|| format!("add {}'s address to `witnesses`", key.name()))?;
-            clients.push(Witness::new(Client::plain(), address, key.clone(), policy.log.clone()));
+            let client = Client::plain().with_token(LogKey::new(&self.log_seed).token_for(key));
+            clients.push(Witness::new(client, address, key.clone(), policy.log.clone()));
         }
         Ok(clients)
     }

@@ -11,6 +11,7 @@ use host::{Clock, SteadyClock};
 use protocol::{Endorsers, Hash, Weight};
 use replica::{Replica, Unavailable};
 use tokio::sync::watch;
+use transport::Limits;
 use zeroize::Zeroizing;
 
 use crate::{
@@ -25,6 +26,8 @@ use crate::{
 
 /// Far longer than any client waits for a blob to be stored.
 const ABANDONED_AFTER: Duration = Duration::from_secs(10 * 60);
+/// Each costs a buffer before its token is checked, so this bounds the memory that strangers can hold.
+const MAX_CONNECTIONS: usize = 4096;
 
 /// This process's replica.
 pub(crate) struct Node {
@@ -71,13 +74,14 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
     };
     let health = transport::health_routes(node.clone(), Some(&config.callers));
     let routes = server::router(node.clone(), &config.callers).merge(health);
+    let limits = Limits { connections: MAX_CONNECTIONS, ..Limits::default() };
     let stopped = async {
         stop.await;
         node.replica.hand_over().await;
     };
     tokio::select! {
         () = stopped => Ok(()),
-        never = transport::serve(clients, routes) => match never {},
+        never = transport::serve_within(clients, routes, limits) => match never {},
         never = node.replica.lead(lead) => match never {},
         failure = node.replica.failed() => Err(failure.into()),
     }

@@ -4,7 +4,7 @@ use std::{fmt::Write, sync::Arc};
 
 use axum::{Router, extract::State, http::header::CONTENT_TYPE, response::IntoResponse, routing::get};
 use http::StatusCode;
-use tokio::task::spawn_blocking;
+use tokio::{sync::Mutex, task::spawn_blocking};
 
 use crate::{Callers, Party};
 
@@ -21,15 +21,30 @@ pub trait Health: Send + Sync + 'static {
 #[derive(Default)]
 pub struct Metrics(String);
 
+/// Asks a node one question at a time.
+#[derive(Clone)]
+struct Probe(Arc<Mutex<Arc<dyn Health>>>);
+
 /// The routes of `node`. The probes tell one bit, and are open. `/metrics` is for the monitor, unless the node
 /// has no `callers` because another party runs it.
 pub fn health_routes(node: Arc<dyn Health>, callers: Option<&Callers>) -> Router {
-    let mut routes = Router::new().route("/metrics", get(metrics));
+    // One for each route, so that slow metrics do not hold up readiness.
+    let probe = || Probe(Arc::new(Mutex::new(node.clone())));
+    let mut routes = Router::new().route("/metrics", get(metrics).with_state(probe()));
     if let Some(callers) = callers {
         routes = callers.guard(&[Party::Monitor], routes);
     }
     let routes = routes.route("/livez", get(async || "live\n"));
-    routes.route("/readyz", get(readiness)).with_state(node)
+    routes.route("/readyz", get(readiness).with_state(probe()))
+}
+
+impl Probe {
+    /// Anyone may probe, so probes wait their turn here, where one whose caller hangs up is forgotten. They must not
+    /// fill the pool of blocking threads, which the node needs for its own work.
+    async fn ask<T: Send + 'static>(self, look: fn(&dyn Health) -> T) -> Option<T> {
+        let node = self.0.lock_owned().await;
+        spawn_blocking(move || look(&**node)).await.ok()
+    }
 }
 
 impl Metrics {
@@ -56,19 +71,19 @@ impl Metrics {
     }
 }
 
-async fn readiness(State(node): State<Arc<dyn Health>>) -> impl IntoResponse {
-    match spawn_blocking(move || node.is_ready()).await {
-        Ok(true) => (StatusCode::OK, "ready\n"),
+async fn readiness(State(probe): State<Probe>) -> impl IntoResponse {
+    match probe.ask(|node| node.is_ready()).await {
+        Some(true) => (StatusCode::OK, "ready\n"),
         _ => (StatusCode::SERVICE_UNAVAILABLE, "not ready; `tally status` says why\n"),
     }
 }
 
-async fn metrics(State(node): State<Arc<dyn Health>>) -> Result<impl IntoResponse, StatusCode> {
-    let page = spawn_blocking(move || {
+async fn metrics(State(probe): State<Probe>) -> Result<impl IntoResponse, StatusCode> {
+    let page = probe.ask(|node| {
         let mut metrics = Metrics::default();
         metrics.gauge("ready", "Whether /readyz says yes.", node.is_ready().into());
         node.measure(&mut metrics);
         metrics.0
     });
-    Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4")], page.await.or(Err(StatusCode::SERVICE_UNAVAILABLE))?))
+    Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4")], page.await.ok_or(StatusCode::SERVICE_UNAVAILABLE)?))
 }

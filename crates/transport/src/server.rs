@@ -58,7 +58,12 @@ where
 
 /// Serves plain HTTP within the default [`Limits`]. Dropping the future closes every connection.
 pub async fn serve(listener: TcpListener, router: Router) -> Infallible {
-    serve_service(listener, handler(router), Limits::default()).await
+    serve_within(listener, router, Limits::default()).await
+}
+
+/// As [`serve`], within other `limits`.
+pub async fn serve_within(listener: TcpListener, router: Router, limits: Limits) -> Infallible {
+    serve_service(listener, handler(router), limits).await
 }
 
 /// As [`serve`], over TLS. A client's certificate, if it showed one, is in each request's extensions

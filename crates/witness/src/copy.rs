@@ -33,7 +33,7 @@ pub(crate) const MAX_PAGE_BYTES: usize = 2 << 20;
 /// Asks a witness to keep some entries, in place of any others that it holds from there on and has not cosigned.
 #[derive(Serialize, Deserialize)]
 pub struct AddEntries {
-    /// A checkpoint that the log signed. Anyone may call a witness, so it keeps only what this proves.
+    /// A checkpoint that the log signed. A witness keeps only what this proves.
     pub note: String,
     /// The number of the first.
     pub from: u64,

@@ -1,12 +1,13 @@
 //! The judge's verdicts put into effect: the disk, the clock and the key.
 
-use std::path::Path;
+use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, Result};
 use aws_lc_rs::signature::Ed25519KeyPair;
 use host::{Clock, ClockReading, DataFolder, SteadyClock};
 use serde::{Deserialize, Serialize};
 use tlog::{Ed25519, Hash, Signed, Signer, VerifierKey};
+use tokio::sync::watch;
 
 use crate::{Approved, Config, Judge, report::Report};
 
@@ -30,12 +31,23 @@ pub struct Status {
 
 pub struct Cosigner {
     pub judge: Judge,
-    last: Option<Cosigned>,
-    log: VerifierKey,
     signer: Signer,
+    folder: DataFolder,
+    shown: Arc<Shown>,
+}
+
+/// What anyone may ask of a witness. Reading it never waits for the cosigner, and so never for the disk.
+pub struct Shown {
+    log: VerifierKey,
     report_key: Ed25519KeyPair,
     clock: SteadyClock,
-    folder: DataFolder,
+    progress: watch::Sender<Progress>,
+}
+
+struct Progress {
+    last: Option<Cosigned>,
+    ready: bool,
+    caught_up: bool,
 }
 
 struct Cosigned {
@@ -54,15 +66,28 @@ impl Cosigner {
         let last = last.transpose().with_context(|| {
             format!("{} belongs to another witness: choose another folder", config.folder.display())
         })?;
-        Ok(Self {
-            judge: Judge::new(&config.policy, last.as_ref().map(|last| &last.signed)),
+        let judge = Judge::new(&config.policy, last.as_ref().map(|last| &last.signed));
+        let shown = Arc::new(Shown {
             report_key: Ed25519KeyPair::from_seed_unchecked(config.seed.bytes())?,
             clock: SteadyClock::new(Clock::new(config.clock_plan.as_deref())?),
-            last,
+            progress: watch::Sender::new(Progress { last, ready: judge.is_ready(), caught_up: false }),
             log,
-            signer,
-            folder,
-        })
+        });
+        Ok(Self { judge, signer, folder, shown })
+    }
+
+    pub fn shown(&self) -> Arc<Shown> {
+        self.shown.clone()
+    }
+
+    pub fn key(&self) -> VerifierKey {
+        self.signer.vkey()
+    }
+
+    /// See [`Judge::hear`].
+    pub fn hear(&mut self, peer: &VerifierKey, stored: Option<&Signed>) {
+        self.judge.hear(peer, stored);
+        self.shown.progress.send_modify(|progress| progress.ready = self.judge.is_ready());
     }
 
     /// The folder, which is ours for as long as this lives.
@@ -75,7 +100,7 @@ impl Cosigner {
         let signed = approved.signed().clone();
         let time = self.time_to_sign();
         let next = Cosigned { line: self.signer.cosign(signed.checkpoint(), time), signed, time };
-        if self.last.as_ref().is_none_or(|last| last.signed.checkpoint() != next.signed.checkpoint()) {
+        if self.shown.last(|last| last.signed.checkpoint() != next.signed.checkpoint()).unwrap_or(true) {
             // Commit point. After a failure the disk holds either checkpoint, and either is safe:
             // the new one extends the old, and its cosignature never left.
             self.folder.store(STATE_FILE, next.note().as_bytes())?;
@@ -84,34 +109,40 @@ impl Cosigner {
             tracing::info!("caught up, and cosigning from size {}", next.signed.checkpoint().size);
         }
         self.judge.accept(approved);
-        Ok(self.last.insert(next).line.clone())
+        // Before the cosignature leaves, so that no report made after that can lack its checkpoint.
+        let line = next.line.clone();
+        self.shown.progress.send_replace(Progress { last: Some(next), ready: true, caught_up: true });
+        Ok(line)
     }
 
     /// A small step back of the clock is hidden, by repeating the last time. A large one is followed: either of the
     /// two times may be the wrong one, and to keep the later would make one error last until the world caught up.
     /// It is the ledger and those who follow it that keep witnessed time from going back.
     fn time_to_sign(&self) -> u64 {
-        let now = self.clock.read();
-        let last = self.last.as_ref().map(|last| last.time);
+        let now = self.shown.clock.read();
+        let last = self.shown.last(|last| last.time);
         last.filter(|last| last.abs_diff(now.time) <= now.tolerance).unwrap_or(1).max(now.time)
     }
+}
 
+impl Shown {
     pub fn report(&self, nonce: &Hash) -> Report {
-        Report::sign(&self.report_key, &self.log, nonce, self.last.as_ref().map(|last| &last.signed))
+        Report::sign(&self.report_key, &self.log, nonce, self.last(|last| last.signed.clone()).as_ref())
     }
 
     pub fn note(&self) -> Option<String> {
-        self.last.as_ref().map(Cosigned::note)
+        self.last(Cosigned::note)
     }
 
     pub fn status(&self) -> Status {
-        Status {
-            ready: self.judge.is_ready(),
-            caught_up: self.judge.is_caught_up(),
-            size: self.judge.checkpoint().size,
-            time: self.last.as_ref().map_or(0, |last| last.time),
-            clock: self.clock.read(),
-        }
+        let clock = self.clock.read();
+        let Progress { last, ready, caught_up } = &*self.progress.borrow();
+        let (size, time) = last.as_ref().map_or((0, 0), |last| (last.signed.checkpoint().size, last.time));
+        Status { ready: *ready, caught_up: *caught_up, size, time, clock }
+    }
+
+    fn last<T>(&self, look: impl FnOnce(&Cosigned) -> T) -> Option<T> {
+        self.progress.borrow().last.as_ref().map(look)
     }
 }
 

@@ -12,12 +12,16 @@
 //! | `POST /add-entries` | Our addition: keeps the entries of an [`AddEntries`], and answers [`Held`], or nothing if it will not |
 //! | `GET /entries/{from}` | Our addition: a page of those entries, for a log that has lost them |
 //! | `GET /status` | A [`Status`] as JSON |
+//!
+//! The two routes for entries need the log's [token](LogKey::token_for). Anyone may call the others, but strangers'
+//! checkpoints wait in a short queue of their own, so that the log's never waits behind more than one of them.
 
 pub mod client;
 mod config;
 mod copy;
 mod cosigner;
 mod judge;
+mod log_key;
 mod report;
 mod server;
 
@@ -25,4 +29,5 @@ pub use config::Config;
 pub use copy::{AddEntries, Held, LogCopy, PAGE_ENTRIES, Proven};
 pub use cosigner::Status;
 pub use judge::{Approved, Judge, Refusal};
+pub use log_key::LogKey;
 pub use server::{run, serve};

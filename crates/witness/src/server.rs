@@ -15,21 +15,28 @@ use serde::Serialize;
 use tlog::{AddCheckpoint, Ed25519, Hash, MAX_NOTE_BYTES, NoteError, Signed, VerifierKey};
 use tokio::{
     net::TcpListener,
-    sync::Mutex,
+    sync::{Mutex, Semaphore},
     task::{JoinSet, spawn_blocking},
 };
-use transport::{Health, Metrics, Problem, StatusCode, health_routes};
+use transport::{HeaderMap, Health, Limits, Metrics, Problem, StatusCode, health_routes};
 
 use crate::{
     AddEntries, Config, Refusal,
     client::Witness,
     copy::{LogCopy, MAX_PAGE_BYTES},
-    cosigner::Cosigner,
+    cosigner::{Cosigner, Shown},
+    log_key::is_from_the_log,
 };
 
 /// A note, and a proof of 63 hashes with room to spare.
 const MAX_REQUEST_BYTES: usize = MAX_NOTE_BYTES + (4 << 10);
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// With the bounds on a stranger's headers and body, this bounds the memory that strangers can hold.
+const MAX_CONNECTIONS: usize = 1024;
+/// How many strangers' checkpoints may wait to be judged. Far fewer than the connections, so that those which wait
+/// never crowd out the log's.
+const MAX_STRANGERS_WAITING: usize = 64;
 
 /// Short, since at a first start the peers come up within moments of each other.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
@@ -40,8 +47,17 @@ const COMPLAIN_EVERY: u64 = 100;
 #[derive(Clone)]
 struct Shared {
     log: VerifierKey,
+    own: VerifierKey,
+    shown: Arc<Shown>,
     cosigner: Arc<Mutex<Cosigner>>,
     copy: Arc<Mutex<LogCopy>>,
+    strangers: Arc<Queue>,
+}
+
+/// Lets strangers wait for the cosigner one at a time.
+struct Queue {
+    places: Semaphore,
+    head: Mutex<()>,
 }
 
 /// Runs a witness until the future is dropped. It returns only if it cannot start.
@@ -57,14 +73,16 @@ pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
     let open = move || {
         let cosigner = Cosigner::open(&config)?;
         let copy = LogCopy::open(cosigner.folder()).context("cannot read this witness's copy of the log")?;
-        anyhow::Ok((Arc::new(Mutex::new(cosigner)), Arc::new(Mutex::new(copy))))
+        anyhow::Ok((cosigner, Arc::new(Mutex::new(copy))))
     };
     let (cosigner, copy) = spawn_blocking(open).await??;
-    let size = cosigner.lock().await.status().size;
+    let (own, shown, cosigner) = (cosigner.key(), cosigner.shown(), Arc::new(Mutex::new(cosigner)));
+    let size = shown.status().size;
     tracing::info!("witnessing {} on {}, with size {size} on disk", log.name(), listener.local_addr()?);
 
     let _asking: JoinSet<()> = peers.into_iter().map(|peer| ask(peer, cosigner.clone())).collect();
-    let shared = Shared { log: log.clone(), cosigner, copy };
+    let strangers = Arc::new(Queue { places: Semaphore::new(MAX_STRANGERS_WAITING), head: Mutex::new(()) });
+    let shared = Shared { log: log.clone(), own, shown, cosigner, copy, strangers };
     let router = Router::new()
         .route("/add-checkpoint", post(add_checkpoint))
         .route(&format!("/{}/checkpoint", Hash::of(log.name().as_bytes())), get(checkpoint))
@@ -74,10 +92,17 @@ pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
         .route("/status", get(status))
         .with_state(shared.clone())
         .merge(health_routes(Arc::new(shared), None));
-    match transport::serve(listener, router).await {}
+    let limits = Limits { connections: MAX_CONNECTIONS, ..Limits::default() };
+    match transport::serve_within(listener, router, limits).await {}
 }
 
 impl Shared {
+    /// Only the log may send or ask for pages of entries, which are large.
+    fn require_the_log(&self, headers: &HeaderMap) -> Result<(), Problem> {
+        let refusal = || Problem::new(StatusCode::UNAUTHORIZED, "wrong_token", "this needs the log's token");
+        is_from_the_log(headers, &self.log, &self.own).then_some(()).ok_or_else(refusal)
+    }
+
     fn verify(&self, note: &str) -> Result<Signed, Problem> {
         Signed::verify(note, &self.log, &Ed25519).map_err(|error| match error {
             NoteError::Malformed(_) => Problem::bad_request("malformed", error),
@@ -103,11 +128,11 @@ impl Shared {
 impl Health for Shared {
     /// Not until it has cosigned since it started: before that, a fellow that restarts learns nothing new from it.
     fn is_ready(&self) -> bool {
-        self.cosigner.blocking_lock().status().caught_up
+        self.shown.status().caught_up
     }
 
     fn measure(&self, metrics: &mut Metrics) {
-        let status = self.cosigner.blocking_lock().status();
+        let status = self.shown.status();
         metrics.log(status.size, status.time);
         for (name, help, value) in status.clock.gauges() {
             metrics.gauge(name, help, value);
@@ -120,7 +145,7 @@ async fn ask(peer: Witness, cosigner: Arc<Mutex<Cosigner>>) {
     let mut failures = 0u64;
     while !cosigner.lock().await.judge.is_caught_up() {
         match peer.last_cosigned().await {
-            Ok(stored) => return cosigner.lock().await.judge.hear(peer.key(), stored.as_ref()),
+            Ok(stored) => return cosigner.lock().await.hear(peer.key(), stored.as_ref()),
             Err(error) => {
                 failures += 1;
                 if failures.is_multiple_of(COMPLAIN_EVERY) {
@@ -132,12 +157,22 @@ async fn ask(peer: Witness, cosigner: Arc<Mutex<Cosigner>>) {
     }
 }
 
-async fn add_checkpoint(State(shared): State<Shared>, body: Body) -> Result<Response, Problem> {
+async fn add_checkpoint(
+    State(shared): State<Shared>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, Problem> {
     let body = transport::read_body(body, MAX_REQUEST_BYTES, BODY_TIMEOUT).await?;
     let text = str::from_utf8(&body).map_err(|error| Problem::bad_request("malformed", error))?;
     let request = AddCheckpoint::parse(text).map_err(|error| Problem::bad_request("malformed", error))?;
     let signed = shared.verify(&request.note)?;
 
+    let mut _turn = None;
+    if shared.require_the_log(&headers).is_err() {
+        let busy = |_| Problem::unavailable("busy", "too many checkpoints wait to be cosigned; try again");
+        _turn =
+            Some((shared.strangers.places.try_acquire().map_err(busy)?, shared.strangers.head.lock().await));
+    }
     let mut cosigner = shared.cosigner.lock_owned().await;
     let approved = match cosigner.judge.judge(request.old, &request.proof, signed) {
         Ok(approved) => approved,
@@ -151,7 +186,12 @@ async fn add_checkpoint(State(shared): State<Shared>, body: Body) -> Result<Resp
     })
 }
 
-async fn add_entries(State(shared): State<Shared>, body: Body) -> Result<Vec<u8>, Problem> {
+async fn add_entries(
+    State(shared): State<Shared>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Vec<u8>, Problem> {
+    shared.require_the_log(&headers)?;
     let body = transport::read_body(body, MAX_PAGE_BYTES, BODY_TIMEOUT).await?;
     let request: AddEntries =
         postcard::from_bytes(&body).map_err(|error| Problem::bad_request("malformed", error))?;
@@ -162,7 +202,12 @@ async fn add_entries(State(shared): State<Shared>, body: Body) -> Result<Vec<u8>
     shared.with_copy(move |copy| copy.add(proven, &cosigned)).await
 }
 
-async fn entries(State(shared): State<Shared>, Path(from): Path<usize>) -> Result<Vec<u8>, Problem> {
+async fn entries(
+    State(shared): State<Shared>,
+    headers: HeaderMap,
+    Path(from): Path<usize>,
+) -> Result<Vec<u8>, Problem> {
+    shared.require_the_log(&headers)?;
     shared.with_copy(move |copy| copy.page(from)).await
 }
 
@@ -180,16 +225,16 @@ fn refuse(refusal: Refusal) -> Response {
 }
 
 async fn checkpoint(State(shared): State<Shared>) -> Result<String, Problem> {
-    let note = shared.cosigner.lock().await.note();
+    let note = shared.shown.note();
     note.ok_or_else(|| Problem::not_found("nothing_cosigned", "this witness has cosigned nothing yet"))
 }
 
 async fn report(State(shared): State<Shared>, Path(nonce): Path<Hash>) -> Response {
-    json(&shared.cosigner.lock().await.report(&nonce))
+    json(&shared.shown.report(&nonce))
 }
 
 async fn status(State(shared): State<Shared>) -> Response {
-    json(&shared.cosigner.lock().await.status())
+    json(&shared.shown.status())
 }
 
 fn json(value: &impl Serialize) -> Response {

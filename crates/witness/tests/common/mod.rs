@@ -3,9 +3,10 @@
 use tlog::{Checkpoint, Ed25519, Hash, Policy, Signed, Signer, Tree};
 
 pub const ORIGIN: &str = "example.com/log";
+pub const LOG_SEED: [u8; 32] = [100; 32];
 
 pub fn log() -> Signer {
-    Signer::log(ORIGIN, &[100; 32])
+    Signer::log(ORIGIN, &LOG_SEED)
 }
 
 pub fn signer(index: usize) -> Signer {

@@ -6,3 +6,4 @@ mod entries;
 mod protocol;
 mod restarts;
 mod rig;
+mod strangers;

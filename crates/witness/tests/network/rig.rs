@@ -10,18 +10,19 @@ use std::{
 use axum::{
     Router,
     extract::{Path, State},
+    http::{Request, header::AUTHORIZATION},
     routing::any,
 };
 use tempfile::TempDir;
 use tlog::Policy;
 use tokio::{net::TcpListener, task::JoinHandle};
-use transport::{Bytes, Client, Method, StatusCode};
+use transport::{Bytes, Client, HeaderMap, Method, StatusCode};
 use witness::{
-    Config,
+    Config, LogKey,
     client::{Cosignature, Error, Witness},
 };
 
-use crate::common::{Branch, log, policy, signer};
+use crate::common::{Branch, LOG_SEED, log, policy, signer};
 
 pub const DEADLINE: Duration = Duration::from_secs(120);
 
@@ -127,7 +128,8 @@ impl Rig {
     }
 
     pub fn client(&self, index: usize) -> Witness {
-        Witness::new(Client::plain(), &self.address(index), signer(index).vkey(), log().vkey())
+        let client = Client::plain().with_token(log_key().token_for(&signer(index).vkey()));
+        Witness::new(client, &self.address(index), signer(index).vkey(), log().vkey())
     }
 
     pub async fn cosign(&self, index: usize, branch: &Branch, size: u64) -> Result<Cosignature, Error> {
@@ -145,10 +147,15 @@ impl Rig {
     }
 }
 
+pub fn log_key() -> LogKey {
+    LogKey::new(&LOG_SEED.into())
+}
+
 async fn carry(
     State(wires): State<Wires>,
     Path((to, path)): Path<(usize, String)>,
     method: Method,
+    headers: HeaderMap,
     body: Bytes,
 ) -> Result<(StatusCode, Bytes), StatusCode> {
     let address = {
@@ -159,7 +166,11 @@ async fn carry(
         }
         wire.address.clone().ok_or(StatusCode::BAD_GATEWAY)?
     };
-    let answer = Client::plain().call(method, &address, &format!("/{path}"), body, DEADLINE).await;
+    let mut request = Request::builder().method(method).uri(format!("/{path}"));
+    if let Some(token) = headers.get(AUTHORIZATION) {
+        request = request.header(AUTHORIZATION, token);
+    }
+    let answer = Client::plain().send(&address, request.body(body).unwrap(), DEADLINE).await;
     answer.map(|answer| (answer.status, answer.body)).map_err(|_| StatusCode::BAD_GATEWAY)
 }
 

@@ -1,0 +1,85 @@
+//! What callers with no secret can make a witness do.
+
+use std::time::Duration;
+
+use tlog::AddCheckpoint;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    task::JoinSet,
+    time::timeout,
+};
+use transport::{Bytes, Client, Method, StatusCode};
+
+use crate::{
+    common::{Branch, signer},
+    rig::{DEADLINE, Rig, log_key, until},
+};
+
+fn renewal(size: u64) -> String {
+    AddCheckpoint { old: size, proof: Vec::new(), note: Branch::main().at(size).note().into() }.text()
+}
+
+fn address(rig: &Rig) -> String {
+    rig.wires[0].lock().unwrap().address.clone().unwrap()
+}
+
+/// The pool of blocking threads is small, so that a small burst would fill it.
+#[test]
+fn a_witness_cosigns_again_after_a_burst_of_probes_and_replays() {
+    let runtime = tokio::runtime::Builder::new_multi_thread().max_blocking_threads(4).enable_all().build();
+    let runtime = runtime.unwrap();
+    let outcome = runtime.block_on(async {
+        let (rig, body) = (Rig::at(&Branch::main(), 5).await, renewal(5));
+        let head = format!("POST /add-checkpoint HTTP/1.1\r\nHost: w\r\nContent-Length: {}", body.len());
+        let get = |path| format!("GET {path} HTTP/1.1\r\nHost: w\r\n\r\n");
+        let requests = [format!("{head}\r\n\r\n{body}"), get("/readyz"), get("/metrics")];
+        let mut burst = JoinSet::new();
+        for request in requests.iter().cycle().take(150) {
+            let (mut link, all) = (TcpStream::connect(address(&rig)).await.unwrap(), request.repeat(20));
+            burst.spawn(async move {
+                link.write_all(all.as_bytes()).await.unwrap();
+                _ = timeout(Duration::from_secs(2), link.read_to_end(&mut Vec::new())).await;
+            });
+        }
+        burst.join_all().await;
+        timeout(DEADLINE / 4, rig.cosign_eventually(0, &Branch::main(), 6)).await
+    });
+    runtime.shutdown_background();
+    assert!(outcome.is_ok(), "the witness is stuck, though the stranger has left");
+}
+
+#[tokio::test]
+async fn pages_of_entries_are_only_for_the_log_and_its_token_for_this_witness() {
+    let rig = Rig::at(&Branch::main(), 5).await;
+    let anothers = Client::plain().with_token(log_key().token_for(&signer(1).vkey()));
+    for client in [Client::plain(), anothers] {
+        for (method, path) in [(Method::POST, "/add-entries"), (Method::GET, "/entries/0")] {
+            let answer = client.call(method, &address(&rig), path, Bytes::new(), DEADLINE).await.unwrap();
+            assert_eq!(answer.status, StatusCode::UNAUTHORIZED, "{path}");
+        }
+    }
+    assert!(rig.client(0).entries(0).await.is_ok());
+}
+
+#[test]
+fn while_the_disk_hangs_few_strangers_wait_and_reports_are_given() {
+    let runtime = tokio::runtime::Builder::new_multi_thread().max_blocking_threads(1).enable_all().build();
+    runtime.unwrap().block_on(async {
+        let rig = Rig::at(&Branch::main(), 5).await;
+        // Takes the only thread on which a witness can write, until the test ends.
+        let (_hang, hung) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || hung.recv());
+        let mut waiting = JoinSet::new();
+        for _ in 0..100 {
+            let (address, body) = (address(&rig), renewal(5).into());
+            waiting.spawn(async move {
+                Client::plain().call(Method::POST, &address, "/add-checkpoint", body, DEADLINE / 4).await
+            });
+        }
+        let first = waiting.join_next().await.unwrap().unwrap().expect("a refusal");
+        assert_eq!(first.ok().unwrap_err().code, "busy");
+        let report = until(async || rig.client(0).last_cosigned().await.ok()).await;
+        assert_eq!(report.unwrap().checkpoint().size, 5);
+    });
+}
