@@ -40,9 +40,12 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Retire { build, folder } => {
             let survey = &mut Survey::of(&folder.open()?).await?;
             let groups = survey.retire_build(&build).await?;
+            say!("Build {build} is retired, and no offer names its keys any more.");
             say!(
-                "Build {build} is retired. It can still read uploads until the releases that it began are out."
+                "Caches and relays keep an offer for two minutes at most. After that no phone seals an upload to it, \
+                 though one that has sealed already may send the same bytes again."
             );
+            say!("It can still read uploads until the releases that it began are out.");
             group::tell_drained(survey, &groups, &folder).await
         }
     }

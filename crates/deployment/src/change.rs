@@ -10,18 +10,20 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use front::api;
 use ledger_client::{Directory, Lineup, Replacement, Shelf, Weighing};
-use protocol::{GroupId, Hash, Weight};
+use protocol::{GroupId, Hash, Slot, Slots, Weight};
 use tokio::time::timeout;
 use transport::Bytes;
 
 use crate::{
-    Binaries, Group, Machine, Phase, Survey,
+    Binaries, Group, Machine, Operator, Phase, Role, Survey,
     extend::{Editing, addresses},
     survey::persist,
 };
 
 /// Phones are offered the first build a moment after `tally build publish` has returned.
 const FIRST_OFFER_WITHIN: Duration = Duration::from_secs(5);
+const NOWHERE_TO_UPLOAD: &str =
+    "no other group is serving, so phones would have nowhere to upload; add one, or upgrade, first";
 
 /// An upgrade whose new groups have their folders, and are in the directory.
 #[derive(Debug)]
@@ -157,7 +159,7 @@ impl Survey {
     /// Has offers leave `groups` out for good. Waits for the first that does, unless that is
     /// [for a later day](Self::drained_from).
     pub async fn drain(&mut self, groups: &[Group]) -> Result<()> {
-        self.withdraw(groups, None).await
+        self.withdraw(groups).await
     }
 
     /// Waits for as long as it takes for the drained `group` to be [finished](Phase::Finished).
@@ -178,19 +180,57 @@ impl Survey {
         Editing::begin(&self.deployment)?.remove_group(group)
     }
 
-    /// Drains the groups of the build whose measurement starts so, and keeps its keys from being offered again.
-    /// This cannot wait for a later day, so it is [applied now](Self::apply_now). Returns those groups.
+    /// Drains the groups of the build whose measurement starts so, and keeps its keys from being offered again. This
+    /// cannot wait for a later day. Returns those groups, once no offer names them and every front and relay knows it.
     pub async fn retire_build(&mut self, start: &str) -> Result<Vec<Group>> {
         let builds = self.catalog.builds().values().map(|build| build.measurement);
         let builds: BTreeSet<_> = builds.filter(|build| build.to_string().starts_with(start)).collect();
         ensure!(builds.len() < 2, "several builds start with {start}; give more digits");
         let build = builds.first().with_context(|| format!("no logged build starts with {start}"))?;
-        let groups = self.upgrade_to(*build)?.new;
-        self.withdraw(&groups, Some(*build)).await?;
-        if groups.iter().any(|group| self.drained_from(group.id).is_some()) {
-            self.apply_now().await?;
-        }
+        let (groups, others): (Vec<_>, Vec<_>) =
+            self.groups()?.into_iter().partition(|group| group.build == Some(*build));
+        let drained = groups.iter().map(|group| group.id).collect();
+        let changes = Directory { drained, retired: [*build].into(), ..Directory::default() };
+        // An offer ends only when another replaces it, and that needs some other group's key for the day.
+        let is_named =
+            |survey: &Self, slots| ledger::retired_on_offer(&survey.catalog, &changes, slots).is_some();
+        let ahead = |survey: &Self| ledger::slots_ahead(Slot::at(survey.catalog.position().time()));
+        let has_successor = |day| {
+            others
+                .iter()
+                .any(|group| !self.directory.drained.contains(&group.id) && self.has_key(group.id, day))
+        };
+        let is_last = changes.drained.iter().any(|id| !self.directory.drained.contains(id))
+            && !has_successor(ahead(self).start.day());
+        ensure!(
+            !is_last
+                && ahead(self)
+                    .iter()
+                    .all(|slot| !is_named(self, Slots::starting(slot, 1)) || has_successor(slot.day())),
+            NOWHERE_TO_UPLOAD
+        );
+        self.amend(changes.clone()).await?;
+        self.wait_until(|survey| !is_named(survey, ahead(survey))).await?;
+        self.wait_until_shown().await?;
         Ok(groups)
+    }
+
+    /// Waits until every front and relay that answers has followed the log as far as we have.
+    async fn wait_until_shown(&self) -> Result<()> {
+        let (operator, mut nodes) = (Operator::new(&self.deployment)?, self.deployment.topology()?.nodes());
+        nodes.retain(|node| matches!(node.role, Role::Front | Role::Relay));
+        persist(|| async {
+            for (node, status) in nodes.iter().zip(operator.statuses(&nodes).await) {
+                let size = status.ok().and_then(|status| status.log_size).filter(|size| *size > 0);
+                ensure!(
+                    size.is_none_or(|size| size >= self.catalog.position().size()),
+                    "{} is behind the ledger, and may still show phones the old offer",
+                    node.name
+                );
+            }
+            Ok(())
+        })
+        .await
     }
 
     /// Has offers leave a model out for good, and waits for the first that does.
@@ -211,15 +251,14 @@ impl Survey {
         group.with_context(|| format!("there is no group {id}; `tally group list` shows them"))
     }
 
-    async fn withdraw(&mut self, groups: &[Group], build: Option<Hash>) -> Result<()> {
+    async fn withdraw(&mut self, groups: &[Group]) -> Result<()> {
         let drained: BTreeSet<_> = groups.iter().map(|group| group.id).collect();
         let remains = |group: &Group| !drained.contains(&group.id) && self.is_ready(group.id);
         ensure!(
             drained.is_subset(&self.directory.drained) || self.undrained_groups()?.iter().any(remains),
-            "no other group is serving, so phones would have nowhere to upload; add one, or upgrade, first"
+            NOWHERE_TO_UPLOAD
         );
-        self.amend(Directory { drained, retired: build.into_iter().collect(), ..Directory::default() })
-            .await?;
+        self.amend(Directory { drained, ..Directory::default() }).await?;
         let lags = |survey: &Self, group| survey.is_offered(group) && survey.drained_from(group).is_none();
         self.wait_until(|survey| !groups.iter().any(|group| lags(survey, group.id))).await
     }

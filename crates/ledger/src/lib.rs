@@ -32,5 +32,5 @@ mod timekeeping;
 pub use backlog::{Missing, Why};
 pub use config::{Config, Group};
 pub use node::run;
-pub use plan::settled_lineup;
+pub use plan::{retired_on_offer, settled_lineup, slots_ahead};
 pub use status::Status;

@@ -7,7 +7,7 @@ use protocol::{Endorsers, GroupId, Hash, Slot, Subject, Weight};
 use replica::Role;
 use serde::{Deserialize, Serialize};
 
-use crate::{Group, node::Node, settled_lineup, state::State};
+use crate::{Group, node::Node, retired_on_offer, settled_lineup, slots_ahead, state::State};
 
 /// The answer to `GET /status`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,7 +48,8 @@ impl Status {
             replica.waiting_for.as_ref().map(|what| format!("waits for {what}")).or(waiting_for);
         let offered = |state: &State| Some(state.catalog.current_offer(state.slot()?)?.weights().collect());
         let weights = node.replica.read(offered).ok().flatten().unwrap_or_default();
-        let problems = first_to_expire(node).and_then(expiry_warning).into_iter().collect();
+        let retired = node.replica.read(retired_warning).ok().flatten();
+        let problems = retired.into_iter().chain(first_to_expire(node).and_then(expiry_warning)).collect();
         let stalled = stalled.filter(|_| replica.role == Role::Leader);
         Self {
             clock: node.clock.read(),
@@ -70,6 +71,14 @@ pub(crate) fn first_to_expire(node: &Node) -> Option<(Subject, u32)> {
     node.replica.read(look).ok()?
 }
 
+fn retired_warning(state: &State) -> Option<String> {
+    let build = retired_on_offer(&state.catalog, &state.directory, slots_ahead(state.slot()?))?.short();
+    Some(format!(
+        "build {build} is retired, but phones are still offered it, because no other group has given a usable key: \
+         see `tally group list`"
+    ))
+}
+
 fn expiry_warning((subject, days): (Subject, u32)) -> Option<String> {
     let when = match days {
         0 => "have run out, so phones send nothing".to_owned(),
@@ -84,6 +93,9 @@ fn lacking(state: &State, groups: &[Group], endorsers: &Endorsers) -> Option<Str
     let Some(now) = state.slot() else { return Some("no checkpoint has been witnessed yet".to_owned()) };
     if state.catalog.builds().is_empty() {
         return Some("no build is logged: run `tally build publish`".to_owned());
+    }
+    if let Some(warning) = retired_warning(state) {
+        return Some(warning);
     }
     let offer = state.catalog.current_offer(now);
     let offered = |group| offer.is_some_and(|offer| offer.keys().iter().any(|key| key.group == group));

@@ -2,9 +2,9 @@
 
 use std::{fs, os::unix::fs::PermissionsExt};
 
-use deployment::{Binaries, Loopback, Shape, Topology};
+use deployment::{Binaries, Deployment, Loopback, Shape, Topology};
 use host::ClockPlan;
-use protocol::Day;
+use protocol::{Catalog, Day, Hash, Slot};
 use rustix::process::{Signal, kill_process};
 
 use crate::site::{Site, TALLY, eventually, has_row};
@@ -114,6 +114,39 @@ fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
     site.fails("group add", "publish it again");
     site.ok("build publish new --commit two");
     assert!(site.ok("group add --now").contains("Group 3 is serving"));
+}
+
+#[test]
+fn a_build_that_is_retired_after_an_ordinary_upgrade_is_offered_no_more() {
+    let site = Site::empty();
+    set_day(&site, 0);
+    site.ok(&format!("init --address {} --test-clock clock.json", site.loopback.address()));
+    let _up = site.up();
+    let old = site.ok("build publish --commit one")["Build ".len()..][..12].to_owned();
+    wait_for_row(&site, "group list", &format!("0 serving 3 {old}"));
+    let binary = fs::read(Binaries::beside(TALLY).aggregator).unwrap();
+    fs::write(site.path("new"), [&binary[..], b"!"].concat()).unwrap();
+    assert!(site.ok("upgrade new --commit two").contains("Group 0 is offered until"));
+    site.ok(&format!("build retire {old}"));
+
+    let deployment = Deployment::open(site.path("tally-local")).unwrap();
+    let (ledger, trust) = (deployment.ledger().unwrap(), deployment.trust().unwrap());
+    let (runtime, mut log) = (tokio::runtime::Runtime::new().unwrap(), Catalog::new(trust.clone().into()));
+    let follow = || runtime.block_on(ledger.follow(log.position().clone(), &trust.ledger));
+    log.advance(eventually(|| follow().map_err(|error| error.to_string())).0);
+    for slot in ledger::slots_ahead(Slot::at(log.position().time())).iter() {
+        let keys = log.current_offer(slot).unwrap().keys();
+        assert!(keys.iter().all(|key| key.build() != Hash::of(&binary)), "it is offered in {slot:?}");
+    }
+
+    // The command would refuse to retire the only build that is left.
+    let retired = [Hash::of(&[&binary[..], b"!"].concat())].into();
+    let changes = ledger_client::Directory { retired, ..Default::default() };
+    eventually(|| runtime.block_on(ledger.amend(&changes)).map_err(|error| error.to_string()));
+    eventually(|| match site.run("status") {
+        Err(said) if said.contains("is retired, but phones are still offered it") => Ok(()),
+        Ok(said) | Err(said) => Err(said),
+    });
 }
 
 #[test]

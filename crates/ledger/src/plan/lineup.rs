@@ -2,7 +2,8 @@
 //!
 //! A token picks its group from the lineup, and groups do not share the tokens that they have seen. An offer that was
 //! replaced still takes uploads, so each further lineup on one day would let a token count in one more group. With
-//! tokens on, a day therefore keeps the lineup of its first offer, unless the operator replaces it on purpose.
+//! tokens on, a day therefore keeps the lineup of its first offer, unless the operator replaces it on purpose or
+//! retires a build.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,7 +11,7 @@ use std::{
 };
 
 use ledger_client::{Directory, Lineup};
-use protocol::{Catalog, Day, Slot};
+use protocol::{Catalog, CheckedOffer, Day, GroupId, Hash, Slot, Slots, Weight};
 
 /// How long a day's first offer waits for a group that has given no key.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -20,10 +21,34 @@ const PATIENCE_SLOTS: u32 = 2;
 const LEAD_SLOTS: u32 = 12;
 
 /// The lineup that every further offer for `day` must have. `None` if no offer for that day needs tokens yet.
+///
+/// Retiring a build unsettles each day that names it, and the next offer settles that day again. So one change to the
+/// directory is all that a retirement takes, and no interruption can leave it half done.
 pub fn settled_lineup(catalog: &Catalog, directory: &Directory, day: Day) -> Option<Lineup> {
-    let first = catalog.offers_during(day.slots()).find(|offer| offer.needs_token())?;
-    let replaced = directory.lineups.get(&day).map(|replacement| replacement.lineup.clone());
-    Some(replaced.unwrap_or_else(|| first.weights().collect()))
+    let offers = || catalog.offers_during(day.slots()).filter(|offer| offer.needs_token());
+    offers().next()?;
+    let runs_retired = |(group, _): &(GroupId, Weight)| {
+        catalog.keys().any(|key| key.group == *group && directory.retired.contains(&key.build()))
+    };
+    let replaced = directory.lineups.get(&day).map(|replacement| &replacement.lineup);
+    replaced.filter(|lineup| !lineup.iter().any(runs_retired)).cloned().or_else(|| {
+        let first = offers().rev().take_while(|offer| retired_in(offer, directory).is_none()).last()?;
+        Some(first.weights().collect())
+    })
+}
+
+/// A retired build to which phones send in some of `slots`, by the offers that are current for them.
+pub fn retired_on_offer(catalog: &Catalog, directory: &Directory, slots: Slots) -> Option<Hash> {
+    slots.iter().find_map(|slot| retired_in(catalog.current_offer(slot)?, directory))
+}
+
+/// All that may be on offer in the slot `now`: the rest of today, and tomorrow.
+pub fn slots_ahead(now: Slot) -> Slots {
+    Slots { start: now, end: now.day().slots().end.day().slots().end }
+}
+
+fn retired_in(offer: &CheckedOffer, directory: &Directory) -> Option<Hash> {
+    offer.keys().iter().map(|key| key.build()).find(|build| directory.retired.contains(build))
 }
 
 /// Since when each day's offer has been waiting for some group's key.
