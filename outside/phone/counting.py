@@ -40,7 +40,8 @@ def answered(offered_jobs, slot, limits):
 def reserved(job, limits):
     """A day's rho, delta and work. Encoding a job is slow, so work is left out where it has no limit."""
     fields = job.max_cohorts * (len(jobs.caps(job)) + len(job.dimensions))
-    work = len(JOB.write(job)) + 1024 + 64 * fields if limits.work < math.inf else 0
+    subtotals = len(job.dimensions) * len(job.question.encode()) if "true" in job.question else 0
+    work = len(JOB.write(job)) + subtotals + 1024 + 64 * fields if limits.work < math.inf else 0
     if not job.budget:
         return 0, 0, work
     days = days_touched(job.slots)

@@ -55,6 +55,7 @@ class Shelf:
             self.prove(wanted, at_hand.get(wanted) or fetch(front, path, PROVEN_ENTRY), checkpoint)
 
     def prove(self, wanted, proven, checkpoint):
+        require(len(proven.entry) <= 65_535, "malformed", "too long an entry")
         is_it = entry_id(proven.entry) == wanted
         require(is_it and merkle.is_included(wanted, proven.index, proven.proof, checkpoint), "not-logged")
         self.entries[wanted], self.indexes[wanted] = proven.entry, proven.index

@@ -6,12 +6,15 @@ use std::time::Duration;
 use protocol::CheckedJob;
 use question::{CHECK_INS, Question};
 
-use crate::{Config, Excess, pace::counting_time, reading::Verified};
+use crate::{Config, Excess, Tariff, pace::counting_time, reading::Verified};
 
 /// The work of one upload.
 pub(crate) struct Agenda<'a> {
     /// The jobs that run in the slot, in the offer's order.
     pub items: Vec<Item<'a>>,
+    /// Those that the phone answers, in the order in which the meter pays. Only these are looked at in the fixed time,
+    /// since the others add nothing to it.
+    pub answered: Vec<Answered<'a>>,
     /// How long counting takes.
     pub time: Duration,
 }
@@ -23,6 +26,17 @@ pub(crate) struct Item<'a> {
     pub job: &'a CheckedJob,
     /// What the phone computes for it, or else why its section stays empty.
     pub question: Result<&'a Question, Skip>,
+}
+
+/// An [`Item`] that the phone answers.
+pub(crate) struct Answered<'a> {
+    /// Its place among the items.
+    pub item: usize,
+    pub section: usize,
+    pub job: &'a CheckedJob,
+    pub question: &'a Question,
+    /// A test job without noise has none.
+    pub tariff: Option<Tariff>,
 }
 
 /// Why a phone tells a job nothing.
@@ -50,18 +64,15 @@ impl<'a> Agenda<'a> {
             });
             Item { section, job, question }
         });
-        Self { items: items.collect(), time: counting_time(allowance.work()) }
-    }
-
-    pub fn answered(&self) -> impl Iterator<Item = (&'a CheckedJob, &'a Question)> {
-        self.items.iter().filter_map(|item| Some((item.job, item.question.ok()?)))
-    }
-
-    /// The order in which the meter pays. Jobs on check-ins come first, since they are the denominators of rates.
-    pub fn answered_by_priority(&self) -> Vec<&Item<'a>> {
-        let mut items: Vec<_> = self.items.iter().filter(|item| item.question.is_ok()).collect();
-        items.sort_by_key(|item| item.question.is_ok_and(|question| question.from != CHECK_INS));
-        items
+        let items: Vec<_> = items.collect();
+        let answered = items.iter().enumerate().filter_map(|(item, &Item { section, job, question })| {
+            let question = question.ok()?;
+            Some(Answered { item, section, job, question, tariff: Tariff::of(job, verified.slot) })
+        });
+        let mut answered: Vec<_> = answered.collect();
+        // Jobs on check-ins come first, since they are the denominators of rates.
+        answered.sort_by_key(|it| it.question.from != CHECK_INS);
+        Self { items, answered, time: counting_time(allowance.work()) }
     }
 }
 

@@ -1,13 +1,16 @@
 //! From events to a record.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
 use protocol::Slot;
 use question::{CHECK_INS, Value};
 use zeroize::Zeroizing;
 
 use crate::{
-    Columns, Cutoff, Event, HOURS_AGO, MAX_HOURS_AGO, agenda::Agenda, reading::Verified, state::State,
+    Columns, Cutoff, Event, HOURS_AGO, MAX_HOURS_AGO,
+    agenda::{Agenda, Answered},
+    reading::Verified,
+    state::State,
 };
 
 /// What a check-in's column of a table without events holds.
@@ -28,16 +31,16 @@ pub(crate) fn record(
     cutoff: &Cutoff<'_>,
 ) -> Zeroizing<Vec<u8>> {
     let tables = tables(state, verified.slot);
-    let mut sections = HashMap::new();
-    for (job, question) in agenda.answered() {
+    let mut sections = Vec::new();
+    for Answered { section, job, question, .. } in &agenda.answered {
         let in_time =
             tables.get(question.from.as_str()).into_iter().flatten().take_while(|_| !cutoff.has_passed());
-        sections.insert(job.id(), question.cells(job, in_time, &*verified.known));
+        sections.push((*section, question.cells(job, in_time, &*verified.known)));
     }
     if cutoff.has_passed() {
         sections.clear();
     }
-    verified.offer.layout().pack(|job| sections.remove(&job.id()).unwrap_or_default())
+    verified.offer.layout().pack_sections(sections)
 }
 
 /// Each table's rows, oldest first, for an upload that is sealed in the hour `now`.

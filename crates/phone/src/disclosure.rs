@@ -2,16 +2,16 @@
 
 use bytes::Bytes;
 use privacy::Budget;
-use protocol::{Build, CheckedJob, CohortKey, Domain, Slot};
+use protocol::{Build, CheckedJob, CohortKey, Domain, Slot, decode, encode};
 use question::{Value, domain_name};
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
 use crate::{
-    agenda::{Agenda, Item},
+    agenda::{Agenda, Answered, Item},
     known::Known,
     metering::Metered,
-    padding::{encoded_len, pad, unpad},
+    padding::{pad, unpad},
     reading::Verified,
 };
 
@@ -20,13 +20,22 @@ const MAX_NAME_BYTES: usize = 64;
 /// At least the encoding of one label or count of a [`Cohort`], with its share of the cohort's own framing.
 const FIELD_BYTES: usize = 2 * (MAX_NAME_BYTES + 4);
 
+/// At least the encoding of one job's part of a [`Told`], without its cohorts.
+const ANSWER_BYTES: usize = 16;
+
 /// A [`Disclosure`] as it is stored. Its size follows from the offer alone, so it can be copied and written without
 /// showing what it holds.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PaddedDisclosure {
     slot: Slot,
-    bytes: Bytes,
+    /// The disclosure as it would be if the phone had nothing to tell. It is public.
+    blank: Bytes,
+    /// A padded [`Told`].
+    told: Bytes,
 }
+
+/// For some of a disclosure's answers: its place, whether it was held back, and its cohorts.
+type Told = Vec<(usize, bool, Vec<Cohort>)>;
 
 /// One upload, in the clear. It is read back from the record that was sealed, so it cannot differ from it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -68,8 +77,9 @@ pub struct Cohort {
 }
 
 impl Disclosure {
-    pub(crate) fn of(metered: &Metered, verified: &Verified, agenda: &Agenda<'_>) -> PaddedDisclosure {
-        let (key, known, layout) = (&verified.offer.keys()[0], &verified.known, verified.offer.layout());
+    /// With nothing told yet. The operator decides how long this takes, so it is done outside the fixed time.
+    pub(crate) fn blank(verified: &Verified, agenda: &Agenda<'_>) -> PaddedDisclosure {
+        let (key, known) = (&verified.offer.keys()[0], &verified.known);
         let readers = known.builds.values().filter(|build| key.readers.contains(&build.measurement));
         let mut readers: Vec<_> = readers
             .map(|build| Build {
@@ -85,35 +95,34 @@ impl Disclosure {
             budget: job.budget,
             k: job.k,
             declined: question.err().map(|why| why.to_string()),
-            held_back: metered.held_back.contains(&job.id()),
+            held_back: false,
             cohorts: Vec::new(),
         };
-        let mut disclosure =
-            Self { slot: verified.slot, readers, answers: agenda.items.iter().map(unfilled).collect() };
-        let fields =
-            |(job, _): (&CheckedJob, _)| job.max_cohorts as usize * (job.dimensions.len() + job.columns());
-        let room = encoded_len(&disclosure) + FIELD_BYTES * agenda.answered().map(fields).sum::<usize>();
-        for (answer, Item { section, job, question }) in disclosure.answers.iter_mut().zip(&agenda.items) {
-            layout.read(&metered.record, *section, |cohort, counts| {
-                answer.cohorts.push(Cohort::of(
-                    job,
-                    cohort,
-                    counts,
-                    known,
-                    question.is_ok_and(|it| it.rollup),
-                ))
-            });
-        }
-        disclosure.padded(room)
+        Self { slot: verified.slot, readers, answers: agenda.items.iter().map(unfilled).collect() }.padded(0)
     }
 
-    /// In at least `room` bytes.
+    /// As it stands, with `room` bytes of padding.
     pub fn padded(&self, room: usize) -> PaddedDisclosure {
-        PaddedDisclosure { slot: self.slot, bytes: pad(self, room) }
+        PaddedDisclosure { slot: self.slot, blank: encode(self).into(), told: pad(&Told::new(), room) }
     }
 }
 
 impl PaddedDisclosure {
+    /// Fills a [blank](Disclosure::blank) one in from the record that will be sealed.
+    pub(crate) fn fill(&mut self, metered: &Metered, verified: &Verified, agenda: &Agenda<'_>) {
+        let (mut told, mut room) = (Told::new(), ANSWER_BYTES);
+        for Answered { item, section, job, question, .. } in &agenda.answered {
+            let mut cohorts = Vec::new();
+            verified.offer.layout().read(&metered.record, *section, |cohort, counts| {
+                cohorts.push(Cohort::of(job, cohort, counts, &verified.known, question.rollup));
+            });
+            told.push((*item, metered.held_back.contains(&job.id()), cohorts));
+            room += ANSWER_BYTES
+                + FIELD_BYTES * job.max_cohorts as usize * (job.dimensions.len() + job.columns());
+        }
+        self.told = pad(&told, room);
+    }
+
     /// When the upload was sealed.
     pub fn slot(&self) -> Slot {
         self.slot
@@ -121,7 +130,12 @@ impl PaddedDisclosure {
 
     /// `None` if it is damaged. How long this takes depends on what it holds, so never call it during a check-in.
     pub fn read(&self) -> Option<Disclosure> {
-        unpad(&self.bytes)
+        let mut disclosure: Disclosure = decode(&self.blank).ok()?;
+        for (place, held_back, cohorts) in unpad::<Told>(&self.told)? {
+            let answer = disclosure.answers.get_mut(place)?;
+            (answer.held_back, answer.cohorts) = (held_back, cohorts);
+        }
+        Some(disclosure)
     }
 }
 

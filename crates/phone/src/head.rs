@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use protocol::{ProvenEntry, View};
+use protocol::{MAX_ENTRY_BYTES, ProvenEntry, View};
 use tlog::{Checkpoint, Hash, verify_consistency, verify_inclusion};
 
 use crate::{Config, Evidence, File, Finding, Phone, Refusal, Storage, StorageError};
@@ -27,6 +27,10 @@ impl Head {
 
     /// The id of `entry`, if its proof shows it to be in this checkpoint.
     pub fn includes(&self, entry: &ProvenEntry) -> Result<Hash, Refusal> {
+        // No log can publish a longer one, and this is all that bounds how many jobs an offer names.
+        if entry.entry.len() > MAX_ENTRY_BYTES {
+            return Err(Refusal::Malformed);
+        }
         let id = Hash::leaf(&entry.entry);
         verify_inclusion(&id, entry.index, &entry.proof, &self.checkpoint)
             .map_err(|_| Refusal::NotLogged(id))?;

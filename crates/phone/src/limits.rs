@@ -211,10 +211,13 @@ impl Cost {
 }
 
 /// A bound on what `job` makes a phone do, whatever the phone has recorded. The tests that each row goes through are all
-/// spelt out in the job, so its length in bytes bounds them. The rest is for the job itself and for each field of its section.
+/// spelt out in the job, so its length in bytes bounds them. A rollup goes through them again for each of its subtotals. The
+/// rest is for the job itself and for each field of its section.
 pub fn work(job: &Job) -> u64 {
     let fields = u64::from(job.max_cohorts) * (job.dimensions.len() + job.columns()) as u64;
-    encode(job).len() as u64 + 1024 + 64 * fields
+    // Phones that cannot read a question must come to the same number, so it is not parsed. JSON has one spelling of `true`.
+    let subtotals = if job.question.contains("true") { job.dimensions.len() } else { 0 };
+    (encode(job).len() + subtotals * job.question.len()) as u64 + 1024 + 64 * fields
 }
 
 /// The ρ of a section that adds 1 to one counter of one cohort, in the releases where that is cheapest.

@@ -3,7 +3,7 @@
 use protocol::{Cell, Hash, Layout, Slot};
 use zeroize::Zeroizing;
 
-use crate::{Limits, Meter, Squares, Tariff, agenda::Agenda};
+use crate::{Limits, Meter, Squares, agenda::Agenda};
 
 /// A record that is paid for. Only this may be sealed, and only together with storing its meter.
 pub(crate) struct Metered {
@@ -25,7 +25,7 @@ impl Metered {
     ) -> Self {
         meter.forget_before(slot);
         let (mut paid, mut held_back) = (Vec::new(), Vec::new());
-        for item in agenda.answered_by_priority() {
+        for item in &agenda.answered {
             let (mut cells, mut squares) = (Vec::new(), Squares::default());
             layout.read(counted, item.section, |cohort, counts| {
                 squares.add(counts);
@@ -34,15 +34,11 @@ impl Metered {
             if cells.is_empty() {
                 continue;
             }
-            match Tariff::of(item.job, slot).map(|tariff| meter.pay(&tariff, &squares, limits)) {
-                None | Some(Ok(_)) => paid.push((item.job.id(), cells)),
+            match item.tariff.as_ref().map(|tariff| meter.pay(tariff, &squares, limits)) {
+                None | Some(Ok(_)) => paid.push((item.section, cells)),
                 Some(Err(_)) => held_back.push(item.job.id()),
             }
         }
-        let record = layout.pack(|job| {
-            let cells = paid.iter_mut().find(|(id, _)| *id == job.id());
-            cells.map(|(_, cells)| std::mem::take(cells)).unwrap_or_default()
-        });
-        Self { record, meter, held_back }
+        Self { record: layout.pack_sections(paid), meter, held_back }
     }
 }

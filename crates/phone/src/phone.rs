@@ -38,9 +38,7 @@ impl<S: Storage> Phone<S> {
     /// Carries on from `storage`, which is empty on a new phone.
     pub fn open(config: Config, mut storage: S) -> Result<Self, StorageError> {
         let state = File::State.read(&mut storage)?;
-        let state = state
-            .map(|file| config.in_fixed_time(STATE_TIME, |_| State::from_file(&file, &config)))
-            .transpose()?;
+        let state = state.map(|file| State::from_file(&file, &config)).transpose()?;
         let head = File::Checkpoint.read(&mut storage)?.map(|file| Head::load(file, &config)).transpose()?;
         // Entries can be fetched again, and are worth nothing without the checkpoint that they were proven in.
         let entries = File::Entries.read(&mut storage)?.filter(|_| head.is_some());
@@ -106,8 +104,8 @@ impl<S: Storage> Phone<S> {
             self.free_blocks.use_first();
             self.state.apply(changes, &self.config);
         } else {
-            let (state, file) = self.changed(|state| state.apply(changes, &self.config));
-            self.replace_file(file)?;
+            let (state, padded) = self.changed(|state| state.apply(changes, &self.config));
+            self.replace_file(&state, padded)?;
             self.state = state;
         }
         Ok(())
@@ -208,8 +206,8 @@ impl<S: Storage> Phone<S> {
     /// Writes a change, in a time that does not depend on the warnings. Every write of a check-in, a refresh or a fetch
     /// of tokens goes through here, since the operator sees how long those take.
     pub(crate) fn commit(&mut self, change: impl FnOnce(&mut State)) -> Result<(), StorageError> {
-        let (mut state, file) = self.config.in_fixed_time(STATE_TIME, |_| self.changed(change));
-        let written = self.replace_file(file);
+        let (mut state, padded) = self.config.in_fixed_time(STATE_TIME, |_| self.changed(change));
+        let written = self.replace_file(&state, padded);
         if written.is_ok() {
             mem::swap(&mut self.state, &mut state);
         }
@@ -222,7 +220,8 @@ impl<S: Storage> Phone<S> {
         if self.state.opted_out { Ok(()) } else { self.commit(change) }
     }
 
-    fn replace_file(&mut self, (file, free_blocks): (Bytes, FreeBlocks)) -> Result<(), StorageError> {
+    fn replace_file(&mut self, state: &State, padded: Bytes) -> Result<(), StorageError> {
+        let (file, free_blocks) = state.to_file(padded, &self.config);
         // After a failure the disk may hold either file, so the next change must not be logged in it.
         self.free_blocks = FreeBlocks::default();
         File::State.write(&mut self.storage, file)?;
@@ -230,11 +229,11 @@ impl<S: Storage> Phone<S> {
         Ok(())
     }
 
-    fn changed(&self, change: impl FnOnce(&mut State)) -> (State, (Bytes, FreeBlocks)) {
+    fn changed(&self, change: impl FnOnce(&mut State)) -> (State, Bytes) {
         let mut state = self.state.clone();
         change(&mut state);
-        let file = state.to_file(&self.config);
-        (state, file)
+        let padded = state.padded(&self.config);
+        (state, padded)
     }
 }
 

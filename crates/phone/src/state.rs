@@ -11,6 +11,7 @@ use zeroize::Zeroizing;
 use crate::{
     Change, Columns, Config, Event, File, MAX_WARNINGS, MAX_WARNINGS_BYTES, Meter, StorageError, WarningId,
     change_log::FreeBlocks,
+    pace::STATE_TIME,
     padding::{encoded_len, pad, unpad},
     tokens::Tokens,
     upload::Pending,
@@ -24,6 +25,8 @@ pub(crate) struct State {
     pub opted_out: bool,
     /// The witnessed day of the last upload sealed. Nothing ever clears it.
     pub last_day: Option<Day>,
+    /// The operator chooses its size, so it is encoded apart from the rest, outside the fixed time.
+    #[serde(skip)]
     pub pending: Option<Pending>,
     pub columns: Columns,
     /// Oldest first.
@@ -40,17 +43,25 @@ impl State {
         let damaged = || StorageError::Damaged(File::State);
         let (length, rest) = file.split_first_chunk().ok_or_else(damaged)?;
         let frame = rest.get(..u32::from_le_bytes(*length) as usize).ok_or_else(damaged)?;
-        let padded = Zeroizing::new(Vec::from(File::State.unframe::<Bytes>(frame)?));
-        let mut state: Self = unpad(&padded).ok_or_else(damaged)?;
-        let (changes, free) = FreeBlocks::read(file, length.len() + frame.len());
-        state.apply(changes, config);
-        Ok((state, free))
+        let (padded, pending) = File::State.unframe::<(Bytes, Option<Pending>)>(frame)?;
+        let padded = Zeroizing::new(Vec::from(padded));
+        config.in_fixed_time(STATE_TIME, |_| {
+            let mut state = Self { pending, ..unpad(&padded).ok_or_else(damaged)? };
+            let (changes, free) = FreeBlocks::read(file, length.len() + frame.len());
+            state.apply(changes, config);
+            Ok((state, free))
+        })
     }
 
-    /// The file: the length of the state's frame, that frame, and on a real phone an empty change log.
-    pub fn to_file(&self, config: &Config) -> (Bytes, FreeBlocks) {
-        let room = config.clock().map_or(0, |_| ROOM + encoded_len(&self.pending));
-        let frame = File::State.frame(&pad(self, room));
+    /// All but the pending upload, in a size that does not depend on the events. The time that this takes does.
+    pub fn padded(&self, config: &Config) -> Bytes {
+        pad(self, config.clock().map_or(0, |_| ROOM))
+    }
+
+    /// The file: the length of the state's frame, that frame, and on a real phone an empty change log. `padded` is what
+    /// [`padded`](Self::padded) gave, so nothing here depends on the events.
+    pub fn to_file(&self, padded: Bytes, config: &Config) -> (Bytes, FreeBlocks) {
+        let frame = File::State.frame(&(padded, &self.pending));
         let length = (frame.len() as u32).to_le_bytes();
         let used = length.len() + frame.len();
         let free = config.clock().map_or_else(FreeBlocks::default, |_| FreeBlocks::after(used));

@@ -41,12 +41,15 @@ impl<S: Storage> Phone<S> {
         let key = &verified.offer.keys()[0];
         let header = Header { offer: verified.offer.id(), key: key.public, slot };
         let agenda = Agenda::of(verified, &self.config, self.state.names_domains);
-        let (record, meter, disclosure) = self.config.in_fixed_time(agenda.time, |cutoff| {
+        let mut disclosure = self.config.discloses().then(|| Disclosure::blank(verified, &agenda));
+        let (record, meter) = self.config.in_fixed_time(agenda.time, |cutoff| {
             let counted = count::record(verified, &agenda, &self.state, cutoff);
             let (layout, meter) = (verified.offer.layout(), self.state.meter.clone());
             let metered = Metered::of(&counted, layout, &agenda, slot, meter, self.config.limits());
-            let disclosure = self.config.discloses().then(|| Disclosure::of(&metered, verified, &agenda));
-            (metered.record, metered.meter, disclosure)
+            if let Some(disclosure) = &mut disclosure {
+                disclosure.fill(&metered, verified, &agenda);
+            }
+            (metered.record, metered.meter)
         });
         let plaintext = Zeroizing::new([&record, token].concat());
         let sealed = protocol::seal(self.config.digest(), &header, &key.ml_kem, &plaintext, &random());

@@ -22,11 +22,11 @@ use std::{
 
 use bytes::Bytes;
 use phone::{
-    Clock, Columns, Config, Excess, File, Limits, MAX_WARNINGS, MemoryStorage, Phone, Request, Storage,
-    Warning,
+    Clock, Columns, Config, Excess, Expr, File, Limits, MAX_WARNINGS, MemoryStorage, Phone, Question,
+    Request, Storage, WARNINGS, Warning,
 };
 use privacy::Budget;
-use protocol::{Job, Verdict};
+use protocol::{Dimension, Domain, Job, Verdict};
 use world::{Sections, World, drop_receipts, drop_tokens, job_with};
 
 thread_local! {
@@ -35,6 +35,8 @@ thread_local! {
     static TICK: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     /// What a look at the clock costs. Counting looks once for each row of each job.
     static GLANCE: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    /// How much of each fixed time was left to wait out.
+    static SPARE: RefCell<Vec<Duration>> = const { RefCell::new(Vec::new()) };
     static SEEN: RefCell<Vec<Event>> = const { RefCell::new(Vec::new()) };
 }
 
@@ -71,6 +73,7 @@ impl Clock for Ticking {
     }
 
     fn sleep_until(&self, time: Duration) {
+        meanwhile(|| SPARE.with_borrow_mut(|spare| spare.push(time.saturating_sub(NOW.get()))));
         NOW.set(NOW.get().max(time));
     }
 }
@@ -112,7 +115,17 @@ fn heavy_jobs() -> Vec<Job> {
 
 /// The phone wakes, fetches tokens, is set up, checks in, loses its receipt and tries again. Returns what the operator saw of
 /// that, and what the aggregator saw.
-fn a_day(mut world: World, warnings: Vec<Warning>, glance: Duration) -> (Vec<Event>, Sections) {
+fn a_day(world: World, warnings: Vec<Warning>, glance: Duration) -> (Vec<Event>, Sections) {
+    a_day_at(Duration::from_micros(1), world, warnings, glance)
+}
+
+/// The same on a phone that takes `tick` for each allocation.
+fn a_day_at(
+    tick: Duration,
+    mut world: World,
+    warnings: Vec<Warning>,
+    glance: Duration,
+) -> (Vec<Event>, Sections) {
     let config = Config::disclosing(world.trust.clone(), world.endorsers.clone(), Limits::default())
         .with_clock(Arc::new(Ticking));
     let mut phone = Phone::open(config.clone(), Disk(MemoryStorage::default())).unwrap();
@@ -130,7 +143,8 @@ fn a_day(mut world: World, warnings: Vec<Warning>, glance: Duration) -> (Vec<Eve
     };
     SEEN.take();
     NOW.set(Duration::ZERO);
-    TICK.set(Duration::from_micros(1));
+    SPARE.take();
+    TICK.set(tick);
     GLANCE.set(glance);
     let mut phone = Phone::open(config, disk).unwrap();
     see("opened", 0);
@@ -186,4 +200,75 @@ fn jobs_are_admitted_only_while_phones_have_time_to_count_them() {
     let fit = |count: usize| Limits::default().would_accept(&jobs[count], &jobs[..count]);
     let answered = hidden(many(0), Duration::ZERO).iter().filter(|cells| !cells.is_empty()).count();
     assert!(matches!((fit(answered - 1), fit(answered)), (Ok(()), Err(Excess::Work { .. }))));
+}
+
+/// Every phone declines it, so it adds nothing to the time that is allowed for counting.
+fn declined_job(number: usize) -> Job {
+    job_with(&format!("{number:064}"), |job| {
+        (job.dimensions, job.counters, job.max_cohorts) = (Vec::new(), Vec::new(), 1);
+        job.budget = Some(Budget { epsilon: 8.0, delta: 1e-9 });
+    })
+}
+
+#[test]
+fn declined_jobs_use_up_none_of_any_fixed_time() {
+    let spare = |declined: usize| {
+        let jobs = heavy_jobs().into_iter().take(3).chain((0..declined).map(declined_job));
+        a_day(World::new(jobs).with_tokens(), many(0), Duration::ZERO);
+        SPARE.take()
+    };
+    // The first run pays for whatever is set up once in a process.
+    spare(0);
+    assert_eq!(spare(0), spare(1900));
+}
+
+#[test]
+fn an_offer_that_is_too_long_for_the_log_is_refused() {
+    let mut world = World::new((0..2100).map(declined_job));
+    assert_eq!(world.refusal(&mut world.phone()), "malformed");
+}
+
+#[test]
+fn a_rollup_is_charged_for_each_level_of_subtotals() {
+    let job = |rollup| {
+        job_with("deep", |job| {
+            let slow = Expr::Or(vec![Expr::column("absent"); 300]);
+            job.question = Question { rollup, ..Question::of(WARNINGS) }.selecting("warnings", slow).text();
+            let domain = Domain::Range { first: 1, count: 2 };
+            job.dimensions =
+                (0..63).map(|n| Dimension { column: format!("d{n}"), domain: domain.clone() }).collect();
+            job.max_cohorts = 1;
+        })
+    };
+    assert_eq!(Limits::default().would_accept(&job(false), []), Ok(()));
+    assert!(matches!(Limits::default().would_accept(&job(true), []), Err(Excess::Work { .. })));
+}
+
+#[test]
+fn a_slow_processor_does_not_overrun_only_when_it_has_many_warnings() {
+    let world = World::new(heavy_jobs()).with_tokens();
+    let seen =
+        |micros, warnings| a_day_at(Duration::from_micros(micros), world.clone(), warnings, Duration::ZERO).0;
+    seen(1, Vec::new());
+    for micros in [5, 15, 40] {
+        assert!(seen(micros, Vec::new()) == seen(micros, many(0)), "at {micros} µs for each allocation");
+    }
+}
+
+#[test]
+fn a_slow_disk_does_not_show_whether_there_were_warnings_to_write() {
+    let config = World::new([]).config().with_clock(Arc::new(Ticking));
+    for write in [10, 90, 200, 900, 3000].map(Duration::from_millis) {
+        let make_writes = |count: u32| NOW.set(NOW.get() + write * count);
+        let ends = [0, 1, 2].map(|count| {
+            NOW.set(Duration::ZERO);
+            config.in_fixed_time_on_disk(
+                Duration::from_millis(300),
+                || make_writes(count),
+                || make_writes(1),
+            );
+            NOW.get()
+        });
+        assert_eq!(ends, [ends[0]; 3], "with {write:?} for each write");
+    }
 }

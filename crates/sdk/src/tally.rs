@@ -11,6 +11,9 @@ use crate::{Deployment, Https, TallyError, Upload, folder::Folder, history, queu
 
 /// How long a step of a check-in waits for the phone, which another thread may be using to write a warning.
 const HANDOVER_TIME: Duration = Duration::from_millis(150);
+/// A file that is written only to see how slow the disk is, and its size, which is that of a state file.
+const PROBE: &str = "probe";
+const PROBE_BYTES: usize = 3 * phone::MAX_WARNINGS_BYTES;
 
 /// Tally on one phone. Any thread may call it. The calls that record return at once and never throw. The others may
 /// wait for the disk or the network, so keep them off the main thread.
@@ -120,10 +123,15 @@ impl Tally {
     pub(crate) fn flush_in_fixed_time(
         &self,
     ) -> (MutexGuard<'_, Phone<Folder>>, Result<(), phone::StorageError>) {
-        self.config.in_fixed_time(2 * HANDOVER_TIME, |_| {
+        let flush = || {
             let mut phone = self.store.phone();
             let flushed = self.store.flush(&mut phone);
             (phone, flushed)
+        };
+        self.config.in_fixed_time_on_disk(2 * HANDOVER_TIME, flush, || {
+            // Only its time matters, and the phone's lock is still held.
+            self.folder.replace(PROBE, &vec![0; PROBE_BYTES]).ok();
+            self.folder.remove(|name| name.starts_with(PROBE)).ok();
         })
     }
 }
