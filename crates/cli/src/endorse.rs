@@ -30,7 +30,7 @@ pub enum Command {
     },
     /// Rebuild a commit that you have reviewed, and endorse the logged build if it has the same bytes
     Build {
-        /// The commit. Building it runs its code on this machine
+        /// All 40 digits of the commit. Building it runs its code on this machine
         #[arg(long)]
         commit: String,
         /// The git repository that has it, as a path or a URL
@@ -94,7 +94,7 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Build { commit, source, place } => {
             let mut endorser = Endorser::open(&place)?;
-            let checkout = Checkout::of(&source, &commit)?;
+            let checkout = Checkout::of(&source, &commit, endorser.home.path())?;
             let logged: Vec<_> = endorser.read_log().await?.0.catalog().builds().values().cloned().collect();
             let measurement = checkout.reproduce_one_of(&logged)?;
             say!("Commit {} builds to the logged measurement {measurement}.", checkout.commit);

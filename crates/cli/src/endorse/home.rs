@@ -54,6 +54,10 @@ impl Home {
         Ok(Self { path: fs::canonicalize(path)?, seed })
     }
 
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     pub fn signer(&self) -> Signer {
         Signer::new(self.seed.bytes())
     }

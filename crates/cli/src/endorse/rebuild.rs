@@ -1,6 +1,8 @@
 //! Building the aggregator again from a clean checkout, to see that a logged binary is what its source says.
 
 use std::{
+    fs,
+    os::unix::fs::MetadataExt,
     path::Path,
     process::{Command, Stdio},
 };
@@ -16,6 +18,13 @@ const BUILD_SCRIPT: &str = "tools/build-release";
 const BINARY: &str = "target/release/tally-aggregator";
 /// A `build` entry may abbreviate its commit to this many digits.
 const LEAST_COMMIT_DIGITS: usize = 7;
+const COMMIT_DIGITS: usize = 40;
+/// Cargo and rustup look for these in a build's folder and in all above it. They can swap a library or the compiler.
+const SETTINGS: [&str; 3] = [".cargo", "rust-toolchain", "rust-toolchain.toml"];
+/// What a commit may not have. Cargo would take what it finds in `target` as built already.
+const OVERRIDES: [&str; 4] = [SETTINGS[0], SETTINGS[1], SETTINGS[2], "target"];
+/// Overrides the commit's `.gitattributes`, so that each file has the very bytes that were reviewed.
+const AS_STORED: &str = "* -text -filter -ident -working-tree-encoding\n";
 
 /// One commit's files, in a folder that is deleted with this.
 pub struct Checkout {
@@ -25,20 +34,61 @@ pub struct Checkout {
 }
 
 impl Checkout {
-    /// `commit` is the endorser's choice and never the log's, because building a commit runs its code.
-    pub fn of(source: &str, commit: &str) -> Result<Self> {
-        let folder = TempDir::with_prefix("tally-endorse-")?;
-        let clone = Command::new("git")
-            .args(["clone", "--quiet", "--no-checkout", "--", source])
-            .arg(folder.path())
-            .status();
-        ensure!(clone.context("cannot run git")?.success(), "cannot clone {source}");
-        let wanted = format!("{commit}^{{commit}}");
-        let commit =
-            output(folder.path(), "git", &["rev-parse", "--verify", "--quiet", "--end-of-options", &wanted])
-                .with_context(|| format!("{source} has no commit {commit}"))?;
-        output(folder.path(), "git", &["checkout", "--quiet", "--detach", &commit])?;
-        Ok(Self { commit, folder })
+    /// `commit` is the endorser's choice and never the log's, because building a commit runs its code. `source` may be
+    /// the operator's. The checkout is made in `home`, since cargo obeys the settings of every folder above it.
+    pub fn of(source: &str, commit: &str, home: &Path) -> Result<Self> {
+        ensure!(
+            commit.len() == COMMIT_DIGITS && commit.bytes().all(|digit| digit.is_ascii_hexdigit()),
+            "give all {COMMIT_DIGITS} digits of the commit that you reviewed. Whoever owns the repository can make a \
+             name or fewer digits stand for another commit"
+        );
+        let folder = TempDir::with_prefix_in("checkout-", home)?;
+        let checkout = Self { commit: commit.to_ascii_lowercase(), folder };
+        checkout.fetch(source)?;
+        for name in OVERRIDES {
+            ensure!(
+                checkout.folder.path().join(name).symlink_metadata().is_err(),
+                "commit {commit} has `{name}`, which can change a build without changing its source. Nothing is endorsed"
+            );
+        }
+        checkout.refuse_strangers_settings()?;
+        Ok(checkout)
+    }
+
+    /// A clone would bring the source's branches and tags, and git lets those stand before a hash. A clone of a local
+    /// folder would also take its objects without hashing them.
+    fn fetch(&self, source: &str) -> Result<()> {
+        let (commit, info) = (&self.commit, self.folder.path().join(".git/info"));
+        self.git(&["init", "--quiet", "--template="])?;
+        fs::create_dir_all(&info)?;
+        fs::write(info.join("attributes"), AS_STORED)?;
+        self.git(&["-c", "fetch.fsckObjects=true", "fetch", "--quiet", "--no-tags", "--", source, commit])
+            .with_context(|| format!("{source} has no commit {commit} that can be fetched"))?;
+        self.git(&["checkout", "--quiet", "--detach", commit])?;
+        ensure!(self.git(&["rev-parse", "HEAD"])? == *commit, "{commit} is not the hash of a commit");
+        Ok(())
+    }
+
+    /// For an endorser whose folder lies under one that is shared.
+    fn refuse_strangers_settings(&self) -> Result<()> {
+        let owners = [0, self.folder.path().metadata()?.uid()];
+        for path in self.folder.path().ancestors().flat_map(|above| SETTINGS.map(|name| above.join(name))) {
+            ensure!(
+                path.symlink_metadata().ok().is_none_or(|found| owners.contains(&found.uid())),
+                "{} belongs to another user, and the build would obey it. Keep your folder where only you can write",
+                path.display()
+            );
+        }
+        Ok(())
+    }
+
+    /// It stays in our working directory, from which `source` may be a relative path.
+    fn git(&self, arguments: &[&str]) -> Result<String> {
+        let mut git = Command::new("git");
+        git.env("GIT_DIR", self.folder.path().join(".git")).env("GIT_WORK_TREE", self.folder.path());
+        let done = git.args(arguments).stderr(Stdio::inherit()).output().context("cannot run git")?;
+        ensure!(done.status.success(), "`git {}` failed", arguments.join(" "));
+        Ok(String::from_utf8(done.stdout)?.trim().to_owned())
     }
 
     /// Builds it, and returns the measurement if that is one of the `logged` builds that name this commit.
@@ -89,10 +139,4 @@ impl Checkout {
 /// The operator writes these, and must not be able to redraw the terminal.
 fn list(compilers: &[String]) -> String {
     compilers.iter().map(|name| format!("  {}", name.escape_debug())).collect::<Vec<_>>().join("\n")
-}
-
-fn output(folder: &Path, program: &str, arguments: &[&str]) -> Result<String> {
-    let done = Command::new(program).args(arguments).current_dir(folder).stderr(Stdio::inherit()).output()?;
-    ensure!(done.status.success(), "`{program} {}` failed", arguments.join(" "));
-    Ok(String::from_utf8(done.stdout)?.trim().to_owned())
 }

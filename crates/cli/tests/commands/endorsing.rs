@@ -100,7 +100,8 @@ async fn phones_accept_an_offer_only_while_two_other_parties_vouch_for_the_build
     site.fails(&build("university", &other), "no logged build names commit");
     site.ok(&format!("build publish --commit {other}"));
     site.fails(&build("university", &other), "Nothing is endorsed");
-    site.fails(&build("university", "0000000"), "has no commit");
+    site.fails(&build("university", &"0".repeat(40)), "has no commit");
+    site.fails(&build("university", &honest[..10]), "give all 40 digits");
 
     let (trust, endorsers) = (site.deployment().trust().unwrap(), site.deployment().endorsers().unwrap());
     let stranger = ::endorsing::Signer::new(&[1; 32]).endorse(
@@ -135,7 +136,7 @@ async fn phones_accept_an_offer_only_while_two_other_parties_vouch_for_the_build
         said.contains("needs 2 endorsers, and has 1").then_some(()).ok_or(said)
     });
     assert!(fetch(&site, "/v1/view/0").await.is_err());
-    site.ok(&build("newspaper", &honest[..10]));
+    site.ok(&build("newspaper", &honest));
 
     let mut phone =
         Phone::open(Config::new(trust, endorsers, Limits::for_tests()).unhidden(), MemoryStorage::default())
