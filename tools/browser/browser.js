@@ -8,24 +8,28 @@ import { test } from "node:test";
 import axe from "axe-core";
 import { chromium } from "playwright-core";
 
-const PATIENCE_MS = 120_000;
+export const PATIENCE_MS = 120_000;
 const PHONE = { width: 375, height: 740 };
 const DESK = { width: 1200, height: 800 };
 
 /** The link that `tally` printed. */
 export const link = process.env.LINK;
-export const [origin, token] = link.split("/#token=");
+export const [origin, token] = link?.split("/#token=") ?? [];
 
 export const api = async (path) =>
   (await fetch(`${origin}/api/${path}`, { headers: { Authorization: `Bearer ${token}` } })).json();
 
+export function launch() {
+  const onPath = process.env.PATH.split(delimiter)
+    .map((folder) => join(folder, "chromium"))
+    .find(existsSync);
+  return chromium.launch({ executablePath: process.env.CHROMIUM ?? onPath, args: ["--disable-gpu"] });
+}
+
 /** A test in a new browser. It also fails if the page throws, or tries to reach any other server than `provider`. */
 export function browse(name, steps, provider) {
   test(name, async () => {
-    const onPath = process.env.PATH.split(delimiter)
-      .map((folder) => join(folder, "chromium"))
-      .find(existsSync);
-    const browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? onPath, args: ["--disable-gpu"] });
+    const browser = await launch();
     try {
       const [page, faults] = [await browser.newPage({ viewport: DESK, ignoreHTTPSErrors: Boolean(provider) }), []];
       page.setDefaultTimeout(PATIENCE_MS);

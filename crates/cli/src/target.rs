@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use deployment::Deployment;
 use front::api::{Client, Role, VerifyingClient};
+use transport::BearerToken;
 
 /// The option that names a deployment.
 #[derive(clap::Args)]
@@ -41,13 +42,18 @@ impl Target {
     /// A client that may do what `role` may.
     pub fn client(&self, role: Role) -> Result<Client> {
         let deployment = self.folder.open()?;
-        let token = match &self.token {
-            Some(text) => text.trim().parse().context("the token given is not one")?,
+        let token = match self.given_token()? {
+            Some(token) => token,
             None => deployment.token(role).with_context(|| {
                 format!("this needs the {}'s token; set TALLY_TOKEN to it, or pass --token", role.name())
             })?,
         };
         Ok(Client::new(deployment.fronts()?, deployment.tls()?, token))
+    }
+
+    /// The token from `--token` or `TALLY_TOKEN`, if there is one.
+    pub fn given_token(&self) -> Result<Option<BearerToken>> {
+        self.token.as_ref().map(|text| text.trim().parse().context("the token given is not one")).transpose()
     }
 
     /// A reader that checks releases on this machine, by the folder's `public/trust.toml` and `public/endorsers.toml`.

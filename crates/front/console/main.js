@@ -22,6 +22,12 @@ const MISSING = {
   render: () => notice("h1", "There is no such page", "", h("a", { href: "#/" }, "Go to the start")),
 };
 
+/**
+ * Any site can send the browser to a sign-in link. `tally console` accepts only its own, but at a front such a link
+ * would sign the user in as whoever made it. Fronts speak only HTTPS.
+ */
+const isLocalConsole = location.protocol === "http:" && ["127.0.0.1", "localhost"].includes(location.hostname);
+
 const main = document.querySelector("main");
 const signOut = document.querySelector("#sign-out");
 let visit = new AbortController();
@@ -30,7 +36,7 @@ async function show() {
   const whyNotSignedIn = await returnFromProvider();
   // A sign-in link has its token after the #, which browsers send to no server.
   if (location.hash.startsWith("#token=")) {
-    session.start(location.hash.slice("#token=".length));
+    if (isLocalConsole) session.start(location.hash.slice("#token=".length));
     history.replaceState(null, "", "#/results");
   }
   const [path, query] = location.hash.slice(2).split("?");

@@ -8,7 +8,7 @@ use axum::{
     routing::get,
 };
 use http::{
-    HeaderMap, StatusCode,
+    HeaderMap, HeaderName, StatusCode,
     header::{
         CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, ETAG, IF_NONE_MATCH, X_CONTENT_TYPE_OPTIONS,
     },
@@ -82,6 +82,8 @@ fn answer(name: &str, bytes: impl IntoResponse, tag: &str, request: &HeaderMap) 
         (CONTENT_TYPE, kind),
         (CONTENT_SECURITY_POLICY, POLICY),
         (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        // A site that has opened the console in a tab keeps no hold on that tab.
+        (HeaderName::from_static("cross-origin-opener-policy"), "same-origin"),
         // Browsers ask each time, so that they never mix the files of two versions.
         (CACHE_CONTROL, "no-cache"),
         (ETAG, tag),

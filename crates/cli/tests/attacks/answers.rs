@@ -123,7 +123,7 @@ fn a42_a_front_that_serves_invented_numbers_is_caught_by_the_command_line_and_th
     let slots = census().slots;
     let path = format!("/api/jobs/{}/releases/{}/{}", id(&census()), slots.start.0, slots.end.0);
     let in_console = |path: &str| {
-        let token = liar.engineers_folder.token(api::Role::Reader).unwrap();
+        let token = door.link.split_once("#token=").unwrap().1.parse().unwrap();
         let address = door.link.split('/').nth(2).unwrap();
         let answer =
             wait(Client::plain().with_token(token).call(Method::GET, address, path, Bytes::new(), TIMEOUT))

@@ -12,7 +12,7 @@ use transport::{Client, Method};
 
 use crate::{
     running::persist,
-    site::{PATIENCE, Site, Up, eventually, repository},
+    site::{PATIENCE, Site, TALLY, Up, eventually, repository},
 };
 
 /// The link that signs in, once `program` has printed it.
@@ -87,21 +87,31 @@ fn the_console_of_a_new_deployment_explains_itself() {
     in_a_browser("empty.test.js", &[("LINK", &link(&mut door)), ("AGGREGATORS", aggregators.trim())]);
 }
 
+/// No server of the deployment runs. The steps play its fronts, with their certificate, and start `tally console`.
+#[test]
+fn a_lying_front_shows_no_numbers_and_gets_nothing_of_the_users_through_the_local_console() {
+    let site = Site::initialised();
+    let folder = site.path("tally-local").display().to_string();
+    in_a_browser("lying-front.test.js", &[("TALLY", TALLY), ("TALLY_DIR", &folder)]);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn sql_is_logged_once_and_only_if_phones_would_answer_it() {
     let site = Site::initialised();
     let (_up, mut door) = (site.up(), site.start("console"));
+    let readers_token = site.deployment().token(Role::Reader).unwrap();
+    let mut readers_door = site.start(&format!("console --token {}", readers_token.reveal()));
     eventually(|| site.run("job list"));
-    let link = link(&mut door);
-    let address = link.split('/').nth(2).unwrap();
+    let (engineers_link, readers_link) = (link(&mut door), link(&mut readers_door));
     let post = async |role: Option<Role>, path: &str, options: &str| {
         let sql = format!(
             "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS ({options}) region FROM check_ins GROUP BY region"
         );
         let body = json!({ "name": "regions", "sql": sql }).to_string().into();
-        let client = role
-            .into_iter()
-            .fold(Client::plain(), |client, role| client.with_token(site.deployment().token(role).unwrap()));
+        let link = if role == Some(Role::Reader) { &readers_link } else { &engineers_link };
+        let (address, secret) = link.trim_start_matches("http://").split_once("/#token=").unwrap();
+        let client =
+            role.into_iter().fold(Client::plain(), |client, _| client.with_token(secret.parse().unwrap()));
         let answer = client.call(Method::POST, address, path, body, PATIENCE).await.unwrap().ok();
         answer
             .map(|answer| serde_json::from_slice::<Value>(&answer.body).unwrap())
