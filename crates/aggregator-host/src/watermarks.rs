@@ -31,6 +31,7 @@ pub(crate) async fn hear_front(State(node): State<Arc<Node>>, body: Body) -> Res
         (accounted_for, state.has_noted(reminder.front), state.watermark())
     });
     let (accounted_for, is_noted, mut watermark) = reading.map_err(unavailable)?;
+    let time = node.replica.read(|state| state.catalog().position().time()).map_err(unavailable)?;
     let has_quorum = node.replica.has_quorum();
     if has_quorum && reminder.serves_phones {
         node.contact().note(Instant::now());
@@ -43,7 +44,7 @@ pub(crate) async fn hear_front(State(node): State<Arc<Node>>, body: Body) -> Res
         // The front must not wait for this, or it would take slow disks for a dead replica. It will remind us again.
         tokio::spawn(async move { node.replica.propose(command).await });
     }
-    Ok(encode(&ReminderAnswer { watermark, has_quorum }))
+    Ok(encode(&ReminderAnswer { watermark, has_quorum, time }))
 }
 
 /// Logs each watermark that the state calls for. Runs until dropped, which is when this replica stops leading.

@@ -26,7 +26,8 @@ pub struct Config {
     pub token: RoleToken,
     /// Who may call `listen_status`.
     pub callers: Callers,
-    /// A [`host::ClockPlan`], in simulations. Only the lifetimes of cached answers depend on it.
+    /// A [`host::ClockPlan`], in simulations. It sets the lifetimes of cached answers, and says when a checkpoint
+    /// is old enough to doubt.
     pub clock_plan: Option<PathBuf>,
     /// The columns that jobs may use: the text of the deployment's `public/schema.toml`.
     pub schema: String,

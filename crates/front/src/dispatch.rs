@@ -10,7 +10,7 @@
 use std::{
     sync::{
         Arc, Mutex, MutexGuard,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -67,6 +67,8 @@ struct Replica {
     timings: Mutex<Timings>,
     /// When it answered the last reminder, if it said then that it has a quorum.
     had_quorum: Mutex<Option<Instant>>,
+    /// The witnessed time in its last answer to a reminder.
+    time: AtomicU64,
 }
 
 #[derive(Clone, Copy)]
@@ -103,6 +105,7 @@ impl Dispatcher {
                 health: health(),
                 timings: Mutex::default(),
                 had_quorum: Mutex::default(),
+                time: 0.into(),
             })
         };
         Self {
@@ -128,6 +131,11 @@ impl Dispatcher {
             .lock()
             .expect("no holder panics")
             .is_some_and(|then| then.elapsed() < REACHABLE_FOR)
+    }
+
+    /// The latest witnessed time that any replica has told us of.
+    pub fn witnessed_time(&self) -> u64 {
+        self.replicas.iter().map(|replica| replica.time.load(Relaxed)).max().unwrap_or(0)
     }
 
     /// One outcome for each upload, or `None` if no replica answered in time.
@@ -192,7 +200,11 @@ impl Replica {
         heard_of_quorum: Arc<Mutex<Option<Instant>>>,
     ) {
         loop {
-            let has_quorum = self.watermarks.remind(&self.client, &self.address, entrance.is_open()).await;
+            let answer = self.watermarks.remind(&self.client, &self.address, entrance.is_open()).await;
+            if let Some(answer) = &answer {
+                self.time.store(answer.time, Relaxed);
+            }
+            let has_quorum = answer.is_some_and(|answer| answer.has_quorum);
             *self.had_quorum.lock().expect("no holder panics") = has_quorum.then(Instant::now);
             if has_quorum {
                 *heard_of_quorum.lock().expect("no holder panics") = Some(Instant::now());

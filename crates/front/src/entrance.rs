@@ -5,10 +5,16 @@
 //! several times a second, at a path of its own, so those reads show that one is up.
 
 use std::{
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
+use crate::freshness::Freshness;
+
+const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// A relay asks the fronts in turn. It is enough that one of them has heard from it lately.
 const OPEN_FOR: Duration = Duration::from_secs(1);
 
@@ -17,11 +23,21 @@ const OPEN_FOR: Duration = Duration::from_secs(1);
 pub struct Entrance {
     behind_relay: bool,
     relay_heard: Arc<Mutex<Option<Instant>>>,
+    /// Whether the front refuses views. Its load balancer then sends phones elsewhere.
+    is_stale: Arc<AtomicBool>,
 }
 
 impl Entrance {
     pub fn new(behind_relay: bool) -> Self {
-        Self { behind_relay, relay_heard: Arc::default() }
+        Self { behind_relay, ..Self::default() }
+    }
+
+    /// Runs for good.
+    pub async fn shut_while_stale(self, freshness: Freshness) {
+        loop {
+            self.is_stale.store(freshness.check().is_err(), Relaxed);
+            tokio::time::sleep(CHECK_EVERY).await;
+        }
     }
 
     /// Anyone can claim to be a relay. That only makes slots close on time while the real one is down.
@@ -31,6 +47,7 @@ impl Entrance {
 
     pub fn is_open(&self) -> bool {
         let heard = *self.relay_heard.lock().expect("no holder panics");
-        !self.behind_relay || heard.is_some_and(|heard| heard.elapsed() < OPEN_FOR)
+        let is_reached = !self.behind_relay || heard.is_some_and(|heard| heard.elapsed() < OPEN_FOR);
+        is_reached && !self.is_stale.load(Relaxed)
     }
 }

@@ -106,6 +106,12 @@ impl Groups {
         self.routes.read().expect("no writer panics").values().any(|route| route.batcher.reaches_quorum())
     }
 
+    /// The latest witnessed time that any group has told this front of.
+    pub fn witnessed_time(&self) -> u64 {
+        let routes = self.routes.read().expect("no writer panics");
+        routes.values().map(|route| route.batcher.witnessed_time()).max().unwrap_or(0)
+    }
+
     /// Takes in a copy of the directory that came from the ledger.
     pub fn learn(&self, copy: DirectoryCopy) {
         // An empty directory has nothing that could need giving back.

@@ -13,6 +13,7 @@ mod dispatch;
 mod engineers;
 mod entrance;
 mod entry_bundles;
+mod freshness;
 mod gateway;
 mod groups;
 mod lateness;

@@ -9,7 +9,7 @@ use std::{
 use host::Clock;
 use ledger_client::{Ledger, LedgerError};
 use log_copy::{LogCopy, Views};
-use protocol::{Catalog, Trust};
+use protocol::{Catalog, GroupId, Trust};
 use tokio::sync::{Notify, watch};
 
 use crate::entry_bundles::EntryBundles;
@@ -81,6 +81,12 @@ impl Mirror {
     pub fn look<T>(&self, look: impl FnOnce(&Log) -> T) -> Option<T> {
         let log = self.0.log.read().expect("no writer panics");
         (!log.note.is_empty()).then(|| look(&log))
+    }
+
+    /// The groups that the current offer sends phones to.
+    pub fn groups_on_offer(&self) -> Vec<GroupId> {
+        let groups = |log: &Log| Some(log.current_offer()?.weights().map(|(group, _)| group).collect());
+        self.look(groups).flatten().unwrap_or_default()
     }
 
     /// Resolves at the first checkpoint after this call.

@@ -20,6 +20,7 @@ use transport::{Problem, StatusCode};
 use crate::{
     blobs::Blobs,
     entrance::Entrance,
+    freshness::Freshness,
     groups::Groups,
     mirror::{Log, Mirror},
 };
@@ -33,11 +34,13 @@ struct Shared {
     mirror: Mirror,
     blobs: Blobs,
     groups: Arc<Groups>,
+    freshness: Freshness,
     entrance: Entrance,
     fetches: Arc<Semaphore>,
 }
 
-pub fn router(mirror: Mirror, blobs: Blobs, groups: Arc<Groups>, entrance: Entrance) -> Router {
+pub fn router(freshness: Freshness, blobs: Blobs, entrance: Entrance) -> Router {
+    let (mirror, groups) = (freshness.mirror.clone(), freshness.groups.clone());
     Router::new()
         .route("/log/checkpoint", get(checkpoint))
         .route(RELAY_CHECKPOINT_PATH, get(checkpoint_for_relay))
@@ -47,7 +50,14 @@ pub fn router(mirror: Mirror, blobs: Blobs, groups: Arc<Groups>, entrance: Entra
         .fallback(async || {
             Problem::not_found("no_such_path", "nothing is served at this path; see docs/protocol.md")
         })
-        .with_state(Shared { mirror, blobs, groups, entrance, fetches: Semaphore::new(MAX_FETCHES).into() })
+        .with_state(Shared {
+            mirror,
+            blobs,
+            groups,
+            freshness,
+            entrance,
+            fetches: Semaphore::new(MAX_FETCHES).into(),
+        })
 }
 
 async fn checkpoint(State(shared): State<Shared>) -> Result<Response, Problem> {
@@ -56,6 +66,8 @@ async fn checkpoint(State(shared): State<Shared>) -> Result<Response, Problem> {
 
 /// The status 203 tells the relay that this front can reach no group. A header would not do, since relays read none.
 async fn checkpoint_for_relay(shared: State<Shared>) -> Result<Response, Problem> {
+    // A relay takes any checkpoint as a sign that its hour is still the present one.
+    shared.freshness.check()?;
     shared.entrance.hear_relay();
     let status =
         if shared.groups.reaches_any() { StatusCode::OK } else { StatusCode::NON_AUTHORITATIVE_INFORMATION };

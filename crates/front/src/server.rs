@@ -10,8 +10,8 @@ use transport::{Client, Limits, Party, health_routes, listen, serve};
 
 use crate::{
     Config, batcher::Batcher, blobs::Blobs, console, dispatch::Dispatcher, engineers, entrance::Entrance,
-    gateway::Gateway, groups::Groups, mirror::Mirror, oidc::Provider, phones::Phones, public, spares::Spares,
-    status,
+    freshness::Freshness, gateway::Gateway, groups::Groups, mirror::Mirror, oidc::Provider, phones::Phones,
+    public, spares::Spares, status,
 };
 
 /// Serves until SIGTERM or SIGINT, and then drains.
@@ -26,7 +26,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let spares = Spares::open(&config.folder, &config.trust.deployment)?;
     let clock = Clock::new(config.clock_plan.as_deref())?;
     let ledger = Ledger::new(config.ledger, &config.token);
-    let mirror = Mirror::follow(ledger.clone(), Arc::new(config.trust), clock);
+    let mirror = Mirror::follow(ledger.clone(), Arc::new(config.trust), clock.clone());
 
     let client = Client::plain().with_token(config.token.shown_to(Party::Aggregator));
     let entrance = Entrance::new(config.behind_relay);
@@ -38,18 +38,20 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
         Groups::follow(config.groups, client, batcher, ledger.clone(), mirror.clone(), spares.clone()).await;
     let blobs = Blobs::start(ledger.clone(), spares, &mirror);
     let provider = config.oidc.map(Provider::follow).transpose()?;
-    let others = public::router(mirror.clone(), blobs.clone(), groups.clone(), entrance)
-        .merge(console::router())
-        .merge(engineers::router(
+    let freshness = Freshness { mirror: mirror.clone(), groups: groups.clone(), clock };
+    tokio::spawn(entrance.clone().shut_while_stale(freshness.clone()));
+    let others = public::router(freshness.clone(), blobs.clone(), entrance).merge(console::router()).merge(
+        engineers::router(
             mirror.clone(),
             ledger,
             blobs,
-            groups.clone(),
+            groups,
             config.schema,
             engineers::Access { tokens: config.grants, provider },
             config.endorsers,
-        ));
-    let phones = Arc::new(Phones::new(mirror.clone(), groups, gateway, others));
+        ),
+    );
+    let phones = Arc::new(Phones::new(freshness, gateway, others));
     let vitals = phones.vitals.clone();
 
     let health = health_routes(certificates.monitored_with(vitals.clone()), Some(&config.callers));

@@ -13,7 +13,7 @@ use protocol::{GroupId, Verdict, service::Outcome};
 use serving::{Drain, Outcomes};
 use transport::{Health, Metrics};
 
-use crate::{groups::Groups, mirror::Mirror};
+use crate::{freshness::Freshness, groups::Groups, mirror::Mirror};
 
 /// A receipt, one that refuses the token, each code that means "send it again", and all other refusals.
 const OUTCOMES: [&str; 6] = ["receipt", "refused", "no_quorum", "overloaded", "unknown_offer", "invalid"];
@@ -23,6 +23,7 @@ const BUCKETS_MS: [u64; 7] = [10, 25, 50, 100, 250, 500, 1000];
 pub struct Vitals {
     mirror: Mirror,
     groups: Arc<Groups>,
+    pub freshness: Freshness,
     pub drain: Drain,
     uploads: Outcomes,
     buckets: [AtomicU64; BUCKETS_MS.len() + 1],
@@ -30,10 +31,11 @@ pub struct Vitals {
 }
 
 impl Vitals {
-    pub fn new(mirror: Mirror, groups: Arc<Groups>) -> Self {
+    pub fn new(freshness: Freshness) -> Self {
         Self {
-            mirror,
-            groups,
+            mirror: freshness.mirror.clone(),
+            groups: freshness.groups.clone(),
+            freshness,
             drain: Drain::default(),
             uploads: Outcomes::new(&OUTCOMES),
             buckets: Default::default(),
@@ -45,20 +47,14 @@ impl Vitals {
         self.mirror.look(|log| log.views.is_some()) == Some(true)
     }
 
-    /// A front that does not goes on showing phones an old hour, and soon their uploads are too late.
+    /// A front that does not soon has no hour to show phones, unless the groups have lost the ledger too.
     pub fn follows_ledger(&self) -> bool {
         self.mirror.contact().borrow().is_some()
     }
 
     /// Each group that phones are offered, and whether this front can get uploads to it.
     pub fn groups_on_offer(&self) -> Vec<(GroupId, bool)> {
-        let offered = self.mirror.look(|log| Some(log.current_offer()?.weights().collect::<Vec<_>>()));
-        offered
-            .flatten()
-            .into_iter()
-            .flatten()
-            .map(|(group, _)| (group, self.groups.reaches(group)))
-            .collect()
+        self.mirror.groups_on_offer().into_iter().map(|group| (group, self.groups.reaches(group))).collect()
     }
 
     pub fn receipts(&self) -> u64 {
@@ -90,7 +86,10 @@ impl Vitals {
 
 impl Health for Vitals {
     fn is_ready(&self) -> bool {
-        !self.drain.has_begun() && self.has_offer() && self.groups.reaches_any()
+        !self.drain.has_begun()
+            && self.has_offer()
+            && self.groups.reaches_any()
+            && self.freshness.check().is_ok()
     }
 
     fn measure(&self, metrics: &mut Metrics) {

@@ -35,15 +35,19 @@ impl Watermarks {
         }
     }
 
-    /// Shows them to one replica. Returns whether it answered that it has a quorum.
-    pub async fn remind(&self, client: &Client, address: &str, serves_phones: bool) -> bool {
+    /// Shows them to one replica. Returns its answer, if it gave one.
+    pub async fn remind(
+        &self,
+        client: &Client,
+        address: &str,
+        serves_phones: bool,
+    ) -> Option<ReminderAnswer> {
         let shown = Reminder { front: *FRONT_ID, watermarks: self.all(), serves_phones };
         let answer =
             client.call(Method::POST, address, WATERMARKS_PATH, encode(&shown).into(), PATIENCE).await;
-        let answer = answer.ok().and_then(|answer| decode(&answer.ok().ok()?.body).ok());
-        let Some(ReminderAnswer { watermark, has_quorum }) = answer else { return false };
-        self.replace(&shown.watermarks, watermark);
-        has_quorum
+        let answer: ReminderAnswer = decode(&answer.ok()?.ok().ok()?.body).ok()?;
+        self.replace(&shown.watermarks, answer.watermark);
+        Some(answer)
     }
 
     fn all(&self) -> Vec<Watermark> {

@@ -88,6 +88,8 @@ pub struct ReminderAnswer {
     pub watermark: Watermark,
     /// Whether the replica leads a quorum, or follows a leader, just now. If so its batches are in good hands.
     pub has_quorum: bool,
+    /// The replica's witnessed time. A front whose own is far behind must not show phones its hour.
+    pub time: u64,
 }
 
 /// The charged releases whose numbers a group has yet to hand to the blob store.

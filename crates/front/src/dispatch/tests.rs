@@ -240,7 +240,8 @@ impl Drop for Fake {
 type FakeState = State<(watch::Receiver<Mood>, Arc<Mutex<Vec<usize>>>)>;
 
 async fn take_reminder(State((mood, _)): FakeState, _reminder: Bytes) -> Vec<u8> {
-    encode(&ReminderAnswer { watermark: Watermark::default(), has_quorum: *mood.borrow() != Mood::Frozen })
+    let has_quorum = *mood.borrow() != Mood::Frozen;
+    encode(&ReminderAnswer { watermark: Watermark::default(), has_quorum, time: 0 })
 }
 
 async fn answer(State((mut mood, batches)): FakeState, body: Body) -> Result<Response, Problem> {

@@ -1,0 +1,90 @@
+//! Faults in front of the aggregators, which must not cost a phone its day.
+
+use std::fs;
+
+use deployment::{Role, read_toml};
+use phone::{Outcome, Request, Response};
+use protocol::{Slot, Verdict, service::RELAY_CHECKPOINT_PATH};
+use tokio::{
+    io::copy_bidirectional,
+    net::{TcpListener, TcpStream},
+    task::JoinSet,
+};
+use transport::{Bytes, Client, Method};
+
+use crate::{
+    relayed::{careless, relay, with_relay},
+    toolkit::{jobs::*, *},
+};
+
+fn at_relay(operator: &Operator, request: &Request) -> Response {
+    careless(operator, &relay(operator), 0, request)
+}
+
+fn view() -> Request {
+    Request::get("/v1/view/0".into(), 0)
+}
+
+fn front_config(operator: &Operator) -> front::Config {
+    read_toml(&operator.cluster.deployment().machine("front-1").config(Role::Front)).unwrap()
+}
+
+fn front_is_ready(operator: &Operator) -> bool {
+    let (client, address) = (Client::plain(), front_config(operator).listen_status);
+    wait(client.call(Method::GET, &address, "/readyz", Bytes::new(), TIMEOUT)).unwrap().status.is_success()
+}
+
+/// Has the first front reach the ledger through proxies. Dropping them cuts it off.
+fn cables_to_the_ledger(operator: &Operator) -> JoinSet<()> {
+    let (mut config, mut cables) = (front_config(operator), JoinSet::new());
+    for address in &mut config.ledger {
+        let listener = wait(TcpListener::bind("127.0.0.1:0")).unwrap();
+        let replica = std::mem::replace(address, listener.local_addr().unwrap().to_string());
+        let cable = async move {
+            let mut connections = JoinSet::new();
+            while let Ok((mut near, _)) = listener.accept().await {
+                if let Ok(mut far) = TcpStream::connect(&replica).await {
+                    connections.spawn(async move { copy_bidirectional(&mut near, &mut far).await });
+                }
+            }
+        };
+        wait(async { cables.spawn(cable) });
+    }
+    let path = operator.cluster.deployment().machine("front-1").config(Role::Front);
+    fs::write(path, toml::to_string(&config).unwrap()).unwrap();
+    cables
+}
+
+#[test]
+fn a_front_that_is_cut_off_from_the_ledger_shows_no_phone_an_hour_that_has_closed() {
+    let job = edited(|job| job.slots = hours(0, 4));
+    let operator = Setup { jobs: vec![job], ..with_relay(1) }.prepare();
+    let cables = cables_to_the_ledger(&operator);
+    operator.open();
+    find("the relay", || at_relay(&operator, &view()));
+
+    // While its hour is the group's, it serves on.
+    drop(cables);
+    let outcome = operator.check_in(&mut operator.phone(&[1]));
+    assert!(matches!(outcome, Outcome::Answered { verdict: Verdict::Saved, .. }), "{outcome:?}");
+
+    operator.group().follow(&operator.advance_to(3));
+    until("the front to refuse views", || operator.front(&view()).is_none());
+    until("the relay to refuse views", || at_relay(&operator, &view()).is_none());
+    assert!(operator.front(&view()).is_none() && !front_is_ready(&operator));
+    assert!(operator.front(&Request::get(RELAY_CHECKPOINT_PATH.into(), 0)).is_none());
+}
+
+#[test]
+fn a_front_without_the_ledger_shows_its_old_hour_only_while_the_groups_confirm_it() {
+    let operator = Operator::start();
+    operator.cluster.with_role(Role::Ledger).for_each(|replica| replica.kill());
+    operator.set_clocks(3);
+    let outcome = operator.check_in(&mut operator.phone(&[1]));
+    assert_eq!(outcome, Outcome::Answered { verdict: Verdict::Saved, slot: Slot::at(operator.now()) });
+    until("the front to be ready", || front_is_ready(&operator));
+
+    // For all that the front knows, the ledger and the group now go on without it.
+    operator.group().kill();
+    until("the front to refuse views", || operator.front(&view()).is_none());
+}
