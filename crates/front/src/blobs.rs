@@ -82,8 +82,11 @@ impl Blobs {
             kept.clear();
         }
         // A copy, since a small body may be a slice of a connection's much larger buffer.
-        let Ok(copy) = self.held.hold(blob.to_vec()) else { return Ok(Some(blob)) };
-        Ok(Some(kept.entry(name).or_insert(copy).clone()))
+        Ok(Some(match self.held.hold(blob.to_vec()) {
+            Ok(copy) => kept.entry(name).or_insert(copy).clone(),
+            // Nobody shares this one, so its caller's connection is charged for it.
+            Err(copy) => copy.into(),
+        }))
     }
 
     /// The ledger's copy, and whether our disk took it.

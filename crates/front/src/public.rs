@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::{
-    Router,
+    Extension, Router,
     extract::{Path, State},
     response::{IntoResponse, Response},
     routing::get,
@@ -13,6 +13,7 @@ use bytes::Bytes;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use ledger_client::Shelf;
 use protocol::{Hash, encode, service::RELAY_CHECKPOINT_PATH};
+use serving::Kept;
 use tlog::TilePath;
 use tokio::{sync::Semaphore, time::timeout};
 use transport::{Problem, StatusCode};
@@ -82,7 +83,7 @@ async fn tile(State(shared): State<Shared>, Path(path): Path<String>) -> Result<
         TilePath::Hashes(id) => log.tree.tile(id).map(Bytes::from),
         TilePath::Entries(id) => log.bundles.get(id, log.catalog.entries()),
     };
-    shared.look(|log| read(log).ok_or_else(missing)).map(immutable)
+    shared.look(|log| read(log).ok_or_else(missing)).map(kept)
 }
 
 async fn entry(
@@ -101,7 +102,7 @@ async fn entry(
 
 async fn blob(State(shared): State<Shared>, Path(hash): Path<Hash>) -> Result<Response, Problem> {
     if let Some(blob) = shared.blobs.kept_copy(Shelf::Public, &hash) {
-        return Ok(immutable(blob));
+        return Ok(kept(blob));
     }
     let overloaded = |_| Problem::unavailable("overloaded", "too many blobs are being fetched; try again");
     let _fetching = timeout(FETCH_WAIT, shared.fetches.acquire()).await.map_err(overloaded)?;
@@ -109,7 +110,7 @@ async fn blob(State(shared): State<Shared>, Path(hash): Path<Hash>) -> Result<Re
     let blob = shared.blobs.get(Shelf::Public, &hash).await;
     let blob = blob.map_err(|why| Problem::unavailable("ledger_unavailable", why))?;
     let blob = blob.ok_or_else(|| Problem::not_found("no_such_blob", "no public blob has that hash"))?;
-    Ok(immutable(blob))
+    Ok(kept(blob))
 }
 
 impl Shared {
@@ -118,6 +119,11 @@ impl Shared {
             || Problem::unavailable("starting", "this front has no witnessed checkpoint yet; try again");
         self.mirror.look(look).ok_or_else(starting)?
     }
+}
+
+/// A body that turns out to be the caller's own copy is charged to him all the same.
+fn kept(body: Bytes) -> Response {
+    (Extension(Kept), immutable(body)).into_response()
 }
 
 fn immutable(body: impl Into<Bytes>) -> Response {

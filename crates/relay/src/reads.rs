@@ -6,6 +6,7 @@ use bytes::Bytes;
 use http::{HeaderValue, header::CONTENT_TYPE};
 use oblivious::KeyConfig;
 use protocol::encode;
+use serving::Kept;
 use transport::Problem;
 
 use crate::{Response, shown::Shown};
@@ -20,7 +21,10 @@ pub(crate) fn other(shown: &Shown, path: &str) -> Result<Response, Problem> {
     if let Some(hash) = path.strip_prefix("/v1/blobs/") {
         let unnamed =
             || Problem::not_found("no_such_blob", "a relay has only the blobs that its offer names");
-        shown.blob(&hash.parse().map_err(|_| no_such_path())?).map(Response::new).ok_or_else(unnamed)
+        let mut blob =
+            Response::new(shown.blob(&hash.parse().map_err(|_| no_such_path())?).ok_or_else(unnamed)?);
+        blob.extensions_mut().insert(Kept);
+        Ok(blob)
     } else if let Some(rest) = path.strip_prefix("/v1/entry/") {
         let parsed = rest.split_once('/').and_then(|(id, size)| id.parse().ok().zip(size.parse().ok()));
         let (id, size) = parsed.ok_or_else(no_such_path)?;

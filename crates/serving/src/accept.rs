@@ -16,7 +16,7 @@ use rustix::{
 use tokio::{
     io::Interest,
     net::{TcpListener, TcpStream},
-    task::{JoinHandle, unconstrained},
+    task::{JoinHandle, unconstrained, yield_now},
     time::{MissedTickBehavior, interval, sleep},
 };
 use transport::{ACCEPT_PAUSE, Activity, Connections, Limits, SWEEP_EVERY};
@@ -37,6 +37,7 @@ pub(crate) async fn accept(
     set_tcp_quickack(&listener, false)?;
     let shared = Arc::new((Mutex::new(Connections::of(&listener, limits)), start));
     let connections = || shared.0.lock().expect("no holder panics");
+    let memory = connections().memory();
     // As a stream only for its readiness. The runtime's own `accept` would register each socket with this thread.
     let listener = TcpStream::from_std(OwnedFd::from(listener.into_std()?).into())?;
     let mut sweeps = interval(SWEEP_EVERY);
@@ -46,6 +47,12 @@ pub(crate) async fn accept(
         tokio::select! {
             _ = sweeps.tick() => {
                 connections().sweep();
+                continue;
+            }
+            () = memory.exceeded() => {
+                connections().make_room();
+                // Those that were closed must run before their memory is free.
+                yield_now().await;
                 continue;
             }
             ready = unconstrained(listener.readable()) => ready?,
@@ -65,7 +72,7 @@ pub(crate) async fn accept(
             threads.hand_over(sockets.len(), move || {
                 let (mut connections, start) = (shared.0.lock().expect("no holder panics"), &shared.1);
                 for socket in sockets {
-                    let activity = Arc::<Activity>::default();
+                    let activity = connections.new_activity();
                     connections.admit(activity.clone(), start(socket, activity));
                 }
             });

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use h2::RecvStream;
 use hyper::body::{Body, Frame, SizeHint};
 use tokio::time::{Interval, interval};
+use transport::Claim;
 
 use crate::{lag, permits::Permits};
 
@@ -22,6 +23,7 @@ const HOLD_WHILE_SCARCE: Duration = Duration::from_secs(1);
 pub struct RequestBody {
     source: Source,
     is_first: bool,
+    claim: Arc<Claim>,
 }
 
 enum Source {
@@ -36,6 +38,8 @@ struct Http2Body {
     counted: Option<Arc<Permits>>,
     /// From the first such wait on.
     checks: Option<Interval>,
+    /// See [`Tab::begin`](crate::charges::Tab::begin).
+    unread: Option<Arc<()>>,
 }
 
 /// Counts the bodies of an HTTP/2 connection whose readers are waiting for the client.
@@ -46,9 +50,10 @@ impl AwaitedBodies {
         Self(permits.into())
     }
 
-    pub fn open(&self, stream: RecvStream, is_first: bool) -> RequestBody {
-        let body = Http2Body { stream, connection: Arc::downgrade(&self.0), counted: None, checks: None };
-        RequestBody { source: Source::Http2(body), is_first }
+    pub fn open(&self, stream: RecvStream, is_first: bool, claim: Claim, unread: Arc<()>) -> RequestBody {
+        let (connection, unread) = (Arc::downgrade(&self.0), (!stream.is_end_stream()).then_some(unread));
+        let body = Http2Body { stream, connection, counted: None, checks: None, unread };
+        RequestBody { source: Source::Http2(body), is_first, claim: claim.into() }
     }
 
     pub fn count(&self) -> usize {
@@ -57,8 +62,14 @@ impl AwaitedBodies {
 }
 
 impl RequestBody {
-    pub(crate) fn http1(body: transport::RequestBody, is_first: bool) -> Self {
-        Self { source: Source::Http1(body), is_first }
+    pub(crate) fn http1(body: transport::RequestBody, is_first: bool, claim: Claim) -> Self {
+        Self { source: Source::Http1(body), is_first, claim: claim.into() }
+    }
+
+    /// What the request is charged to its connection, until it is answered. A handler that will need more than a few
+    /// kilobytes besides the body adds that first.
+    pub fn claim(&self) -> Arc<Claim> {
+        self.claim.clone()
     }
 
     /// Whether the calling thread is so far behind that this request should be refused, if it begins new work. Ask once.
@@ -73,9 +84,14 @@ impl Body for RequestBody {
     type Error = io::Error;
 
     fn poll_frame(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<io::Result<Frame<Bytes>>>> {
-        match &mut self.source {
+        let Self { source, claim, .. } = &mut *self;
+        match source {
             Source::Http1(body) => Pin::new(body).poll_frame(cx).map_err(io::Error::other),
-            Source::Http2(body) => body.poll_piece(cx).map_ok(Frame::data),
+            Source::Http2(body) => body.poll_piece(cx).map_ok(|piece| {
+                claim.grow(piece.len());
+                // A copy, since a short piece is a slice of the connection's much larger buffer.
+                Frame::data(Bytes::copy_from_slice(&piece))
+            }),
         }
     }
 
@@ -91,6 +107,9 @@ impl Http2Body {
     fn poll_piece(&mut self, cx: &mut Context<'_>) -> Poll<Option<io::Result<Bytes>>> {
         let piece = self.stream.poll_data(cx);
         self.counted = piece.is_pending().then(|| self.connection.upgrade()).flatten();
+        if matches!(piece, Poll::Ready(None)) {
+            self.unread = None;
+        }
         if self.must_make_way(cx) {
             self.counted = None;
             return Poll::Ready(Some(Err(ErrorKind::TimedOut.into())));

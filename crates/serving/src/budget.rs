@@ -1,4 +1,4 @@
-//! A bound on the long answers that are in memory at once, however slowly their callers take them.
+//! A bound on the long answers that a site keeps, which lasts until the slowest caller has taken them.
 
 use std::sync::Arc;
 
@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// An answer this short is not counted, so that long ones cannot crowd out receipts.
-pub(crate) const FREE_BYTES: usize = 16 << 10;
+const FREE_BYTES: usize = 16 << 10;
 
 /// So many bytes, to be shared.
 #[derive(Clone)]

@@ -6,14 +6,14 @@ use std::{
     future::poll_fn,
     mem::replace,
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicU32, Ordering::Relaxed},
     },
     task::{Context, Poll},
-    time::{SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use h2::{
     Reason,
@@ -28,10 +28,14 @@ use tokio::{
     sync::SemaphorePermit,
     task::unconstrained,
 };
-use transport::{Activity, Problem, Turn};
+use transport::{Activity, Turn};
 
 use crate::{
-    Budget, RequestBody, Site, body::AwaitedBodies, budget::FREE_BYTES, cork::Cork, permits::Permits, refusal,
+    RequestBody, Site,
+    body::AwaitedBodies,
+    charges::{Outgoing, Tab, outgoing, request_bytes},
+    cork::Cork,
+    permits::Permits,
 };
 
 /// Requests that one connection may have in progress.
@@ -42,8 +46,8 @@ const MAX_IN_HAND: usize = 2 * MAX_STREAMS as usize;
 /// Bytes of request bodies that one connection may have in flight, and one stream.
 const WINDOW_BYTES: u32 = 4 << 20;
 const STREAM_WINDOW_BYTES: u32 = 1 << 20;
-/// Bytes of long answers, made for one connection alone, that its client may always leave untaken.
-const MAX_UNTAKEN_BYTES: usize = 4 << 20;
+/// A longer answer says how long it is.
+const SHORT_ANSWER_BYTES: usize = 16 << 10;
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 
 /// Answers one connection's requests until it ends. All but one of those in hand need one of `permits`, so that a
@@ -53,7 +57,7 @@ pub(crate) async fn converse(
     activity: Arc<Activity>,
     site: Arc<impl Site>,
     permits: Permits,
-    untaken_in_all: Budget,
+    idle_timeout: Duration,
 ) {
     let cork = Cork::default();
     let handshake = Builder::new()
@@ -63,8 +67,9 @@ pub(crate) async fn converse(
         .max_header_list_size(MAX_HEADER_BYTES)
         .handshake(cork.fit(stream));
     let Ok(mut connection) = handshake.await else { return };
-    let (bodies, untaken) =
-        (AwaitedBodies::new(permits.clone()), [Budget::new(MAX_UNTAKEN_BYTES), untaken_in_all]);
+    let bodies = AwaitedBodies::new(permits.clone());
+    let tab = Mutex::new(Tab::new(activity.clone(), idle_timeout));
+    let tab = || tab.lock().expect("no holder panics");
     let mut in_hand = FuturesUnordered::new();
 
     // Requests that the shortcut has answered in this turn. A quick client could otherwise make the turn endless.
@@ -76,19 +81,20 @@ pub(crate) async fn converse(
         while let Poll::Ready(accepted) = connection.poll_accept(cx) {
             let (request, mut reply) = accepted?.ok()?;
             let is_first = reply.stream_id().as_u32() == 1;
-            let request = request.map(|body| bodies.open(body, is_first));
+            let request = request.map(|body| bodies.open(body, is_first, activity.claim(0), tab().begin()));
             if answered_at_once.load(Relaxed) < MAX_STREAMS
                 && let Some(answer) = site.answer_at_once(&request)
             {
                 answered_at_once.fetch_add(1, Relaxed);
-                if send(answer, request.method() == Method::HEAD, reply, &untaken) {
+                if send(outgoing(answer, &activity), request.method() == Method::HEAD, reply, &mut tab()) {
                     connection.graceful_shutdown();
                 }
                 continue;
             }
             match (!in_hand.is_empty()).then(|| permits.take()).transpose() {
                 Ok(permit) if in_hand.len() < MAX_IN_HAND => {
-                    in_hand.push(answer(&*site, request, reply, &untaken, permit));
+                    request.body().claim().grow(request_bytes(&request));
+                    in_hand.push(answer(&*site, request, reply, permit));
                 }
                 _ => reply.send_reset(Reason::REFUSED_STREAM),
             }
@@ -104,9 +110,9 @@ pub(crate) async fn converse(
         }
         let mut has_answered = answered_at_once.load(Relaxed) > 0;
         // There are few enough to need no other budget.
-        while let Poll::Ready(Some(closes)) = unconstrained(in_hand.next()).poll_unpin(cx) {
+        while let Poll::Ready(Some((answer, is_head, reply))) = unconstrained(in_hand.next()).poll_unpin(cx) {
             has_answered = true;
-            if closes {
+            if send(outgoing(answer, &activity), is_head, reply, &mut tab()) {
                 connection.graceful_shutdown();
             }
         }
@@ -130,59 +136,42 @@ pub(crate) async fn converse(
                 Some(_) => cx.waker().wake_by_ref(),
             }
         }
-        Poll::Pending
+        if tab().settle(in_hand.len()) { Poll::Pending } else { Poll::Ready(()) }
     })
     .await;
 }
 
-/// Has `site` answer one request, and says whether the connection should now close.
+/// Has `site` answer one request. Returns the arguments of [`send`].
 async fn answer(
     site: &impl Site,
     request: Request<RequestBody>,
-    reply: SendResponse<Bytes>,
-    untaken: &[Budget; 2],
+    reply: SendResponse<Outgoing>,
     _permit: Option<SemaphorePermit<'_>>,
-) -> bool {
-    let is_head = request.method() == Method::HEAD;
-    send(site.answer(request).await, is_head, reply, untaken)
+) -> (Response<Bytes>, bool, SendResponse<Outgoing>) {
+    let (is_head, _claim) = (request.method() == Method::HEAD, request.body().claim());
+    (site.answer(request).await, is_head, reply)
 }
 
 /// Hands `answer` to the connection, and says whether that should now close.
-fn send(
-    answer: Response<Bytes>,
-    is_head: bool,
-    mut reply: SendResponse<Bytes>,
-    untaken: &[Budget; 2],
-) -> bool {
-    let mut body = Bytes::new();
-    let mut head = counted(answer, untaken).map(|whole| body = whole);
+fn send(answer: Response<Outgoing>, is_head: bool, mut reply: SendResponse<Outgoing>, tab: &mut Tab) -> bool {
+    let (head, body) = answer.into_parts();
+    let (mut head, length) = (Response::from_parts(head, ()), body.remaining());
     let closes = head.headers_mut().remove(CONNECTION).is_some();
     // Caches reckon an answer's age from it.
     if head.headers().contains_key(CACHE_CONTROL) {
         head.headers_mut().insert(DATE, date());
     }
     // The stream's end says where a body ends. The length is for a download's progress, or is what was asked for.
-    if body.len() > FREE_BYTES || is_head && !body.is_empty() {
-        head.headers_mut().insert(CONTENT_LENGTH, body.len().into());
+    if length > SHORT_ANSWER_BYTES || is_head && length > 0 {
+        head.headers_mut().insert(CONTENT_LENGTH, length.into());
     }
     // These fail only if the client has gone. The library sends the body as fast as the client allows.
-    let has_body = !is_head && !body.is_empty();
+    let has_body = !is_head && length > 0;
     if let (Ok(mut stream), true) = (reply.send_response(head, !has_body), has_body) {
+        tab.send(&body);
         let _ = stream.send_data(body, true);
     }
     closes
-}
-
-/// `answer`, or a refusal if it fits in neither budget. A body that the site also keeps takes no more memory.
-fn counted(answer: Response<Bytes>, [own, common]: &[Budget; 2]) -> Response<Bytes> {
-    if answer.body().len() <= FREE_BYTES || !answer.body().is_unique() {
-        return answer;
-    }
-    let (head, body) = answer.into_parts();
-    match own.hold(body.into()).or_else(|body| common.hold(body)) {
-        Ok(body) => Response::from_parts(head, body),
-        Err(_) => refusal(Problem::unavailable("untaken", "take your earlier answers, and then ask again")),
-    }
 }
 
 fn date() -> HeaderValue {
@@ -198,16 +187,16 @@ fn date() -> HeaderValue {
 
 #[cfg(test)]
 mod tests {
-    use std::{
-        sync::atomic::{AtomicUsize, Ordering::Relaxed},
-        time::Duration,
-    };
+    use std::sync::atomic::AtomicUsize;
 
     use futures_util::future::try_join_all;
     use tokio_util::io::InspectWriter;
     use transport::{Limits, accept, listen, read_body};
 
     use super::*;
+    use crate::refusal;
+
+    const IDLE: Duration = Duration::from_secs(60);
 
     struct Views;
 
@@ -231,7 +220,7 @@ mod tests {
         let (address, shared) = (listener.local_addr().unwrap(), permits.clone());
         let limits = Limits { request_timeout: Duration::MAX, ..Limits::default() };
         tokio::spawn(accept(listener, limits, move |socket, activity| {
-            tokio::spawn(converse(socket, activity, Arc::new(Uploads), shared.clone(), Budget::new(0)))
+            tokio::spawn(converse(socket, activity, Arc::new(Uploads), shared.clone(), IDLE))
         }));
         let begin = async |uploads| {
             let socket = tokio::net::TcpStream::connect(address).await.unwrap();
@@ -257,7 +246,7 @@ mod tests {
         let socket = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         tokio::spawn(accept(listener, Limits::default(), |socket, activity| {
             let socket = InspectWriter::new(socket, |_| _ = WRITES.fetch_add(1, Relaxed));
-            tokio::spawn(converse(socket, activity, Arc::new(Views), Permits::new(100), Budget::new(0)))
+            tokio::spawn(converse(socket, activity, Arc::new(Views), Permits::new(100), IDLE))
         }));
         let (mut sender, connection) = h2::client::handshake(socket).await.unwrap();
         let mut ask =

@@ -10,8 +10,9 @@ use tokio::{net::TcpListener, task::JoinSet, time::timeout};
 use transport::{Activity, Handler, Limits, Watched, converse};
 
 use crate::{
-    Budget, RequestBody, Site, Threads, Tls,
+    RequestBody, Site, Threads, Tls,
     accept::accept,
+    charges::{outgoing, request_bytes},
     multiplexed,
     permits::Permits,
     socket::{Ending, Socket},
@@ -20,8 +21,6 @@ use crate::{
 
 /// Requests that all HTTP/2 connections together may have in progress. HTTP/1.1 has [`Limits::connections`].
 const MAX_STREAMS_IN_ALL: usize = 1 << 16;
-/// Bytes of long answers that they may leave untaken between them, beyond each one's own allowance.
-const MAX_UNTAKEN_IN_ALL: usize = 256 << 20;
 /// An HTTP/2 connection that is over this soon, as a phone's is, stays on its first thread.
 const SHORT_LIFE: Duration = Duration::from_millis(100);
 
@@ -33,20 +32,22 @@ pub async fn serve(
     limits: Limits,
     threads: Arc<Threads>,
 ) -> Infallible {
-    let (permits, untaken) = (Permits::new(MAX_STREAMS_IN_ALL), Budget::new(MAX_UNTAKEN_IN_ALL));
+    let permits = Permits::new(MAX_STREAMS_IN_ALL);
     let shared = Arc::new((tls, site, threads.clone()));
     let start = move |socket, activity: Arc<Activity>| {
-        let (shared, permits, untaken) = (shared.clone(), permits.clone(), untaken.clone());
+        let (shared, permits) = (shared.clone(), permits.clone());
         tokio::spawn(async move {
             let ((tls, site, threads), ending) = (&*shared, Ending::default());
             let socket = Watched::new(Socket::new(socket, ending.clone()), activity.clone());
             // Each stage is boxed, so that a connection is as small as the one that it is in.
             let Ok(stream) = Box::pin(tls.accept(socket, is_swamped)).await else { return };
             if stream.get_ref().1.alpn_protocol() == Some(b"h2") {
-                let conversation = multiplexed::converse(stream, activity, site.clone(), permits, untaken);
+                let conversation =
+                    multiplexed::converse(stream, activity, site.clone(), permits, limits.idle_timeout);
                 follow_the_load(Box::pin(conversation), threads.clone()).await;
             } else {
-                Box::pin(converse(stream, activity, None, service(site.clone(), ending))).await;
+                let service = service(site.clone(), activity.clone(), ending);
+                Box::pin(converse(stream, activity, None, service)).await;
             }
         })
     };
@@ -55,17 +56,19 @@ pub async fn serve(
 }
 
 /// `site`, for one HTTP/1.1 connection.
-fn service(site: Arc<impl Site>, ending: Ending) -> impl Handler {
+fn service(site: Arc<impl Site>, activity: Arc<Activity>, ending: Ending) -> impl Handler {
     let is_first = Cell::new(true);
     service_fn(move |request: Request<transport::RequestBody>| {
-        let request = request.map(|body| RequestBody::http1(body, is_first.take()));
-        let (site, ending) = (site.clone(), ending.clone());
+        let claim = activity.claim(request_bytes(&request));
+        let request = request.map(|body| RequestBody::http1(body, is_first.take(), claim));
+        let (site, activity, ending) = (site.clone(), activity.clone(), ending.clone());
         async move {
+            let _claim = request.body().claim();
             let answer = site.answer(request).await;
             if answer.headers().get(CONNECTION).is_some_and(|value| value == "close") {
                 ending.announce();
             }
-            Ok::<_, Infallible>(answer.map(Full::new))
+            Ok::<_, Infallible>(outgoing(answer, &activity).map(Full::new))
         }
     })
 }

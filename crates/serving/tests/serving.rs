@@ -23,7 +23,7 @@ use rustls::{
         aws_lc_rs::{default_provider, kx_group::*},
     },
 };
-use serving::{Callers, Certificate, Certificates, RequestBody, Site, Threads, Tls};
+use serving::{Callers, Certificate, Certificates, Kept, RequestBody, Site, Threads, Tls};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -37,15 +37,24 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 const IMPATIENT: Limits = Limits {
     connections: 100,
+    memory: 256 << 20,
     request_timeout: Duration::from_secs(2),
     idle_timeout: Duration::from_secs(2),
+};
+
+/// Only the bound on memory ends a connection.
+const CRAMPED: Limits = Limits {
+    connections: 1000,
+    memory: 16 << 20,
+    request_timeout: Duration::from_secs(3600),
+    idle_timeout: Duration::from_secs(3600),
 };
 
 type Sender = http2::SendRequest<Full<Bytes>>;
 
 /// Echoes each body. `/close` asks for the connection to end, `/work` keeps the thread busy unless it is behind,
 /// `/wait` takes a while, `/hang` takes for ever, and `/cached` may be kept. `/made` is a long answer made afresh, and
-/// `/kept` one that all share. `/thread` names the thread that answers.
+/// `/kept` one that all share. `/short` is a short one. `/thread` names the thread that answers.
 struct Echo;
 
 struct Server {
@@ -125,7 +134,8 @@ impl Site for Echo {
             "/work" => work(Duration::from_millis(5)),
             "/wait" => sleep(2 * IMPATIENT.idle_timeout).await,
             "/made" => return Response::new(vec![0; 4 << 20].into()),
-            "/kept" => return Response::new(Bytes::from_static(&[0; 1 << 20])),
+            "/kept" => return response.extension(Kept).body(Bytes::from_static(&[0; 1 << 20])).unwrap(),
+            "/short" => return Response::new(vec![0; 8 << 10].into()),
             "/thread" => return Response::new(format!("{:?}", std::thread::current().id()).into()),
             "/hang" => pending().await,
             "/cached" => response = response.header(CACHE_CONTROL, "max-age=1"),
@@ -278,17 +288,114 @@ async fn a_client_that_takes_no_answer_is_cut_off() {
     ends(connection).await;
 }
 
-#[tokio::test]
-async fn a_client_that_takes_no_answer_is_made_only_so_many_until_it_does() {
-    let (sender, _connection) = Server::start().await.by_hand(0).await;
-    let ask = async |path| send(&sender, path).await.0.await.unwrap();
-    let made = join_all(["/made"; 100].map(ask)).await;
-    assert_eq!(made.iter().filter(|answer| answer.status().is_success()).count(), 1 + 256 / 4);
-    for kept in join_all(["/kept"; 100].map(ask)).await {
-        assert_eq!(kept.headers()[CONTENT_LENGTH], "1048576");
+/// Has 40 strangers each make a [`CRAMPED`] server hold 2 MiB or more. All but as many as fit must be cut off, while a
+/// client that came before them is served throughout.
+async fn only_so_many_may_stay<T>(mut stranger: impl AsyncFnMut(&Server) -> (T, JoinHandle<()>)) {
+    let server = Server::within(CRAMPED).await;
+    let ((honest, _connection), mut strangers) = (server.multiplexed().await, Vec::new());
+    for _ in 0..40 {
+        strangers.push(stranger(&server).await);
+        assert_eq!(post(honest.clone(), "/", "served").await, "served");
     }
-    drop(made);
-    timeout(PATIENCE, async { while !ask("/made").await.status().is_success() {} }).await.unwrap();
+    let cut_off = async {
+        while strangers.iter().filter(|(_, connection)| !connection.is_finished()).count() > 8 {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(PATIENCE / 2, cut_off).await.expect("the strangers hold more than the limit");
+}
+
+/// Makes 256 requests for `path` over HTTP/2, each with `body` and no end to it, and takes no answer.
+async fn hoard(
+    server: &Server,
+    path: &str,
+    headers: usize,
+    body: usize,
+) -> (impl Sized + use<>, JoinHandle<()>) {
+    let ((sender, connection), mut begun) = (server.by_hand(0).await, Vec::new());
+    for _ in 0..256 {
+        let request = Request::post(format!("https://localhost{path}"));
+        let request = (0..headers).fold(request, |request, _| request.header("a", "b")).body(()).unwrap();
+        let Ok(mut sender) = sender.clone().ready().await else { break };
+        let Ok((answer, mut stream)) = sender.send_request(request, false) else { break };
+        if body > 0 {
+            _ = stream.send_data(vec![0; body].into(), false);
+        }
+        begun.push((answer, stream));
+    }
+    ((sender, begun), connection)
+}
+
+/// Sends `request` over HTTP/1.1, and reads nothing. The task ends when the server has hung up.
+async fn hoard_by_http1(server: &Server, request: &[u8]) -> ((), JoinHandle<()>) {
+    let mut config = ClientConfig::clone(&server.client(&[X25519]));
+    config.alpn_protocols.clear();
+    let socket = TcpStream::connect(&server.address).await.unwrap();
+    let connecting = TlsConnector::from(Arc::new(config)).connect("localhost".try_into().unwrap(), socket);
+    let mut stream = connecting.await.unwrap();
+    _ = stream.write_all(request).await;
+    let probe = async move {
+        while stream.write_all(b"\n").await.is_ok() && stream.flush().await.is_ok() {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    ((), tokio::spawn(probe))
+}
+
+#[tokio::test]
+async fn untaken_answers_share_one_bound_however_short_they_are() {
+    only_so_many_may_stay(async |server| hoard(server, "/short", 0, 0).await).await;
+}
+
+#[tokio::test]
+async fn untaken_answers_share_one_bound_over_http1() {
+    let request = "GET /made HTTP/1.1\r\n\r\n".repeat(20);
+    only_so_many_may_stay(async |server| hoard_by_http1(server, request.as_bytes()).await).await;
+}
+
+#[tokio::test]
+async fn unfinished_bodies_share_one_bound_whether_or_not_they_are_read() {
+    for path in ["/", "/hang"] {
+        only_so_many_may_stay(async |server| hoard(server, path, 0, 8 << 10).await).await;
+    }
+    let request = [&b"POST / HTTP/1.1\r\nContent-Length: 9999999\r\n\r\n"[..], &[0; 2 << 20]].concat();
+    only_so_many_may_stay(async |server| hoard_by_http1(server, &request).await).await;
+}
+
+#[tokio::test]
+async fn compressed_headers_count_for_what_they_become() {
+    only_so_many_may_stay(async |server| hoard(server, "/hang", 100, 0).await).await;
+}
+
+#[tokio::test]
+async fn a_client_that_takes_no_answer_is_made_only_so_many_but_may_wait_for_one_that_is_kept() {
+    let (sender, connection) = Server::start().await.by_hand(0).await;
+    let ask = async |path| {
+        let (answer, _body) = begin(&sender, path).await?;
+        answer.await
+    };
+    let kept = join_all(["/kept"; 100].map(ask)).await;
+    assert!(kept.iter().all(|it| it.as_ref().unwrap().headers()[CONTENT_LENGTH] == "1048576"));
+    let mut made = Vec::new();
+    while let Ok(answer) = ask("/made").await {
+        made.push(answer);
+        assert!(made.len() <= 1 + 320 / 4);
+    }
+    assert!(made.len() >= 256 / 4 - 1, "{}", made.len());
+    ends(connection).await;
+}
+
+#[tokio::test]
+async fn other_requests_buy_no_time_for_an_untaken_answer() {
+    let (sender, connection) = Server::within(IMPATIENT).await.by_hand(0).await;
+    let _unread = send(&sender, "/").await.0.await.unwrap();
+    tokio::spawn(async move {
+        while let Ok((answer, mut body)) = begin(&sender, "/").await {
+            _ = (body.send_data(Bytes::new(), true), answer.await);
+            sleep(IMPATIENT.idle_timeout / 8).await;
+        }
+    });
+    ends(connection).await;
 }
 
 #[tokio::test]

@@ -19,6 +19,13 @@ use tokio::{
     net::TcpStream,
 };
 
+use crate::memory::{Account, Claim, Memory};
+
+/// The buffers of TLS and HTTP grow with what passes through them, up to about this, and do not shrink.
+const MAX_BUFFERS: usize = 160 << 10;
+/// So much of them is every connection's due, and is bounded by the number of connections alone.
+const FREE_BUFFERS: usize = 32 << 10;
+
 /// What a connection waits for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Turn {
@@ -40,6 +47,10 @@ pub struct Activity {
     /// When the present wait began, after `opened`. Progress moves it forward.
     since_ms: AtomicU64,
     left_unread: AtomicBool,
+    is_blocked: AtomicBool,
+    pub(crate) account: Arc<Account>,
+    /// What has been read, and may still be in memory.
+    input: Claim,
 }
 
 /// A socket that reports its progress to an [`Activity`].
@@ -48,28 +59,84 @@ pub struct Watched<S = TcpStream> {
     activity: Arc<Activity>,
     /// The client has closed its end, which ends the conversation. A farewell would only be answered with a reset.
     hung_up: bool,
+    /// Bytes read and written, up to [`MAX_BUFFERS`].
+    passed: usize,
 }
 
 impl<S> Watched<S> {
     /// Watches `socket`.
     pub fn new(socket: S, activity: Arc<Activity>) -> Self {
-        Self { socket, activity, hung_up: false }
+        Self { socket, activity, hung_up: false, passed: 0 }
+    }
+
+    fn pass(&mut self, bytes: usize) {
+        let before = self.passed.max(FREE_BUFFERS);
+        self.passed = MAX_BUFFERS.min(self.passed + bytes);
+        if self.passed > before {
+            self.activity.grow_buffers(self.passed - before);
+        }
+    }
+
+    fn wrote(&mut self, outcome: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        self.activity.is_blocked.store(outcome.is_pending(), Relaxed);
+        match outcome {
+            Poll::Ready(Ok(bytes)) => {
+                self.activity.moved(bytes);
+                self.pass(bytes);
+            }
+            Poll::Ready(Err(_)) => {}
+            // A pipelined request cannot start until the answer before it is taken. That wait is the client's.
+            Poll::Pending => self.activity.switch(Turn::Handler, Turn::Idle),
+        }
+        outcome
     }
 }
 
-impl Default for Activity {
+impl<S> Drop for Watched<S> {
+    fn drop(&mut self) {
+        self.activity.account.close();
+    }
+}
+
+impl Activity {
     /// That of a connection which has just been accepted.
-    fn default() -> Self {
+    pub(crate) fn new(memory: Arc<Memory>) -> Self {
+        let account = Account::new(memory);
         Self {
             opened: Instant::now(),
             turn: AtomicU8::new(Turn::Head as u8),
             since_ms: AtomicU64::new(0),
             left_unread: AtomicBool::new(false),
+            is_blocked: AtomicBool::new(false),
+            input: account.claim(),
+            account,
         }
     }
-}
 
-impl Activity {
+    /// Charges the connection for `bytes` of memory, until the claim is dropped.
+    pub fn claim(&self, bytes: usize) -> Claim {
+        let claim = self.account.claim();
+        if bytes > 0 {
+            claim.grow(bytes);
+        }
+        claim
+    }
+
+    /// Charges the connection for `bytes` of memory that it keeps until it closes.
+    pub fn grow_buffers(&self, bytes: usize) {
+        self.account.grow_buffers(bytes);
+    }
+
+    /// The charge for every byte that is read. It stands until somebody [takes it over](Claim::absorb).
+    pub fn input(&self) -> &Claim {
+        &self.input
+    }
+
+    /// Whether the last write found that the client had not taken those before it.
+    pub fn is_blocked(&self) -> bool {
+        self.is_blocked.load(Relaxed)
+    }
+
     pub(crate) fn is(&self, turn: Turn) -> bool {
         self.turn.load(Relaxed) == turn as u8
     }
@@ -106,16 +173,6 @@ impl Activity {
         self.since_ms.store(since_ms.min(self.now_ms()), Relaxed);
     }
 
-    fn wrote(&self, outcome: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
-        match outcome {
-            Poll::Ready(Ok(bytes)) => self.moved(bytes),
-            Poll::Ready(Err(_)) => {}
-            // A pipelined request cannot start until the answer before it is taken. That wait is the client's.
-            Poll::Pending => self.switch(Turn::Handler, Turn::Idle),
-        }
-        outcome
-    }
-
     fn now_ms(&self) -> u64 {
         self.opened.elapsed().as_millis() as u64
     }
@@ -127,13 +184,17 @@ impl<S: AsyncRead + Unpin> AsyncRead for Watched<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        ready!(self.activity.account.poll_room(context));
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
-        self.hung_up = buffer.filled().len() == before && buffer.remaining() > 0;
+        let bytes = buffer.filled().len() - before;
+        self.hung_up = bytes == 0 && buffer.remaining() > 0;
+        self.activity.input.grow(bytes);
+        self.pass(bytes);
         if self.activity.is(Turn::Idle) {
             self.activity.begin(Turn::Head);
         } else {
-            self.activity.moved(buffer.filled().len() - before);
+            self.activity.moved(bytes);
         }
         Poll::Ready(Ok(()))
     }
@@ -146,7 +207,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Watched<S> {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         let outcome = Pin::new(&mut self.socket).poll_write(context, bytes);
-        self.activity.wrote(outcome)
+        self.wrote(outcome)
     }
 
     fn poll_write_vectored(
@@ -158,7 +219,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Watched<S> {
             return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
         }
         let outcome = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
-        self.activity.wrote(outcome)
+        self.wrote(outcome)
     }
 
     fn is_write_vectored(&self) -> bool {

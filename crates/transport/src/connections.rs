@@ -10,6 +10,7 @@ use tokio::{net::TcpListener, task::JoinHandle};
 
 use crate::{
     activity::{Activity, Turn},
+    memory::Memory,
     raise_file_limit,
 };
 
@@ -29,6 +30,9 @@ pub struct Limits {
     /// Open connections; never more than half the process's file limit. At the cap, the connections
     /// that have kept us waiting longest make way for new ones.
     pub connections: usize,
+    /// Bytes that they may make the server hold between them. Past it, those that have held the most for the longest
+    /// are closed.
+    pub memory: usize,
     /// For the handshake and headers, and again for the body.
     pub request_timeout: Duration,
     /// For taking an answer and beginning the next request.
@@ -39,15 +43,24 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             connections: 32_768,
+            memory: 256 << 20,
             request_timeout: Duration::from_secs(15),
             idle_timeout: Duration::from_secs(60),
         }
     }
 }
 
+impl Limits {
+    /// For a port whose callers show a token before a body is read, and may send a snapshot of any size.
+    pub(crate) fn for_peers() -> Self {
+        Self { memory: usize::MAX, ..Self::default() }
+    }
+}
+
 /// A server's open connections. Dropping it closes them all.
 pub struct Connections {
     limits: Limits,
+    memory: Arc<Memory>,
     open: Vec<Connection>,
     tidy_at: usize,
 }
@@ -65,7 +78,39 @@ impl Connections {
         let connections = limits.connections.min(raise_file_limit() / 2);
         // Accepted sockets inherit this.
         let _ = rustix::net::sockopt::set_tcp_nodelay(listener, true);
-        Self { limits: Limits { connections, ..limits }, open: Vec::new(), tidy_at: MIN_TIDY }
+        let memory = Memory::new(limits.memory);
+        Self { limits: Limits { connections, ..limits }, memory, open: Vec::new(), tidy_at: MIN_TIDY }
+    }
+
+    /// What they hold between them. Their owner must watch it, and [`make_room`](Self::make_room).
+    pub fn memory(&self) -> Arc<Memory> {
+        self.memory.clone()
+    }
+
+    /// The record of a connection that is about to be [admitted](Self::admit).
+    pub fn new_activity(&self) -> Arc<Activity> {
+        Arc::new(Activity::new(self.memory()))
+    }
+
+    /// Closes the connections that have held the most for the longest, if together they hold too much.
+    pub fn make_room(&mut self) {
+        let now = Instant::now();
+        let weigh = |Connection { activity, .. }: &Connection| {
+            let unused = if activity.is(Turn::Handler) { Duration::ZERO } else { activity.waited(now) };
+            activity.account.weigh(unused)
+        };
+        let weights: Vec<_> = self.open.iter().map(weigh).collect();
+        let mut held: usize = weights.iter().map(|(bytes, _)| bytes).sum();
+        if held > self.limits.memory {
+            let mut weighed: Vec<_> = weights.into_iter().zip(self.open.drain(..)).collect();
+            weighed.sort_by_key(|((_, weight), _)| *weight);
+            while held > self.limits.memory - self.limits.memory / SHED_ONE_IN
+                && let Some(((bytes, _), _closed)) = weighed.pop()
+            {
+                held -= bytes;
+            }
+            self.open.extend(weighed.into_iter().map(|(_, connection)| connection));
+        }
     }
 
     /// Takes charge of a new connection, making room for it if need be.

@@ -56,9 +56,9 @@ where
     type Answer = B;
 }
 
-/// Serves plain HTTP within the default [`Limits`]. Dropping the future closes every connection.
+/// Serves plain HTTP to the deployment's own nodes. Dropping the future closes every connection.
 pub async fn serve(listener: TcpListener, router: Router) -> Infallible {
-    serve_within(listener, router, Limits::default()).await
+    serve_within(listener, router, Limits::for_peers()).await
 }
 
 /// As [`serve`], within other `limits`.
@@ -69,7 +69,7 @@ pub async fn serve_within(listener: TcpListener, router: Router, limits: Limits)
 /// As [`serve`], over TLS. A client's certificate, if it showed one, is in each request's extensions
 /// as a [`PeerCertificate`].
 pub async fn serve_tls(listener: TcpListener, tls: Arc<ServerConfig>, router: Router) -> Infallible {
-    serve_tls_service(listener, tls, handler(router), Limits::default()).await
+    serve_tls_service(listener, tls, handler(router), Limits::for_peers()).await
 }
 
 /// As [`serve`], without the cost of a router.
@@ -112,14 +112,16 @@ pub async fn accept(
     mut start: impl FnMut(Watched, Arc<Activity>) -> JoinHandle<()>,
 ) -> Infallible {
     let mut connections = Connections::of(&listener, limits);
+    let memory = connections.memory();
     let mut sweeps = interval(SWEEP_EVERY);
     sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         tokio::select! {
             _ = sweeps.tick() => connections.sweep(),
+            () = memory.exceeded() => connections.make_room(),
             accepted = listener.accept() => match accepted {
                 Ok((socket, _)) => {
-                    let activity = Arc::<Activity>::default();
+                    let activity = connections.new_activity();
                     let task = start(Watched::new(socket, activity.clone()), activity.clone());
                     connections.admit(activity, task);
                 }
@@ -169,6 +171,7 @@ fn watch<S: Handler>(
         let (answer, activity) = (service.call(request), activity.clone());
         async move {
             let answer = answer.await.map_err(Into::into);
+            activity.input().clear();
             activity.begin(Turn::Idle);
             answer
         }

@@ -22,7 +22,8 @@ use transport::{Bytes, Client, Limits, Method, read_body, serve_service, serve_t
 
 const NEVER: Duration = Duration::from_secs(3600);
 const SOON: Duration = Duration::from_millis(500);
-const LAX: Limits = Limits { connections: 1000, request_timeout: NEVER, idle_timeout: NEVER };
+const LAX: Limits =
+    Limits { connections: 1000, memory: usize::MAX, request_timeout: NEVER, idle_timeout: NEVER };
 const WHOLE: &str = "POST /echo HTTP/1.1\r\n\r\n";
 const HALF_HEAD: &str = "POST /echo HTTP/1.1\r\nx: ";
 const NO_BODY: &str = "POST /echo HTTP/1.1\r\ncontent-length: 100000\r\n\r\n";
