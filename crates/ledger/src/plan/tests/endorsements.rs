@@ -113,3 +113,30 @@ fn a_view_includes_an_endorsement_for_just_the_phones_that_may_lack_it() {
     }
     assert_eq!(days_with_any, 4);
 }
+
+#[test]
+fn a_release_that_spans_an_upgrade_keeps_its_coordinator_when_an_endorser_is_replaced() {
+    let raise_the_quorum = |world: &mut World| world.quorum = 3;
+    let drop_an_endorser = |world: &mut World| world.endorsers[1] = Signer::new(&[0xe4; 32]);
+    for change in [raise_the_quorum, drop_an_endorser] {
+        for mut world in [World::new(&[OLD]), World::with_tokens(&[OLD])] {
+            let week = Slots::starting(hour(0), 7 * 24);
+            world.log(entry(job("weekly", week, 7 * 24)));
+            world.settle();
+            world.add_group(NEW);
+            world.directory.drained.insert(GroupId(0));
+            (1..4).for_each(|day| world.go_to_day(day));
+
+            // The new build has its quorum under the new list, and the old one lacks it.
+            world.endorse(2, &[NEW]);
+            change(&mut world);
+            (4..6).for_each(|day| world.go_to_day(day));
+            assert!(world.has_coordinator(week), "no build may read all of the week's keys");
+            assert!(!world.has_offer());
+
+            world.endorse(2, &[OLD]);
+            world.settle();
+            assert!(world.has_offer() && world.has_coordinator(week));
+        }
+    }
+}
