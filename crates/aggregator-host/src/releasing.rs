@@ -10,8 +10,11 @@ use aggregator::{Request, api::Sealed};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use ledger_client::Shelf;
-use protocol::Entry;
-use tokio::sync::{Mutex, Notify};
+use protocol::{Entry, Subject, chip_id};
+use tokio::{
+    sync::{Mutex, Notify},
+    time::sleep,
+};
 
 use crate::{
     node::{Node, Setback},
@@ -23,6 +26,8 @@ use crate::{
 const AT_ONCE: usize = 8;
 /// A large draft is committed in pieces, so that uploads can pass between them.
 const PIECE_BYTES: usize = 1 << 20;
+/// The ledger asks each replica for its chip more often than this.
+const CHIP_LOGGED_WITHIN: Duration = Duration::from_secs(5);
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
@@ -63,7 +68,7 @@ async fn repeat<F: Future<Output = Result<(), Setback>>>(pass: impl Fn() -> F, w
                 if pause < LONGEST_PAUSE && 2 * pause >= LONGEST_PAUSE {
                     tracing::warn!("a release is delayed, and will be tried until it works: {why}");
                 }
-                tokio::time::sleep(pause).await;
+                sleep(pause).await;
                 pause = LONGEST_PAUSE.min(2 * pause);
             }
         }
@@ -79,6 +84,7 @@ async fn draft_large(node: &Node, due: Due, sorting: &Mutex<()>) -> Result<(), S
 }
 
 async fn draft(node: &Node, due: Due) -> Result<(), Setback> {
+    require_readable(node, &due).await?;
     let (entry, Sealed { key: sealing_key, bytes }) = prepare(node, &due).await?;
     let of = bytes.len().div_ceil(PIECE_BYTES);
     // Commit point, at the last piece. Crash earlier: nothing has left, and the noise is drawn afresh. Crash
@@ -88,6 +94,31 @@ async fn draft(node: &Node, due: Due) -> Result<(), Setback> {
         node.replica.propose(Command::Draft(piece)).await?;
     }
     Ok(())
+}
+
+/// A budget is charged once, so it must not go on numbers that readers would refuse for the build or the chip that quoted
+/// them. Readers go by the log, whereas our peers admit this chip on the endorsements that it shows them.
+async fn require_readable(node: &Node, due: &Due) -> Result<(), Setback> {
+    let endorsers = node.ledger.endorsers().await?;
+    let require = |subject| {
+        node.replica.read(|state| {
+            let logged = state.catalog().endorsements().values();
+            endorsing::require_endorsed_for(subject, due.slots, &endorsers, logged)
+        })
+    };
+    let refusal = |why| format!("its readers would refuse it, because in the ledger {why}");
+    require(Subject::Build(node.measurement))?.map_err(refusal)?;
+    let chip = Subject::Chip(chip_id(&node.chip.certificate));
+    if require(chip)?.is_err() {
+        sleep(CHIP_LOGGED_WITHIN).await;
+    }
+    let Err(why) = require(chip)? else { return Ok(()) };
+    tracing::warn!(
+        "this replica makes way for another, since in the ledger {why}; see that the ledger can reach it, and that \
+         its chip is endorsed"
+    );
+    node.replica.hand_over().await;
+    Err(refusal(why).into())
 }
 
 async fn log_all(node: &Node) -> Result<(), Setback> {

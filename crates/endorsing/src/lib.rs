@@ -11,5 +11,5 @@ mod signer;
 pub use choice::choose;
 pub use compilers::compilers_of;
 pub use expiry::{WARN_BELOW_DAYS, days_endorsed, first_to_expire};
-pub use release::{CheckedRelease, QuotedRelease, ReleaseError};
+pub use release::{CheckedRelease, QuotedRelease, ReleaseError, require_endorsed_for};
 pub use signer::{RENEW_AFTER_DAYS, Signer, policy_of};

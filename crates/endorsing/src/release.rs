@@ -4,8 +4,8 @@
 //! them is a quote from an endorsed build, so everything that shows numbers to people checks them here first.
 
 use protocol::{
-    AttestedRelease, Catalog, CheckedEndorsement, Day, Endorsers, Hash, Release, Subject, Trust, Unendorsed,
-    chip_id, decode, encode,
+    AttestedRelease, Catalog, CheckedEndorsement, Endorsers, Hash, Release, Slots, Subject, Trust,
+    Unendorsed, chip_id, decode, encode,
 };
 
 /// A release that some build has quoted on a genuine chip. That build may still be the operator's own.
@@ -40,6 +40,21 @@ pub enum ReleaseError {
     NotTheCoordinators,
 }
 
+/// What readers demand of the build and of the chip that quote a release of `slots`: a quorum on its first day, or on a
+/// later one. An aggregator asks the same of itself before it has a budget charged.
+pub fn require_endorsed_for<'a>(
+    subject: Subject,
+    slots: Slots,
+    endorsers: &Endorsers,
+    endorsements: impl Iterator<Item = &'a CheckedEndorsement> + Clone,
+) -> Result<(), Unendorsed> {
+    let (first_day, require) =
+        (slots.start.day(), |day| endorsers.require(subject, day, endorsements.clone()));
+    // A quorum can only begin on a day on which one of its endorsements does.
+    let later_days = endorsements.clone().map(|it| it.first_day).filter(|day| *day > first_day);
+    later_days.fold(require(first_day), |so_far, day| so_far.or_else(|lack| require(day).or(Err(lack))))
+}
+
 impl QuotedRelease {
     /// The measurement of the build that quoted it.
     pub fn build(&self) -> Hash {
@@ -62,13 +77,8 @@ impl QuotedRelease {
         endorsers: &Endorsers,
         endorsements: impl Iterator<Item = &'a CheckedEndorsement> + Clone,
     ) -> Result<CheckedRelease, ReleaseError> {
-        let first_day = self.attested.release.slots.start.day();
         for subject in [Subject::Build(self.build), Subject::Chip(self.chip)] {
-            let require = |day: Day| endorsers.require(subject, day, endorsements.clone());
-            // A quorum can only begin on a day on which one of its endorsements does.
-            let later_days = endorsements.clone().map(|it| it.first_day).filter(|day| *day > first_day);
-            later_days
-                .fold(require(first_day), |so_far, day| so_far.or_else(|lack| require(day).or(Err(lack))))?;
+            require_endorsed_for(subject, self.attested.release.slots, endorsers, endorsements.clone())?;
         }
         Ok(CheckedRelease(self))
     }

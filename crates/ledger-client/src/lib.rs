@@ -10,6 +10,7 @@
 //! | `POST /v1/jobs/{count}` | The body is a job's entry. As above, but only if the log holds exactly `count` jobs |
 //! | `PUT /v1/blobs/{public or private}` | Answers once the body is on a majority of disks |
 //! | `GET` or `HEAD /v1/blobs/{public or private}/{hash}` | The blob, or 404 |
+//! | `GET /v1/endorsers` | The [`Endorsers`] that this replica heeds |
 //! | `GET /v1/directory` | A [`DirectoryCopy`], perhaps a moment old |
 //! | `POST /v1/directory` | Merges the body, a [`Directory`], into the directory, and answers as above |
 //! | `POST /v1/directory/copies` | Merges a [`DirectoryCopy`] that the ledger once gave out |
@@ -20,7 +21,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::{Method, StatusCode};
-use protocol::{Advance, Entry, FollowError, LogPosition, LogUpdate, Malformed, decode, encode};
+use protocol::{Advance, Endorsers, Entry, FollowError, LogPosition, LogUpdate, Malformed, decode, encode};
 use serde::{Deserialize, Serialize};
 use tlog::{Hash, Policy, Witnessed};
 use transport::{CallError, Client, Party, Problem, Replicas, RoleToken};
@@ -146,6 +147,11 @@ impl Ledger {
             return Err(Malformed("copy of the blob").into());
         }
         Ok(Some(blob))
+    }
+
+    /// Whose endorsements count. Phones and readers have lists of their own, which the operator keeps this one in step with.
+    pub async fn endorsers(&self) -> Result<Endorsers, LedgerError> {
+        Ok(decode(&self.0.call(Method::GET, "/v1/endorsers", Bytes::new(), MARGIN).await?.ok()?.body)?)
     }
 
     /// What the operator has changed.

@@ -51,6 +51,7 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
         .route("/v1/follow/{size}/{time}", get(follow))
         .route("/v1/entries", post(append))
         .route("/v1/blobs/{shelf}", put(put_blob))
+        .route("/v1/endorsers", get(async |node: Shared| encode(&node.endorsers)))
         .route("/v1/directory", get(directory).post(amend));
     let for_fronts = Router::new()
         .route("/v1/jobs/{count}", post(append_job))

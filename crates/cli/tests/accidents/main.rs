@@ -1,5 +1,6 @@
 //! The accidents of `docs/accidents.md`, on the real binaries.
 
+mod chips;
 mod disks;
 mod machines;
 mod planted;

@@ -246,6 +246,15 @@ impl Stage {
         [all[0], all[1], all[2]]
     }
 
+    /// From now on, nothing that `from` dials at `address` is answered. With no address, all is well again.
+    pub fn block(&self, from: &[&Process], address: Option<String>) {
+        let moves = address.map(|address| format!("{address} 127.0.0.1:1\n")).unwrap_or_default();
+        for process in from {
+            let folder = self.cluster.deployment().machine(&process.node().machine);
+            std::fs::write(folder.path().join(transport::MOVES_FILE), &moves).unwrap();
+        }
+    }
+
     /// Waits until both `survivors` know that the third machine has been dropped.
     pub async fn until_two_vote(&self, survivors: [&Process; 2]) {
         eventually("the dead machine's removal", async || {

@@ -150,6 +150,7 @@ async fn cases(site: &Site) -> Vec<Case> {
     let mut cases = vec![
         get(Ledger, "/v1/follow/0/0", &[Front, Aggregator, Issuer]),
         get(Ledger, "/v1/directory", &[Front, Aggregator, Issuer]),
+        get(Ledger, "/v1/endorsers", &[Front, Aggregator, Issuer]),
         get(Ledger, "/v1/backlog", &[]),
         post(Ledger, "/v1/machines/nobody/lost", Vec::new(), &[]),
         post(Ledger, "/v1/jobs/1", encode(job), &[Front]),
