@@ -1,5 +1,7 @@
 # A cut that moves, and a step that nobody answers
 
+**The third option below lost data, and is gone. See [R1](bug-r1-a-moving-cut-and-one-lost-disk.md).**
+
 ## The problem
 Cut one of three replicas off for a few seconds, and then move the cut to another. Two machines are up and connected, yet no receipt
 comes until the second cut heals. Plain Raft would go on. All six of the simulator's first seeds with a moving cut failed.

@@ -2,8 +2,9 @@
 //!
 //! - `restart`: new ids, changes of voters and cold starts, with empty, stale and lost disks.
 //! - `release`: drafts, entries and charges, with rollbacks and clones.
+//! - `walks`: the restart protocol again, in long random walks of three machines and of five.
 //!
-//! Both call the real decision functions, and stand in for the I/O around them. Each defence can be taken out,
+//! All call the real decision functions, and stand in for the I/O around them. Each defence can be taken out,
 //! and a test shows that the checker then finds the story which that defence is there for. To see the stories and
 //! the numbers of states, run `cargo test -p model -- --nocapture`.
 
@@ -11,6 +12,7 @@
 
 mod release;
 mod restart;
+mod walks;
 
 use std::{fmt::Debug, hash::Hash};
 

@@ -4,7 +4,7 @@
 //! who wrote a file, not that it is the latest, so **no process resumes its old vote**:
 //!
 //! - A process starts under a new Raft id, joins as a learner, catches up and replaces its old id.
-//! - The leader removes a silent voter, and takes it back when it returns. Every quorum stays a
+//! - The leader removes a voter that has ended or is long silent, and takes it back when it returns. Every quorum stays a
 //!   majority of the group's machines.
 //! - When no quorum is left, a [`cold_start`] begins a new generation from the most advanced log.
 //!

@@ -22,6 +22,12 @@ fn receipts_resume_within_two_seconds_however_a_cut_moves() {
 }
 
 #[test]
+fn a_long_chain_of_absences_and_one_minority_of_bad_disks_lose_nothing() {
+    passes("1 20 --scenario replicas --round long-chain");
+    passes("1 4 --scenario deployment --round long-chain");
+}
+
+#[test]
 fn a_cold_start_does_not_wait_for_a_machine_that_lost_power_in_it() {
     passes("1 40 --scenario replicas --round interrupted-cold-start");
 }

@@ -7,7 +7,7 @@ use deployment::{Process, Role};
 use futures_util::future::join_all;
 use phone::Verdict;
 use rustix::process::{Pid, Signal, kill_process};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::stage::{Stage, cut_power, eventually, hours, slot};
 
@@ -125,6 +125,32 @@ async fn f8_machines_that_die_in_a_power_cut_are_declared_lost_and_replaced() {
     }
     stage.save_some().await;
     stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
+
+/// The disks of B and C are never touched. The front loses power too, so that no watermark can show a loss.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes over a minute, since a frozen machine keeps its vote for that long"]
+async fn one_wiped_disk_leaves_no_release_short_after_a_frozen_machine_lost_its_vote() {
+    let stage = Stage::start().await;
+    stage.recover().await;
+    let [a, b, c] = stage.aggregators().await;
+    c.pause();
+    stage.until_two_vote([a, b]).await;
+    stage.save_some().await;
+    sleep(Duration::from_millis(500)).await;
+    // B dies just as C wakes. A and C are right to wait for it.
+    b.kill();
+    c.resume();
+    _ = timeout(Duration::from_secs(10), stage.save_some()).await;
+
+    cut_power([a, c]);
+    cut_power(stage.all(Role::Front));
+    fs::remove_dir_all(a.data_folder()).unwrap();
+    [a, b].iter().for_each(|process| process.start().unwrap());
+    sleep(Duration::from_secs(3)).await;
+    stage.recover().await;
+    stage.go_to(4).await;
     stage.assert_whole(1).await;
 }
 

@@ -32,8 +32,6 @@ pub struct Machine {
     pub seat: Seat,
     /// A new id for which it has asked a leader, and that leader's lineage once the admission is committed.
     pub joining: Option<(Target, Option<Lineage>)>,
-    /// Whether this process has ever [caught up](Self::is_caught_up).
-    pub has_caught_up: bool,
     pub dead: bool,
 }
 
@@ -92,7 +90,7 @@ impl Machine {
         newest.map(|(lineage, _)| lineage.clone()).unwrap_or_default()
     }
 
-    /// It never says that it leads or follows: a lease can run out at any moment, so safety must not rest on one.
+    /// It never says that it leads: a lease can run out at any moment, so safety must not rest on one.
     pub fn report(&self) -> Report {
         let roll = |entry: &Arc<Entry>| {
             let Roster { voters, members } = entry.roster.as_ref()?;
@@ -103,8 +101,6 @@ impl Machine {
         Report {
             id: self.target().map(|target| target.id),
             leads: None,
-            follows: None,
-            caught_up: self.has_caught_up,
             last: self.last(),
             committed: committed.last().map(|entry| entry.at),
             lineage: self.lineage(),
@@ -137,7 +133,6 @@ impl Machine {
     pub fn learn_committed(&mut self, count: usize) {
         self.committed = self.committed.max(count);
         if self.is_caught_up() {
-            self.has_caught_up = true;
             self.disk.standing.invited.clear();
         }
     }

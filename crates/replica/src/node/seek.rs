@@ -10,11 +10,11 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::Node;
 use crate::StateMachine;
-use crate::cold_start::{Decision, Report, decide, majority_is_stranded, next_generation, quorum_is_gone};
+use crate::cold_start::{Decision, Report, decide, next_generation, quorum_is_gone};
 use crate::disk::seal::random;
 use crate::ids::{Generation, MachineId, Machines, NodeId};
 use crate::net::calls::{Answer, Request};
@@ -25,8 +25,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(40);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// How long a poll waits for further answers once it has enough, and how often a slow step's machine is polled.
-const STRAGGLERS: Duration = Duration::from_millis(100);
+/// How often the machine of a slow step is polled.
+const STILL_THERE_EVERY: Duration = Duration::from_millis(100);
 
 /// For a poll on a connection that has just been in use, and so needs no handshake.
 const STILL_THERE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -118,7 +118,7 @@ struct Poll {
     under_way: bool,
 }
 
-/// Asks every machine for its report. Once the answers suffice for a decision, it does not wait long for the rest.
+/// Asks every machine for its report. Once a leader has answered, it does not wait for the rest.
 async fn poll<S: StateMachine>(node: &Arc<Node<S>>) -> Poll {
     // Spawned, so that a call for which we do not wait still times out. That is what replaces a stuck connection.
     let ask = |(machine, _)| {
@@ -129,13 +129,7 @@ async fn poll<S: StateMachine>(node: &Arc<Node<S>>) -> Poll {
     let mut answers: FuturesUnordered<_> = (0..).zip(node.peers.machines.iter().map(drop)).map(ask).collect();
     let mut poll = Poll::default();
     loop {
-        let suffices = majority_is_stranded(node.peers.machines.len(), &poll.reports);
-        let next = if suffices {
-            timeout(STRAGGLERS, answers.next()).await.ok().flatten()
-        } else {
-            answers.next().await
-        };
-        match next {
+        match answers.next().await {
             None => return poll,
             Some((machine, Ok(Answer::Report { report, coordinating }))) => {
                 node.heard_from(machine);
@@ -183,9 +177,9 @@ async fn call_while_it_answers<S: StateMachine>(
     limit: Duration,
 ) -> Option<Answer> {
     let falls_silent = async {
-        sleep(STRAGGLERS).await;
+        sleep(STILL_THERE_EVERY).await;
         while node.call(machine, Request::Poll, STILL_THERE_TIMEOUT).await.is_ok() {
-            sleep(STRAGGLERS).await;
+            sleep(STILL_THERE_EVERY).await;
         }
     };
     tokio::select! {

@@ -17,6 +17,8 @@ struct Conditions {
     mute: BTreeSet<(usize, usize)>,
     /// Nothing passes on connections that the first machine made to the second.
     walled: BTreeSet<(usize, usize)>,
+    /// New connections to these machines are closed at once.
+    refusing: BTreeSet<usize>,
 }
 
 #[derive(Clone)]
@@ -71,8 +73,22 @@ impl Network {
         }
     }
 
+    /// Cuts it off, as a firewall does that rejects calls. Its peers then take its process for ended, and soon remove it.
+    pub fn reject(&self, machine: usize) {
+        self.isolate(machine);
+        self.conditions.send_modify(|now| _ = now.refusing.insert(machine));
+    }
+
     pub fn heal(&self) {
-        self.conditions.send_modify(|now| (now.mute, now.walled) = Default::default());
+        self.conditions.send_modify(|now| (now.mute, now.walled, now.refusing) = Default::default());
+    }
+
+    /// Moves every cut to `machine`, in one step.
+    pub fn heal_all_but(&self, machine: usize) {
+        let mute = (0..self.size).flat_map(|other| [(machine, other), (other, machine)]).collect();
+        self.conditions.send_modify(|now| {
+            *now = Conditions { listening: std::mem::take(&mut now.listening), mute, ..Conditions::default() }
+        });
     }
 
     pub fn bytes_received(&self, machine: usize) -> u64 {
@@ -80,6 +96,9 @@ impl Network {
     }
 
     async fn relay(self, near: TcpStream, (from, to): (usize, usize)) -> Option<()> {
+        if self.conditions.borrow().refusing.contains(&to) {
+            return None;
+        }
         let address = *self.conditions.borrow().listening.get(&to)?;
         let far = TcpStream::connect(address).await.ok()?;
         near.set_nodelay(true).and(far.set_nodelay(true)).ok()?;

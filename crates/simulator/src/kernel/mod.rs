@@ -59,6 +59,8 @@ pub struct Kernel {
     pub machines: Vec<Machine>,
     /// No packets pass from the first machine of each pair to the second.
     pub cuts: BTreeSet<(MachineId, MachineId)>,
+    /// A new connection that a cut keeps from one of these machines is refused, as by a firewall that rejects it.
+    pub rejecting: BTreeSet<MachineId>,
     /// The longest that a packet takes.
     pub slowest_packet: Duration,
     /// The longest that a thread which is ready waits for a core.
@@ -134,6 +136,7 @@ pub fn simulate(seed: u64, scenario: impl FnOnce() + 'static) -> anyhow::Result<
         now: Duration::ZERO,
         machines: Vec::new(),
         cuts: BTreeSet::new(),
+        rejecting: BTreeSet::new(),
         slowest_packet: Duration::from_millis(1),
         slowest_wake: Duration::ZERO,
         cores: 1,

@@ -133,8 +133,12 @@ impl Kernel {
 
     /// Begins to connect. It fails with `EAGAIN` until that has ended.
     pub(super) fn connect(&mut self, id: SocketId, port: u16) -> Outcome {
+        let callee = self.network.listeners.get(&port).map(|it| self.network.sockets[*it].machine);
         let socket = &mut self.network.sockets[id];
+        let rejects = |to| self.rejecting.contains(&to) && self.cuts.contains(&(socket.machine, to));
+        let is_rejected = callee.is_some_and(rejects);
         match socket.state {
+            State::New if is_rejected => Err(libc::ECONNREFUSED),
             State::New => {
                 (socket.state, socket.remote_port) = (State::Connecting, port);
                 self.transmit(id, Segment::Syn);

@@ -1,0 +1,135 @@
+//! Cold starts that must not leave out the machine with the only good copy.
+
+use std::time::Duration;
+
+use tokio::task::yield_now;
+use tokio::time::{sleep, timeout};
+
+use crate::harness::{Group, RARELY};
+
+/// Until each disk has noted how far its log is committed, and that the last cold start is over.
+const SETTLING: Duration = Duration::from_millis(500);
+
+/// Longer than a cold start waits for an election. A group that is right to wait is given this long to go wrong.
+const PATIENCE: Duration = Duration::from_secs(8);
+
+#[tokio::test]
+async fn one_empty_disk_loses_nothing_after_a_cut_has_moved() {
+    lose_one_disk_after_a_cut_has_moved(false).await;
+}
+
+#[tokio::test]
+async fn one_old_disk_loses_nothing_after_a_cut_has_moved() {
+    lose_one_disk_after_a_cut_has_moved(true).await;
+}
+
+/// The disks of B and C are never touched.
+async fn lose_one_disk_after_a_cut_has_moved(is_old: bool) {
+    let group = Group::running(3, RARELY).await;
+    sleep(SETTLING).await;
+    group.kill_all().await;
+    let backups = [0, 1, 2].map(|machine| group.back_up(machine));
+    group.start_all().await;
+    group.until_voters(&[0, 1, 2]).await;
+    let [a, b, c] = group.by_role().await;
+
+    // C is cut off until it loses its vote. B stops just as C returns, and A and C must not go on without it.
+    group.network.reject(c);
+    group.until_voters(&[a, b]).await;
+    group.write(a, 5).await;
+    group.read(b, |_| ()).await;
+    sleep(SETTLING).await;
+    group.kill(&[b]).await;
+    group.network.heal();
+    _ = timeout(PATIENCE, group.write(a, 20)).await;
+
+    group.kill_all().await;
+    if is_old {
+        group.restore(a, &backups[a])
+    } else {
+        group.wipe(a)
+    }
+    start_the_last_one_late(&group, [a, b, c]).await;
+    group.check_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn one_old_disk_loses_nothing_while_the_cut_is_back_where_it_began() {
+    let group = Group::running(3, RARELY).await;
+    let [b, a, c] = group.by_role().await;
+    group.network.reject(a);
+    group.until_voters(&[b, c]).await;
+    group.write(b, 5).await;
+    // An idle log is not being written, so this copy is whole.
+    sleep(SETTLING).await;
+    let backup = group.back_up(b);
+    group.network.heal_all_but(c);
+    _ = timeout(PATIENCE, group.write(b, 5)).await;
+
+    // A runs throughout.
+    group.kill(&[b, c]).await;
+    group.restore(b, &backup);
+    group.network.heal();
+    group.network.isolate(a);
+    group.start_all().await;
+    sleep(Duration::from_secs(6)).await;
+    group.network.heal();
+    group.until_voters(&[0, 1, 2]).await;
+    group.check_nothing_lost().await;
+}
+
+/// The disks of B and C are never touched.
+#[tokio::test]
+async fn a_machine_whose_removal_only_the_leader_knows_to_be_committed_starts_no_generation() {
+    // The story needs A to hold the removal and not to hear of its commit, and on a busy machine it may hear too soon.
+    let (group, [a, b, c]) = loop {
+        let group = Group::running(3, RARELY).await;
+        sleep(SETTLING).await;
+        let [b, a, c] = group.by_role().await;
+        group.network.reject(c);
+        let applied = group.status(b).applied;
+        let removal = async {
+            while group.status(a).voters.len() == 3 {
+                yield_now().await;
+            }
+        };
+        timeout(Duration::from_secs(90), removal).await.unwrap();
+        group.network.mute(b, a);
+        sleep(SETTLING).await;
+        if group.status(b).applied > applied && group.status(a).applied == applied {
+            break (group, [a, b, c]);
+        }
+    };
+    group.network.heal_all_but(b);
+    _ = timeout(PATIENCE, group.write(a, 5)).await;
+
+    group.kill_all().await;
+    group.network.heal();
+    group.wipe(a);
+    start_the_last_one_late(&group, [a, b, c]).await;
+    group.check_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn a_silent_machine_keeps_its_vote_so_that_a_cut_may_move_and_loses_it_after_a_minute() {
+    let group = Group::running(3, RARELY).await;
+    let [a, b, c] = group.by_role().await;
+    let generation = group.status(a).generation;
+    group.network.isolate(c);
+    group.write(a, 5).await;
+    sleep(Duration::from_secs(4)).await;
+    group.network.heal_all_but(b);
+    group.write(a, 5).await;
+    assert_eq!(group.status(a).generation, generation);
+    group.until_voters(&[a, c]).await;
+    group.network.heal();
+    group.check_nothing_lost().await;
+}
+
+async fn start_the_last_one_late(group: &Group, [a, b, c]: [usize; 3]) {
+    group.start(a).await;
+    group.start(b).await;
+    sleep(Duration::from_secs(3)).await;
+    group.start(c).await;
+    group.until_voters(&[0, 1, 2]).await;
+}
