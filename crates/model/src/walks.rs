@@ -40,9 +40,11 @@ enum Defence {
     Invited,
     /// It awaits the machines of memberships that may not be committed.
     Pending,
+    /// Only the process that answers at a machine's address may join, or have its promise count.
+    OneProcess,
 }
 
-const DEFENCES: &[Defence] = &[Defence::Invited, Defence::Pending];
+const DEFENCES: &[Defence] = &[Defence::Invited, Defence::Pending, Defence::OneProcess];
 
 struct Rules {
     size: usize,
@@ -320,7 +322,7 @@ impl<'a> World<'a> {
                 self.bad.insert(machine);
                 self.count("lost machines");
             }
-            8 if may_spoil && false && self.places[at].life != 0 => {
+            8 if may_spoil && self.places[at].life != 0 => {
                 // Its peers now dial the replacement, but it can still dial them.
                 tell!(self, "{at} is replaced, and its old process lives on as {size}");
                 self.places[size] = std::mem::take(&mut self.places[at]);
@@ -535,7 +537,7 @@ impl<'a> World<'a> {
         let mut search = self.places[at].search.take().filter(|_| !is_busy).unwrap_or_default();
         let me = self.places[at].machine;
         for machine in 0..size as u8 {
-            let place = if machine == me { at } else { machine.into() };
+            let place = if machine == me { at } else { self.end_of_an_old_connection(machine) };
             if self.places[place].life == 0 || !self.is_open(at, place) || self.one_in(8) && place != at {
                 continue;
             }
@@ -559,11 +561,26 @@ impl<'a> World<'a> {
         let invited: Machines = search.polled.keys().copied().collect();
         for (machine, report) in &search.polled {
             let body = Body::Promise(generation, invited.clone(), Rc::new(report.clone()));
-            self.send(at, (if *machine == me { at } else { usize::from(*machine) }, None), body);
+            let place = if *machine == me { at } else { self.end_of_an_old_connection(*machine) };
+            self.send(at, (place, None), body);
         }
         search.generation = Some(generation);
         self.places[at].search = Some(search);
         None
+    }
+
+    /// A connection that is already open may still lead to a process that has been replaced.
+    fn end_of_an_old_connection(&mut self, machine: MachineId) -> usize {
+        let old = &self.places[self.rules.size];
+        if old.life != 0 && old.machine == machine && self.one_in(3) {
+            self.rules.size
+        } else {
+            machine.into()
+        }
+    }
+
+    fn passes_a_dial_back(&self, place: usize) -> bool {
+        place < self.rules.size || self.rules.lacks(Defence::OneProcess)
     }
 
     fn message(&mut self, from: usize, to: (usize, Option<u64>), body: Body) -> Message {
@@ -648,6 +665,7 @@ impl<'a> World<'a> {
                 }
             }
             Body::Join(target) => {
+                self.passes_a_dial_back(from).then_some(())?;
                 self.places[at].member.as_ref()?.matched.as_ref()?;
                 let roster = self.settled_roster(at)?;
                 if seat?.generation == target.generation && !roster.members.contains(&target.id) {
@@ -689,6 +707,7 @@ impl<'a> World<'a> {
                 };
                 let voters = plan.voters.iter().map(id).collect();
                 search.plan = Some((plan, voters));
+                self.passes_a_dial_back(at).then_some(())?;
                 self.ask_to_begin(at, false);
             }
             Body::Begin(target, plan) => {

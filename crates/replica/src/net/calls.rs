@@ -14,7 +14,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
-use super::wire::{IDLE_TIMEOUT, Peers, Purpose, Redial, Target, Wire};
+use super::wire::{IDLE_TIMEOUT, Peers, Process, Purpose, Redial, Target, Wire};
 use super::{refused, within};
 use crate::cold_start::{Lineage, Plan, Report};
 use crate::ids::{Generation, MachineId, Machines, NodeId, Position};
@@ -33,7 +33,9 @@ pub(crate) enum Request {
     /// To the leader: how far must I apply to have seen every commit so far?
     ReadPosition,
     /// To the leader: make this id a learner.
-    Join(Target),
+    Join(Target, Process),
+    /// Is this the process that answers you at its machine's address?
+    DialBack(Process),
     /// The three steps of a cold start.
     Poll,
     Promise {
@@ -59,8 +61,13 @@ pub(crate) enum Answer {
     Reply(Bytes),
     ReadPosition(Position),
     Joined(Lineage),
-    Report { report: Box<Report>, coordinating: bool },
+    Report {
+        report: Box<Report>,
+        coordinating: bool,
+    },
     HandedOver(TransferLeaderResponse<Types>),
+    /// The caller is not the process that answers at its machine's address.
+    NotAtAddress(String),
 }
 
 type Call = (Request, oneshot::Sender<Answer>);
@@ -97,6 +104,11 @@ impl Caller {
             self.line.lock().take_if(|current| Arc::ptr_eq(current, &line));
         }
         outcome
+    }
+
+    /// Makes the next call dial afresh.
+    pub fn hang_up(&self) {
+        self.line.lock().take();
     }
 
     fn line(&self) -> Arc<Line> {

@@ -16,14 +16,20 @@ use super::Node;
 use crate::StateMachine;
 use crate::cold_start::{Decision, Report, decide, next_generation, quorum_is_gone};
 use crate::disk::seal::random;
-use crate::ids::{Generation, MachineId, Machines, NodeId};
-use crate::net::calls::{Answer, Request};
+use crate::ids::{Generation, MachineId, Machines, NodeId, majority};
+use crate::net::calls::{Answer, Caller, Request};
 use crate::net::wire::{Peers, Target};
 use crate::raft::LEASE;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(40);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
-const JOIN_TIMEOUT: Duration = Duration::from_secs(3);
+const JOIN_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Longer than the other machine takes to give up on a dial of its own.
+pub(super) const DIAL_BACK_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// The pause after meeting an obstacle that an operator may have to remove.
+const OBSTACLE_PAUSE: Duration = Duration::from_millis(300);
 
 /// How often the machine of a slow step is polled.
 const STILL_THERE_EVERY: Duration = Duration::from_millis(100);
@@ -64,12 +70,14 @@ struct Search<'a, S: StateMachine> {
     began: Instant,
     /// Since when every poll has allowed a cold start.
     startable_since: Option<Instant>,
+    /// What the last attempt to join or to coordinate has to wait for, if it was not merely unlucky.
+    obstacle: Option<String>,
     logged: String,
 }
 
 impl<'a, S: StateMachine> Search<'a, S> {
     fn new(node: &'a Arc<Node<S>>) -> Self {
-        Self { node, began: Instant::now(), startable_since: None, logged: String::new() }
+        Self { node, began: Instant::now(), startable_since: None, obstacle: None, logged: String::new() }
     }
 
     async fn round(&mut self) {
@@ -78,13 +86,13 @@ impl<'a, S: StateMachine> Search<'a, S> {
         let startable_since = self.startable_since.take();
         match decide(node.peers.machines.len(), &reports) {
             Decision::Join(leader, generation) => {
-                self.wait_for(format!("the leader, {}, to take it in", node.peers.name(leader)));
-                join(node, leader, generation).await;
+                self.about_to_try(format!("the leader, {}, to take it in", node.peers.name(leader)));
+                self.has_tried(join(node, leader, generation).await).await;
             }
             Decision::Wait(machines) => self.wait_for(describe_wait(&node.peers, &machines, &failures)),
             Decision::Start(_) if under_way => self.wait_for("a cold start to finish".into()),
             Decision::Start(_) => {
-                self.wait_for("an election or a cold start".into());
+                self.about_to_try("an election or a cold start".into());
                 let rank = reports.range(..node.peers.me).count() as u32;
                 let patience = if quorum_is_gone(&reports) { Duration::ZERO } else { ELECTION_PATIENCE };
                 let since = startable_since.unwrap_or_else(Instant::now);
@@ -93,9 +101,22 @@ impl<'a, S: StateMachine> Search<'a, S> {
                     return;
                 }
                 node.coordinating.store(true, Ordering::Relaxed);
-                coordinate(node, reports).await;
+                let outcome = cold_start(node, reports).await;
                 node.coordinating.store(false, Ordering::Relaxed);
+                self.has_tried(outcome).await;
             }
+        }
+    }
+
+    fn about_to_try(&mut self, what: String) {
+        self.wait_for(self.obstacle.clone().unwrap_or(what));
+    }
+
+    async fn has_tried(&mut self, outcome: Result<(), String>) {
+        self.obstacle = outcome.err();
+        if let Some(obstacle) = self.obstacle.clone() {
+            self.wait_for(obstacle);
+            sleep(OBSTACLE_PAUSE).await;
         }
     }
 
@@ -189,17 +210,62 @@ async fn call_while_it_answers<S: StateMachine>(
     }
 }
 
-async fn join<S: StateMachine>(node: &Arc<Node<S>>, leader: MachineId, generation: Generation) {
+async fn join<S: StateMachine>(
+    node: &Arc<Node<S>>,
+    leader: MachineId,
+    generation: Generation,
+) -> Result<(), String> {
     // An id that is still running has kept its vote, so it may return as itself.
     let running = node.member().map(|member| member.target).filter(|target| target.generation == generation);
     let (asked_from, target) = (node.target(), running.unwrap_or_else(|| node.new_target(generation)));
-    if let Some(Answer::Joined(lineage)) =
-        call_while_it_answers(node, leader, Request::Join(target), JOIN_TIMEOUT).await
-        && running.is_none()
-    {
-        tracing::info!("joining generation {} as a learner", lineage.ordinal());
-        node.join(asked_from, target, &lineage).await;
+    let request = Request::Join(target, node.peers.this_process());
+    match call_while_it_answers(node, leader, request, JOIN_TIMEOUT).await {
+        Some(Answer::Joined(lineage)) if running.is_none() => {
+            tracing::info!("joining generation {} as a learner", lineage.ordinal());
+            node.join(asked_from, target, &lineage).await;
+        }
+        Some(Answer::NotAtAddress(why)) => return Err(not_at_address(&why)),
+        _ => {}
     }
+    Ok(())
+}
+
+fn not_at_address(why: &str) -> String {
+    format!("its peers to reach it at its machine's address: {why}")
+}
+
+/// Succeeds once so many of `machines` have found this process at its address that with it they are a majority.
+///
+/// One process speaks for each machine, and that is the one which the others dial. A coordinator answers its own poll, so it
+/// must prove that it is that one. The others cannot demand the proof, since a machine that can dial nobody may still promise.
+async fn confirm_address<S: StateMachine>(
+    node: &Arc<Node<S>>,
+    machines: &Machines,
+) -> Result<(), Option<String>> {
+    let request = || Request::DialBack(node.peers.this_process());
+    let others = machines.iter().filter(|machine| **machine != node.peers.me);
+    let mut answers: FuturesUnordered<_> =
+        others.map(|other| call_while_it_answers(node, *other, request(), DIAL_BACK_TIMEOUT)).collect();
+    let (mut needed, mut refusal) = (majority(node.peers.machines.len()) - 1, None);
+    while needed > 0 {
+        match answers.next().await {
+            Some(Some(Answer::Done)) => needed -= 1,
+            Some(Some(Answer::NotAtAddress(why))) => refusal = Some(not_at_address(&why)),
+            Some(_) => {}
+            None => return Err(refusal),
+        }
+    }
+    Ok(())
+}
+
+/// Stops nobody's id for a cold start that is bound to fail. An error says what it must wait for.
+async fn cold_start<S: StateMachine>(node: &Arc<Node<S>>, polled: Reports) -> Result<(), String> {
+    let invited = polled.keys().copied().collect();
+    if let Err(refusal) = confirm_address(node, &invited).await {
+        return refusal.map_or(Ok(()), Err);
+    }
+    coordinate(node, polled).await;
+    Ok(())
 }
 
 /// Steps 2 and 3 of [`crate::cold_start`]. Giving up at any point is safe: each machine that has
@@ -219,6 +285,11 @@ async fn coordinate<S: StateMachine>(node: &Arc<Node<S>>, polled: Reports) -> Op
     });
     let reports: Reports = join_all(promises).await.into_iter().collect::<Option<_>>()?;
     let Decision::Start(plan) = decide(node.peers.machines.len(), &reports) else { return None };
+
+    // Each who promised must prove, with every id stopped, to be the process that speaks for its machine. A connection may
+    // date from before a replacement. On a new one, only the process that made a promise can say that it holds it.
+    node.callers.iter().for_each(Caller::hang_up);
+    confirm_address(node, &invited).await.ok()?;
 
     // An absent voter's seat goes to an id that nobody runs.
     let id = |machine| {

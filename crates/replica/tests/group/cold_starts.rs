@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
+use replica::{Config, Machine, Replica};
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
 use crate::harness::{Group, RARELY};
+use crate::network::Network;
+use crate::notebook::Notebook;
 
 /// Until each disk has noted how far its log is committed, and that the last cold start is over.
 const SETTLING: Duration = Duration::from_millis(500);
@@ -124,6 +127,66 @@ async fn a_silent_machine_keeps_its_vote_so_that_a_cut_may_move_and_loses_it_aft
     group.until_voters(&[a, c]).await;
     group.network.heal();
     group.check_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn the_old_process_of_a_replaced_machine_is_refused_and_told_why() {
+    let (group, old_process, its_calls) = replace_a_frozen_machine().await;
+    its_calls.heal();
+    let is_told = || old_process.status().waiting_for.is_some_and(|what| what.contains("has been replaced"));
+    group.until("it is told", is_told).await;
+    group.until_voters(&[0, 1, 2]).await;
+
+    group.network.isolate(1);
+    group.write(0, 5).await;
+    group.kill(&[0, 2]).await;
+    group.network.heal();
+    sleep(PATIENCE).await;
+    drop(old_process);
+    group.start_all().await;
+    group.check_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn the_old_process_of_a_replaced_machine_and_one_empty_disk_lose_nothing() {
+    let (group, old_process, its_calls) = replace_a_frozen_machine().await;
+    group.kill(&[1]).await;
+    group.write(0, 5).await;
+    group.kill_all().await;
+    group.wipe(0);
+    group.start(0).await;
+    group.start(1).await;
+    its_calls.heal();
+    sleep(PATIENCE).await;
+    drop(old_process);
+    group.start(2).await;
+    group.check_nothing_lost().await;
+}
+
+/// Machine 2 is replaced while its process lives on. Nobody dials that process any more, and its own calls are held back.
+async fn replace_a_frozen_machine() -> (Group, Replica<Notebook>, Network) {
+    let (group, its_calls) = (Group::new(3, RARELY).await, Network::new(3).await);
+    let machine = |to| {
+        its_calls.set_listening(to, group.network.address(2, to).parse().ok());
+        Machine { name: group.name(to), address: its_calls.address(2, to) }
+    };
+    let folder = group.folder(2).with_extension("old");
+    let config = Config { machines: (0..3).map(machine).collect(), folder, ..group.config(2) };
+    group.start_with(2, config).await.unwrap();
+    group.start_all().await;
+    group.write(0, 5).await;
+    group.check_nothing_lost().await;
+
+    let old_process = group.replica(2);
+    its_calls.isolate(2);
+    // The restart ends the others' connections to the old address.
+    group.kill(&[0, 1]).await;
+    group.start(2).await;
+    group.start_all().await;
+    group.until_voters(&[0, 1, 2]).await;
+    group.check_nothing_lost().await;
+    sleep(SETTLING).await;
+    (group, old_process, its_calls)
 }
 
 async fn start_the_last_one_late(group: &Group, [a, b, c]: [usize; 3]) {
