@@ -695,12 +695,13 @@ impl<'a> World<'a> {
                 self.send(at, back, Body::Promised(generation, Rc::new(self.report(at))));
             }
             Body::Promised(generation, report) => {
-                let machine = self.places[from].machine;
+                let (machine, me) = (self.places[from].machine, self.places[at].machine);
                 let search =
                     self.places[at].search.as_mut().filter(|it| it.generation == Some(generation))?;
                 search.promised.insert(machine, Report::clone(&report));
                 (search.promised.len() == search.polled.len()).then_some(())?;
                 let Decision::Start(plan) = self.rules.decide(&search.promised) else { return None };
+                let plan = plan.preferring(me, &search.promised);
                 let id = |machine: &MachineId| {
                     let empty = NodeId { machine: *machine, incarnation: 0 };
                     search.promised.get(machine).and_then(|report| report.id).unwrap_or(empty)

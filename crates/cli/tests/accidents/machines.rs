@@ -3,7 +3,7 @@
 use std::{cell::Cell, fs, time::Duration};
 
 use anyhow::ensure;
-use deployment::{Process, Role};
+use deployment::{Process, Role, Service};
 use futures_util::future::join_all;
 use phone::Verdict;
 use rustix::process::{Pid, Signal, kill_process};
@@ -151,6 +151,33 @@ async fn one_wiped_disk_leaves_no_release_short_after_a_frozen_machine_lost_its_
     sleep(Duration::from_secs(3)).await;
     stage.recover().await;
     stage.go_to(4).await;
+    stage.assert_whole(1).await;
+}
+
+/// A cold start that chose this machine again and again would go round some 500 times.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes twenty minutes"]
+async fn a_machine_that_cannot_dial_for_twenty_minutes_loses_no_slot() {
+    let stage = Stage::start().await;
+    stage.save_some().await;
+    stage.recover().await;
+    sleep(Duration::from_secs(1)).await;
+    cut_power(stage.all(Role::Aggregator));
+
+    // Its calls to its peers go nowhere, and theirs reach it.
+    let [a, b, c] = stage.all(Role::Aggregator)[..] else { panic!("there are three") };
+    let moves = stage.cluster.deployment().machine(&c.node().machine).path().join("moves.txt");
+    let nowhere = |peer: &Process| format!("{} 127.0.0.1:1\n", peer.node().address(Service::Peers));
+    fs::write(&moves, [a, b].map(nowhere).concat()).unwrap();
+    stage.cluster.start_all().unwrap();
+    sleep(Duration::from_secs(20 * 60)).await;
+    fs::remove_file(moves).unwrap();
+    stage.recover().await;
+    let generation = stage.cluster.status(a).await.unwrap().replica.unwrap().generation;
+    assert!(generation < 20, "it is in generation {generation}");
+
+    stage.go_to(4).await;
+    assert_eq!(stage.release(stage.hourly, hours(1, 1)).await.err(), None, "no disk was lost");
     stage.assert_whole(1).await;
 }
 

@@ -36,6 +36,8 @@ pub(crate) enum Request {
     Join(Target, Process),
     /// Is this the process that answers you at its machine's address?
     DialBack(Process),
+    /// To the machine that would win a cold start: can you dial enough of these to be elected?
+    Reach(Machines),
     /// The three steps of a cold start.
     Poll,
     Promise {

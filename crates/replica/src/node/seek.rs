@@ -91,7 +91,8 @@ impl<'a, S: StateMachine> Search<'a, S> {
             }
             Decision::Wait(machines) => self.wait_for(describe_wait(&node.peers, &machines, &failures)),
             Decision::Start(_) if under_way => self.wait_for("a cold start to finish".into()),
-            Decision::Start(_) => {
+            Decision::Start(plan) => {
+                let winner = plan.preferring(node.peers.me, &reports).winner;
                 self.about_to_try("an election or a cold start".into());
                 let rank = reports.range(..node.peers.me).count() as u32;
                 let patience = if quorum_is_gone(&reports) { Duration::ZERO } else { ELECTION_PATIENCE };
@@ -101,7 +102,7 @@ impl<'a, S: StateMachine> Search<'a, S> {
                     return;
                 }
                 node.coordinating.store(true, Ordering::Relaxed);
-                let outcome = cold_start(node, reports).await;
+                let outcome = cold_start(node, reports, winner).await;
                 node.coordinating.store(false, Ordering::Relaxed);
                 self.has_tried(outcome).await;
             }
@@ -258,11 +259,41 @@ async fn confirm_address<S: StateMachine>(
     Ok(())
 }
 
+impl<S: StateMachine> Node<S> {
+    /// Whether a majority of all machines answer this one's calls, among `machines` and itself.
+    pub async fn reaches_a_majority(self: &Arc<Self>, machines: Machines) -> bool {
+        let polls = machines.into_iter().map(|machine| self.call(machine, Request::Poll, POLL_TIMEOUT));
+        let reports = polls.collect::<FuturesUnordered<_>>();
+        let reports =
+            reports.filter(|answer| std::future::ready(matches!(answer, Ok(Answer::Report { .. }))));
+        let needed = majority(self.peers.machines.len());
+        reports.take(needed).count().await == needed
+    }
+}
+
 /// Stops nobody's id for a cold start that is bound to fail. An error says what it must wait for.
-async fn cold_start<S: StateMachine>(node: &Arc<Node<S>>, polled: Reports) -> Result<(), String> {
+async fn cold_start<S: StateMachine>(
+    node: &Arc<Node<S>>,
+    polled: Reports,
+    winner: MachineId,
+) -> Result<(), String> {
     let invited = polled.keys().copied().collect();
     if let Err(refusal) = confirm_address(node, &invited).await {
         return refusal.map_or(Ok(()), Err);
+    }
+    // The winner adds to its log before it is elected, and so would win every later attempt too. It is never passed over,
+    // since nobody can know that its last entries are uncommitted.
+    if winner != node.peers.me {
+        match call_while_it_answers(node, winner, Request::Reach(invited), DIAL_BACK_TIMEOUT).await {
+            Some(Answer::Done) => {}
+            Some(_) => {
+                let winner = node.peers.name(winner);
+                return Err(format!(
+                    "{winner}, which has the most advanced log, to be able to dial a majority"
+                ));
+            }
+            None => return Ok(()),
+        }
     }
     coordinate(node, polled).await;
     Ok(())
@@ -285,6 +316,7 @@ async fn coordinate<S: StateMachine>(node: &Arc<Node<S>>, polled: Reports) -> Op
     });
     let reports: Reports = join_all(promises).await.into_iter().collect::<Option<_>>()?;
     let Decision::Start(plan) = decide(node.peers.machines.len(), &reports) else { return None };
+    let plan = plan.preferring(node.peers.me, &reports);
 
     // Each who promised must prove, with every id stopped, to be the process that speaks for its machine. A connection may
     // date from before a replacement. On a new one, only the process that made a promise can say that it holds it.

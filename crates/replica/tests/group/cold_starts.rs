@@ -163,6 +163,63 @@ async fn the_old_process_of_a_replaced_machine_and_one_empty_disk_lose_nothing()
     group.check_nothing_lost().await;
 }
 
+#[tokio::test]
+async fn a_cold_start_does_not_choose_among_equal_logs_one_whose_machine_cannot_dial() {
+    let group = stopped_with_equal_logs(3).await;
+    group.network.wall(2, 0);
+    group.network.wall(2, 1);
+    starts_without_a_loop(&group).await;
+}
+
+#[tokio::test]
+async fn four_machines_that_reach_each_other_start_although_the_fifth_reaches_only_one() {
+    let group = stopped_with_equal_logs(5).await;
+    for other in 1..4 {
+        group.network.mute(4, other);
+        group.network.mute(other, 4);
+    }
+    starts_without_a_loop(&group).await;
+}
+
+async fn stopped_with_equal_logs(size: usize) -> Group {
+    let group = Group::running(size, RARELY).await;
+    sleep(SETTLING).await;
+    group.kill_all().await;
+    group
+}
+
+async fn starts_without_a_loop(group: &Group) {
+    group.start_all().await;
+    group.write(0, 1).await;
+    group.network.heal();
+    let cold_starts = group.read(0, |it| it.cold_starts.len()).await;
+    assert!(cold_starts <= 3, "the state has seen {cold_starts} cold starts");
+    group.check_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn a_cold_start_waits_and_adds_nothing_while_the_machine_with_the_best_log_cannot_dial() {
+    let group = Group::running(3, RARELY).await;
+    let [best, b, c] = group.by_role().await;
+    group.kill(&[c]).await;
+    group.write(best, 5).await;
+    let cold_starts = group.read(best, |it| it.cold_starts.len()).await;
+    group.kill_all().await;
+    group.wipe(b);
+    group.network.wall(best, b);
+    group.network.wall(best, c);
+    group.start_all().await;
+    let says_why = |machine| {
+        let what = group.status(machine).waiting_for.unwrap_or_default();
+        what.starts_with(&group.name(best)) && what.contains("to be able to dial")
+    };
+    group.until("one says why it waits", || says_why(b) || says_why(c)).await;
+    sleep(PATIENCE).await;
+    group.network.heal();
+    group.check_nothing_lost().await;
+    assert!(group.read(best, |it| it.cold_starts.len()).await <= cold_starts + 2);
+}
+
 /// Machine 2 is replaced while its process lives on. Nobody dials that process any more, and its own calls are held back.
 async fn replace_a_frozen_machine() -> (Group, Replica<Notebook>, Network) {
     let (group, its_calls) = (Group::new(3, RARELY).await, Network::new(3).await);
