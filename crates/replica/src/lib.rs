@@ -35,4 +35,4 @@ pub use api::{
 pub use cold_start::{Generation, Loss};
 #[cfg(fuzzing)]
 pub use disk::fuzzing;
-pub use handle::{Replica, check_folder};
+pub use handle::{Duty, Replica, check_folder};

@@ -43,7 +43,9 @@ impl<S: StateMachine> Node<S> {
         tracing::info!("the leader on {} has ended", self.peers.name(leader.id.machine));
         // A transfer of leadership ends the lease, and starts a campaign only on the replica that it names.
         _ = member.raft.handle_transfer_leader(TransferLeaderRequest::new(vote, leader.id, None)).await;
-        self.runtime.spawn(campaign_in_turn(member, vote));
+        if !self.holds_back() {
+            self.runtime.spawn(campaign_in_turn(member, vote));
+        }
     }
 }
 

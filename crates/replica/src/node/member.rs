@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,6 +22,7 @@ pub(crate) struct Member<S: StateMachine> {
     pub target: Target,
     pub raft: Raft<Types, RaftMachine<S>>,
     pub store: Arc<Store<S>>,
+    campaigns: AtomicBool,
 }
 
 impl<S: StateMachine> Member<S> {
@@ -41,7 +43,7 @@ impl<S: StateMachine> Member<S> {
         let log = RaftLog::new(store.log.clone(), target.id, vote, on_vote);
         let machine = RaftMachine { store: store.clone(), me: target.id };
         let raft = Raft::new(target.id, Arc::new(raft::config()), network, log, machine).await;
-        Ok(Self { target, raft: raft.map_err(io::Error::other)?, store })
+        Ok(Self { target, raft: raft.map_err(io::Error::other)?, store, campaigns: true.into() })
     }
 
     pub fn metrics<T>(&self, look: impl FnOnce(&Metrics) -> T) -> T {
@@ -64,14 +66,33 @@ impl<S: StateMachine> Member<S> {
                 .metrics(|metrics| metrics.last_leader_contact.is_some_and(|heard| heard.elapsed() < limit))
     }
 
+    /// Whether it campaigns when its leader falls silent.
+    pub fn may_campaign(&self, may: bool) {
+        if self.campaigns.swap(may, Ordering::Relaxed) != may {
+            self.raft.runtime_config().elect(may);
+        }
+    }
+
     /// If this id leads: the voter, among those that still answer, that holds most of its log.
     pub fn successor(&self) -> Option<NodeId> {
+        self.answering_voters().into_iter().max_by_key(|(_, held)| *held).map(|(id, _)| id)
+    }
+
+    /// If this id leads: the voter, among those that still answer, whose machine comes next after this one.
+    pub fn next_in_turn(&self) -> Option<NodeId> {
+        let ids = self.answering_voters().into_iter().map(|(id, _)| id);
+        ids.min_by_key(|id| id.machine.wrapping_sub(self.target.id.machine))
+    }
+
+    /// The other voters that answer this id as their leader, and how much of its log each holds.
+    fn answering_voters(&self) -> Vec<(NodeId, Option<LogId>)> {
         self.metrics(|metrics| {
-            let (heard, held) = (metrics.heartbeat.as_ref()?, metrics.replication.as_ref()?);
-            let answers =
-                |id: &NodeId| heard.get(id).copied().flatten().is_some_and(|at| at.elapsed() < LEASE);
-            let others = metrics.membership_config.voter_ids().filter(|id| *id != self.target.id);
-            others.filter(answers).max_by_key(|id| held.get(id).copied().flatten())
+            let answers = |id: NodeId| {
+                let heard = (*metrics.heartbeat.as_ref()?.get(&id)?)?;
+                let held = metrics.replication.as_ref()?.get(&id).copied().flatten();
+                (id != self.target.id && heard.elapsed() < LEASE).then_some((id, held))
+            };
+            metrics.membership_config.voter_ids().filter_map(answers).collect()
         })
     }
 
