@@ -703,7 +703,7 @@ impl<'a> World<'a> {
                 let Decision::Start(plan) = self.rules.decide(&search.promised) else { return None };
                 let plan = plan.preferring(me, &search.promised);
                 let id = |machine: &MachineId| {
-                    let empty = NodeId { machine: *machine, incarnation: 0 };
+                    let empty = NodeId::empty_seat(*machine);
                     search.promised.get(machine).and_then(|report| report.id).unwrap_or(empty)
                 };
                 let voters = plan.voters.iter().map(id).collect();
@@ -814,8 +814,11 @@ impl<'a> World<'a> {
         {
             let me = self.places[at].target.unwrap().id;
             let is_admitted = self.roster(committed).is_some_and(|roster| roster.members.contains(&me));
+            let members = |log| self.roster(log).map(|roster| roster.members.clone()).unwrap_or_default();
+            let (before, after) = (members(self.places[at].now.committed), members(committed));
             let process = &mut self.places[at];
             process.now.committed = committed;
+            process.now.standing.note_admissions(&before, &after);
             if is_admitted {
                 process.caught_up = true;
                 process.now.standing.invited.clear();

@@ -20,6 +20,18 @@ pub struct NodeId {
     pub incarnation: u64,
 }
 
+impl NodeId {
+    /// An id that nobody runs. As a voter it keeps the quorum a majority of the machines while `machine` is away.
+    pub fn empty_seat(machine: MachineId) -> Self {
+        Self { machine, incarnation: 0 }
+    }
+
+    /// Whether it is an [empty seat](Self::empty_seat).
+    pub fn is_empty_seat(&self) -> bool {
+        self.incarnation == 0
+    }
+}
+
 impl fmt::Display for NodeId {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}/{:x}", self.machine, self.incarnation)

@@ -324,9 +324,8 @@ async fn coordinate<S: StateMachine>(node: &Arc<Node<S>>, polled: Reports) -> Op
     confirm_address(node, &invited).await.ok()?;
 
     // An absent voter's seat goes to an id that nobody runs.
-    let id = |machine| {
-        reports.get(&machine).and_then(|report| report.id).unwrap_or(NodeId { machine, incarnation: 0 })
-    };
+    let id =
+        |machine| reports.get(&machine).and_then(|report| report.id).unwrap_or(NodeId::empty_seat(machine));
     let voters: Vec<_> = plan.voters.iter().copied().map(id).collect();
     let begin = |machine| {
         let target = Target { generation, id: id(machine) };

@@ -220,6 +220,34 @@ async fn a_cold_start_waits_and_adds_nothing_while_the_machine_with_the_best_log
     assert!(group.read(best, |it| it.cold_starts.len()).await <= cold_starts + 2);
 }
 
+/// E's replacement has caught up before C is lost, so at most two disks of five are bad at any time.
+#[tokio::test]
+async fn a_machine_that_was_replaced_and_has_caught_up_no_longer_counts_as_lost() {
+    let group = Group::running(5, RARELY).await;
+    let [c, a, b, d, e] = group.by_role().await;
+    let cut = |from, to| [(from, to), (to, from)].map(|(from, to)| group.network.wall(from, to));
+    group.kill(&[d, e]).await;
+    [d, e].into_iter().for_each(|machine| group.wipe(machine));
+    cut(d, c);
+    group.start(d).await;
+    group.until_waiting_for(d, c).await;
+    group.replica(a).declare_lost(&group.name(e)).await.unwrap();
+
+    // The replacement reaches only the leader.
+    _ = [a, b, d].map(|other| cut(e, other));
+    group.start(e).await;
+    group.read(e, |_| ()).await;
+    group.write(e, 5).await;
+    sleep(SETTLING).await;
+
+    group.kill(&[c]).await;
+    group.wipe(c);
+    group.replica(a).declare_lost(&group.name(c)).await.unwrap();
+    sleep(PATIENCE).await;
+    group.network.heal();
+    group.check_nothing_lost().await;
+}
+
 /// Machine 2 is replaced while its process lives on. Nobody dials that process any more, and its own calls are held back.
 async fn replace_a_frozen_machine() -> (Group, Replica<Notebook>, Network) {
     let (group, its_calls) = (Group::new(3, RARELY).await, Network::new(3).await);
