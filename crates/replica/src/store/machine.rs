@@ -53,7 +53,8 @@ impl<S: StateMachine> RaftStateMachine<Types> for RaftMachine<S> {
             }
             Ok(())
         })
-        .await
+        .await?;
+        self.store.note_progress(me).await
     }
 
     async fn get_snapshot_builder(&mut self) -> Builder<S> {
@@ -65,7 +66,8 @@ impl<S: StateMachine> RaftStateMachine<Types> for RaftMachine<S> {
     async fn install_snapshot(&mut self, _: &SnapshotMeta, manifest: Arc<Manifest>) -> io::Result<()> {
         self.store.adopt(&manifest);
         let (store, me) = (self.store.clone(), self.me);
-        blocking(move || store.restore(Some(me), &manifest)).await
+        blocking(move || store.restore(Some(me), &manifest)).await?;
+        self.store.note_progress(me).await
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {

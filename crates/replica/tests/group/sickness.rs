@@ -3,6 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use power_cut::{Disk, Syncs};
+use replica::Unavailable;
+use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -52,4 +55,42 @@ async fn a_group_in_which_all_stand_aside_still_elects_a_leader() {
     group.kill(&[a]).await;
     group.write(b, 5).await;
     assert_eq!(BTreeSet::from([b, c].map(|machine| group.status(machine).generation)), [generation].into());
+}
+
+#[test]
+fn a_refilled_replica_has_not_caught_up_until_its_disk_has_the_entries() {
+    on_a_disk_that_can_hang(async |group, disk| {
+        group.kill(&[0]).await;
+        group.until_voters(&[1, 2]).await;
+        group.write(1, 5).await;
+        group.network.isolate(0);
+        start_on(disk, group);
+        group.until_waiting_for(0, 1).await;
+
+        disk.set_syncs(Syncs::Hang);
+        let before = group.status(1).applied.max(group.status(2).applied);
+        group.network.heal();
+        group.until("it has applied its admission", || group.status(0).applied > before).await;
+        sleep(Duration::from_millis(500)).await;
+        assert_eq!(group.replica(0).read(|_| ()), Err(Unavailable::CatchingUp));
+    });
+}
+
+/// Runs `test` on a group of three in which all vote. The disk is that of machine 0.
+fn on_a_disk_that_can_hang(test: impl AsyncFnOnce(&Group, &Disk)) {
+    let runtime = Runtime::new().unwrap();
+    let group = runtime.block_on(Group::new(3, RARELY));
+    let disk = Disk::holding(&group.folder(0)).unwrap();
+    start_on(&disk, &group);
+    runtime.block_on(async {
+        group.start_all().await;
+        group.write(1, 5).await;
+        group.until_voters(&[0, 1, 2]).await;
+        test(&group, &disk).await;
+    });
+}
+
+/// Its threads must be started from the one that uses the disk.
+fn start_on(disk: &Disk, group: &Group) {
+    disk.run(|| Runtime::new().unwrap().block_on(group.start(0))).unwrap();
 }
