@@ -41,14 +41,19 @@ pub(crate) async fn follow(node: &Node) {
     let mut steadiness = Steadiness::default();
     let mut last_look = LastLook { at: Instant::now() - LOOK_BACK, watermark: None };
     let (mut sealing_key, mut complained) = (None, false);
+    let mut duty = node.replica.duty("follow the ledger");
     loop {
         let stepped = async {
             rotate_if_due(node, &mut sealing_key).await?;
             step(node, &mut steadiness, &mut last_look).await
         };
         match stepped.await {
-            Ok(()) => complained = false,
+            Ok(()) => {
+                complained = false;
+                duty.done();
+            }
             Err(why) => {
+                duty.failed(&why);
                 if !std::mem::replace(&mut complained, true) {
                     tracing::warn!("slots stay open until the ledger can be followed: {why}");
                 }

@@ -83,7 +83,7 @@ impl Cosigning {
                 sleep(pause).await;
             }
         };
-        tokio::join!(sign, calls).0
+        tokio::join!(sign, calls, self.give_way_while_cut_off(node)).0
     }
 
     async fn publish_until_stalled(&self, node: &Node, rounds: &Rounds) -> Result<Infallible, Stall> {
@@ -117,17 +117,35 @@ impl Cosigning {
     async fn quorum_goes_missing(&self) {
         loop {
             sleep(PROBE_EVERY).await;
-            let answers = join_all(self.witnesses.iter().map(Witness::status)).await;
-            // Other people's witnesses have no such path, but their 404 shows that they are there.
-            let is_there = |answer: &&Result<_, Error>| match answer {
-                Err(Error::Call(_)) => false,
-                Err(Error::Refused(problem)) => !problem.status.is_server_error(),
-                _ => true,
-            };
-            if answers.iter().filter(is_there).count() < self.policy.quorum {
+            if !self.reaches_a_quorum().await {
                 return;
             }
         }
+    }
+
+    /// Another replica may reach the witnesses. No other stall is a reason to give way: wrong clocks, above all, would send the
+    /// lead in search of a replica that shares their error.
+    async fn give_way_while_cut_off(&self, node: &Node) {
+        let mut duty = node.replica.duty("reach a quorum of witnesses");
+        loop {
+            sleep(LONGEST_PAUSE).await;
+            let stall = node.stalled.borrow().clone();
+            match stall {
+                Some(stall) if !self.reaches_a_quorum().await => duty.failed(stall),
+                _ => duty.done(),
+            }
+        }
+    }
+
+    async fn reaches_a_quorum(&self) -> bool {
+        let answers = join_all(self.witnesses.iter().map(Witness::status)).await;
+        // Other people's witnesses have no such path, but their 404 shows that they are there.
+        let is_there = |answer: &&Result<_, Error>| match answer {
+            Err(Error::Call(_)) => false,
+            Err(Error::Refused(problem)) => !problem.status.is_server_error(),
+            _ => true,
+        };
+        answers.iter().filter(is_there).count() >= self.policy.quorum
     }
 
     /// One round, for everything that is committed.
