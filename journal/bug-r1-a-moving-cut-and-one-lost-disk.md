@@ -1,0 +1,23 @@
+# R1, V1, M1: one lost disk lost acknowledged uploads, after a cut had moved
+
+**How it showed.** C is cut off and removed. The cut moves to B, and A and C go on in a new generation. Later A loses its disk, and A and B start before C.
+They report no loss, and C sets the only good copy aside. A release was served without 253 of 900 saved uploads. The ledger lost entries in the same way.
+
+**Cause.** A cold start had a shortcut: any majority of machines that had run since they caught up could start without the rest (see [a cut that moves](a-cut-that-moves.md)).
+That start was safe, but it counted C, whom the next cold start would excuse. Counting only members is not enough (M1), because B may know of a removal that A does not yet know to be committed.
+
+**Fix.** The shortcut is gone, so every cold start waits for every machine that may be a member. The invariant and its three rules are at the head of `replica/src/cold_start.rs`.
+So that a moving cut still costs nothing, a leader removes a member after 3 s only if its machine has said that its id has ended. A member that is merely silent stays for 60 s, and until then the cut is plain Raft.
+A narrower shortcut was shown to be safe too, but with that change it would seldom be used, and it let a replaced process start a generation ([O1](bug-o1-a-replaced-machine-woke-up.md)).
+
+**Tests.** In `replica`'s `group`: `one_empty_disk_loses_nothing_after_a_cut_has_moved`, the two `one_old_disk_loses_nothing_`, `a_machine_whose_removal_only_the_leader_knows_to_be_committed_starts_no_generation`
+and `a_silent_machine_keeps_its_vote_`. The first four reach a removal with a cut that rejects calls, and the last by waiting. In `model`: `two_cold_starts_after_a_removal_lose_nothing`, and random walks of three machines and of five.
+In the simulator, `long-chain` is a default round of both scenarios, and some of its cuts reject calls for the same reason. On real processes, `make long-accidents` runs
+`one_wiped_disk_leaves_no_release_short_after_a_frozen_machine_lost_its_vote`. The unit test that demanded the shortcut now demands the wait.
+
+**Cost.** Three waits, and no loss.
+- If a machine falls silent for good and another restarts within 60 s, the group needs `tally machine lost`. That window was 3 s.
+- A cut that moves after more than 60 s, or after 3 s if it rejects calls, stops receipts until it heals.
+- If the leader dies while a restarted machine has caught up but does not vote yet, the other two now wait for it.
+
+A `Report` has two fields fewer.

@@ -1,0 +1,14 @@
+# R2, O13: a cold start looped, and the group then gave up whole slots
+
+**How it showed.** One machine answers calls but cannot dial. After a power cut the two others served nothing, and went through 513 generations in twenty minutes. When the fault healed, saved uploads were reported lost.
+
+**Cause.** The last machine won among equal logs. It appended a generation's first entries and could not be elected, so its log was now the most advanced, and it won every later attempt.
+All those generations were then applied at once, and pushed the last real one out of the 256 that the aggregator remembered.
+
+**Fix.** Among equal logs the coordinator's wins, since it has just dialled everyone. Any other winner must first show that it can dial a majority, before anybody is asked to promise.
+If the most advanced log is only on a machine that cannot, the group waits, appends nothing, and names that machine. It is never passed over, since nobody can know that its last entries are uncommitted.
+
+**Tests.** In `replica`'s `group`: `a_cold_start_does_not_choose_among_equal_logs_one_whose_machine_cannot_dial`, `four_machines_that_reach_each_other_start_although_the_fifth_reaches_only_one`
+and `a_cold_start_waits_and_adds_nothing_while_the_machine_with_the_best_log_cannot_dial`. `make long-accidents` runs `a_machine_that_cannot_dial_for_twenty_minutes_loses_no_slot` on real processes.
+
+**Cost.** One more round trip, when the winner is not the coordinator. The peers' protocol has a new message.
