@@ -43,18 +43,12 @@ def by_account_and_day(record):
     return grouped(record.events["issue"], lambda issue: (issue.account, issue.day)).items()
 
 
-def times_forgotten(record, issues):
-    losses = (f for f in record.events["fault"] if f.role == "issuer" and f.action in ("old", "empty"))
-    return sum(issues[0].began < loss.at and loss.began < issues[-1].at for loss in losses)
-
-
 @rule("tokens")
 def one_token_for_each_account(record):
     for (account, day), issues in by_account_and_day(record):
         if len({issue.request for issue in issues}) > 1:
             signed = {issue.request for issue in issues if issue.status == 200}
-            is_right = len(signed) <= 1 or len(signed) <= 1 + times_forgotten(record, issues) and EXCUSED
-            yield is_right, f"{account} got {len(signed)} for day {day}"
+            yield len(signed) <= 1, f"{account} got {len(signed)} for day {day}"
 
 
 @rule("tokens")
@@ -63,7 +57,7 @@ def the_issuer_repeats_itself(record):
         first = next((issue for issue in issues if issue.status == 200), None)
         again = [i for i in issues if first and i.request == first.request and i.began > first.at]
         for issue in again:
-            if issue.status == 200 or issue.status == 409 and not times_forgotten(record, issues):
+            if issue.status in (200, 409):
                 yield issue.response == first.response, f"{account} got another answer for day {day}"
 
 

@@ -41,8 +41,6 @@ pub struct Evidence {
     pub loads: Vec<Load>,
     pub junk: Vec<history::Junk>,
     pub issued: Vec<history::Issued>,
-    /// When the issuer's disk was wiped or put back.
-    pub issuer_lost_ms: Vec<u64>,
     pub asked: Vec<Asked>,
     /// By starting time.
     pub faults: Vec<Fault>,
@@ -219,10 +217,6 @@ impl Evidence {
                     fronts: fault.nodes.iter().filter(|node| node.starts_with("front")).cloned().collect(),
                     restores_disks: fault.action == "restore-old-disk",
                 });
-                let takes_disk = ["wipe-disk", "restore-old-disk"].contains(&fault.action.as_str());
-                if takes_disk && fault.nodes.iter().any(|node| node.starts_with("issuer")) {
-                    self.issuer_lost_ms.push(fault.at_ms);
-                }
                 self.groups_lost.extend(fault.groups_lost.iter().map(|group| (*group, fault.at_ms)));
                 if fault.every_disk_lost {
                     self.all_lost_ms = Some(fault.at_ms.min(self.all_lost_ms.unwrap_or(u64::MAX)));

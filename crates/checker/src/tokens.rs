@@ -29,16 +29,7 @@ pub fn judge(evidence: &Evidence, findings: &mut Findings) {
     for issued in &evidence.issued {
         let earlier = latest.insert((issued.account, issued.day), issued).unwrap_or(issued);
         let span = Span(earlier.sent_ms, issued.done_ms);
-        // An old disk may be from any earlier time, but it is put in place only while the issuer is down.
-        let forgot = evidence.issuer_lost_ms.iter().any(|at_ms| (span.0..=span.1).contains(at_ms));
-        let holds =
-            if earlier.request == issued.request { earlier.signature == issued.signature } else { forgot };
-        if forgot && earlier.request != issued.request {
-            findings.excuse(format!(
-                "account {} got a second token, since the issuer lost its disk",
-                issued.account
-            ));
-        }
+        let holds = earlier.request == issued.request && earlier.signature == issued.signature;
         findings.case_during(span, Check::OneTokenADay, holds, || {
             format!("account {} got two different signatures for day {}", issued.account, issued.day)
         });

@@ -9,6 +9,7 @@ mod logging;
 mod pinned;
 mod plan;
 mod process;
+mod registers;
 mod seed;
 mod steady;
 
@@ -19,5 +20,6 @@ pub use logging::init_logging;
 pub use pinned::pinned_tls;
 pub use plan::{ClockPlan, Leg};
 pub use process::shutdown_signal;
+pub use registers::{RegisterName, Registers};
 pub use seed::Seed;
 pub use steady::{ClockReading, SteadyClock, describe_offset};

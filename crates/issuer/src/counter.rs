@@ -37,7 +37,7 @@ pub struct Counter {
     pub calendar: Calendar,
     pub drain: Drain,
     pub(crate) doorman: Doorman,
-    clerk: Clerk,
+    pub(crate) clerk: Clerk,
     waiting: Semaphore,
     outcomes: Outcomes,
 }
@@ -147,7 +147,7 @@ impl Site for Counter {
 
 impl Health for Counter {
     fn is_ready(&self) -> bool {
-        !self.drain.has_begun() && self.calendar.is_complete()
+        !self.drain.has_begun() && self.calendar.is_complete() && self.clerk.can_record()
     }
 
     fn measure(&self, metrics: &mut Metrics) {

@@ -1,6 +1,6 @@
 //! The issuer: it gives each account one blind token for each run of days, and cannot recognise the token afterwards.
 //!
-//! A request's credential is checked by [`Accounts`], the request is appended to the `register`, and only then is it
+//! A request's credential is checked by [`Accounts`], the request is appended to the `register` and its `copies`, and only then is it
 //! signed with the [`RunKey`]. The `calendar` takes the date from the witnesses, and gives the ledger each run's key
 //! well ahead. No log, metric or file names an account. See `docs/tokens.md`.
 
@@ -8,6 +8,7 @@ mod accounts;
 mod calendar;
 mod clerk;
 mod config;
+mod copies;
 mod counter;
 mod register;
 mod rsa;

@@ -1,136 +1,125 @@
-//! Which accounts have had their token for one run of days: a table in memory, and an append-only log of it on disk.
+//! Which accounts have had their token for one run of days: a table in memory, and append-only files of it on disk.
 //!
 //! One write and one sync commit all the requests that came since the last, so a slow disk adds delay and takes away
-//! little throughput. A line is never changed. After a crash, a line that was synced is there, and any other was never
-//! answered.
+//! little throughput. Each run of the process begins a file of its own, and reads all the earlier ones.
 
-use std::{
-    fs::File,
-    io,
-    os::unix::fs::{FileExt, OpenOptionsExt},
-    path::Path,
-};
+use std::{collections::BTreeSet, io};
 
+use host::{RegisterName, Registers};
 use id_table::{Fingerprint, IdTable, Use};
-
-/// A fingerprint and its checksum. The size divides that of a sector, so a power cut should never tear a line.
-type Line = [u8; Fingerprint::BYTES + 2];
-
-const LINE_BYTES: u64 = size_of::<Line>() as u64;
-const LINES_PER_READ: u64 = 1 << 18;
 
 pub struct Register {
     table: IdTable,
-    file: File,
-    /// The end of the last whole line in the file.
-    end: u64,
-    unwritten: Vec<Line>,
+    /// Accounts that have two requests on file, because the first was lost before it was answered, and has turned up
+    /// since. We cannot tell which of them was signed, so neither is now.
+    disputed: BTreeSet<[u8; 8]>,
+    own_file: RegisterName,
+    unwritten: Vec<u8>,
 }
 
 impl Register {
-    /// Reads the log at `path`, or begins one. It takes a few seconds for 40 million accounts.
-    pub fn open(path: &Path) -> io::Result<Self> {
-        let file =
-            File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
-        path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())?;
-        // A process that crashed may have written lines and never synced them, and we are about to answer by them.
-        file.sync_all()?;
-        let (table, count) = (IdTable::default(), file.metadata()?.len() / LINE_BYTES);
-        for first in (0..count).step_by(LINES_PER_READ as usize) {
-            let mut lines = vec![Line::default(); LINES_PER_READ.min(count - first) as usize];
-            file.read_exact_at(lines.as_flattened_mut(), first * LINE_BYTES)?;
-            table.restore(lines.iter().filter_map(read_line), count as usize);
+    /// Reads all the files for the day of `own_file`. It takes some seconds for 40 million accounts.
+    pub fn open(files: &Registers, own_file: RegisterName) -> io::Result<Self> {
+        let (mut table, mut disputed) = (IdTable::default(), BTreeSet::new());
+        for (name, length) in files.lengths().into_iter().filter(|(name, _)| name.day == own_file.day) {
+            for from in (0..length).step_by(Registers::PAGE_BYTES) {
+                for request in Registers::records(&files.read(name, from)?).map(Fingerprint::from_bytes) {
+                    if table.insert(request) == Use::Second {
+                        disputed.insert(request.name);
+                    }
+                }
+            }
         }
-        Ok(Self { table, file, end: count * LINE_BYTES, unwritten: Vec::new() })
+        Ok(Self { table, disputed, own_file, unwritten: Vec::new() })
     }
 
     /// Notes an account's request, unless it has made one. Whatever the answer, act on it only after
     /// [`commit`](Self::commit).
     pub fn enter(&mut self, request: Fingerprint) -> Use {
+        if self.disputed.contains(&request.name) {
+            return Use::Second;
+        }
         let known = self.table.insert(request);
         if known == Use::First {
-            self.unwritten.push(line(request));
+            self.unwritten.extend(Registers::line(&request.to_bytes()));
         }
         known
     }
 
-    /// Makes every request so far durable. After an error the register must not be used again.
-    pub fn commit(&mut self) -> io::Result<()> {
-        if self.unwritten.is_empty() {
-            return Ok(());
-        }
-        self.file.write_all_at(self.unwritten.as_flattened(), self.end)?;
-        self.end += self.unwritten.drain(..).len() as u64 * LINE_BYTES;
-        self.file.sync_data()
+    /// Puts every request so far on our own disk. After an error the register must not be used again.
+    pub fn commit(&mut self, files: &Registers) -> io::Result<()> {
+        files.append(self.own_file, files.length(self.own_file), &std::mem::take(&mut self.unwritten))
     }
-}
-
-fn line(request: Fingerprint) -> Line {
-    let (bytes, mut line) = (request.to_bytes(), Line::default());
-    let checksum = bytes.iter().fold(1u16, |sum, byte| sum.wrapping_mul(31).wrapping_add((*byte).into()));
-    line[..Fingerprint::BYTES].copy_from_slice(&bytes);
-    line[Fingerprint::BYTES..].copy_from_slice(&checksum.to_le_bytes());
-    line
-}
-
-/// `None` for what a power cut left of a line that was not synced.
-fn read_line(bytes: &Line) -> Option<Fingerprint> {
-    bytes.first_chunk().map(Fingerprint::from_bytes).filter(|request| line(*request) == *bytes)
 }
 
 #[cfg(test)]
 mod tests {
-    use std::{fs, ops::Range};
+    use std::{fs, ops::Range, path::Path};
 
     use protocol::Hash;
 
     use super::*;
 
-    /// Opens the register, has each of `accounts` make the same request, and commits.
-    fn enter(path: &Path, accounts: Range<u32>, request: u8) -> Vec<Use> {
-        let mut register = Register::open(path).unwrap();
+    /// Starts as `writer`, has each of `accounts` make the same request, and commits.
+    fn enter(folder: &Path, writer: u64, accounts: Range<u32>, request: u8) -> Vec<Use> {
+        let files = Registers::open(folder).unwrap();
+        let mut register = Register::open(&files, RegisterName { day: 5, writer }).unwrap();
         let of = |account: u32| Fingerprint::from_hashes(&Hash::of(&account.to_le_bytes()).0, &[request; 6]);
         let known = accounts.map(|account| register.enter(of(account))).collect();
-        register.commit().unwrap();
+        register.commit(&files).unwrap();
         known
+    }
+
+    fn file(folder: &Path, writer: u64) -> std::path::PathBuf {
+        folder.join(RegisterName { day: 5, writer }.to_string())
     }
 
     #[test]
     fn every_account_is_remembered_after_reopening_and_takes_one_line() {
         const ACCOUNTS: u32 = 300_000;
         let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("run");
-        for (request, expected) in [(1, Use::First), (2, Use::Second), (1, Use::Retry)] {
-            assert!(enter(&path, 0..ACCOUNTS, request).iter().all(|known| *known == expected));
+        for (writer, request, expected) in [(1, 1, Use::First), (2, 2, Use::Second), (3, 1, Use::Retry)] {
+            assert!(
+                enter(folder.path(), writer, 0..ACCOUNTS, request).iter().all(|known| *known == expected)
+            );
         }
-        assert_eq!(path.metadata().unwrap().len(), LINE_BYTES * u64::from(ACCOUNTS));
+        let lengths = Registers::open(folder.path()).unwrap().lengths();
+        assert_eq!(lengths.values().sum::<u64>(), 16 * u64::from(ACCOUNTS));
     }
 
     /// A power cut may keep any part of what was not synced.
     #[test]
     fn losing_or_tearing_lines_that_were_not_synced_hides_none_that_were_and_locks_nobody_out() {
         let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("run");
-        enter(&path, 0..1_900, 1);
-        enter(&path, 1_900..12_000, 2);
+        let (folder, path) = (folder.path(), file(folder.path(), 1));
+        enter(folder, 1, 0..1_900, 1);
+        enter(folder, 1, 1_900..12_000, 2);
         let mut bytes = fs::read(&path).unwrap();
-        let unsynced = bytes.chunks_mut(size_of::<Line>()).skip(1_900).step_by(3);
+        let unsynced = bytes.chunks_mut(16).skip(1_900).step_by(3);
         unsynced.zip([0, 8].into_iter().cycle()).for_each(|(line, kept)| line[kept..].fill(0));
         fs::write(&path, &bytes[..bytes.len() - 5]).unwrap();
 
-        let again = enter(&path, 1_900..12_000, 2);
+        let again = enter(folder, 2, 1_900..12_000, 2);
         assert!(again.contains(&Use::First) && !again.contains(&Use::Second));
-        assert!(enter(&path, 0..12_000, 3).iter().all(|known| *known == Use::Second));
-        assert!(enter(&path, 0..1_900, 1).iter().all(|known| *known == Use::Retry));
+        assert!(enter(folder, 3, 0..12_000, 3).iter().all(|known| *known == Use::Second));
+        assert!(enter(folder, 4, 0..1_900, 1).iter().all(|known| *known == Use::Retry));
     }
 
     #[test]
-    fn a_file_of_rubbish_is_written_after() {
+    fn a_file_of_rubbish_stops_nothing() {
         let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("run");
-        fs::write(&path, vec![0xa5; 100_001]).unwrap();
-        for expected in [Use::First, Use::Retry] {
-            assert!(enter(&path, 0..1000, 1).iter().all(|known| *known == expected));
+        fs::write(file(folder.path(), 1), vec![0xa5; 100_001]).unwrap();
+        for (writer, expected) in [(2, Use::First), (3, Use::Retry)] {
+            assert!(enter(folder.path(), writer, 0..1000, 1).iter().all(|known| *known == expected));
         }
+    }
+
+    #[test]
+    fn a_lost_request_that_turns_up_later_is_not_signed_beside_the_one_that_took_its_place() {
+        let [lost, new] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        enter(lost.path(), 1, 0..1, 1);
+        assert_eq!(enter(new.path(), 2, 0..1, 2), [Use::First]);
+        fs::copy(file(lost.path(), 1), file(new.path(), 1)).unwrap();
+        assert_eq!(enter(new.path(), 3, 0..1, 1), [Use::Second]);
     }
 }

@@ -24,6 +24,7 @@ mod permissions;
 mod plan;
 mod reconcile;
 mod refill;
+mod registers;
 mod server;
 mod state;
 mod status;

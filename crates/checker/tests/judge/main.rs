@@ -140,7 +140,7 @@ fn a_token_counts_again_only_with_the_group_that_forgot_it_and_on_its_own_day() 
 }
 
 #[test]
-fn an_account_gets_a_second_token_only_after_the_issuer_loses_its_disk() {
+fn a_second_token_is_caught_even_after_the_issuer_loses_its_disk() {
     let after = |action, at_ms| {
         move |run: &mut Run| {
             run.fault(at_ms, action, false);
@@ -152,7 +152,7 @@ fn an_account_gets_a_second_token_only_after_the_issuer_loses_its_disk() {
     caught(&["one-token-a-day"], after("kill", 50));
     caught(&["one-token-a-day"], after("wipe-disk", 1));
     caught(&["one-token-a-day"], after("wipe-disk", 200));
-    allowed(after("wipe-disk", 50));
+    caught(&["one-token-a-day"], after("wipe-disk", 50));
 }
 
 #[test]

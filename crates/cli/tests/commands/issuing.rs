@@ -1,6 +1,6 @@
 //! The issuer of a real deployment: one token for each account and run of days, whatever happens to it.
 
-use std::{collections::BTreeMap, fs, sync::Mutex, time::Duration};
+use std::{collections::BTreeMap, fs, path::Path, sync::Mutex, time::Duration};
 
 use deployment::{Binaries, Cluster, Options, Process, Role, Service, Shape, Topology, init, read_toml};
 use fleet::VolatileDisks;
@@ -74,6 +74,11 @@ impl Office {
         String::from_utf8(answer.body.into()).unwrap()
     }
 
+    /// The issuer's files for `day`, one after another.
+    fn register(&self, day: Day) -> Vec<u8> {
+        register_in(&self.issuer().data_folder(), day)
+    }
+
     fn restart_with(&self, seeds: impl FnOnce(Vec<Seed>) -> Vec<Seed>) {
         let path = self.cluster.deployment().machine("issuer-1").config(Role::Issuer);
         let mut config: issuer::Config = read_toml(&path).unwrap();
@@ -86,6 +91,13 @@ impl Office {
 /// To an issuer, any number below the modulus is a blinded message.
 fn request(key: &IssuerKey, which: u8) -> Vec<u8> {
     TokenRequest { key: key.short_id(), blinded: [which + 1; RSA_BYTES] }.bytes()
+}
+
+fn register_in(folder: &Path, day: Day) -> Vec<u8> {
+    let files = fs::read_dir(folder).into_iter().flatten().flatten();
+    let files =
+        files.filter(|file| file.file_name().to_string_lossy().starts_with(&format!("day-{}-", day.0)));
+    files.flat_map(|file| fs::read(file.path()).unwrap_or_default()).collect()
 }
 
 fn ahead(days: i32) -> Day {
@@ -141,7 +153,8 @@ async fn racing_requests_get_one_token_for_each_account_while_the_issuer_crashes
         assert!(answers.iter().all(|answer| matches!(answer, Ok(_) | Err(409))), "{answers:?}");
         assert_eq!(race(account).await, answers);
     }
-    let register = fs::read(office.issuer().data_folder().join(format!("day-{}", DAY.0))).unwrap();
+    let register = office.register(DAY);
+    assert!(!register.is_empty());
     let log = fs::read_to_string(office.issuer().log_path()).unwrap();
     for text in [String::from_utf8_lossy(&register).into(), log, office.metrics().await] {
         assert!(!text.contains("account-") && !text.contains(&hex::encode("account-")));
@@ -227,7 +240,11 @@ async fn a_bad_request_costs_no_token_and_days_follow_the_witnesses() {
     assert!(office.ask("zoe", ahead(5), &request(&keys[&ahead(5)], 0)).await.is_ok());
     assert_eq!(office.ask("zoe", ahead(1), &request(&keys[&ahead(1)], 0)).await, Err(409));
     assert_eq!(office.ask("zoe", DAY, &good).await, Err(404));
-    assert!(!office.issuer().data_folder().join(format!("day-{}", DAY.0)).exists());
+    assert!(office.register(DAY).is_empty());
+    for replica in office.cluster.with_role(Role::Ledger) {
+        until(async || register_in(&replica.data_folder().join("issuer"), DAY).is_empty().then_some(()))
+            .await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -257,13 +274,11 @@ async fn keys_outlast_the_disk_and_a_new_seed_never_replaces_them() {
     let signature = office.ask("zoe", DAY, &first).await.unwrap();
     assert_eq!(office.ask("ann", DAY, &first).await, Ok(signature.clone()));
 
-    // What an empty disk allows: one more token for each account, under the same key.
     office.issuer().kill();
     fs::remove_dir_all(office.issuer().data_folder()).unwrap();
     office.issuer().start().unwrap();
     assert_eq!(office.ask("ann", DAY, &first).await, Ok(signature));
-    assert!(office.ask("zoe", DAY, &second).await.is_ok());
-    assert_eq!(office.ask("zoe", DAY, &first).await, Err(409));
+    assert_eq!(office.ask("zoe", DAY, &second).await, Err(409));
 
     let (new, mut old) = (Seed::generate(), Vec::new());
     office.restart_with(|seeds| {
@@ -278,11 +293,57 @@ async fn keys_outlast_the_disk_and_a_new_seed_never_replaces_them() {
 
     // With both seeds, published days keep their keys and their registers, and new days take the new seed.
     office.restart_with(|seeds| [seeds, old].concat());
-    assert_eq!(office.ask("zoe", DAY, &first).await, Err(409));
+    assert_eq!(office.ask("zoe", DAY, &second).await, Err(409));
     ClockPlan::starting_now(ahead(1).slots().start.time(), 10.0)
         .write(office.site.path("clock.json"))
         .unwrap();
     let mut later = until(async || Some(office.keys().await).filter(|later| *later != keys)).await;
     assert_eq!(later.remove(&ahead(8)).as_ref(), Some(issuer::RunKey::derive(&new, ahead(8)).public()));
     assert_eq!(later, keys);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_issuer_whose_disk_is_empty_old_or_damaged_gives_no_account_a_second_token() {
+    let office = Office::open().await;
+    let (keys, issuer) = (office.keys().await, office.issuer());
+    let [first, second] = [0, 1].map(|which| request(&keys[&DAY], which));
+    let replicas: Vec<_> = office.cluster.with_role(Role::Ledger).collect();
+    let mut signed = Vec::new();
+    for (round, replica) in replicas.iter().enumerate() {
+        // One replica misses the account, and has lost all that it had.
+        replica.kill();
+        fs::remove_dir_all(replica.data_folder()).unwrap();
+        let account = format!("account-{round}");
+        signed.push((office.ask(&account, DAY, &first).await.unwrap(), account));
+        issuer.kill();
+        replica.start().unwrap();
+        for file in fs::read_dir(issuer.data_folder()).unwrap().flatten() {
+            match (file.file_name().to_string_lossy().starts_with("day-"), round) {
+                (_, 0) => fs::remove_file(file.path()).unwrap(),
+                (true, 1) => fs::write(file.path(), []).unwrap(),
+                (true, _) => fs::write(file.path(), [0; 16]).unwrap(),
+                (false, _) => {}
+            }
+        }
+        issuer.start().unwrap();
+        for (signature, account) in &signed {
+            assert_eq!(
+                office.ask(account, DAY, &second).await.err(),
+                Some(409),
+                "{account} got a second token"
+            );
+            assert_eq!(office.ask(account, DAY, &first).await.as_ref(), Ok(signature));
+        }
+        let is_refilled =
+            || register_in(&replica.data_folder().join("issuer"), DAY).len() == 16 * signed.len();
+        until(async || is_refilled().then_some(())).await;
+        office.cluster.wait_until_ready(PATIENCE).await.unwrap();
+    }
+
+    // What only a minority could keep is not signed.
+    replicas[1..].iter().for_each(|replica| replica.kill());
+    let credential = office.cluster.deployment().credential("late").unwrap();
+    assert_eq!(office.post(credential, DAY, first.clone()).await, Err(503));
+    replicas[1].start().unwrap();
+    assert!(office.ask("late", DAY, &first).await.is_ok());
 }

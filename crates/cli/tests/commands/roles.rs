@@ -152,6 +152,7 @@ async fn cases(site: &Site) -> Vec<Case> {
         get(Ledger, "/v1/directory", &[Front, Aggregator, Issuer]),
         get(Ledger, "/v1/endorsers", &[Front, Aggregator, Issuer]),
         get(Ledger, "/v1/backlog", &[]),
+        get(Ledger, "/v1/registers", &[Issuer]),
         post(Ledger, "/v1/machines/nobody/lost", Vec::new(), &[]),
         post(Ledger, "/v1/jobs/1", encode(job), &[Front]),
         append(&[&build], &[Front]),
