@@ -1,5 +1,6 @@
 # Rules on what phones report, for whoever watches for a wave of scams. They read /api/metrics, so they see only
 # released numbers. Copy them and change the factors to suit a job. See docs/company.md.
+# An outage piles uploads up, which looks like a wave. So each alert says if its release had uneven hours.
 groups:
   - name: tally-results
     rules:
@@ -11,7 +12,10 @@ groups:
           > 3 * clamp_min(max without (instance, node) (avg_over_time(tally_result_high[7d])), 0)
         labels: { severity: ticket }
         annotations:
-          summary: "In {{ $labels.name }}, {{ $labels.column }} is over three times its average of the last week."
+          summary: >-
+            In {{ $labels.name }}, {{ $labels.column }} is over three times its average of the last week.
+            {{- if query (printf "tally_result_uneven_slots{name=%q,hours=%q} > 0" $labels.name $labels.hours) }}
+            Far more or fewer phones uploaded than usual, so an outage may be the cause.{{ end }}
 
       # A cohort that was withheld has no average, but it is known to have been below the threshold.
       - alert: TallyResultAppeared
@@ -21,4 +25,7 @@ groups:
           unless max without (instance, node) (tally_result_low offset 1h)
         labels: { severity: ticket }
         annotations:
-          summary: "In {{ $labels.name }}, a cohort that was withheld is now over three times the threshold."
+          summary: >-
+            In {{ $labels.name }}, a cohort that was withheld is now over three times the threshold.
+            {{- if query (printf "tally_result_uneven_slots{name=%q,hours=%q} > 0" $labels.name $labels.hours) }}
+            Far more or fewer phones uploaded than usual, so an outage may be the cause.{{ end }}

@@ -155,7 +155,11 @@ impl Operator {
             }),
             Move::Close { key, slots, closing } => {
                 let closings = [
-                    Closing::Frozen { mark: Hash([closing; 32]), confirmed: closing < 128 },
+                    Closing::Frozen {
+                        mark: Hash([closing; 32]),
+                        uploads: closing.into(),
+                        confirmed: closing < 128,
+                    },
                     Closing::Lost,
                     Closing::Unused,
                 ];

@@ -112,14 +112,26 @@ browse("an hourly estimate is added up over cohorts, and averaged over hours", a
   const row = (name, integer, value) => ({
     labels: [{ name }, { integer }],
     estimates: [{ value: 500 }, { value: 600 }],
-    measures: [{ value, low: value - 40, high: value + 40 }],
+    measures: [{ value, low: value - 40 - value / 19, high: value + 40 + value / 19 }],
   });
   const rows = [row("android", 1, 3000), row("android", 2, 1000), row("ios", 1, 700), row("ios", 2, 300)];
   const hourly = { ...job, dimensions, notes: JSON.stringify({ measures }) };
   await serve(page, hourly, (start) => ({ ...report(start), measures, rows, withheld: 0 }));
   await page.goto(link);
   await see(page, "what the whole fleet saw in an hour");
-  await see(page.getByRole("row", { name: /android/ }), "2,000 ± 29");
+  await see(page.getByRole("row", { name: /android/ }), "2,000 ± 134");
   await page.getByLabel("By", { exact: true }).selectOption("hours_ago");
-  await see(page.getByRole("row", { name: /^1 / }), "3,700 ± 57");
+  await see(page.getByRole("row", { name: /^1 / }), "3,700 ± 252");
+});
+
+browse("a release with uneven hours is marked wherever its numbers are shown", async (page) => {
+  const isUneven = (start) => Number(start) >= START + 6 * 109;
+  await serve(page, job, (start) => ({ ...report(start), hours_uneven: isUneven(start) ? 3 : 0 }));
+  await page.goto(link);
+  await see(page, "uneven, 3 h");
+  await page.locator(".chart svg").waitFor();
+  assert.equal(await page.locator(".chart .marked rect").count(), 2);
+  await page.getByText("As a table").click();
+  assert.equal(await page.locator("details .chip.marked").count(), 2);
+  await inspect(page, "uneven");
 });

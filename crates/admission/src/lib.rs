@@ -7,10 +7,13 @@
 //! - A front calls [`check_with_renewals`] before it logs a job, whichever route the job came by.
 //! - The ledger's planner calls [`select`], so a job that was logged behind the fronts' backs is not offered.
 //! - Reports call [`hours_missed`], so an offer that was written by hand does not pass for a whole answer.
+//!
+//! Reports also call [`hours_uneven`], so that an outage does not pass for a change in what phones saw.
 
 mod missed;
 mod renewal;
 mod size;
+mod uneven;
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -21,6 +24,7 @@ pub use crate::{
     missed::hours_missed,
     renewal::{can_renew, check_with_renewals, is_retired, renewals_due, renewing},
     size::{TooLarge, check_size},
+    uneven::{EVEN_WITHIN, hours_uneven},
 };
 
 /// Why a job cannot join others.

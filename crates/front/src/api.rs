@@ -19,7 +19,7 @@ use question::{Measure, Value};
 use serde::{Deserialize, Serialize};
 
 pub use crate::engineers::report::{hours_unconfirmed, label};
-pub use admission::hours_missed;
+pub use admission::{hours_missed, hours_uneven};
 pub use client::{Client, Error, tls_client};
 pub use console::*;
 pub use export::{Format, Table};
@@ -129,6 +129,8 @@ pub struct ReleaseSummary {
     pub standing: ReleaseStanding,
     /// See [`ReleaseReport::hours_missed`]. Only hours that have begun count.
     pub hours_missed: u32,
+    /// See [`ReleaseReport::hours_uneven`]. It is 0 until the release is charged.
+    pub hours_uneven: u32,
     /// See [`ReleaseReport::hours_unconfirmed`].
     pub hours_unconfirmed: u32,
 }
@@ -208,6 +210,9 @@ pub struct ReleaseReport {
     /// In how many of those hours phones did not answer the job: it was not on offer, or phones with the default
     /// limits declined it. The totals are of the uploads that phones made for it, and are not scaled up.
     pub hours_missed: u32,
+    /// In how many of the hours that it rests on far more or fewer phones uploaded than usual, as in and around an
+    /// outage. The totals are of the uploads that were made, so they follow the outage and not what the fleet saw.
+    pub hours_uneven: u32,
     /// How many of those hours were open when a whole group restarted, and closed without every front's word that
     /// nothing was missing. They are whole, unless that group's disks were restored from a backup.
     pub hours_unconfirmed: u32,
@@ -251,7 +256,8 @@ pub struct LabelledRow {
     pub labels: Vec<Value>,
     /// One for each column.
     pub estimates: Vec<Estimate>,
-    /// One for each measure. `None` where the noise hides whether there is anything to divide by.
+    /// One for each measure. `None` where the noise hides whether there is anything to divide by, and for an estimate
+    /// for each hour in a release that has missed or uneven hours.
     pub measures: Vec<Option<Interval>>,
 }
 

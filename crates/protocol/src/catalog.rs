@@ -34,6 +34,8 @@ pub struct Catalog {
     offers: HashMap<Hash, Arc<CheckedOffer>>,
     /// In the order logged.
     offers_by_day: BTreeMap<Day, Vec<Arc<CheckedOffer>>>,
+    /// For each slot that had uploads: the index of each close that froze some, and their number.
+    uploads: BTreeMap<Slot, Vec<(u64, u64)>>,
 }
 
 /// A job and what it has spent.
@@ -101,6 +103,7 @@ impl Catalog {
             keys: BTreeMap::new(),
             offers: HashMap::new(),
             offers_by_day: BTreeMap::new(),
+            uploads: BTreeMap::new(),
         }
     }
 
@@ -133,7 +136,7 @@ impl Catalog {
             Entry::Job(job) => drop(self.jobs.insert(id, LoggedJob::new(job.check(&self.trust)?))),
             Entry::Key(key) => self.add_key(id, key)?,
             Entry::Offer(offer) => self.add_offer(offer)?,
-            Entry::Close(close) => self.add_close(close)?,
+            Entry::Close(close) => self.add_close(index, close)?,
             Entry::Release(release) => self.add_release(release)?,
             Entry::Watermark(_) | Entry::Nonce(_) => {}
             Entry::Chip(certificate) => {
@@ -232,6 +235,14 @@ impl Catalog {
         self.keys.get(key).is_some_and(|logged| logged.unconfirmed.contains(&slot))
     }
 
+    /// Each slot up to `last` that had uploads, latest first, with their number by the log's first `size` entries.
+    pub fn uploads_until(&self, last: Slot, size: u64) -> impl Iterator<Item = (Slot, u64)> {
+        self.uploads.range(..=last).rev().filter_map(move |(slot, closes)| {
+            let logged = closes.iter().filter(|(index, _)| *index < size).map(|(_, uploads)| *uploads);
+            Some((*slot, logged.reduce(u64::saturating_add)?))
+        })
+    }
+
     /// The offer `id`.
     pub fn offer(&self, id: &Hash) -> Option<&Arc<CheckedOffer>> {
         self.offers.get(id)
@@ -283,9 +294,14 @@ impl Catalog {
         Ok(())
     }
 
-    fn add_close(&mut self, close: Close) -> Result<(), Ignored> {
+    fn add_close(&mut self, index: u64, close: Close) -> Result<(), Ignored> {
         let logged = self.keys.get_mut(&close.key).ok_or(Ignored::Conflict("it closes an unknown key"))?;
         for slot in close.slots.within(logged.key.slots).iter() {
+            if let Closing::Frozen { uploads: uploads @ 1.., .. } = close.closing
+                && !logged.closings.contains_key(&slot)
+            {
+                self.uploads.entry(slot).or_default().push((index, uploads));
+            }
             let closing = logged.closings.entry(slot).or_insert(close.closing);
             if close.closing == Closing::Lost {
                 *closing = Closing::Lost;

@@ -3,6 +3,7 @@
 //! Each phone uploads at a random moment of each UTC day. So the uploads of one hour hold a known share of the events of
 //! each earlier hour, and a count of events by their `hours_ago`, divided by that share, estimates the whole fleet's.
 
+use admission::EVEN_WITHIN;
 use phone::{HOURS_AGO, MAX_HOURS_AGO};
 use protocol::{Job, Slot, Slots};
 use question::{Expr, Formula, Measure, Question, Row, Value};
@@ -53,6 +54,8 @@ pub(crate) fn per_hour(count: Total, slots: Slots, hours_ago: &[u32]) -> Option<
     let hours: f64 = shares.sum();
     // Which phones upload in these hours is chance. At worst each of them has as many events as the bound allows.
     let margin = Z_95 * (count.variance + count.cap * count.value.max(0.0)).sqrt();
+    // An hour whose uploads are further than this from the usual number gets no estimate. One within it may be that far off.
+    let margin = margin + EVEN_WITHIN / (1.0 - EVEN_WITHIN) * count.value.max(0.0);
     let [value, low, high] = [0.0, -margin, margin].map(|by| (count.value + by).max(0.0) / hours);
     (hours > 0.0).then_some(Interval { value, low, high })
 }

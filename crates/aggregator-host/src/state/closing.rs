@@ -67,7 +67,8 @@ impl State {
     pub(super) fn close(&mut self, before: Slot, mark: Hash) {
         for key in self.keys.values_mut() {
             for slot in key.open_slots().filter(|slot| *slot < before).collect::<Vec<_>>() {
-                key.close(slot, Closing::Frozen { mark, confirmed: self.fronts.confirm(slot) });
+                let uploads = key.uploads.get(&slot).map_or(0, |count| *count as u64);
+                key.close(slot, Closing::Frozen { mark, uploads, confirmed: self.fronts.confirm(slot) });
             }
         }
         self.fronts.forget_before(before);

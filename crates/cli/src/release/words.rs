@@ -138,6 +138,13 @@ pub fn notes(report: &ReleaseReport) -> impl Iterator<Item = String> {
     let partial = format!(
         "Partial: for {missed} of these {hours} hours, phones were not offered the job, or declined it."
     );
+    let uneven = (report.hours_uneven > 0).then(|| {
+        format!(
+            "Uneven: in {} of the hours that this release rests on, far more or fewer phones uploaded than usual, as \
+             happens around an outage. Do not compare its counts with other releases'. It has no estimates for each hour.",
+            report.hours_uneven
+        )
+    });
     let unconfirmed = (report.hours_unconfirmed > 0).then(|| {
         format!(
             "Unconfirmed: a whole group restarted during {} of these {hours} hours, and not every front vouched for \
@@ -145,7 +152,7 @@ pub fn notes(report: &ReleaseReport) -> impl Iterator<Item = String> {
             report.hours_unconfirmed
         )
     });
-    withheld(report).into_iter().chain((missed > 0).then_some(partial)).chain(unconfirmed)
+    withheld(report).into_iter().chain((missed > 0).then_some(partial)).chain(uneven).chain(unconfirmed)
 }
 
 pub fn held_back(query::HeldBack { share, margin, measured_in, is_large }: query::HeldBack) -> String {

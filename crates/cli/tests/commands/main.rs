@@ -36,3 +36,4 @@ mod site;
 mod slow_clients;
 mod transparency;
 mod trying;
+mod uneven_hours;

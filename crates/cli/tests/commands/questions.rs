@@ -89,10 +89,13 @@ async fn an_engineer_reads_rates_subtotals_percentiles_and_domains() {
     let scores = get("scores");
     assert!(has_row(&scores, "80 ± 0 716 ± 0 8.95 (") && scores.contains("(9.0000 to 9.0000)"), "{scores}");
     let reports = get("reports");
-    // The hour's uploads are a 24th of the fleet, less the phones that uploaded those events before midnight.
-    for row in
-        ["hours_ago uploads reports reports_per_hour", "3 40 ± 0 40 ± 0 1072 (", "4 40 ± 0 40 ± 0 1124 ("]
-    {
+    // Nothing shows what share of the fleet uploads in a deployment's first hour. `uneven_hours.rs` has later ones.
+    for row in [
+        "hours_ago uploads reports reports_per_hour",
+        "3 40 ± 0 40 ± 0 unknown",
+        "4 40 ± 0 40 ± 0 unknown",
+        "Uneven: in 25 of the hours",
+    ] {
         assert!(has_row(&reports, row), "{row:?} is not in {reports}");
     }
     let domains = get("domains");

@@ -4,7 +4,7 @@ import { get, getFile } from "../api.js";
 import { aside, complaint, field, h, heading, notice, page, redraw, select } from "../dom.js";
 import { about, due } from "../job.js";
 import { chart } from "../results/chart.js";
-import { chip, describe } from "../results/states.js";
+import { chip, describe, markChip, marksOf } from "../results/states.js";
 import { breakdown, byRelease } from "../results/tables.js";
 import { size, total } from "../results/totals.js";
 import { load } from "../results/view.js";
@@ -137,6 +137,7 @@ function overTime(view, choose) {
   const missing = new Map(
     totals.filter(({ state }) => state !== "released").map(({ state }) => [describe(state).name, state]),
   );
+  const marks = new Map(totals.flatMap(({ marks }) => marks).map((mark) => [mark.name, mark]));
   const missed = releases.filter((release) => release.report?.hours_missed > 0);
   const unconfirmed = releases.filter((release) => release.report?.hours_unconfirmed > 0);
   const turn = (words, to) =>
@@ -166,6 +167,7 @@ function overTime(view, choose) {
       totals.some(({ withheld }) => withheld > 0) &&
         h("li", {}, h("i", { class: "hollow" }), "A hollow point, or a +, leaves out withheld cohorts."),
       [...missing.values()].map((state) => h("li", {}, chip(state), describe(state).meaning)),
+      [...marks.values()].map((mark) => h("li", {}, markChip(mark, mark.name), mark.meaning)),
       missed.length > 0 &&
         h("li", {}, `In ${count(missed.length, "release")}, phones answered the job for only part of the time.`),
       unconfirmed.length > 0 &&
@@ -203,6 +205,7 @@ function inOneRelease(view, choose) {
         select("at", releases.map(option), release.slots.start, (start) => choose("at", start)),
       ),
     ),
+    release.report && marksOf(release).map((mark) => h("p", {}, markChip(mark, mark.words), ` ${mark.meaning}`)),
     release.report ? cohorts(view) : whyNot(view),
     view.heldBack && heldBack(view.heldBack),
   );

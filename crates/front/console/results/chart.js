@@ -40,6 +40,9 @@ function draw(title, releases, series, width) {
   const isRate = known.some(({ isRate }) => isRate);
   const [least, most] = d3.extent([0, isRate ? 0.01 : 1, ...known.flatMap(({ low, high }) => [low, high])]);
   const missing = releases.filter(({ standing }) => standing !== "released");
+  const marks = (release) => series[0].totals[releases.indexOf(release)].marks;
+  const marked = releases.filter((release) => marks(release).length > 0);
+  const isWide = ({ slots }) => ((slots.end - slots.start) / (last - first)) * width > 70;
   const summary = (release) =>
     [
       span(release.slots),
@@ -77,10 +80,21 @@ function draw(title, releases, series, width) {
         fill: ({ standing }) => `url(#${describe(standing).look})`,
         inset: 1,
       }),
-      Plot.text(
-        missing.filter(({ slots }) => ((slots.end - slots.start) / (last - first)) * width > 70),
-        { x: middle, text: ({ standing }) => describe(standing).name, className: "state" },
-      ),
+      Plot.text(missing.filter(isWide), { x: middle, text: ({ standing }) => describe(standing).name, className: "state" }),
+      Plot.rect(marked, {
+        x1: ({ slots }) => slots.start,
+        x2: ({ slots }) => slots.end,
+        fill: "url(#marked)",
+        inset: 1,
+        className: "marked",
+      }),
+      Plot.text(marked.filter(isWide), {
+        x: middle,
+        text: (release) => marks(release).map(({ name }) => name).join("\n"),
+        frameAnchor: "bottom",
+        dy: -8,
+        className: "mark",
+      }),
       Plot.ruleY([0], { strokeOpacity: 0.4 }),
       series.map(({ colour }, at) => marksOf(points[at], colour, at, series.length, width / releases.length)),
       Plot.tip(
@@ -153,5 +167,6 @@ function hatching() {
   pattern("pending").append("circle").attr("cx", 4).attr("cy", 4).attr("r", 1);
   pattern("lost").attr("patternTransform", "rotate(45)").append("rect").attr("width", 2).attr("height", 8);
   pattern("absent").append("rect").attr("width", 8).attr("height", 1);
+  pattern("marked").append("rect").attr("width", 2).attr("height", 8);
   return patterns.node();
 }

@@ -7,6 +7,7 @@ const STATES = {
   released: ["released", "released", ""],
   withheld: ["withheld", "withheld", "Too few phones to release. The count is unknown, not zero."],
   unknown: ["withheld", "unknown", "Too few to measure: the noise hides whether there were any."],
+  no_estimate: ["withheld", "no estimate", "The whole fleet’s count cannot be told from partial or uneven hours."],
   open: ["pending", "pending", "Its window has not closed. It comes out about an hour after the window ends."],
   pending: ["pending", "pending", "Its window has closed, and the aggregators are at work on it."],
   lost: [
@@ -20,6 +21,23 @@ const STATES = {
   too_large: ["lost", "too large", "It had more uploads than a job with so many cohorts has room for."],
   unattested: ["lost", "refused", "Its budget was spent on numbers that no endorsed build produced, so they are not shown."],
 };
+
+/** What a number that is shown may lack. Each is given the release, and says in how many hours. */
+const MARKS = {
+  uneven: [
+    ({ report }) => report.hours_uneven,
+    "Far more or fewer phones uploaded than usual, as happens around an outage. Counts then follow the uploads, not what the fleet saw.",
+  ],
+};
+
+/** The marks of a release that is out. Each has a `name`, `words` that add its number of hours, and a `meaning`. */
+export const marksOf = (release) =>
+  Object.entries(MARKS)
+    .map(([name, [hours, meaning]]) => ({ name, hours: hours(release), meaning }))
+    .filter(({ hours }) => hours > 0)
+    .map((mark) => ({ ...mark, words: `${mark.name}, ${mark.hours}\u00a0h` }));
+
+export const markChip = ({ meaning }, words) => h("span", { class: "chip marked", title: meaning }, words);
 
 export function describe(state) {
   const [look, name, meaning] = STATES[state] ?? ["lost", state, "It will never be released."];
@@ -41,4 +59,7 @@ export function figures({ value, low, high, margin, withheld, isRate }) {
   return [words(value), `(${words(low)}\u00a0to\u00a0${words(high)})`];
 }
 
-export const inWords = (total) => (total.state === "released" ? figures(total).join(" ") : describe(total.state).name);
+export function inWords(total) {
+  const marks = (total.marks ?? []).map(({ words }) => `[${words}]`);
+  return [...(total.state === "released" ? figures(total) : [describe(total.state).name]), ...marks].join(" ");
+}

@@ -2,7 +2,7 @@
 
 import { aside, h, table } from "../dom.js";
 import { number, span } from "../words.js";
-import { chip, figures, inWords } from "./states.js";
+import { chip, figures, markChip } from "./states.js";
 import { difference } from "./totals.js";
 
 const MAX_ROWS = 30;
@@ -31,8 +31,9 @@ export function breakdown(dimension, series, rows) {
 }
 
 export function byRelease(releases, series) {
-  const cell = (total) => (total.state === "released" ? inWords(total) : chip(total.state));
-  const row = (release, at) => [span(release.slots), ...series.map(({ totals }) => cell(totals[at]))];
+  const cell = (total) => (total.state === "released" ? figures(total).join(" ") : chip(total.state));
+  const name = ({ slots }, at) => [span(slots), series[0].totals[at].marks.map((mark) => [" ", markChip(mark, mark.words)])];
+  const row = (release, at) => [name(release, at), ...series.map(({ totals }) => cell(totals[at]))];
   return table(["Release (UTC)", ...series.map(({ name }) => name)], releases.map(row));
 }
 

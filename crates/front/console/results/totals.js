@@ -2,9 +2,12 @@
 
 import { label, parsed } from "../words.js";
 import { Z_95, estimate, isRate } from "./measures.js";
+import { marksOf } from "./states.js";
 
 /** A dimension with more values than this is known only by those that were released. */
 const MAX_SPELLED_OUT = 300;
+/** The share of an estimate for each hour that its interval adds for hours that are slightly uneven. See `hourly.rs`. */
+const UNEVENNESS = 0.05 / 0.95;
 
 /** How many values the job's dimension number `at` has. `ROLLUP` adds one that stands for all the others. */
 export function size(job, at) {
@@ -56,10 +59,15 @@ const matches = (labels, wanted) => wanted.every((value, at) => value === null |
 /**
  * One of the `metrics` over the `wanted` cohorts. Only if `state` is "released" has it a `value`, a 95% interval from
  * `low` to `high`, and the number of its cohorts that it leaves out as `withheld`. A count also has that interval's
- * `margin`. Other states are "withheld", "unknown" or the release's own.
+ * `margin`. Other states are "withheld", "unknown", "no_estimate" or the release's own. `marks` say what the release lacks.
  */
-export function total(job, { standing, report }, metric, wanted) {
-  if (!report) return { state: standing };
+export function total(job, release, metric, wanted) {
+  if (!release.report) return { state: release.standing, marks: [] };
+  return { ...inReport(job, release.report, metric, wanted), marks: marksOf(release) };
+}
+
+function inReport(job, report, metric, wanted) {
+  if (metric.measure?.hourly && report.hours_missed + report.hours_uneven > 0) return { state: "no_estimate" };
   // A subtotal that phones counted themselves is better than a sum, since it includes the withheld cohorts.
   const subtotal = report.totals.find(({ labels }) =>
     wanted.every((value, at) => value === (at < labels.length ? label(labels[at]) : null)),
@@ -95,7 +103,9 @@ function perHour(report, rows, { name, hourly: { dimension } }, found) {
   if (estimates.includes(null)) return { state: "unknown" };
   const hours = new Set(rows.map(({ labels }) => labels[dimension]?.integer)).size;
   const value = d3.sum(estimates, (it) => it.value) / hours;
-  const margin = Math.ceil(Math.sqrt(d3.sum(estimates, (it) => (it.high - it.value) ** 2)) / hours);
+  // Noise and chance differ from row to row, but unevenness moves all rows alike.
+  const byChance = Math.sqrt(d3.sum(estimates, (it) => (it.high - (1 + UNEVENNESS) * it.value) ** 2)) / hours;
+  const margin = Math.ceil(byChance + UNEVENNESS * value);
   return { ...found, value: Math.round(value), margin, low: value - margin, high: value + margin };
 }
 

@@ -1,7 +1,7 @@
 //! Releases as one flat table, in CSV, JSON lines or Parquet. No I/O.
 //!
 //! The columns depend on the job alone, and are the same in every format: `release_start`, `release_end`,
-//! `hours_missed` and `hours_unconfirmed`; each dimension; then `uploads` and each counter, each with `_low` and `_high`;
+//! `hours_missed`, `hours_uneven` and `hours_unconfirmed`; each dimension; then `uploads` and each counter, each with `_low` and `_high`;
 //! and then each rate, average and percentile likewise. A subtotal is empty in the dimensions that it rolls up.
 //! A name that is taken gains underscores until it is not. A table of several jobs has the columns of them all, and
 //! a row is empty in those that its own job lacks.
@@ -60,6 +60,7 @@ enum Source {
     Start,
     End,
     HoursMissed,
+    HoursUneven,
     HoursUnconfirmed,
     Dimension {
         name: String,
@@ -140,6 +141,7 @@ impl Table {
             release.slots.start.time(),
             release.slots.end.time(),
             release.hours_missed.into(),
+            release.hours_uneven.into(),
             release.hours_unconfirmed.into(),
         ];
         let label = |value: &Value| match value {
@@ -253,7 +255,8 @@ impl Table {
 
 /// The job's columns, in the order of a row's cells.
 fn sources(job: &Job) -> Vec<Source> {
-    let mut sources = vec![Source::Start, Source::End, Source::HoursMissed, Source::HoursUnconfirmed];
+    let mut sources =
+        vec![Source::Start, Source::End, Source::HoursMissed, Source::HoursUneven, Source::HoursUnconfirmed];
     sources.extend(job.dimensions.iter().map(|dimension| {
         let kind = if matches!(dimension.domain, Domain::Range { .. }) { Kind::Integer } else { Kind::Text };
         Source::Dimension { name: dimension.column.clone(), kind }
@@ -287,6 +290,7 @@ impl Source {
             Self::Start => "release_start".into(),
             Self::End => "release_end".into(),
             Self::HoursMissed => "hours_missed".into(),
+            Self::HoursUneven => "hours_uneven".into(),
             Self::HoursUnconfirmed => "hours_unconfirmed".into(),
             Self::Dimension { name, .. } => name.clone(),
             Self::Count { name, part, .. } | Self::Measure { name, part } => match part {
@@ -300,7 +304,9 @@ impl Source {
     fn kind(&self) -> Kind {
         match self {
             Self::Start | Self::End => Kind::Time,
-            Self::HoursMissed | Self::HoursUnconfirmed | Self::Count { .. } => Kind::Integer,
+            Self::HoursMissed | Self::HoursUneven | Self::HoursUnconfirmed | Self::Count { .. } => {
+                Kind::Integer
+            }
             Self::Dimension { kind, .. } => *kind,
             Self::Measure { .. } => Kind::Real,
         }

@@ -14,13 +14,17 @@ const MAX_COHORTS: usize = 1000;
 const TAKEN_LABELS: [&str; 9] =
     ["name", "hours", "column", "subtotal", "job", "instance", "node", "alertname", "severity"];
 /// Each metric's name and help. The first three are for each number, and the rest for the release as a whole.
-const METRICS: [(&str, &str); 8] = [
+const METRICS: [(&str, &str); 9] = [
     ("result", "A number of the job's newest release of that many hours."),
     ("result_low", "The lower end of its 95% interval."),
     ("result_high", "The upper end of its 95% interval."),
     ("result_end_seconds", "When the hours that the release covers ended."),
     ("result_threshold", "Cohorts with fewer uploads than this, after noise, are withheld."),
     ("result_missed_slots", "Hours of the release in which phones did not answer the job."),
+    (
+        "result_uneven_slots",
+        "Hours in which far more or fewer phones uploaded than usual, as around an outage.",
+    ),
     (
         "result_unconfirmed_slots",
         "Hours of the release that are short if a group was restored from a backup.",
@@ -60,6 +64,7 @@ impl Samples {
             report.slots.end.time(),
             report.threshold,
             report.hours_missed.into(),
+            report.hours_uneven.into(),
             report.hours_unconfirmed.into(),
             rows.len().saturating_sub(MAX_COHORTS) as u64,
         ];

@@ -42,13 +42,22 @@ pub(super) async fn list(
     let reader = shared.clone();
     let schedule = compute(move || reader.read_series(&job, |_, series| Ok(series.releases(|_, _| true))));
     let shared = &shared;
-    let summarise = |Listed { job, slots, share, hours_missed, hours_unconfirmed, standing }| async move {
-        let standing = match charged(standing) {
-            Ok(entry) => shared.standing_of(&entry).await?,
-            Err(standing) => standing,
+    let summarise =
+        |Listed { job, slots, share, hours_missed, hours_uneven, hours_unconfirmed, standing }| async move {
+            let standing = match charged(standing) {
+                Ok(entry) => shared.standing_of(&entry).await?,
+                Err(standing) => standing,
+            };
+            Ok(ReleaseSummary {
+                job: job.id(),
+                slots,
+                share,
+                standing,
+                hours_missed,
+                hours_uneven,
+                hours_unconfirmed,
+            })
         };
-        Ok(ReleaseSummary { job: job.id(), slots, share, standing, hours_missed, hours_unconfirmed })
-    };
     stream::iter(schedule.await?).map(summarise).buffered(PARALLEL_LOOKUPS).try_collect().await.map(Json)
 }
 
@@ -71,6 +80,7 @@ pub(super) fn report(release: &Listed, domains: &[Domain], blob: &[u8]) -> Resul
         &numbers,
         Hash::of(blob),
         release.hours_missed,
+        release.hours_uneven,
         release.hours_unconfirmed,
     );
     report.filter(|report| report.slots == release.slots).ok_or_else(unfit)

@@ -23,6 +23,7 @@ pub fn label(
     release: &Release,
     numbers: Hash,
     hours_missed: u32,
+    hours_uneven: u32,
     hours_unconfirmed: u32,
 ) -> Option<ReleaseReport> {
     let scheduled = job.scheduled(release.slots)?;
@@ -55,8 +56,9 @@ pub fn label(
             .collect();
         let list = if labels.len() == domains.len() { &mut rows } else { &mut totals };
         let measure = |Measure { formula, .. }: &Measure| {
-            // The fleet's count cannot be told from hours in which phones did not answer.
-            let is_short = hours_missed > 0 && matches!(formula, Formula::Hourly { .. });
+            // The fleet's count cannot be told from hours in which phones did not answer, or did not keep their schedule.
+            let is_short =
+                (hours_missed > 0 || hours_uneven > 0) && matches!(formula, Formula::Hourly { .. });
             query::estimate(formula, &noisy, release.slots, &labels).filter(|_| !is_short)
         };
         let measures = notes.measures.iter().map(measure).collect();
@@ -77,6 +79,7 @@ pub fn label(
         job: release.job,
         slots: release.slots,
         hours_missed,
+        hours_uneven,
         hours_unconfirmed,
         numbers,
         dimensions: job.dimensions.iter().map(|dimension| dimension.column.clone()).collect(),
@@ -150,10 +153,28 @@ mod tests {
         let fits = |rows| {
             let slots = Slots::starting(Slot(0), 6);
             let release = Release { salt: Hash::default(), job: job.id(), slots, rows };
-            label(&job, &[], &release, Hash::default(), 0, 0).is_some()
+            label(&job, &[], &release, Hash::default(), 0, 0, 0).is_some()
         };
         let row = |cohort: u64, columns| Row { cohort: cohort.into(), values: vec![i64::MAX; columns] };
         assert!(fits(vec![row(0, 1)]));
         assert!(!fits(vec![row(1, 1)]) && !fits(vec![row(0, 2)]) && !fits(vec![row(0, 1), row(0, 1)]));
+    }
+
+    #[test]
+    fn only_a_release_whose_hours_were_all_answered_and_even_estimates_the_fleet() {
+        let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, releases = '1h') \
+                   hours_ago, COUNT(*) AS reports FROM scam_reports GROUP BY ALL";
+        let job = query::compile("a", sql, &query::Schema::EXAMPLE.parse().unwrap(), Slot(48)).unwrap();
+        let (domains, job) = ([job.dimensions[0].domain.clone()], job.check_for(false).unwrap());
+        let rows = [3, 4].map(|age: u64| Row { cohort: age.into(), values: vec![40, 40] }).into();
+        let release =
+            Release { salt: Hash::default(), job: job.id(), slots: Slots::starting(Slot(48), 1), rows };
+        let estimates = |missed, uneven| {
+            let rows = label(&job, &domains, &release, Hash::default(), missed, uneven, 0).unwrap().rows;
+            rows.iter().map(|row| row.measures[0].map(|it| it.value.round())).collect::<Vec<_>>()
+        };
+        // The hour's uploads are a 24th of the fleet, less the phones that uploaded those events before midnight.
+        assert_eq!(estimates(0, 0), [Some(1072.0), Some(1124.0)]);
+        assert_eq!([estimates(1, 0), estimates(0, 1)], [[None, None], [None, None]]);
     }
 }

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use admission::hours_missed;
+use admission::{hours_missed, hours_uneven};
 use protocol::{Catalog, CheckedJob, Hash, LoggedJob, Scheduled, Slot, Slots, Standing};
 
 use super::report::hours_unconfirmed;
@@ -21,6 +21,7 @@ pub(super) struct Listed {
     pub slots: Slots,
     pub share: privacy::Fraction,
     pub hours_missed: u32,
+    pub hours_uneven: u32,
     pub hours_unconfirmed: u32,
     pub standing: Standing,
 }
@@ -82,6 +83,7 @@ impl<'a> Series<'a> {
             slots: release.slots,
             share: release.share,
             hours_missed: hours_missed(self.catalog, &logged.job.id(), release.slots),
+            hours_uneven: hours_uneven(self.catalog, &logged.job.id(), release.slots),
             hours_unconfirmed: hours_unconfirmed(self.catalog, &logged.job.id(), release.slots),
             standing: self.catalog.standing(logged, release),
         }
