@@ -147,7 +147,9 @@ impl Table<'_> {
             }
             let is_it = |item: &&Item| matches!((sql, &item.alias), (Sql::Identifier(name), Some(alias)) if name.value.eq_ignore_ascii_case(&alias.value));
             match items.iter().find(is_it).map_or(sql, |item| &item.expression) {
-                Sql::Function(function) => self.count(function),
+                named @ Sql::Function(function) => {
+                    self.budget.visit(named).and_then(|()| self.count(function))
+                }
                 _ => Err(unsupported(sql, "divide one COUNT, COUNTIF or SUM by another")),
             }
         };

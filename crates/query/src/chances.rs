@@ -3,7 +3,10 @@
 //! Columns are taken to be independent. A test or a bucket can tie several together, so the columns are split into
 //! *factors* that share no expression, and the combinations of each factor's values are gone through one by one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use protocol::Job;
 use question::{Expr, Question, Row, Value};
@@ -16,6 +19,10 @@ const BAND_WIDTH: f64 = 0.03;
 const RAREST: f64 = 1e-12;
 /// A factor with more combinations than this is forecast from its likeliest.
 const MAX_COMBINATIONS: usize = 1 << 16;
+/// Each combination goes through the question, so a long question gets fewer: this many, divided by its bytes.
+const MAX_WORK: usize = 1 << 28;
+/// More bands than this are merged before they are paired with others.
+const MAX_BANDS: usize = 1024;
 
 /// `count` values, or combinations of values, each with the chance `each`.
 #[derive(Clone, Copy)]
@@ -77,12 +84,15 @@ impl Chances {
         plain.iter().for_each(|column| _ = join(&mut factors, [*column].into_iter()));
 
         let mut chances = Self { by_phone: vec![Band::CERTAIN], by_row: vec![Band::CERTAIN] };
+        let most = (MAX_WORK / job.question.len().max(1)).clamp(1, MAX_COMBINATIONS);
         for factor in factors {
             let columns: Vec<_> =
                 schema.columns(&question.from).filter(|it| factor.columns.contains(&*it.name)).collect();
             let varies = columns.iter().any(|column| matches!(column.of, Subject::Events(_)));
             let side = if varies { &mut chances.by_row } else { &mut chances.by_phone };
-            *side = cross(side, &factor.bands(&columns, &plain, schema, fleet));
+            let bands = factor.bands(&columns, &plain, most, schema, fleet);
+            *side =
+                cross(side, &if bands.len() > MAX_BANDS { cross(&[Band::CERTAIN], &bands) } else { bands });
         }
         chances
     }
@@ -105,11 +115,12 @@ fn join<'a, 'b>(
 }
 
 impl Factor<'_> {
-    /// The chance of each cohort that the factor tells apart. `plain` are the columns that are grouped by as they are.
+    /// The chance of each cohort that the factor tells apart, from at `most` so many combinations. `plain` are the columns that are grouped by as they are.
     fn bands(
         &self,
         columns: &[&Column],
         plain: &BTreeSet<&str>,
+        most: usize,
         schema: &Schema,
         fleet: &Fleet,
     ) -> Vec<Band> {
@@ -118,22 +129,28 @@ impl Factor<'_> {
             columns.iter().map(|it| self.runs(it, is_plain(&it.name), schema, fleet)).collect();
         let chance =
             |it: &Combination<'_>| it.0.iter().map(|(_, (_, run))| run.each * run.count).product::<f64>();
+        let keep_likeliest = |combinations: &mut Vec<Combination<'_>>, count: usize| {
+            // The bits of a chance, which is not negative, are in the order of its value.
+            combinations.sort_by_cached_key(|it| std::cmp::Reverse(chance(it).to_bits()));
+            combinations.truncate(count);
+        };
         let mut combinations = vec![Combination::default()];
         for (column, runs) in columns.iter().zip(&runs) {
-            combinations.sort_by(|a, b| chance(b).total_cmp(&chance(a)));
-            combinations.truncate((MAX_COMBINATIONS / runs.len().max(1)).max(1));
+            keep_likeliest(&mut combinations, (most / runs.len().max(1)).max(1));
             let longer = combinations.iter().flat_map(|shorter| {
                 runs.iter().map(|run| Combination([&shorter.0[..], &[(&*column.name, run)]].concat()))
             });
             combinations = longer.collect();
         }
-        let mut cohorts = BTreeMap::<Vec<Value>, Band>::new();
+        keep_likeliest(&mut combinations, most);
+        let mut cohorts = BTreeMap::<Vec<Cow<'_, Value>>, Band>::new();
         for row in
             combinations.iter().filter(|row| self.tests.iter().all(|test| test.holds(*row, 0) == Some(true)))
         {
             let grouped = || row.0.iter().filter(|(name, _)| is_plain(name)).map(|(_, run)| *run);
-            let buckets = self.buckets.iter().map(|bucket| Some(bucket.value(row, 0)?.into_owned()));
-            let Some(key) = grouped().map(|(value, _)| Some(value.clone())).chain(buckets).collect() else {
+            let buckets = self.buckets.iter().map(|bucket| bucket.value(row, 0));
+            let Some(key) = grouped().map(|(value, _)| Some(Cow::Borrowed(value))).chain(buckets).collect()
+            else {
                 continue;
             };
             let count = grouped().map(|(_, run)| run.count).product();

@@ -1,7 +1,7 @@
 //! From clauses to a job.
 
 use phone::UPLOADS;
-use protocol::{Counter, Dimension, Domain, Job, Slot};
+use protocol::{Counter, Dimension, Domain, Job, MAX_ENTRY_BYTES, Slot};
 use question::{Expr, Notes, Question};
 use sqlparser::{
     ast::{Expr as Sql, FunctionArg, FunctionArgExpr, Spanned},
@@ -11,6 +11,7 @@ use sqlparser::{
 use crate::{
     Schema, Values,
     aggregate::{Aggregate, Counters, is_aggregate},
+    budget::Budget,
     error::{Result, SqlError},
     expression::{Table, Typed},
     hourly,
@@ -46,7 +47,8 @@ struct Selected<'a> {
 pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result<Job> {
     let statement = parse::statement(sql)?;
     let options = Options::read(&statement.options, statement.options_at, earliest)?;
-    let table = Table::named(schema, &statement.table)?;
+    let budget = Budget::new();
+    let table = Table::named(schema, &statement.table, &budget)?;
     let Selected { names, mut keys, aggregates } = select(&statement.items, table)?;
     let counters = Counters::of(&aggregates, &names)?;
 
@@ -85,6 +87,10 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
     let hourly = hourly::measures(&job, &question, counters.selected);
     notes.measures.extend(hourly.into_iter().filter(|measure| !names.contains(&measure.name)));
     job.notes = notes.text();
+    // Choosing the noise runs the question over many rows.
+    if job.question.len() + job.notes.len() > MAX_ENTRY_BYTES {
+        return Err(SqlError::too_large(statement.options_at));
+    }
     let hint = "change the options; docs/jobs.md lists their limits";
     calibrate(job, table.name, noise, schema)
         .map_err(|error| SqlError::new(statement.options_at, error.to_string(), hint))

@@ -37,6 +37,12 @@ impl SqlError {
         }
     }
 
+    pub(crate) fn too_large(at: Span) -> Self {
+        let hint =
+            "shorten its lists, put only a column between CASE and WHEN, or ask several smaller questions";
+        Self::new(at, "the job is too large once it is written out", hint)
+    }
+
     /// For a terminal: the message, the line of `sql` with the place marked, and the hint.
     pub fn render(&self, file: &str, sql: &str) -> String {
         let Self { message, hint, line, column, length } = self;
@@ -51,8 +57,12 @@ impl SqlError {
 /// A hint for a name that is none of `known`: the one that was probably meant, or else the first few.
 pub(crate) fn suggest<'a>(written: &str, known: impl Iterator<Item = &'a str> + Clone) -> String {
     const LISTED: usize = 16;
+    /// Comparing two names takes the product of their lengths.
+    const LONGEST_COMPARED: usize = 100;
     let written = written.to_lowercase();
-    let near = known.clone().filter(|name| name.len().abs_diff(written.len()) <= 2);
+    let near = known
+        .clone()
+        .filter(|name| name.len() <= LONGEST_COMPARED && name.len().abs_diff(written.len()) <= 2);
     match near.map(|name| (strsim::osa_distance(&written, &name.to_lowercase()), name)).min() {
         Some((distance, name)) if distance <= 2 && distance * 3 <= name.len() => {
             format!("did you mean {name}?")

@@ -9,6 +9,7 @@ use sqlparser::ast::{
 
 use crate::{
     Column, Schema, Values,
+    budget::Budget,
     error::{Result, SqlError, suggest},
     narrowing::passing,
     parse::{call, number, text, unsupported},
@@ -22,6 +23,7 @@ const VALUES: &str = "give a column, a value, a test, CASE or IF";
 pub(crate) struct Table<'a> {
     pub schema: &'a Schema,
     pub name: &'a str,
+    pub budget: &'a Budget,
 }
 
 /// An expression, and what is known of its value.
@@ -32,9 +34,9 @@ pub(crate) struct Typed {
 }
 
 impl<'a> Table<'a> {
-    pub fn named(schema: &'a Schema, name: &Ident) -> Result<Self> {
+    pub fn named(schema: &'a Schema, name: &Ident, budget: &'a Budget) -> Result<Self> {
         let found = schema.table_names().find(|known| name.value.eq_ignore_ascii_case(known));
-        found.map(|name| Self { schema, name }).ok_or_else(|| {
+        found.map(|name| Self { schema, name, budget }).ok_or_else(|| {
             let hint = suggest(&name.value, schema.table_names());
             SqlError::new(name.span, format!("there is no table {name}"), hint)
         })
@@ -66,6 +68,7 @@ impl<'a> Table<'a> {
     }
 
     pub fn value(self, sql: &Sql) -> Result<Typed> {
+        self.budget.visit(sql)?;
         let constant = |value, values| Ok(Typed { expr: Expr::Value(value), values, may_be_null: false });
         if let Some(name) = text(sql) {
             return constant(Value::Name(name.into()), Values::Names(vec![name.into()]));
@@ -78,11 +81,15 @@ impl<'a> Table<'a> {
             Sql::Nested(inner) => self.value(inner),
             Sql::Identifier(name) => {
                 let Column { name, values, optional, .. } = self.column(name)?;
+                self.budget.spend(names_in(values), sql)?;
                 Ok(Typed { expr: Expr::column(name), values: values.clone(), may_be_null: *optional })
             }
             Sql::Case { operand, conditions, else_result, .. } => {
                 let test = |condition: &Sql| match operand {
-                    Some(operand) => self.comparison(operand, &Op::Eq, condition),
+                    Some(operand) => {
+                        self.budget.visit(condition)?;
+                        self.comparison(operand, &Op::Eq, condition)
+                    }
                     None => self.test(condition),
                 };
                 let cases =
@@ -120,6 +127,7 @@ impl<'a> Table<'a> {
         let (mut compiled, mut all, mut may_be_null) = (Vec::new(), None, otherwise.is_none());
         for (test, sql) in cases {
             let result = self.value(sql)?;
+            self.budget.spend(all.as_ref().map_or(0, names_in), sql)?;
             let mixed = || {
                 let hint = "give only names that are listed, or only whole numbers of a modest range";
                 SqlError::new(sql.span(), "the results of a CASE must be of one kind", hint)
@@ -132,6 +140,7 @@ impl<'a> Table<'a> {
     }
 
     fn test(self, sql: &Sql) -> Result<Expr> {
+        self.budget.visit(sql)?;
         let negated_if = |negated: bool, test: Expr| if negated { test.negated() } else { test };
         match sql {
             Sql::Nested(inner) => self.test(inner),
@@ -142,7 +151,7 @@ impl<'a> Table<'a> {
                     (Expr::And(terms), Op::And) | (Expr::Or(terms), Op::Or) => Ok(terms),
                     (term, _) => Ok::<_, SqlError>(vec![term]),
                 };
-                let terms = [terms(left)?, terms(right)?].concat();
+                let terms = terms(left)?.into_iter().chain(terms(right)?).collect();
                 Ok(if *op == Op::And { Expr::And(terms) } else { Expr::Or(terms) })
             }
             Sql::BinaryOp {
@@ -152,6 +161,8 @@ impl<'a> Table<'a> {
             } => self.comparison(left, op, right),
             Sql::In { expr, target: InTarget::List(list), negated, .. } => {
                 let operand = self.operand(expr)?;
+                // Each value is looked for among the names, which is far quicker than making a node.
+                self.budget.spend(list.len() * names_in(&operand.values) / 64, sql)?;
                 let values = list.iter().map(|value| operand.declared(value)).collect::<Result<_>>()?;
                 Ok(negated_if(*negated, Expr::In(operand.expr.into(), values)))
             }
@@ -200,10 +211,10 @@ impl Typed {
         let (value, hint) = match &self.values {
             Values::Names(names) => {
                 let name = name()?;
-                (
-                    names.iter().any(|it| it == name).then(|| Value::Name(name.into())),
-                    suggest(name, names.iter().map(String::as_str)),
-                )
+                if names.iter().any(|it| it == name) {
+                    return Ok(Value::Name(name.into()));
+                }
+                (None, suggest(name, names.iter().map(String::as_str)))
             }
             Values::Range { from, to } => {
                 let integer = Some(self.bound(sql)?).filter(|it| (from..=to).contains(&it));
@@ -238,6 +249,10 @@ impl Typed {
             format!("give {wanted}"),
         )
     }
+}
+
+fn names_in(values: &Values) -> usize {
+    if let Values::Names(names) = values { names.len() } else { 0 }
 }
 
 fn union(first: Values, second: Values) -> Option<Values> {

@@ -17,6 +17,7 @@
 //! ```
 
 mod aggregate;
+mod budget;
 mod chances;
 mod compile;
 mod crowd;

@@ -3,6 +3,8 @@
 //! Holding back falls on the phones with most events, so an even fleet would flatter it. Here each phone has a lasting daily
 //! chance of its own, drawn from an exponential distribution: a tenth of the phones have a third of all the events.
 
+use std::cell::Cell;
+
 use phone::{Limits, Meter, Squares, Tariff};
 use privacy::METER_DAYS;
 use protocol::{CheckedJob, Domain, Job};
@@ -81,16 +83,26 @@ fn days(job: &Job) -> u32 {
     job.slots.len().div_ceil(24).min(2 * METER_DAYS)
 }
 
+/// What it takes of [`MAX_WORK`] to draw and count one phone, given its number of rows.
+fn counting_work(job: &Job, question: &Question, schema: &Schema) -> impl Fn(usize) -> usize {
+    let names = |domain: &Domain| if let Domain::Names(names) = domain { names.len() } else { 1 };
+    let searched: usize = job.dimensions.iter().map(|it| names(&it.domain)).sum();
+    let (levels, columns) = (question.levels(job), schema.columns(&question.from).count());
+    let per_row = 100 + job.question.len() * levels + 20 * columns + searched / 4;
+    // Each row looks for its cohorts among those of the rows before it.
+    move |rows| (1 + rows) * per_row + (rows * levels).pow(2)
+}
+
 fn draw(job: &CheckedJob, question: &Question, schema: &Schema, fleet: &Fleet) -> Vec<Vec<(u32, Squares)>> {
     let crowd = Crowd::with_commonest(VALUES as u64, schema, fleet);
     let (share, _) = fleet.rows_of(schema, &question.from);
-    let work_per_row = job.question.len() + 20 * schema.columns(&question.from).count();
-    let (mut dice, mut lives, mut work) = (ChaCha8Rng::seed_from_u64(0), Vec::new(), 0);
-    while lives.len() < LIVES && work < MAX_WORK {
+    let work_of = counting_work(job, question, schema);
+    let (mut dice, mut lives, work) = (ChaCha8Rng::seed_from_u64(0), Vec::new(), Cell::new(0));
+    while lives.len() < LIVES && work.get() < MAX_WORK {
         let phone = crowd.description(&mut dice);
-        let mut section = |dice: &mut ChaCha8Rng| {
+        let section = |dice: &mut ChaCha8Rng| {
             let rows = crowd.events(&phone, &question.from, dice);
-            work += (1 + rows.len()) * (100 + work_per_row);
+            work.set(work.get() + work_of(rows.len()));
             Squares::of(job, &question.cells(job, rows.iter(), &()))
         };
         let sampled = section(&mut dice);
@@ -101,7 +113,7 @@ fn draw(job: &CheckedJob, question: &Question, schema: &Schema, fleet: &Fleet) -
         let chance = -share * (dice.random::<f64>() * dice.random::<f64>()).ln();
         let (today, mut life) = (dice.random_range(0..days(job)), Vec::new());
         for day in 0..today {
-            if dice.random_bool(chance.min(1.0)) {
+            if dice.random_bool(chance.min(1.0)) && work.get() < MAX_WORK {
                 life.push((day, section(&mut dice)));
             }
         }

@@ -11,7 +11,7 @@ use sqlparser::{
 use crate::error::{Result, SqlError};
 
 const MAX_BYTES: usize = 32 << 10;
-/// These two bound the depth of an expression, and so the stack and the time that it takes.
+/// These two bound the depth of an expression, and so the stack that it takes. `Budget` bounds the time and the memory.
 const MAX_WORDS: usize = 600;
 const MAX_NESTING: usize = 12;
 

@@ -357,6 +357,32 @@ fn no_text_causes_a_panic() {
     }
 }
 
+/// Each of these would be from a few megabytes to many terabytes, were it written out.
+#[test]
+fn short_sql_that_stands_for_a_huge_job_is_refused_before_it_is_written_out() {
+    let nested = |core: &str, levels, whens| {
+        (0..levels)
+            .fold(core.to_owned(), |sql, _| format!("CASE {sql} {}END", "WHEN 5 THEN 5 ".repeat(whens)))
+    };
+    let listing = format!("IF(score IN ({}5), 5, 6)", "5,".repeat(10_000));
+    let padded = format!("IF(score = {}5, 5, 6)", "0".repeat(20_000));
+    let quotients: String = (0..100).map(|at| format!(", n / n AS q{at}")).collect();
+    for selected in [
+        format!("SUM({}) AS n", nested("score", 5, 10)),
+        format!("SUM({}) AS n", nested("score", 9, 10)),
+        format!("SUM({}) AS n", nested("score", 6, 30)),
+        format!("SUM({}) AS n", nested(&listing, 2, 100)),
+        format!("SUM({}) AS n", nested(&padded, 2, 100)),
+        format!("SUM({listing}) AS n{quotients}"),
+    ] {
+        let error = job(&select("", &format!("{selected} FROM warnings"))).map(drop).unwrap_err();
+        // The budget points into the expression. A check of the finished job would point at the options.
+        assert!(error.message.contains("too large") && error.column > 50, "{error}");
+    }
+    let modest = job(&select("", &format!("SUM({}) AS n FROM warnings", nested("score", 2, 5))));
+    assert!(modest.is_ok());
+}
+
 #[test]
 fn schemas_are_checked() {
     let refusal =

@@ -1,5 +1,7 @@
 //! Planning and creating jobs from SQL.
 
+use std::sync::Arc;
+
 use axum::{Extension, Json, body::Body, extract::State};
 use protocol::Job;
 use query::{Fleet, Schema, SqlError};
@@ -51,7 +53,7 @@ fn admitted(prospect: Prospect) -> Result<Job, Problem> {
 }
 
 impl Shared {
-    async fn prospect(&self, query: Query, Caller(token): Caller) -> Result<Prospect, Problem> {
+    async fn prospect(&self, mut query: Query, Caller(token): Caller) -> Result<Prospect, Problem> {
         if query.after.len() > MAX_JOBS_BEFORE {
             return Err(Problem::bad_request(
                 "bad_json",
@@ -59,19 +61,22 @@ impl Shared {
             ));
         }
         let (schema, mut neighbours) =
-            (self.schema().await?, self.read(|catalog| Ok(self.neighbours(catalog)))?);
-        compute(move || {
-            for NamedSql { name, sql } in query.after.iter().cloned() {
+            (Arc::new(self.schema().await?), self.read(|catalog| Ok(self.neighbours(catalog)))?);
+        // Each job takes a turn of its own, so that other requests get theirs, and the work ends if the caller hangs up.
+        for NamedSql { name, sql } in std::mem::take(&mut query.after) {
+            let (schema, token) = (schema.clone(), token.clone());
+            neighbours = compute(move || {
                 let earlier = Query { name, sql, fleet: Fleet::default(), after: Vec::new() };
                 let named =
                     |it: Problem| Problem { detail: format!("{}: {}", earlier.name, it.detail), ..it };
                 let job =
                     prospect(&earlier, &schema, &neighbours, &token).and_then(admitted).map_err(named)?;
                 neighbours.add(prepare(job, neighbours.trust())?.0);
-            }
-            prospect(&query, &schema, &neighbours, &token)
-        })
-        .await
+                Ok(neighbours)
+            })
+            .await?;
+        }
+        compute(move || prospect(&query, &schema, &neighbours, &token)).await
     }
 }
 

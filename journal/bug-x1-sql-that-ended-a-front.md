@@ -1,0 +1,15 @@
+# X1, H3: a reader's 1.4 kB of SQL ended a front
+
+**How it showed.** Nine nested `CASE x WHEN` of ten arms, sent to `/api/sql/plan` with a reader's token, ran a front out of memory.
+
+**Cause.** `CASE x WHEN` compiles `x` again for each arm, and a quotient compiles again each count that it names. The limits on the text bound neither, and the
+job's size was checked only afterwards.
+
+**Fix.** Compiling draws on one budget (`query/src/budget.rs`), and each step pays before it is taken. A job that would not fit in an entry is refused before its
+noise is chosen. Planning had the same kind of fault, so it is bounded too: a long question is forecast from fewer combinations of values, their labels are no
+longer copied, and the simulated lives pay for a `ROLLUP`'s levels. A request that plans many jobs takes one turn on the processor for each, so others get theirs between,
+and its work ends if the caller hangs up.
+
+**Test.** `short_sql_that_stands_for_a_huge_job_is_refused_before_it_is_written_out`. The planted bug is `compiling-has-no-budget`.
+
+**Cost.** A question of over 4 KiB whose tests tie very many values together gets a rougher forecast.
