@@ -38,8 +38,8 @@ pub(crate) struct Count {
     pub cap: u32,
     /// The standard deviation of its noise, if that is given.
     pub noise: Option<f64>,
-    /// Whether `adds` is a test, and so never above 1.
-    is_test: bool,
+    /// The most that `adds` can be.
+    most_per_row: i64,
 }
 
 /// What one selected aggregate asks for.
@@ -137,7 +137,7 @@ impl Table<'_> {
             }
             None => most_per_row.saturating_mul(rows),
         };
-        Ok(Count { adds, cap: arguments.cap(cap)?, noise: arguments.noise()?, is_test: most_per_row == 1 })
+        Ok(Count { adds, cap: arguments.cap(cap)?, noise: arguments.noise()?, most_per_row })
     }
 
     fn ratio(self, numerator: &Sql, denominator: &Sql, items: &[Item]) -> Result<Aggregate> {
@@ -153,15 +153,31 @@ impl Table<'_> {
                 _ => Err(unsupported(sql, "divide one COUNT, COUNTIF or SUM by another")),
             }
         };
-        let (mut numerator, mut denominator) = (side(numerator)?, side(denominator)?);
-        // A share of all rows. Both sides must then count the same rows, or the bounds would cut one more than the other.
-        let is_rate = numerator.is_test && denominator.adds == Expr::ONE;
-        if is_rate {
-            let rows = numerator.cap.min(denominator.cap);
-            numerator = Count { adds: first(self.limit(rows), numerator.adds), cap: rows, ..numerator };
-            denominator.cap = rows;
-        }
-        Ok(Aggregate::Ratio { numerator, denominator, offset: 0, most_per_row: is_rate.then_some(1) })
+        let (top, bottom) = (side(numerator)?, side(denominator)?);
+        // Both sides must count the same rows, and those in full, or the bounds would cut one more than the other.
+        // In check_ins there is one row, and a bound is on its value.
+        let whole_rows = |count: &Count, sql: &Sql| match i64::from(count.cap) / count.most_per_row {
+            _ if self.name == CHECK_INS => Ok(1),
+            0 => {
+                let message = format!(
+                    "one row can add {} to this sum, and its bounds would cut that",
+                    count.most_per_row
+                );
+                let hint = format!("raise them, or use AVG with {PER_ROW}");
+                Err(SqlError::new(sql.span(), message, hint))
+            }
+            rows => Ok(rows as u32),
+        };
+        let rows = whole_rows(&top, numerator)?.min(whole_rows(&bottom, denominator)?);
+        let in_those_rows = |count: Count| {
+            let most = count.most_per_row.min(count.cap.into());
+            // A count of every row is cut to the first ones by its cap alone.
+            let adds = if count.is_plain() { count.adds } else { first(self.limit(rows), count.adds) };
+            Count { adds, cap: rows * most as u32, most_per_row: most, ..count }
+        };
+        let (numerator, denominator) = (in_those_rows(top), in_those_rows(bottom));
+        let most_per_row = denominator.is_plain().then_some(numerator.most_per_row as u32);
+        Ok(Aggregate::Ratio { numerator, denominator, offset: 0, most_per_row })
     }
 
     fn average(self, function: &Function) -> Result<Aggregate> {
@@ -182,9 +198,9 @@ impl Table<'_> {
                 adds: first(self.limit(rows), adds),
                 cap,
                 noise: None,
-                is_test: most_per_row == 1,
+                most_per_row: most_per_row.into(),
             },
-            denominator: Count { adds: known, cap: rows, noise: None, is_test: true },
+            denominator: Count { adds: known, cap: rows, noise: None, most_per_row: 1 },
             offset: low,
             most_per_row: Some(most_per_row),
         })
@@ -405,10 +421,8 @@ impl Counters {
 
     /// The column of a release that holds `count`. If there is none yet, one is added under `name`.
     fn column(&mut self, count: &Count, mut name: String, taken: &[String]) -> usize {
-        let unlimited = if let Expr::First(_, inner) = &count.adds { inner } else { &count.adds };
-        // A selected count can serve a rate, if it too is made to count only the first rows.
-        let serves =
-            |known: &Count| known.cap == count.cap && [&count.adds, unlimited].contains(&&known.adds);
+        // A selected count looks at all of a phone's rows, so it cannot serve a quotient, which looks at the first ones.
+        let serves = |known: &Count| known.cap == count.cap && known.adds == count.adds;
         let place = self.counts.iter().position(|(_, known)| serves(known)).unwrap_or_else(|| {
             while taken.contains(&name) || self.counts.iter().any(|(known, _)| *known == name) {
                 name.push('_');
@@ -417,7 +431,7 @@ impl Counters {
             self.counts.len() - 1
         });
         let known = &mut self.counts[place].1;
-        (known.adds, known.noise) = (count.adds.clone(), known.noise.or(count.noise));
+        known.noise = known.noise.or(count.noise);
         1 + place
     }
 }
@@ -433,6 +447,11 @@ impl Histogram {
     /// The first and the last bucket also take the values beyond the bounds.
     fn bucket(&self, from: i64, to: i64) -> Count {
         let test = self.of.clone().between((from > self.low).then_some(from), (to < self.high).then_some(to));
-        Count { adds: first(self.rows, test), cap: self.rows.unwrap_or(1), noise: self.noise, is_test: true }
+        Count {
+            adds: first(self.rows, test),
+            cap: self.rows.unwrap_or(1),
+            noise: self.noise,
+            most_per_row: 1,
+        }
     }
 }

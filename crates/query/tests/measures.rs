@@ -309,7 +309,8 @@ fn measures_share_counters_with_each_other_and_with_what_is_selected() {
     let shared = "COUNT(*) AS n, COUNTIF(action = 'trusted') AS t, t / n AS a, AVG(IF(score > 7, 1, 0)) AS b, SUM(score) AS s FROM warnings";
     assert_eq!(
         counters(shared),
-        [("n", 3), ("t", 3), ("s", 27), ("b_numerator", 3)].map(|(name, cap)| (name.into(), cap))
+        [("n", 3), ("t", 3), ("s", 27), ("a_numerator", 3), ("b_numerator", 3)]
+            .map(|(name, cap)| (name.into(), cap))
     );
     assert_eq!(
         counters("PERCENTILE_CONT(score, 0.5) AS a, PERCENTILE_CONT(score, 0.9) AS b FROM warnings").len(),

@@ -51,7 +51,7 @@ pub enum Formula {
         denominator: usize,
         /// What phones took off each value, because counters cannot hold negative numbers.
         offset: i64,
-        /// If both sides count the same rows, the most that one row adds to the numerator: 1 for a rate.
+        /// If the denominator counts the numerator's rows, the most that one row adds to the numerator: 1 for a rate.
         most_per_row: Option<u32>,
     },
     /// A quantile of the values that fell into some buckets.
