@@ -48,7 +48,5 @@ average over 100 on 32 cores), one run each. These show proportions, and are no 
 ## Limits
 - So losing the witness with the fastest clock can stall the ledger for as long as honest clocks differ.
 - A rolled-back ledger stays shut unless a witness or a group holds its missing entries: see [refilling it](refilling-the-ledger.md).
-- A checkpoint that only one witness cosigned before a rollback does not shut the ledger. If that witness is down while
-  the ledger restarts, it then refuses the log until its disk is emptied.
 - A blob is at most 64 MiB, and only holders of a token can store any, but nothing caps their sum. They are
   [on disk](blobs-on-disk.md).

@@ -15,6 +15,8 @@ Our first answer was wrong. We made two tests wait until a group held the whole 
 rest. Both are undone.
 
 ## Entries
+(The ledger now waits for three copies before it signs at all, and a witness takes entries only from the log: see [G6](bug-g6-a-restored-ledger-signed-twice.md).)
+
 The ledger leaves entries with a witness before it asks that witness to cosign them (`ledger/src/deposit.rs`,
 `witness/src/copy.rs`). Two witnesses must object to shut the ledger, so there are two copies of whatever shuts it.
 It takes entries only as far as they hash to a root that a witness holds, so no copy is trusted. The groups remain a second source.

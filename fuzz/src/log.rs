@@ -5,7 +5,7 @@ use std::{fs, path::Path, sync::LazyLock};
 use bytes::Bytes;
 use protocol::encode;
 use tlog::*;
-use witness::{AddEntries, Judge, LogCopy};
+use witness::{AddEntries, Judge, LogCopy, LogKey, Proposal};
 
 use crate::{
     numbered,
@@ -130,14 +130,15 @@ pub fn witness_seeds() -> Vec<Vec<u8>> {
 /// Requests to keep entries, each with the number of one to read back, to a witness that has cosigned six of the first
 /// history and holds them. It keeps those six whatever the log signs, and what it says that it holds is in its file.
 pub fn entries(input: &[u8]) -> bool {
-    let record = |entry: &Bytes| [&(entry.len() as u32).to_le_bytes()[..], entry].concat();
     let cosigned: Vec<_> = (0..6).map(|n| entry(0, n)).collect();
-    fs::write("entries", cosigned.iter().flat_map(record).collect::<Vec<_>>()).unwrap();
-    let open = || LogCopy::open(Path::new(".")).unwrap();
+    fs::write("entries", []).unwrap();
+    let open = || LogCopy::open(Path::new("."), &LOG.vkey()).unwrap();
     let (mut copy, mut taken) = (open(), false);
-    for (request, from) in script::<(AddEntries, usize)>(input) {
-        let Ok(signed) = Signed::verify(&request.note, &TRUST.ledger.log, &AnySignature) else { break };
-        let Ok(proven) = request.prove(signed.checkpoint()) else { break };
+    copy.add(add_entries((0, 0, 6)).prove().unwrap(), &head(&TREES[0], 0)).unwrap();
+    for (mut request, from) in script::<(AddEntries, usize)>(input) {
+        let Proposal { size, root, settled, .. } = request.proposal;
+        request.proposal = log_key().propose(size, root, settled);
+        let Ok(proven) = request.prove() else { break };
         taken = true;
         let (held, kept) = (copy.add(proven, &head(&TREES[0], 6)).unwrap(), open());
         assert!(kept.page(0).unwrap().starts_with(&cosigned));
@@ -148,12 +149,17 @@ pub fn entries(input: &[u8]) -> bool {
     taken
 }
 
+fn log_key() -> LogKey {
+    LogKey::new(&[9; 32].into())
+}
+
+fn add_entries((history, from, size): (usize, u64, u64)) -> AddEntries {
+    let (tree, entries): (_, Vec<_>) = (&TREES[history], (from..size).map(|n| entry(history, n)).collect());
+    AddEntries::new(log_key().propose(size, head(tree, size).root, size), tree, &entries).unwrap()
+}
+
 pub fn entry_seeds() -> Vec<Vec<u8>> {
-    let request = |(history, from, size): (usize, u64, u64)| {
-        let tree = &TREES[history];
-        let entries = (from..size).map(|n| (entry(history, n), tree.inclusion(n, size).unwrap())).collect();
-        (AddEntries { note: LOG.sign(&head(tree, size)), from, entries }, from as usize)
-    };
+    let request = |request: (usize, u64, u64)| (add_entries(request), request.1 as usize);
     let scripts = [[(0, 5, 8), (1, 4, 7)], [(1, 6, 8), (0, 6, 9)], [(0, 8, 9), (0, 6, 6)]];
     scripts.map(|requests| write_script(&requests.map(request))).into()
 }

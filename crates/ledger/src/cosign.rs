@@ -1,18 +1,26 @@
-//! The leader's first duty: signing what is committed, and having it cosigned.
+//! The leader's first duty: leaving what is committed with the witnesses, then signing it, and having it cosigned.
 //!
 //! Each witness is called at its own pace, always about the newest round. A round ends with the first
 //! quorum, so a slow witness delays nobody, and skips the rounds that it missed.
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    sync::Arc,
+    time::Duration,
+};
 
 use futures_util::future::join_all;
 use replica::Unavailable;
-use tlog::{Ed25519, Policy, Signed, Signer, Witnessed};
+use tlog::{Checkpoint, Ed25519, Policy, Signed, Signer, Witnessed};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
 };
-use witness::client::{Error, Witness};
+use witness::{
+    LogKey,
+    client::{Error, Witness},
+};
 
 use crate::{
     deposit::Deposit,
@@ -36,10 +44,13 @@ const SECOND_CHANCE: Duration = Duration::from_secs(1);
 /// The pause after a failure. For a witness that goes on failing, it doubles up to the longest.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const KEEPS_NOTHING: &str =
+    "it will not keep our entries, because it holds others, is full or is not Tally's witness";
 
 /// What it takes to get a checkpoint witnessed.
 pub(crate) struct Cosigning {
     pub signer: Signer,
+    pub key: LogKey,
     pub policy: Policy,
     pub witnesses: Vec<Witness>,
     pub copies: Copies,
@@ -47,7 +58,13 @@ pub(crate) struct Cosigning {
 
 /// One request to all the witnesses, and their verified answers so far.
 struct Round {
-    signed: Signed,
+    head: Checkpoint,
+    /// How many of its entries had been witnessed when it began.
+    settled: u64,
+    /// The witnesses that have said that they keep its entries.
+    holders: watch::Sender<BTreeSet<String>>,
+    /// `None` until those are a quorum.
+    signed: watch::Sender<Option<Signed>>,
     answers: watch::Sender<Vec<Answer>>,
     /// Why each witness that has failed in this round did, by name.
     failures: watch::Sender<BTreeMap<String, String>>,
@@ -71,7 +88,8 @@ impl Cosigning {
     pub async fn run(&self, node: &Node) -> Infallible {
         node.stalled.send_replace(None);
         let rounds = Rounds::new(None);
-        let calls = join_all(self.witnesses.iter().map(|witness| call(node, witness, rounds.subscribe())));
+        let calls =
+            join_all(self.witnesses.iter().map(|witness| call(node, &self.key, witness, rounds.subscribe())));
         let sign = async {
             loop {
                 let Err(stall) = self.publish_until_stalled(node, &rounds).await;
@@ -150,43 +168,59 @@ impl Cosigning {
 
     /// One round, for everything that is committed.
     async fn publish(&self, node: &Node, rounds: &Rounds) -> Result<Witnessed, Stall> {
-        let (head, last_witnessed) =
-            node.replica.read(|state| (state.head(), state.catalog.position().time()))?;
-        let signed = Signed::verify(&self.signer.sign(&head), &self.policy.log, &Ed25519);
-        let round = Arc::new(Round {
-            signed: signed.expect("the seed was checked against the log's key"),
-            answers: watch::Sender::default(),
-            failures: watch::Sender::default(),
-        });
+        let (head, settled, last_witnessed) = node.replica.read(|state| {
+            (state.head(), state.published.as_ref().map_or(0, |it| it.size), state.catalog.position().time())
+        })?;
+        let (holders, signed, answers, failures) = Default::default();
+        let round = Arc::new(Round { head, settled, holders, signed, answers, failures });
         rounds.send_replace(Some(round.clone()));
-        let witnessed = self.gather(node, &round, last_witnessed).await?;
+        if round.head.size > settled {
+            let mut holders = round.holders.subscribe();
+            if timeout(ROUND_TIMEOUT, holders.wait_for(|all| all.len() >= self.policy.quorum)).await.is_err()
+            {
+                return Err(self.no_quorum(&round, round.holders.borrow().iter().collect()));
+            }
+        }
+        // Commit point. A quorum keeps these entries, so no others of this size can ever get this far.
+        let signed = Signed::verify(&self.signer.sign(&round.head), &self.policy.log, &Ed25519);
+        let signed = signed.expect("the seed was checked against the log's key");
+        round.signed.send_replace(Some(signed.clone()));
+        let note = signed.note().to_owned() + &self.gather(node, &round, last_witnessed).await?;
+        let witnessed =
+            self.policy.verify(&note, &Ed25519).expect("each cosignature was verified as it came");
         // Commit point. From here every replica serves this checkpoint, or a later one.
         node.replica.propose(Command::Publish((&witnessed).into())).await?;
         Ok(witnessed)
     }
 
-    /// Waits for a quorum whose time may be published. If the first three to answer will not do, or disagree, three
+    /// The cosignatures of a quorum whose time may be published. If the first three to answer will not do, or disagree, three
     /// of all four may do better.
-    async fn gather(&self, node: &Node, round: &Round, last_witnessed: u64) -> Result<Witnessed, Stall> {
+    async fn gather(&self, node: &Node, round: &Round, last_witnessed: u64) -> Result<String, Stall> {
         let (mut answers, need) = (round.answers.subscribe(), self.policy.quorum);
         let choose = || {
             let answers = round.answers.borrow().clone();
             Reference { last_witnessed, clock: node.clock.read() }.choose(answers, need)
         };
         if !wait_for_answers(&mut answers, need, ROUND_TIMEOUT).await {
-            let (answers, failures) = (answers.borrow(), round.failures.borrow());
-            let names = self.witnesses.iter().map(|witness| witness.key().name());
-            let silent = names.filter(|name| answers.iter().all(|answer| answer.witness != *name));
-            let why = |name| format!("; {name}: {}", failures.get(name).map_or("no answer", |why| why));
-            return Err(Stall::NoQuorum { have: answers.len(), need, silent: silent.map(why).collect() });
+            return Err(
+                self.no_quorum(round, answers.borrow().iter().map(|answer| &answer.witness).collect())
+            );
         }
         let mut choice = choose();
         if !choice.as_ref().is_ok_and(|choice| choice.is_unanimous) {
             wait_for_answers(&mut answers, self.witnesses.len(), SECOND_CHANCE).await;
             choice = choose();
         }
-        let note = round.signed.note().to_owned() + &choice?.lines;
-        Ok(self.policy.verify(&note, &Ed25519).expect("each cosignature was verified as it came"))
+        Ok(choice?.lines)
+    }
+
+    /// Only the witnesses that are `done` have done their part in `round`.
+    fn no_quorum(&self, round: &Round, done: Vec<&String>) -> Stall {
+        let failures = round.failures.borrow();
+        let names = self.witnesses.iter().map(|witness| witness.key().name());
+        let silent = names.filter(|name| done.iter().all(|done| done != name));
+        let why = |name| format!("; {name}: {}", failures.get(name).map_or("no answer", |why| why));
+        Stall::NoQuorum { have: done.len(), need: self.policy.quorum, silent: silent.map(why).collect() }
     }
 }
 
@@ -196,22 +230,39 @@ async fn wait_for_answers(answers: &mut watch::Receiver<Vec<Answer>>, count: usi
 }
 
 /// Has `witness` cosign the newest round, again and again, whether or not the round still needs it.
-async fn call(node: &Node, witness: &Witness, mut rounds: watch::Receiver<Option<Arc<Round>>>) {
+async fn call(node: &Node, key: &LogKey, witness: &Witness, mut rounds: watch::Receiver<Option<Arc<Round>>>) {
     let name = witness.key().name();
     // How long until the next try, if the last one failed.
     let mut pause = None;
-    let mut deposit = Deposit::default();
+    let mut deposit = Deposit::new(node, key, witness);
     loop {
         let _ = timeout(pause.unwrap_or(Duration::MAX), rounds.changed()).await;
         let Some(round) = rounds.borrow_and_update().clone() else { continue };
-        let size = round.signed.checkpoint().size;
+        let (size, mut later_rounds) = (round.head.size, rounds.clone());
         let prove = |old| node.replica.read(|state| state.tree.consistency(old, size)).ok()?;
         let cosigned = async {
-            deposit.fill(node, witness, &round.signed).await?;
-            witness.cosign(&round.signed, prove).await
+            let is_held = deposit.fill(&round.head, round.settled).await?;
+            if is_held {
+                round.holders.send_modify(|all| _ = all.insert(name.to_owned()));
+            } else {
+                round.failures.send_modify(|all| drop(all.insert(name.to_owned(), KEEPS_NOTHING.to_owned())));
+            }
+            let mut signed = round.signed.subscribe();
+            tokio::select! {
+                biased;
+                _ = signed.wait_for(Option::is_some) => {}
+                _ = later_rounds.changed() => {}
+            }
+            let Some(signed) = round.signed.borrow().clone() else { return Ok(None) };
+            if !is_held && round.settled < size {
+                // Any other entries that it holds have lost the race now.
+                deposit.fill(&round.head, size).await?;
+            }
+            witness.cosign(&signed, prove).await.map(Some)
         };
         match cosigned.await {
-            Ok(cosignature) => {
+            Ok(None) => {}
+            Ok(Some(cosignature)) => {
                 round.answers.send_modify(|all| all.push(Answer { witness: name.to_owned(), cosignature }));
                 if pause.take().is_some() {
                     tracing::info!("{name} is cosigning");

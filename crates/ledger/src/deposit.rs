@@ -1,51 +1,59 @@
-//! Leaving the entries with a witness before it is asked to cosign them. Whichever witnesses hold a rolled-back log to
-//! a checkpoint can then give it the entries too (`refill`).
+//! Leaving the entries with a quorum of witnesses before the log's key signs a checkpoint of them.
+//!
+//! A witness keeps one history, so whatever happens to the ledger's own disks, it can never gather a quorum for other
+//! entries of the same size (P4). The witnesses can also give a rolled-back log its entries again (`refill`).
 
-use tlog::Signed;
+use tlog::Checkpoint;
 use witness::{
-    AddEntries, Held, PAGE_ENTRIES,
+    AddEntries, Held, LogKey, PAGE_ENTRIES,
     client::{Error, Witness},
 };
 
 use crate::{node::Node, state::State};
 
 /// What one witness is known to keep.
-#[derive(Default)]
-pub(crate) struct Deposit {
+pub(crate) struct Deposit<'a> {
+    node: &'a Node,
+    key: &'a LogKey,
+    witness: &'a Witness,
     /// How many of our entries, once it has said.
     size: Option<u64>,
 }
 
-impl Deposit {
-    /// Returns once `witness` has every entry of `signed` on its disk, or has said that it keeps no more.
+impl<'a> Deposit<'a> {
+    pub fn new(node: &'a Node, key: &'a LogKey, witness: &'a Witness) -> Self {
+        Self { node, key, witness, size: None }
+    }
+
+    /// True once the witness has every entry of `head` on its disk, and false if it will not keep them. A checkpoint has
+    /// been signed for the first `settled`.
     ///
     /// It is asked even if the log has not grown, since it may have lost its disk.
-    pub async fn fill(&mut self, node: &Node, witness: &Witness, signed: &Signed) -> Result<(), Error> {
-        let (goal, mut steps_back) = (signed.checkpoint().size, 0);
+    pub async fn fill(&mut self, head: &Checkpoint, settled: u64) -> Result<bool, Error> {
+        let (goal, mut steps_back) = (head.size, 0);
         loop {
             let from = self.size.unwrap_or(goal).min(goal);
-            let request = node.replica.read(|state| request(state, signed, from));
-            let request = request.ok().flatten().ok_or(Error::NoProof(from))?;
-            let Some(Held { size, root }) = witness.add_entries(&request).await? else { return Ok(()) };
-            let is_ours = node.replica.read(|state| state.tree.root(size) == Some(root)) == Ok(true);
+            let request = |state: &State| {
+                let end = goal.min(from + PAGE_ENTRIES as u64);
+                let root = state.tree.root(end).filter(|_| state.holds(head))?;
+                let entries = &state.catalog.entries()[from as usize..end as usize];
+                AddEntries::new(self.key.propose(end, root, settled), &state.tree, entries)
+            };
+            let request = self.node.replica.read(request).ok().flatten().ok_or(Error::NoProof(from))?;
+            let Some(Held { size, root }) = self.witness.add_entries(&request).await? else {
+                return Ok(false);
+            };
+            let is_ours = |state: &State| state.holds(head) && state.tree.root(size) == Some(root);
+            let is_ours = self.node.replica.read(is_ours) == Ok(true);
             let size = *self.size.insert(if is_ours { size } else { 0 });
             if size >= goal {
-                return Ok(());
+                return Ok(true);
             }
-            // An honest witness sends us back once if it is behind, and once more if its copy is damaged.
+            // An honest witness sends us back once if it is behind, and once more if it holds another history.
             steps_back += u8::from(size <= from);
             if steps_back > 2 {
                 return Err(Error::BadAnswer("it does not keep the entries that it is sent".to_owned()));
             }
         }
     }
-}
-
-fn request(state: &State, signed: &Signed, from: u64) -> Option<AddEntries> {
-    let size = signed.checkpoint().size;
-    let proven = |index| {
-        Some((state.catalog.entries().get(index as usize)?.clone(), state.tree.inclusion(index, size)?))
-    };
-    let entries = (from..size).take(PAGE_ENTRIES).map(proven).collect::<Option<_>>()?;
-    Some(AddEntries { note: signed.note().to_owned(), from, entries })
 }

@@ -12,6 +12,7 @@ use protocol::{Endorsers, Hash, Weight};
 use replica::{Replica, Unavailable};
 use tokio::sync::watch;
 use transport::Limits;
+use witness::LogKey;
 use zeroize::Zeroizing;
 
 use crate::{
@@ -48,6 +49,7 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
     config.check()?;
     let cosigning = Cosigning {
         signer: config.signer(),
+        key: LogKey::new(&config.log_seed),
         policy: config.trust.ledger.clone(),
         witnesses: config.witness_clients()?,
         copies: Copies::new(&config),

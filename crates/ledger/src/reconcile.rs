@@ -2,6 +2,7 @@
 //!
 //! Any two quorums of witnesses share an honest one. So if a quorum holds nothing that the log lacks, the
 //! log holds every checkpoint that was ever witnessed, and what it signs next can contradict none of them.
+//! It then takes back what was left with the witnesses and not cosigned yet, since it may have signed that too.
 
 use std::time::Duration;
 
@@ -13,11 +14,11 @@ use witness::client::Witness;
 
 use crate::{
     node::Node,
-    refill::Copies,
+    refill::{Copies, take_back_deposits},
     state::{Command, Gate},
 };
 
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
+pub(crate) const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 const LAST_WITNESS_WAIT: Duration = Duration::from_millis(300);
 /// While the gate is shut. A group that has the missing entries may come up at any moment.
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -41,7 +42,10 @@ pub(crate) async fn reconcile(
         };
         let Some(reason) = gate.refusal() else {
             // One witness cannot shut the gate. But if we went on without what it cosigned, it would refuse us for good.
-            if was != Gate::Open && copies.refill(node, witnesses, &lacking).await? {
+            if was != Gate::Open
+                && (copies.refill(node, witnesses, &lacking).await?
+                    || take_back_deposits(node, witnesses, quorum).await?)
+            {
                 continue;
             }
             return set_gate().await;

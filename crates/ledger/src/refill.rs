@@ -1,7 +1,8 @@
-//! A log that was rolled back takes its missing entries from a copy. Each witness keeps all that it was asked to cosign
+//! A log that was rolled back takes its missing entries from a copy. Each witness keeps all that was proposed
 //! (`deposit`), and each group all that it has followed.
 //!
-//! Neither is trusted for it: entries are taken only as far as they hash to a root that a witness holds.
+//! Neither is trusted for it: entries are taken only as far as they hash to a root that the log's key has
+//! signed, in a checkpoint or a proposal that a witness holds.
 
 use std::{cmp::max_by_key, time::Duration};
 
@@ -13,7 +14,7 @@ use tlog::{Checkpoint, Hash, Tree};
 use transport::{Client, Method, Replicas};
 use witness::client::Witness;
 
-use crate::{Config, node::Node, state::Command};
+use crate::{Config, node::Node, reconcile::ASK_AGAIN_AFTER, state::Command};
 
 /// For each of a group's replicas.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -53,30 +54,88 @@ impl Copies {
         while Some(best.len() as u64) < most
             && let Some(entries) = searches.next().await
         {
-            best = max_by_key(best, entries, Vec::len);
+            best = max_by_key(best, entries.unwrap_or_default(), Vec::len);
         }
         drop(searches);
-        if best.is_empty() {
-            return Ok(false);
-        }
-        // Before the entries, since nothing is planned without them, whoever leads.
-        tokio::time::sleep(DIRECTORY_BACK_WITHIN).await;
-        for (from, page) in (tree.size()..).step_by(ENTRIES_PER_COMMAND).zip(best.chunks(ENTRIES_PER_COMMAND))
-        {
-            node.replica.propose(Command::Refill { from, entries: page.to_vec() }).await?;
-        }
-        tracing::warn!(
-            "the ledger was rolled back, and took {} entries back; fronts will give back its releases \
-             and models, but publish again any build from that time",
-            best.len()
-        );
-        Ok(true)
+        put_back(node, tree.size(), &best).await
     }
 }
 
+/// Extends the log with entries that were left with the witnesses and that it lacks. False if there are none.
+///
+/// If a checkpoint of them was signed, a quorum holds them, and so do most of any other quorum. If not, they are taken
+/// all the same: two witnesses that hold them would keep any others from a quorum.
+pub(crate) async fn take_back_deposits(
+    node: &Node,
+    witnesses: &[Witness],
+    quorum: usize,
+) -> Result<bool, Unavailable> {
+    let tree = node.replica.read(|state| state.tree.clone())?;
+    let mut asking: FuturesUnordered<_> =
+        witnesses.iter().map(|witness| deposit_at(witness, &tree)).collect();
+    let (mut deposits, mut best) = (Vec::new(), Vec::new());
+    while let Some(deposit) = asking.next().await {
+        deposits.push(deposit);
+        let is_clear;
+        (best, is_clear) = most_held(&deposits);
+        if deposits.len() >= quorum && is_clear {
+            break;
+        }
+    }
+    drop(asking);
+    put_back(node, tree.size(), &best).await
+}
+
+/// What `witness` holds beyond `tree`. Nothing, if its entries are of another history.
+async fn deposit_at(witness: &Witness, tree: &Tree) -> Vec<Bytes> {
+    let fetch = async || {
+        let Some(proposal) = witness.proposal().await.ok()?.filter(|it| it.size > tree.size()) else {
+            return Some(Vec::new());
+        };
+        Holder::Witness(witness).proven_entries(tree.clone(), &[proposal.head()]).await
+    };
+    loop {
+        match fetch().await {
+            Some(entries) => return entries,
+            None => tokio::time::sleep(ASK_AGAIN_AFTER).await,
+        }
+    }
+}
+
+/// Where `deposits` differ, it follows the entry that most of them have. Also says whether that was never a tie.
+fn most_held(deposits: &[Vec<Bytes>]) -> (Vec<Bytes>, bool) {
+    let (mut left, mut best, mut is_clear): (Vec<_>, _, _) = (deposits.iter().collect(), Vec::new(), true);
+    loop {
+        let next: Vec<_> = left.iter().filter_map(|deposit| deposit.get(best.len())).collect();
+        let votes = |entry: &Bytes| next.iter().filter(|other| **other == entry).count();
+        let Some(&winner) = next.iter().max_by_key(|entry| votes(entry)) else { return (best, is_clear) };
+        is_clear &= next.iter().all(|entry| *entry == winner || votes(entry) < votes(winner));
+        left.retain(|deposit| deposit.get(best.len()) == Some(winner));
+        best.push(winner.clone());
+    }
+}
+
+/// Appends `entries` to a log of `size`. False if there are none.
+async fn put_back(node: &Node, size: u64, entries: &[Bytes]) -> Result<bool, Unavailable> {
+    if entries.is_empty() {
+        return Ok(false);
+    }
+    // Before the entries, since nothing is planned without them, whoever leads.
+    tokio::time::sleep(DIRECTORY_BACK_WITHIN).await;
+    for (from, page) in (size..).step_by(ENTRIES_PER_COMMAND).zip(entries.chunks(ENTRIES_PER_COMMAND)) {
+        node.replica.propose(Command::Refill { from, entries: page.to_vec() }).await?;
+    }
+    tracing::warn!(
+        "the ledger was rolled back, and took {} entries back; fronts will give back its releases \
+         and models, but publish again any build from that time",
+        entries.len()
+    );
+    Ok(true)
+}
+
 impl Holder<'_> {
-    /// The most entries of its copy that take `tree` to one of `wanted`.
-    async fn proven_entries(self, mut tree: Tree, wanted: &[Checkpoint]) -> Vec<Bytes> {
+    /// The most entries of its copy that take `tree` to one of `wanted`. `None` if there are none, and it gave too few.
+    async fn proven_entries(self, mut tree: Tree, wanted: &[Checkpoint]) -> Option<Vec<Bytes>> {
         let (from, mut entries) = (tree.size(), Vec::new());
         while wanted.iter().any(|checkpoint| checkpoint.size > tree.size()) {
             let Some(page) = self.page(tree.size()).await.filter(|page| !page.is_empty()) else { break };
@@ -86,7 +145,8 @@ impl Holder<'_> {
         let reached = wanted.iter().filter(|checkpoint| tree.root(checkpoint.size) == Some(checkpoint.root));
         let proven = reached.map(|checkpoint| checkpoint.size.saturating_sub(from)).max();
         entries.truncate(proven.unwrap_or(0) as usize);
-        entries
+        (proven.is_some() || wanted.iter().all(|checkpoint| checkpoint.size <= tree.size()))
+            .then_some(entries)
     }
 
     async fn page(&self, from: u64) -> Option<Vec<Bytes>> {
@@ -98,5 +158,22 @@ impl Holder<'_> {
                 decode(&answer.ok()?.ok().ok()?.body).ok()
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_history_that_most_witnesses_keep_is_taken_back_and_not_the_longest() {
+        let choose = |deposits: [&str; 3]| {
+            let letters = |deposit: &str| deposit.bytes().map(|letter| vec![letter].into()).collect();
+            let (best, is_clear) = most_held(&deposits.map(letters));
+            is_clear.then(|| String::from_utf8(best.concat()).unwrap())
+        };
+        assert_eq!(choose(["ab", "axyz", "abc"]).unwrap(), "abc");
+        assert_eq!(choose(["", "a", ""]).unwrap(), "a");
+        assert_eq!(choose(["a", "x", ""]), None);
     }
 }

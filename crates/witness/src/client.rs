@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use tlog::{AddCheckpoint, Ed25519, Hash, MAX_NOTE_BYTES, Signed, VerifierKey};
 use transport::{Bytes, CallError, Client, Method, Problem, Response, StatusCode};
 
-use crate::{AddEntries, Held, Status, copy::MAX_PAGE_BYTES, report::Report};
+use crate::{AddEntries, Held, Proposal, Status, copy::MAX_PAGE_BYTES, report::Report};
 
 /// For each request. It covers one synced write on a slow disk.
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -122,7 +122,7 @@ impl Witness {
         report.verify(&self.key, &self.log, &nonce).map_err(Error::BadAnswer)
     }
 
-    /// Asks the witness to keep entries. `None` if it keeps no more: it is full, has cosigned others, or lacks the route.
+    /// Asks the witness to keep entries. `None` if it will not: it holds others, is full, or lacks the route.
     pub async fn add_entries(&self, request: &AddEntries) -> Result<Option<Held>, Error> {
         let body = postcard::to_stdvec(request).expect("bytes and numbers always encode");
         let response = self.call(Method::POST, "add-entries", body.into()).await?;
@@ -130,6 +130,17 @@ impl Witness {
             return Ok(None);
         }
         postcard::from_bytes(&response.ok()?.body).map_err(bad_answer)
+    }
+
+    /// The log's proposal of all the entries that the witness keeps, or `None` if it keeps none.
+    pub async fn proposal(&self) -> Result<Option<Proposal>, Error> {
+        let answer = self.call(Method::GET, "proposal", Bytes::new()).await?.ok()?;
+        match postcard::from_bytes::<Option<Proposal>>(&answer.body).map_err(bad_answer)? {
+            Some(proposal) if !proposal.is_by(&self.log) => {
+                Err(bad_answer("the log did not sign that proposal"))
+            }
+            proposal => Ok(proposal),
+        }
     }
 
     /// The first of the entries that the witness keeps, from number `from` on. The caller must check them.

@@ -1,10 +1,11 @@
 //! The witness's copy of the log's entries.
 //!
-//! A cosignature binds the log to those entries for good. If the log then lost them, it could never sign again. So it
-//! leaves them here before it asks for one. Nothing relies on the copy being right: the log checks it against roots.
+//! A signed checkpoint binds the log to its entries for good. If the log then lost them, it would sign others in their
+//! place. So it leaves them with a quorum of witnesses first, under a [`Proposal`].
 //!
-//! The log's key also signs forks, as a replica that was restored or cloned may do by accident. So entries that are known
-//! to be cosigned are never replaced.
+//! A copy only grows, and any two quorums share a witness, so no two histories can both reach a quorum. The one exception
+//! is for entries that lost that race: they give way to those that the log says it has since signed for. Even then,
+//! entries that are known to be cosigned are never replaced, since the log's key may be in a cheat's hands.
 
 use std::{
     fs::File,
@@ -14,29 +15,35 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tlog::{Checkpoint, Hash, MAX_ENTRY_BYTES, ProofError, Tree, verify_inclusion};
+use tlog::{
+    Checkpoint, Hash, MAX_ENTRY_BYTES, ProofError, Tree, VerifierKey, verify_consistency, verify_inclusion,
+};
 use transport::Bytes;
 
-/// Each entry in turn, after its length in four bytes.
-const FILE: &str = "entries";
-const LENGTH_BYTES: u64 = 4;
+use crate::Proposal;
 
-/// The most disk that a log can take from a witness. Past it, the witness cosigns without keeping a copy.
-const MAX_COPY_BYTES: u64 = 1 << 30;
+/// Each entry in turn, after its length in four bytes. The last of each request has [`SEALED`] set in its length, and is
+/// followed by its proposal's `settled` and signature.
+const FILE: &str = "entries";
+const LENGTH_BYTES: usize = 4;
+const SEALED: u32 = 1 << 31;
+
+/// The most disk that a log can take from a witness. It is far more than the log's other roles can hold in memory.
+const MAX_COPY_BYTES: u64 = 64 << 30;
 /// The same for memory, of which each entry takes 72 bytes however short it is.
-const MAX_COPY_ENTRIES: u64 = 1 << 22;
+const MAX_COPY_ENTRIES: u64 = 1 << 26;
 /// The most entries in a request or an answer.
 pub const PAGE_ENTRIES: usize = 16;
-/// Room for a page of the longest entries, with their proofs and a note.
+/// Room for a page of the longest entries, with their proofs.
 pub(crate) const MAX_PAGE_BYTES: usize = 2 << 20;
 
-/// Asks a witness to keep some entries, in place of any others that it holds from there on and has not cosigned.
+/// Asks a witness to keep some entries.
 #[derive(Serialize, Deserialize)]
 pub struct AddEntries {
-    /// A checkpoint that the log signed. A witness keeps only what this proves.
-    pub note: String,
-    /// The number of the first.
-    pub from: u64,
+    /// For the tree that ends with the last of them. A witness keeps only what this proves.
+    pub proposal: Proposal,
+    /// From the tree that ends before the first of them.
+    pub consistency: Vec<Hash>,
     /// Each with its inclusion proof. With none, the request only asks what is held.
     pub entries: Vec<(Bytes, Vec<Hash>)>,
 }
@@ -50,9 +57,10 @@ pub struct Held {
     pub root: Hash,
 }
 
-/// A request whose entries are all in a checkpoint of the log.
+/// A request whose entries are all in a proposal of the log.
 pub struct Proven {
-    from: u64,
+    proposal: Proposal,
+    consistency: Vec<Hash>,
     entries: Vec<Bytes>,
 }
 
@@ -60,86 +68,128 @@ pub struct Proven {
 pub struct LogCopy {
     file: File,
     tree: Tree,
-    /// Where in the file each entry ends.
+    /// Where in the file each entry's record ends.
     ends: Vec<u64>,
+    /// The one that came with the last entries.
+    proposal: Option<Proposal>,
     /// How many entries have been seen to hash to a root that this witness cosigned.
     firm: u64,
 }
 
+/// A proposal's `settled` and signature. Its other fields follow from the entries.
+type Seal = (u64, [[u8; 32]; 2]);
+
 impl AddEntries {
-    /// Checks the entries against `at`, which the caller has read from the note.
-    pub fn prove(self, at: &Checkpoint) -> Result<Proven, ProofError> {
-        let fits = |(entry, _): &(Bytes, _)| is_entry_length(entry.len());
-        if self.from > at.size || self.entries.len() > PAGE_ENTRIES || !self.entries.iter().all(fits) {
-            return Err(ProofError::OutOfRange);
+    /// The request for `entries`, which are the last that `proposal` covers in `tree`.
+    pub fn new(proposal: Proposal, tree: &Tree, entries: &[Bytes]) -> Option<Self> {
+        let from = proposal.size.checked_sub(entries.len() as u64)?;
+        let proven =
+            |(entry, index): (&Bytes, _)| Some((entry.clone(), tree.inclusion(index, proposal.size)?));
+        let entries = entries.iter().zip(from..).map(proven).collect::<Option<_>>()?;
+        Some(Self { proposal, consistency: tree.consistency(from, proposal.size)?, entries })
+    }
+
+    /// Checks the entries against the proposal, whose signature the caller has checked.
+    pub fn prove(self) -> Result<Proven, ProofError> {
+        let Self { proposal, consistency, entries } = self;
+        let fit =
+            entries.len() <= PAGE_ENTRIES && entries.iter().all(|(entry, _)| is_entry_length(entry.len()));
+        let from = proposal.size.checked_sub(entries.len() as u64).filter(|_| fit);
+        for ((entry, proof), index) in entries.iter().zip(from.ok_or(ProofError::OutOfRange)?..proposal.size)
+        {
+            verify_inclusion(&Hash::leaf(entry), index, proof, &proposal.head())?;
         }
-        for ((entry, proof), index) in self.entries.iter().zip(self.from..=at.size) {
-            verify_inclusion(&Hash::leaf(entry), index, proof, at)?;
-        }
-        Ok(Proven { from: self.from, entries: self.entries.into_iter().map(|(entry, _)| entry).collect() })
+        Ok(Proven { proposal, consistency, entries: entries.into_iter().map(|(entry, _)| entry).collect() })
     }
 }
 
 impl LogCopy {
-    /// A torn end is left out. Other damage gives a wrong root, and the log then sends everything again.
-    pub fn open(folder: &Path) -> io::Result<Self> {
+    /// Whatever `log` has not signed a proposal for is left out: a torn end, or all that follows any other damage.
+    pub fn open(folder: &Path, log: &VerifierKey) -> io::Result<Self> {
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(folder.join(FILE))?;
         // A process that was killed may have written entries, and not synced them.
         file.sync_all()?;
         File::open(folder)?.sync_all()?;
-        let mut reader = BufReader::new(file.try_clone()?);
-        let mut copy = Self { file, tree: Tree::default(), ends: Vec::new(), firm: 0 };
-        while let Some(entry) = next_entry(&mut reader) {
-            copy.note(&entry);
+        let (mut reader, mut seals) = (BufReader::new(file.try_clone()?), Vec::new());
+        let mut copy = Self { file, tree: Tree::default(), ends: Vec::new(), proposal: None, firm: 0 };
+        while let Some((entry, seal)) = next_record(&mut reader) {
+            copy.note(&entry, seal);
+            seals.extend(seal.map(|seal| (copy.tree.size(), seal)));
         }
+        copy.proposal = seals.into_iter().rev().find_map(|(size, (settled, signature))| {
+            Some(Proposal { size, root: copy.tree.root(size)?, settled, signature })
+                .filter(|it| it.is_by(log))
+        });
+        copy.truncate(copy.proposal.map_or(0, |proposal| proposal.size));
         Ok(copy)
     }
 
-    /// Blocks on the disk, unless nothing is new. `None` if the copy is full, or the entries are at odds with `cosigned`.
-    pub fn add(
-        &mut self,
-        Proven { from, entries }: Proven,
-        cosigned: &Checkpoint,
-    ) -> io::Result<Option<Held>> {
+    /// Blocks on the disk, unless nothing is new. `None` if the copy is full, or holds other entries that must stay.
+    pub fn add(&mut self, request: Proven, cosigned: &Checkpoint) -> io::Result<Option<Held>> {
+        let Proven { proposal, consistency, entries } = request;
         if self.tree.root(cosigned.size) == Some(cosigned.root) {
             self.firm = self.firm.max(cosigned.size);
         }
+        let from = proposal.size - entries.len() as u64;
+        let follows = self.tree.root(from).is_some_and(|root| {
+            let before = Checkpoint { size: from, root, ..proposal.head() };
+            verify_consistency(&before, &proposal.head(), &consistency).is_ok()
+        });
         let is_held = |(index, entry): &(u64, &Bytes)| self.tree.leaf(*index) == Some(Hash::leaf(entry));
-        let held = (from..).zip(&entries).take_while(is_held).count();
+        let held = (from..proposal.size).zip(&entries).take_while(is_held).count();
         let (first, new) = (from + held as u64, &entries[held..]);
-        if first <= self.tree.size() && !new.is_empty() {
+        if follows && !new.is_empty() {
             let start = self.start_of(first as usize);
-            if first < self.firm || start >= MAX_COPY_BYTES || first >= MAX_COPY_ENTRIES {
+            let must_stay = first < self.tree.size() && (first < self.firm || first >= proposal.settled);
+            if must_stay || start >= MAX_COPY_BYTES || first >= MAX_COPY_ENTRIES {
                 return Ok(None);
             }
-            if first < self.tree.size() {
-                self.tree = (0..first).filter_map(|index| self.tree.leaf(index)).collect();
-                self.ends.truncate(first as usize);
-            }
-            let record = |entry: &Bytes| [&(entry.len() as u32).to_le_bytes()[..], entry].concat();
+            self.truncate(first);
+            let seal = Some((proposal.settled, proposal.signature));
+            let records =
+                || new.iter().zip(first + 1..).map(|(it, end)| (it, seal.filter(|_| end == proposal.size)));
             self.file.set_len(start)?;
-            self.file.write_all_at(&new.iter().flat_map(record).collect::<Vec<_>>(), start)?;
+            self.file.write_all_at(
+                &records().flat_map(|(it, seal)| record(it, seal)).collect::<Vec<_>>(),
+                start,
+            )?;
             self.file.sync_data()?;
-            new.iter().for_each(|entry| self.note(entry));
+            records().for_each(|(entry, seal)| self.note(entry, seal));
+            self.proposal = Some(proposal);
         }
-        let size = self.tree.size().min(from + entries.len() as u64);
+        let size = self.tree.size().min(proposal.size);
         Ok(self.tree.root(size).map(|root| Held { size, root }))
+    }
+
+    /// The log's proposal of all that is held.
+    pub fn proposal(&self) -> Option<Proposal> {
+        self.proposal.filter(|proposal| proposal.size == self.tree.size())
     }
 
     /// The first entries from number `from` on.
     pub fn page(&self, from: usize) -> io::Result<Vec<Bytes>> {
         let read = |index| {
-            let start = self.start_of(index) + LENGTH_BYTES;
-            let mut entry = vec![0; (self.ends[index] - start) as usize];
-            self.file.read_exact_at(&mut entry, start).map(|()| entry.into())
+            let start = self.start_of(index);
+            let mut record = vec![0; (self.ends[index] - start) as usize];
+            self.file.read_exact_at(&mut record, start)?;
+            Ok(next_record(&mut &record[..]).ok_or(io::ErrorKind::InvalidData)?.0.into())
         };
         (from..self.ends.len()).take(PAGE_ENTRIES).map(read).collect()
     }
 
-    fn note(&mut self, entry: &[u8]) {
+    fn note(&mut self, entry: &[u8], seal: Option<Seal>) {
+        let length = LENGTH_BYTES + entry.len() + seal.map_or(0, |_| size_of::<Seal>());
         self.tree.push(Hash::leaf(entry));
-        self.ends.push(self.start_of(self.ends.len()) + LENGTH_BYTES + entry.len() as u64);
+        self.ends.push(self.start_of(self.ends.len()) + length as u64);
+    }
+
+    /// In memory only. The file is cut before it is next written.
+    fn truncate(&mut self, size: u64) {
+        if size < self.tree.size() {
+            self.tree = (0..size).filter_map(|index| self.tree.leaf(index)).collect();
+            self.ends.truncate(size as usize);
+        }
     }
 
     fn start_of(&self, index: usize) -> u64 {
@@ -147,12 +197,24 @@ impl LogCopy {
     }
 }
 
-fn next_entry(reader: &mut impl Read) -> Option<Vec<u8>> {
-    let mut length = [0; LENGTH_BYTES as usize];
+fn record(entry: &[u8], seal: Option<Seal>) -> Vec<u8> {
+    let length = entry.len() as u32 | seal.map_or(0, |_| SEALED);
+    let seal = seal.map(|(settled, signature)| [&settled.to_le_bytes(), signature.as_flattened()].concat());
+    [&length.to_le_bytes(), entry, &seal.unwrap_or_default()].concat()
+}
+
+fn next_record(reader: &mut impl Read) -> Option<(Vec<u8>, Option<Seal>)> {
+    let mut length = [0; LENGTH_BYTES];
     reader.read_exact(&mut length).ok()?;
-    let length = Some(u32::from_le_bytes(length) as usize).filter(|length| is_entry_length(*length))?;
-    let mut entry = vec![0; length];
-    reader.read_exact(&mut entry).ok().map(|()| entry)
+    let length = u32::from_le_bytes(length);
+    let mut entry = vec![0; Some((length & !SEALED) as usize).filter(|length| is_entry_length(*length))?];
+    reader.read_exact(&mut entry).ok()?;
+    if length & SEALED == 0 {
+        return Some((entry, None));
+    }
+    let (mut settled, mut signature) = ([0; 8], [[0; 32]; 2]);
+    reader.read_exact(&mut settled).and_then(|()| reader.read_exact(signature.as_flattened_mut())).ok()?;
+    Some((entry, Some((u64::from_le_bytes(settled), signature))))
 }
 
 fn is_entry_length(length: usize) -> bool {
@@ -161,49 +223,63 @@ fn is_entry_length(length: usize) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use tlog::Signer;
 
-    /// Each letter of `log` is an entry. The request is for those from number `from` on.
-    fn request(log: &str, from: u64) -> (AddEntries, Checkpoint) {
-        let tree: Tree = log.bytes().map(|letter| Hash::leaf(&[letter])).collect();
-        let (size, all) = (tree.size(), (0..).zip(log.bytes()).skip(from as usize));
-        let entries = all.map(|(index, letter)| (vec![letter].into(), tree.inclusion(index, size).unwrap()));
-        let at = Checkpoint { origin: "log".into(), size, root: tree.root(size).unwrap() };
-        (AddEntries { note: String::new(), from, entries: entries.collect() }, at)
+    use super::*;
+    use crate::LogKey;
+
+    const SEED: [u8; 32] = [1; 32];
+
+    fn open(folder: &tempfile::TempDir) -> LogCopy {
+        LogCopy::open(folder.path(), &Signer::log("log", &SEED).vkey()).unwrap()
+    }
+
+    /// Each letter of `log` is an entry, and each capital a settled one. The request is for those from number `from` on.
+    fn request(log: &str, from: usize) -> AddEntries {
+        let entries: Vec<Bytes> =
+            log.bytes().map(|letter| vec![letter.to_ascii_lowercase()].into()).collect();
+        let tree: Tree = entries.iter().map(|entry| Hash::leaf(entry)).collect();
+        let (size, settled) = (tree.size(), log.bytes().filter(u8::is_ascii_uppercase).count() as u64);
+        let proposal = LogKey::new(&SEED.into()).propose(size, tree.root(size).unwrap(), settled);
+        AddEntries::new(proposal, &tree, &entries[from..]).unwrap()
     }
 
     /// Whether the copy says that it now holds `log`, and the letters that it does hold.
-    fn add(copy: &mut LogCopy, log: &str, from: u64) -> (bool, String) {
-        let (request, at) = request(log, from);
-        let held = copy.add(request.prove(&at).unwrap(), &Checkpoint::empty("log")).unwrap();
+    fn add(copy: &mut LogCopy, log: &str, from: usize) -> (bool, String) {
+        let request = request(log, from);
+        let Proposal { size, root, .. } = request.proposal;
+        let held = copy.add(request.prove().unwrap(), &Checkpoint::empty("log")).unwrap();
         let letters = String::from_utf8(copy.page(0).unwrap().concat()).unwrap();
-        (held == Some(Held { size: at.size, root: at.root }), letters)
+        (held == Some(Held { size, root }), letters)
     }
 
     #[test]
     fn only_entries_that_the_log_signed_are_taken() {
-        assert!(request("abc", 1).0.prove(&request("abd", 1).1).is_err());
-        let (mut longer, at) = request("abc", 3);
+        assert!(AddEntries { proposal: request("abd", 1).proposal, ..request("abc", 1) }.prove().is_err());
+        let mut longer = request("abc", 3);
         longer.entries.push((vec![b'd'].into(), Vec::new()));
-        assert!(longer.prove(&at).is_err());
+        assert!(longer.prove().is_err());
     }
 
     #[test]
-    fn a_replay_or_a_gap_changes_nothing_and_another_history_replaces_the_end() {
+    fn a_replay_or_a_gap_changes_nothing_and_only_a_settled_history_replaces_the_end() {
         let folder = tempfile::tempdir().unwrap();
-        let mut copy = LogCopy::open(folder.path()).unwrap();
+        let mut copy = open(&folder);
         assert_eq!(add(&mut copy, "abcd", 0), (true, "abcd".into()));
         assert_eq!(add(&mut copy, "ab", 0), (true, "abcd".into()));
         assert_eq!(add(&mut copy, "abcdef", 5), (false, "abcd".into()));
-        assert_eq!(add(&mut copy, "abx", 3), (false, "abcd".into()));
-        assert_eq!(add(&mut copy, "abx", 0), (true, "abx".into()));
-        assert_eq!(add(&mut LogCopy::open(folder.path()).unwrap(), "abx", 3), (true, "abx".into()));
+        assert_eq!(add(&mut copy, "ABX", 3), (false, "abcd".into()));
+        assert_eq!(add(&mut copy, "ABXDE", 4), (false, "abcd".into()));
+        assert_eq!(add(&mut copy, "ABx", 0), (false, "abcd".into()));
+        assert_eq!(add(&mut copy, "ABX", 0), (true, "abx".into()));
+        assert_eq!(add(&mut open(&folder), "abx", 3), (true, "abx".into()));
+        assert_eq!(open(&folder).proposal(), Some(request("ABX", 0).proposal));
     }
 
     #[test]
     fn a_file_that_is_torn_or_damaged_anywhere_is_not_said_to_be_whole_and_is_mended() {
         let folder = tempfile::tempdir().unwrap();
-        let (path, open) = (folder.path().join(FILE), || LogCopy::open(folder.path()).unwrap());
+        let (path, open) = (folder.path().join(FILE), || open(&folder));
         add(&mut open(), "abc", 0);
         let whole = std::fs::read(&path).unwrap();
         for at in 0..whole.len() {

@@ -11,9 +11,10 @@
 //! | `GET /report/{nonce}` | Our addition: what is stored, even nothing, signed with the nonce |
 //! | `POST /add-entries` | Our addition: keeps the entries of an [`AddEntries`], and answers [`Held`], or nothing if it will not |
 //! | `GET /entries/{from}` | Our addition: a page of those entries, for a log that has lost them |
+//! | `GET /proposal` | Our addition: the [`Proposal`] that came with the last of those entries, or nothing |
 //! | `GET /status` | A [`Status`] as JSON |
 //!
-//! The two routes for entries need the log's [token](LogKey::token_for). Anyone may call the others, but strangers'
+//! The three routes for entries and proposals need the log's [token](LogKey::token_for). Anyone may call the others, but strangers'
 //! checkpoints wait in a short queue of their own, so that the log's never waits behind more than one of them.
 
 pub mod client;
@@ -29,5 +30,5 @@ pub use config::Config;
 pub use copy::{AddEntries, Held, LogCopy, PAGE_ENTRIES, Proven};
 pub use cosigner::Status;
 pub use judge::{Approved, Judge, Refusal};
-pub use log_key::LogKey;
+pub use log_key::{LogKey, Proposal};
 pub use server::{run, serve};

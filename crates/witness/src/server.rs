@@ -72,7 +72,8 @@ pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
     let log = config.policy.log.clone();
     let open = move || {
         let cosigner = Cosigner::open(&config)?;
-        let copy = LogCopy::open(cosigner.folder()).context("cannot read this witness's copy of the log")?;
+        let copy = LogCopy::open(cosigner.folder(), &config.policy.log)
+            .context("cannot read this witness's copy of the log")?;
         anyhow::Ok((cosigner, Arc::new(Mutex::new(copy))))
     };
     let (cosigner, copy) = spawn_blocking(open).await??;
@@ -89,6 +90,7 @@ pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
         .route("/report/{nonce}", get(report))
         .route("/add-entries", post(add_entries))
         .route("/entries/{from}", get(entries))
+        .route("/proposal", get(proposal))
         .route("/status", get(status))
         .with_state(shared.clone())
         .merge(health_routes(Arc::new(shared), None));
@@ -195,9 +197,10 @@ async fn add_entries(
     let body = transport::read_body(body, MAX_PAGE_BYTES, BODY_TIMEOUT).await?;
     let request: AddEntries =
         postcard::from_bytes(&body).map_err(|error| Problem::bad_request("malformed", error))?;
-    let signed = shared.verify(&request.note)?;
-    let proven =
-        request.prove(signed.checkpoint()).map_err(|error| Problem::bad_request("unproven", error))?;
+    if !request.proposal.is_by(&shared.log) {
+        return Err(Problem::new(StatusCode::FORBIDDEN, "unsigned", "the log did not sign this proposal"));
+    }
+    let proven = request.prove().map_err(|error| Problem::bad_request("unproven", error))?;
     let cosigned = shared.cosigner.lock().await.judge.checkpoint().clone();
     shared.with_copy(move |copy| copy.add(proven, &cosigned)).await
 }
@@ -209,6 +212,11 @@ async fn entries(
 ) -> Result<Vec<u8>, Problem> {
     shared.require_the_log(&headers)?;
     shared.with_copy(move |copy| copy.page(from)).await
+}
+
+async fn proposal(State(shared): State<Shared>, headers: HeaderMap) -> Result<Vec<u8>, Problem> {
+    shared.require_the_log(&headers)?;
+    shared.with_copy(|copy| Ok(copy.proposal())).await
 }
 
 fn refuse(refusal: Refusal) -> Response {

@@ -16,8 +16,8 @@ use transport::Client;
 
 use crate::{
     operating::check_tlog,
-    running::{GoBetween, fetch, grow, open, persist, start, to_front, topology, wait_until_offered},
-    site::{Site, TALLY, eventually, repository},
+    running::{fetch, grow, open, persist, start, to_front, topology, wait_until_offered},
+    site::{PATIENCE, Site, TALLY, eventually, repository},
 };
 
 /// On the site's own loopback address, above all of its nodes' ports.
@@ -112,9 +112,19 @@ async fn a_foreign_witness_cosigns_the_ledger() {
     install();
     let site = Site::empty();
     let third = topology(&site).nodes().into_iter().find(|node| node.name == "witness-3").unwrap();
-    let muted = GoBetween::start(Client::plain(), third.address(Service::Main)).await;
+    let (client, upstream) = (Client::plain(), third.address(Service::Main));
+    let carry = async move |request: axum::extract::Request| {
+        let ((head, body), refused) = (request.into_parts(), axum::http::StatusCode::BAD_GATEWAY);
+        let body = axum::body::to_bytes(body, usize::MAX).await.ok();
+        let body = body.filter(|_| head.uri != "/add-checkpoint").ok_or(refused)?;
+        let answer = client.send(&upstream, axum::http::Request::from_parts(head, body), PATIENCE).await;
+        answer.map(|answer| (answer.status, answer.body)).or(Err(refused))
+    };
+    let muted = transport::listen("127.0.0.1:0").await.unwrap();
+    let muted_address = muted.local_addr().unwrap().to_string();
+    tokio::spawn(transport::serve(muted, axum::Router::new().fallback(carry)));
     let mut dial = |Link { to, service, .. }: Link<'_>| {
-        if *to == third { muted.address.clone() } else { to.address(service) }
+        if *to == third { muted_address.clone() } else { to.address(service) }
     };
     let options = Options { dial: Some(&mut dial), ..Options::default() };
     let deployment = init(&topology(&site), site.path("tally-local"), options).unwrap();

@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeSet,
     fs,
+    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
@@ -234,19 +235,33 @@ async fn f10_one_witness_that_was_itself_refilled_gives_an_empty_ledger_its_entr
     assert!(after.entries().starts_with(before.entries()));
 }
 
-#[tokio::test]
-async fn f10_what_only_one_witness_cosigned_is_taken_back_too_so_that_it_can_go_on_cosigning() {
+/// A ledger of one entry that has been backed up, and whose leader is past asking the witnesses what they hold.
+async fn backed_up() -> (Cluster, PathBuf) {
     let mut cluster = Cluster::new().started();
     let backup = cluster.path("backup");
     cluster.append(&entries([0])).await;
     cluster.power_cut(|disks| copy_folder(disks, &backup));
-    // This leader must be past asking the witnesses what they hold before three of them go.
     let (_, before) = cluster.log(&cluster.ledger(), |_| true).await;
     cluster.set_clock(START + 3_600, 1.0);
     cluster.log(&cluster.ledger(), |log| log.position().time() > before.time() + 1_800).await;
+    (cluster, backup)
+}
+
+/// Leaves a checkpoint of a second entry with the last witness alone, and stops the others.
+async fn have_one_witness_cosign(cluster: &mut Cluster) {
+    (0..3).for_each(|n| cluster.start_witness_without_checkpoints(n));
+    eventually("a lone cosignature", async || {
+        assert!(cluster.ledger().append(&entries([1])).await.is_err());
+        cluster.witnessed_by(3).await.filter(|size| *size == 2)
+    })
+    .await;
     cluster.witnesses[..3].fill_with(|| None);
-    assert!(cluster.ledger().append(&entries([1])).await.is_err());
-    eventually("a lone cosignature", async || cluster.witnessed_by(3).await.filter(|size| *size == 2)).await;
+}
+
+#[tokio::test]
+async fn f10_what_only_one_witness_cosigned_is_taken_back_too_so_that_it_can_go_on_cosigning() {
+    let (mut cluster, backup) = backed_up().await;
+    have_one_witness_cosign(&mut cluster).await;
 
     cluster.power_cut(|disks| copy_folder(&backup, disks));
     cluster.is_waiting_for("waits to hear what its witnesses hold").await;
@@ -254,6 +269,44 @@ async fn f10_what_only_one_witness_cosigned_is_taken_back_too_so_that_it_can_go_
     cluster.append(&entries([2])).await;
     cluster.assert_serves(0, &entries(0..3)).await;
     eventually("its next", async || cluster.witnessed_by(3).await.filter(|size| *size == 3)).await;
+}
+
+#[tokio::test]
+async fn p4_a_restored_ledger_keeps_to_a_checkpoint_that_only_an_absent_witness_has() {
+    let (mut cluster, backup) = backed_up().await;
+    have_one_witness_cosign(&mut cluster).await;
+    cluster.witnesses[3] = None;
+
+    cluster.power_cut(|disks| copy_folder(&backup, disks));
+    (0..3).for_each(|n| cluster.start_witness(n));
+    cluster.append(&entries([2])).await;
+    cluster.assert_serves(0, &entries(0..3)).await;
+    cluster.start_witness(3);
+    eventually("its next", async || cluster.witnessed_by(3).await.filter(|size| *size == 3)).await;
+}
+
+#[tokio::test]
+async fn p4_entries_that_reached_only_one_witness_were_never_signed_and_give_way_after_a_restore() {
+    let (mut cluster, backup) = backed_up().await;
+    cluster.witnesses[..3].fill_with(|| None);
+    eventually("a lone deposit", async || {
+        assert!(cluster.ledger().append(&entries([1])).await.is_err());
+        cluster.kept_by(3).await.filter(|size| *size == 2)
+    })
+    .await;
+    cluster.is_waiting_for("witnesses").await;
+    assert_eq!(cluster.witnessed_by(3).await, Some(1), "a checkpoint was signed that a restore can undo");
+    cluster.witnesses[3] = None;
+
+    cluster.power_cut(|disks| copy_folder(&backup, disks));
+    (0..3).for_each(|n| cluster.start_witness(n));
+    cluster.append(&entries([2])).await;
+    // The witness that was away is needed for a quorum now.
+    cluster.start_witness(3);
+    eventually("its return", async || cluster.witness(3).status().await.ok().filter(|it| it.ready)).await;
+    cluster.witnesses[0] = None;
+    cluster.append(&entries([3])).await;
+    cluster.assert_serves(0, &entries([0, 2, 3])).await;
 }
 
 #[tokio::test]

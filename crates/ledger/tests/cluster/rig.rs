@@ -17,8 +17,8 @@ use replica::{Machine, Role};
 use tempfile::TempDir;
 use tlog::{Policy, Signer, Witnessed};
 use tokio::{net::TcpSocket, runtime::Runtime, time::sleep};
-use transport::{Client, Method, Party, Response, RoleToken};
-use witness::client::Witness;
+use transport::{Client, Method, Party, Response, RoleToken, StatusCode};
+use witness::{LogKey, client::Witness};
 
 /// Far longer than anything should take.
 const PATIENCE: Duration = Duration::from_secs(90);
@@ -183,7 +183,34 @@ impl Cluster {
 
     pub fn start_witness_with_clock(&mut self, n: usize, clock: &str) {
         self.witnesses[n] = None;
-        self.witnesses[n] = Some(Process::start(witness::run(witness::Config {
+        self.witnesses[n] = Some(Process::start(witness::run(self.witness_config(n, clock))));
+    }
+
+    /// It keeps entries and gives reports, but no checkpoint reaches it.
+    pub fn start_witness_without_checkpoints(&mut self, n: usize) {
+        self.witnesses[n] = None;
+        let (config, inner) = (self.witness_config(n, "clock"), Port::reserve());
+        let (outer, address, client) = (config.listen.clone(), inner.address.clone(), Client::plain());
+        let carry = async move |request: axum::extract::Request| {
+            let (head, body) = request.into_parts();
+            let body = axum::body::to_bytes(body, usize::MAX).await.ok();
+            let body = body.filter(|_| head.uri != "/add-checkpoint").ok_or(StatusCode::BAD_GATEWAY)?;
+            let answer = client.send(&address, axum::http::Request::from_parts(head, body), PATIENCE).await;
+            answer.map(|answer| (answer.status, answer.body)).or(Err(StatusCode::BAD_GATEWAY))
+        };
+        self.witnesses[n] = Some(Process::start(async move {
+            tokio::spawn(transport::serve(
+                transport::listen(&outer).await?,
+                axum::Router::new().fallback(carry),
+            ));
+            witness::run(witness::Config { listen: inner.address.clone(), ..config }).await?;
+            drop(inner);
+            Ok(())
+        }));
+    }
+
+    fn witness_config(&self, n: usize, clock: &str) -> witness::Config {
+        witness::Config {
             name: format!("witness-{n}"),
             seed: Seed::from([n as u8; 32]),
             listen: self.witness_ports[n].address.clone(),
@@ -191,7 +218,7 @@ impl Cluster {
             clock_plan: Some(self.path(clock)),
             policy: self.trust.ledger.clone(),
             peers: self.witness_addresses(),
-        })));
+        }
     }
 
     /// They still know what they cosigned, but no longer hold its entries.
@@ -296,10 +323,18 @@ impl Cluster {
 
     /// The size that witness `n` has stored, if it answers.
     pub async fn witnessed_by(&self, n: usize) -> Option<u64> {
+        Some(self.witness(n).last_cosigned().await.ok()??.checkpoint().size)
+    }
+
+    /// How many entries witness `n` keeps, if it answers.
+    pub async fn kept_by(&self, n: usize) -> Option<u64> {
+        Some(self.witness(n).proposal().await.ok()??.size)
+    }
+
+    pub fn witness(&self, n: usize) -> Witness {
         let Policy { log, witnesses, .. } = self.trust.ledger.clone();
-        let witness =
-            Witness::new(self.client.clone(), &self.witness_ports[n].address, witnesses[n].clone(), log);
-        Some(witness.last_cosigned().await.ok()??.checkpoint().size)
+        let client = self.client.clone().with_token(LogKey::new(&[9; 32].into()).token_for(&witnesses[n]));
+        Witness::new(client, &self.witness_ports[n].address, witnesses[n].clone(), log)
     }
 
     fn witness_addresses(&self) -> BTreeMap<String, String> {

@@ -67,10 +67,11 @@ async fn with_two_witnesses_down_nothing_new_is_shown_until_one_is_back() {
     (cluster.witnesses[0], cluster.witnesses[1]) = (None, None);
     eventually("a commit without a quorum", async || {
         assert!(cluster.ledger().append(&entries([1])).await.is_err());
-        cluster.witnessed_by(2).await.filter(|size| *size == 2)
+        cluster.kept_by(2).await.filter(|size| *size == 2)
     })
     .await;
     cluster.is_waiting_for("see that").await;
+    assert!(cluster.witnessed_by(2).await <= Some(1), "what only two witnesses keep is not signed");
     for n in 0..3 {
         cluster.assert_serves(n, &entries([0])).await;
     }

@@ -1,12 +1,12 @@
 //! The copy of the log's entries, against an operator who signs what he likes.
 
-use tlog::{Checkpoint, Hash, Tree};
+use tlog::{Hash, Tree};
 use transport::Bytes;
 use witness::{AddEntries, PAGE_ENTRIES, client::Error};
 
 use crate::{
-    common::{Branch, ORIGIN, log},
-    rig::Rig,
+    common::Branch,
+    rig::{Rig, log_key},
 };
 
 /// The first `size` entries of [`Branch::fork_after`] `common`.
@@ -18,9 +18,8 @@ fn entries(common: u64, size: u64) -> Vec<Bytes> {
 fn request(entries: &[Bytes]) -> AddEntries {
     let tree: Tree = entries.iter().map(|entry| Hash::leaf(entry)).collect();
     let size = tree.size();
-    let note = log().sign(&Checkpoint { origin: ORIGIN.into(), size, root: tree.root(size).unwrap() });
-    let proofs = (0..size).map(|index| tree.inclusion(index, size).unwrap());
-    AddEntries { note, from: 0, entries: entries.iter().cloned().zip(proofs).collect() }
+    // He calls them all settled, so that they replace whatever can be replaced.
+    AddEntries::new(log_key().propose(size, tree.root(size).unwrap(), size), &tree, entries).unwrap()
 }
 
 #[tokio::test]
