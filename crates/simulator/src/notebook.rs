@@ -1,5 +1,11 @@
 //! A state machine that remembers every command, and what its clients were told.
 
+use std::{
+    sync::{Arc, Mutex},
+    thread::sleep,
+    time::Duration,
+};
+
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use replica::{Generation, Loss, Part, StateMachine};
@@ -14,6 +20,9 @@ pub struct Notebook {
     /// The latest cold start that said that commands may have been lost, as its generation.
     pub reported_loss: Option<Generation>,
 }
+
+/// How long one machine takes to restore a snapshot.
+pub type RestoreTime = Arc<Mutex<Duration>>;
 
 /// A note that a client was told is saved.
 #[derive(Clone, Copy, Debug)]
@@ -34,13 +43,13 @@ impl Notebook {
 }
 
 impl StateMachine for Notebook {
-    type Context = ();
+    type Context = RestoreTime;
     /// A note, and some ballast.
     type Command = (u64, Bytes);
     /// The note's position.
     type Reply = usize;
 
-    fn new((): &()) -> Self {
+    fn new(_: &RestoreTime) -> Self {
         Self::default()
     }
 
@@ -71,7 +80,9 @@ impl StateMachine for Notebook {
         frozen.chain([rest]).collect()
     }
 
-    fn restore((): &(), parts: Vec<(String, Bytes)>) -> std::io::Result<Self> {
+    fn restore(time: &RestoreTime, parts: Vec<(String, Bytes)>) -> std::io::Result<Self> {
+        let time = *time.lock().expect("a panic ends the simulation");
+        sleep(time);
         let mut notebook = Self::default();
         for (_, bytes) in parts {
             let (notes, reported_loss): (Vec<u64>, _) =

@@ -13,7 +13,7 @@ use crate::{
     conclude,
     faults::{Faults, Peers, Round, Server, System},
     kernel::{MachineId, Random, kernel},
-    notebook::{Notebook, Receipt},
+    notebook::{Notebook, Receipt, RestoreTime},
     pick, pick_ms,
 };
 
@@ -27,6 +27,8 @@ struct Group {
     checkpoint_every_bytes: u64,
     /// The longest that a client pauses between two commands.
     pause: Duration,
+    /// By machine.
+    restore_times: Vec<RestoreTime>,
     seen: RefCell<Seen>,
 }
 
@@ -79,6 +81,7 @@ impl Group {
             size,
             checkpoint_every_bytes,
             pause: pick_ms(random, &[40, 120, 400]),
+            restore_times: (0..size).map(|_| RestoreTime::default()).collect(),
             seen: seen.into(),
         })
     }
@@ -103,7 +106,9 @@ impl Group {
         };
         let (receipts_at_start, stop) = (self.owed(), host::shutdown_signal());
         self.seen.borrow_mut().statuses[me] = None;
-        let replica = Replica::start(config, transport::listen(&address(me)).await?, ()).await?;
+        let replica =
+            Replica::start(config, transport::listen(&address(me)).await?, self.restore_times[me].clone())
+                .await?;
         tokio::select! {
             () = self.write(&replica) => {}
             () = self.read(&replica, me, receipts_at_start) => {}
@@ -198,6 +203,16 @@ impl System for Rc<Group> {
 
     fn hold_writes(&self, held: bool) {
         self.seen.borrow_mut().writes_are_held = held;
+    }
+
+    fn receipts(&self) -> Option<usize> {
+        Some(self.seen.borrow().receipt_times.len())
+    }
+
+    fn slow_down_restores(&self, server: &Server, takes: Duration) {
+        let machine =
+            (0..self.size).find(|machine| name(*machine) == server.name).expect("it is one of ours");
+        *self.restore_times[machine].lock().expect("a panic ends the simulation") = takes;
     }
 
     fn expect_loss(&self) {

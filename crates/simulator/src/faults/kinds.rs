@@ -260,7 +260,7 @@ impl Faults<'_> {
     }
 
     /// Logs a fault, and notes it for the judge.
-    fn record(&mut self, action: &'static str, hosts: &[usize], what: &str) {
+    pub(super) fn record(&mut self, action: &'static str, hosts: &[usize], what: &str) {
         let names = self.note(action, hosts).servers.join(", ");
         eprintln!("FAULT {} {what}", if hosts.len() > 5 { "every server" } else { &names });
     }

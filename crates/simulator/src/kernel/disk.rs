@@ -32,6 +32,8 @@ pub enum DiskHealth {
     Failing,
     /// Syncs fail, and no later one writes what they should have. Linux does this after an error from the device.
     DroppingWrites,
+    /// No sync returns, as on a network volume that has been detached.
+    Hung,
 }
 
 /// A copy of a file or folder, such as a backup.

@@ -22,6 +22,7 @@ use super::{
 const WORKING_FOLDER: &str = "/proc/self/cwd/";
 
 const FASTEST_SYNC: Duration = Duration::from_micros(100);
+const HUNG_SYNC_RETRIES_EVERY: Duration = Duration::from_millis(250);
 
 pub(super) struct OpenFile {
     inode: InodeId,
@@ -90,6 +91,9 @@ pub(super) fn sync(descriptor: i32) -> Outcome {
         (inode, machine, FASTEST_SYNC + kernel.delay(slowest))
     };
     threads::sleep(delay);
+    while kernel().machines[machine].disk_health == DiskHealth::Hung {
+        threads::sleep(HUNG_SYNC_RETRIES_EVERY);
+    }
     crash_point();
     let mut kernel = kernel();
     let health = kernel.machines[machine].disk_health;

@@ -61,6 +61,8 @@ pub struct Kernel {
     pub cuts: BTreeSet<(MachineId, MachineId)>,
     /// A new connection that a cut keeps from one of these machines is refused, as by a firewall that rejects it.
     pub rejecting: BTreeSet<MachineId>,
+    /// A firewall drops every packet of the connections that the first machine of each pair dials to the second.
+    pub blocked_dials: BTreeSet<(MachineId, MachineId)>,
     /// The longest that a packet takes.
     pub slowest_packet: Duration,
     /// The longest that a thread which is ready waits for a core.
@@ -137,6 +139,7 @@ pub fn simulate(seed: u64, scenario: impl FnOnce() + 'static) -> anyhow::Result<
         machines: Vec::new(),
         cuts: BTreeSet::new(),
         rejecting: BTreeSet::new(),
+        blocked_dials: BTreeSet::new(),
         slowest_packet: Duration::from_millis(1),
         slowest_wake: Duration::ZERO,
         cores: 1,

@@ -41,6 +41,7 @@ struct Socket {
     description: Option<DescriptionId>,
     state: State,
     is_local_pair: bool,
+    has_dialled: bool,
     port: u16,
     remote_port: u16,
     peer: Option<SocketId>,
@@ -140,7 +141,7 @@ impl Kernel {
         match socket.state {
             State::New if is_rejected => Err(libc::ECONNREFUSED),
             State::New => {
-                (socket.state, socket.remote_port) = (State::Connecting, port);
+                (socket.state, socket.remote_port, socket.has_dialled) = (State::Connecting, port, true);
                 self.transmit(id, Segment::Syn);
                 Err(libc::EAGAIN)
             }
@@ -273,7 +274,9 @@ impl Kernel {
         let (from, to) =
             (socket.machine, target.map_or(socket.machine, |it| self.network.sockets[it].machine));
         let is_cut = self.cuts.contains(&(from, to)) || (is_syn && self.cuts.contains(&(to, from)));
-        !is_cut && !self.machines[to].is_off
+        let is_blocked =
+            self.blocked_dials.contains(&if socket.has_dialled { (from, to) } else { (to, from) });
+        !is_cut && !is_blocked && !self.machines[to].is_off
     }
 
     fn arrive(&mut self, from: SocketId, segment: Segment) {

@@ -1,0 +1,121 @@
+//! Rounds in which a minority of the replicas is half alive for minutes. The others must serve meanwhile, with no repair.
+
+use std::{thread::sleep, time::Duration};
+
+use anyhow::{Result, ensure};
+use rand::{RngExt, seq::SliceRandom};
+
+use super::Faults;
+use crate::{
+    kernel::{DiskHealth, Random, Stop, kernel},
+    pick, pick_ms,
+};
+
+/// How soon a group must serve again without its sick members.
+const GOES_ON_WITHIN: Duration = Duration::from_secs(60);
+
+/// Longer than any sick member keeps its place in the group.
+const UNTIL_IT_IS_REMOVED: Duration = Duration::from_secs(75);
+
+/// A group serves if it gives a receipt in each of this many seconds in a row.
+const STEADY_S: u32 = 5;
+
+/// While nothing changes, a group has no reason for more cold starts than this.
+const MOST_COLD_STARTS: usize = 3;
+
+/// A replica logs this when a cold start has made it the first leader of a generation.
+const COLD_START: &str = "starts from the log";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Sickness {
+    Dead,
+    HungDisk,
+    CannotBeDialled,
+    CannotDial,
+}
+
+impl Faults<'_> {
+    /// A minority falls sick and stays so. Later one of the healthy replicas restarts, and then all of them.
+    pub(super) fn keep_a_minority_sick(&mut self, replicas: &[usize], random: &mut Random) -> Result<()> {
+        let mut replicas = replicas.to_vec();
+        if random.random() {
+            let leader = self.system.leader(self.hosts[replicas[0]].server.peers);
+            replicas.sort_by_key(|replica| Some(&self.hosts[*replica].server.name) != leader.as_ref());
+        }
+        let count = random.random_range(1..=replicas.len() / 2);
+        let (sick, healthy) = replicas.split_at_mut(count);
+        let all = [Sickness::Dead, Sickness::HungDisk, Sickness::CannotBeDialled, Sickness::CannotDial];
+        let (sickness, began) = (pick(random, &all), kernel().now);
+        sick.iter().for_each(|replica| self.make_sick(*replica, sickness));
+        self.demand_service(&format!("{count} fell sick as {sickness:?}"))?;
+
+        let until_removed = (began + UNTIL_IT_IS_REMOVED).saturating_sub(kernel().now);
+        sleep(until_removed);
+        healthy.shuffle(random);
+        self.restart(&healthy[..1], pick(random, &[Stop::Kill, Stop::PowerCut]))?;
+        self.demand_service(&format!("a healthy replica restarted beside {count} that are {sickness:?}"))?;
+
+        // A sick replica that kept its vote may now have the best log. The group must then wait for it, but not loop.
+        let before = self.cold_starts(&replicas);
+        self.restart(&replicas[count..], pick(random, &[Stop::Kill, Stop::PowerCut]))?;
+        if sickness != Sickness::CannotDial {
+            self.demand_service(&format!(
+                "every healthy replica restarted beside {count} that are {sickness:?}"
+            ))?;
+        }
+        sleep(pick_ms(random, &[5_000, 30_000]));
+        let cold_starts = self.cold_starts(&replicas) - before;
+        ensure!(cold_starts <= MOST_COLD_STARTS, "one restart led to {cold_starts} cold starts");
+        Ok(())
+    }
+
+    /// A replica returns with an empty disk, and takes long over each snapshot. It must catch up although writes go on.
+    pub(super) fn restore_slowly(&mut self, replica: usize, random: &mut Random) -> Result<()> {
+        let (victim, restore) =
+            (self.spare_disk(replica, random), pick_ms(random, &[5_000, 20_000, 130_000]));
+        let server = self.hosts[victim].server.clone();
+        eprintln!("FAULT {} will take {restore:?} to restore a snapshot", server.name);
+        self.system.slow_down_restores(&server, restore);
+        self.replace_disk(super::Fault::EmptyDisk, victim, random);
+        self.start_server(victim)?;
+        self.system.begin_recovery();
+        let deadline = kernel().now + 2 * restore + super::RECOVERS_WITHIN;
+        while let Some(complaint) = self.system.complaint() {
+            ensure!(kernel().now < deadline, "restores of {restore:?} never end: {complaint}");
+            sleep(super::ASK_EVERY);
+        }
+        self.system.slow_down_restores(&server, Duration::ZERO);
+        Ok(())
+    }
+
+    fn make_sick(&mut self, replica: usize, sickness: Sickness) {
+        let machine = self.hosts[replica].machine;
+        let others = self.hosts.iter().map(|host| host.machine).filter(|other| *other != machine);
+        match sickness {
+            Sickness::Dead => return self.stop(&[replica], Stop::PowerCut),
+            Sickness::HungDisk => return self.spoil_disk(replica, DiskHealth::Hung),
+            Sickness::CannotBeDialled => kernel().blocked_dials.extend(others.map(|other| (other, machine))),
+            Sickness::CannotDial => kernel().blocked_dials.extend(others.map(|other| (machine, other))),
+        }
+        self.record("isolate", &[replica], &format!("is behind a firewall: {sickness:?}"));
+    }
+
+    fn demand_service(&self, event: &str) -> Result<()> {
+        let (deadline, mut steady_s) = (kernel().now + GOES_ON_WITHIN, 0);
+        while steady_s < STEADY_S {
+            let receipts = self.system.receipts();
+            sleep(Duration::from_secs(1));
+            steady_s = if self.system.receipts() > receipts { steady_s + 1 } else { 0 };
+            ensure!(steady_s > 0 || kernel().now < deadline, "no service {GOES_ON_WITHIN:?} after {event}");
+        }
+        Ok(())
+    }
+
+    fn cold_starts(&self, replicas: &[usize]) -> usize {
+        let count = |replica: &usize| {
+            let log = &kernel().machines[self.hosts[*replica].machine].log;
+            log.iter().filter(|line| line.contains(COLD_START)).count()
+        };
+        replicas.iter().map(count).sum()
+    }
+}
