@@ -32,8 +32,8 @@ These were weighed on paper.
 ## Limits
 - A token belongs to a role and not to a machine. One aggregator's host can log a `close` for another group's key, and can replay to
   other aggregators what the operator, the ledger and the fronts sent it.
-- A front still does harm within its role. It can drop uploads, read releases, publish builds and models, create and retire jobs, and
-  show a group a false watermark, which loses the open slots.
+- A front still does harm within its role. It can drop uploads, read releases, publish builds and models, and create and retire jobs.
+  It can [no longer](bug-k1-any-watermark-was-believed.md) lose slots with a false watermark.
 
 ## Later: rotation
 At first tokens could not be changed without making every configuration again. A server now keeps a set of hashes, so it can accept two

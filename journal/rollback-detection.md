@@ -1,5 +1,7 @@
 # A restored group must prove that its view of the ledger is fresh
 
+The wait for fronts and the mark `unconfirmed` have been [replaced](bug-k2-a-rollback-went-unseen.md) by a watermark at the witnesses.
+
 **Problem.** Two accidents gave wrong answers when all of a group's disks were restored from a backup.
 
 1. The group served uploads as soon as Raft had a leader. Until it had read the ledger, it said `saved` to retries for hours

@@ -7,6 +7,7 @@ use protocol::{Endorsement, GroupId};
 use replica::Machine;
 use serde::{Deserialize, Serialize};
 use transport::{Callers, RoleToken};
+use witness::WatermarkKey;
 
 /// Where things are. The enclave is told none of it but its group.
 #[derive(Clone, Serialize, Deserialize)]
@@ -37,6 +38,10 @@ pub struct HostConfig {
     pub token: RoleToken,
     /// The secret by which the hosts of all the deployment's aggregators know each other. It protects no phone's counts.
     pub peer_seed: Seed,
+    /// Where each witness is dialled, by its name in the ledger's policy. They keep the group's watermark.
+    pub witnesses: BTreeMap<String, String>,
+    /// Signs that watermark. It is here and not in `folder`, so that it outlives the disk.
+    pub watermark_key: WatermarkKey,
     /// Who may call `listen_host`.
     pub callers: Callers,
     /// How much log is written between checkpoints.

@@ -1,21 +1,26 @@
 //! What the operator's processes may ask: see [`protocol::service`].
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use aggregator::Request;
 use axum::{
     Router,
     body::Body,
-    extract::{Path, State},
+    extract::{self, Path, State},
     http::header::CONTENT_TYPE,
-    response::IntoResponse,
+    middleware::{Next, from_fn_with_state},
+    response::{IntoResponse, Response},
     routing::{get, post},
 };
 use protocol::{
-    Key, Malformed, decode, encode,
+    GroupId, Key, Malformed, decode, encode,
     service::{
-        CHIP_PATH, FOLLOWER_HEADER, KEYS_PATH, KeyRequest, LOG_PATH, MAX_BATCH_BYTES, MAX_BATCH_UPLOADS,
-        STATUS_PATH, UNPUBLISHED_PATH, UPLOADS_PATH, WATERMARK_HEADER, WATERMARKS_PATH, decode_batch,
+        CHIP_PATH, COMMITTED_HEADER, FOLLOWER_HEADER, GROUP_HEADER, KEYS_PATH, KeyRequest, LOG_PATH,
+        MAX_BATCH_BYTES, MAX_BATCH_UPLOADS, REMINDER_PATH, Reminder, ReminderAnswer, STATUS_PATH,
+        UNPUBLISHED_PATH, UPLOADS_PATH, decode_batch,
     },
 };
 use replica::Unavailable;
@@ -26,17 +31,18 @@ use crate::{
     ledger_copy,
     node::Node,
     state::{Command, MAX_MINTS_PER_DAY, NewKey, Service},
-    watermarks,
 };
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_KEY_REQUEST_BYTES: usize = 4096;
+const MAX_REMINDER_BYTES: usize = 256;
 
 pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
     let for_fronts = Router::new()
         .route(UPLOADS_PATH, post(uploads))
-        .route(WATERMARKS_PATH, post(watermarks::hear_front))
+        .route(REMINDER_PATH, post(hear_front))
         .route(UNPUBLISHED_PATH, get(ledger_copy::unpublished))
+        .route_layer(from_fn_with_state(node.group, refuse_other_groups))
         .route(STATUS_PATH, get(status));
     let for_the_ledger = Router::new()
         .route(KEYS_PATH, post(key))
@@ -50,6 +56,37 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
         .with_state(node)
 }
 
+/// All groups know the same tokens and use the same ports, so an address that is reused can lead a front to the wrong one.
+async fn refuse_other_groups(
+    State(group): State<GroupId>,
+    request: extract::Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    let meant = request.headers().get(GROUP_HEADER).and_then(|text| text.to_str().ok()?.parse().ok());
+    match meant.map(GroupId) {
+        Some(meant) if meant == group => Ok(next.run(request).await),
+        Some(meant) => Err(Problem::unavailable(
+            "wrong_group",
+            format!(
+                "this is a replica of group {group}, not of group {meant}; check its address and moves.txt"
+            ),
+        )),
+        None => {
+            Err(Problem::bad_request("no_group", format!("name the group in the header `{GROUP_HEADER}`")))
+        }
+    }
+}
+
+async fn hear_front(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Problem> {
+    let reminder: Reminder = read(body, MAX_REMINDER_BYTES).await?;
+    let time = node.replica.read(|state| state.catalog().position().time()).map_err(unavailable)?;
+    let has_quorum = node.replica.has_quorum();
+    if has_quorum && reminder.serves_phones {
+        node.contact().note(Instant::now());
+    }
+    Ok(encode(&ReminderAnswer { has_quorum, time }))
+}
+
 async fn uploads(State(node): State<Arc<Node>>, body: Body) -> Result<impl IntoResponse, Problem> {
     let batch = decode_batch(&read_body(body, MAX_BATCH_BYTES, BODY_TIMEOUT).await?).map_err(malformed)?;
     if batch.len() > MAX_BATCH_UPLOADS {
@@ -58,10 +95,10 @@ async fn uploads(State(node): State<Arc<Node>>, body: Body) -> Result<impl IntoR
             format!("a batch holds at most {MAX_BATCH_UPLOADS} uploads"),
         ));
     }
-    let (outcomes, watermark) = node.rounds.take(batch).await.map_err(unavailable)?;
-    let watermark = watermark.map(|watermark| [(WATERMARK_HEADER, hex::encode(encode(&watermark)))]);
+    let (outcomes, committed) = node.rounds.take(batch).await.map_err(unavailable)?;
+    let committed = committed.then_some([(COMMITTED_HEADER, "1")]);
     let follows = (!node.replica.leads()).then_some([(FOLLOWER_HEADER, "1")]);
-    Ok((watermark, follows, encode(&outcomes)))
+    Ok((committed, follows, encode(&outcomes)))
 }
 
 async fn key(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Problem> {
@@ -118,7 +155,7 @@ async fn declare_lost(State(node): State<Arc<Node>>, Path(name): Path<String>) -
 }
 
 /// Reads and decodes a request's body.
-pub(crate) async fn read<T: Serialize + DeserializeOwned>(body: Body, limit: usize) -> Result<T, Problem> {
+async fn read<T: Serialize + DeserializeOwned>(body: Body, limit: usize) -> Result<T, Problem> {
     decode(&read_body(body, limit, BODY_TIMEOUT).await?).map_err(malformed)
 }
 

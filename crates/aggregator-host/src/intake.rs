@@ -17,6 +17,7 @@ use tokio::sync::Semaphore;
 
 use crate::{
     enclave::{Enclave, is_refusal},
+    register::Register,
     rounds::Answer,
     state::{Command, State},
 };
@@ -25,13 +26,14 @@ use crate::{
 pub(crate) struct Intake {
     replica: Replica<State>,
     enclave: Enclave,
+    register: Arc<Register>,
     cores: Arc<Semaphore>,
 }
 
 impl Intake {
-    pub fn new(replica: Replica<State>, enclave: Enclave) -> Self {
+    pub fn new(replica: Replica<State>, enclave: Enclave, register: Arc<Register>) -> Self {
         let cores = Arc::new(Semaphore::new(available_parallelism().map_or(1, usize::from)));
-        Self { replica, enclave, cores }
+        Self { replica, enclave, register, cores }
     }
 
     /// After an error, the batch may still have been counted; sending it again does no harm.
@@ -43,7 +45,7 @@ impl Intake {
             self.enclave.call(request).await.map_err(obstacle)?;
         drop(core);
         if commands.is_empty() {
-            return Ok((outcomes, None));
+            return Ok((outcomes, false));
         }
 
         // Commit point. The verdicts are decided as each command is applied, after a majority's fsync.
@@ -55,11 +57,18 @@ impl Intake {
             return Err(Unavailable::NoQuorum);
         }
 
+        // Second commit point. No receipt leaves until a rollback of the group's disks could no longer hide it.
+        if let Some(watermark) = watermark.filter(|_| replies.iter().any(|reply| reply.verdicts.is_some()))
+            && !self.register.store(watermark).await
+        {
+            return Err(Unavailable::NoQuorum);
+        }
+
         let verdicts = replies.into_iter().map(|reply| reply.verdicts).collect();
         let receipts: Vec<(usize, Receipt)> =
             self.enclave.call(Request::WriteReceipts { receipt_keys, verdicts }).await.map_err(obstacle)?;
         receipts.into_iter().for_each(|(place, receipt)| outcomes[place] = Outcome::Receipt(receipt));
-        Ok((outcomes, watermark))
+        Ok((outcomes, true))
     }
 }
 

@@ -5,9 +5,9 @@
 //!
 //! `state` is what a group's hosts agree on. The other modules each drive one trip through it and through the enclave:
 //!
-//! - an upload: `host_api` → `rounds` → `intake` → [Raft] → `state` → a receipt;
+//! - an upload: `host_api` → `rounds` → `intake` → [Raft] → `state` → `register` → a receipt;
 //! - the ledger: `following` → [Raft] → `state`, and back out as `close` entries;
-//! - rollback detection: `watermarks` → [Raft] → `state`, and back out as `watermark` entries;
+//! - rollback detection: `register` and `watermarks` → [Raft] → `state`, and back out to the witnesses and the ledger;
 //! - a key: `keyring` → [Raft] → every other machine's `keyring`, through `peers`;
 //! - a release: `releasing` → `preparing` → [Raft] → the ledger → the blob store.
 
@@ -24,6 +24,7 @@ mod ledger_copy;
 mod node;
 pub mod peers;
 mod preparing;
+mod register;
 mod releasing;
 mod rounds;
 mod state;

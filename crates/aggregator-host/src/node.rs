@@ -30,6 +30,7 @@ use crate::{
     keyring::Keyring,
     keyring_upkeep,
     peers::{self, Pass},
+    register::{self, Register},
     releasing,
     rounds::Rounds,
     state::{Context, State, role_of_cells},
@@ -52,6 +53,7 @@ pub(crate) struct Node {
     pub folder: PathBuf,
     pub replica: Replica<State>,
     pub rounds: Rounds,
+    pub register: Arc<Register>,
     pub ledger: Ledger,
     pub pass: Pass,
     /// Where each group gives partial aggregates. The replica that last did so comes first.
@@ -68,6 +70,7 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
         (listen(&config.listen_host).await?, listen(&config.listen_partials).await?);
     let from_peers = listen(&config.listen_peers).await?;
 
+    let register = Arc::new(Register::new(&config.watermark_key, config.group, &trust, &config.witnesses)?);
     let mut replica_config = replica_config(&config, &trust);
     replica::check_folder(&replica_config)?;
     let (enclave, started, keyring) = start_enclave(&config, socket, pass).await?;
@@ -88,7 +91,7 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
     };
     let replica = Replica::start(replica_config, from_peers, context).await?;
 
-    let intake = Intake::new(replica.clone(), enclave.clone());
+    let intake = Intake::new(replica.clone(), enclave.clone(), register.clone());
     let node = Arc::new(Node {
         measurement: started.measurement,
         group: config.group,
@@ -103,6 +106,7 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
         keyring,
         trust,
         replica,
+        register,
         pass,
     });
     tracing::info!(group = %node.group, measurement = %node.measurement, "started");
@@ -110,8 +114,11 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
     let health = health_routes(node.clone(), Some(&config.callers));
     tokio::spawn(serve(from_fronts, host_api::router(node.clone(), &config.callers).merge(health)));
     tokio::spawn(peers::serve(from_groups, node.clone()));
+    let keeper = node.clone();
+    tokio::spawn(async move { register::keep(&keeper).await });
     let duties = || async {
-        tokio::join!(following::follow(&node), releasing::release(&node), watermarks::log(&node)).0
+        let watermarks = async { tokio::join!(watermarks::log(&node), watermarks::take_over(&node)) };
+        tokio::join!(following::follow(&node), releasing::release(&node), watermarks).0
     };
     tokio::select! {
         biased;
@@ -199,8 +206,13 @@ impl Node {
         if let Some(why) = self.keyring.obstacle() {
             return Some(format!("its group's keys ({why})"));
         }
-        let is_current = self.replica.read(State::is_current).ok()? && self.keyring.is_fresh();
-        (!is_current).then(|| "the ledger, to check that its disks are not from a backup".into())
+        let (is_current, awaits_witnesses) =
+            self.replica.read(|state| (state.is_current(), state.watermark_to_take_over().is_some())).ok()?;
+        if awaits_witnesses || self.register.is_out_of_reach() {
+            return Some(format!("the witnesses, to keep its watermark{}", self.register.troubles()));
+        }
+        (!is_current || !self.keyring.is_fresh())
+            .then(|| "the ledger, to check that its disks are not from a backup".into())
     }
 
     fn groups(&self) -> MutexGuard<'_, BTreeMap<GroupId, Vec<String>>> {

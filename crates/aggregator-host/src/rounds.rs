@@ -5,10 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use protocol::{
-    Watermark,
-    service::{Batch, MAX_BATCH_BYTES, Outcome},
-};
+use protocol::service::{Batch, MAX_BATCH_BYTES, Outcome};
 use replica::Unavailable;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
@@ -24,8 +21,8 @@ const MAX_WEIGHT: usize = 128 << 20;
 /// A batch weighs its bytes, and this much for itself and for each upload.
 const BASE_WEIGHT: usize = 4 << 10;
 
-/// One outcome for each upload, and a watermark if anything was committed.
-pub(crate) type Answer = Result<(Vec<Outcome>, Option<Watermark>), Unavailable>;
+/// One outcome for each upload, and whether anything was committed.
+pub(crate) type Answer = Result<(Vec<Outcome>, bool), Unavailable>;
 
 pub(crate) struct Rounds {
     /// Bounded by `room`.
@@ -95,10 +92,10 @@ impl Round {
 }
 
 async fn share_out(answer: impl Future<Output = Answer>, senders: Vec<Sender>) {
-    let mut answer = answer.await.map(|(outcomes, watermark)| (outcomes.into_iter(), watermark));
+    let mut answer = answer.await.map(|(outcomes, committed)| (outcomes.into_iter(), committed));
     for sender in senders {
         let share = match &mut answer {
-            Ok((outcomes, watermark)) => Ok((outcomes.take(sender.uploads).collect(), *watermark)),
+            Ok((outcomes, committed)) => Ok((outcomes.take(sender.uploads).collect(), *committed)),
             Err(why) => Err(why.clone()),
         };
         // Its front may have hung up.
@@ -128,7 +125,7 @@ mod tests {
         let noted = taken.clone();
         let rounds = Rounds::start(move |round: Batch| {
             noted.lock().unwrap().push((start.elapsed(), round.len()));
-            async move { Ok((round.iter().map(|upload| OUTCOMES[usize::from(upload[0])]).collect(), None)) }
+            async move { Ok((round.iter().map(|upload| OUTCOMES[usize::from(upload[0])]).collect(), true)) }
         });
         let send = async |(outcome, uploads): (u8, usize)| {
             let (outcomes, _) = rounds.take(batch(outcome, uploads)).await.unwrap();

@@ -1,50 +1,29 @@
-//! Rollback detection. A group whose disks were all restored from a backup cannot tell by itself, so it keeps its
-//! watermark in two places outside: with every front, and now and then in the ledger.
+//! The leader's part in rollback detection. A group whose disks were all restored from a backup cannot tell by itself, so it
+//! keeps its watermark outside: in its [register](crate::register) at the witnesses, and now and then in the ledger, which
+//! still shows a long rollback if the witnesses have lost their disks too.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::time::Duration;
 
-use axum::{body::Body, extract::State};
-use protocol::{
-    Entry, Watermark, encode,
-    service::{MAX_WATERMARKS, Reminder, ReminderAnswer},
-};
-use transport::Problem;
+use protocol::Entry;
 
 use crate::{
-    host_api::{read, unavailable},
     node::{Node, Setback},
-    state::Command,
+    state::{Command, State},
 };
 
-/// Room for [`MAX_WATERMARKS`], and for the rest.
-const MAX_REMINDER_BYTES: usize = size_of::<Watermark>() * (MAX_WATERMARKS + 1);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
-/// Takes a front's reminder. Nothing is proposed unless it is news.
-pub(crate) async fn hear_front(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Problem> {
-    let reminder: Reminder = read(body, MAX_REMINDER_BYTES).await?;
-    let reading = node.replica.read(|state| {
-        let accounted_for = reminder.watermarks.iter().all(|shown| state.accounts_for(*shown));
-        (accounted_for, state.has_noted(reminder.front), state.watermark())
-    });
-    let (accounted_for, is_noted, mut watermark) = reading.map_err(unavailable)?;
-    let time = node.replica.read(|state| state.catalog().position().time()).map_err(unavailable)?;
-    let has_quorum = node.replica.has_quorum();
-    if has_quorum && reminder.serves_phones {
-        node.contact().note(Instant::now());
+/// Tells the state when its generation has taken over the register. Runs until dropped.
+pub(crate) async fn take_over(node: &Node) {
+    loop {
+        if let Ok(Some(watermark)) = node.replica.read(State::watermark_to_take_over) {
+            node.register.send(watermark);
+            if node.register.is_taken_over_by(watermark.generation) {
+                _ = node.replica.propose(Command::TookOverRegister(watermark.generation)).await;
+            }
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
     }
-    let command = Command::HearFront(reminder);
-    if !accounted_for {
-        // This replica may only be behind, so the decision is made in the log's order.
-        watermark = node.replica.propose(command).await.map_err(unavailable)?.watermark;
-    } else if !is_noted && has_quorum {
-        // The front must not wait for this, or it would take slow disks for a dead replica. It will remind us again.
-        tokio::spawn(async move { node.replica.propose(command).await });
-    }
-    Ok(encode(&ReminderAnswer { watermark, has_quorum, time }))
 }
 
 /// Logs each watermark that the state calls for. Runs until dropped, which is when this replica stops leading.

@@ -10,7 +10,7 @@ use futures_util::future::try_join_all;
 use indicatif::ProgressBar;
 use protocol::{
     Slots, Verdict, decode, encode,
-    service::{Batch, Outcome, UPLOADS_PATH},
+    service::{Batch, GROUP_HEADER, Outcome, UPLOADS_PATH},
 };
 use tokio::time::sleep;
 use transport::{Client, Method, Party, Replicas};
@@ -85,7 +85,7 @@ impl Filling<'_> {
         let senders = cores.iter().zip(0..batches).map(|(core, first)| {
             addresses.rotate_left(1);
             let group = Replicas::new(
-                Client::plain().with_token(token.shown_to(Party::Aggregator)),
+                Client::plain().with_header(GROUP_HEADER, 0).with_token(token.shown_to(Party::Aggregator)),
                 addresses.clone(),
             );
             let (workload, catalog, progress) = (workload.clone(), stage.catalog.clone(), progress.clone());

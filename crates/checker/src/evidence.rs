@@ -24,7 +24,6 @@ pub struct Evidence {
     /// The phone's columns, then a warning's own.
     pub columns: Vec<String>,
     pub phone_columns: usize,
-    pub fronts: usize,
     pub limit: Option<history::Limit>,
     pub jobs: BTreeMap<u32, Job>,
     pub offers: BTreeMap<u32, history::Offer>,
@@ -76,8 +75,6 @@ pub struct Upload {
     /// When the last attempt ended.
     pub done_ms: u64,
     pub saved: bool,
-    /// When the last attempt that was told `saved` began.
-    pub last_saved_ms: u64,
     /// When it first had an authentic receipt that its slot is closed.
     pub closed_ms: Option<u64>,
     /// It had an authentic receipt that its token is no good.
@@ -122,9 +119,6 @@ pub struct Fault {
     pub at_ms: u64,
     pub undone_ms: u64,
     pub partitions: bool,
-    /// The fronts that it cut off, or whose memory it took.
-    pub fronts: Vec<String>,
-    pub restores_disks: bool,
 }
 
 impl Evidence {
@@ -169,9 +163,8 @@ impl Evidence {
 
     fn take(&mut self, event: Event) -> Result<(), &'static str> {
         match event {
-            Event::Start(Start { phone_columns, warning_columns, fronts, share }) => {
+            Event::Start(Start { phone_columns, warning_columns, share, .. }) => {
                 require(share.is_none(), "one share cannot be judged without the others")?;
-                self.fronts = fronts.unwrap_or(1);
                 self.phone_columns = phone_columns.len();
                 self.columns = [phone_columns, warning_columns].concat();
             }
@@ -210,13 +203,7 @@ impl Evidence {
             }
             Event::Fault(fault) => {
                 let partitions = PARTITIONS.contains(&fault.action.as_str());
-                self.faults.push(Fault {
-                    at_ms: fault.at_ms,
-                    undone_ms: u64::MAX,
-                    partitions,
-                    fronts: fault.nodes.iter().filter(|node| node.starts_with("front")).cloned().collect(),
-                    restores_disks: fault.action == "restore-old-disk",
-                });
+                self.faults.push(Fault { at_ms: fault.at_ms, undone_ms: u64::MAX, partitions });
                 self.groups_lost.extend(fault.groups_lost.iter().map(|group| (*group, fault.at_ms)));
                 if fault.every_disk_lost {
                     self.all_lost_ms = Some(fault.at_ms.min(self.all_lost_ms.unwrap_or(u64::MAX)));
@@ -302,7 +289,6 @@ impl Evidence {
             first_sent_ms: u64::MAX,
             done_ms: at_ms,
             saved: false,
-            last_saved_ms: 0,
             closed_ms: None,
             refused: false,
             bad_token: None,
@@ -324,7 +310,7 @@ impl Evidence {
             upload.closed_ms = Some(attempt.done_ms.min(upload.closed_ms.unwrap_or(u64::MAX)));
         }
         if attempt.answer == Answer::Saved {
-            (upload.saved, upload.last_saved_ms) = (true, attempt.sent_ms.max(upload.last_saved_ms));
+            upload.saved = true;
         }
         upload.refused |= attempt.answer == Answer::Refused;
         upload.may_have_arrived |= !matches!(attempt.answer, Answer::Status(400 | 413));

@@ -38,9 +38,9 @@ pub fn judge(
     findings: &mut Findings,
 ) -> Vec<Fate> {
     let mut fates: Vec<Fate> =
-        evidence.uploads.iter().map(|upload| known_to_sender(evidence, losses, upload)).collect();
+        evidence.uploads.iter().map(|upload| known_to_sender(evidence, upload)).collect();
     for release in released.iter().filter(|release| is_serial(release.job)) {
-        read_serials(evidence, losses, release, &mut fates, findings);
+        read_serials(evidence, release, &mut fates, findings);
     }
     // A group that has lost its key closes that key's later slots as unused, and its next key may be offered only a slot
     // later. The slot between is not collected, so nothing that was sealed for it may be in any total.
@@ -83,23 +83,16 @@ pub fn judge(
     fates
 }
 
-fn known_to_sender(evidence: &Evidence, losses: &Losses, upload: &Upload) -> Fate {
+fn known_to_sender(evidence: &Evidence, upload: &Upload) -> Fate {
     match (upload.saved, upload.may_have_arrived) {
         _ if barred_by(evidence, upload).is_some() => Fate::Dropped,
-        (true, _) if losses.of_unconfirmed(upload).is_some() => Fate::Open,
         (true, _) => Fate::Counts,
         (false, true) => Fate::Open,
         (false, false) => Fate::Dropped,
     }
 }
 
-fn read_serials(
-    evidence: &Evidence,
-    losses: &Losses,
-    release: &Released,
-    fates: &mut [Fate],
-    findings: &mut Findings,
-) {
+fn read_serials(evidence: &Evidence, release: &Released, fates: &mut [Fate], findings: &mut Findings) {
     let mut listed: Vec<(u64, i64, bool)> = (release.numbers.rows.iter())
         .map(|(serial, values)| (*serial, values.first().copied().unwrap_or(0), false))
         .collect();
@@ -117,11 +110,7 @@ fn read_serials(
             listed[at].2 = true;
             listed[at].1
         });
-        let excuse = if upload.saved && times == 0 { losses.of_unconfirmed(upload) } else { None };
-        if let Some(loss) = excuse {
-            findings
-                .excuse(format!("slot {} is short and was marked unconfirmed, since {loss}", upload.slot));
-        } else if upload.saved {
+        if upload.saved {
             findings.case_during(span, Check::AcknowledgedCounted, times > 0, || {
                 format!(
                     "upload {serial}, sealed at {} ms and acknowledged, is not in {release}",

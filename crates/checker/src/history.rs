@@ -490,7 +490,7 @@ pub enum Logged {
         jobs: Vec<String>,
         models: Vec<String>,
     },
-    /// `closing` is "frozen", "unconfirmed", "lost" or "unused".
+    /// `closing` is "frozen", "lost" or "unused".
     Close {
         public: String,
         slots: Slots,

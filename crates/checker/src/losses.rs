@@ -3,21 +3,15 @@
 //! Such a loss excuses only what those disks held. A group's disks held the counts of the slots that had begun, and the
 //! numbers of releases that it had drawn. The ledger's disks held the numbers of releases that were already made.
 
-use std::{
-    collections::{BTreeSet, HashMap},
-    fmt,
-};
+use std::{collections::HashMap, fmt};
 
 use crate::{
-    evidence::{Evidence, Upload},
-    history::{Entry, GRACE_SECONDS, Job, Logged, SLOT_SECONDS, Slots},
+    evidence::Evidence,
+    history::{GRACE_SECONDS, Job, Logged, SLOT_SECONDS, Slots},
 };
 
 /// A group cannot be sure of the time that phones saw, so it also gives up a slot that begins this soon.
 const LOOK_AHEAD_SECONDS: u64 = 600;
-/// Within this long, every front has heard from a group how far it has got. Until then only the one that passed on a
-/// receipt may know of it.
-const WATERMARK_SPREADS_MS: u64 = 2000;
 
 /// Every loss of a majority in a history, with the ledger's closes, which show how far each loss reached.
 pub struct Losses<'a> {
@@ -25,8 +19,6 @@ pub struct Losses<'a> {
     all: Vec<Loss>,
     /// In the ledger's order.
     closes: Vec<Close<'a>>,
-    /// For each entry, when a client first saw it.
-    first_seen: Vec<u64>,
 }
 
 /// One loss of a majority of disks.
@@ -52,13 +44,12 @@ pub struct Close<'a> {
 
 impl<'a> Losses<'a> {
     pub fn new(evidence: &'a Evidence) -> Self {
-        let first_seen = first_seen(evidence);
-        let closes = closes(evidence, &first_seen);
+        let closes = closes(evidence, &first_seen(evidence));
         let loss = |group, at_ms, last_slot| Loss { group, at_ms, time: evidence.time_at(at_ms), last_slot };
         let of_groups = (evidence.groups_lost.iter())
             .map(|&(group, at_ms)| loss(Some(group), at_ms, last_slot_held(evidence, &closes, group, at_ms)));
         let of_ledger = evidence.ledger_lost_ms.iter().map(|&at_ms| loss(None, at_ms, 0));
-        Self { evidence, all: of_groups.chain(of_ledger).collect(), closes, first_seen }
+        Self { evidence, all: of_groups.chain(of_ledger).collect(), closes }
     }
 
     /// Every close on the ledger.
@@ -85,38 +76,6 @@ impl<'a> Losses<'a> {
         self.all
             .iter()
             .find(|loss| loss.group == group && loss.at_ms <= at_ms && self.took_counts(loss, slots))
-    }
-
-    /// The rollback that allows an acknowledged `upload` to be missing from releases. It came after the upload's last
-    /// receipt, neither the ledger nor any front was able to reveal it, and the group told engineers that it could not
-    /// confirm the slot.
-    pub fn of_unconfirmed(&self, upload: &Upload) -> Option<&Loss> {
-        let key = &self.evidence.keys[&upload.key];
-        let is_first_close = |close: &&Close| close.public == key.public && close.slots.contains(upload.slot);
-        let faults = || self.evidence.faults.iter();
-        let is_later_rollback = |loss: &&Loss| {
-            (loss.group.is_some() && loss.group == key.group && loss.at_ms >= upload.last_saved_ms)
-                && faults().any(|fault| fault.at_ms == loss.at_ms && fault.restores_disks)
-        };
-        let loss = self.all.iter().find(is_later_rollback)?;
-        let close = self.closes.iter().find(is_first_close)?;
-        let meanwhile =
-            faults().filter(|it| it.at_ms <= close.seen_ms && it.undone_ms >= upload.last_saved_ms);
-        let silenced: BTreeSet<_> = meanwhile.flat_map(|fault| &fault.fronts).collect();
-        let has_spread = upload.done_ms.saturating_add(WATERMARK_SPREADS_MS) < loss.at_ms;
-        let fronts_that_knew = if has_spread { self.evidence.fronts } else { 1 };
-        let could_go_unseen = silenced.len() >= fronts_that_knew && !self.was_logged_before(upload, loss);
-        (close.closing == "unconfirmed" && close.seen_ms >= loss.at_ms && could_go_unseen).then_some(loss)
-    }
-
-    /// Whether the ledger held a watermark that covers `upload` by the time of `loss`. The first one to appear after its
-    /// receipt may have been on its way already, but a group takes the next only after it has read that one back.
-    fn was_logged_before(&self, upload: &Upload, loss: &Loss) -> bool {
-        let is_in_between = |(entry, seen_ms): &(&Entry, &u64)| {
-            matches!(entry.logged, Logged::Watermark { group } if Some(group) == loss.group)
-                && (upload.done_ms..loss.at_ms).contains(seen_ms)
-        };
-        self.evidence.entries.iter().zip(&self.first_seen).filter(is_in_between).count() >= 2
     }
 
     /// A loss after which a group may have forgotten that it had drawn the noise of a release.

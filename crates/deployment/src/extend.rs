@@ -106,13 +106,13 @@ impl<'a> Editing<'a> {
         host::replace_file(self.deployment.path().join(TOPOLOGY), text.as_bytes())
     }
 
-    /// The secret that the hosts of all aggregators share, from the folder of one that has it already.
-    fn peer_seed(&self) -> Result<host::Seed> {
-        let of_machine = |node: &Node| -> Result<host::Seed> {
+    /// The configuration of any aggregator's host, for the secrets that they all share.
+    fn any_host(&self) -> Result<aggregator_host::HostConfig> {
+        let of_machine = |node: &Node| -> Result<aggregator_host::HostConfig> {
             let folder = self.deployment.machine(&node.machine);
             let path =
                 folder.path().join(crate::read_toml::<chip::Config>(&folder.config(Role::Aggregator))?.host);
-            Ok(serde_json::from_slice::<aggregator_host::HostConfig>(&fs::read(path)?)?.peer_seed)
+            Ok(serde_json::from_slice(&fs::read(path)?)?)
         };
         let nodes = self.topology.nodes();
         let found =
@@ -133,7 +133,8 @@ impl<'a> Editing<'a> {
         let peer =
             |to: &Node| replica::Machine { name: to.machine.clone(), address: to.address(Service::Peers) };
         let ledger = nodes.iter().filter(|node| node.role == Role::Ledger);
-        let operator = deployment.operator_token()?;
+        let witnesses = nodes.iter().filter(|node| node.role == Role::Witness);
+        let (operator, fellow) = (deployment.operator_token()?, self.any_host()?);
         let host = aggregator_host::HostConfig {
             group: node.group.expect("an aggregator has a group"),
             machine: node.machine.clone(),
@@ -143,7 +144,9 @@ impl<'a> Editing<'a> {
             listen_host: listen(Service::Main),
             listen_peers: listen(Service::Peers),
             listen_partials: listen(Service::Partials),
-            peer_seed: self.peer_seed()?,
+            peer_seed: fellow.peer_seed,
+            witnesses: witnesses.map(|node| (node.machine.clone(), node.address(Service::Main))).collect(),
+            watermark_key: fellow.watermark_key,
             ledger: ledger.map(|node| node.address(Service::Main)).collect(),
             groups: addresses(&self.topology).into_iter().map(|(id, at)| (id, at.partials)).collect(),
             token: operator.for_role(Party::Aggregator),

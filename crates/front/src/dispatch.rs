@@ -19,7 +19,10 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use protocol::{
     decode, encode,
-    service::{Batch, FOLLOWER_HEADER, Outcome, UPLOADS_PATH, WATERMARK_HEADER},
+    service::{
+        Batch, COMMITTED_HEADER, FOLLOWER_HEADER, Outcome, REMINDER_PATH, Reminder, ReminderAnswer,
+        UPLOADS_PATH,
+    },
 };
 use tokio::{
     task::JoinSet,
@@ -27,13 +30,14 @@ use tokio::{
 };
 use transport::{Client, Method};
 
-use crate::{entrance::Entrance, lateness::Timings, watermarks::Watermarks};
+use crate::{entrance::Entrance, lateness::Timings};
 
 /// Long enough for an election. After it, phones are told to retry, unless a live replica has their batch.
 const PATIENCE: Duration = Duration::from_millis(1500);
 /// A replica gives up on a batch sooner than this, however slow its disks.
 const LONGEST_CALL: Duration = Duration::from_secs(6);
 const REMIND_EVERY: Duration = Duration::from_millis(250);
+const REMINDER_PATIENCE: Duration = Duration::from_secs(1);
 /// A replica counts as live for this long after it said that it has a quorum.
 const LIVE_FOR: Duration = Duration::from_millis(500);
 /// The group counts as reachable for this long after any replica said so. It outlasts an election.
@@ -62,7 +66,6 @@ pub struct Dispatcher {
 struct Replica {
     client: Client,
     address: String,
-    watermarks: Watermarks,
     health: Mutex<Health>,
     timings: Mutex<Timings>,
     /// When it answered the last reminder, if it said then that it has a quorum.
@@ -96,12 +99,10 @@ impl Dispatcher {
     pub fn new(client: Client, addresses: Vec<String>) -> Self {
         let now = Instant::now();
         let health = || Mutex::new(Health::Answering { asked: now, last: now, follows: false });
-        let watermarks = Watermarks::default();
         let replica = |address| {
             Arc::new(Replica {
                 client: client.clone(),
                 address,
-                watermarks: watermarks.clone(),
                 health: health(),
                 timings: Mutex::default(),
                 had_quorum: Mutex::default(),
@@ -116,7 +117,7 @@ impl Dispatcher {
         }
     }
 
-    /// Starts the tasks that show each replica how far the group had got when it answered us.
+    /// Starts the tasks that tell each replica that phones can reach the group, and ask whether it has a quorum.
     pub fn with_reminders(mut self, entrance: &Entrance) -> Self {
         for replica in &self.replicas {
             self.reminders
@@ -199,8 +200,9 @@ impl Replica {
         entrance: Entrance,
         heard_of_quorum: Arc<Mutex<Option<Instant>>>,
     ) {
+        let mut complained = false;
         loop {
-            let answer = self.watermarks.remind(&self.client, &self.address, entrance.is_open()).await;
+            let answer = self.remind(Reminder { serves_phones: entrance.is_open() }, &mut complained).await;
             if let Some(answer) = &answer {
                 self.time.store(answer.time, Relaxed);
             }
@@ -211,6 +213,18 @@ impl Replica {
             }
             sleep(REMIND_EVERY).await;
         }
+    }
+
+    async fn remind(&self, reminder: Reminder, complained: &mut bool) -> Option<ReminderAnswer> {
+        let body = encode(&reminder).into();
+        let answer = self.client.call(Method::POST, &self.address, REMINDER_PATH, body, REMINDER_PATIENCE);
+        let answer = answer.await.ok()?.ok();
+        let mistake = answer.as_ref().err().filter(|problem| problem.code == "wrong_group");
+        if let Some(problem) = mistake.filter(|_| !*complained) {
+            tracing::warn!("{} is the wrong address: {problem}", self.address);
+        }
+        *complained = mistake.is_some();
+        decode(&answer.ok()?.body).ok()
     }
 
     fn is_live(&self) -> bool {
@@ -232,9 +246,8 @@ impl Replica {
         let asked = Instant::now();
         let timed = self.timings().ask(asked);
         let answer = self.client.call(Method::POST, &self.address, UPLOADS_PATH, body, LONGEST_CALL).await;
-        let answer = answer.inspect(|answer| self.watermarks.hear(&answer.headers));
         let says = |header| answer.as_ref().is_ok_and(|answer| answer.headers.contains_key(header));
-        let (follows, committed) = (says(FOLLOWER_HEADER), says(WATERMARK_HEADER));
+        let (follows, committed) = (says(FOLLOWER_HEADER), says(COMMITTED_HEADER));
         let outcomes: Option<Vec<_>> = answer.ok().and_then(|answer| decode(&answer.ok().ok()?.body).ok());
         let now = Instant::now();
         // An answer that needed no commit, as to a batch of junk, says nothing of how long the others take.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use ledger_client::{Directory, DirectoryCopy, Ledger, LedgerError};
-use protocol::{CheckedJob, GroupId};
+use protocol::{CheckedJob, GroupId, service::GROUP_HEADER};
 use tokio::time::timeout;
 use transport::{Client, Replicas};
 
@@ -45,11 +45,12 @@ impl Groups {
         mirror: Mirror,
         spares: Spares,
     ) -> Arc<Self> {
-        let route = move |addresses: &[String]| {
+        let route = move |id: GroupId, addresses: &[String]| {
+            let client = client.clone().with_header(GROUP_HEADER, id.0);
             let replicas = Replicas::new(client.clone(), addresses.to_vec());
-            Arc::new(Route { batcher: batcher(client.clone(), addresses.to_vec()), replicas })
+            Arc::new(Route { batcher: batcher(client, addresses.to_vec()), replicas })
         };
-        let routes = first.iter().map(|group| (group.id, route(&group.addresses))).collect();
+        let routes = first.iter().map(|group| (group.id, route(group.id, &group.addresses))).collect();
         // Before anyone is served: a ledger that has lost its disks would say that no token is revoked.
         let mut on_disk = spares.directory().await;
         let groups = Arc::new(Self {
@@ -151,12 +152,12 @@ impl Groups {
         self.copies.lock().expect("no holder panics")
     }
 
-    fn reroute(&self, route: impl Fn(&[String]) -> Arc<Route>) {
+    fn reroute(&self, route: impl Fn(GroupId, &[String]) -> Arc<Route>) {
         let Directory { added, removed, .. } = &*self.directory();
         let mut routes = self.routes.write().expect("no writer panics");
         routes.retain(|id, _| !removed.contains(id));
         for (id, addresses) in added.iter().filter(|(id, _)| !removed.contains(id)) {
-            routes.entry(*id).or_insert_with(|| route(&addresses.hosts));
+            routes.entry(*id).or_insert_with(|| route(*id, &addresses.hosts));
         }
     }
 

@@ -26,7 +26,6 @@ mod server;
 mod spares;
 mod status;
 mod vitals;
-mod watermarks;
 
 pub use config::{Config, Group};
 pub use console::{page_with_banner, router as console_pages};

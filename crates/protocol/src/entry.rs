@@ -136,6 +136,13 @@ pub struct Watermark {
     pub batches: u64,
 }
 
+impl Watermark {
+    /// Whether this is `other`, or a later position in the same generation.
+    pub fn covers(self, other: Self) -> bool {
+        self.generation == other.generation && self.batches >= other.batches
+    }
+}
+
 /// Keeps a group's watermark where a rollback of its disks cannot reach it. Only that group reads it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WatermarkEntry {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
-use crate::{Malformed, Receipt, Slots, Watermark};
+use crate::{Malformed, Receipt, Slots};
 
 /// `POST` a [`Batch`]; the answer is one [`Outcome`] for each upload, in order.
 pub const UPLOADS_PATH: &str = "/v1/uploads";
@@ -18,9 +18,11 @@ pub const KEYS_PATH: &str = "/v1/keys";
 /// `GET` a replica's [`ChipEvidence`](crate::ChipEvidence).
 pub const CHIP_PATH: &str = "/v1/chip";
 /// `POST` a [`Reminder`]; the answer is a [`ReminderAnswer`].
-pub const WATERMARKS_PATH: &str = "/v1/watermarks";
-/// Comes with the answer to a batch that was committed: its [`Watermark`], encoded, in hex.
-pub const WATERMARK_HEADER: &str = "tally-watermark";
+pub const REMINDER_PATH: &str = "/v1/reminder";
+/// Marks an answer to a batch that was committed.
+pub const COMMITTED_HEADER: &str = "tally-committed";
+/// Names the group that a front means to call. Another group refuses the request, as does any group if this is missing.
+pub const GROUP_HEADER: &str = "tally-group";
 /// `GET` this, a slash and an index: the next entries of the group's copy of the log, as a list.
 pub const LOG_PATH: &str = "/v1/log";
 /// `GET` the group's [`Unpublished`] releases.
@@ -40,8 +42,6 @@ pub const MAX_BATCH_BYTES: usize = 2 << 20;
 pub const MAX_BUNDLE_UPLOADS: usize = 1024;
 /// The largest encoded bundle.
 pub const MAX_BUNDLE_BYTES: usize = 1 << 20;
-/// The most watermarks that are shown at once.
-pub const MAX_WATERMARKS: usize = 16;
 
 /// Uploads, as phones sent them. Sending a batch twice, or to two replicas at once, is harmless.
 pub type Batch = Vec<Bytes>;
@@ -67,25 +67,16 @@ pub enum Outcome {
     Retry,
 }
 
-/// Names one run of a front's process.
-pub type FrontId = [u8; 8];
-
-/// What a front tells every replica several times a second, so that a group which was rolled back finds out.
+/// What a front tells every replica several times a second. It can delay the close of a slot, and change nothing else.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reminder {
-    /// Drawn at random when the front's process starts.
-    pub front: FrontId,
-    /// How far the group had got in its answers to this front.
-    pub watermarks: Vec<Watermark>,
     /// Whether phones can reach this front. Only then does it show that the group is in service.
     pub serves_phones: bool,
 }
 
-/// A replica's answer to a [`Reminder`]. It does not wait for the disk, unless the reminder reveals a rollback.
+/// A replica's answer to a [`Reminder`]. It does not wait for the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReminderAnswer {
-    /// Stands for all those in the reminder.
-    pub watermark: Watermark,
     /// Whether the replica leads a quorum, or follows a leader, just now. If so its batches are in good hands.
     pub has_quorum: bool,
     /// The replica's witnessed time. A front whose own is far behind must not show phones its hour.

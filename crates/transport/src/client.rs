@@ -30,7 +30,8 @@ const KEEP_IDLE: Duration = Duration::from_secs(30);
 #[derive(Clone)]
 pub struct Client {
     tls: Option<TlsConnector>,
-    authorization: Option<HeaderValue>,
+    /// Sent with every call.
+    headers: HeaderMap,
     response_limit: usize,
     pool: Arc<Mutex<Pool>>,
 }
@@ -70,7 +71,12 @@ pub enum CallError {
 impl Client {
     /// A client for plain HTTP.
     pub fn plain() -> Self {
-        Self { tls: None, authorization: None, response_limit: DEFAULT_RESPONSE_LIMIT, pool: Arc::default() }
+        Self {
+            tls: None,
+            headers: HeaderMap::new(),
+            response_limit: DEFAULT_RESPONSE_LIMIT,
+            pool: Arc::default(),
+        }
     }
 
     /// A client for HTTPS. The server's name is the host in each call's address.
@@ -79,8 +85,15 @@ impl Client {
     }
 
     /// Sends `token` with every call.
-    pub fn with_token(self, token: BearerToken) -> Self {
-        Self { authorization: Some(token.header()), ..self }
+    pub fn with_token(mut self, token: BearerToken) -> Self {
+        self.headers.insert(AUTHORIZATION, token.header());
+        self
+    }
+
+    /// Sends this header with every call. `name` is in lower case.
+    pub fn with_header(mut self, name: &'static str, value: impl Into<HeaderValue>) -> Self {
+        self.headers.insert(name, value.into());
+        self
     }
 
     /// Refuses answers longer than `bytes`, in place of the default 64 MiB.
@@ -113,8 +126,8 @@ impl Client {
         let host = HeaderValue::from_str(address);
         let host = host.map_err(|_| CallError::Invalid(format!("{address:?} is not host:port")))?;
         request.headers_mut().entry(HOST).or_insert(host);
-        if let Some(authorization) = &self.authorization {
-            request.headers_mut().insert(AUTHORIZATION, authorization.clone());
+        for (name, value) in &self.headers {
+            request.headers_mut().insert(name, value.clone());
         }
         let outcome = tokio::time::timeout(timeout, self.deliver(address, request)).await;
         outcome.unwrap_or_else(|_| Err(CallError::TimedOut { address: address.to_owned(), timeout }))

@@ -13,7 +13,10 @@ use serde::de::DeserializeOwned;
 use tlog::{AddCheckpoint, Ed25519, Hash, MAX_NOTE_BYTES, Signed, VerifierKey};
 use transport::{Bytes, CallError, Client, Method, Problem, Response, StatusCode};
 
-use crate::{AddEntries, Held, Proposal, Status, copy::MAX_PAGE_BYTES, report::Report};
+use crate::{
+    AddEntries, Held, Proposal, Status, Watermark, WatermarkWriter, copy::MAX_PAGE_BYTES, report::Report,
+    watermarks::Answer,
+};
 
 /// For each request. It covers one synced write on a slow disk.
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -149,6 +152,21 @@ impl Witness {
         let path = format!("{}/entries/{from}", self.prefix);
         let response = client.call(Method::GET, &self.address, &path, Bytes::new(), TIMEOUT).await?;
         postcard::from_bytes(&response.ok()?.body).map_err(bad_answer)
+    }
+
+    /// Asks the witness to keep `watermark`. It does so if it holds nothing, a lower one of the same generation, or exactly
+    /// `replaces`. Returns what it then holds, which is on its disk.
+    pub async fn write_watermark(
+        &self,
+        writer: &WatermarkWriter,
+        watermark: Watermark,
+        replaces: Option<Watermark>,
+    ) -> Result<Watermark, Error> {
+        let request = writer.request(watermark, replaces);
+        let body = postcard::to_stdvec(&request).expect("bytes and numbers always encode");
+        let response = self.call(Method::POST, "watermark", body.into()).await?.ok()?;
+        let answer: Answer = postcard::from_bytes(&response.body).map_err(bad_answer)?;
+        answer.verify(&self.key, &request).map_err(bad_answer)
     }
 
     /// How the witness says it is doing. Unlike the other answers, this one is not signed.

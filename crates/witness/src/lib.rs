@@ -12,6 +12,7 @@
 //! | `POST /add-entries` | Our addition: keeps the entries of an [`AddEntries`], and answers [`Held`], or nothing if it will not |
 //! | `GET /entries/{from}` | Our addition: a page of those entries, for a log that has lost them |
 //! | `GET /proposal` | Our addition: the [`Proposal`] that came with the last of those entries, or nothing |
+//! | `POST /watermark` | Our addition: keeps how far a group of aggregators has got, and answers with what it then holds |
 //! | `GET /status` | A [`Status`] as JSON |
 //!
 //! The three routes for entries and proposals need the log's [token](LogKey::token_for). Anyone may call the others, but strangers'
@@ -25,6 +26,7 @@ mod judge;
 mod log_key;
 mod report;
 mod server;
+mod watermarks;
 
 pub use config::Config;
 pub use copy::{AddEntries, Held, LogCopy, PAGE_ENTRIES, Proven};
@@ -32,3 +34,4 @@ pub use cosigner::Status;
 pub use judge::{Approved, Judge, Refusal};
 pub use log_key::{LogKey, Proposal};
 pub use server::{run, serve};
+pub use watermarks::{Watermark, WatermarkKey, WatermarkWriter};

@@ -26,6 +26,7 @@ use crate::{
     copy::{LogCopy, MAX_PAGE_BYTES},
     cosigner::{Cosigner, Shown},
     log_key::is_from_the_log,
+    watermarks::{MAX_MESSAGE_BYTES, Registers},
 };
 
 /// A note, and a proof of 63 hashes with room to spare.
@@ -74,9 +75,10 @@ pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
         let cosigner = Cosigner::open(&config)?;
         let copy = LogCopy::open(cosigner.folder(), &config.policy.log)
             .context("cannot read this witness's copy of the log")?;
-        anyhow::Ok((cosigner, Arc::new(Mutex::new(copy))))
+        let registers = Registers::open(cosigner.folder(), &config.policy.log, &config.seed)?;
+        anyhow::Ok((cosigner, Arc::new(Mutex::new(copy)), Arc::new(registers)))
     };
-    let (cosigner, copy) = spawn_blocking(open).await??;
+    let (cosigner, copy, registers) = spawn_blocking(open).await??;
     let (own, shown, cosigner) = (cosigner.key(), cosigner.shown(), Arc::new(Mutex::new(cosigner)));
     let size = shown.status().size;
     tracing::info!("witnessing {} on {}, with size {size} on disk", log.name(), listener.local_addr()?);
@@ -91,6 +93,7 @@ pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
         .route("/add-entries", post(add_entries))
         .route("/entries/{from}", get(entries))
         .route("/proposal", get(proposal))
+        .route("/watermark", post(watermark).with_state(registers))
         .route("/status", get(status))
         .with_state(shared.clone())
         .merge(health_routes(Arc::new(shared), None));
@@ -217,6 +220,12 @@ async fn entries(
 async fn proposal(State(shared): State<Shared>, headers: HeaderMap) -> Result<Vec<u8>, Problem> {
     shared.require_the_log(&headers)?;
     shared.with_copy(|copy| Ok(copy.proposal())).await
+}
+
+async fn watermark(State(registers): State<Arc<Registers>>, body: Body) -> Result<Vec<u8>, Problem> {
+    let body = transport::read_body(body, MAX_MESSAGE_BYTES, BODY_TIMEOUT).await?;
+    let request = postcard::from_bytes(&body).map_err(|error| Problem::bad_request("malformed", error))?;
+    Ok(postcard::to_stdvec(&registers.exchange(request).await?).expect("bytes and numbers always encode"))
 }
 
 fn refuse(refusal: Refusal) -> Response {

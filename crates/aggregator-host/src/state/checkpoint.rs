@@ -8,7 +8,7 @@ use replica::{Part, StateMachine};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
-    Context, Doubt, EnclaveState, Fronts, Grace, History, State,
+    Context, Doubt, EnclaveState, Grace, History, State,
     keys::{HeldKey, SealingKeys},
     releases::HeldDraft,
 };
@@ -28,7 +28,6 @@ struct Outline {
     drafts: Vec<HeldDraft>,
     doubt: Doubt,
     history: History,
-    fronts: Fronts,
     grace: Grace,
 }
 
@@ -48,7 +47,6 @@ pub(super) fn write(state: &State) -> Vec<Part> {
         drafts: state.drafts.values().cloned().collect(),
         doubt: state.doubt,
         history: state.history.clone(),
-        fronts: state.fronts.clone(),
         grace: state.grace.clone(),
     };
     parts.insert(0, part(format!("{OUTLINE}{}", hex::encode(encode(&state.needed_keys()))), false, outline));
@@ -80,7 +78,6 @@ pub(super) fn read(context: &Context, parts: Vec<(String, Bytes)>) -> io::Result
     state.minted_today = outline.minted_today;
     state.doubt = outline.doubt;
     state.history = outline.history;
-    state.fronts = outline.fronts;
     state.grace = outline.grace;
     Ok(state)
 }

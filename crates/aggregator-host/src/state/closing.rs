@@ -28,7 +28,7 @@ impl State {
     /// Whether the state is known to hold all that the group ever acknowledged, or to have marked what it lacks.
     /// Only then may it count uploads and close slots.
     pub fn is_current(&self) -> bool {
-        !self.awaits_ledger() && !self.is_in_doubt()
+        !self.awaits_ledger() && self.history.has_register && !self.is_in_doubt()
     }
 
     pub fn has_open_slot_before(&self, before: Slot) -> bool {
@@ -68,10 +68,9 @@ impl State {
         for key in self.keys.values_mut() {
             for slot in key.open_slots().filter(|slot| *slot < before).collect::<Vec<_>>() {
                 let uploads = key.uploads.get(&slot).map_or(0, |count| *count as u64);
-                key.close(slot, Closing::Frozen { mark, uploads, confirmed: self.fronts.confirm(slot) });
+                key.close(slot, Closing::Frozen { mark, uploads, confirmed: true });
             }
         }
-        self.fronts.forget_before(before);
     }
 
     /// Takes in evidence that a generation numbered `number`, or an earlier one, acknowledged something that we lack.

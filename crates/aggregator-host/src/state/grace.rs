@@ -39,9 +39,6 @@ impl State {
 
     /// Every slot before this one may be closed now.
     pub fn first_not_due(&self) -> Slot {
-        if self.waits_for_fronts() {
-            return Slot::first_not_overdue(self.catalog.position().time());
-        }
         self.grace.first_not_due
     }
 

@@ -1,5 +1,5 @@
 //! Rollback detection. A watermark is a position that this group once acknowledged. If the state lacks one that a
-//! front or the ledger holds, the group was rolled back.
+//! witness or the ledger holds, the group was rolled back.
 //!
 //! Within one generation Raft loses nothing. So it is enough to remember how far each earlier one had got when a
 //! cold start inherited it.
@@ -17,12 +17,12 @@ use serde::{Deserialize, Serialize};
 
 use super::{Service, State};
 
-/// A watermark that was not shown for this many cold starts is taken for a loss.
-const MAX_PAST_GENERATIONS: usize = 256;
+/// No generation is ever forgotten, since its watermark may turn up at any time. The lists begin with this many blanks.
+const BLANKS: usize = 256;
 /// While uploads arrive, the watermark is logged this often, in witnessed time.
 const LOG_EVERY_SECONDS: u64 = 600;
 
-/// It always encodes to the same size, so that two checkpoints of the same uploads can be seen to be alike.
+/// Until the blanks are used up it always encodes to the same size, so that two checkpoints of the same uploads can be seen to be alike.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct History {
     now: Watermark,
@@ -30,7 +30,10 @@ pub(super) struct History {
     past: VecDeque<Watermark>,
     /// The witnessed time at which this generation's first watermark was read back from the ledger.
     pub started_at: Option<u64>,
-    /// The same for every generation that got so far, oldest first.
+    /// Whether this generation has taken over the register at the witnesses. Until then a receipt of an earlier one may be
+    /// unknown to it, or still on its way out.
+    pub has_register: bool,
+    /// When each generation that got as far as `started_at` started, oldest first.
     starts: VecDeque<Start>,
     /// This generation began with no keys, so whatever came before it is reported lost through the ledger.
     began_empty: bool,
@@ -39,7 +42,7 @@ pub(super) struct History {
 }
 
 /// When a generation started.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 struct Start {
     /// Every generation with a lower number than this had ended by then. At first it is the generation's own number.
     #[serde(with = "postcard::fixint::le")]
@@ -76,14 +79,19 @@ impl State {
         Some(WatermarkEntry { group: self.group, watermark })
     }
 
-    /// Whether all that was acknowledged up to `shown` is still counted, or has been doubted already.
-    pub fn accounts_for(&self, shown: Watermark) -> bool {
-        let covers = |end: &Watermark| end.generation == shown.generation && end.batches >= shown.batches;
-        shown.generation == self.history.now.generation || self.history.past.iter().any(covers)
+    /// The watermark with which this generation is to take over the register, if that is all that it still waits for.
+    pub fn watermark_to_take_over(&self) -> Option<Watermark> {
+        (!self.awaits_ledger() && !self.history.has_register).then_some(self.history.now)
     }
 
-    /// A generation causes doubt once, however many of its watermarks are shown. A forged one causes doubt too,
-    /// which gives the operator nothing: he can already log that any slot is lost.
+    /// Whether all that was acknowledged up to `shown` is still counted, or has been doubted already.
+    pub fn accounts_for(&self, shown: Watermark) -> bool {
+        shown.generation == self.history.now.generation
+            || self.history.past.iter().any(|end| end.covers(shown))
+    }
+
+    /// A generation causes doubt once, however many of its watermarks are shown. Only the aggregators' hosts can
+    /// write one, and they can already log that any slot is lost.
     pub(super) fn check_watermark(&mut self, shown: Watermark) {
         if !self.accounts_for(shown) {
             self.history.remember(Watermark { batches: u64::MAX, ..shown });
@@ -96,7 +104,9 @@ impl State {
     /// Takes in one of this group's watermarks from the ledger.
     pub(super) fn read_watermark(&mut self, logged: Watermark) {
         if logged.generation == self.history.now.generation {
-            self.history.logged = (logged, self.catalog.position().time());
+            // A first watermark is no evidence, so a cold start must not put off the next one that is.
+            let earlier = Some(self.history.logged.1).filter(|time| logged.batches == 0 && *time > 0);
+            self.history.logged = (logged, earlier.unwrap_or(self.catalog.position().time()));
         } else if logged.batches > 0 {
             self.check_watermark(logged);
         } else {
@@ -116,7 +126,6 @@ impl State {
         };
         if self.awaits_ledger() && is_logged(self, self.history.first()) {
             self.history.note_start(self.catalog.position().time());
-            self.fronts.note_start(self.last_slot_in_use());
         }
         if matches!(self.service(), Service::Resuming(awaited) if is_logged(self, awaited)) {
             self.grace.service = Service::Running;
@@ -129,9 +138,10 @@ impl Default for History {
         let none = Watermark::default();
         Self {
             now: none,
-            past: [none; MAX_PAST_GENERATIONS].into(),
+            past: [none; BLANKS].into(),
             started_at: Some(0),
-            starts: [Start::default(); MAX_PAST_GENERATIONS].into(),
+            has_register: true,
+            starts: [Start::default(); BLANKS].into(),
             began_empty: false,
             logged: (none, 0),
         }
@@ -146,7 +156,11 @@ impl History {
     pub fn begin(&mut self, generation: Generation) {
         let ended = std::mem::replace(&mut self.now, Watermark { generation, batches: 0 });
         self.remember(ended);
-        (self.started_at, self.began_empty) = (None, false);
+        (self.started_at, self.has_register, self.began_empty) = (None, false, false);
+    }
+
+    pub fn note_take_over(&mut self, generation: Generation) {
+        self.has_register |= generation == self.now.generation;
     }
 
     /// Whether all that generations up to `number` can have counted has been given up already.
@@ -158,7 +172,8 @@ impl History {
     /// after them, or of the latest if none is known to be.
     pub fn report(&mut self, number: u64) -> u64 {
         let place = self.starts.iter().position(|start| start.after_all_below > number);
-        let start = &mut self.starts[place.unwrap_or(MAX_PAST_GENERATIONS - 1)];
+        let place = place.unwrap_or(self.starts.len() - 1);
+        let start = &mut self.starts[place];
         start.is_reported = true;
         start.time
     }
@@ -170,8 +185,7 @@ impl History {
     fn note_start(&mut self, time: u64) {
         self.started_at = Some(time);
         let is_reported = std::mem::take(&mut self.began_empty);
-        self.starts.pop_front();
-        self.starts.push_back(Start { after_all_below: self.now.generation.number, time, is_reported });
+        append(&mut self.starts, Start { after_all_below: self.now.generation.number, time, is_reported });
     }
 
     fn first(&self) -> Watermark {
@@ -179,7 +193,14 @@ impl History {
     }
 
     fn remember(&mut self, end: Watermark) {
-        self.past.pop_front();
-        self.past.push_back(end);
+        append(&mut self.past, end);
     }
+}
+
+/// Adds `item` at the end, and uses up a blank if one is left.
+fn append<T: Default + PartialEq>(list: &mut VecDeque<T>, item: T) {
+    if list.front() == Some(&T::default()) {
+        list.pop_front();
+    }
+    list.push_back(item);
 }

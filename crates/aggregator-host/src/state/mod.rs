@@ -6,7 +6,6 @@
 mod checkpoint;
 mod closing;
 mod enclave_state;
-mod fronts;
 mod grace;
 mod history;
 mod keys;
@@ -25,7 +24,7 @@ use aggregator::{Request, api::Sealed};
 use bytes::Bytes;
 use protocol::{
     Advance, Catalog, Day, Entry, Generation, GroupId, Hash, LogUpdate, PublicKey, ReleaseEntry, Slot, Slots,
-    Trust, Watermark, decode, service::Reminder,
+    Trust, Watermark, decode,
 };
 use replica::{Loss, Part, StateMachine};
 use serde::{Deserialize, Serialize};
@@ -33,7 +32,6 @@ use serde::{Deserialize, Serialize};
 use self::{
     closing::Doubt,
     enclave_state::EnclaveState,
-    fronts::Fronts,
     grace::Grace,
     history::History,
     keys::{HeldKey, SealingKeys},
@@ -62,7 +60,6 @@ pub(crate) struct State {
     /// Acknowledged uploads may be missing, and the slots that they were in have not been marked yet.
     doubt: Doubt,
     history: History,
-    fronts: Fronts,
     grace: Grace,
     /// Something has been dropped whose files only a checkpoint will delete. This is not replicated.
     has_stale_files: bool,
@@ -89,9 +86,11 @@ pub(crate) enum Command {
     Close { before: Slot, mark: Hash },
     /// Counts more of the records that were waiting for a block when their slots closed, if there were too many for one command.
     CountLeftovers,
-    /// Rollback detection. If the state lacks one of this front's watermarks, the group was rolled back, and it
+    /// Rollback detection. If the state lacks this watermark, which a witness holds, the group was rolled back, and it
     /// stops counting until the slots that may be short are marked lost.
-    HearFront(Reminder),
+    CheckWatermark(Watermark),
+    /// Says that this generation has judged and replaced what a quorum of the witnesses held.
+    TookOverRegister(Generation),
     /// Says that fronts cannot commit, so that the time which passes does not count towards slots' grace.
     InterruptService,
     /// Says that they can again.
@@ -196,7 +195,6 @@ impl StateMachine for State {
             drafts: BTreeMap::new(),
             doubt: Doubt::None,
             history: History::default(),
-            fronts: Fronts::default(),
             grace: Grace::default(),
             has_stale_files: false,
         }
@@ -220,7 +218,8 @@ impl StateMachine for State {
                 self.close_in_enclave(Some(before.day()), true)?;
             }
             Command::CountLeftovers => self.close_in_enclave(None, true)?,
-            Command::HearFront(reminder) => self.hear_front(reminder),
+            Command::CheckWatermark(held) => self.check_watermark(held),
+            Command::TookOverRegister(generation) => self.history.note_take_over(generation),
             Command::InterruptService => self.grace.service = Service::Interrupted,
             Command::ResumeService => self.resume_service(),
             Command::GiveUpDoubtfulSlots => {
@@ -249,7 +248,6 @@ impl StateMachine for State {
 
     fn cold_started(&mut self, generation: replica::Generation, loss: Option<Loss>) {
         self.history.begin(Generation { number: generation.number, nonce: generation.tag });
-        self.fronts.await_all();
         self.grace.service = Service::Resuming(self.watermark());
         match loss {
             Some(Loss::UpTo(newest)) => self.doubt_generations_up_to(newest.number),

@@ -110,58 +110,20 @@ fn the_ledger_may_lose_only_numbers_that_were_already_made() {
 }
 
 #[test]
-fn an_acknowledged_upload_may_be_missing_only_after_a_loss_and_from_a_slot_that_was_marked_unconfirmed() {
-    let broken_after = |edit: fn(&mut Run), loss: Option<(u64, &str)>, also_killed: &str, closing: &str| {
+fn no_rollback_excuses_an_acknowledged_upload_that_is_missing_from_a_release() {
+    for action in ["restore-old-disk", "wipe-disk"] {
         let mut run = Run::clean();
-        edit(&mut run);
         run.rows(SERIAL, 0).retain(|(serial, _)| *serial != 100);
         run.fault(31, "kill", false);
-        find!(run, Fault, |it| it.at_ms == 31).nodes = vec![also_killed.into()];
-        if let Some((at_ms, action)) = loss {
-            run.fault(at_ms, action, true);
-            find!(run, Fault, |it| it.at_ms == at_ms).groups_lost = vec![0];
-        }
+        find!(run, Fault, |it| it.at_ms == 31).nodes = vec!["front-1".into()];
+        run.fault(30, action, true);
+        find!(run, Fault, |it| it.at_ms == 30).groups_lost = vec![0];
         let entry = find!(run, Entry, |it| matches!(it.logged, Logged::Close { .. }));
-        entry.logged = Logged::Close { public: "key".into(), slots: WINDOWS[0], closing: closing.into() };
-        let checks = run.judge().promises.into_iter().flat_map(|promise| promise.checks);
-        checks.filter(|it| it.violations > 0).map(|it| it.check).collect::<Vec<_>>()
-    };
-    let broken = |loss, also_killed, closing| broken_after(|_| {}, loss, also_killed, closing);
-    // The other jobs still count that upload, and must agree with the list.
-    let rollback = Some((30, "restore-old-disk"));
-    let excused = broken(rollback, "front-1", "unconfirmed");
-    assert!(!excused.contains(&"acknowledged-counted") && excused.contains(&"exact-totals"), "{excused:?}");
-    for (loss, also_killed, closing) in [
-        (None, "front-1", "unconfirmed"),
-        (Some((0, "restore-old-disk")), "front-1", "unconfirmed"),
-        (Some((30, "wipe-disk")), "front-1", "unconfirmed"),
-        (rollback, "witness-1", "unconfirmed"),
-        (rollback, "front-1", "frozen"),
-    ] {
-        assert!(
-            broken(loss, also_killed, closing).contains(&"acknowledged-counted"),
-            "{loss:?} {also_killed} {closing}"
-        );
+        entry.logged =
+            Logged::Close { public: "key".into(), slots: WINDOWS[0], closing: "unconfirmed".into() };
+        let mut checks = run.judge().promises.into_iter().flat_map(|promise| promise.checks);
+        assert!(checks.any(|it| it.check == "acknowledged-counted" && it.violations > 0), "{action}");
     }
-
-    let is_caught = |edit, at_ms| {
-        broken_after(edit, Some((at_ms, "restore-old-disk")), "front-1", "unconfirmed")
-            .contains(&"acknowledged-counted")
-    };
-    // A second front that stayed in touch reveals the rollback, once it has had time to hear of the upload.
-    let two_fronts: fn(&mut Run) = |run| find!(run, Start, |it| it.share.is_none()).fronts = Some(2);
-    assert_eq!(
-        [is_caught(two_fronts, 30), is_caught(two_fronts, 5000), is_caught(|_| {}, 5000)],
-        [false, true, false]
-    );
-    // So does the ledger, once the group has logged its progress.
-    let logged_twice: fn(&mut Run) = |run| {
-        [29, 28].into_iter().for_each(|seen_ms| log_early(run, Logged::Watermark { group: 0 }, seen_ms));
-        run.0.insert(1, checkpoint(27, OPENING + 2));
-        run.add(saw(None, 27, None));
-        find!(run, Saw, |it| it.shown == 27).at_ms = 29;
-    };
-    assert_eq!([is_caught(logged_twice, 28), is_caught(logged_twice, 30)], [false, true]);
 }
 
 #[test]

@@ -197,8 +197,9 @@ async fn f11_an_aggregator_whose_last_write_is_torn_keeps_the_rest_of_its_log() 
 #[tokio::test(flavor = "multi_thread")]
 async fn f12_disks_restored_to_before_a_close_lose_the_open_slots_and_count_the_later_ones() {
     lose_disks_in_hour_3(async |stage| {
-        // The front forgets its watermarks, so only the ledger's closes can show the rollback.
-        cut_power(stage.all(Role::Front));
+        // The witnesses forget their watermarks, so only the ledger's closes can show the rollback.
+        cut_power(stage.all(Role::Aggregator));
+        crate::rollbacks::forget_watermarks(&stage.all(Role::Witness));
         restore(stage, Role::Aggregator, "hour 1");
     })
     .await;

@@ -1,9 +1,9 @@
-//! Every disk of a group goes back to an earlier time, and only the ledger and the fronts can tell.
+//! Every disk of a group goes back to an earlier time, and only the witnesses and the ledger can tell.
 
-use std::time::Duration;
+use std::{fs, time::Duration};
 
 use anyhow::ensure;
-use deployment::Role;
+use deployment::{Process, Role};
 use phone::Verdict;
 use protocol::{Entry, decode};
 use tokio::time::{Instant, sleep};
@@ -26,7 +26,7 @@ async fn f13_a_restored_group_gives_no_receipt_until_it_has_read_what_was_releas
     stage.go_to(3).await;
     stage.assert_whole(1).await;
 
-    // The front forgets its watermarks, so only the ledger knows that the hour is out.
+    // Only the ledger knows that the hour is out.
     stage.tap.set(Link::Cut);
     cut_power(stage.all(Role::Front));
     restore(&stage, Role::Aggregator, "hour 1");
@@ -44,7 +44,7 @@ async fn f13_a_restored_group_gives_no_receipt_until_it_has_read_what_was_releas
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn f13_a_rollback_of_over_ten_minutes_is_found_in_the_ledger_though_no_front_remembers() {
+async fn f13_a_rollback_of_over_ten_minutes_is_found_in_the_ledger_though_no_witness_remembers() {
     let stage = Stage::start().await;
     back_up(&stage, Role::Aggregator, "empty").await;
     stage.save_some().await;
@@ -57,7 +57,8 @@ async fn f13_a_rollback_of_over_ten_minutes_is_found_in_the_ledger_though_no_fro
     })
     .await;
 
-    cut_power(stage.all(Role::Front));
+    cut_power(stage.all(Role::Aggregator));
+    forget_watermarks(&stage.all(Role::Witness));
     restore(&stage, Role::Aggregator, "empty");
     stage.recover().await;
     stage.go_to(2).await;
@@ -68,52 +69,146 @@ async fn f13_a_rollback_of_over_ten_minutes_is_found_in_the_ledger_though_no_fro
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn f13_a_restored_group_closes_nothing_before_a_front_that_was_cut_off_has_spoken() {
+async fn f13_a_rollback_is_reported_while_the_front_is_out_of_touch() {
     let stage = Stage::start().await;
     back_up(&stage, Role::Aggregator, "empty").await;
     stage.save_some().await;
 
     let front = stage.all(Role::Front)[0];
     front.pause();
-    cut_power(stage.all(Role::Aggregator));
-    stage.set_clock(3);
     restore(&stage, Role::Aggregator, "empty");
     stage.aggregators().await;
-    sleep(2 * WATCH_FOR).await;
-    let log = eventually("the log", async || stage.log().await).await;
-    assert!(log.keys().all(|key| log.closing(&key.public, slot(1)).is_none()));
-
+    stage.set_clock(27);
+    eventually("a close", async || {
+        let log = stage.log().await?;
+        ensure!(log.keys().any(|key| log.closing(&key.public, slot(1)).is_some()));
+        Ok(())
+    })
+    .await;
     front.resume();
-    assert_eq!(stage.release(stage.hourly, hours(1, 1)).await, Err("lost".into()));
+    assert_lost(&stage, 1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn f13_a_short_rollback_that_no_front_remembers_is_released_as_unconfirmed() {
+async fn f13_a_short_rollback_is_reported_though_every_process_has_restarted() {
     let stage = Stage::start().await;
     back_up(&stage, Role::Aggregator, "earlier").await;
     stage.save_some().await;
-    cut_power(stage.all(Role::Front));
+    cut_power(stage.cluster.present().collect::<Vec<_>>());
     restore(&stage, Role::Aggregator, "earlier");
     stage.recover().await;
-    stage.save_some().await;
+    stage.deliver(&stage.seal().await).await;
     stage.go_to(2).await;
     stage.save_some().await;
     stage.go_to(4).await;
-
-    assert!(stage.counted(stage.hourly, hours(1, 1)).await.len() < stage.acknowledged(hours(1, 1)).len());
-    assert!(stage.tally("release get every-1h 1").unwrap().contains("Unconfirmed"));
+    assert_lost(&stage, 1).await;
     stage.assert_whole(2).await;
-    let listing = stage.tally("release list every-1h").unwrap();
-    assert_eq!(listing.matches("released, unconfirmed").count(), 1, "{listing}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn f13_a_power_cut_that_spares_the_front_leaves_nothing_unconfirmed() {
+async fn f13_a_rollback_of_hours_is_reported_though_the_group_could_not_reach_the_ledger() {
     let stage = Stage::start().await;
+    back_up(&stage, Role::Aggregator, "empty").await;
+    stage.tap.set(Link::Cut);
+    for hour in 1..=3 {
+        stage.go_to(hour).await;
+        stage.save_some().await;
+    }
+    cut_power(stage.all(Role::Front));
+    restore(&stage, Role::Aggregator, "empty");
+    stage.tap.set(Link::Open);
+    stage.recover().await;
+    stage.go_to(6).await;
+    for hour in 1..=3 {
+        assert_lost(&stage, hour).await;
+    }
+}
+
+/// Only two witnesses hold the watermark, and one of those is away when the group comes back.
+#[tokio::test(flavor = "multi_thread")]
+async fn f13_a_rollback_is_reported_though_only_one_witness_that_answers_knows_of_it() {
+    let stage = Stage::start().await;
+    back_up(&stage, Role::Aggregator, "empty").await;
+    let witnesses = stage.all(Role::Witness);
+    cut_power(witnesses[..2].to_vec());
     stage.save_some().await;
     cut_power(stage.all(Role::Aggregator));
+    witnesses[2].pause();
+    cut_power(stage.all(Role::Front));
+    restore(&stage, Role::Aggregator, "empty");
+    stage.deliver(&stage.seal().await).await;
+    stage.go_to(3).await;
+    assert_lost(&stage, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f13_a_rollback_of_two_disks_is_reported_though_the_good_one_is_away_at_first() {
+    let stage = Stage::start().await;
+    let [a, b, c] = stage.aggregators().await;
+    c.kill();
+    stage.until_two_vote([a, b]).await;
+    stage.save_some().await;
+    cut_power([a, b]);
+    let old_disks = [a, b].map(|it| (it.data_folder(), it.data_folder().with_extension("old")));
+    for (disk, copy) in &old_disks {
+        assert!(std::process::Command::new("cp").arg("-a").args([disk, copy]).status().unwrap().success());
+    }
     stage.recover().await;
+    stage.save_some().await;
+
+    cut_power([a, b, c, stage.all(Role::Front)[0]]);
+    for (disk, copy) in &old_disks {
+        fs::remove_dir_all(disk).unwrap();
+        fs::rename(copy, disk).unwrap();
+    }
+    [a, b, stage.all(Role::Front)[0]].iter().for_each(|process| process.start().unwrap());
+    stage.deliver(&stage.seal().await).await;
+    stage.recover().await;
+    stage.go_to(4).await;
+    assert_lost(&stage, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f13_no_receipt_is_given_while_three_witnesses_are_down_and_no_upload_is_lost() {
+    let stage = Stage::start().await;
+    stage.save_some().await;
+    let upload = stage.seal().await;
+    cut_power(stage.all(Role::Witness)[..3].to_vec());
+    assert_eq!(stage.send(&upload).await, None);
+    stage.until_waiting_for(stage.all(Role::Aggregator), "the witnesses").await;
+
+    stage.recover().await;
+    assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
     stage.go_to(3).await;
     stage.assert_whole(1).await;
-    assert!(!stage.tally("release list every-1h").unwrap().contains("unconfirmed"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f13_a_power_cut_is_not_taken_for_a_rollback_though_a_witness_holds_an_old_watermark() {
+    let stage = Stage::start().await;
+    stage.save_some().await;
+    stage.all(Role::Witness)[0].kill();
+    stage.save_some().await;
+    cut_power(stage.all(Role::Aggregator));
+    stage.all(Role::Aggregator).iter().for_each(|process| process.start().unwrap());
+    stage.save_some().await;
+    cut_power(stage.cluster.present().collect::<Vec<_>>());
+    stage.recover().await;
+    stage.save_some().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
+
+/// Kills the witnesses, and deletes their registers.
+pub fn forget_watermarks(witnesses: &[&Process]) {
+    cut_power(witnesses.to_vec());
+    witnesses.iter().for_each(|it| fs::remove_dir_all(it.data_folder().join("watermarks")).unwrap());
+}
+
+async fn assert_lost(stage: &Stage, hour: u32) {
+    if stage.release(stage.hourly, hours(hour, 1)).await != Err("lost".into()) {
+        let (counted, saved) =
+            (stage.counted(stage.hourly, hours(hour, 1)).await, stage.acknowledged(hours(hour, 1)));
+        panic!("hour {hour} was released with {} of {} acknowledged uploads", counted.len(), saved.len());
+    }
 }

@@ -8,7 +8,10 @@ use privacy::Fraction;
 use protocol::{
     Build, Close, Closing, Day, Entry, GroupId, Hash, Model, PublicKey, ReleaseEntry, Slots, View, decode,
     encode,
-    service::{CHIP_PATH, KEYS_PATH, LOG_PATH, STATUS_PATH, UNPUBLISHED_PATH, UPLOADS_PATH, WATERMARKS_PATH},
+    service::{
+        CHIP_PATH, GROUP_HEADER, KEYS_PATH, LOG_PATH, REMINDER_PATH, STATUS_PATH, UNPUBLISHED_PATH,
+        UPLOADS_PATH,
+    },
 };
 use transport::{
     BearerToken, Client, Method,
@@ -90,7 +93,7 @@ impl Intruder {
         };
         let nodes = self.site.deployment().topology().unwrap().nodes();
         let address = nodes.iter().find(|node| node.role == role).unwrap().address(Service::Status);
-        let client = Client::plain().with_token(token);
+        let client = Client::plain().with_token(token).with_header(GROUP_HEADER, 0);
         persist(async || {
             let answer = client.call(method.clone(), &address, path, body.clone().into(), PATIENCE).await?;
             anyhow::ensure!(answer.status != StatusCode::SERVICE_UNAVAILABLE || path.ends_with("/lost"));
@@ -182,7 +185,7 @@ async fn cases(site: &Site) -> Vec<Case> {
         blob(Method::PUT, "/v1/blobs/public".into(), &[Front]),
         blob(Method::PUT, "/v1/blobs/private".into(), &[Front, Aggregator]),
         post(Aggregator, UPLOADS_PATH, Vec::new(), &[Front]),
-        post(Aggregator, WATERMARKS_PATH, Vec::new(), &[Front]),
+        post(Aggregator, REMINDER_PATH, Vec::new(), &[Front]),
         post(Aggregator, KEYS_PATH, Vec::new(), &[Ledger]),
         get(Aggregator, CHIP_PATH, &[Ledger]),
         get(Aggregator, &format!("{LOG_PATH}/0"), &[Ledger]),

@@ -7,10 +7,7 @@ use axum::{
     response::{IntoResponse, Response},
     routing::post,
 };
-use protocol::{
-    Watermark,
-    service::{MAX_BATCH_BYTES, MAX_BATCH_UPLOADS, ReminderAnswer, WATERMARKS_PATH},
-};
+use protocol::service::{MAX_BATCH_BYTES, MAX_BATCH_UPLOADS};
 use tokio::{sync::watch, task::JoinHandle, time::timeout};
 use transport::{Problem, listen, read_body, serve};
 
@@ -214,7 +211,7 @@ impl Fake {
         let address = listener.local_addr().unwrap().to_string();
         let (mood, batches) = (watch::Sender::new(first), Arc::default());
         let router =
-            Router::new().route(UPLOADS_PATH, post(answer)).route(WATERMARKS_PATH, post(take_reminder));
+            Router::new().route(UPLOADS_PATH, post(answer)).route(REMINDER_PATH, post(take_reminder));
         let router = router.with_state((mood.subscribe(), Arc::clone(&batches)));
         let server = tokio::spawn(async move {
             if first != Mood::Dead {
@@ -240,8 +237,7 @@ impl Drop for Fake {
 type FakeState = State<(watch::Receiver<Mood>, Arc<Mutex<Vec<usize>>>)>;
 
 async fn take_reminder(State((mood, _)): FakeState, _reminder: Bytes) -> Vec<u8> {
-    let has_quorum = *mood.borrow() != Mood::Frozen;
-    encode(&ReminderAnswer { watermark: Watermark::default(), has_quorum, time: 0 })
+    encode(&ReminderAnswer { has_quorum: *mood.borrow() != Mood::Frozen, time: 0 })
 }
 
 async fn answer(State((mut mood, batches)): FakeState, body: Body) -> Result<Response, Problem> {
@@ -261,9 +257,8 @@ async fn answer(State((mut mood, batches)): FakeState, body: Body) -> Result<Res
         Mood::Losing if batch[0] == upload(0) => std::future::pending().await,
         _ => {}
     }
-    let watermark =
-        [(WATERMARK_HEADER, hex::encode(encode(&Watermark { batches: 1, ..Default::default() })))];
-    Ok((watermark, encode(&batch.iter().map(|upload| receipt(upload)).collect::<Vec<_>>())).into_response())
+    Ok(([(COMMITTED_HEADER, "1")], encode(&batch.iter().map(|upload| receipt(upload)).collect::<Vec<_>>()))
+        .into_response())
 }
 
 pub fn dispatcher(fakes: &[Fake]) -> Dispatcher {

@@ -7,3 +7,4 @@ mod protocol;
 mod restarts;
 mod rig;
 mod strangers;
+mod watermarks;

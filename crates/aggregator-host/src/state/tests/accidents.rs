@@ -153,11 +153,11 @@ fn f12_disks_restored_to_after_the_last_close_are_found_out_by_a_watermark_once(
         group.send(&earlier);
 
         restored[0].cold_start(false);
-        restored[0].hear(0, vec![first]);
+        restored[0].hear(vec![first]);
         world.settle(&mut restored);
         restored[0].save(&world, 1, &[(0, 2)]);
         restored[0] = restored[0].copy();
-        restored[0].hear(0, vec![first, group.state.watermark()]);
+        restored[0].hear(vec![first, group.state.watermark()]);
         world.pass(1);
         world.settle(&mut restored);
         assert!(matches!(world.standing(&job, hour(0)), Standing::Lost));
@@ -176,7 +176,7 @@ fn watermarks_cause_no_doubt_after_cold_starts_that_lost_nothing() {
         group.catch_up(&mut world);
         group = group.copy();
     }
-    group.hear(0, watermarks);
+    group.hear(watermarks);
     assert!(!group.state.is_in_doubt());
 }
 

@@ -16,8 +16,7 @@ use aggregator::{
 };
 use bytes::Bytes;
 use protocol::{
-    Entry, GroupId, Hash, KeyTerms, Receipt, Slots, Verdict, Watermark, decode, encode,
-    service::{Outcome, Reminder},
+    Entry, GroupId, Hash, KeyTerms, Receipt, Slots, Verdict, Watermark, decode, encode, service::Outcome,
 };
 use replica::{Generation, Loss, Part, StateMachine};
 use serde::de::DeserializeOwned;
@@ -195,15 +194,23 @@ impl Group {
         Command::Close { before: self.state.first_not_due(), mark: Hash(random()) }
     }
 
-    /// Takes a reminder from the front numbered `front`.
-    pub fn hear(&mut self, front: u8, watermarks: Vec<Watermark>) {
-        self.apply(Command::HearFront(Reminder { front: [front; 8], watermarks, serves_phones: true }));
+    /// Judges the watermarks that witnesses hold.
+    pub fn hear(&mut self, watermarks: Vec<Watermark>) {
+        watermarks.into_iter().for_each(|held| _ = self.apply(Command::CheckWatermark(held)));
     }
 
     /// Logs the watermark if that is due, and follows the ledger.
-    pub fn catch_up(&mut self, world: &mut World) {
+    pub fn read_ledger(&mut self, world: &mut World) {
         self.state.watermark_to_log().map(|entry| world.log(Entry::Watermark(entry)));
         self.follow(world);
+    }
+
+    /// The same, and takes over the register at witnesses that hold nothing but what it has been made to [hear](Self::hear).
+    pub fn catch_up(&mut self, world: &mut World) {
+        self.read_ledger(world);
+        if let Some(watermark) = self.state.watermark_to_take_over() {
+            self.apply(Command::TookOverRegister(watermark.generation));
+        }
     }
 
     /// Follows the ledger, closes what is due, logs that, and follows again.

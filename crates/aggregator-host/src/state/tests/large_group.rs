@@ -99,6 +99,8 @@ async fn measure(mut world: World, group: &Group, example: Command) {
     first.read(State::watermark_to_log).unwrap().map(|entry| world.log(Entry::Watermark(entry)));
     let position = first.read(|state| state.catalog().position().clone()).unwrap();
     commit(&first, world.news(&position, 3).unwrap()).await;
+    let generation = first.read(|state| state.watermark().generation).unwrap();
+    commit(&first, Command::TookOverRegister(generation)).await;
     commit(&first, Command::GiveUpDoubtfulSlots).await;
     let first = Sender { replica: first, chip: group.chip.clone(), example };
     first.insist(0, FILL).await;

@@ -1,15 +1,13 @@
-//! Every disk goes back, and the ledger or a front shows it.
+//! Every disk goes back, and the ledger or a witness shows it.
 
 use protocol::{Entry, Standing};
 use replica::{Loss, StateMachine};
 
 use super::{
-    group::{
-        Answer::{Closed, Retry, Saved},
-        Group,
-    },
+    group::Answer::{Closed, Retry, Saved},
     world::*,
 };
+use crate::state::Command;
 
 #[test]
 fn f13_no_receipt_is_given_and_nothing_is_closed_on_a_view_that_may_be_older_than_the_cold_start() {
@@ -70,29 +68,59 @@ fn f13_a_watermark_is_logged_every_ten_minutes_of_uploads_and_shows_a_rollback_p
 }
 
 #[test]
-fn f13_slots_wait_for_every_front_and_are_unconfirmed_if_one_stays_silent_for_an_hour() {
-    for second_front_speaks in [true, false] {
-        let (mut world, mut group) = restarted_with_a_slot_about_to_be_due();
-        let key = world.terms(&group).public;
-        group.hear(1, vec![]);
-        world.pass(0);
-        group.close(&mut world);
-        assert_eq!(world.catalog.closing(&key, slot(0)), None);
-
-        if second_front_speaks {
-            group.hear(2, vec![]);
-        }
-        world.pass(3);
-        group.close(&mut world);
-        assert!((0..=3).all(|number| world.catalog.closing(&key, slot(number)).is_some()));
-        let unconfirmed = [0, 1, 2, 3].map(|number| world.catalog.is_unconfirmed(&key, slot(number)));
-        let doubted = !second_front_speaks;
-        assert_eq!(unconfirmed, [doubted, doubted, false, false], "later slots began after the cold start");
+fn f13_cold_starts_do_not_put_off_the_watermark_in_the_ledger() {
+    let (mut world, [mut group], job) = World::collecting(job(DENSE));
+    let mut restored = [group.copy()];
+    for minute in [0, 8, 16, 24] {
+        world.catalog.witness(slot(0).time() + 60 * minute);
+        group.cold_start(false);
+        group.catch_up(&mut world);
+        group.save(&world, 0, &[(0, 1)]);
+        group.catch_up(&mut world);
     }
+    restored[0].cold_start(false);
+    world.pass(0);
+    world.settle(&mut restored);
+    assert!(matches!(world.standing(&job, hour(0)), Standing::Lost));
 }
 
 #[test]
-fn f13_a_front_that_speaks_hours_late_costs_only_slots_that_were_open_at_the_cold_start() {
+fn f13_nothing_is_counted_or_closed_until_this_very_generation_has_taken_over_the_register() {
+    let (mut world, [mut group], _) = World::collecting(job(DENSE));
+    let upload = world.upload(&group, 0, &[(0, 1)]);
+    group.cold_start(false);
+    let earlier = group.state.watermark().generation;
+    group.cold_start(false);
+    group.read_ledger(&mut world);
+    group.apply(Command::TookOverRegister(earlier));
+    world.pass(30);
+    group.follow(&world);
+    group.apply(group.closing());
+    assert!(group.state.has_open_slot_before(slot(1)) && group.state.unlogged_closes(group.id).is_empty());
+    assert_eq!(group.copy().send(&upload), Retry);
+
+    group.close(&mut world);
+    assert!(!group.state.has_open_slot_before(slot(1)));
+}
+
+#[test]
+fn an_honest_watermark_causes_no_doubt_however_many_cold_starts_have_followed() {
+    let (mut world, [mut group], job) = World::collecting(job(DENSE));
+    group.cold_start(false);
+    group.catch_up(&mut world);
+    group.save(&world, 0, &[(0, 1)]);
+    let honest = group.state.watermark();
+    (0..600).for_each(|_| group.cold_start(false));
+    let mut group = [group.copy()];
+    group[0].hear(vec![honest]);
+    group[0].catch_up(&mut world);
+    world.pass(0);
+    world.settle(&mut group);
+    assert_eq!(world.released(&job, hour(0)), Some([(0, [1, 1])].into()));
+}
+
+#[test]
+fn f13_a_witness_that_speaks_hours_late_costs_only_slots_that_were_open_at_the_cold_start() {
     let (mut world, [mut group], job) = World::collecting(job(DENSE));
     let mut restored = [group.copy()];
     group.save(&world, 0, &[(0, 1)]);
@@ -101,7 +129,7 @@ fn f13_a_front_that_speaks_hours_late_costs_only_slots_that_were_open_at_the_col
     world.catalog.witness(slot(1).time());
     restored[0].follow(&world);
     restored[0].save(&world, 1, &[(0, 2)]);
-    restored[0].hear(1, vec![group.state.watermark()]);
+    restored[0].hear(vec![group.state.watermark()]);
     world.pass(1);
     world.settle(&mut restored);
     assert!(matches!(world.standing(&job, hour(0)), Standing::Lost));
@@ -109,7 +137,7 @@ fn f13_a_front_that_speaks_hours_late_costs_only_slots_that_were_open_at_the_col
 }
 
 /// The group is rolled back in hour 0, and cold-starts again in hour 1 with nothing lost. Only then does evidence of the
-/// abandoned history turn up, on one old disk or from a front.
+/// abandoned history turn up, on one old disk or from a witness.
 #[test]
 fn p6_late_evidence_of_a_rollback_costs_only_the_slots_that_the_abandoned_history_could_have_counted() {
     for (was_reported, is_on_a_disk) in [(true, true), (true, false), (false, true), (false, false)] {
@@ -124,7 +152,7 @@ fn p6_late_evidence_of_a_rollback_costs_only_the_slots_that_the_abandoned_histor
 
         restored[0].cold_start(false);
         if was_reported {
-            restored[0].hear(1, vec![earlier.1]);
+            restored[0].hear(vec![earlier.1]);
         }
         restored[0].close(&mut world);
         world.catalog.witness(slot(1).time());
@@ -133,7 +161,7 @@ fn p6_late_evidence_of_a_rollback_costs_only_the_slots_that_the_abandoned_histor
 
         restored[0].cold_start_with(is_on_a_disk.then_some(Loss::UpTo(later.0)));
         restored[0].catch_up(&mut world);
-        restored[0].hear(1, if is_on_a_disk { vec![] } else { vec![later.1] });
+        restored[0].hear(if is_on_a_disk { vec![] } else { vec![later.1] });
         assert_eq!(restored[0].state.is_in_doubt(), !was_reported || is_on_a_disk);
         world.pass(2);
         world.settle(&mut restored);
@@ -160,7 +188,7 @@ fn f13_a_generation_that_a_wrong_clock_numbered_too_low_is_not_taken_for_an_old_
         restored.save(&world, 1, &[(0, 1)]);
 
         group.cold_start_with(is_on_a_disk.then_some(Loss::UpTo(too_low)));
-        group.hear(1, if is_on_a_disk { vec![] } else { vec![restored.state.watermark()] });
+        group.hear(if is_on_a_disk { vec![] } else { vec![restored.state.watermark()] });
         group.catch_up(&mut world);
         world.pass(2);
         world.settle(&mut [group]);
@@ -179,20 +207,9 @@ fn f13_a_second_rollback_is_not_taken_for_the_first() {
     group.save(&world, 1, &[(0, 1)]);
 
     restored[0].cold_start(false);
-    restored[0].hear(1, vec![group.state.watermark()]);
+    restored[0].hear(vec![group.state.watermark()]);
     restored[0].catch_up(&mut world);
     world.pass(1);
     world.settle(&mut restored);
     assert!(matches!(world.standing(&job, hour(1)), Standing::Lost));
-}
-
-/// It has two fronts, and lost power twenty minutes before its first slot was due.
-fn restarted_with_a_slot_about_to_be_due() -> (World, Group) {
-    let (mut world, [mut group], _) = World::collecting(job(DENSE));
-    [1, 2].into_iter().for_each(|front| group.hear(front, vec![]));
-    world.catalog.witness(slot(1).time() + 40 * 60);
-    group.follow(&world);
-    group.cold_start(false);
-    group.catch_up(&mut world);
-    (world, group.copy())
 }

@@ -5,9 +5,10 @@ use std::{fs, path::Path};
 use aggregator_host::HostConfig;
 use anyhow::{Result, ensure};
 use deployment::{Binaries, Loopback, MachineFolder, Node, Process, Role, Service, read_toml};
+use host::Seed;
 use protocol::{
     Key, Trust, Verdict, decode, encode,
-    service::{KEYS_PATH, KeyRequest, Outcome, STATUS_PATH, UPLOADS_PATH},
+    service::{GROUP_HEADER, KEYS_PATH, KeyRequest, Outcome, STATUS_PATH, UPLOADS_PATH},
 };
 use serde_json::Value;
 use tempfile::TempDir;
@@ -25,6 +26,7 @@ pub struct Group {
     pub replicas: Vec<Replica>,
     pub gateway: Gateway,
     ledger: Replicas,
+    log_seed: Seed,
     /// A clone's own folder and address.
     _home: Option<(TempDir, Loopback)>,
 }
@@ -38,13 +40,17 @@ pub struct Replica {
 
 impl Group {
     /// Takes over machines that are not running, and routes their way to the ledger through a gateway.
-    pub(super) fn of(machines: impl Iterator<Item = (Node, MachineFolder)>, operator: &RoleToken) -> Self {
+    pub(super) fn of(
+        machines: impl Iterator<Item = (Node, MachineFolder)>,
+        operator: &RoleToken,
+        log_seed: Seed,
+    ) -> Self {
         let replicas: Vec<_> = machines.map(|(node, folder)| Replica::new(node, folder, operator)).collect();
         // The gateway passes requests on under the group's own token, so the ledger allows no more than it would.
         let host = replicas[0].host();
         let ledger =
             Replicas::new(Client::plain().with_token(host.token.shown_to(Party::Ledger)), host.ledger);
-        Self::behind_gateway(replicas, ledger, None)
+        Self::behind_gateway(replicas, ledger, log_seed, None)
     }
 
     /// The same chips with copies of the disks, at another address and not running. This group must be stopped.
@@ -73,7 +79,20 @@ impl Group {
                     .for_each(|(to, peer)| to.address = peer.address(Service::Peers));
             });
         }
-        Self::behind_gateway(replicas, self.ledger.clone(), Some((home, loopback)))
+        let clone = Self::behind_gateway(
+            replicas,
+            self.ledger.clone(),
+            self.log_seed.clone(),
+            Some((home, loopback)),
+        );
+        clone.hide_watermark();
+        clone
+    }
+
+    /// From its next start it uses a new register at the witnesses, so that they cannot tell it what it has lost.
+    pub fn hide_watermark(&self) {
+        let key = witness::WatermarkKey::generate(&self.log_seed);
+        self.replicas.iter().for_each(|replica| replica.edit_host(|host| host.watermark_key = key.clone()));
     }
 
     /// Starts the replicas that are not running.
@@ -155,17 +174,23 @@ impl Group {
         until(words, || self.replicas.iter().any(|replica| replica.output().contains(words)));
     }
 
-    fn behind_gateway(replicas: Vec<Replica>, ledger: Replicas, home: Option<(TempDir, Loopback)>) -> Self {
+    fn behind_gateway(
+        replicas: Vec<Replica>,
+        ledger: Replicas,
+        log_seed: Seed,
+        home: Option<(TempDir, Loopback)>,
+    ) -> Self {
         let gateway = Gateway::to(ledger.clone());
         replicas.iter().for_each(|replica| replica.edit_host(|host| host.ledger = vec![gateway.address()]));
-        Self { replicas, gateway, ledger, _home: home }
+        Self { replicas, gateway, ledger, log_seed, _home: home }
     }
 }
 
 impl Replica {
     fn new(node: Node, folder: MachineFolder, operator: &RoleToken) -> Self {
-        let process = Process::new(node, folder.clone(), Binaries::beside(TALLY));
         let client = Client::plain().with_token(operator.shown_to(Party::Aggregator));
+        let client = client.with_header(GROUP_HEADER, node.group.unwrap().0);
+        let process = Process::new(node, folder.clone(), Binaries::beside(TALLY));
         Self { process, folder, operator: operator.clone(), client }
     }
 

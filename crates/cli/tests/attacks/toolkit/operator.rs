@@ -82,10 +82,11 @@ impl Setup {
         };
         let topology = Topology::local(self.shape, &loopback.address());
         let deployment = init(&topology, folder.path().join("deployment"), options).unwrap();
+        let ledger: ledger::Config = read_toml(&deployment.machine("ledger-1").config(Role::Ledger)).unwrap();
         let group = |id: u8| {
             let nodes = topology.nodes().into_iter().filter(|node| node.group == Some(GroupId(id.into())));
             let machines = nodes.map(|node| (node.clone(), deployment.machine(&node.machine)));
-            Group::of(machines, &deployment.operator_token().unwrap())
+            Group::of(machines, &deployment.operator_token().unwrap(), ledger.log_seed.clone())
         };
         Operator {
             groups: (0..self.shape.groups).map(group).collect(),
@@ -141,11 +142,11 @@ impl Operator {
         &self.groups[0]
     }
 
-    /// Kills the first group and puts `disks` in. The fronts are restarted, or they would tell it what it has lost.
+    /// Kills the first group and puts `disks` in. Its watermark is hidden, or the witnesses would tell it what it has lost.
     pub fn roll_back(&self, disks: &[Files]) {
         self.group().kill();
         self.group().replicas.iter().zip(disks).for_each(|(replica, disk)| replica.set_disk(disk));
-        self.cluster.with_role(Role::Front).for_each(|front| front.restart().unwrap());
+        self.group().hide_watermark();
     }
 
     /// A copy of the genuine binary in which one letter of a message is changed.

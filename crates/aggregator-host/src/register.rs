@@ -1,0 +1,181 @@
+//! The group's register at the witnesses: the record, outside the group, of how far its receipts have got.
+//!
+//! A group whose disks were restored from a backup cannot tell that from a power cut. So no receipt leaves until two of the
+//! four witnesses have synced a watermark that covers it, and a new generation counts and closes nothing until it has taken
+//! over the register at three. To do so it must first judge what each held. Any two and any three share a witness, so:
+//!
+//! - if a receipt's watermark got there first, the new generation has seen it, and knows whether it lacks that upload;
+//! - if the new generation got there first, the watermark is refused, and the receipt never leaves.
+//!
+//! Every replica keeps all four up to date as far as it can, so that usually any of them may lose its disk.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use anyhow::Context as _;
+use futures_util::future::join_all;
+use protocol::{Generation, GroupId, Trust, Watermark};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
+use transport::Client;
+use witness::{WatermarkKey, WatermarkWriter, client::Witness};
+
+use crate::{
+    node::{Node, Setback},
+    state::Command,
+};
+
+/// How long a round's receipts wait for the witnesses.
+const PATIENCE: Duration = Duration::from_secs(4);
+/// While no uploads come. It refills a witness that has lost its disk, and shows which of them answer.
+const REFRESH_EVERY: Duration = Duration::from_secs(1);
+const TAKE_OVER_PAUSE: Duration = Duration::from_millis(20);
+const FAILURE_PAUSE: Duration = Duration::from_millis(200);
+
+pub(crate) struct Register {
+    writer: WatermarkWriter,
+    witnesses: Vec<Witness>,
+    /// At how many witnesses a generation must take over.
+    quorum: usize,
+    /// The furthest committed watermark that this replica has been asked to store.
+    wanted: watch::Sender<Option<Watermark>>,
+    /// For each witness.
+    heard: watch::Sender<Vec<Heard>>,
+}
+
+#[derive(Clone, Default)]
+struct Heard {
+    /// What it held when it last answered.
+    held: Option<Watermark>,
+    /// Why the last call failed, if it did.
+    trouble: Option<String>,
+}
+
+impl Register {
+    pub fn new(
+        key: &WatermarkKey,
+        group: GroupId,
+        trust: &Trust,
+        addresses: &BTreeMap<String, String>,
+    ) -> anyhow::Result<Self> {
+        let (policy, mut witnesses) = (&trust.ledger, Vec::new());
+        for witness in &policy.witnesses {
+            let address = addresses.get(witness.name());
+            let address =
+                address.with_context(|| format!("add {}'s address to `witnesses`", witness.name()))?;
+            witnesses.push(Witness::new(Client::plain(), address, witness.clone(), policy.log.clone()));
+        }
+        Ok(Self {
+            writer: key.writer(group.0),
+            quorum: policy.quorum,
+            wanted: watch::Sender::new(None),
+            heard: watch::Sender::new(vec![Heard::default(); witnesses.len()]),
+            witnesses,
+        })
+    }
+
+    /// Has a committed `watermark` sent to every witness. Returns whether enough of them synced it in time.
+    pub async fn store(&self, watermark: Watermark) -> bool {
+        self.send(watermark);
+        let is_stored = |heard: &Vec<Heard>| {
+            let holders = heard.iter().filter(|it| it.held.is_some_and(|held| held.covers(watermark)));
+            holders.count() >= self.needed_for_receipts()
+        };
+        timeout(PATIENCE, self.heard.subscribe().wait_for(is_stored)).await.is_ok_and(|it| it.is_ok())
+    }
+
+    /// The same, without waiting.
+    pub fn send(&self, watermark: Watermark) {
+        self.wanted.send_if_modified(|wanted| {
+            let is_news = !wanted.is_some_and(|wanted| wanted.covers(watermark));
+            if is_news {
+                *wanted = Some(watermark);
+            }
+            is_news
+        });
+    }
+
+    /// Whether `generation` has taken over at a quorum of the witnesses.
+    pub fn is_taken_over_by(&self, generation: Generation) -> bool {
+        let is_ours = |heard: &&Heard| heard.held.is_some_and(|held| held.generation == generation);
+        self.heard.borrow().iter().filter(is_ours).count() >= self.quorum
+    }
+
+    /// Whether too few witnesses answer for any receipt to be given.
+    pub fn is_out_of_reach(&self) -> bool {
+        self.heard.borrow().iter().filter(|it| it.trouble.is_none()).count() < self.needed_for_receipts()
+    }
+
+    /// What is wrong with each witness that does not answer, in words.
+    pub fn troubles(&self) -> String {
+        let heard = self.heard.borrow();
+        let trouble = |(witness, heard): (&Witness, &Heard)| {
+            Some(format!("; {}: {}", witness.key().name(), heard.trouble.as_ref()?))
+        };
+        self.witnesses.iter().zip(&*heard).filter_map(trouble).collect()
+    }
+
+    /// One more than can be outside a quorum.
+    fn needed_for_receipts(&self) -> usize {
+        self.witnesses.len() - self.quorum + 1
+    }
+}
+
+/// Runs for ever, on every replica. Each witness has a loop of its own, so a frozen one delays nothing.
+pub(crate) async fn keep(node: &Node) {
+    join_all((0..node.register.witnesses.len()).map(|witness| keep_at(node, witness))).await;
+}
+
+async fn keep_at(node: &Node, witness: usize) {
+    let mut wanted = node.register.wanted.subscribe();
+    loop {
+        let target = *wanted.borrow_and_update();
+        match exchange(node, witness, target).await {
+            Ok(true) => _ = timeout(REFRESH_EVERY, wanted.changed()).await,
+            Ok(false) => sleep(TAKE_OVER_PAUSE).await,
+            Err(_) => sleep(FAILURE_PAUSE).await,
+        }
+    }
+}
+
+/// Returns whether the witness now holds a watermark of our generation.
+async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Result<bool, Setback> {
+    let register = &node.register;
+    let held = register.heard.borrow()[witness].held;
+    let (ours, replaces) = match wanted.zip(held) {
+        Some((wanted, held)) if wanted.generation == held.generation && !held.covers(wanted) => {
+            (wanted, None)
+        }
+        _ => {
+            // In one reading, so that it is the history which `ours` names that accounts for what it replaces.
+            let reading = node.replica.read(|state| {
+                (state.awaits_ledger(), state.watermark(), held.filter(|held| state.accounts_for(*held)))
+            });
+            // A generation writes only once the ledger has its first watermark, which says what it came after.
+            let Ok((false, ours, replaces)) = reading else { return Ok(false) };
+            (wanted.filter(|wanted| wanted.covers(ours)).unwrap_or(ours), replaces)
+        }
+    };
+    let write = register.witnesses[witness].write_watermark(&register.writer, sent(ours), replaces.map(sent));
+    let answer = write.await.map(received);
+    register.heard.send_modify(|heard| {
+        let heard = &mut heard[witness];
+        heard.trouble = answer.as_ref().err().map(ToString::to_string);
+        heard.held = answer.as_ref().ok().copied().or(heard.held);
+    });
+    let held = answer?;
+    if held.generation != ours.generation && !node.replica.read(|state| state.accounts_for(held))? {
+        // This replica may only be behind, so the decision is made in the log's order.
+        node.replica.propose(Command::CheckWatermark(held)).await?;
+    }
+    Ok(held.generation == ours.generation)
+}
+
+fn sent(Watermark { generation, batches }: Watermark) -> witness::Watermark {
+    witness::Watermark { generation: (generation.number, generation.nonce), batches }
+}
+
+fn received(witness::Watermark { generation: (number, nonce), batches }: witness::Watermark) -> Watermark {
+    Watermark { generation: Generation { number, nonce }, batches }
+}

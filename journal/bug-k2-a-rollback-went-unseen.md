@@ -1,0 +1,26 @@
+# K2: a rollback could go unseen, and the release was short
+
+**How it showed.** A group's disks were restored and its front restarted. Hour 1 was released with 10 of 20 acknowledged uploads. With the ledger cut off, whole hours
+were released empty. The only sign was the mark `unconfirmed`, which every power cut earned too, and the judge had been taught to excuse it.
+
+**Cause.** The latest watermark was only in the fronts' memory. Without it, a rollback looks exactly like a power cut.
+
+**Fix.** Each witness keeps a register for each group (`witness/src/watermarks.rs`). No receipt leaves until two witnesses have synced a watermark that covers it.
+A new generation counts and closes nothing until it has taken over the register at three (`aggregator-host/src/register.rs`).
+
+- Taking over is a compare-and-swap that names the watermark which it replaces, after the group has judged that one in its Raft log. So evidence is never overwritten unseen.
+- Taking over also fences out the old generation. A process that was frozen between its commit and its receipts can then reach only one witness, and gives none.
+- A generation's own watermark stands for all that it has judged, so a register holds just one. A rollback across a cold start is therefore reported even if it undid no upload.
+
+The wait for fronts, the mark `unconfirmed` and the judge's excuse are gone. The ledger still gets a watermark every ten minutes, in case witnesses lose their disks too.
+
+**Why two and three.** Uploads must go on while two witnesses are down (F9), and a cold start while one is. Every watermark is sent to all four, and the fourth is asked
+until it answers, so one witness that forgets does no harm by itself. A rollback can still go unseen if two witnesses missed the watermark, the third then loses it, and the fourth stays silent
+until the slot closes. Waiting for three would close that too, and would stop uploads whenever two are down.
+
+**Tests.** Those of `accidents/rollbacks.rs`, above all `f13_a_short_rollback_is_reported_though_every_process_has_restarted`;
+`f13_nothing_is_counted_or_closed_until_this_very_generation_has_taken_over_the_register`; `watermarks::` in `witness`; and
+`no_rollback_excuses_an_acknowledged_upload_that_is_missing_from_a_release` in `checker`.
+
+**Cost.** Each round of uploads waits for a round trip and two syncs at the second fastest witness. No receipt is given while three witnesses are down.
+Aggregators must be able to dial the witnesses, of which three must be Tally's own program. `aggregator-host.json` gains `witnesses` and `watermark_key`, and snapshots change their format.
