@@ -3,11 +3,16 @@
 
 use std::time::{Duration, Instant};
 
+/// Refusals that are further apart than this are not one spell.
+const REFUSAL_LASTS: Duration = Duration::from_secs(2);
+
 pub(crate) struct Contact {
     /// A shorter silence, such as an election, is no outage. Fronts speak four times a second.
     outage_after: Duration,
     /// Since when the leader's own proposals have been failing. If they cannot be committed, neither can uploads.
     failing_since: Option<Instant>,
+    /// The first and the last moment of the latest spell in which phones were turned away, although there was a quorum.
+    refusals: Option<(Instant, Instant)>,
     last_heard: Instant,
     /// When the last outage ended.
     resumed: Option<Instant>,
@@ -15,7 +20,7 @@ pub(crate) struct Contact {
 
 impl Contact {
     pub fn new(outage_after: Duration, now: Instant) -> Self {
-        Self { outage_after, failing_since: None, last_heard: now, resumed: None }
+        Self { outage_after, failing_since: None, refusals: None, last_heard: now, resumed: None }
     }
 
     /// Forgets all that came before `now`.
@@ -40,8 +45,23 @@ impl Contact {
         }
     }
 
+    /// Notes that some front's phones can get no receipt at `now`. A long spell of that is an outage, even if other
+    /// uploads are committed meanwhile.
+    pub fn note_refusal(&mut self, now: Instant) {
+        let since = self.spell_of_refusals(now).map_or(now, |(since, _)| since);
+        self.refusals = Some((since, now));
+        if now - since > self.outage_after {
+            self.resumed = Some(now);
+        }
+    }
+
     pub fn is_lost(&self, now: Instant) -> bool {
         now - self.last_heard > self.outage_after
+            || self.spell_of_refusals(now).is_some_and(|(since, last)| last - since > self.outage_after)
+    }
+
+    fn spell_of_refusals(&self, now: Instant) -> Option<(Instant, Instant)> {
+        self.refusals.filter(|(_, last)| now - *last <= REFUSAL_LASTS)
     }
 
     /// Whether any moment from `then` until `now` was in an outage.

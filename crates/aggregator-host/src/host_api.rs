@@ -79,7 +79,14 @@ async fn refuse_other_groups(
 
 async fn hear_front(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Problem> {
     let reminder: Reminder = read(body, MAX_REMINDER_BYTES).await?;
-    let time = node.replica.read(|state| state.catalog().position().time()).map_err(unavailable)?;
+    let reading = node.replica.read(|state| {
+        let catalog = state.catalog();
+        (catalog.position().time(), reminder.offer.is_none_or(|offer| catalog.offer(&offer).is_some()))
+    });
+    let (time, knows_offer) = reading.map_err(unavailable)?;
+    if reminder.serves_phones && (!knows_offer || node.register.is_out_of_reach()) {
+        node.contact().note_refusal(Instant::now());
+    }
     let has_quorum = node.replica.has_quorum();
     if has_quorum && reminder.serves_phones {
         node.contact().note(Instant::now());

@@ -202,7 +202,7 @@ impl Replica {
     ) {
         let mut complained = false;
         loop {
-            let answer = self.remind(Reminder { serves_phones: entrance.is_open() }, &mut complained).await;
+            let answer = self.remind(entrance.reminder(), &mut complained).await;
             if let Some(answer) = &answer {
                 self.time.store(answer.time, Relaxed);
             }

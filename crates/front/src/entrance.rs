@@ -12,6 +12,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use protocol::{Hash, service::Reminder};
+
 use crate::freshness::Freshness;
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
@@ -25,6 +27,8 @@ pub struct Entrance {
     relay_heard: Arc<Mutex<Option<Instant>>>,
     /// Whether the front refuses views. Its load balancer then sends phones elsewhere.
     is_stale: Arc<AtomicBool>,
+    /// The offer that phones are shown.
+    offer: Arc<Mutex<Option<Hash>>>,
 }
 
 impl Entrance {
@@ -36,6 +40,8 @@ impl Entrance {
     pub async fn shut_while_stale(self, freshness: Freshness) {
         loop {
             self.is_stale.store(freshness.check().is_err(), Relaxed);
+            let offer = freshness.mirror.look(|log| log.current_offer().map(|offer| offer.id()));
+            *self.offer.lock().expect("no holder panics") = offer.flatten();
             tokio::time::sleep(CHECK_EVERY).await;
         }
     }
@@ -43,6 +49,11 @@ impl Entrance {
     /// Anyone can claim to be a relay. That only makes slots close on time while the real one is down.
     pub fn hear_relay(&self) {
         *self.relay_heard.lock().expect("no holder panics") = Some(Instant::now());
+    }
+
+    /// What groups are to be told.
+    pub fn reminder(&self) -> Reminder {
+        Reminder { serves_phones: self.is_open(), offer: *self.offer.lock().expect("no holder panics") }
     }
 
     pub fn is_open(&self) -> bool {

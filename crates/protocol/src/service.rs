@@ -72,6 +72,8 @@ pub enum Outcome {
 pub struct Reminder {
     /// Whether phones can reach this front. Only then does it show that the group is in service.
     pub serves_phones: bool,
+    /// The offer that it shows them. A group that has not read that one refuses their uploads, and so is not in service.
+    pub offer: Option<Hash>,
 }
 
 /// A replica's answer to a [`Reminder`]. It does not wait for the disk.

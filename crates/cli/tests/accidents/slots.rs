@@ -1,14 +1,15 @@
 //! Uploads that meet the end of their slot, or a ledger that is out of reach.
 
-use std::time::Duration;
+use std::{fs, time::Duration};
 
-use deployment::Role;
+use anyhow::ensure;
+use deployment::{Process, Role};
 use futures_util::future::join_all;
 use phone::Verdict;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    stage::{PATIENCE, Stage, cut_power, hours, job},
+    stage::{PATIENCE, Stage, cut_power, eventually, hours, job},
     tap::Link,
 };
 
@@ -50,6 +51,35 @@ async fn f5_an_upload_for_an_offer_that_the_group_has_not_seen_waits_and_then_co
     stage.go_to(5).await;
     stage.assert_whole(2).await;
     assert_eq!(stage.counted(unseen, hours(2, 2)).await, [upload.serial].into());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f5_a_slot_keeps_its_grace_while_its_group_refuses_uploads_for_an_offer_that_it_has_not_seen() {
+    let stage = Stage::with_short_outages().await;
+    let under_the_old_offer = stage.save_some().await.remove(0);
+    stage.tap.set(Link::Cut);
+    stage.publish(&job(2, 8, 2)).await;
+    stage.go_to(2).await;
+    let upload = stage.seal().await;
+    for hour in 3..=6 {
+        assert_eq!(stage.send(&upload).await, None);
+        stage.go_to(hour).await;
+        // Retries are still committed, which must not count as service either.
+        assert_eq!(stage.deliver(&under_the_old_offer).await, Verdict::Saved);
+    }
+
+    eventually("the group to notice its outage", async || {
+        let log = |process: &&Process| fs::read_to_string(process.log_path()).unwrap();
+        ensure!(stage.all(Role::Aggregator).iter().any(|it| log(it).contains("open slots will stay open")));
+        Ok(())
+    })
+    .await;
+
+    // The phone tries again only some time after the group has caught up.
+    stage.tap.set(Link::Open);
+    assert_eq!(stage.deliver(&stage.seal().await).await, Verdict::Saved);
+    sleep(OUTAGE).await;
+    assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
 }
 
 #[tokio::test(flavor = "multi_thread")]

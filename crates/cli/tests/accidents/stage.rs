@@ -69,15 +69,22 @@ impl Stage {
     }
 
     pub async fn with_checkpoints_every(checkpoint_every_bytes: u64) -> Self {
-        Self::new(checkpoint_every_bytes, false).await
+        Self::new(Options { checkpoint_every_bytes, ..Options::default() }, false).await
+    }
+
+    /// The same, with groups to which a few seconds out of service are an outage.
+    pub async fn with_short_outages() -> Self {
+        let (checkpoint_every_bytes, outage_after_ms) = (CHECKPOINT_EVERY_BYTES, Options::SHORT_OUTAGE_MS);
+        Self::new(Options { checkpoint_every_bytes, outage_after_ms, ..Options::default() }, false).await
     }
 
     /// The same, with disks that can lose what was not synced.
     pub async fn on_volatile_disks() -> Self {
-        Self::new(CHECKPOINT_EVERY_BYTES, true).await
+        Self::new(Options { checkpoint_every_bytes: CHECKPOINT_EVERY_BYTES, ..Options::default() }, true)
+            .await
     }
 
-    async fn new(checkpoint_every_bytes: u64, are_disks_volatile: bool) -> Self {
+    async fn new(chosen: Options<'_>, are_disks_volatile: bool) -> Self {
         let (folder, loopback) = (TempDir::new().unwrap(), Loopback::reserve().unwrap());
         let (clock, tap) = (folder.path().join("clock.json"), Arc::new(Tap::default()));
         ClockPlan::starting_now(slot(0).time(), 1.0).write(&clock).unwrap();
@@ -88,7 +95,8 @@ impl Stage {
         let options = Options {
             no_noise_jobs: true,
             clock_plan: Some(clock),
-            checkpoint_every_bytes,
+            checkpoint_every_bytes: chosen.checkpoint_every_bytes,
+            outage_after_ms: chosen.outage_after_ms,
             dial: Some(&mut dial),
             ..Options::default()
         };
