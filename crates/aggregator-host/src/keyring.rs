@@ -69,8 +69,9 @@ impl KeyName {
 }
 
 impl Keyring {
-    /// The sealed keyring in `folder`, if there is one.
+    /// The sealed keyring in `folder`, if there is one. Copies that a crash left are deleted, or their keys would never expire.
     pub fn read(folder: &Path) -> io::Result<Option<Bytes>> {
+        host::remove_unfinished(folder)?;
         match fs::read(folder.join(FILE)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             read => Ok(Some(read?.into())),
@@ -189,6 +190,15 @@ impl Keyring {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_copy_that_a_crash_left_is_deleted_at_the_next_start() {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join(FILE), "new keys").unwrap();
+        fs::write(folder.path().join(".unfinished-a1b2c3"), "old keys").unwrap();
+        assert_eq!(Keyring::read(folder.path()).unwrap().unwrap(), "new keys");
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+    }
 
     #[test]
     fn a_keyring_that_is_set_aside_is_kept_even_if_another_was_before() {

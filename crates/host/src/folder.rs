@@ -57,7 +57,8 @@ impl DataFolder {
                     String::from_utf8_lossy(&owner)
                 ),
             }
-            folder.remove_unfinished().map(|()| folder)
+            remove_unfinished(path)?;
+            Ok(folder)
         };
         claim().with_context(|| format!("cannot use the data folder {}", path.display()))
     }
@@ -87,16 +88,17 @@ impl DataFolder {
             }
         }
     }
+}
 
-    fn remove_unfinished(&self) -> Result<()> {
-        for entry in fs::read_dir(&self.path)? {
-            let entry = entry?;
-            if entry.file_name().to_string_lossy().starts_with(UNFINISHED) {
-                fs::remove_file(entry.path())?;
-            }
+/// Deletes the copies that crashes in [`replace_file`] have left in `folder`. Nobody may be writing there.
+pub fn remove_unfinished(folder: &Path) -> std::io::Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        if entry.file_name().to_string_lossy().starts_with(UNFINISHED) {
+            fs::remove_file(entry.path())?;
         }
-        Ok(())
     }
+    Ok(())
 }
 
 fn checksum_line(bytes: &[u8]) -> String {

@@ -15,7 +15,7 @@ mod steady;
 
 pub use authorities::{read_authorities, system_authorities};
 pub use clock::{Clock, real_ms};
-pub use folder::{DataFolder, create_folder, replace_file};
+pub use folder::{DataFolder, create_folder, remove_unfinished, replace_file};
 pub use logging::init_logging;
 pub use pinned::pinned_tls;
 pub use plan::{ClockPlan, Leg};
