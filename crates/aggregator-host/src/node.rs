@@ -88,6 +88,7 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
         group: config.group,
         enclave: enclave.clone(),
         keyring: keyring.clone(),
+        day_in_use: Default::default(),
     };
     let replica = Replica::start(replica_config, from_peers, context).await?;
 

@@ -79,6 +79,7 @@ pub(super) fn read(context: &Context, parts: Vec<(String, Bytes)>) -> io::Result
     state.doubt = outline.doubt;
     state.history = outline.history;
     state.grace = outline.grace;
+    state.day_in_use.set(state.sealing_key());
     Ok(state)
 }
 

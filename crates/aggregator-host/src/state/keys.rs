@@ -3,6 +3,10 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
 };
 
 use aggregator::api::SealingKeyId;
@@ -47,6 +51,20 @@ pub(super) struct SealingKeys {
     newest: Option<SealingKeyId>,
     /// Commands that were sealed just before the newest key came may follow it in the log.
     previous: Option<SealingKeyId>,
+}
+
+/// The day of the newest sealing key that this replica has applied, where its log can see it without the state.
+#[derive(Clone, Default)]
+pub(crate) struct DayInUse(Arc<AtomicU32>);
+
+impl DayInUse {
+    pub(super) fn set(&self, key: Option<SealingKeyId>) {
+        self.0.store(key.map_or(0, |key| key.day.0), Relaxed);
+    }
+
+    pub(super) fn is_after(&self, day: Day) -> bool {
+        self.0.load(Relaxed) > day.0
+    }
 }
 
 impl NewKey {
@@ -100,6 +118,7 @@ impl State {
         }
         if self.sealing_key().is_none_or(|in_use| in_use.day < key.day) {
             self.sealing_keys = SealingKeys { newest: Some(key), previous: self.sealing_key() };
+            self.day_in_use.set(Some(key));
             // So that what was sealed under older keys can leave the disk.
             self.has_stale_files = true;
         }

@@ -39,7 +39,7 @@ use self::{
 pub(crate) use self::{
     enclave_state::role_of_cells,
     grace::Service,
-    keys::{MAX_MINTS_PER_DAY, NewKey},
+    keys::{DayInUse, MAX_MINTS_PER_DAY, NewKey},
     releases::{Due, HeldDraft, Piece},
 };
 use crate::{enclave::Enclave, keyring::Keyring};
@@ -47,6 +47,7 @@ use crate::{enclave::Enclave, keyring::Keyring};
 pub(crate) struct State {
     group: GroupId,
     enclave: Enclave,
+    day_in_use: DayInUse,
     /// Made when the group gets its first sealing key.
     inside: Option<EnclaveState>,
     /// Our own copy. The enclave trusts only the one that it has checked itself.
@@ -71,6 +72,7 @@ pub(crate) struct Context {
     pub group: GroupId,
     pub enclave: Enclave,
     pub keyring: Arc<Keyring>,
+    pub day_in_use: DayInUse,
 }
 
 /// Each is idempotent: applying it a second time does no harm.
@@ -184,7 +186,9 @@ impl StateMachine for State {
     type Reply = Reply;
 
     fn new(context: &Context) -> Self {
+        context.day_in_use.set(None);
         Self {
+            day_in_use: context.day_in_use.clone(),
             group: context.group,
             enclave: context.enclave.clone(),
             inside: None,
@@ -234,6 +238,8 @@ impl StateMachine for State {
 
     async fn prepare_for_command(context: &Context, encoded: &[u8]) -> io::Result<()> {
         match encoded.starts_with(&[0]).then(|| postcard::from_bytes(encoded)) {
+            // Applying it will change nothing, and every peer may have erased it already.
+            Some(Ok(Command::AddKey(NewKey::Sealing(key)))) if context.day_in_use.is_after(key.day) => Ok(()),
             Some(Ok(Command::AddKey(key))) => context.keyring.secure(key.name()).await,
             _ => Ok(()),
         }

@@ -302,3 +302,18 @@ fn a_checkpoint_with_a_huge_number_anywhere_in_its_outline_cannot_stop_the_proce
         _ = <crate::state::State as replica::StateMachine>::restore(&group.context, parts);
     }
 }
+
+#[test]
+fn a_sealing_key_that_is_proposed_days_late_holds_up_no_replica() {
+    let (_world, [group], _) = World::collecting(job(DENSE));
+    let (restarted, runtime) = (group.copy(), tokio::runtime::Runtime::new().unwrap());
+    let is_accepted = |day| {
+        let erased = aggregator::api::SealingKeyId { day: protocol::Day(day), random: [7; 16] };
+        let command = protocol::encode(&Command::AddKey(crate::state::NewKey::Sealing(erased)));
+        let prepared =
+            <crate::state::State as replica::StateMachine>::prepare_for_command(&restarted.context, &command);
+        runtime.block_on(prepared).is_ok()
+    };
+    assert!(is_accepted(TODAY.0 - 2), "it waits for a key that it will never use");
+    assert!(!is_accepted(TODAY.0 + 1), "a key that it will use must be on its disk first");
+}

@@ -70,7 +70,13 @@ impl Group {
 
         let (folder, pass) = (Arc::new(TempDir::new().unwrap()), decode(&[0; 32]).unwrap());
         let keyring = Keyring::new(enclave.clone(), started.nonce, folder.path(), Vec::new(), pass).into();
-        let context = Context { trust: world.catalog.trust().clone(), group: id, enclave, keyring };
+        let context = Context {
+            trust: world.catalog.trust().clone(),
+            group: id,
+            enclave,
+            keyring,
+            day_in_use: Default::default(),
+        };
         let mut group =
             Self { id, state: State::new(&context), context, chip, folder, disk: BTreeMap::new() };
         group.apply(Command::AddKey(NewKey::Sealing(sealing_key)));
