@@ -7,8 +7,9 @@ All those generations were then applied at once, and pushed the last real one ou
 
 **Fix.** Among equal logs the coordinator's wins, since it has just dialled everyone. Any other winner must first show that it can dial a majority, before anybody is asked to promise.
 If the most advanced log is only on a machine that cannot, the group waits, appends nothing, and names that machine. It is never passed over, since nobody can know that its last entries are uncommitted.
+The aggregator no longer forgets any generation, so an honest watermark is recognised however old it is.
 
-**Tests.** In `replica`'s `group`: `a_cold_start_does_not_choose_among_equal_logs_one_whose_machine_cannot_dial`, `four_machines_that_reach_each_other_start_although_the_fifth_reaches_only_one`
+**Tests.** `an_honest_watermark_causes_no_doubt_however_many_cold_starts_have_followed`, in `aggregator-host`. In `replica`'s `group`: `a_cold_start_does_not_choose_among_equal_logs_one_whose_machine_cannot_dial`, `four_machines_that_reach_each_other_start_although_the_fifth_reaches_only_one`
 and `a_cold_start_waits_and_adds_nothing_while_the_machine_with_the_best_log_cannot_dial`. `make long-accidents` runs `a_machine_that_cannot_dial_for_twenty_minutes_loses_no_slot` on real processes.
 
-**Cost.** One more round trip, when the winner is not the coordinator. The peers' protocol has a new message.
+**Cost.** One more round trip, when the winner is not the coordinator. The peers' protocol has a new message. A group's state grows by 41 bytes with each cold start after the 256th.

@@ -12,7 +12,7 @@ use ledger_client::{Directory, Ledger, Lineup, Shelf};
 use protocol::{
     Catalog, CheckedKey, CheckedOffer, Day, Endorsers, Entry, GRACE_SECONDS, GroupId, Hash, ReleaseEntry,
     Slot, Slots, Standing, Weight, decode,
-    service::{UNPUBLISHED_PATH, Unpublished},
+    service::{GROUP_HEADER, UNPUBLISHED_PATH, Unpublished},
 };
 use tokio::time::sleep;
 use transport::{Bytes, Client, Method, Party, Replicas};
@@ -216,7 +216,7 @@ impl Survey {
         let hosts = addresses(&self.deployment.topology()?).remove(&group).map(|at| at.hosts);
         let client =
             Client::plain().with_token(self.deployment.operator_token()?.shown_to(Party::Aggregator));
-        let replicas = Replicas::new(client, hosts.unwrap_or_default());
+        let replicas = Replicas::new(client.with_header(GROUP_HEADER, group.0), hosts.unwrap_or_default());
         let answer = replicas.call(Method::GET, UNPUBLISHED_PATH, Bytes::new(), ASK_TIMEOUT).await;
         let held = answer.ok().and_then(|answer| decode::<Unpublished>(&answer.ok().ok()?.body).ok());
         let index = self.catalog.index_of(&Entry::Release(*entry).id());
