@@ -52,8 +52,8 @@ class OwnedPhone(Phone):
             for warning in workload.warnings(self.chance):
                 self.warn(warning)
 
-    def advance(self, front):
-        view = super().advance(front)
+    def advance(self, front, now):
+        view = super().advance(front, now)
         if self.note not in NOTES_RECORDED:
             self.site.record("note", note=self.note)
             NOTES_RECORDED.add(self.note)

@@ -44,7 +44,7 @@ class Phone:
                 return self.send(front)
             except Refusal:
                 pass
-        view = self.advance(front)
+        view = self.advance(front, now)
         self.discard_expired()
         require(not self.pending, "unanswered")
         day = self.checkpoint.time // 86_400
@@ -73,7 +73,7 @@ class Phone:
 
     def refresh(self, front, now):
         return self.verify(
-            self.advance(front), front, now, lambda offer: tokens.picked_key(tokens.lot(None, 0), offer.keys)
+            self.advance(front, now), front, now, lambda offer: tokens.picked_key(tokens.lot(None, 0), offer.keys)
         )
 
     def fetch_tokens(self, front, issuer, now):
@@ -109,7 +109,7 @@ class Phone:
     def run_of(self, day):
         return day - day % self.trust.days_per_token
 
-    def advance(self, front):
+    def advance(self, front, now):
         """Steps 2 to 4."""
         old = self.checkpoint
         view = fetch(front, f"/v1/view/{old.size if old else 0}", VIEW)
@@ -118,13 +118,14 @@ class Phone:
             require(new.size >= old.size, "older", "size")
             require(merkle.extends(new, old, view.consistency), "inconsistent")
             require(new.time >= old.time, "older", "time")
-        self.note, self.checkpoint = view.checkpoint, new
+        is_early = new.time - now > CLOCK_SKEW_S
+        self.note, self.checkpoint = view.checkpoint, new._replace(time=old.time if old else 0) if is_early else new
+        require(not is_early, "early")
         return view
 
     def verify(self, view, front, now, pick_key):
         """Steps 5 to 10."""
         require(now - self.checkpoint.time <= CLOCK_SKEW_S, "stale")
-        require(self.checkpoint.time - now <= CLOCK_SKEW_S, "early")
         verified = self.shelf.verify(view, self.checkpoint, front, pick_key)
         self.note_issuer_keys(verified.offer)
         return verified

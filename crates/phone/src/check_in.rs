@@ -210,7 +210,7 @@ impl<S: Storage> Phone<S> {
         let blocked = |phone: &Self| goal == Goal::Upload && phone.state.pending.is_some();
         let body = response.ok_or(if blocked(self) { Refusal::Unanswered } else { Refusal::Unreachable })?;
         let view: View = decode(&body).map_err(|_| Refusal::Malformed)?;
-        let head = self.advance(&view)?;
+        let head = self.advance(&view, now)?;
         if goal == Goal::Upload {
             // Only now, when it has just been sent once more in vain.
             self.discard_expired()?;
@@ -221,10 +221,6 @@ impl<S: Storage> Phone<S> {
         let behind = now.saturating_sub(head.time);
         if behind > self.config.limits().max_staleness_seconds {
             return Err(Refusal::Stale { hours: behind / 3600 });
-        }
-        let ahead = head.time.saturating_sub(now);
-        if ahead > self.config.limits().max_lead_seconds {
-            return Err(Refusal::Early { hours: ahead / 3600 });
         }
         // Only for an upload: which key a phone reads while it fetches tokens must say nothing of the ones it holds.
         let lot = |offer: &Offer| match goal {

@@ -11,7 +11,7 @@ use crate::{Config, Evidence, File, Finding, Phone, Refusal, Storage, StorageErr
 /// A witnessed checkpoint that extends every earlier one that the phone accepted.
 pub(crate) struct Head {
     pub checkpoint: Checkpoint,
-    /// Witnessed time.
+    /// The latest witnessed time that the phone believed.
     pub time: u64,
     note: String,
     file: Bytes,
@@ -40,7 +40,10 @@ impl Head {
 
 impl<S: Storage> Phone<S> {
     /// Verifies the view's checkpoint and durably makes it the phone's, before anything relies on it.
-    pub(crate) fn advance(&mut self, view: &View) -> Result<Arc<Head>, Refusal> {
+    ///
+    /// One that is too far ahead of `now` is refused. The phone has seen it, so it is kept, but without its time: that would
+    /// make every true checkpoint look older until the time had come.
+    pub(crate) fn advance(&mut self, view: &View, now: u64) -> Result<Arc<Head>, Refusal> {
         let witnessed = match self.config.trust().ledger.verify(&view.checkpoint, self.config.cache()) {
             Ok(witnessed) => witnessed,
             Err(error) => return Err(self.accuse(view, error.into())),
@@ -57,10 +60,13 @@ impl<S: Storage> Phone<S> {
                 return Err(Refusal::Older);
             }
         }
+        let ahead = time.saturating_sub(now);
+        let is_early = ahead > self.config.limits().max_lead_seconds;
+        let time = if is_early { self.head.as_ref().map_or(0, |ours| ours.time) } else { time };
         let head = Head::load(File::Checkpoint.frame(&(theirs, time, witnessed.note())), &self.config)?;
         File::Checkpoint.write(&mut self.storage, head.file.clone())?;
         self.head = Some(head.clone());
-        Ok(head)
+        if is_early { Err(Refusal::Early { hours: ahead / 3600 }) } else { Ok(head) }
     }
 
     /// Keeps a refused checkpoint if the log signed it. The refusal is `otherwise` unless a fork is proven.

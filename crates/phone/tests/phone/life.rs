@@ -204,3 +204,25 @@ fn simulated_phones_share_bytes_but_not_what_they_have_seen_proven() {
         crate::world::edit_view(|view| view.checkpoint = view.checkpoint.replacen("\n7\n", "\n8\n", 1));
     assert_eq!(world.refusal_via(&mut open(), relabel), "unwitnessed");
 }
+
+#[test]
+fn a_view_that_is_refused_as_early_binds_the_phone_to_its_history_but_not_to_its_time() {
+    let mut world = World::new([job("a")]);
+    let mut phone = world.phone();
+    world.check_in_via(&mut phone, drop_receipts).unwrap_err();
+    let mut fork = world.clone();
+    world.pad("ours", 3);
+    fork.pad("theirs", 3);
+
+    let mut ahead = world.clone();
+    ahead.time += 365 * 24 * crate::world::HOUR;
+    let early = phone.check_in_with(world.time, |request| drop_receipts(request, ahead.serve(request)));
+    assert!(phone.pending().is_some(), "a time that is not believed expires nothing");
+    assert_eq!(early.unwrap_err().code(), "early");
+
+    let mut phone = Phone::open(world.config(), phone.into_storage()).unwrap();
+    assert_eq!(fork.refresh(&mut phone).unwrap_err().code(), "fork");
+    world.check_in(&mut phone).unwrap();
+    world.pass(24);
+    world.collect(&mut phone);
+}
