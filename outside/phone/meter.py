@@ -7,8 +7,8 @@ from .messages import days_touched
 
 UNIT, PERIOD = 2**40, 28
 
-# `prices` is by the slots of each release that the section went into.
-Sent = namedtuple("Sent", "job day prices charge")
+# `prices` is by the slots of each release that the section went into. `dated` is its day for the phone's limit.
+Sent = namedtuple("Sent", "job day dated prices charge")
 
 
 class Meter:
@@ -20,12 +20,13 @@ class Meter:
     def copy(self):
         return type(self)(self.sent, self.wiped_on)
 
-    def pay(self, job_id, job, slot, counts, limit):
+    def pay(self, job_id, job, slot, counts, limit, own_day=None):
         """For a section whose cells have these counts. Returns "sent", or the limit for which it is held back."""
         if not counts or not job.budget:
             return "sent"
         day = slot // 24
-        if self.wiped_on is not None and (day - self.wiped_on < PERIOD or job.slots.start // 24 <= self.wiped_on):
+        earlier, later = sorted([day, day if own_day is None else own_day])
+        if self.wiped_on is not None and (earlier - self.wiped_on < PERIOD or job.slots.start // 24 <= self.wiped_on):
             return "wiped"
         own = [sent for sent in self.sent if sent.job == job_id]
         prices = {slots: self.price(counts, variances) for slots, variances in releases(job, slot).items()}
@@ -35,9 +36,9 @@ class Meter:
             return "job"
         if self.recent(own, day) + charge > budget * PERIOD // max(days_touched(job.slots), PERIOD):
             return "pace"
-        if self.recent(self.sent, day) + charge > UNIT * limit:
+        if self.recent([sent._replace(day=sent.dated) for sent in self.sent], earlier) + charge > UNIT * limit:
             return "phone"
-        self.sent.append(Sent(job_id, day, prices, charge))
+        self.sent.append(Sent(job_id, day, later, prices, charge))
         return "sent"
 
     def price(self, counts, variances):

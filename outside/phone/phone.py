@@ -21,7 +21,9 @@ class Phone:
         self.digest = sha256(TRUST.write(trust))
         self.shelf = Shelf(trust, endorsers)
         self.note = self.checkpoint = self.pending = self.gateway = None
-        self.last_day = -1
+        self.last_day = self.last_dated = -1
+        # The slot in which the latest check-in began, by the phone's own clock.
+        self.clock = None
         # By run: the key and the day on which to ask under it, and later the request that was made.
         self.warnings, self.plans, self.blindings = [], {}, {}
         self.events, self.names_domains = [], False
@@ -35,10 +37,11 @@ class Phone:
 
     def opt_out_and_in(self):
         self.warnings, self.events, self.plans, self.blindings, self.pending = [], [], {}, {}, None
-        self.meter = type(self.meter)(wiped_on=self.last_day if self.last_day >= 0 else None)
+        self.meter = type(self.meter)(wiped_on=self.last_dated if self.last_day >= 0 else None)
 
     def check_in(self, front, now):
         """Returns the receipt's meaning, or raises a Refusal."""
+        self.clock = now // 3600
         if self.pending:
             try:
                 return self.send(front)
@@ -69,7 +72,11 @@ class Phone:
         """The end of step 11."""
         self.pending = self.seal(verified, self.count(verified), token)
         self.last_day, self.warnings, self.events, self.meter = verified.slot // 24, [], [], self.meter_if_sealed
+        self.last_dated = max(self.last_dated, self.last_day, self.own_slot(verified) // 24)
         self.forget_runs_before(self.last_day + 1)
+
+    def own_slot(self, verified):
+        return verified.slot if self.clock is None else self.clock
 
     def refresh(self, front, now):
         return self.verify(
@@ -148,7 +155,8 @@ class Phone:
         told = [at for at, its_cells in enumerate(cells) if its_cells and verified.jobs[at].budget]
         for at in sorted(told, key=lambda at: questions.read(verified.jobs[at].question)["from"] != "check_ins"):
             job_id, job, counts = verified.offer.jobs[at], verified.jobs[at], [counts for _, counts in cells[at]]
-            if self.meter_if_sealed.pay(job_id, job, verified.slot, counts, limit) != "sent":
+            own_day = self.own_slot(verified) // 24
+            if self.meter_if_sealed.pay(job_id, job, verified.slot, counts, limit, own_day) != "sent":
                 cells[at] = []
         return cells
 

@@ -63,32 +63,42 @@ enum Stage {
     Fetch { goal: Goal, reading: Box<Reading>, wants: Vec<Want> },
     Issue { runs: Vec<Day> },
     Send(Option<Exchange>),
-    Resend { exchange: Option<Exchange>, now: u64 },
+    Resend { exchange: Option<Exchange>, began: Began },
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 enum Goal {
     Refresh,
     Tokens,
-    Upload,
+    Upload(Began),
+}
+
+/// When a check-in began.
+#[derive(Clone, Copy)]
+pub(crate) struct Began {
+    /// By the phone's clock, in Unix seconds.
+    pub now: u64,
 }
 
 impl<S: Storage> Phone<S> {
-    /// Begins a check-in, abandoning any that was under way. `now` is the phone's clock in Unix seconds, and
-    /// serves only to refuse a view that is far from it. To retry after a [`Refusal`], call this again.
+    /// Begins a check-in, abandoning any that was under way. `now` is the phone's clock in Unix seconds. A view
+    /// that is far from it is refused, and the meter goes by it as well as by witnessed time. To retry after a [`Refusal`], call this again.
     pub fn check_in(&mut self, now: u64) -> Result<Step, Refusal> {
         self.waiting = None;
         if self.state.opted_out {
             return Err(Refusal::OptedOut);
         }
+        let began = Began { now };
         // One that cannot be encapsulated waits, like one that gets no answer, for a view that lets it go.
         let resend =
             self.state.pending.as_ref().and_then(|pending| relayed::wrap(&self.config, pending).ok());
-        let Some((request, exchange)) = resend else { return Ok(self.ask_for_view(Goal::Upload, now)) };
+        let Some((request, exchange)) = resend else {
+            return Ok(self.ask_for_view(Goal::Upload(began), now));
+        };
         // An upload found at a restart may come from a write that never finished, which a power cut could yet
         // undo, freeing the day. So it is written again before it leaves.
         self.commit(|_| ())?;
-        Ok(self.ask(vec![request], Stage::Resend { exchange, now }))
+        Ok(self.ask(vec![request], Stage::Resend { exchange, began }))
     }
 
     /// Begins to read the ledger without uploading, to learn of new models. It works after an opt-out too.
@@ -128,8 +138,10 @@ impl<S: Storage> Phone<S> {
             Stage::Issue { runs } => self.take_tokens(runs.into_iter().zip(responses)).map(Step::Done),
             Stage::Send(exchange) => self.take_receipt(relayed::unwrap(exchange, next())).map(Step::Done),
             // Its key may be gone for good, and only a view can show that the time has come to give up.
-            Stage::Resend { exchange, now } => match self.take_receipt(relayed::unwrap(exchange, next())) {
-                Err(Refusal::Unanswered | Refusal::ForgedReceipt) => Ok(self.ask_for_view(Goal::Upload, now)),
+            Stage::Resend { exchange, began } => match self.take_receipt(relayed::unwrap(exchange, next())) {
+                Err(Refusal::Unanswered | Refusal::ForgedReceipt) => {
+                    Ok(self.ask_for_view(Goal::Upload(began), began.now))
+                }
                 answered => answered.map(Step::Done),
             },
         }
@@ -207,11 +219,12 @@ impl<S: Storage> Phone<S> {
     }
 
     fn take_view(&mut self, response: Response, goal: Goal, now: u64) -> Result<Step, Refusal> {
-        let blocked = |phone: &Self| goal == Goal::Upload && phone.state.pending.is_some();
+        let is_upload = matches!(goal, Goal::Upload(_));
+        let blocked = |phone: &Self| is_upload && phone.state.pending.is_some();
         let body = response.ok_or(if blocked(self) { Refusal::Unanswered } else { Refusal::Unreachable })?;
         let view: View = decode(&body).map_err(|_| Refusal::Malformed)?;
         let head = self.advance(&view, now)?;
-        if goal == Goal::Upload {
+        if is_upload {
             // Only now, when it has just been sent once more in vain.
             self.discard_expired()?;
         }
@@ -224,7 +237,7 @@ impl<S: Storage> Phone<S> {
         }
         // Only for an upload: which key a phone reads while it fetches tokens must say nothing of the ones it holds.
         let lot = |offer: &Offer| match goal {
-            Goal::Upload => self.token_for(offer).ok()?.map(|(_, lot)| lot),
+            Goal::Upload(_) => self.token_for(offer).ok()?.map(|(_, lot)| lot),
             Goal::Refresh | Goal::Tokens => None,
         };
         let reading = Reading::begin(view, head, self.known.clone(), lot)?;
@@ -246,8 +259,8 @@ impl<S: Storage> Phone<S> {
         match goal {
             Goal::Refresh => Ok(Step::Done(Outcome::Refreshed)),
             Goal::Tokens => self.ask_issuer(verified.slot.time()),
-            Goal::Upload => {
-                let (request, exchange) = self.seal(&verified)?;
+            Goal::Upload(began) => {
+                let (request, exchange) = self.seal(&verified, began)?;
                 Ok(self.ask(vec![request], Stage::Send(exchange)))
             }
         }

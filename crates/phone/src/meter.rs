@@ -18,10 +18,13 @@ const MAX_ACCOUNTS: usize = 512;
 pub struct Meter {
     /// An account lasts until its job ends, even if the job leaves the offer: it may come back.
     accounts: Vec<Account>,
-    /// For all jobs together, those that have ended included.
+    /// For all jobs together, those that have ended included. The operator can show a view that is 36 hours old, so a charge
+    /// is dated by the later of witnessed time and the phone's clock, and is forgotten by the earlier.
     recent: Recent,
     /// The last day on which the phone may have spent something that the meter has forgotten.
     wiped_on: Option<Day>,
+    /// The day of the latest upload by the phone's own clock.
+    clock: Option<Day>,
 }
 
 /// The limit for which a section is sent empty. Only the phone's owner may be told of it.
@@ -61,10 +64,15 @@ struct Contribution {
 struct Recent(Vec<(Day, u64)>);
 
 impl Meter {
-    /// What an opt-out leaves of the meter of a phone that last sealed on `last_day`. Since any budget may have been spent
+    /// What an opt-out leaves of the meter, if the phone last sealed on `last_day`. Since any budget may have been spent
     /// by then, it sends nothing for 28 days, and never again answers a job that had started.
-    pub(crate) fn wiped(last_day: Option<Day>) -> Self {
-        Self { wiped_on: last_day, ..Self::default() }
+    pub(crate) fn wiped(&self, last_day: Option<Day>) -> Self {
+        Self { wiped_on: last_day.max(self.clock).max(self.wiped_on), ..Self::default() }
+    }
+
+    /// Says on which day the next upload is sealed by the phone's own clock.
+    pub(crate) fn read_clock(&mut self, day: Day) {
+        self.clock = Some(day);
     }
 
     /// Pays for `section` and returns the charge, or else changes nothing. Slots must never go back from call to call.
@@ -73,7 +81,8 @@ impl Meter {
             return Ok(0);
         }
         let today = tariff.slot.day();
-        if self.wiped_on.is_some_and(|day| is_recent(day, today) || tariff.runs.start.day() <= day) {
+        let (earlier, later) = self.both_days(today);
+        if self.wiped_on.is_some_and(|day| is_recent(day, earlier) || tariff.runs.start.day() <= day) {
             return Err(HeldBack::Wiped);
         }
         let place = self.accounts.iter().position(|account| account.job == tariff.job);
@@ -84,22 +93,27 @@ impl Meter {
         };
         fits(account.map_or(0, |it| it.total), tariff.budget, HeldBack::Job)?;
         fits(account.map_or(0, |it| it.recent.sum(today)), tariff.pace, HeldBack::Pace)?;
-        fits(self.recent.sum(today), units(limits.max_rho()), HeldBack::Phone)?;
+        fits(self.recent.sum(earlier), units(limits.max_rho()), HeldBack::Phone)?;
         let place = place.map_or_else(|| self.open_account(tariff), Ok)?;
 
         let (account, charge) = (&mut self.accounts[place], charge as u64);
         (account.total, account.releases) = (account.total + charge, releases);
         account.recent.add(today, charge);
-        self.recent.add(today, charge);
+        self.recent.add(later, charge);
         Ok(charge)
     }
 
     /// Forgets what can no longer limit anything at `slot`, so that the phone keeps no old trace of its warnings.
     pub fn forget_before(&mut self, slot: Slot) {
         self.accounts.retain(|account| account.ends > slot);
-        for recent in self.accounts.iter_mut().map(|account| &mut account.recent).chain([&mut self.recent]) {
-            recent.0.retain(|(day, _)| is_recent(*day, slot.day()));
-        }
+        self.accounts.iter_mut().for_each(|account| account.recent.forget_before(slot.day()));
+        self.recent.forget_before(self.both_days(slot.day()).0);
+    }
+
+    /// Today by witnessed time and by the phone's clock, the earlier first.
+    fn both_days(&self, witnessed: Day) -> (Day, Day) {
+        let own = self.clock.unwrap_or(witnessed);
+        (own.min(witnessed), own.max(witnessed))
     }
 
     fn open_account(&mut self, tariff: &Tariff) -> Result<usize, HeldBack> {
@@ -131,6 +145,10 @@ fn charge(tariff: &Tariff, section: &Squares, earlier: &[Contribution]) -> (u128
 }
 
 impl Recent {
+    fn forget_before(&mut self, today: Day) {
+        self.0.retain(|(day, _)| is_recent(*day, today));
+    }
+
     fn sum(&self, today: Day) -> u64 {
         self.0.iter().filter(|(day, _)| is_recent(*day, today)).map(|(_, charge)| charge).sum()
     }

@@ -11,7 +11,7 @@ use protocol::Day;
 use tlog::Checkpoint;
 
 use crate::{
-    Action, Change, Columns, Config, Event, Evidence, File, MemoryStorage, Meter, PaddedDisclosure, Storage,
+    Action, Change, Columns, Config, Event, Evidence, File, MemoryStorage, PaddedDisclosure, Storage,
     StorageError, Warning, WarningId,
     change_log::FreeBlocks,
     check_in::Waiting,
@@ -150,8 +150,8 @@ impl<S: Storage> Phone<S> {
     /// This phone stops at once even if a write fails; call again until it succeeds. Models need a
     /// [`refresh`](Self::refresh) before they load again.
     pub fn opt_out(&mut self) -> Result<(), StorageError> {
-        let last_day = self.state.last_day;
-        self.state = State { opted_out: true, last_day, meter: Meter::wiped(last_day), ..State::default() };
+        let (last_day, meter) = (self.state.last_day, self.state.meter.wiped(self.state.last_day));
+        self.state = State { opted_out: true, last_day, meter, ..State::default() };
         (self.known, self.waiting) = (Arc::default(), None);
         self.commit(|_| ())?;
         File::Entries.write(&mut self.storage, File::Entries.frame(&Sources::default()))?;

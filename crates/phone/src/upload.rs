@@ -8,7 +8,7 @@ use zeroize::Zeroizing;
 
 use crate::{
     Disclosure, Outcome, PaddedDisclosure, Phone, Refusal, Request, Response, Storage, StorageError,
-    agenda::Agenda, count, metering::Metered, random, reading::Verified, relayed,
+    agenda::Agenda, check_in::Began, count, metering::Metered, random, reading::Verified, relayed,
 };
 
 /// An upload that has no receipt yet.
@@ -31,7 +31,11 @@ impl Pending {
 
 impl<S: Storage> Phone<S> {
     /// Turns the warnings and the token into the pending upload. Returns its first request, and what opens the answer.
-    pub(crate) fn seal(&mut self, verified: &Verified) -> Result<(Request, Option<Exchange>), Refusal> {
+    pub(crate) fn seal(
+        &mut self,
+        verified: &Verified,
+        began: Began,
+    ) -> Result<(Request, Option<Exchange>), Refusal> {
         let slot = verified.slot;
         if self.state.last_day >= Some(slot.day()) {
             return Err(Refusal::DayUsed);
@@ -44,7 +48,8 @@ impl<S: Storage> Phone<S> {
         let mut disclosure = self.config.discloses().then(|| Disclosure::blank(verified, &agenda));
         let (record, meter) = self.config.in_fixed_time(agenda.time, |cutoff| {
             let counted = count::record(verified, &agenda, &self.state, cutoff);
-            let (layout, meter) = (verified.offer.layout(), self.state.meter.clone());
+            let (layout, mut meter) = (verified.offer.layout(), self.state.meter.clone());
+            meter.read_clock(Slot::at(began.now).day());
             let metered = Metered::of(&counted, layout, &agenda, slot, meter, self.config.limits());
             if let Some(disclosure) = &mut disclosure {
                 disclosure.fill(&metered, verified, &agenda);

@@ -7,7 +7,7 @@ use privacy::{Budget, Fraction};
 use protocol::{Entry, Job, ReleaseKind, Slot, Slots};
 use serde_json::{Value, json};
 
-use crate::world::{FIRST_DAY, World, drop_receipts, job_with, warning};
+use crate::world::{FIRST_DAY, HOUR, World, drop_receipts, job_with, warning};
 
 const VECTORS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/meter-vectors.json");
 
@@ -196,4 +196,41 @@ fn the_default_limit_is_epsilon_4_at_delta_1e_9() {
     let limits = Limits::default();
     let epsilon = Budget::from_rho(limits.max_rho(), 28.0 * limits.max_daily_delta).epsilon;
     assert!((3.999..=4.0).contains(&epsilon), "{epsilon}");
+}
+
+/// A job of 28 days and epsilon 4. One warning costs ρ = 0.125, so the job and the phone's limit each afford one upload.
+fn one_upload(first_day: u32) -> Job {
+    metered(4.0, slot(first_day, 0), 28, &[24], [2.0, 1000.0])
+}
+
+/// Records one warning and checks in with the phone's clock at `now`. Returns how many jobs were told of it.
+fn told_at(world: &mut World, phone: &mut Phone<MemoryStorage>, now: u64) -> usize {
+    phone.record(warning(1)).unwrap();
+    phone.check_in_with(now, |request| world.serve(request)).unwrap();
+    world.read(world.posts().last().unwrap()).iter().filter(|cells| !cells.is_empty()).count()
+}
+
+#[test]
+fn a_stale_view_does_not_fit_two_budgets_into_28_days() {
+    for (hours_slow, opts_out) in [(0, false), (0, true), (30, false)] {
+        let mut world = World::new([one_upload(0), one_upload(28)]);
+        let mut phone = world.phone();
+        // The view is of day 0 at 23:00, and is as old as the phone's clock allows. It is really day 2, or day 3.
+        world.pass(13);
+        let (now, really) = (world.time + 35 * HOUR, world.time + (35 + hours_slow) * HOUR);
+        assert_eq!(told_at(&mut world, &mut phone, now), 1);
+        if opts_out {
+            phone.opt_out().unwrap();
+            phone.opt_in().unwrap();
+        }
+        // From now on the views are honest, and come at the same time of day.
+        world.pass(35 + hours_slow + 24 * 25);
+        let mut days = (0..7).map(|_| {
+            let (now, day) = (world.time - hours_slow * HOUR, (world.time - really) / (24 * HOUR));
+            let told = told_at(&mut world, &mut phone, now);
+            world.pass(24);
+            (day, told)
+        });
+        assert_eq!(days.find(|(_, told)| *told > 0), Some((28, 1)), "{hours_slow} hours slow, {opts_out}");
+    }
 }
