@@ -141,7 +141,7 @@ class Phone:
         answers = zip(verified.jobs, counting.answered(verified.jobs, verified.slot, self.limits), strict=True)
         tables = {"warnings": self.warnings.copy()}
         for table, row, slot in self.events:
-            tables.setdefault(table, []).append(row | {"hours_ago": min(48, max(0, verified.slot - slot))})
+            tables.setdefault(table, []).append(row | {"hours_ago": min(48, max(0, self.own_slot(verified) - slot))})
         tables["check_ins"] = [self.columns | {f"{table}_seen": len(rows) for table, rows in tables.items()}]
         cells = [
             counting.cells(job, tables, verified.lists) if yes and (self.names_domains or not is_opaque(job)) else []

@@ -82,7 +82,8 @@ pub(crate) struct Began {
 
 impl<S: Storage> Phone<S> {
     /// Begins a check-in, abandoning any that was under way. `now` is the phone's clock in Unix seconds. A view
-    /// that is far from it is refused, and the meter goes by it as well as by witnessed time. To retry after a [`Refusal`], call this again.
+    /// that is far from it is refused, events take their ages from it, and the meter goes by it as well as
+    /// by witnessed time. To retry after a [`Refusal`], call this again.
     pub fn check_in(&mut self, now: u64) -> Result<Step, Refusal> {
         self.waiting = None;
         if self.state.opted_out {

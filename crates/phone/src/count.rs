@@ -28,9 +28,10 @@ pub(crate) fn record(
     verified: &Verified,
     agenda: &Agenda<'_>,
     state: &State,
+    now: Slot,
     cutoff: &Cutoff<'_>,
 ) -> Zeroizing<Vec<u8>> {
-    let tables = tables(state, verified.slot);
+    let tables = tables(state, now);
     let mut sections = Vec::new();
     for Answered { section, job, question, .. } in &agenda.answered {
         let in_time =
@@ -43,7 +44,7 @@ pub(crate) fn record(
     verified.offer.layout().pack_sections(sections)
 }
 
-/// Each table's rows, oldest first, for an upload that is sealed in the hour `now`.
+/// Each table's rows, oldest first, for an upload that is sealed in the hour `now` by the clock that dated the events.
 fn tables(state: &State, now: Slot) -> BTreeMap<&str, Vec<Row<'_>>> {
     let mut tables = BTreeMap::<_, Vec<_>>::new();
     for (_, Event { table, columns, hour }) in &state.events {

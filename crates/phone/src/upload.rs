@@ -47,7 +47,7 @@ impl<S: Storage> Phone<S> {
         let agenda = Agenda::of(verified, &self.config, self.state.names_domains);
         let mut disclosure = self.config.discloses().then(|| Disclosure::blank(verified, &agenda));
         let (record, meter) = self.config.in_fixed_time(agenda.time, |cutoff| {
-            let counted = count::record(verified, &agenda, &self.state, cutoff);
+            let counted = count::record(verified, &agenda, &self.state, Slot::at(began.now), cutoff);
             let (layout, mut meter) = (verified.offer.layout(), self.state.meter.clone());
             meter.read_clock(Slot::at(began.now).day());
             let metered = Metered::of(&counted, layout, &agenda, slot, meter, self.config.limits());

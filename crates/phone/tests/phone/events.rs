@@ -147,3 +147,22 @@ fn a_link_that_was_recorded_whole_is_still_cut_down_before_it_is_sent() {
     phone.record(Event::new(WARNINGS, Columns::default().name("link", "zoe.evil.top/zoe"))).unwrap();
     assert_eq!(disclosed(&mut world, &mut phone), ["evil.top"]);
 }
+
+#[test]
+fn the_age_of_an_event_does_not_depend_on_how_the_phones_clock_is_set() {
+    let ages = job_with("ages", |job| {
+        let domain = protocol::Domain::Range { first: 0, count: 49 };
+        job.dimensions = vec![protocol::Dimension { column: phone::HOURS_AGO.into(), domain }];
+    });
+    for hours_fast in [-8, 0, 8] {
+        let mut world = World::new([ages.clone()]);
+        let (mut phone, now) = (world.phone(), world.time.strict_add_signed(hours_fast * 3600));
+        for age in [7, 5, 3] {
+            phone
+                .record(phone::Event::new(phone::WARNINGS, Columns::default()).at(now - age * 3600))
+                .unwrap();
+        }
+        phone.check_in_with(now, |request| world.serve(request)).unwrap();
+        assert_eq!(world.read(&world.posts()[0]), [[(3, vec![1]), (5, vec![1]), (7, vec![1])]]);
+    }
+}
