@@ -11,17 +11,20 @@
 //! A refresh stops once all is proven. A fetch of tokens goes straight to the issuer, unless the phone has to
 //! refresh first to learn the key.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use oblivious::Exchange;
 use protocol::{Day, Offer, Slot, Verdict, View, decode};
 
 use crate::{
-    File, Phone, Refusal, Request, Response, Storage,
+    Clock, Config, File, Phone, Refusal, Request, Response, Storage,
     reading::{Reading, Want},
     relayed,
     request::bounded,
 };
+
+/// A slot stays open for at least an hour after its view was fresh. This leaves most of that for sending the upload.
+const MAX_TIME_TO_SEAL: Duration = Duration::from_mins(10);
 
 /// What a phone wants next.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -78,6 +81,20 @@ enum Goal {
 pub(crate) struct Began {
     /// By the phone's clock, in Unix seconds.
     pub now: u64,
+    /// A simulated phone has no clock to read.
+    wall_time: Option<Duration>,
+}
+
+impl Began {
+    /// Refuses to go on if the view's hour may have closed since, as when the app has been suspended.
+    pub fn check_is_recent(self, config: &Config) -> Result<(), Refusal> {
+        match self.wall_time.zip(config.clock()) {
+            Some((then, clock)) if clock.wall_time().abs_diff(then) > MAX_TIME_TO_SEAL => {
+                Err(Refusal::OutOfDate)
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 impl<S: Storage> Phone<S> {
@@ -89,7 +106,7 @@ impl<S: Storage> Phone<S> {
         if self.state.opted_out {
             return Err(Refusal::OptedOut);
         }
-        let began = Began { now };
+        let began = Began { now, wall_time: self.config.clock().map(Clock::wall_time) };
         // One that cannot be encapsulated waits, like one that gets no answer, for a view that lets it go.
         let resend =
             self.state.pending.as_ref().and_then(|pending| relayed::wrap(&self.config, pending).ok());

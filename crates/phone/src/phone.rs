@@ -206,8 +206,17 @@ impl<S: Storage> Phone<S> {
     /// Writes a change, in a time that does not depend on the warnings. Every write of a check-in, a refresh or a fetch
     /// of tokens goes through here, since the operator sees how long those take.
     pub(crate) fn commit(&mut self, change: impl FnOnce(&mut State)) -> Result<(), StorageError> {
+        self.commit_if(|_| Ok(()), change)
+    }
+
+    /// The same, unless `check` fails at the last moment before the write.
+    pub(crate) fn commit_if<E: From<StorageError>>(
+        &mut self,
+        check: impl FnOnce(&Config) -> Result<(), E>,
+        change: impl FnOnce(&mut State),
+    ) -> Result<(), E> {
         let (mut state, padded) = self.config.in_fixed_time(STATE_TIME, |_| self.changed(change));
-        let written = self.replace_file(&state, padded);
+        let written = check(&self.config).and_then(|()| Ok(self.replace_file(&state, padded)?));
         if written.is_ok() {
             mem::swap(&mut self.state, &mut state);
         }

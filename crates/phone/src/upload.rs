@@ -64,11 +64,14 @@ impl<S: Storage> Phone<S> {
         let length = self.run_length();
         // Commit point. Crash earlier: these bytes never left, and the warnings and the token are still there.
         // Crash later: they are gone, the day is used, the meter is charged, and only these bytes can be sent.
-        self.commit(|state| {
-            (state.last_day, state.pending, state.events) = (Some(slot.day()), Some(pending), Vec::new());
-            state.meter = meter;
-            state.tokens.retain(|run, _| length.last_day(*run) > slot.day());
-        })?;
+        self.commit_if(
+            |config| began.check_is_recent(config),
+            |state| {
+                (state.last_day, state.pending, state.events) = (Some(slot.day()), Some(pending), Vec::new());
+                state.meter = meter;
+                state.tokens.retain(|run, _| length.last_day(*run) > slot.day());
+            },
+        )?;
         Ok(first_try)
     }
 

@@ -24,7 +24,8 @@ pub struct CheckIn {
 pub enum Outcome {
     /// Schedule tomorrow's.
     Done,
-    /// Call again after a pause. Nothing is lost, and nothing will be counted twice.
+    /// Call again after a pause. Nothing will be counted twice. An upload that is sealed already must arrive before its
+    /// hour closes, so do not put the call off.
     Retry,
     /// The front showed something that an honest operator never would. Tell the app's maker, with the code and
     /// any evidence, and schedule tomorrow's.

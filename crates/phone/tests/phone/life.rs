@@ -1,5 +1,10 @@
 //! A phone's ordinary days.
 
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
 use phone::{Action, Columns, Config, Limits, MemoryStorage, Outcome, Phone, Step, Storage};
 use protocol::{Entry, Slot, Verdict};
 
@@ -225,4 +230,41 @@ fn a_view_that_is_refused_as_early_binds_the_phone_to_its_history_but_not_to_its
     world.check_in(&mut phone).unwrap();
     world.pass(24);
     world.collect(&mut phone);
+}
+
+/// A device that sleeps for three hours in one of the phone's pauses. Only its wall clock runs meanwhile.
+struct Suspending {
+    pauses_to_go: std::sync::atomic::AtomicI64,
+}
+
+impl phone::Clock for Suspending {
+    fn now(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    fn sleep_until(&self, _: Duration) {
+        self.pauses_to_go.fetch_sub(1, Relaxed);
+    }
+
+    fn wall_time(&self) -> Duration {
+        Duration::from_hours(if self.pauses_to_go.load(Relaxed) < 0 { 3 } else { 0 })
+    }
+}
+
+#[test]
+fn a_phone_that_is_suspended_before_it_seals_keeps_its_warnings() {
+    let mut world = World::new([job("a")]);
+    let mut phone = world.phone();
+    phone.record(warning(1)).unwrap();
+    world.refresh(&mut phone).unwrap();
+    let storage = phone.into_storage();
+    // The pauses before the write are those for counting and for encoding the state.
+    for pause in [0, 1] {
+        let (mut world, clock) = (world.clone(), Arc::new(Suspending { pauses_to_go: i64::MAX.into() }));
+        let mut phone = Phone::open(world.config().with_clock(clock.clone()), storage.clone()).unwrap();
+        clock.pauses_to_go.store(pause, Relaxed);
+        assert_eq!(world.refusal(&mut phone), "out-of-date");
+        world.pass(3);
+        assert_eq!(world.collect(&mut phone), [[(1, vec![1])]]);
+    }
 }
