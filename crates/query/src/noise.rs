@@ -49,7 +49,7 @@ pub(crate) fn calibrate(job: Job, table: &str, noise: Noise, schema: &Schema) ->
     let noise: Vec<_> = given.iter().zip(defaults).map(|(given, default)| given.unwrap_or(default)).collect();
     let job = job.with_noise(&noise)?;
     let at_bounds = daily_rho_at_bounds(&job) * f64::from(job.slots.days_touched());
-    if table == CHECK_INS && at_bounds > rho(&job) {
+    if table == CHECK_INS && at_bounds * job.pace_margin() > rho(&job) {
         return Err(NoiseError::CheckIns);
     }
     Ok(job)
@@ -90,7 +90,8 @@ fn worst_case(job: &Job) -> Vec<f64> {
     let touched = job.releases.iter().flat_map(|kind| kind.calibrations.keys().copied()).max();
     let parts =
         f64::from(touched.unwrap_or(1) * job.slots.days_touched() * job.max_cohorts) * job.columns() as f64;
-    caps(job).map(|cap| rounded_up(cap * (parts / 2.0 / rho(job)).sqrt())).collect()
+    let margin = job.pace_margin();
+    caps(job).map(|cap| rounded_up(cap * (parts * margin / 2.0 / rho(job)).sqrt())).collect()
 }
 
 fn caps(job: &Job) -> impl Iterator<Item = f64> {

@@ -234,3 +234,26 @@ fn a_stale_view_does_not_fit_two_budgets_into_28_days() {
         assert_eq!(days.find(|(_, told)| *told > 0), Some((28, 1)), "{hours_slow} hours slow, {opts_out}");
     }
 }
+
+#[test]
+fn noise_for_the_worst_case_keeps_a_long_job_within_its_pace() {
+    let trust = World::new([]).trust;
+    let schedules: [&[u32]; 6] = [&[24], &[6, 24], &[72], &[24, 168], &[24, 240], &[24, 648]];
+    for (lengths, days, start) in schedules.into_iter().flat_map(|lengths| {
+        [30, 33, 60, 90, 363].into_iter().flat_map(move |days| [0, 9].map(|start| (lengths, days, start)))
+    }) {
+        let mut job = metered(1.0, slot(0, start), days, lengths, [1.0, 1.0]);
+        (job.counters[0].cap, job.max_cohorts) = (2, 1);
+        let job = job.calibrated().unwrap().check(&trust).unwrap();
+        let (mut meter, mut section) = (Meter::default(), Squares::default());
+        section.add(&[2]);
+        for day in 0..days {
+            meter.forget_before(slot(day, 12));
+            let paid = meter.pay(&Tariff::of(&job, slot(day, 12)).unwrap(), &section, &Limits::default());
+            assert!(
+                paid.is_ok(),
+                "{paid:?} on day {day} of {days}, with releases of {lengths:?} from hour {start}"
+            );
+        }
+    }
+}
