@@ -23,7 +23,8 @@ def refreshed(phone, new_route, token, place=0):
         return keys[(picked + place) % len(keys)]
 
     with new_route() as route:
-        return phone.verify(phone.advance(route), route, phone.site.clock.now(), pick_key)
+        now = phone.site.clock.now()
+        return phone.verify(phone.advance(route, now), route, now, pick_key)
 
 
 def fresh_token(phone, new_route):

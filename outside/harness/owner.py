@@ -25,7 +25,8 @@ def unique_number():
 class OwnedPhone(Phone):
     def __init__(self, site, trust, shelf, chance):
         is_relayed = bool(site.addresses("relays")) and chance.random() < RELAYED
-        super().__init__(trust, shelf.endorsers, workload.columns(chance), counting.NO_LIMITS, is_relayed)
+        columns = workload.columns(chance)
+        super().__init__(trust, shelf.endorsers, columns, counting.NO_LIMITS, is_relayed, is_first_installation=True)
         self.site, self.chance, self.account = site, chance, f"{accounts.PREFIX}{unique_number()}"
         # Checking the same jobs for every phone would leave little time to send anything.
         self.shelf.good_jobs, self.shelf.blobs = shelf.good_jobs, shelf.blobs

@@ -12,6 +12,8 @@ from . import losses, truth
 from .record import Window, grouped, window_of
 from .rules import EXCUSED, rule
 
+# The one job of the workload that chooses its own noise.
+METERED_JOB = "in-sql"
 # Each test of the noise allows this many standard errors. Honest noise fails one less than once in 10^8 runs.
 STANDARD_ERRORS = 7
 FEWEST_DRAWS = 400
@@ -75,6 +77,16 @@ def thresholds_afford_the_budget(record):
             yield True, job.name
         except Refusal as refusal:
             yield False, f"{job.name}: {refusal}"
+
+
+@rule("P2")
+def noise_affords_the_budget(record):
+    """Every job has noise for the worst case, unless its SQL asked for less and so left the budget to the meters."""
+    for job in record.jobs.values():
+        for kind in job.releases if job.budget and job.name != METERED_JOB else []:
+            for m, calibration in kind.calibrations.items():
+                pairs = zip(calibration.variances, jobs.least_variances(job, kind.share, m), strict=True)
+                yield all(variance >= least * jobs.FORGIVEN for variance, least in pairs), f"{job.name}, over {m} days"
 
 
 @rule("P2")

@@ -57,6 +57,21 @@ class Meter:
         return sum(each.charge for each in sent if day - each.day < PERIOD)
 
 
+def may_answer(job, slot, installed):
+    """Whether the job's budget is kept, whatever an earlier installation told it up to the slot `installed`."""
+    if not job.budget or job.slots.start > installed:
+        return True
+    return slot // 24 > installed // 24 and affords_the_worst_case(job)
+
+
+def affords_the_worst_case(job):
+    most = [jobs.caps(job)[1:]] * job.max_cohorts
+    each_day = sum(
+        max(m * Meter().price(most, it.variances) for m, it in kind.calibrations.items()) for kind in job.releases
+    )
+    return each_day * days_touched(job.slots) <= int(UNIT * jobs.rho(job.budget.epsilon, job.budget.delta))
+
+
 def releases(job, slot):
     """The variances of each release that covers the slot. Where two kinds cut the same range, the shorter's."""
     found = {}

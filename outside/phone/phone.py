@@ -8,7 +8,7 @@ the body of a 200, and otherwise None.
 from . import checkpoints, counting, merkle, oblivious, questions, sealing, tokens
 from .jobs import is_opaque
 from .messages import TRUST, VIEW, sha256
-from .meter import PERIOD, Meter
+from .meter import PERIOD, Meter, may_answer
 from .offers import Shelf, fetch
 from .refusal import Refusal, require
 
@@ -16,7 +16,7 @@ CLOCK_SKEW_S = 36 * 3600
 
 
 class Phone:
-    def __init__(self, trust, endorsers, columns, limits, is_relayed=False):
+    def __init__(self, trust, endorsers, columns, limits, is_relayed=False, is_first_installation=False):
         self.trust, self.columns, self.limits, self.is_relayed = trust, columns, limits, is_relayed
         self.digest = sha256(TRUST.write(trust))
         self.shelf = Shelf(trust, endorsers)
@@ -24,6 +24,8 @@ class Phone:
         self.last_day = self.last_dated = -1
         # The slot in which the latest check-in began, by the phone's own clock.
         self.clock = None
+        # The last slot for which an earlier installation can have sealed. A simulated phone knows that it had none.
+        self.installed = -1 if is_first_installation else None
         # By run: the key and the day on which to ask under it, and later the request that was made.
         self.warnings, self.plans, self.blindings = [], {}, {}
         self.events, self.names_domains = [], False
@@ -133,6 +135,8 @@ class Phone:
     def verify(self, view, front, now, pick_key):
         """Steps 5 to 10."""
         require(now - self.checkpoint.time <= CLOCK_SKEW_S, "stale")
+        if self.installed is None:
+            self.installed = max(now, self.checkpoint.time) // 3600
         verified = self.shelf.verify(view, self.checkpoint, front, pick_key)
         self.note_issuer_keys(verified.offer)
         return verified
@@ -143,6 +147,7 @@ class Phone:
         for table, row, slot in self.events:
             tables.setdefault(table, []).append(row | {"hours_ago": min(48, max(0, self.own_slot(verified) - slot))})
         tables["check_ins"] = [self.columns | {f"{table}_seen": len(rows) for table, rows in tables.items()}]
+        answers = [(job, yes and may_answer(job, verified.slot, self.installed)) for job, yes in answers]
         cells = [
             counting.cells(job, tables, verified.lists) if yes and (self.names_domains or not is_opaque(job)) else []
             for job, yes in answers

@@ -265,6 +265,11 @@ def a_job_has_too_low_a_threshold(f):
     f.relog("job", lambda job: job.budget and setattr(job.budget, "delta", job.budget.delta / 1000))
 
 
+@breaks("noise-affords-the-budget")
+def a_job_has_too_little_noise(f):
+    f.relog("job", lambda job: job.budget and setattr(job.budget, "epsilon", job.budget.epsilon / 2))
+
+
 @breaks("phones-keep-their-budgets")
 def one_phone_seals_every_upload(f):
     for upload in f.all("sealed"):

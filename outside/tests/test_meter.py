@@ -85,8 +85,11 @@ class Recorded(Phone):
     def see(self, offer):
         pass
 
+    def install_again(self, slot):
+        self.meter, self.installed = Meter(), slot
 
-def life(seed, phone_class=Recorded, meter_class=Meter):
+
+def life(seed, phone_class=Recorded, meter_class=Meter, reinstalls=0):
     chance, trust = random.Random(seed), postcard.decode(TRUST, bytes.fromhex(TRUST_BYTES))
     all_jobs = [hostile_job(number, chance) for number in range(chance.randint(1, 7))]
     for job in all_jobs:
@@ -94,7 +97,7 @@ def life(seed, phone_class=Recorded, meter_class=Meter):
     log = [ENTRY.write(Chosen("job", job)) for job in all_jobs]
     by_id = dict(zip(map(entry_id, log), all_jobs, strict=True))
     phone, events = phone_class(trust, None, {}, counting.Limits()), [dict(event="run", trust=TRUST_BYTES)]
-    phone.meter = meter_class()
+    phone.meter, phone.installed = meter_class(), -1
     for day in range(100):
         slot, ids = 24 * day + chance.randrange(24), [it for it in by_id if chance.random() < 0.7]
         chance.shuffle(ids)
@@ -112,6 +115,8 @@ def life(seed, phone_class=Recorded, meter_class=Meter):
         log.append(ENTRY.write(Chosen("offer", offer)))
         verified = Verified(entry_id(log[-1]), offer, slot, None, None, [by_id[it] for it in ids], {})
         phone.see(offer)
+        if reinstalls and chance.random() < reinstalls:
+            phone.install_again(slot)
         if seed % 2 and chance.random() < 0.03:
             phone.opt_out_and_in()
         for _ in range(chance.randrange(5)):
@@ -122,7 +127,9 @@ def life(seed, phone_class=Recorded, meter_class=Meter):
                 phone.use_the_day(verified, b"")
             phone.crashes = False
         phone.use_the_day(verified, b"")
-        sealed = dict(upload=day, kind="honest", phone="one", has_limits=True, offer=verified.id.hex(), slot=slot)
+        sealed = dict(
+            upload=day, kind="honest", phone="one", has_limits=not reinstalls, offer=verified.id.hex(), slot=slot
+        )
         events.append(dict(event="sealed", record=phone.pending.hex(), **sealed))
         phone.hear(chance.choice(["saved", "closed", "refused"]))
     events.append(dict(event="entries", first=0, entries=[entry.hex() for entry in log]))
@@ -133,6 +140,18 @@ def test_no_phone_passes_a_budget():
     verdicts = [judge(life(seed), "phones-keep-their-budgets") for seed in LIVES]
     assert not any(verdict.violations for verdict in verdicts)
     assert sum(verdict.cases for verdict in verdicts) > 10 * len(LIVES)
+
+
+class TrustsItsNewMeter(Recorded):
+    def install_again(self, slot):
+        self.meter = Meter()
+
+
+@pytest.mark.parametrize(("phone_class", "holds"), [(Recorded, True), (TrustsItsNewMeter, False)])
+def test_no_job_passes_its_budget_when_the_app_is_installed_again(phone_class, holds):
+    verdicts = [judge(life(seed, phone_class, reinstalls=0.05), "phones-keep-their-budgets") for seed in LIVES]
+    assert sum(verdict.cases for verdict in verdicts) > len(LIVES)
+    assert holds == (not any(verdict.violations for verdict in verdicts))
 
 
 class IgnoresEarlierSections(Meter):

@@ -47,6 +47,7 @@ def new_phone():
         read_endorsers(VECTORS["endorsers"]),
         VECTORS["phone"]["columns"],
         counting.Limits(),
+        is_first_installation=True,
     )
     for warning in VECTORS["phone"]["warnings"]:
         phone.warn(warning)

@@ -3,10 +3,13 @@
 
 use std::time::Duration;
 
-use protocol::CheckedJob;
+use protocol::{CheckedJob, Slot};
 use question::{CHECK_INS, Question};
 
-use crate::{Config, Excess, Tariff, pace::counting_time, reading::Verified};
+use crate::{
+    Config, Excess, Tariff, pace::counting_time, price::affords_the_worst_case, reading::Verified,
+    state::State,
+};
 
 /// The work of one upload.
 pub(crate) struct Agenda<'a> {
@@ -48,19 +51,24 @@ pub(crate) enum Skip {
     Newer,
     #[error("it asks for the domains of links, and naming those is turned off")]
     Domains,
+    #[error(
+        "it began before the app was installed, and an earlier installation may have used up its privacy budget"
+    )]
+    Installed,
 }
 
 impl<'a> Agenda<'a> {
     /// Jobs draw on the day's allowance in the offer's order, whether or not the phone has anything to tell them, and
     /// whether or not it can. So neither the time nor the other jobs' answers show the app's version or its settings.
-    pub fn of(verified: &'a Verified, config: &Config, names_domains: bool) -> Self {
+    pub fn of(verified: &'a Verified, config: &Config, state: &State) -> Self {
         let mut allowance = config.limits().allowance();
         let jobs = verified.offer.layout().jobs().enumerate();
         let items = jobs.filter(|(_, job)| job.slots.contains(verified.slot)).map(|(section, job)| {
             let (_, cost) = verified.known.jobs[&job.id()];
             let question = allowance.spend(job, cost).map_err(Skip::from).and_then(|()| {
                 let question = verified.known.questions.get(&job.id()).ok_or(Skip::Newer)?;
-                check_needs(job, question, config, names_domains).map(|()| question)
+                check_needs(job, question, config, state.names_domains)?;
+                check_installation(job, verified.slot, state.installed).map(|()| question)
             });
             Item { section, job, question }
         });
@@ -73,6 +81,19 @@ impl<'a> Agenda<'a> {
         // Jobs on check-ins come first, since they are the denominators of rates.
         answered.sort_by_key(|it| it.question.from != CHECK_INS);
         Self { items, answered, time: counting_time(allowance.work()) }
+    }
+}
+
+/// Whether answering `job` in `slot` keeps to its budget, whatever an earlier installation on this phone told it up to the
+/// slot `installed`. The meter knows nothing of that (P2).
+fn check_installation(job: &CheckedJob, slot: Slot, installed: Option<Slot>) -> Result<(), Skip> {
+    match installed {
+        Some(installed) if job.budget.is_some() && job.slots.start <= installed => {
+            // The worst case is one upload a day, and the earlier installation may have made that day's.
+            let is_safe = slot.day() > installed.day() && affords_the_worst_case(job);
+            is_safe.then_some(()).ok_or(Skip::Installed)
+        }
+        _ => Ok(()),
     }
 }
 

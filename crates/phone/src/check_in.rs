@@ -253,6 +253,10 @@ impl<S: Storage> Phone<S> {
         if behind > self.config.limits().max_staleness_seconds {
             return Err(Refusal::Stale { hours: behind / 3600 });
         }
+        if self.state.installed.is_none() && !self.config.is_first_installation() {
+            // The view may be stale, and the clock may be slow.
+            self.commit(|state| state.installed = Some(Slot::at(now.max(head.time))))?;
+        }
         // Only for an upload: which key a phone reads while it fetches tokens must say nothing of the ones it holds.
         let lot = |offer: &Offer| match goal {
             Goal::Upload(_) => self.token_for(offer).ok()?.map(|(_, lot)| lot),

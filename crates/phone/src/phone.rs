@@ -7,7 +7,7 @@
 use std::{mem, sync::Arc};
 
 use bytes::Bytes;
-use protocol::Day;
+use protocol::{Day, Slot};
 use tlog::Checkpoint;
 
 use crate::{
@@ -141,7 +141,7 @@ impl<S: Storage> Phone<S> {
         Ok(true)
     }
 
-    /// Stops recording and uploading, and wipes all but the checkpoint, its time and the last day used. Those
+    /// Stops recording and uploading, and wipes all but the checkpoint, its time, the hour of installation and the last day used. Those
     /// stay so that opting in again allows neither a second history nor a second upload that day. The tokens go too,
     /// and are not issued again, so a phone that opts in again may have to wait until their runs are over.
     /// The meter is wiped as well, so its uploads are empty until 28 days after its last one, and it never again answers
@@ -151,7 +151,8 @@ impl<S: Storage> Phone<S> {
     /// [`refresh`](Self::refresh) before they load again.
     pub fn opt_out(&mut self) -> Result<(), StorageError> {
         let (last_day, meter) = (self.state.last_day, self.state.meter.wiped(self.state.last_day));
-        self.state = State { opted_out: true, last_day, meter, ..State::default() };
+        self.state =
+            State { opted_out: true, last_day, installed: self.state.installed, meter, ..State::default() };
         (self.known, self.waiting) = (Arc::default(), None);
         self.commit(|_| ())?;
         File::Entries.write(&mut self.storage, File::Entries.frame(&Sources::default()))?;
@@ -161,6 +162,12 @@ impl<S: Storage> Phone<S> {
     /// Takes part again. A new phone takes part from the start.
     pub fn opt_in(&mut self) -> Result<(), StorageError> {
         self.commit(|state| state.opted_out = false)
+    }
+
+    /// For tests: has the phone answer jobs that began before it was installed. **A phone on which the app was installed
+    /// before then gives those jobs a second budget.**
+    pub fn backdate_installation(&mut self) -> Result<(), StorageError> {
+        self.commit(|state| state.installed = Some(Slot(0)))
     }
 
     /// Whether the user has opted out.

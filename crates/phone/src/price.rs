@@ -72,6 +72,20 @@ impl Squares {
     }
 }
 
+/// Whether `job`'s budget pays for a section at every bound on each of its days, so that it needs no meter.
+pub(crate) fn affords_the_worst_case(job: &CheckedJob) -> bool {
+    let (mut most, caps) = (Squares::default(), job.counters.iter().map(|counter| counter.cap.into()));
+    let caps: Vec<_> = caps.collect();
+    (0..job.max_cohorts).for_each(|_| most.add(&caps));
+    // A release that touches m days holds at most m sections, which cost at most m times their price each.
+    let each_day = job.releases.iter().filter_map(|kind| {
+        kind.calibrations.iter().map(|(days, it)| u128::from(*days) * most.price(&it.variances)).max()
+    });
+    job.budget.is_some_and(|budget| {
+        each_day.sum::<u128>() * u128::from(job.slots.days_touched()) <= units(budget.rho()).into()
+    })
+}
+
 /// Infinity becomes the largest amount.
 pub(crate) fn units(rho: f64) -> u64 {
     (rho * UNITS_PER_RHO as f64) as u64

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use protocol::Day;
+use protocol::{Day, Slot};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -25,6 +25,9 @@ pub(crate) struct State {
     pub opted_out: bool,
     /// The witnessed day of the last upload sealed. Nothing ever clears it.
     pub last_day: Option<Day>,
+    /// The last slot for which an earlier installation on this phone can have sealed. The first timely view sets it, unless
+    /// the phone is known to have had none. Nothing ever clears it.
+    pub installed: Option<Slot>,
     /// The operator chooses its size, so it is encoded apart from the rest, outside the fixed time.
     #[serde(skip)]
     pub pending: Option<Pending>,

@@ -44,7 +44,7 @@ impl<S: Storage> Phone<S> {
         let gateway = verified.offer.offer().gateway;
         let key = &verified.offer.keys()[0];
         let header = Header { offer: verified.offer.id(), key: key.public, slot };
-        let agenda = Agenda::of(verified, &self.config, self.state.names_domains);
+        let agenda = Agenda::of(verified, &self.config, &self.state);
         let mut disclosure = self.config.discloses().then(|| Disclosure::blank(verified, &agenda));
         let (record, meter) = self.config.in_fixed_time(agenda.time, |cutoff| {
             let counted = count::record(verified, &agenda, &self.state, Slot::at(began.now), cutoff);

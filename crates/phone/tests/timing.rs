@@ -127,7 +127,8 @@ fn a_day_at(
     glance: Duration,
 ) -> (Vec<Event>, Sections) {
     let config = Config::disclosing(world.trust.clone(), world.endorsers.clone(), Limits::default())
-        .with_clock(Arc::new(Ticking));
+        .with_clock(Arc::new(Ticking))
+        .first_installation();
     let mut phone = Phone::open(config.clone(), Disk(MemoryStorage::default())).unwrap();
     let (earlier, latest) = warnings.split_at(warnings.len().saturating_sub(60));
     phone.record_all(earlier.into()).unwrap();

@@ -70,13 +70,18 @@ impl Plan {
                     percent(share_of_daily_cap)
                 ),
                 format!(
-                    "One installation of the app loses at most epsilon {} (delta {:.1e}) over the job's life. With no meter \
+                    "One phone loses at most epsilon {} (delta {:.1e}) over the job's life. With no meter \
                      it could lose {:.2}.",
                     life.epsilon, life.delta, without_meter.epsilon
                 ),
             ],
             None => vec!["This is a test job without noise, and gives no privacy.".into()],
         };
+        if life.zip(without_meter).is_some_and(|(life, without_meter)| without_meter.epsilon > life.epsilon) {
+            sentences.push(
+                "Phones that install the app after the job has begun do not answer it, so its counts leave them out.".into(),
+            );
+        }
         sentences.extend(uploads_afforded.map(|uploads| {
             format!(
                 "In {} days a phone can afford {uploads} of its typical answers, and holds back the rest. Expect {} of all answers to \

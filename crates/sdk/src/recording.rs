@@ -95,6 +95,12 @@ impl Tally {
         Ok(phone.events().filter(|event| event.table == table).map(row).collect())
     }
 
+    /// For the app's tests: has this phone answer the jobs that are already running. **Never call it in a released app**,
+    /// where it would give those jobs a second privacy budget after each reinstall.
+    pub fn test_backdate_installation(&self) -> Result<(), TallyError> {
+        Ok(self.store.phone().backdate_installation()?)
+    }
+
     /// For the app's tests: the phone's description. It throws if there has been any recording error.
     pub fn test_description(&self) -> Result<HashMap<String, Value>, TallyError> {
         self.fail_on_recording_errors()?;

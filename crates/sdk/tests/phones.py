@@ -47,6 +47,8 @@ def columns(values):
 
 
 def warn(tally, region, times):
+    # The jobs are running already.
+    tally.test_backdate_installation()
     tally.describe(columns(PHONE | {"region": region}))
     return [tally.record_warning(columns(WARNING)) for _ in range(times)]
 
@@ -115,6 +117,13 @@ class Phones(unittest.TestCase):
         for words in [capped, "counted once", upload.builds[0].measurement[:8], "refused to answer", "50 phones"]:
             self.assertIn(words, upload.text)
 
+    def test_a_new_installation_tells_a_running_job_nothing(self):
+        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())
+        tally.record_warning(columns(PHONE | WARNING))
+        self.assertEqual(check_in(tally).code, "saved")
+        self.assertEqual([job.counts for job in tally.history()[0].jobs], [[], []])
+        self.assertIn("it began before the app was installed", tally.history()[0].text)
+
     def test_what_the_schema_does_not_allow_is_refused_and_not_kept(self):
         tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())
 
@@ -126,6 +135,7 @@ class Phones(unittest.TestCase):
             self.assertRaisesRegex(TallyError.Recording, words, tally.test_rows, "warnings")
 
         refuses(tally.record_warning, WARNING, "describe the phone first")
+        tally.test_backdate_installation()
         tally.describe(columns(PHONE))
         for call, row, mistake, words in [
             (tally.describe, PHONE, {"regoin": "PT"}, "regoin is not a column.*region"),

@@ -77,6 +77,7 @@ def prepared():
     the day on which it will fetch its next token. Two draws would make the halves differ in more than their warnings."""
     quiet, warned = tempfile.mkdtemp(), tempfile.mkdtemp()
     events = Events(quiet, DEPLOYMENT)
+    events.tally.test_backdate_installation()
     describe(events)
     events.tally.flush()
     shutil.copytree(quiet, warned, dirs_exist_ok=True)

@@ -13,7 +13,7 @@ use protocol::{Counter, Dimension, Domain, Entry, GroupId, Hash, Job, ReleaseKin
 use transport::{Bytes, Client, Method};
 
 use crate::{
-    apps::{class_path, generated, kotlin, python},
+    apps::{class_path, generated, kotlin, python, python_interpreter},
     outsiders::run,
     running::{fetch, grow, log, open, persist, start, wait_until_offered},
     site::{PATIENCE, Site, TALLY, Up, repository},
@@ -121,6 +121,10 @@ async fn the_example_app_answers_the_example_jobs_once_it_has_a_token() {
 
     // The phone loses power after each task, so only what the SDK has synced carries over to the next.
     let disk = Disk::holding(&site.path("phone")).unwrap();
+    // The jobs are running already.
+    let backdate = "import events, tally_sdk\n\
+        events.Events('phone', tally_sdk.read_deployment('tally-local/public')).tally.test_backdate_installation()";
+    disk.run(|| run(python_interpreter().current_dir(&site.folder).args(["-c", backdate]))).unwrap();
     let app = |task: &[&str]| {
         let said = disk.run(|| run(python(&site, "examples/sdk/app.py").arg("phone").args(task))).unwrap();
         assert_eq!(disk.unsynced().unwrap(), Vec::<PathBuf>::new(), "after {task:?}");

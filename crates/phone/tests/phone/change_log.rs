@@ -8,7 +8,7 @@ use phone::{Action, Columns, Config, File, Limits, MemoryStorage, Phone, Storage
 use crate::world::{World, job, job_with, warning};
 
 /// A clock under which a phone keeps a real phone's files, and never waits.
-struct Stopped;
+pub struct Stopped;
 
 impl phone::Clock for Stopped {
     fn now(&self) -> Duration {

@@ -257,3 +257,70 @@ fn noise_for_the_worst_case_keeps_a_long_job_within_its_pace() {
         }
     }
 }
+
+/// A real phone with empty storage, which cannot know whether it has had the app before.
+fn install(world: &World) -> Phone<MemoryStorage> {
+    let config = Config::new(world.trust.clone(), world.endorsers.clone(), Limits::default());
+    Phone::open(config.with_clock(std::sync::Arc::new(crate::change_log::Stopped)), MemoryStorage::default())
+        .unwrap()
+}
+
+#[test]
+fn installing_the_app_again_gives_a_running_job_no_second_budget() {
+    let mut world = World::new([two_uploads(1, 28), two_uploads(8, 28)]);
+    let mut told = [0; 2];
+    for _installation in 0..3 {
+        let mut phone = install(&world);
+        for day in 0..7 {
+            a_day(&mut world, &mut phone)
+                .into_iter()
+                .zip(&mut told)
+                .for_each(|(is, told)| *told += u32::from(is));
+            if day == 0 {
+                phone = Phone::open(world.config(), phone.into_storage()).unwrap();
+            }
+        }
+    }
+    assert_eq!(told, [2, 2], "each job is paid for by the last installation that came before it");
+}
+
+#[test]
+fn neither_a_stale_view_nor_an_opt_out_makes_a_new_installation_older_than_a_job() {
+    let mut world = World::new([two_uploads(1, 28)]);
+    let mut phone = install(&world);
+    phone.refresh_with(world.time + 35 * HOUR, |request| world.serve(request)).unwrap();
+    phone.opt_out().unwrap();
+    phone.opt_in().unwrap();
+    world.pass(48);
+    assert_eq!(a_day(&mut world, &mut phone), [false]);
+}
+
+#[test]
+fn a_new_installation_answers_a_running_job_from_its_second_day_if_the_noise_covers_the_worst_case() {
+    let answers = |change: &dyn Fn(&mut Job)| {
+        let mut job = job_with("daily and weekly", |job| {
+            job.releases =
+                [24, 168].map(|length| ReleaseKind::new(length, Fraction::new(1, 2).unwrap())).into();
+        });
+        change(&mut job);
+        // Whatever is changed, the threshold must not be what keeps the phone from answering.
+        job.releases
+            .iter_mut()
+            .flat_map(|kind| kind.calibrations.values_mut())
+            .for_each(|it| it.threshold *= 2);
+        let mut world = World::new([job]);
+        let mut phone = install(&world);
+        [(); 2].map(|()| a_day(&mut world, &mut phone)[0])
+    };
+    assert_eq!(answers(&|_| ()), [false, true]);
+    for (kind, days, column) in [(0, 1, 0), (0, 1, 1), (1, 7, 0), (1, 7, 1)] {
+        let less = |job: &mut Job| {
+            let variance = &mut job.releases[kind].calibrations.get_mut(&days).unwrap().variances[column];
+            *variance -= *variance / 10_000;
+        };
+        assert_eq!(answers(&less), [false; 2], "column {column} of {days} days has too little noise");
+    }
+    assert_eq!(answers(&|job| job.budget.as_mut().unwrap().epsilon *= 0.999), [false; 2]);
+    assert_eq!(answers(&|job| job.counters[0].cap += 1), [false; 2]);
+    assert_eq!(answers(&|job| job.max_cohorts += 1), [false; 2]);
+}
