@@ -70,6 +70,6 @@ pub(crate) fn load(storage: &mut impl Storage) -> Result<Vec<(Finding, Evidence)
     Ok(bytes.and_then(|bytes| File::Evidence.unframe(&bytes).ok()).unwrap_or_default())
 }
 
-pub(crate) fn store(storage: &mut impl Storage, kept: &[(Finding, Evidence)]) -> Result<(), StorageError> {
+fn store(storage: &mut impl Storage, kept: &[(Finding, Evidence)]) -> Result<(), StorageError> {
     File::Evidence.write(storage, File::Evidence.frame(&kept))
 }

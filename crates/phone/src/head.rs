@@ -18,7 +18,24 @@ pub(crate) struct Head {
 }
 
 impl Head {
-    pub fn load(file: Bytes, config: &Config) -> Result<Arc<Self>, StorageError> {
+    /// The stored checkpoint, or else its copy. `None` if there is neither file.
+    pub fn open(storage: &mut impl Storage, config: &Config) -> Result<Option<Arc<Self>>, StorageError> {
+        let mut found = Ok(None);
+        // The first is written first, and nothing relies on a checkpoint until both are. So either will do.
+        for file in [File::Checkpoint, File::CheckpointCopy] {
+            match file
+                .read(storage)
+                .and_then(|bytes| bytes.map(|bytes| Self::load(bytes, config)).transpose())
+            {
+                Ok(Some(head)) => return Ok(Some(head)),
+                Ok(None) => {}
+                Err(error) => found = found.and(Err(error)),
+            }
+        }
+        found
+    }
+
+    fn load(file: Bytes, config: &Config) -> Result<Arc<Self>, StorageError> {
         config.cache().heads.try_get(&[&file], || {
             let (checkpoint, time, note) = File::Checkpoint.unframe(&file)?;
             Ok(Arc::new(Self { checkpoint, time, note, file: file.clone() }))
@@ -64,7 +81,12 @@ impl<S: Storage> Phone<S> {
         let is_early = ahead > self.config.limits().max_lead_seconds;
         let time = if is_early { self.head.as_ref().map_or(0, |ours| ours.time) } else { time };
         let head = Head::load(File::Checkpoint.frame(&(theirs, time, witnessed.note())), &self.config)?;
+        if self.head.is_none() {
+            // So that a checkpoint without a state always means that the state was lost.
+            self.commit(|_| ())?;
+        }
         File::Checkpoint.write(&mut self.storage, head.file.clone())?;
+        File::CheckpointCopy.write(&mut self.storage, head.file.clone())?;
         self.head = Some(head.clone());
         if is_early { Err(Refusal::Early { hours: ahead / 3600 }) } else { Ok(head) }
     }

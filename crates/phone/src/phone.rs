@@ -35,16 +35,24 @@ pub struct Phone<S> {
 }
 
 impl<S: Storage> Phone<S> {
-    /// Carries on from `storage`, which is empty on a new phone.
+    /// Carries on from `storage`, which is empty on a new phone. Any one file may be damaged or missing.
     pub fn open(config: Config, mut storage: S) -> Result<Self, StorageError> {
-        let state = File::State.read(&mut storage)?;
-        let state = state.map(|file| State::from_file(&file, &config)).transpose()?;
-        let head = File::Checkpoint.read(&mut storage)?.map(|file| Head::load(file, &config)).transpose()?;
+        let state = File::State.read(&mut storage)?.and_then(|file| State::from_file(&file, &config).ok());
+        let head = Head::open(&mut storage, &config)?;
+        let (state, free_blocks) =
+            state.unwrap_or_else(|| (State::after_loss(head.as_deref()), FreeBlocks::default()));
+        if head.is_none() && (state.last_day.is_some() || state.installed > Some(Slot(0))) {
+            return Err(StorageError::Damaged(File::Checkpoint));
+        }
         // Entries can be fetched again, and are worth nothing without the checkpoint that they were proven in.
-        let entries = File::Entries.read(&mut storage)?.filter(|_| head.is_some());
+        let entries = File::Entries.read(&mut storage).ok().flatten().filter(|_| head.is_some());
         let known = entries.and_then(|file| Known::load(file, &config).ok()).unwrap_or_default();
-        let (state, free_blocks) = state.unwrap_or_default();
+        let has_opted_out = File::OptOut.read(&mut storage)?.is_some_and(|file| file.is_empty());
         let mut phone = Self { config, storage, state, free_blocks, head, known, waiting: None };
+        if has_opted_out && !phone.state.opted_out {
+            // It takes effect even if it cannot be written, and the next opening tries again.
+            phone.opt_out().ok();
+        }
         let our_log = phone.config.trust().ledger.log.name();
         if phone.checkpoint().is_some_and(|(checkpoint, _)| checkpoint.origin != our_log) {
             phone.leave_earlier_deployment()?;
@@ -154,13 +162,21 @@ impl<S: Storage> Phone<S> {
         self.state =
             State { opted_out: true, last_day, installed: self.state.installed, meter, ..State::default() };
         (self.known, self.waiting) = (Arc::default(), None);
-        self.commit(|_| ())?;
-        File::Entries.write(&mut self.storage, File::Entries.frame(&Sources::default()))?;
-        evidence::store(&mut self.storage, &[])
+        // Commit point. Empty files need no room, so this works on a full disk.
+        let marked = File::OptOut.write(&mut self.storage, Bytes::new());
+        let emptied = [File::Entries, File::Evidence].map(|file| file.write(&mut self.storage, Bytes::new()));
+        let mut wiped = self.commit(|_| ());
+        if wiped.is_err() && marked.is_ok() {
+            // A phone that has lost its state keeps to the same limits. With the room that this frees, it need not come to that.
+            wiped = File::State.write(&mut self.storage, Bytes::new());
+            self.commit(|_| ()).ok();
+        }
+        [marked, wiped].into_iter().chain(emptied).collect()
     }
 
     /// Takes part again. A new phone takes part from the start.
     pub fn opt_in(&mut self) -> Result<(), StorageError> {
+        File::OptOut.write(&mut self.storage, Bytes::from_static(b"no"))?;
         self.commit(|state| state.opted_out = false)
     }
 

@@ -11,6 +11,7 @@ use zeroize::Zeroizing;
 use crate::{
     Change, Columns, Config, Event, File, MAX_WARNINGS, MAX_WARNINGS_BYTES, Meter, StorageError, WarningId,
     change_log::FreeBlocks,
+    head::Head,
     pace::STATE_TIME,
     padding::{encoded_len, pad, unpad},
     tokens::Tokens,
@@ -41,6 +42,15 @@ pub(crate) struct State {
 }
 
 impl State {
+    /// The state of a phone whose file is missing or damaged. One that has no checkpoint has never sealed. Any other may have
+    /// sealed under that checkpoint, and spent every budget.
+    pub fn after_loss(head: Option<&Head>) -> Self {
+        let last_day = head.map(|head| Slot::at(head.time).day());
+        // Its clock may have dated that upload up to 36 hours later.
+        let meter = Meter::default().wiped(last_day.map(|day| Day(day.0.saturating_add(2))));
+        Self { last_day, meter, ..Self::default() }
+    }
+
     /// The state with the file's change log replayed, and the blocks of that log which are still free.
     pub fn from_file(file: &[u8], config: &Config) -> Result<(Self, FreeBlocks), StorageError> {
         let damaged = || StorageError::Damaged(File::State);

@@ -1,4 +1,4 @@
-//! The four files that a phone keeps.
+//! The files that a phone keeps.
 
 use std::io;
 
@@ -35,11 +35,15 @@ pub enum File {
     Entries,
     /// Checkpoints that the log should not have signed.
     Evidence,
+    /// A second copy of the checkpoint, for when the first is lost.
+    CheckpointCopy,
+    /// It is empty while the user has opted out. So it can be written on a full disk, and outlasts the loss of the state.
+    OptOut,
 }
 
 /// Storage for simulated phones. A clone shares the bytes of every file until it rewrites them.
 #[derive(Clone, Default)]
-pub struct MemoryStorage([Option<Bytes>; 4]);
+pub struct MemoryStorage([Option<Bytes>; 6]);
 
 /// The phone's storage let it down.
 #[derive(Debug, thiserror::Error)]
@@ -47,8 +51,8 @@ pub enum StorageError {
     /// The call that needed it can be repeated.
     #[error("the phone's {name} file cannot be read or written: {1}", name = .0.name())]
     Failed(File, io::Error),
-    /// The phone will not guess what it has sent or seen.
-    #[error("the phone's {} file is damaged; delete all its files, and check in no sooner than in two days", .0.name())]
+    /// The phone recovers from the loss of any one file. Past that, it will not guess what it has seen.
+    #[error("the phone's {} file and its copy are damaged or missing; delete all its files, and ask for the user's consent again", .0.name())]
     Damaged(File),
 }
 
@@ -60,6 +64,8 @@ impl File {
             Self::Checkpoint => "checkpoint",
             Self::Entries => "entries",
             Self::Evidence => "evidence",
+            Self::CheckpointCopy => "checkpoint-copy",
+            Self::OptOut => "opt-out",
         }
     }
 

@@ -23,7 +23,7 @@ pub enum TallyError {
     /// A file cannot be read or written. The call can be repeated.
     #[error("{0}")]
     Storage(String),
-    /// A file is not as it was written, and Tally will not guess what it has sent.
+    /// Both copies of the checkpoint are lost, and Tally will not guess what it has seen.
     #[error("{0}")]
     Damaged(String),
     /// There is no model that the ledger vouches for.

@@ -234,8 +234,13 @@ class Phones(unittest.TestCase):
         self.assertRaises(TallyError.Deployment, Deployment, FILES | {"trust.toml": "nonsense"})
         tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())
         self.assertRaises(TallyError.InUse, Tally, self.folder, DEPLOYMENT, SCHEMA, Meddler())
+        self.assertEqual(check_in(tally).code, "saved")
         del tally
-        Path(self.folder, "state").write_bytes(b"damaged")
+        for name in "state", "checkpoint":
+            Path(self.folder, name).write_bytes(b"damaged")
+            self.assertEqual(check_in(Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())).code, "day-used")
+        for name in "checkpoint", "checkpoint-copy":
+            Path(self.folder, name).write_bytes(b"damaged")
         self.assertRaises(TallyError.Damaged, Tally, self.folder, DEPLOYMENT, SCHEMA, Meddler())
 
 

@@ -111,7 +111,7 @@ def live_a_day(template, is_warned, credential):
         while watch.run("check-in", tally.check_in).code != "unanswered":
             pass
         tally.flush()
-        sizes = {file.name: file.stat().st_size for file in Path(folder).iterdir() if file.name != "checkpoint"}
+        sizes = {it.name: it.stat().st_size for it in Path(folder).iterdir() if not it.name.startswith("checkpoint")}
         relay.loses_receipts = False
         assert until_done(lambda: watch.run("retry", tally.check_in)) == "saved"
         watch.run("model", tally.update_model)

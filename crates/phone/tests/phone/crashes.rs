@@ -13,6 +13,7 @@ use protocol::{Entry, Upload};
 
 use crate::{
     change_log::real,
+    metering::two_uploads,
     world::{World, drop_receipts, drop_tokens, job, warning},
 };
 
@@ -234,25 +235,95 @@ fn a_failed_opt_out_still_stops_this_phone() {
     assert!(Phone::open(world.config(), disk).unwrap().is_opted_out());
 }
 
+const FILES: [File; 6] =
+    [File::State, File::Checkpoint, File::Entries, File::Evidence, File::CheckpointCopy, File::OptOut];
+
+/// `storage` with each of `files` gone, and then with a bit of each flipped.
+fn harmed(storage: &MemoryStorage, files: &[File]) -> [MemoryStorage; 2] {
+    [true, false].map(|is_gone| {
+        let mut harmed = MemoryStorage::default();
+        for file in FILES.into_iter().filter(|file| !(is_gone && files.contains(file))) {
+            let Some(bytes) = storage.clone().read(file).unwrap() else { continue };
+            let mut bytes = bytes.to_vec();
+            if let Some(byte) = bytes.get_mut(3).filter(|_| files.contains(&file)) {
+                *byte ^= 1;
+            }
+            harmed.write(file, bytes.into()).unwrap();
+        }
+        harmed
+    })
+}
+
 #[test]
-fn damage_stops_the_phone_unless_it_can_be_fetched_again() {
+fn a_phone_that_loses_any_one_file_goes_on_with_no_fresh_budget_and_no_other_history() {
+    let mut world = World::new([two_uploads(0, 28), two_uploads(31, 28)]);
+    let mut phone = world.phone();
+    for hours in [0, 24] {
+        world.pass(hours);
+        phone.record(warning(1)).unwrap();
+        assert_eq!(world.collect(&mut phone)[0].len(), 1);
+    }
+    let mut fork = world.clone();
+    world.pad("ours", 3);
+    fork.pad("theirs", 3);
+    world.refresh(&mut phone).unwrap();
+    let storage = phone.into_storage();
+    for (file, storage) in FILES.into_iter().flat_map(|file| harmed(&storage, &[file]).map(|it| (file, it))) {
+        let (mut world, mut phone) = (world.clone(), Phone::open(world.config(), storage).unwrap());
+        assert_eq!(fork.refusal(&mut phone), "fork", "{file:?}");
+        assert_eq!(world.refusal(&mut phone), "day-used", "{file:?}");
+        for (days, told) in [(1, [0, 0]), (29, [0, 1])] {
+            world.pass(24 * days);
+            phone.record(warning(1)).unwrap();
+            assert_eq!(world.collect(&mut phone).iter().map(Vec::len).collect::<Vec<_>>(), told, "{file:?}");
+        }
+    }
+    for storage in harmed(&storage, &[File::Checkpoint, File::CheckpointCopy]) {
+        assert!(matches!(Phone::open(world.config(), storage), Err(StorageError::Damaged(File::Checkpoint))));
+    }
+}
+
+#[test]
+fn an_opt_out_outlasts_the_loss_of_any_one_file_and_so_does_opting_in_again() {
     let mut world = World::new([job("a")]);
     let mut phone = world.phone();
     world.collect(&mut phone);
-    world.pass(24);
-    let storage = phone.into_storage();
-    let damaged = |file| {
-        let mut storage = storage.clone();
-        let mut bytes = storage.read(file).unwrap().unwrap().to_vec();
-        bytes[3] ^= 1;
-        storage.write(file, bytes.into()).unwrap();
-        Phone::open(world.config(), storage)
-    };
-    for file in [File::State, File::Checkpoint] {
-        assert!(matches!(damaged(file), Err(StorageError::Damaged(which)) if which == file));
+    for is_out in [true, false] {
+        if is_out { phone.opt_out() } else { phone.opt_in() }.unwrap();
+        for storage in FILES.into_iter().flat_map(|file| harmed(&phone.clone().into_storage(), &[file])) {
+            assert_eq!(Phone::open(world.config(), storage).unwrap().is_opted_out(), is_out);
+        }
     }
-    let mut phone = damaged(File::Entries).unwrap();
+}
+
+/// A disk that takes only empty files.
+struct Full(MemoryStorage);
+
+impl Storage for Full {
+    fn read(&mut self, file: File) -> io::Result<Option<Bytes>> {
+        self.0.read(file)
+    }
+
+    fn write(&mut self, file: File, bytes: Bytes) -> io::Result<()> {
+        if bytes.is_empty() { self.0.write(file, bytes) } else { Err(io::ErrorKind::StorageFull.into()) }
+    }
+
+    fn overwrite(&mut self, _: File, _: usize, _: Bytes) -> io::Result<()> {
+        Err(io::ErrorKind::StorageFull.into())
+    }
+}
+
+#[test]
+fn an_opt_out_works_on_a_full_disk() {
+    let mut world = World::new([job("a")]);
+    let mut phone = world.phone();
     world.collect(&mut phone);
+    phone.record(warning(1)).unwrap();
+    let mut phone = Phone::open(world.config(), Full(phone.into_storage())).unwrap();
+    phone.opt_out().unwrap();
+    let phone = Phone::open(world.config(), phone.into_storage()).unwrap();
+    assert_eq!((phone.is_opted_out(), phone.last_day()), (true, Some(crate::world::FIRST_DAY)));
+    assert!(phone.into_storage().read(File::State).unwrap().unwrap().is_empty(), "the warning is wiped");
 }
 
 #[test]
