@@ -91,7 +91,7 @@ pub(crate) fn confirm(folder: &Folder, slot: Slot, verdict: Verdict) -> io::Resu
 }
 
 pub(crate) fn wipe(folder: &Folder) -> io::Result<()> {
-    store(folder, &Kept::new())
+    folder.remove(|name| name.starts_with(FILE))
 }
 
 /// A damaged history is begun anew: nothing that the phone decides depends on it.

@@ -10,6 +10,8 @@ use crate::{Tally, TallyError, folder::Folder, session::Session};
 const PREFIX: &str = "model-";
 /// The largest blob that a ledger stores.
 const MAX_FILE_BYTES: usize = 64 << 20;
+/// The free space that a model must leave, so that the phone can still write its state and its history.
+const SPARE_BYTES: u64 = 4 << 20;
 
 /// A classifier whose every file has just been hashed and found in the ledger.
 #[derive(uniffi::Record)]
@@ -56,12 +58,13 @@ impl Tally {
         let offered: Vec<_> = self.phone_in_fixed_time().models().into_iter().cloned().collect();
         let wanted = offered.iter().rfind(|model| version.is_none_or(|version| version == model.version));
         let Some(wanted) = wanted else { return Ok(None) };
-        for (name, hash) in &wanted.files {
-            self.download(session, name, hash)?;
-        }
+        // Files that the offer no longer names can never be loaded, and the new ones may need their room.
         let kept: BTreeSet<_> =
             offered.iter().flat_map(|model| model.files.values()).map(file_name).collect();
         self.folder.remove(|name| name.starts_with(PREFIX) && !kept.contains(name))?;
+        for (name, hash) in &wanted.files {
+            self.download(session, name, hash)?;
+        }
         Ok(Some(wanted.version))
     }
 
@@ -80,7 +83,7 @@ impl Tally {
     }
 
     fn download(&self, session: &Session, name: &str, hash: &Hash) -> Result<(), TallyError> {
-        if self.folder.read(&file_name(hash))?.is_some_and(|held| Hash::of(&held) == *hash) {
+        if self.folder.read(&file_name(hash)).ok().flatten().is_some_and(|held| Hash::of(&held) == *hash) {
             return Ok(());
         }
         let request = Request::get(format!("/v1/blobs/{hash}"), MAX_FILE_BYTES);
@@ -89,7 +92,7 @@ impl Tally {
                 format!("the front did not send the model's file {name} as it is logged; try again");
             TallyError::Model(session.explain(problem))
         })?;
-        Ok(self.folder.replace(&file_name(hash), &file)?)
+        Ok(self.folder.replace_sparing(SPARE_BYTES, &file_name(hash), &file)?)
     }
 }
 

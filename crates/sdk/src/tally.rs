@@ -81,8 +81,10 @@ impl Tally {
     pub fn opt_out(&self) -> Result<(), TallyError> {
         let mut phone = self.store.phone();
         self.store.with_queue(Queue::opt_out);
+        // First, since it makes room.
+        let wiped = history::wipe(&self.folder);
         phone.opt_out()?;
-        Ok(history::wipe(&self.folder)?)
+        Ok(wiped?)
     }
 
     /// Takes part again; describe the phone afterwards. A new phone takes part from the start.
