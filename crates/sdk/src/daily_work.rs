@@ -56,14 +56,14 @@ impl Tally {
     /// For the app's tests: has the next `do_daily_work` check in, instead of waiting for its random moment.
     pub fn test_make_check_in_due(&self) -> Result<(), TallyError> {
         let _session = self.session();
-        Ok(self.save_timetable(self.load_timetable()?.with_check_in_due(now()))?)
+        Ok(self.save_timetable(self.load_timetable().with_check_in_due(now()))?)
     }
 }
 
 impl Tally {
     fn do_due_tasks(&self, issuer: Option<&dyn Https>, work: &mut DailyWork) -> io::Result<Timetable> {
         let session = self.session();
-        let mut timetable = self.load_timetable()?;
+        let mut timetable = self.load_timetable();
         while let Some(task) = timetable.due_task(now()) {
             // If the app is killed during the task, the next run finds that a server saw it and that it needs a retry.
             self.save_timetable(timetable.after(task, Ending { needs_retry: true, was_seen: true }, now()))?;
@@ -106,10 +106,10 @@ impl Tally {
         Ending { needs_retry, was_seen: true }
     }
 
-    /// One that is missing or damaged is begun anew: only the times of requests depend on it.
-    fn load_timetable(&self) -> io::Result<Timetable> {
-        let kept = self.folder.read(FILE)?.and_then(|bytes| decode::<Timetable>(&bytes).ok());
-        Ok(kept.filter(|it| !it.is_from_the_future(now())).unwrap_or_else(|| Timetable::new(now())))
+    /// One that is missing, damaged or unreadable is begun anew: only the times of requests depend on it.
+    fn load_timetable(&self) -> Timetable {
+        let kept = self.folder.read(FILE).ok().flatten().and_then(|bytes| decode::<Timetable>(&bytes).ok());
+        kept.filter(|it| !it.is_from_the_future(now())).unwrap_or_else(|| Timetable::new(now()))
     }
 
     fn save_timetable(&self, timetable: Timetable) -> io::Result<()> {

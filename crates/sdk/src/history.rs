@@ -67,16 +67,16 @@ pub struct Job {
 /// Newest first. A check-in moves the disclosures about unread, so neither its time nor this file's size shows what they hold.
 type Kept = Vec<(PaddedDisclosure, Option<Verdict>)>;
 
-pub(crate) fn read(folder: &Folder) -> io::Result<Vec<Upload>> {
-    Ok(load(folder)?
+pub(crate) fn read(folder: &Folder) -> Vec<Upload> {
+    load(folder)
         .iter()
         .filter_map(|(disclosure, verdict)| Some(Upload::of(&disclosure.read()?, *verdict)))
-        .collect())
+        .collect()
 }
 
 /// Does nothing if the upload is there already. A phone seals one upload a day, so its slot names it.
 pub(crate) fn add(folder: &Folder, disclosure: &PaddedDisclosure) -> io::Result<()> {
-    let mut kept = load(folder)?;
+    let mut kept = load(folder);
     if kept.iter().all(|(earlier, _)| earlier.slot() != disclosure.slot()) {
         kept.insert(0, (disclosure.clone(), None));
         kept.truncate(MAX_KEPT);
@@ -85,7 +85,7 @@ pub(crate) fn add(folder: &Folder, disclosure: &PaddedDisclosure) -> io::Result<
 }
 
 pub(crate) fn confirm(folder: &Folder, slot: Slot, verdict: Verdict) -> io::Result<()> {
-    let mut kept = load(folder)?;
+    let mut kept = load(folder);
     kept.iter_mut().filter(|(upload, _)| upload.slot() == slot).for_each(|(_, fate)| *fate = Some(verdict));
     store(folder, &kept)
 }
@@ -94,9 +94,9 @@ pub(crate) fn wipe(folder: &Folder) -> io::Result<()> {
     folder.remove(|name| name.starts_with(FILE))
 }
 
-/// A damaged history is begun anew: nothing that the phone decides depends on it.
-fn load(folder: &Folder) -> io::Result<Kept> {
-    Ok(folder.read(FILE)?.and_then(|bytes| decode(&Zeroizing::new(bytes)).ok()).unwrap_or_default())
+/// A history that is damaged or cannot be read is begun anew: nothing that the phone decides depends on it.
+fn load(folder: &Folder) -> Kept {
+    folder.read(FILE).ok().flatten().and_then(|bytes| decode(&Zeroizing::new(bytes)).ok()).unwrap_or_default()
 }
 
 fn store(folder: &Folder, kept: &Kept) -> io::Result<()> {
@@ -213,7 +213,7 @@ mod tests {
         for slot in (0..=MAX_KEPT as u32).flat_map(|day| [day * 24; 2]) {
             add(&folder, &disclosure(slot, Vec::new()).padded(0)).unwrap();
         }
-        let days: Vec<_> = read(&folder).unwrap().iter().map(|upload| upload.time / 86_400).collect();
+        let days: Vec<_> = read(&folder).iter().map(|upload| upload.time / 86_400).collect();
         assert_eq!(days, (1..=MAX_KEPT as u64).rev().collect::<Vec<_>>());
     }
 

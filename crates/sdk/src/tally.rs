@@ -54,7 +54,7 @@ impl Tally {
         let phone = Phone::open(config.clone(), folder.clone())?;
         if phone.is_opted_out() {
             // The app may have been killed in the middle of opting out.
-            history::wipe(&folder)?;
+            history::wipe(&folder).ok();
         }
         let next_id = WarningId::random().0.into();
         Ok(Self { store: Store::open(phone)?, config, https: https.into(), folder, schema, next_id })
@@ -102,7 +102,7 @@ impl Tally {
 
     /// The last 30 uploads, newest first, to show to the user.
     pub fn history(&self) -> Result<Vec<Upload>, TallyError> {
-        Ok(history::read(&self.folder)?)
+        Ok(history::read(&self.folder))
     }
 
     /// Checkpoints that the log should not have signed, each a JSON document for `tally audit evidence`.

@@ -309,3 +309,27 @@ fn p7_a_warning_that_cannot_be_written_does_not_change_a_check_in() {
     warn(&tally, 5);
     assert_eq!(handset.run(|| tally.check_in()).detail, quiet.detail);
 }
+
+#[test]
+fn a_phone_that_has_opted_out_opens_without_writing() {
+    let handset = Handset::new();
+    let tally = handset.open();
+    handset.run(|| tally.opt_out()).unwrap();
+    drop(tally);
+    handset.disk.set_syncs(Syncs::Fail);
+    assert!(handset.open().is_opted_out());
+}
+
+#[test]
+fn a_history_or_a_timetable_that_cannot_be_read_is_begun_anew() {
+    let handset = Handset::new();
+    let tally = handset.open();
+    for name in ["history", "timetable"] {
+        // A link to itself, which no read can follow.
+        std::os::unix::fs::symlink(name, handset.folder().join(name)).unwrap();
+    }
+    assert_eq!(tally.do_daily_work(None).problem, None);
+    let sent = phone::Disclosure { slot: protocol::Slot(1), readers: Vec::new(), answers: Vec::new() };
+    crate::history::add(&tally.folder, &sent.padded(0)).unwrap();
+    assert_eq!(tally.history().unwrap().len(), 1);
+}
