@@ -125,10 +125,14 @@ impl<S: Storage> Phone<S> {
     }
 
     /// Says whether the phone may keep the domains of links, and name them to jobs. It is off on a new phone, and after an
-    /// opt-out. Turning it off wipes the domains that have not been sealed yet.
+    /// opt-out. Turning it off wipes the domains that have not been sent yet. So it drops an upload that has no receipt, whatever
+    /// that holds: to drop only one that names a domain would tell the operator so (P7).
     pub fn name_domains(&mut self, is_on: bool) -> Result<(), StorageError> {
         let config = self.config.clone();
         self.configure(|state| {
+            if state.names_domains && !is_on {
+                state.pending = None;
+            }
             state.names_domains = is_on;
             state.keep_to_consent(&config);
         })

@@ -166,3 +166,19 @@ fn the_age_of_an_event_does_not_depend_on_how_the_phones_clock_is_set() {
         assert_eq!(world.read(&world.posts()[0]), [[(3, vec![1]), (5, vec![1]), (7, vec![1])]]);
     }
 }
+
+#[test]
+fn turning_domains_off_drops_an_upload_that_may_name_one() {
+    let mut world = World::new([job_with("any", |_| ())]);
+    let mut phone = world.phone();
+    for was_on in [false, true] {
+        phone.name_domains(was_on).unwrap();
+        world.check_in_via(&mut phone, crate::world::drop_receipts).unwrap_err();
+        phone.name_domains(false).unwrap();
+        phone = Phone::open(world.config(), phone.into_storage()).unwrap();
+        let posts = world.posts().len();
+        _ = world.check_in(&mut phone);
+        assert_eq!(world.posts().len() - posts, usize::from(!was_on));
+        world.pass(24);
+    }
+}
