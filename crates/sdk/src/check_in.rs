@@ -78,7 +78,9 @@ impl Tally {
         issuer: Option<&dyn Https>,
         begin: Begin,
     ) -> Result<phone::Outcome, Refusal> {
+        let has_withdrawn = self.withdrawals.watch();
         let send = |request: &phone::Request| match request.to {
+            _ if request.body.is_some() && has_withdrawn() => None,
             Destination::Front => session.send(request),
             Destination::Issuer => session.send_through(issuer?, request),
         };

@@ -18,6 +18,7 @@ mod session;
 mod store;
 mod tally;
 mod timetable;
+mod withdrawals;
 
 pub use check_in::{CheckIn, Outcome};
 pub use daily_work::DailyWork;

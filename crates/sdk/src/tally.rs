@@ -7,7 +7,10 @@ use std::{
 
 use phone::{Config, Phone, Schema, WarningId};
 
-use crate::{Deployment, Https, TallyError, Upload, folder::Folder, history, queue::Queue, store::Store};
+use crate::{
+    Deployment, Https, TallyError, Upload, folder::Folder, history, queue::Queue, store::Store,
+    withdrawals::Withdrawals,
+};
 
 /// How long a step of a check-in waits for the phone, which another thread may be using to write a warning.
 const HANDOVER_TIME: Duration = Duration::from_millis(150);
@@ -26,6 +29,7 @@ pub struct Tally {
     pub(crate) https: Mutex<Arc<dyn Https>>,
     pub(crate) folder: Folder,
     pub(crate) schema: Schema,
+    pub(crate) withdrawals: Withdrawals,
     /// The id of the next event. Ids count up from a number that is drawn when the folder is opened, so that recording
     /// never uses the random generator. Its first use in a process takes tens of milliseconds, and if a warning could
     /// pay for that, the check-in of a phone that had seen one would be that much quicker (P7).
@@ -57,12 +61,21 @@ impl Tally {
             history::wipe(&folder).ok();
         }
         let next_id = WarningId::random().0.into();
-        Ok(Self { store: Store::open(phone)?, config, https: https.into(), folder, schema, next_id })
+        Ok(Self {
+            store: Store::open(phone)?,
+            config,
+            https: https.into(),
+            folder,
+            schema,
+            withdrawals: Withdrawals::default(),
+            next_id,
+        })
     }
 
     /// Says whether this phone may report the domains of links, such as `example.com`. Ask the user first. While it is
     /// off, as it is at first and after an opt-out, a column of domains is not kept and jobs that read one get no answer.
     pub fn name_domains(&self, on: bool) -> Result<(), TallyError> {
+        let _withdrawal = (!on).then(|| self.withdrawals.begin());
         let (mut phone, flushed) = self.flush_in_fixed_time();
         if on {
             // A link that was recorded before the user agreed must be written, without its domain, before this takes effect.
@@ -79,6 +92,7 @@ impl Tally {
     /// Stops recording and uploading, and wipes the history and everything recorded, whether or not it was written yet.
     /// If it throws, call it again. It also forgets which models are logged, so update the model afterwards.
     pub fn opt_out(&self) -> Result<(), TallyError> {
+        let _withdrawal = self.withdrawals.begin();
         let mut phone = self.store.phone();
         self.store.with_queue(Queue::opt_out);
         // First, since it makes room.

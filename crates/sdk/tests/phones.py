@@ -173,6 +173,24 @@ class Phones(unittest.TestCase):
         warn(tally, "BR", 1)
         self.assertEqual((check_in(tally).code, front.uploads), ("opted-out", []))
 
+    def test_an_upload_that_is_being_sealed_does_not_leave_once_the_user_has_asked_to_opt_out(self):
+        # The history is read after sealing and before sending, under the phone's lock. As a pipe, it holds the check-in there.
+        front, history = Meddler(), Path(self.folder, "history")
+        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, front)
+        warn(tally, "BR", 1)
+        os.mkfifo(history)
+        with ThreadPoolExecutor(2) as pool:
+            checking_in = pool.submit(check_in, tally)
+            with history.open("wb"):
+                threads = set(os.listdir("/proc/self/task"))
+                opting_out = pool.submit(tally.opt_out)
+                [user] = set(os.listdir("/proc/self/task")) - threads
+                # Its thread sleeps for good only when it waits for that lock.
+                is_asleep = lambda: Path(f"/proc/self/task/{user}/stat").read_text().split(") ")[1][0] == "S"
+                persist(lambda: all(time.sleep(0.05) or is_asleep() for _ in range(20)), bool)
+            opting_out.result()
+            self.assertEqual((checking_in.result().code, front.uploads), ("opted-out", []))
+
     def test_opting_out_wipes_and_lasts(self):
         def holds_counts():
             return any(b"region" in file.read_bytes() for file in Path(self.folder).iterdir())
