@@ -31,7 +31,18 @@ impl Schema {
         check(self.columns(CHECK_INS).filter(|column| !column.is_built_in()), given, None)
     }
 
-    /// The same for an event in `table`, which takes from the phone's `description` any column that it is not given.
+    /// As much of a description as the schema allows, though that may lack required columns.
+    pub fn allowed_description(&self, given: &[(String, Value)]) -> Columns {
+        given.iter().filter(|(name, value)| self.may_describe(name, value) == Some(true)).cloned().collect()
+    }
+
+    /// Whether the phone's column `name` may hold `value`. `None` if the app gives no such column.
+    pub fn may_describe(&self, name: &str, value: &Value) -> Option<bool> {
+        let column = self.columns(CHECK_INS).find(|column| column.name == name && !column.is_built_in())?;
+        Some(allows(&column.values, value))
+    }
+
+    /// As [`check_description`](Self::check_description), for an event in `table`, which takes from the phone's `description` any column that it is not given.
     /// A column of domains is given a link, and keeps only its registrable domain.
     pub fn check_event(
         &self,

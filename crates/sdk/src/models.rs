@@ -1,6 +1,9 @@
 //! Downloading classifiers, and loading only those that the ledger names (P3).
 
-use std::collections::{BTreeSet, HashMap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeSet, HashMap},
+};
 
 use phone::{Phone, Request};
 use protocol::Hash;
@@ -8,6 +11,7 @@ use protocol::Hash;
 use crate::{Tally, TallyError, folder::Folder, session::Session};
 
 const PREFIX: &str = "model-";
+const VERSION_COLUMN: &str = "model_version";
 /// The largest blob that a ledger stores.
 const MAX_FILE_BYTES: usize = 64 << 20;
 /// The free space that a model must leave, so that the phone can still write its state and its history.
@@ -25,7 +29,7 @@ pub struct Model {
 #[uniffi::export]
 impl Tally {
     /// Reads the ledger, downloads what the phone lacks of a model, and loads it: the given version, or else the
-    /// newest. It blocks on the network. It uploads nothing, and works after an opt-out too.
+    /// newest that the app's schema allows as `model_version`. It blocks on the network. It uploads nothing, and works after an opt-out too.
     #[uniffi::method(default(version = None))]
     pub fn update_model(&self, version: Option<u32>) -> Result<Model, TallyError> {
         let session = self.session();
@@ -56,7 +60,8 @@ impl Tally {
         version: Option<u32>,
     ) -> Result<Option<u32>, TallyError> {
         let offered: Vec<_> = self.phone_in_fixed_time().models().into_iter().cloned().collect();
-        let wanted = offered.iter().rfind(|model| version.is_none_or(|version| version == model.version));
+        let version = version.or_else(|| self.best_first(offered.iter()).first().copied());
+        let wanted = offered.iter().rfind(|model| version == Some(model.version));
         let Some(wanted) = wanted else { return Ok(None) };
         // Files that the offer no longer names can never be loaded, and the new ones may need their room.
         let kept: BTreeSet<_> =
@@ -68,10 +73,20 @@ impl Tally {
         Ok(Some(wanted.version))
     }
 
+    /// The newest first. But those whose versions the app's schema lacks come last, since their warnings cannot be recorded.
+    fn best_first<'a>(&self, models: impl Iterator<Item = &'a protocol::Model>) -> Vec<u32> {
+        let is_lacking = |version: u32| {
+            self.schema.may_describe(VERSION_COLUMN, &phone::Value::Integer(version.into())) == Some(false)
+        };
+        let mut versions: Vec<_> = models.map(|model| model.version).collect();
+        versions.sort_by_key(|version| (is_lacking(*version), Reverse(*version)));
+        versions
+    }
+
     fn load(&self, phone: &Phone<Folder>, version: Option<u32>) -> Result<Model, TallyError> {
-        let newest_first = || phone.models().iter().rev().map(|model| model.version).collect();
+        let best_first = || self.best_first(phone.models().into_iter());
         let mut obstacle = "no model is known yet; update the model first".to_owned();
-        for version in version.map_or_else(newest_first, |version| vec![version]) {
+        for version in version.map_or_else(best_first, |version| vec![version]) {
             match phone.load_model(version, |_, hash| self.folder.read(&file_name(hash)).ok()?) {
                 Ok(model) => {
                     return Ok(Model { version, files: model.files().clone().into_iter().collect() });

@@ -47,9 +47,16 @@ pub struct Row {
 #[uniffi::export]
 impl Tally {
     /// Sets the columns that describe the phone, such as its region. Later events take any that they lack.
-    /// A description that the schema does not allow changes nothing, and is counted among the recording errors.
+    /// A description that the schema does not allow is counted among the recording errors, and the columns that it got wrong
+    /// are unknown until the next.
     pub fn describe(&self, columns: HashMap<String, Value>) {
-        let described = self.schema.check_description(&to_pairs(columns));
+        let given = to_pairs(columns);
+        let described = self.schema.check_description(&given);
+        if described.is_err() {
+            // The old description is no longer true, and later rows must not be labelled with it.
+            let allowed = Change::Describe(self.schema.allowed_description(&given));
+            self.store.with_queue(|queue| queue.push(allowed));
+        }
         self.enqueue("the phone's description", |_| described.map(Change::Describe));
     }
 

@@ -136,7 +136,6 @@ class Phones(unittest.TestCase):
 
         refuses(tally.record_warning, WARNING, "describe the phone first")
         tally.test_backdate_installation()
-        tally.describe(columns(PHONE))
         for call, row, mistake, words in [
             (tally.describe, PHONE, {"regoin": "PT"}, "regoin is not a column.*region"),
             (tally.describe, PHONE, {"sender": "contact"}, "sender is not a column"),
@@ -148,6 +147,7 @@ class Phones(unittest.TestCase):
             (tally.record_warning, WARNING, {"sender": 0}, "one of the names stranger, group"),
             (tally.record_warning, WARNING, {"link_category": None}, "link_category is missing"),
         ]:
+            tally.describe(columns(PHONE))
             refuses(call, row | mistake, words)
         self.assertEqual(check_in(tally).code, "saved")
         self.assertEqual([job.counts for job in tally.history()[0].jobs], [[], []])
@@ -240,6 +240,12 @@ class Phones(unittest.TestCase):
         next(Path(self.folder).glob("model-*")).write_bytes(b"altered")
         self.assertRaisesRegex(TallyError.Model, "not the one in the ledger", tally.load_model)
         self.assertEqual(tally.update_model().files, {"weights": b"weights"})
+
+    def test_an_app_keeps_to_the_newest_model_that_its_schema_can_name(self):
+        for versions, chosen in ("from = 0, to = 1", 1), ("from = 7, to = 8", 2):
+            schema = f'column = [{{ name = "model_version", of = "phone", {versions} }}]'
+            tally = Tally(tempfile.mkdtemp(), DEPLOYMENT, schema, Meddler())
+            self.assertEqual((tally.update_model().version, tally.load_model().version), (chosen, chosen))
 
     def test_a_front_of_another_deployment_is_reported(self):
         front = Meddler()

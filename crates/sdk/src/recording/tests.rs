@@ -333,3 +333,19 @@ fn a_history_or_a_timetable_that_cannot_be_read_is_begun_anew() {
     crate::history::add(&tally.folder, &sent.padded(0)).unwrap();
     assert_eq!(tally.history().unwrap().len(), 1);
 }
+
+#[test]
+fn a_refused_description_does_not_leave_later_rows_with_the_old_one() {
+    let handset = Handset::new();
+    let tally = handset.open();
+    describe(&tally, "PT");
+    tally.describe(columns("model_version=17 app_version=6 platform=ios language=pt region=BR"));
+    warn(&tally, 5);
+    drop(tally);
+    let tally = handset.open();
+    assert_eq!(scores(&tally), [0; 0]);
+    assert_eq!(
+        tally.test_description().unwrap(),
+        columns("app_version=6 platform=ios language=pt region=BR")
+    );
+}
