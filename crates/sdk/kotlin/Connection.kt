@@ -1,5 +1,6 @@
 package tally.sdk
 
+import java.io.ByteArrayOutputStream
 import java.io.File
 import java.io.IOException
 import java.net.InetAddress
@@ -11,13 +12,20 @@ import javax.net.ssl.SSLContext
 import javax.net.ssl.SSLSocketFactory
 import javax.net.ssl.TrustManagerFactory
 import javax.net.ssl.X509TrustManager
+import kotlin.concurrent.thread
+import okhttp3.Call
 import okhttp3.ConnectionPool
 import okhttp3.MediaType
 import okhttp3.OkHttpClient
 import okhttp3.Protocol
 import okhttp3.RequestBody
 
+/**
+ * A request has this long, and a second more for each [LEAST_BYTES_PER_SECOND] that arrive. So a slow link gets a large file,
+ * and a server cannot hold a request open by trickling.
+ */
 private const val TIMEOUT_SECONDS = 30L
+private const val LEAST_BYTES_PER_SECOND = 16 * 1024
 
 /** Long enough for the requests of one check-in to share a connection, and too short for a retry to find it. */
 private const val IDLE_SECONDS = 10L
@@ -64,17 +72,39 @@ private class Connection(
         val message = okhttp3.Request.Builder().url("https://$address${request.path}").header("User-Agent", "tally")
         credential?.let { message.header("Authorization", "Bearer ${it().trim()}") }
         request.body?.let { message.post(RequestBody.create(MediaType.parse(request.contentType), it)) }
+        val (call, body) = client.newCall(message.build()) to ByteArrayOutputStream()
+        val watcher = thread(isDaemon = true) { cancelIfTooSlow(call, body) }
         try {
-            client.newCall(message.build()).execute().use { answer ->
+            call.execute().use { answer ->
                 if (!answer.isSuccessful) address = addresses.random()
-                // One byte more than Tally takes, so that it sees a response that is too long as too long.
-                val body = answer.peekBody(request.maxResponseBytes.toLong() + 1).bytes()
-                return Response(answer.code().toUShort(), body)
+                val (stream, part) = checkNotNull(answer.body()).byteStream() to ByteArray(LEAST_BYTES_PER_SECOND)
+                // More than Tally takes, so that it sees a response that is too long as too long.
+                while (body.size() <= request.maxResponseBytes.toLong()) {
+                    val length = stream.read(part)
+                    if (length < 0) break
+                    body.write(part, 0, length)
+                }
+                return Response(answer.code().toUShort(), body.toByteArray())
             }
         } catch (error: IOException) {
             address = addresses.random()
             throw HttpsException.NoResponse(error.toString())
+        } finally {
+            watcher.interrupt()
         }
+    }
+}
+
+/** Cancels [call] once it has outlasted the time that [received] has earned it, unless this thread is interrupted first. */
+private fun cancelIfTooSlow(call: Call, received: ByteArrayOutputStream) {
+    val began = System.nanoTime()
+    try {
+        while (System.nanoTime() - began < SECONDS.toNanos(TIMEOUT_SECONDS + received.size() / LEAST_BYTES_PER_SECOND)) {
+            SECONDS.sleep(1)
+        }
+        call.cancel()
+    } catch (_: InterruptedException) {
+        // The call has ended.
     }
 }
 

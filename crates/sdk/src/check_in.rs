@@ -88,7 +88,12 @@ impl Tally {
         loop {
             match step {
                 Step::Send(requests) => {
-                    let responses = requests.iter().map(send).collect();
+                    let mut responses = Vec::new();
+                    for request in &requests {
+                        // The phone needs all of a front's answers, but keeps each token that comes.
+                        let is_futile = request.to == Destination::Front && responses.last() == Some(&None);
+                        responses.push(if is_futile { None } else { send(request) });
+                    }
                     step = self.step(|phone| phone.resume(responses))?;
                 }
                 Step::Done(outcome) => return Ok(outcome),

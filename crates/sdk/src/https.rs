@@ -6,7 +6,8 @@ use uniffi::UnexpectedUniFFICallbackError;
 /// Sends requests to one host. The one for the deployment's front must add no cookie, account or device identifier.
 #[uniffi::export(with_foreign)]
 pub trait Https: Send + Sync {
-    /// Blocks until there is a response, or gives up after about 30 seconds. It may throw anything.
+    /// Blocks until there is a response, or gives up: after about 30 seconds, and a second more for each 16 KiB that has
+    /// arrived. It must throw if the body is cut short, and may throw anything.
     fn send(&self, request: Request) -> Result<Response, HttpsError>;
 }
 

@@ -3,6 +3,7 @@
 use std::{
     cell::Cell,
     sync::{Arc, MutexGuard},
+    time::{Duration, Instant},
 };
 
 use phone::{Request, Response};
@@ -13,17 +14,28 @@ use crate::{
     store::{Pause, lock},
 };
 
+/// A session makes no request once it has lasted this long, and a second more for each so many bytes that it has received.
+/// Otherwise a server could keep it going with many requests, each answered just in time.
+const PATIENCE: Duration = Duration::from_mins(10);
+const LEAST_BYTES_PER_SECOND: u64 = 16 << 10;
+
 /// A phone has one at a time. Nothing that the app records is written while it lasts.
 pub(crate) struct Session<'a> {
     https: MutexGuard<'a, Arc<dyn Https>>,
     /// Why the last request that failed did so. The phone itself is told only that there was no response.
     last_failure: Cell<Option<String>>,
+    deadline: Cell<Instant>,
     _pause: Pause<'a>,
 }
 
 impl Tally {
     pub(crate) fn session(&self) -> Session<'_> {
-        Session { https: lock(&self.https), last_failure: Cell::new(None), _pause: self.store.pause_writer() }
+        Session {
+            https: lock(&self.https),
+            last_failure: Cell::new(None),
+            deadline: Cell::new(Instant::now() + PATIENCE),
+            _pause: self.store.pause_writer(),
+        }
     }
 }
 
@@ -34,7 +46,17 @@ impl Session<'_> {
     }
 
     pub fn send_through(&self, https: &dyn Https, request: &Request) -> Response {
-        fetch(https, request).map_err(|why| self.last_failure.set(Some(why))).ok()
+        let is_late = Instant::now() >= self.deadline.get();
+        let fetched = if is_late { Err("the server is too slow".into()) } else { fetch(https, request) };
+        let body = fetched.map_err(|why| self.last_failure.set(Some(why))).ok()?;
+        self.deadline
+            .update(|it| it + Duration::from_millis(1000 * body.len() as u64 / LEAST_BYTES_PER_SECOND));
+        Some(body)
+    }
+
+    #[cfg(test)]
+    pub fn use_up_patience(&self) {
+        self.deadline.set(Instant::now());
     }
 
     /// `problem` in words, with the network's part in it if it had one.

@@ -3,17 +3,22 @@
 Arguments: the deployment's public folder, and the size of the crowd.
 """
 
+import contextlib
+import http.client
 import os
 import signal
+import socket
 import sys
 import tempfile
+import threading
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 from tally_sdk import Action, Delivery, Deployment, Https, Outcome, Response, Tally, TallyError, Value
-from tally_sdk import deployment_files, https
+from tally_sdk import connection, deployment_files, https
 
 PUBLIC, CROWD = Path(sys.argv[1]), int(sys.argv[2])
 FILES = {name: (PUBLIC / name).read_text() for name in deployment_files()}
@@ -63,6 +68,22 @@ def persist(attempt, is_done):
 
 def check_in(tally):
     return persist(tally.check_in, lambda result: result.outcome != Outcome.RETRY)
+
+
+def check_in_at(parts):
+    """Checks in with the SDK's own client, less its TLS, at a server that sends `parts` and then closes the connection."""
+
+    def serve():
+        with contextlib.suppress(OSError), listener.accept()[0] as client:
+            client.recv(4096)
+            for part in parts:
+                client.sendall(part)
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=serve, daemon=True).start()
+        plain = http.client.HTTPConnection(*listener.getsockname())
+        with mock.patch("http.client.HTTPSConnection", lambda *_, **__: plain):
+            return Tally(tempfile.mkdtemp(), DEPLOYMENT, SCHEMA, https(DEPLOYMENT)).check_in()
 
 
 class Phones(unittest.TestCase):
@@ -246,6 +267,12 @@ class Phones(unittest.TestCase):
             schema = f'column = [{{ name = "model_version", of = "phone", {versions} }}]'
             tally = Tally(tempfile.mkdtemp(), DEPLOYMENT, schema, Meddler())
             self.assertEqual((tally.update_model().version, tally.load_model().version), (chosen, chosen))
+
+    def test_a_server_that_trickles_its_headers_or_its_body_is_given_up(self):
+        for start in b"HTTP/1.1 200 OK\r\nServer: ", b"HTTP/1.1 200 OK\r\nContent-Length: 1000000\r\n\r\n":
+            parts = (start if number == 0 else time.sleep(0.1) or b"x" for number in range(600))
+            with mock.patch.object(connection, "_TIMEOUT_SECONDS", 1):
+                self.assertIn("too slowly", check_in_at(parts).detail)
 
     def test_a_front_of_another_deployment_is_reported(self):
         front = Meddler()

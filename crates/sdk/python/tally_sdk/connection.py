@@ -2,18 +2,23 @@
 
 from __future__ import annotations
 
+import contextlib
 import http.client
 import os
 import random
+import socket
 import ssl
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from .bindings import Deployment, Https, HttpsError, Request, Response, deployment_files
 
+# A request has this long, and a second more for each so many bytes that arrive. So a slow link gets a large file, and a
+# server cannot hold a request open by trickling.
 _TIMEOUT_SECONDS = 30
+_LEAST_BYTES_PER_SECOND = 16 * 1024
 # Long enough for the requests of one check-in to share a connection, and too short for a retry to use it.
 _IDLE_SECONDS = 10
 
@@ -75,16 +80,46 @@ class _Connection(Https):
         if self._open is None:
             address = random.choice(self._addresses)
             self._open = http.client.HTTPSConnection(address, timeout=_TIMEOUT_SECONDS, context=self._tls)
-        self._open.request("GET" if request.body is None else "POST", request.path, request.body, headers)
-        with self._open.getresponse() as answer:
-            # One byte more than Tally takes, so that it sees a response that is too long as too long.
-            body = answer.read(request.max_response_bytes + 1)
-            if answer.status != 200 or answer.will_close or not answer.isclosed():
-                self._close()
+            self._open.connect()
+        body = bytearray()
+        with _deadline(self._open.sock, body):
+            self._open.request("GET" if request.body is None else "POST", request.path, request.body, headers)
+            with self._open.getresponse() as answer:
+                # One byte more than Tally takes, so that it sees a response that is too long as too long.
+                while part := answer.read(min(_LEAST_BYTES_PER_SECOND, request.max_response_bytes + 1 - len(body))):
+                    body += part
+                can_be_reused = answer.status == 200 and not answer.will_close and answer.isclosed()
+        if not can_be_reused:
+            self._close()
         self._last_used = time.monotonic()
-        return Response(status=answer.status, body=body)
+        return Response(status=answer.status, body=bytes(body))
 
     def _close(self) -> None:
         if self._open is not None:
             self._open.close()
             self._open = None
+
+
+@contextlib.contextmanager
+def _deadline(connection: socket.socket, received: bytearray) -> Iterator[None]:
+    """Shuts the connection, and raises `TimeoutError`, if the block outlasts the time that `received` has earned it."""
+    began, has_ended, has_expired = time.monotonic(), threading.Event(), threading.Event()
+
+    def watch() -> None:
+        while (left := began + _TIMEOUT_SECONDS + len(received) / _LEAST_BYTES_PER_SECOND - time.monotonic()) > 0:
+            if has_ended.wait(left):
+                return
+        has_expired.set()
+        with contextlib.suppress(OSError):
+            # Beneath TLS, whose state belongs to the thread that is reading.
+            socket.socket.shutdown(connection, socket.SHUT_RDWR)
+
+    watcher = threading.Thread(target=watch, daemon=True)
+    watcher.start()
+    try:
+        yield
+    finally:
+        has_ended.set()
+        watcher.join()
+        if has_expired.is_set():
+            raise TimeoutError("the response came too slowly")

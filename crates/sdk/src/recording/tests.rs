@@ -349,3 +349,13 @@ fn a_refused_description_does_not_leave_later_rows_with_the_old_one() {
         columns("app_version=6 platform=ios language=pt region=BR")
     );
 }
+
+#[test]
+fn a_session_that_has_lasted_too_long_makes_no_more_requests() {
+    let handset = Handset::new();
+    let tally = handset.open();
+    let session = tally.session();
+    session.use_up_patience();
+    let ended = crate::CheckIn::of(tally.upload(&session), &session);
+    assert_eq!(ended.detail, "the front did not answer (the server is too slow)");
+}
