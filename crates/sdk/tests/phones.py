@@ -274,6 +274,10 @@ class Phones(unittest.TestCase):
             with mock.patch.object(connection, "_TIMEOUT_SECONDS", 1):
                 self.assertIn("too slowly", check_in_at(parts).detail)
 
+    def test_a_body_that_is_cut_short_is_no_response(self):
+        result = check_in_at([b"HTTP/1.1 200 OK\r\nContent-Length: 1000\r\n\r\nthe start"])
+        self.assertEqual((result.outcome, result.code), (Outcome.RETRY, "unreachable"))
+
     def test_a_front_of_another_deployment_is_reported(self):
         front = Meddler()
         trust = FILES["trust.toml"].replace("no_noise_jobs = true", "no_noise_jobs = false")

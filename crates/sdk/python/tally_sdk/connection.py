@@ -88,6 +88,9 @@ class _Connection(Https):
                 # One byte more than Tally takes, so that it sees a response that is too long as too long.
                 while part := answer.read(min(_LEAST_BYTES_PER_SECOND, request.max_response_bytes + 1 - len(body))):
                     body += part
+                if answer.length and len(body) <= request.max_response_bytes:
+                    # Tally would take a body that was cut short for a forgery.
+                    raise http.client.IncompleteRead(b"", answer.length)
                 can_be_reused = answer.status == 200 and not answer.will_close and answer.isclosed()
         if not can_be_reused:
             self._close()
