@@ -160,11 +160,9 @@ fn value_at(domain: &Domain, position: u64, known: &Known) -> Option<Value> {
         Domain::Names(names) => names.get(usize::try_from(position).ok()?).map(|name| Value::Name(cut(name))),
         Domain::Range { first, .. } => first.checked_add_unsigned(position).map(Value::Integer),
         Domain::Opaque => None,
-        Domain::Listed { blob, .. } => known
-            .lists
-            .get(blob)?
-            .get_index(usize::try_from(position).ok()?)
-            .map(|name| Value::Name(cut(name))),
+        Domain::Listed { blob, .. } => {
+            known.list(blob)?.get(usize::try_from(position).ok()?).map(|name| Value::Name(cut(name)))
+        }
     }
 }
 

@@ -4,10 +4,12 @@
 //! Each was proven to be in a checkpoint that had already been stored. Every later checkpoint extends that one,
 //! so none needs proving again.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
-use indexmap::IndexSet;
 use protocol::{
     Build, CheckedEndorsement, CheckedJob, ChipCertificate, Domain, Entry, JobError, Model, OfferError,
     decode,
@@ -16,7 +18,11 @@ use question::{Lists, Question};
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
-use crate::{Config, File, Refusal, endorsements, limits::Cost};
+use crate::{
+    Config, File, Refusal, endorsements,
+    limits::Cost,
+    list::{self, List},
+};
 
 /// Entries and lists as they were served, by hash. This is what is stored.
 #[derive(Default, Serialize, Deserialize)]
@@ -39,8 +45,8 @@ pub(crate) struct Known {
     /// Of the jobs whose questions this version can read.
     pub questions: BTreeMap<Hash, Question>,
     pub models: BTreeMap<Hash, Model>,
-    /// The names of each list. Finding a name, or its position, takes as long in a long list as in a short one.
-    pub lists: BTreeMap<Hash, IndexSet<String>>,
+    /// Indexed when an offer is checked, so that opening the phone does not pay for it.
+    lists: OnceLock<Result<BTreeMap<Hash, List>, JobError>>,
 }
 
 impl Known {
@@ -48,14 +54,23 @@ impl Known {
         config.cache().known.try_get(&[&file], || {
             let sources: Sources = File::Entries.unframe(&file)?;
             let mut known = Self { file: file.clone(), ..Self::default() };
-            for (blob, list) in &sources.lists {
-                known.lists.insert(*blob, positions(list)?);
-            }
             for (id, entry) in &sources.entries {
                 known.add(*id, entry, &sources, config)?;
             }
             Ok(Arc::new(Self { sources, ..known }))
         })
+    }
+
+    /// Checks the lists, and makes them ready for counting.
+    pub fn index_lists(&self) -> Result<(), JobError> {
+        let index = |(blob, list): (&Hash, &Bytes)| Ok((*blob, List::index(list.clone())?));
+        let lists = self.lists.get_or_init(|| self.sources.lists.iter().map(index).collect());
+        lists.as_ref().map(drop).map_err(JobError::clone)
+    }
+
+    /// `None` until the lists have been indexed.
+    pub fn list(&self, blob: &Hash) -> Option<&List> {
+        self.lists.get()?.as_ref().ok()?.get(blob)
     }
 
     fn add(&mut self, id: Hash, entry: &[u8], sources: &Sources, config: &Config) -> Result<(), Refusal> {
@@ -73,8 +88,9 @@ impl Known {
             _ => {
                 let job = check_job(id, entry, config)?;
                 let whole = |(blob, count, bytes)| {
-                    self.lists.get(&blob).is_some_and(|list| list.len() as u64 == count)
-                        && sources.lists[&blob].len() as u64 == bytes
+                    sources.lists.get(&blob).is_some_and(|it| {
+                        it.len() as u64 == bytes && list::count(it).is_some_and(|names| names as u64 == count)
+                    })
                 };
                 if !lists_of(&job).all(whole) {
                     return Err(JobError::Shape("a list is not as long as its job says").into());
@@ -89,7 +105,7 @@ impl Known {
 
 impl Lists for Known {
     fn position(&self, blob: &Hash, name: &str) -> Option<u64> {
-        self.lists.get(blob)?.get_index_of(name).map(|at| at as u64)
+        self.list(blob)?.position(name).map(|at| at as u64)
     }
 }
 
@@ -106,11 +122,4 @@ pub(crate) fn lists_of(job: &CheckedJob) -> impl Iterator<Item = (Hash, u64, u64
         Domain::Listed { blob, count, bytes } => Some((blob, count, bytes)),
         _ => None,
     })
-}
-
-fn positions(list: &[u8]) -> Result<IndexSet<String>, JobError> {
-    let names: Vec<String> = decode(list).map_err(|_| JobError::Shape("a list is malformed"))?;
-    let count = names.len();
-    let positions: IndexSet<_> = names.into_iter().collect();
-    (positions.len() == count).then_some(positions).ok_or(JobError::Shape("a list repeats a name"))
 }

@@ -42,6 +42,7 @@ mod evidence;
 mod head;
 mod known;
 mod limits;
+mod list;
 mod meter;
 mod metering;
 mod model;

@@ -134,6 +134,7 @@ impl Reading {
         let key = self.check_key(config)?;
         self.new.entries.values().try_for_each(|entry| endorsements::check_if_endorsement(entry, config))?;
         let known = self.known_now(config)?;
+        known.index_lists()?;
         if let Some(id) = self.offer.models.iter().find(|id| !known.models.contains_key(id)) {
             return Err(OfferError::Missing(*id).into());
         }

@@ -37,6 +37,8 @@ thread_local! {
     static GLANCE: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     /// How much of each fixed time was left to wait out.
     static SPARE: RefCell<Vec<Duration>> = const { RefCell::new(Vec::new()) };
+    /// The bytes that the thread has allocated and not freed, and the most that this has been.
+    static HELD: Cell<(isize, isize)> = const { Cell::new((0, 0)) };
     static SEEN: RefCell<Vec<Event>> = const { RefCell::new(Vec::new()) };
 }
 
@@ -54,12 +56,14 @@ type Event = (Duration, String, usize);
 // SAFETY: both calls are passed on to the system's allocator unchanged.
 unsafe impl GlobalAlloc for Ticking {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        hold(layout.size().cast_signed());
         NOW.set(NOW.get() + TICK.get());
         // SAFETY: the caller keeps the same contract.
         unsafe { System.alloc(layout) }
     }
 
     unsafe fn dealloc(&self, memory: *mut u8, layout: Layout) {
+        hold(-layout.size().cast_signed());
         NOW.set(NOW.get() + TICK.get());
         // SAFETY: the caller keeps the same contract.
         unsafe { System.dealloc(memory, layout) }
@@ -93,6 +97,10 @@ impl Storage for Disk {
         see("a block", bytes.len());
         self.0.overwrite(file, offset, bytes)
     }
+}
+
+fn hold(bytes: isize) {
+    HELD.set((HELD.get().0 + bytes, HELD.get().1.max(HELD.get().0 + bytes)));
 }
 
 /// Stops the phone's clock for the operator's own work.
@@ -272,4 +280,25 @@ fn a_slow_disk_does_not_show_whether_there_were_warnings_to_write() {
         });
         assert_eq!(ends, [ends[0]; 3], "with {write:?} for each write");
     }
+}
+
+#[test]
+fn a_long_list_takes_little_more_memory_than_its_bytes() {
+    let list = protocol::encode(&(0..400_000).map(|n| format!("{n:05x}")).collect::<Vec<_>>());
+    let mut world = World::new([]);
+    let domain = Domain::Listed { blob: world.blob(&list), count: 400_000, bytes: list.len() as u64 };
+    let listed = job_with("listed", |job| job.dimensions[0].domain = domain);
+    world.offer.jobs = vec![world.log(protocol::Entry::Job(listed))];
+    world.publish();
+    let mut phone = world.phone();
+    world.refresh(&mut phone).unwrap();
+    let storage = phone.into_storage();
+
+    let times_the_list = |bytes: isize| bytes as f64 / list.len() as f64;
+    HELD.set((0, 0));
+    let mut phone = Phone::open(world.config(), storage.clone()).unwrap();
+    assert!(times_the_list(HELD.get().0) < 1.2, "opening keeps {} bytes", HELD.get().0);
+    phone.record(Warning::new(Columns::default().name("n", "12345"))).unwrap();
+    assert_eq!(world.collect(&mut phone), [[(0x12345, vec![1])]]);
+    assert!(times_the_list(HELD.get().1) < 5.0, "a check-in takes {} bytes", HELD.get().1);
 }
