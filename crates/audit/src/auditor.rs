@@ -76,7 +76,7 @@ impl Auditor {
         let witnesses = self.witnesses.ask().await;
         let head = self.catch_up_with(&witnesses).await?;
         let mut report = Report { extends, witnesses, ..Report::of(&self.catalog, &self.endorsers, &head) };
-        self.compare_with_witnesses(&mut report)?;
+        let doubt = self.compare_with_witnesses(&mut report)?;
         // Or else the operator could show an auditor a past in which he had done nothing yet.
         if now.saturating_sub(head.time()) > Limits::default().max_staleness_seconds {
             report
@@ -89,6 +89,12 @@ impl Auditor {
                 Err(Error::Caught(finding)) => report.findings.push(finding.at(entry)),
                 Err(other) => return Err(other),
             }
+        }
+        match doubt {
+            Some(doubt) if report.findings.is_empty() => return Err(Error::Unreachable(doubt)),
+            // Silencing the witnesses must not turn a failure into no verdict.
+            Some(doubt) => report.findings.push(Fault::Undecided.because(doubt)),
+            None => {}
         }
         Ok(Report { blobs_checked: self.checked_blobs.len(), ..report })
     }
@@ -141,8 +147,9 @@ impl Auditor {
         self.catch_up().await
     }
 
-    /// Holds the log that was read against what the witnesses in `report` have cosigned.
-    fn compare_with_witnesses(&self, report: &mut Report) -> Result<(), Error> {
+    /// Holds the log that was read against what the witnesses in `report` have cosigned. Returns the reason, if
+    /// they leave it open whether phones have been shown more.
+    fn compare_with_witnesses(&self, report: &mut Report) -> Result<Option<String>, Error> {
         let (head, policy) =
             (self.head.as_ref().expect("the log has been read"), &self.catalog.trust().ledger);
         for cosigned in report.witnesses.iter().filter_map(|answer| answer.checkpoint.as_ref()) {
@@ -153,11 +160,18 @@ impl Auditor {
             format!("{} cosigned more than the {} entries that are shown", ahead.join(", "), report.size);
         if ahead.len() >= policy.quorum {
             report.findings.push(Fault::Withheld.because(detail));
-        } else if ahead.len() + 1 == policy.quorum {
-            // With one witness that lies, they would be a quorum. But a ledger that can reach only them looks the same.
-            return Err(Error::Unreachable(format!("{detail}, so phones may have been shown more")));
+            return Ok(None);
         }
-        Ok(())
+        // Only a quorum that is not ahead is sure to have an honest member of any quorum that is. Silence counts for nothing,
+        // since the operator can cause it.
+        let level = report.witnesses.iter().filter(|answer| answer.size.is_some()).count() - ahead.len();
+        if report.witnesses.is_empty() || level >= policy.quorum {
+            return Ok(None);
+        }
+        let few =
+            format!("only {level} witnesses confirm that nothing is withheld, and {} must", policy.quorum);
+        let why = if ahead.is_empty() { few } else { format!("{detail}; {few}") };
+        Ok(Some(format!("{why}, so phones may have been shown more")))
     }
 
     /// Changes nothing unless every check on the log passes.

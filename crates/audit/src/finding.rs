@@ -33,6 +33,9 @@ pub enum Fault {
     Rollback,
     /// The witnesses have cosigned entries that the operator does not show.
     Withheld,
+    /// Too few witnesses confirm that nothing is withheld. By itself this is no verdict, and it is listed only beside
+    /// other findings.
+    Undecided,
     /// A blob does not have the hash that names it.
     SwappedBlob,
     /// An offer sends uploads to a build that is not published.
@@ -80,6 +83,7 @@ impl Fault {
             Self::Fork => "fork",
             Self::Rollback => "rollback",
             Self::Withheld => "withheld",
+            Self::Undecided => "undecided",
             Self::SwappedBlob => "swapped-blob",
             Self::UnloggedBuild => "unlogged-build",
             Self::Unendorsed => "unendorsed",

@@ -244,7 +244,13 @@ impl Args {
             deployment::read_toml(&endorsers).context("--endorsers must name the app's endorsers.toml")?;
         let beside = Some(policy.with_file_name("witnesses.toml")).filter(|path| path.exists());
         let witnesses = self.witnesses.clone().or(beside).map(|path| deployment::witness_addresses(&path));
-        Ok(Auditor::new(trust, endorsers, source, &witnesses.transpose()?.unwrap_or_default(), memory)?)
+        let witnesses = witnesses.transpose()?;
+        // The file comes from the operator, and one that names nobody must not pass for the auditor's choice to ask nobody.
+        let names_some = witnesses
+            .as_ref()
+            .is_none_or(|at| trust.ledger.witnesses.iter().any(|key| at.contains_key(key.name())));
+        anyhow::ensure!(names_some, "the witnesses.toml names none of the policy's witnesses");
+        Ok(Auditor::new(trust, endorsers, source, &witnesses.unwrap_or_default(), memory)?)
     }
 
     fn tls(&self) -> Result<Arc<ClientConfig>> {

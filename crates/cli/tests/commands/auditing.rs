@@ -343,3 +343,20 @@ async fn a_witnessed_fork_is_caught_and_its_evidence_holds_offline() {
     let offline = |file| outsider.home.output(&format!("audit evidence {file} --policy trust.toml")).1;
     assert_eq!([auditors, "phones.json", "no-proof.json", "forged.json"].map(offline), [0, 0, 3, 1]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn witnesses_that_are_kept_from_answering_leave_no_verdict_on_a_log_that_is_withheld() {
+    let site = Site::empty();
+    let cluster = start(&site, Options::default()).await;
+    let (mut outsider, between) = Outsider::through_a_go_between(&site).await;
+    between.lie("/log/checkpoint", StatusCode::OK, fetch(&site, "/log/checkpoint").await.unwrap());
+    grow(&site, 0..1).await;
+    outsider.options += &format!(" --witnesses {}", site.path("tally-local/public/witnesses.toml").display());
+    outsider.catches(&["withheld"]);
+    for (stopped, witness) in (1..).zip(cluster.with_role(Role::Witness)) {
+        witness.kill();
+        if stopped > 1 {
+            outsider.expect(3, "audit");
+        }
+    }
+}
