@@ -9,7 +9,7 @@ use std::{
 use endorsing::{CheckedRelease, QuotedRelease, ReleaseError};
 use phone::Limits;
 use protocol::{Catalog, CheckedJob, Domain, Endorsers, Hash, Trust};
-use tlog::{Ed25519, Signed, Tree, Witnessed};
+use tlog::{Ed25519, Policy, Signed, Tree, Witnessed};
 use transport::Bytes;
 
 use crate::{
@@ -78,10 +78,12 @@ impl Auditor {
         let mut report = Report { extends, witnesses, ..Report::of(&self.catalog, &self.endorsers, &head) };
         let doubt = self.compare_with_witnesses(&mut report)?;
         // Or else the operator could show an auditor a past in which he had done nothing yet.
-        if now.saturating_sub(head.time()) > Limits::default().max_staleness_seconds {
-            report
-                .findings
-                .push(Fault::Stale.because("the checkpoint is so old that phones would refuse it"));
+        if now.saturating_sub(last_known_newest(&head, &self.catalog.trust().ledger))
+            > Limits::default().max_staleness_seconds
+        {
+            report.findings.push(
+                Fault::Stale.because("no quorum of witnesses has cosigned the checkpoint for 36 hours"),
+            );
         }
         for (blob, entry) in self.unchecked_blobs() {
             match self.source.blob(&blob).await {
@@ -244,6 +246,20 @@ impl Auditor {
             builds.chain(files).chain(lists).filter(|(blob, _)| !self.checked_blobs.contains(blob));
         unchecked.filter_map(|(blob, id)| Some((blob, catalog.index_of(id)?))).collect()
     }
+}
+
+/// The last time at which a whole quorum had cosigned nothing newer than `head`.
+///
+/// Witnessed time, which is the median, would not do: a liar and one witness that is kept in the dark can keep that fresh.
+fn last_known_newest(head: &Witnessed, policy: &Policy) -> u64 {
+    let Ok(signed) = Signed::verify(head.note(), &policy.log, &Ed25519) else { return 0 };
+    let lines = head.note().lines().skip_while(|line| !line.is_empty()).skip(1);
+    let lines: Vec<_> = lines.map(|line| format!("{line}\n")).collect();
+    let time_of =
+        |key| lines.iter().filter_map(|line| Some(signed.cosignature(line, key, &Ed25519).ok()?.1)).max();
+    let mut times: Vec<_> = policy.witnesses.iter().filter_map(time_of).collect();
+    times.sort_unstable();
+    times.into_iter().nth_back(policy.quorum.saturating_sub(1)).unwrap_or(0)
 }
 
 fn rollback(had: u64, has: u64) -> Error {

@@ -21,7 +21,7 @@ pub struct Finding {
 pub enum Fault {
     /// The checkpoint lacks the log's signature or the witnesses' quorum.
     Unwitnessed,
-    /// The checkpoint is so old that phones would refuse it.
+    /// No quorum has cosigned the checkpoint for as long as phones accept one.
     Stale,
     /// A file that the checkpoint or an entry calls for is not served.
     Missing,

@@ -360,3 +360,21 @@ async fn witnesses_that_are_kept_from_answering_leave_no_verdict_on_a_log_that_i
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_liar_and_a_witness_that_is_kept_in_the_dark_cannot_keep_an_old_checkpoint_fresh() {
+    let site = Site::empty();
+    let _cluster = start(&site, Options::default()).await;
+    let (outsider, between) = Outsider::through_a_go_between(&site).await;
+    let note = String::from_utf8(fetch(&site, "/log/checkpoint").await.unwrap().into()).unwrap();
+    let log = site.deployment().trust().unwrap().ledger.log;
+    let (signed, now) = (tlog::Signed::verify(&note, &log, &tlog::Ed25519).unwrap(), Clock::system().now());
+    let cosign = |(name, time): (&str, u64)| {
+        let path = site.deployment().machine(name).config(Role::Witness);
+        let config: witness::Config = deployment::read_toml(&path).unwrap();
+        tlog::Signer::witness(&config.name, config.seed.bytes()).cosign(signed.checkpoint(), time)
+    };
+    let lines = [("witness-1", now), ("witness-2", now - 30 * 86_400), ("witness-3", now)].map(cosign);
+    between.lie("/log/checkpoint", StatusCode::OK, signed.note().to_owned() + &lines.concat());
+    outsider.catches(&["stale"]);
+}
