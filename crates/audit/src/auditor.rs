@@ -13,7 +13,7 @@ use tlog::{Ed25519, Policy, Signed, Tree, Witnessed};
 use transport::Bytes;
 
 use crate::{
-    Error, Fault, Finding, Memory, Report, Source, WitnessAnswer, evidence,
+    Error, Fault, Finding, FormerEndorser, Memory, Report, Source, WitnessAnswer, evidence,
     source::CHECKPOINT,
     tiles,
     witnesses::{Witnesses, ahead_of},
@@ -29,6 +29,7 @@ pub struct Auditor {
     source: Source,
     memory: Memory,
     endorsers: Endorsers,
+    former: Vec<FormerEndorser>,
     witnesses: Witnesses,
     /// The last checkpoint accepted, by this run or an earlier one.
     head: Option<Witnessed>,
@@ -49,6 +50,7 @@ impl Auditor {
     ) -> Result<Self, Error> {
         Ok(Self {
             endorsers,
+            former: Vec::new(),
             witnesses: Witnesses::new(&trust.ledger, witnesses),
             head: memory.recall(&trust.ledger)?,
             tree: Tree::default(),
@@ -57,6 +59,11 @@ impl Auditor {
             source,
             memory,
         })
+    }
+
+    /// Lets these endorsers count for the offers of their own days.
+    pub fn with_former(self, former: Vec<FormerEndorser>) -> Self {
+        Self { former, ..self }
     }
 
     /// Where it reads.
@@ -75,7 +82,8 @@ impl Auditor {
         // The witnesses come first, so that an honest log can only have grown since they answered.
         let witnesses = self.witnesses.ask().await;
         let head = self.catch_up_with(&witnesses).await?;
-        let mut report = Report { extends, witnesses, ..Report::of(&self.catalog, &self.endorsers, &head) };
+        let mut report =
+            Report { extends, witnesses, ..Report::of(&self.catalog, &self.endorsers, &self.former, &head) };
         let doubt = self.compare_with_witnesses(&mut report)?;
         // Or else the operator could show an auditor a past in which he had done nothing yet.
         if now.saturating_sub(last_known_newest(&head, &self.catalog.trust().ledger))

@@ -20,7 +20,7 @@ mod tiles;
 mod witnesses;
 
 pub use auditor::Auditor;
-pub use endorsements::Endorser;
+pub use endorsements::{Endorser, FormerEndorser};
 pub use evidence::proves_fork;
 pub use exposure::Reader;
 pub use finding::{Error, Fault, Finding};

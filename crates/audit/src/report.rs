@@ -6,7 +6,7 @@ use tlog::Witnessed;
 
 use spending::{Loss, Spending, loss_until, spending, worst_loss};
 
-use crate::{Endorser, Finding, Reader, Review, WitnessAnswer};
+use crate::{Endorser, Finding, FormerEndorser, Reader, Review, WitnessAnswer};
 
 /// The result of auditing a log that is whole, witnessed and consistent with the last one seen.
 #[derive(Clone, Debug, Serialize)]
@@ -64,12 +64,17 @@ pub struct JobAccount {
 
 impl Report {
     /// All that needs only the entries.
-    pub(crate) fn of(catalog: &Catalog, endorsers: &Endorsers, head: &Witnessed) -> Self {
+    pub(crate) fn of(
+        catalog: &Catalog,
+        endorsers: &Endorsers,
+        former: &[FormerEndorser],
+        head: &Witnessed,
+    ) -> Self {
         let jobs: Vec<_> = catalog.in_log_order(catalog.jobs()).map(|(_, logged)| logged).collect();
         let checked: Vec<&CheckedJob> = jobs.iter().map(|logged| &*logged.job).collect();
         let builds: Vec<_> = catalog.in_log_order(catalog.builds()).map(|(_, build)| build.clone()).collect();
         let models: Vec<_> = catalog.in_log_order(catalog.models()).map(|(_, model)| model.clone()).collect();
-        let Review { readers, notes, findings } = Review::of(catalog, endorsers);
+        let Review { readers, notes, findings } = Review::with_former(catalog, endorsers, former);
         Self {
             deployment: catalog.trust().deployment.clone(),
             size: head.checkpoint().size,

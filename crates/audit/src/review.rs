@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use protocol::{Catalog, Endorsers, Ignored, OfferError};
 use serde::Serialize;
 
-use crate::{Fault, Finding, Reader, admission::Admission, endorsements, exposure};
+use crate::{Fault, Finding, FormerEndorser, Reader, admission::Admission, endorsements, exposure};
 
 /// The verdict on a log's entries.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -23,10 +23,15 @@ pub struct Review {
 impl Review {
     /// Judges every entry of `catalog`.
     pub fn of(catalog: &Catalog, endorsers: &Endorsers) -> Self {
+        Self::with_former(catalog, endorsers, &[])
+    }
+
+    /// The same, for a deployment that has replaced the `former` endorsers.
+    pub fn with_former(catalog: &Catalog, endorsers: &Endorsers, former: &[FormerEndorser]) -> Self {
         let (admission, readers) = (Admission::of(catalog), exposure::readers(catalog));
         let notes = oddities(catalog, &readers).into_iter().chain(admission.notes).collect();
         let mut review = Self { readers, notes, findings: admission.findings };
-        review.findings.extend(endorsements::unendorsed_offers(catalog, endorsers));
+        review.findings.extend(endorsements::unendorsed_offers(catalog, endorsers, former));
         for (&index, why) in catalog.ignored() {
             review.add_ignored(catalog, index, why);
         }

@@ -4,6 +4,7 @@ mod entries;
 mod print;
 
 use std::{
+    collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
     process::ExitCode,
@@ -12,12 +13,12 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use audit::{Auditor, Error, Memory, Report, Source};
+use audit::{Auditor, Error, FormerEndorser, Memory, Report, Source};
 use front::api;
 use host::Clock;
 use indicatif::ProgressBar;
 use phone::Evidence;
-use protocol::{Domain, Trust, decode};
+use protocol::{Domain, EndorserKey, Slot, Trust, decode};
 use rustls::ClientConfig;
 use serde_json::json;
 use tlog::{Ed25519, Signed};
@@ -220,6 +221,19 @@ async fn check_evidence(args: &Args, file: &Path, printer: &Printer) -> Result<V
     conclude(Verdict::Failed, "consistent", "This is no evidence: both checkpoints are of the public log.")
 }
 
+/// Each line of the file, if there is one, is a key and the last date on which it counted.
+fn former_endorsers(path: &Path) -> Result<Vec<FormerEndorser>> {
+    let listed: BTreeMap<String, String> =
+        if path.exists() { deployment::read_toml(path)? } else { BTreeMap::new() };
+    let read = |(key, date): (&String, &String)| -> Result<_> {
+        let midnight: jiff::Timestamp = format!("{date}T00:00Z").parse()?;
+        let last_day = Slot::at(midnight.as_second().try_into()?).day();
+        Ok(FormerEndorser { key: EndorserKey(key.parse()?), last_day })
+    };
+    let former: Result<_> = listed.iter().map(read).collect();
+    former.with_context(|| format!("each line of {} must be like KEY = \"2030-01-31\"", path.display()))
+}
+
 impl Args {
     fn policy(&self) -> PathBuf {
         self.policy.clone().unwrap_or_else(|| self.dir.join("public/trust.toml"))
@@ -240,6 +254,7 @@ impl Args {
         let source = source.with_progress(move |file| spinner.set_message(file.to_owned()));
         let memory = Memory(self.state.clone().unwrap_or_else(|| policy.with_extension("checkpoint")));
         let endorsers = self.endorsers.clone().unwrap_or_else(|| policy.with_file_name("endorsers.toml"));
+        let former = former_endorsers(&endorsers.with_file_name("former-endorsers.toml"))?;
         let endorsers =
             deployment::read_toml(&endorsers).context("--endorsers must name the app's endorsers.toml")?;
         let beside = Some(policy.with_file_name("witnesses.toml")).filter(|path| path.exists());
@@ -250,7 +265,8 @@ impl Args {
             .as_ref()
             .is_none_or(|at| trust.ledger.witnesses.iter().any(|key| at.contains_key(key.name())));
         anyhow::ensure!(names_some, "the witnesses.toml names none of the policy's witnesses");
-        Ok(Auditor::new(trust, endorsers, source, &witnesses.unwrap_or_default(), memory)?)
+        Ok(Auditor::new(trust, endorsers, source, &witnesses.unwrap_or_default(), memory)?
+            .with_former(former))
     }
 
     fn tls(&self) -> Result<Arc<ClientConfig>> {

@@ -140,3 +140,29 @@ fn a_release_that_spans_an_upgrade_keeps_its_coordinator_when_an_endorser_is_rep
         }
     }
 }
+
+#[test]
+fn an_honest_log_passes_its_audit_after_one_endorser_is_replaced() {
+    for does_the_third_sign in [true, false] {
+        let mut world = World::new(&[OLD]);
+        // The planner offers the build as soon as two have signed.
+        world.settle();
+        let (key, last_day) = (world.endorsers[0].key(), Day(TODAY.0 + 1));
+        world.now = hour(24 * 30);
+        world.endorsers[0] = Signer::new(&[0xe4; 32]);
+        if does_the_third_sign {
+            world.endorse(2, &[OLD]);
+        }
+        let faults = |former: &[_]| {
+            audit::Review::with_former(&world.catalog, &endorsing::policy_of(&world.endorsers), former)
+                .findings
+                .len()
+        };
+        assert_eq!(faults(&[]), if does_the_third_sign { 0 } else { 2 });
+        assert_eq!(faults(&[audit::FormerEndorser { key, last_day }]), 0);
+        assert_eq!(
+            faults(&[audit::FormerEndorser { key, last_day: TODAY }]),
+            usize::from(!does_the_third_sign)
+        );
+    }
+}
