@@ -73,8 +73,13 @@ pub(crate) fn readers_under_ignored_offer(catalog: &Catalog, index: u64) -> BTre
     let jobs: BTreeMap<_, _> = offer.jobs.iter().filter_map(job).collect();
     let readers_if_picked = |id: &Hash| {
         let Entry::Key(key) = earlier(id)? else { return None };
-        let certificate =
-            catalog.chips().get(&key.chip).filter(|_| catalog.index_of(&key.chip) < catalog.index_of(id));
+        // A phone can be shown any copy of the key's entry, so the chip need only come before the last.
+        let copies = catalog.ignored().range(..index).map(|(at, _)| *at);
+        let last = copies
+            .rev()
+            .find(|at| Hash::leaf(&catalog.entries()[*at as usize]) == *id)
+            .or(catalog.index_of(id));
+        let certificate = catalog.chips().get(&key.chip).filter(|_| catalog.index_of(&key.chip) < last);
         let key = Arc::new(key.check(catalog.trust(), certificate).ok()?);
         offer.clone().check(vec![key.clone()], build, |id| jobs.get(id).cloned()).ok()?;
         Some(key.readers.clone())
