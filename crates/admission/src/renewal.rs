@@ -12,7 +12,7 @@ use std::{
 use protocol::{Catalog, CheckedJob, Day, Hash, Job, Slot, Slots, Trust};
 use question::Notes;
 
-use crate::{Refusal, check};
+use crate::{Refusal, TooLarge, check, check_size};
 
 /// Whether `job` is withdrawn. So is a renewal that was logged while the job before it was being retired.
 pub fn is_retired(job: &CheckedJob, retired: &BTreeSet<Hash>) -> bool {
@@ -60,14 +60,36 @@ pub fn check_with_renewals(
     if renewing.is_empty() && !renews {
         return check(trust, job, others);
     }
-    // One term takes the place of another, so the offer grows only on a day when a job starts.
-    let starts = others.iter().chain([job]).map(|it| it.slots.start.max(job.slots.start));
+    if renews && next_term(trust, job).is_none_or(|term| check_size(&term).is_err()) {
+        return Err(TooLarge::Renewal.into());
+    }
+    // One term takes the place of another, so the offer grows only on a day when a job starts, or its second term does.
+    // That one is longer, since it names the first.
+    let first_terms =
+        renewing.iter().copied().chain(renews.then_some(job)).filter(|it| Notes::of(it).renewal_of.is_none());
+    let starts =
+        others.iter().chain([job]).map(|it| it.slots.start).chain(first_terms.map(|it| it.slots.end));
+    let starts = starts.map(|start| start.max(job.slots.start));
     let days: BTreeSet<_> = starts.filter(|start| renews || *start < job.slots.end).map(Slot::day).collect();
     days.into_iter().try_for_each(|day| {
         let later_terms = renewing.iter().filter_map(|it| term_on(trust, it, day));
         let together: Vec<_> = others.iter().cloned().chain(later_terms).collect();
         check(trust, &term_on(trust, job, day).unwrap_or_else(|| job.clone()), &together)
     })
+}
+
+/// The term that follows `job`, unless that would be no valid job.
+pub fn next_term(trust: &Trust, job: &CheckedJob) -> Option<Arc<CheckedJob>> {
+    term_on(trust, job, job.slots.end.day())
+}
+
+/// Sorts `jobs`, which are in the log's order, by who came first. A later term keeps the place of the first of its name.
+pub fn by_seniority(catalog: &Catalog, jobs: &mut [Arc<CheckedJob>]) {
+    jobs.sort_by_cached_key(|job| {
+        let is_later_term = Notes::of(job).renewal_of.is_some();
+        let terms = catalog.jobs().iter().filter(|(_, it)| is_later_term && it.job.name == job.name);
+        terms.map(|(id, _)| catalog.index_of(id)).min().unwrap_or(catalog.index_of(&job.id()))
+    });
 }
 
 /// The later term of `job` that holds `day`. `None` if the job has not ended by then.

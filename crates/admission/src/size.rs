@@ -20,6 +20,8 @@ const MAX_LISTS_BYTES: usize = MAX_OFFER_BYTES - MAX_VIEW_BYTES;
 pub enum TooLarge {
     #[error("a job's question and notes may take at most {} KiB", MAX_ENTRY_BYTES >> 10)]
     Question,
+    #[error("its later terms, which are a little longer, would not fit an entry")]
+    Renewal,
     #[error("a job may group by at most {MAX_DIMENSIONS} columns")]
     Dimensions,
     #[error("phones download a list of names only if it has at most {} MiB", MAX_LIST_BYTES >> 20)]
