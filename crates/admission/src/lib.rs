@@ -22,7 +22,10 @@ use protocol::{CheckedJob, CostError, Hash, Job, ServerCost, Slot, Slots, Trust}
 
 pub use crate::{
     missed::hours_missed,
-    renewal::{by_seniority, can_renew, check_with_renewals, is_retired, next_term, renewals_due, renewing},
+    renewal::{
+        by_seniority, can_renew, check_with_renewals, coming_terms, is_retired, next_term, renewals_due,
+        renewing,
+    },
     size::{TooLarge, check_size},
     uneven::{EVEN_WITHIN, hours_uneven},
 };

@@ -46,6 +46,19 @@ pub fn renewals_due(catalog: &Catalog, retired: &BTreeSet<Hash>, today: Day) -> 
     terms.filter(|term| catalog.index_of(&term.id()).is_none()).map(|term| Job::clone(&term)).collect()
 }
 
+/// The terms that jobs which have not ended ask for, as far as it takes for a phone's meter to hold nothing but those.
+pub fn coming_terms(catalog: &Catalog, today: Day) -> Vec<Arc<CheckedJob>> {
+    let mut running = renewing(catalog, &BTreeSet::new());
+    running.retain(|job| job.slots.end > today.slots().start);
+    let Some(last) = running.iter().map(|job| job.slots.end.day().0).max() else { return Vec::new() };
+    let of = |job: &CheckedJob| -> Vec<_> {
+        let (first, days) = (job.slots.end.day().0, job.slots.days_touched() as usize);
+        let end = last.min(first.saturating_add(366)).saturating_add(privacy::METER_DAYS);
+        (first..=end).step_by(days).filter_map(|day| term_on(catalog.trust(), job, Day(day))).collect()
+    };
+    running.into_iter().flat_map(|job| of(job)).collect()
+}
+
 /// [`check`], which also keeps room for the terms to come: those of the `renewing` jobs, and those of `job` itself.
 pub fn check_with_renewals(
     trust: &Trust,

@@ -25,7 +25,7 @@ pub use evidence::proves_fork;
 pub use exposure::Reader;
 pub use finding::{Error, Fault, Finding};
 pub use memory::Memory;
-pub use report::{JobAccount, Report};
+pub use report::{JobAccount, Report, worst_loss_with_renewals};
 pub use review::Review;
 pub use source::Source;
 pub use spending::{Loss, Spending};

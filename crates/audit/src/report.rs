@@ -1,6 +1,6 @@
 //! What the log adds up to. No I/O.
 
-use protocol::{Build, Catalog, CheckedJob, Endorsers, Hash, LoggedJob, Model, Slot, Slots};
+use protocol::{Build, Catalog, CheckedJob, Day, Endorsers, Hash, LoggedJob, Model, Slot, Slots};
 use serde::Serialize;
 use tlog::Witnessed;
 
@@ -39,7 +39,7 @@ pub struct Report {
     pub jobs: Vec<JobAccount>,
     /// In the 28 days that end with that of witnessed time.
     pub loss_now: Loss,
-    /// In the costliest 28 days, past or to come.
+    /// In the costliest 28 days, past or to come, renewals included.
     pub loss_worst: Loss,
     /// What is odd but harms nobody, or has an innocent cause.
     pub notes: Vec<String>,
@@ -87,7 +87,7 @@ impl Report {
             keys_checked: catalog.keys().count(),
             jobs: jobs.into_iter().map(JobAccount::of).collect(),
             loss_now: loss_until(&checked, Slot::at(head.time()).day()),
-            loss_worst: worst_loss(&checked),
+            loss_worst: worst_loss_with_renewals(catalog, Slot::at(head.time()).day()),
             readers,
             notes,
             findings,
@@ -95,6 +95,13 @@ impl Report {
             models,
         }
     }
+}
+
+/// The loss in the costliest 28 days, if every job that asks to be renewed is. The log does not say which are retired.
+pub fn worst_loss_with_renewals(catalog: &Catalog, today: Day) -> Loss {
+    let coming = admission::coming_terms(catalog, today);
+    let jobs = catalog.jobs().values().map(|logged| &logged.job).chain(&coming);
+    worst_loss(&jobs.map(|job| &**job).collect::<Vec<_>>())
 }
 
 impl JobAccount {
