@@ -186,11 +186,17 @@ async fn keep_planning(
             desk.requests.send_replace(next.requests);
             desk.answers.send_modify(|answers| answers.retain(|(day, _), _| *day >= now.day()));
         }
-        if !next.entries.is_empty() {
-            let entries = next.entries.iter().map(|entry| Bytes::from(encode(entry))).collect();
-            if !node.replica.propose(Command::AppendPlanned { now, entries }).await? {
-                continue;
-            }
+        let entries = next.entries.iter().map(|entry| Bytes::from(encode(entry)));
+        let (entries, too_long): (Vec<_>, _) =
+            entries.partition(|entry| entry.len() <= protocol::MAX_ENTRY_BYTES);
+        if let Some(entry) = too_long.first() {
+            tracing::error!(
+                "an entry that is called for cannot be logged, since it has {} bytes",
+                entry.len()
+            );
+        }
+        if !entries.is_empty() && !node.replica.propose(Command::AppendPlanned { now, entries }).await? {
+            continue;
         }
         tokio::select! {
             moved = node.wait_for(|state| (inputs(state) != Some((now, size))).then_some(())) => moved?,

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, io, sync::Arc};
 
 use bytes::Bytes;
 use ledger_client::Directory;
-use protocol::{Catalog, Entry, Slot, Slots, Trust, decode, encode};
+use protocol::{Catalog, Entry, MAX_ENTRY_BYTES, Slot, Slots, Trust, decode, encode};
 use replica::{Part, StateMachine};
 use serde::{Deserialize, Serialize};
 use tlog::{Checkpoint, Hash, Tree, Witnessed};
@@ -119,7 +119,8 @@ impl State {
     fn append(&mut self, entries: Vec<Bytes>) {
         for entry in entries {
             let id = Hash::leaf(&entry);
-            if self.catalog.index_of(&id).is_none() {
+            // No witness would keep an entry of another length, and the log could never be signed again.
+            if self.catalog.index_of(&id).is_none() && (1..=MAX_ENTRY_BYTES).contains(&entry.len()) {
                 self.tree.push(id);
                 if let Err(reason) = self.catalog.push(entry) {
                     tracing::debug!("entry {} is logged, and has no effect: {reason}", id.short());

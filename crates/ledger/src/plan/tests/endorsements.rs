@@ -166,3 +166,20 @@ fn an_honest_log_passes_its_audit_after_one_endorser_is_replaced() {
         );
     }
 }
+
+#[test]
+fn no_entry_is_planned_or_logged_that_witnesses_would_refuse_to_keep() {
+    let mut world = World { is_trial: true, ..World::new(&[OLD]) };
+    for half in [0..1000u32, 1000..2000] {
+        world.endorse(0, &half.map(|n| Hash::of(&n.to_le_bytes())).collect::<Vec<_>>());
+    }
+    world.go_to_day(7);
+    let longest = world.catalog.entries().iter().map(|entry| entry.len()).max().unwrap();
+    assert!(longest <= protocol::MAX_ENTRY_BYTES, "an entry of {longest} bytes");
+
+    let mut state =
+        State::new(&Context { trust: world.catalog.trust().clone(), changes: watch::Sender::new(()) });
+    state.accept(Command::SetGate(Gate::Open));
+    state.accept(Command::Append(vec![vec![1; protocol::MAX_ENTRY_BYTES + 1].into()]));
+    assert_eq!(state.tree.size(), 0);
+}
