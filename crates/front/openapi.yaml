@@ -115,6 +115,7 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/QuotaUsed" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
   /api/builds:
@@ -131,6 +132,7 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/QuotaUsed" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
   /api/endorsements:
@@ -161,6 +163,7 @@ paths:
           description: "`unknown_endorser`: the key is not among this deployment's endorsers"
           content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
         "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/QuotaUsed" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
   /api/models:
@@ -180,9 +183,10 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "409":
-          description: "`version_taken`: that version is logged with other files"
+          description: "`version_taken`: that version is logged with other files; or `retired`"
           content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
         "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/QuotaUsed" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
   /api/jobs:
@@ -209,9 +213,10 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "409":
-          description: "`starts_in_past`; or `name_taken`, `phones_would_refuse`, `too_costly` or `offer_too_large`, beside the jobs already logged"
+          description: "`starts_in_past` or `retired`; or `name_taken`, `phones_would_refuse`, `too_costly` or `offer_too_large`, beside the jobs already logged"
           content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
         "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/QuotaUsed" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
   /api/jobs/{job}:
@@ -240,6 +245,10 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NotFound" }
+        "409":
+          description: The job is retired, but the one that it was to replace has no room to be renewed
+          content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+        "429": { $ref: "#/components/responses/QuotaUsed" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
   /api/jobs/{job}/releases:
@@ -427,9 +436,10 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "409":
-          description: "`name_taken`, `phones_would_refuse`, `too_costly`, `starts_in_past` or `offer_too_large`"
+          description: "`retired`, `name_taken`, `phones_would_refuse`, `too_costly`, `starts_in_past` or `offer_too_large`"
           content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
         "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/QuotaUsed" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
   /api/health:
@@ -518,6 +528,9 @@ components:
     NotYet: { description: "The release may yet come: `open` or `pending`", content: *problem }
     Never: { description: The release will never come. The code is its standing, content: *problem }
     Unfit: { description: "`bad_release`: what is logged does not fit its job", content: *problem }
+    QuotaUsed:
+      description: "`quota_used`: the ledger takes no more of this today"
+      content: *problem
     Unavailable:
       description: Try again, or try another front
       headers: { Retry-After: { required: true, schema: { type: integer } } }

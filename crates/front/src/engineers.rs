@@ -185,6 +185,10 @@ fn starting() -> Problem {
     Problem::unavailable("starting", detail)
 }
 
+/// The ledger's own answer, if it has refused a write in a way that no retry mends.
 fn ledger_down(error: LedgerError) -> Problem {
-    Problem::unavailable("ledger_unavailable", format!("{error}; it is safe to try again"))
+    match error {
+        LedgerError::Refused(problem) if matches!(problem.status.as_u16(), 409 | 429) => problem,
+        _ => Problem::unavailable("ledger_unavailable", format!("{error}; it is safe to try again")),
+    }
 }

@@ -1,6 +1,7 @@
 //! The ledger's private interface, as its followers and writers use it. Nothing that it answers is trusted.
 //!
 //! Every request carries the caller's token, and `ledger/src/permissions.rs` says what each role may do.
+//! A front's writes have daily quotas (`ledger/src/quotas.rs`), past which the answer is 429.
 //! A replica that cannot answer says 503, and the next is tried.
 //!
 //! | Request | Answer |
@@ -24,7 +25,7 @@ use bytes::Bytes;
 use http::{Method, StatusCode};
 use protocol::{Advance, Endorsers, Entry, FollowError, LogPosition, LogUpdate, Malformed, decode, encode};
 use serde::{Deserialize, Serialize};
-use tlog::{Hash, Policy, Witnessed};
+use tlog::{Ed25519, Hash, MAX_ENTRY_BYTES, Policy, Witnessed};
 use transport::{CallError, Client, Party, Problem, Replicas, RoleToken};
 
 pub use crate::directory::{
@@ -43,8 +44,6 @@ const MARGIN: Duration = Duration::from_secs(1);
 /// The slowest transfer of a blob that is waited for.
 const BLOB_BYTES_PER_SECOND: usize = 1 << 20;
 const BLOB_READ_TIMEOUT: Duration = Duration::from_secs(5);
-/// The most new entries held in memory before they have been checked.
-const MAX_UNCHECKED_BYTES: usize = 1 << 30;
 
 /// The ledger's replicas.
 #[derive(Clone)]
@@ -93,16 +92,25 @@ impl Ledger {
         position: LogPosition,
         policy: &Policy,
     ) -> Result<(Advance, Witnessed), LedgerError> {
-        let (mut entries, mut held) = (Vec::new(), 0);
+        let mut entries = Vec::new();
         loop {
             let size = position.size() + entries.len() as u64;
             let path = format!("/v1/follow/{size}/{}", position.time());
             let answer = self.0.call(Method::GET, &path, Bytes::new(), FOLLOW_WAIT + MARGIN).await?.ok()?;
             let page: LogUpdate = decode(&answer.body)?;
             let done = page.entries.is_empty() || size + page.entries.len() as u64 >= page.size;
-            held += answer.body.len();
+            // So what is held unchecked is bounded by the size of a witnessed log, however long that has grown.
+            if !done
+                && policy.verify(&page.checkpoint, &Ed25519).map_err(FollowError::from)?.checkpoint().size
+                    != page.size
+            {
+                return Err(FollowError::Inconsistent.into());
+            }
+            if page.entries.iter().any(|entry| entry.len() > MAX_ENTRY_BYTES) {
+                return Err(Malformed("entry").into());
+            }
             entries.extend(page.entries);
-            if done || held > MAX_UNCHECKED_BYTES {
+            if done {
                 return Ok(position.check(LogUpdate { entries, ..page }, policy)?);
             }
         }

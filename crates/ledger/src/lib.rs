@@ -22,6 +22,7 @@ mod node;
 mod offers;
 mod permissions;
 mod plan;
+mod quotas;
 mod reconcile;
 mod refill;
 mod registers;

@@ -28,6 +28,7 @@ use crate::{
     blobs,
     node::Node,
     permissions::{may_amend, may_append, may_store},
+    quotas::Account,
     state::{Command, Gate, State},
 };
 
@@ -116,7 +117,12 @@ async fn append(node: Shared, Extension(caller): Caller, body: Body) -> Result<(
         return Err(caller.may_not("append that kind of entry"));
     }
     let ids = entries.iter().map(|entry| Hash::leaf(entry)).collect();
-    commit(&node, ids, Command::Append(entries)).await
+    let charged = |entry: Bytes| (Account::of(&entry, &node.endorsers), entry);
+    let command = match caller {
+        Party::Front => Command::AppendWithin(entries.into_iter().map(charged).collect()),
+        _ => Command::Append(entries),
+    };
+    commit(&node, ids, command).await
 }
 
 async fn append_job(node: Shared, Path(jobs): Path<u64>, body: Body) -> Result<(), Problem> {
@@ -130,6 +136,8 @@ async fn append_job(node: Shared, Path(jobs): Path<u64>, body: Body) -> Result<(
 /// Proposes `command`, and waits until the entries `ids` are witnessed.
 async fn commit(node: &Node, ids: Vec<Hash>, command: Command) -> Result<(), Problem> {
     require_in_touch(node)?;
+    // The state machine checks again. If it refuses, the caller hears why at its next try.
+    node.replica.read(|state| state.admit(&command)).map_err(unavailable)??;
     let all_witnessed = |state: &State| ids.iter().all(|id| state.is_witnessed(id));
     let commit_and_wait = async {
         let settled = |state: &State| (state.gate != Gate::Unchecked).then(|| all_witnessed(state));
@@ -167,9 +175,24 @@ async fn put_blob(
     }
     require_in_touch(&node)?;
     let blob = read_body(body, MAX_BLOB_BYTES, BLOB_BODY_TIMEOUT).await?;
+    let reserve = Command::Reserve(blob.len());
     let (name, commands) = in_background(move || blobs::split(shelf, &blob)).await?;
     if node.replica.read(|state| state.blobs.has(shelf, name)).map_err(unavailable)? {
         return Ok(());
+    }
+    // A front may give back any number of releases that the log names.
+    let is_release = |state: &State| {
+        let mut releases = state.catalog.jobs().values().flat_map(|job| job.releases.values());
+        shelf == Shelf::Private && releases.any(|release| release.numbers == name)
+    };
+    if caller == Party::Front && !node.replica.read(is_release).map_err(unavailable)? {
+        node.replica.read(|state| state.admit(&reserve)).map_err(unavailable)??;
+        if !node.replica.propose(reserve).await.map_err(unavailable)? {
+            return Err(Problem::unavailable(
+                "quota_used",
+                "other files have just taken the rest of today's quota",
+            ));
+        }
     }
     // One at a time, so that another command never waits behind more than one piece.
     for command in commands {

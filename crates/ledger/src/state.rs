@@ -9,8 +9,12 @@ use replica::{Part, StateMachine};
 use serde::{Deserialize, Serialize};
 use tlog::{Checkpoint, Hash, Tree, Witnessed};
 use tokio::sync::watch;
+use transport::Problem;
 
-use crate::blobs::{self, Blobs};
+use crate::{
+    blobs::{self, Blobs},
+    quotas::{Account, Quotas},
+};
 
 /// The replicated state.
 pub(crate) struct State {
@@ -22,6 +26,7 @@ pub(crate) struct State {
     pub gate: Gate,
     pub blobs: Blobs,
     pub directory: Directory,
+    quotas: Quotas,
     changes: watch::Sender<()>,
 }
 
@@ -58,6 +63,10 @@ pub(crate) enum Gate {
 pub(crate) enum Command {
     /// Appends the entries that are not yet logged.
     Append(Vec<Bytes>),
+    /// The same for a front: all of them if they fit their accounts' quotas, and otherwise none.
+    AppendWithin(Vec<(Account, Bytes)>),
+    /// Takes room for a blob of so many bytes from the fronts' quota. A repeat takes it again.
+    Reserve(usize),
     /// Appends a job that was admitted beside `jobs` others, unless another has been logged meanwhile.
     AppendJob {
         jobs: u64,
@@ -91,6 +100,7 @@ struct Saved {
     gate: Gate,
     blobs: blobs::Index,
     directory: Directory,
+    quotas: Quotas,
 }
 
 impl State {
@@ -114,6 +124,24 @@ impl State {
     /// The slot of witnessed time, once there is one.
     pub fn slot(&self) -> Option<Slot> {
         self.published.as_ref().map(|published| Slot::at(published.time))
+    }
+
+    /// The quotas as they would be after `command`, or why it is refused however often it is tried today.
+    pub fn admit(&self, command: &Command) -> Result<Quotas, Problem> {
+        let (quotas, day) = (self.quotas.clone(), self.slot().map(Slot::day));
+        let charge = |quotas: Quotas, account, entry: &Bytes| match self.catalog.index_of(&Hash::leaf(entry))
+        {
+            Some(_) => Ok(quotas),
+            None => quotas.after(account, entry.len(), day),
+        };
+        match command {
+            Command::AppendWithin(all) => {
+                all.iter().try_fold(quotas, |left, (account, it)| charge(left, *account, it))
+            }
+            Command::AppendJob { entry, .. } => charge(quotas, Account::Jobs, entry),
+            Command::Reserve(bytes) => quotas.after(Account::Blobs, *bytes, day),
+            _ => Ok(quotas),
+        }
     }
 
     fn append(&mut self, entries: Vec<Bytes>) {
@@ -159,8 +187,13 @@ impl State {
 impl State {
     /// Applies `command`. Returns false if its entries or its blob are refused.
     pub(crate) fn accept(&mut self, command: Command) -> bool {
+        let Ok(quotas) = self.admit(&command) else { return false };
         match command {
-            Command::Append(_) | Command::AppendPlanned { .. } if self.gate != Gate::Open => return false,
+            Command::Append(_) | Command::AppendWithin(_) | Command::AppendPlanned { .. }
+                if self.gate != Gate::Open =>
+            {
+                return false;
+            }
             Command::AppendJob { jobs, .. }
                 if self.gate != Gate::Open || jobs != self.catalog.jobs().len() as u64 =>
             {
@@ -170,6 +203,8 @@ impl State {
             Command::AppendPlanned { now, .. } if self.slot() != Some(now) => return false,
             Command::AppendPlanned { entries, .. } if self.is_overtaken(&entries) => return false,
             Command::Append(entries) | Command::AppendPlanned { entries, .. } => self.append(entries),
+            Command::AppendWithin(all) => self.append(all.into_iter().map(|(_, entry)| entry).collect()),
+            Command::Reserve(_) => {}
             Command::Refill { from, .. } if from != self.tree.size() => return false,
             Command::Refill { entries, .. } => {
                 self.append(entries);
@@ -182,6 +217,7 @@ impl State {
             Command::Free(pieces) => self.blobs.free(&pieces),
             Command::Amend(changes) => self.directory.merge(changes),
         }
+        self.quotas = quotas;
         self.changes.send_replace(());
         true
     }
@@ -201,6 +237,7 @@ impl StateMachine for State {
             gate: Gate::Unchecked,
             blobs: Blobs::default(),
             directory: Directory::default(),
+            quotas: Quotas::default(),
             changes: context.changes.clone(),
         }
     }
@@ -221,6 +258,7 @@ impl StateMachine for State {
             gate: self.gate.clone(),
             blobs: self.blobs.index().clone(),
             directory: self.directory.clone(),
+            quotas: self.quotas.clone(),
         };
         let log = Part {
             role: "log".to_owned(),
@@ -236,7 +274,13 @@ impl StateMachine for State {
         let pieces = parts.iter().filter_map(|(role, _)| blobs::piece_in(role));
         let blobs = Blobs::restore(saved.blobs, pieces)
             .ok_or(io::Error::other("the checkpoint lacks a piece of a blob"))?;
-        let mut state = Self { gate: saved.gate, blobs, directory: saved.directory, ..Self::new(context) };
+        let mut state = Self {
+            gate: saved.gate,
+            blobs,
+            directory: saved.directory,
+            quotas: saved.quotas,
+            ..Self::new(context)
+        };
         state.append(saved.entries);
         if let Some(published) = saved.published {
             state.publish(published);

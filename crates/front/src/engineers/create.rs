@@ -92,6 +92,9 @@ pub(super) async fn log(
         while let Some(logged) = shared.admit(&job).await? {
             if let Err(error) = shared.ledger.append_job(&entry, logged).await {
                 obstacle = ledger_down(error);
+                if obstacle.status.is_client_error() {
+                    return Err(obstacle.clone());
+                }
             }
             sleep(RETRY_PAUSE).await;
         }

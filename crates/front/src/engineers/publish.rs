@@ -92,17 +92,20 @@ impl Shared {
         let logging = async {
             while let Err(error) = self.ledger.append(slice::from_ref(&entry)).await {
                 obstacle = ledger_down(error);
+                if obstacle.status.is_client_error() {
+                    return Err(obstacle.clone());
+                }
                 sleep(RETRY_PAUSE).await;
             }
             loop {
                 let changed = self.mirror.changed();
                 match self.mirror.read(|catalog| catalog.index_of(&id)).flatten() {
-                    Some(index) => return Published { id, index },
+                    Some(index) => return Ok(Published { id, index }),
                     None => changed.await,
                 }
             }
         };
-        timeout(LOG_TIMEOUT, logging).await.map_err(|_| obstacle)
+        timeout(LOG_TIMEOUT, logging).await.map_err(|_| obstacle)?
     }
 }
 

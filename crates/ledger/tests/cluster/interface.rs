@@ -2,11 +2,12 @@
 
 use bytes::Bytes;
 use host::Seed;
-use ledger_client::{Ledger, Shelf};
-use protocol::{Build, Entry, Hash, LogUpdate, MAX_ENTRY_BYTES, decode, encode};
-use transport::{Method, RoleToken, StatusCode};
+use ledger_client::{Ledger, LedgerError, Shelf};
+use protocol::{Build, Entry, Hash, LogPosition, LogUpdate, MAX_ENTRY_BYTES, Slot, Subject, decode, encode};
+use tlog::{Checkpoint, Signer, Tree};
+use transport::{Method, Party, RoleToken, StatusCode};
 
-use crate::rig::{Cluster, START, entries, eventually};
+use crate::rig::{Cluster, Port, Process, START, endorsers, entries, eventually};
 
 #[tokio::test]
 async fn entries_are_appended_once_through_any_replica_and_served_by_all() {
@@ -101,4 +102,65 @@ async fn a_wrong_configuration_says_what_to_correct() {
     for (config, words) in [(wrong_key, "`log_seed`"), (no_witness, "add witness-2's address")] {
         assert!(ledger::run(config, std::future::pending()).await.unwrap_err().to_string().contains(words));
     }
+}
+
+/// The code of the ledger's last word on `entry` from a front, unless it is logged.
+async fn refusal_of(cluster: &Cluster, entry: &Entry) -> Option<String> {
+    let front =
+        Ledger::new(cluster.ledger().replicas().addresses().to_vec(), &cluster.token.for_role(Party::Front));
+    eventually("an answer", async || match front.append(std::slice::from_ref(entry)).await {
+        Ok(()) => Some(None),
+        Err(LedgerError::Refused(why)) if why.status.is_client_error() => Some(Some(why.code.to_string())),
+        Err(_) => None,
+    })
+    .await
+}
+
+#[tokio::test]
+async fn one_endorser_can_add_only_so_much_in_a_day_and_takes_nothing_from_the_others() {
+    let mut cluster = Cluster::new().started();
+    cluster.append(&entries([0])).await;
+    let trust = cluster.trust.clone();
+    let large = |endorser: usize, salt: u8| {
+        let builds = (0..1900u16).map(|n| Subject::Build(Hash::of(&encode(&(salt, n)))));
+        Entry::Endorsement(endorsers()[endorser].endorse(&trust, builds.collect(), Slot::at(START).day()))
+    };
+    let flood = [0, 1, 2, 3, 4, 5].map(|salt| large(0, salt));
+    let answers = futures_util::future::join_all(flood.iter().map(|entry| refusal_of(&cluster, entry))).await;
+    assert_eq!(answers.iter().flatten().collect::<Vec<_>>(), ["quota_used"; 4]);
+    assert_eq!(refusal_of(&cluster, &large(1, 0)).await, None);
+
+    cluster.power_cut(|_| ());
+    assert!(refusal_of(&cluster, &large(0, 6)).await.is_some());
+    cluster.log(&cluster.ledger(), |_| true).await;
+    cluster.set_clock(START + 13 * 3_600, 1.0);
+    cluster.log(&cluster.ledger(), |log| log.position().time() >= START + 13 * 3_600).await;
+    eventually("a new day", async || refusal_of(&cluster, &large(0, 6)).await.is_none().then_some(())).await;
+}
+
+/// The ledger is a stand-in with one history, so that the test needs no disk.
+#[tokio::test]
+#[ignore = "it takes about 1.2 GB of memory"]
+async fn a_follower_that_starts_afresh_can_read_a_log_of_over_a_gibibyte() {
+    const SIZE: u64 = 16_500;
+    let (cluster, port, entry) = (Cluster::new(), Port::reserve(), Bytes::from(vec![7; MAX_ENTRY_BYTES]));
+    let tree: Tree = std::iter::repeat_n(Hash::leaf(&entry), SIZE as usize).collect();
+    let head = Checkpoint { origin: "test.example/log".into(), size: SIZE, root: tree.root(SIZE).unwrap() };
+    let cosign = |n| Signer::witness(&format!("witness-{n}"), &[n; 32]).cosign(&head, START);
+    let checkpoint =
+        Signer::log(&head.origin, &[9; 32]).sign(&head) + &(0..3).map(cosign).collect::<String>();
+    let page = async move |axum::extract::Path((from, _)): axum::extract::Path<(u64, u64)>| {
+        let entries = (from..SIZE).take(17).map(|_| entry.clone()).collect();
+        encode(&LogUpdate { checkpoint, size: SIZE, entries })
+    };
+    let _server = Process::serve(
+        &port,
+        axum::Router::new().route("/v1/follow/{size}/{time}", axum::routing::get(page)),
+    );
+    let ledger = Ledger::new(vec![port.address.clone()], &cluster.token);
+    let read = async || match ledger.follow(LogPosition::default(), &cluster.trust.ledger).await {
+        Err(LedgerError::Call(_)) => None,
+        read => Some(read),
+    };
+    assert_eq!(eventually("an answer", read).await.unwrap().0.entries().len() as u64, SIZE);
 }
