@@ -9,7 +9,7 @@ use replica::{Part, StateMachine};
 use serde::{Deserialize, Serialize};
 use tlog::{Checkpoint, Hash, Tree, Witnessed};
 use tokio::sync::watch;
-use transport::Problem;
+use transport::{Problem, StatusCode};
 
 use crate::{
     blobs::{self, Blobs},
@@ -134,6 +134,9 @@ impl State {
             Some(_) => Ok(quotas),
             None => quotas.after(account, entry.len(), day),
         };
+        if let Command::AppendWithin(all) = command {
+            self.require_new_versions(all.iter().map(|(_, entry)| entry))?;
+        }
         match command {
             Command::AppendWithin(all) => {
                 all.iter().try_fold(quotas, |left, (account, it)| charge(left, *account, it))
@@ -142,6 +145,21 @@ impl State {
             Command::Reserve(bytes) => quotas.after(Account::Blobs, *bytes, day),
             _ => Ok(quotas),
         }
+    }
+
+    /// Jobs and phones tell models apart by version alone.
+    fn require_new_versions<'a>(&self, entries: impl Iterator<Item = &'a Bytes>) -> Result<(), Problem> {
+        let mut taken: BTreeSet<_> = self.catalog.models().values().map(|model| model.version).collect();
+        for entry in entries.filter(|entry| self.catalog.index_of(&Hash::leaf(entry)).is_none()) {
+            if let Ok(Entry::Model(model)) = decode(entry)
+                && !taken.insert(model.version)
+            {
+                let detail =
+                    format!("version {} is logged with other files; choose a new version", model.version);
+                return Err(Problem::new(StatusCode::CONFLICT, "version_taken", detail));
+            }
+        }
+        Ok(())
     }
 
     fn append(&mut self, entries: Vec<Bytes>) {

@@ -164,3 +164,14 @@ async fn a_follower_that_starts_afresh_can_read_a_log_of_over_a_gibibyte() {
     };
     assert_eq!(eventually("an answer", read).await.unwrap().0.entries().len() as u64, SIZE);
 }
+
+#[tokio::test]
+async fn of_models_that_claim_one_version_at_once_only_one_is_logged() {
+    let cluster = Cluster::new().started();
+    let model =
+        |byte| Entry::Model(protocol::Model { version: 1, files: [("w".into(), Hash([byte; 32]))].into() });
+    let models = [1, 2, 3].map(model);
+    let answers =
+        futures_util::future::join_all(models.iter().map(|entry| refusal_of(&cluster, entry))).await;
+    assert_eq!(answers.iter().flatten().collect::<Vec<_>>(), ["version_taken"; 2]);
+}
