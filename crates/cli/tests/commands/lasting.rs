@@ -137,3 +137,16 @@ async fn a_schema_grows_while_the_deployment_runs_and_never_shrinks() {
     }
     assert_eq!(eventually(|| site.run("schema show")), grown);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_or_a_model_that_was_retired_is_not_said_to_be_created_again() {
+    let stage = Stage::start(Options::default()).await;
+    let site = &stage.site;
+    write(&stage, "again", "epsilon = 0.1, days = 1, start = '2030-01-05'", "COUNT(*) AS n FROM warnings");
+    eventually(|| site.run("job create again.sql"));
+    site.ok("job retire again");
+    site.fails("job create again.sql", "logged and retired");
+    site.ok("model publish --version 7 @models/1");
+    site.ok("model retire 7");
+    site.fails("model publish --version 7 @models/1", "has retired this model");
+}

@@ -75,6 +75,12 @@ pub(super) async fn log(
     let trust = shared.read(|catalog| Ok(catalog.trust().clone()))?;
     let (job, lists) = compute(move || prepare(job, &trust)).await?;
     if let Ok(report) = shared.describe(&job.id().to_string()) {
+        shared.read_directory().await?;
+        if shared.groups.is_retired(&job) {
+            let detail =
+                "this very job was logged and retired, which is for good; give it another start or name";
+            return Err(Problem::new(StatusCode::CONFLICT, "retired", detail));
+        }
         return Ok(report);
     }
     shared.check_lists(&job, &lists).await?;

@@ -63,6 +63,7 @@ pub(super) async fn model(State(shared): State<Shared>, body: Body) -> Result<Js
         let detail = format!("version {} is logged with other files; choose a new version", model.version);
         Err(Problem::new(StatusCode::CONFLICT, "version_taken", detail))
     })?;
+    shared.require_unretired(&Entry::Model(model.clone()).id(), "this model; choose a new version").await?;
     for hash in model.files.values() {
         shared.stored_file(hash).await?;
     }
@@ -70,6 +71,19 @@ pub(super) async fn model(State(shared): State<Shared>, body: Body) -> Result<Js
 }
 
 impl Shared {
+    /// Takes in the ledger's directory, in which another front may just have retired something.
+    pub(super) async fn read_directory(&self) -> Result<(), Problem> {
+        self.groups.learn(self.ledger.directory_copy().await.map_err(ledger_down)?);
+        Ok(())
+    }
+
+    async fn require_unretired(&self, id: &Hash, what: &str) -> Result<(), Problem> {
+        self.read_directory().await?;
+        let refusal =
+            || Problem::new(StatusCode::CONFLICT, "retired", format!("the operator has retired {what}"));
+        (!self.groups.directory().retired.contains(id)).then_some(()).ok_or_else(refusal)
+    }
+
     /// A file that an entry is about to name. The ledger is for good, so it must not name what is not there.
     pub(super) async fn stored_file(&self, hash: &Hash) -> Result<Bytes, Problem> {
         self.ledger.blob(Shelf::Public, hash).await.map_err(ledger_down)?.ok_or_else(|| {
