@@ -19,6 +19,21 @@ pub fn is_retired(job: &CheckedJob, retired: &BTreeSet<Hash>) -> bool {
     retired.contains(&job.id()) || Notes::of(job).renewal_of.is_some_and(|earlier| retired.contains(&earlier))
 }
 
+/// Every logged term of the job of which `term` is one, earlier or later.
+pub fn terms_of<'a>(catalog: &'a Catalog, term: &CheckedJob) -> Vec<&'a Arc<CheckedJob>> {
+    let namesakes = catalog.jobs().values().map(|logged| &logged.job).filter(|job| job.name == term.name);
+    let mut namesakes: Vec<_> = namesakes.collect();
+    namesakes.sort_by_key(|job| job.slots.start);
+    // Each job's first term. Jobs that start earlier have theirs by then.
+    let mut firsts = BTreeMap::new();
+    for job in &namesakes {
+        let first = Notes::of(job).renewal_of.and_then(|earlier| firsts.get(&earlier).copied());
+        firsts.insert(job.id(), first.unwrap_or(job.id()));
+    }
+    namesakes.retain(|job| firsts.get(&job.id()) == firsts.get(&term.id()));
+    namesakes
+}
+
 /// Whether `job` asks to be renewed, and can be. Terms must meet at midnight, or one day's offer would hold two of them.
 pub fn can_renew(job: &Job) -> bool {
     let is_midnight = |slot: Slot| slot == slot.day().slots().start;

@@ -150,3 +150,29 @@ async fn a_job_or_a_model_that_was_retired_is_not_said_to_be_created_again() {
     site.ok("model retire 7");
     site.fails("model publish --version 7 @models/1", "has retired this model");
 }
+
+const LASTING: &str = "epsilon = 0.1, days = 1, renew = TRUE";
+
+/// Goes to `slot`, and waits until the planner has been through its day.
+async fn jobs_offered_at(stage: &Stage, slot: Slot) -> usize {
+    stage.advance_to(slot).await;
+    persist(async || {
+        let offer = stage.offer().await;
+        anyhow::ensure!(offer.slots.contains(slot), "the offer is an old one");
+        Ok(offer.jobs.len())
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_id_of_a_term_that_ended_long_ago_retires_the_whole_job() {
+    let stage = Stage::start(Options::default()).await;
+    write(&stage, "lasting", LASTING, "COUNT(*) AS n FROM warnings");
+    eventually(|| stage.site.run("job create lasting.sql"));
+    let first = persist(async || stage.api.job("lasting").await).await.summary.id;
+    for day in 0..4 {
+        jobs_offered_at(&stage, START.plus(24 * day)).await;
+    }
+    stage.site.ok(&format!("job retire {first}"));
+    assert_eq!(jobs_offered_at(&stage, START.plus(24 * 8)).await, 0);
+}
