@@ -24,7 +24,7 @@ pub use crate::{
     missed::hours_missed,
     renewal::{
         by_seniority, can_renew, check_with_renewals, coming_terms, is_retired, next_term, renewals_due,
-        renewing, terms_of,
+        renewing, term_to_resume, terms_of,
     },
     size::{TooLarge, check_size},
     uneven::{EVEN_WITHIN, hours_uneven},

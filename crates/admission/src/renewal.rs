@@ -52,6 +52,20 @@ pub fn renewing<'a>(catalog: &'a Catalog, retired: &BTreeSet<Hash>) -> Vec<&'a A
     last.into_values().filter(|job| can_renew(job) && !is_retired(job, retired)).collect()
 }
 
+/// The next term of a job that was to be replaced by `successor`, if it is still running and only that has been retired.
+pub fn term_to_resume(
+    catalog: &Catalog,
+    retired: &BTreeSet<Hash>,
+    successor: &Hash,
+) -> Option<Arc<CheckedJob>> {
+    let (successor, now) = (&catalog.jobs().get(successor)?.job, Slot::at(catalog.position().time()));
+    let namesakes =
+        catalog.jobs().values().map(|logged| &logged.job).filter(|job| job.name == successor.name);
+    let last = namesakes.filter(|job| !is_retired(job, retired)).max_by_key(|job| job.slots.start)?;
+    let was_replaced = can_renew(last) && now < last.slots.end && last.slots.end <= successor.slots.start;
+    next_term(catalog.trust(), last).filter(|term| was_replaced && catalog.index_of(&term.id()).is_none())
+}
+
 /// The terms that must be logged now, so that the offers of `today` and tomorrow can hold them. After an outage of the
 /// ledger, terms that have gone by are left out.
 pub fn renewals_due(catalog: &Catalog, retired: &BTreeSet<Hash>, today: Day) -> Vec<Job> {

@@ -176,3 +176,16 @@ async fn the_id_of_a_term_that_ended_long_ago_retires_the_whole_job() {
     stage.site.ok(&format!("job retire {first}"));
     assert_eq!(jobs_offered_at(&stage, START.plus(24 * 8)).await, 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_goes_on_renewing_when_only_its_successor_is_retired() {
+    let stage = Stage::start(Options::default()).await;
+    for options in ["epsilon = 0.1, days = 3, renew = TRUE", "epsilon = 0.2, days = 1, start = '2030-01-04'"]
+    {
+        write(&stage, "lasting", options, "COUNT(*) AS n FROM warnings");
+        eventually(|| stage.site.run("job create lasting.sql"));
+    }
+    let jobs = persist(async || stage.api.jobs().await).await;
+    stage.site.ok(&format!("job retire {}", jobs.iter().max_by_key(|job| job.slots.start).unwrap().id));
+    assert_eq!(jobs_offered_at(&stage, START.plus(24 * 8)).await, 1);
+}
