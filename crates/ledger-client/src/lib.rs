@@ -38,6 +38,8 @@ pub const FOLLOW_WAIT: Duration = Duration::from_millis(500);
 pub const APPEND_WAIT: Duration = Duration::from_secs(2);
 /// The largest blob.
 pub const MAX_BLOB_BYTES: usize = protocol::MAX_RELEASE_BYTES + protocol::MAX_ATTESTATION_BYTES;
+/// In the answer to `HEAD`: at most how many bytes the blob has.
+pub const BLOB_SIZE_HEADER: &str = "tally-blob-bytes";
 
 /// Added to the waits above, after which a replica is taken to be gone.
 const MARGIN: Duration = Duration::from_secs(1);
@@ -78,7 +80,10 @@ pub enum LedgerError {
 impl Ledger {
     /// The ledger at `addresses`, each `host:port`.
     pub fn new(addresses: Vec<String>, token: &RoleToken) -> Self {
-        Self(Replicas::new(Client::plain().with_token(token.shown_to(Party::Ledger)), addresses))
+        Self(Replicas::new(
+            Client::plain().with_response_limit(MAX_BLOB_BYTES).with_token(token.shown_to(Party::Ledger)),
+            addresses,
+        ))
     }
 
     /// Where it is.
@@ -139,15 +144,27 @@ impl Ledger {
 
     /// Whether the blob named `hash` is stored.
     pub async fn has_blob(&self, shelf: Shelf, hash: &Hash) -> Result<bool, LedgerError> {
+        Ok(self.blob_size(shelf, hash).await?.is_some())
+    }
+
+    /// At most how many bytes the blob named `hash` has, if it is stored.
+    async fn blob_size(&self, shelf: Shelf, hash: &Hash) -> Result<Option<usize>, LedgerError> {
         let path = format!("/v1/blobs/{}/{hash}", shelf.name());
         let answer = self.0.call(Method::HEAD, &path, Bytes::new(), BLOB_READ_TIMEOUT).await?;
-        Ok(answer.status != StatusCode::NOT_FOUND && answer.ok().map(|_| true)?)
+        if answer.status == StatusCode::NOT_FOUND {
+            return Ok(None);
+        }
+        let said = answer.ok()?.headers.get(BLOB_SIZE_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+        Ok(Some(MAX_BLOB_BYTES.min(said.unwrap_or(usize::MAX))))
     }
 
     /// The blob named `hash`, checked against its name, or `None` if it has not been stored.
     pub async fn blob(&self, shelf: Shelf, hash: &Hash) -> Result<Option<Bytes>, LedgerError> {
+        // Asked first, so that a large blob has as long as it had to be stored, and a small one does not.
+        let Some(size) = self.blob_size(shelf, hash).await? else { return Ok(None) };
+        let timeout = BLOB_READ_TIMEOUT + Duration::from_secs((size / BLOB_BYTES_PER_SECOND) as u64);
         let path = format!("/v1/blobs/{}/{hash}", shelf.name());
-        let answer = self.0.call(Method::GET, &path, Bytes::new(), BLOB_READ_TIMEOUT).await?;
+        let answer = self.0.call(Method::GET, &path, Bytes::new(), timeout).await?;
         if answer.status == StatusCode::NOT_FOUND {
             return Ok(None);
         }

@@ -93,6 +93,11 @@ impl Blobs {
         self.index.contains_key(&(shelf, name))
     }
 
+    /// The blob's size, rounded up to whole pieces.
+    pub fn most_bytes(&self, shelf: Shelf, name: Hash) -> usize {
+        self.index.get(&(shelf, name)).map_or(0, |pieces| pieces.len() * PIECE_BYTES)
+    }
+
     /// Lets go of the bytes of a piece that is on disk.
     pub fn shelved(&mut self, is_on_disk: &dyn Fn(&str) -> bool) {
         let on_disk =

@@ -15,7 +15,7 @@ use axum::{
     routing::{get, post, put},
 };
 use bytes::Bytes;
-use ledger_client::{APPEND_WAIT, Directory, FOLLOW_WAIT, MAX_BLOB_BYTES, Shelf};
+use ledger_client::{APPEND_WAIT, BLOB_SIZE_HEADER, Directory, FOLLOW_WAIT, MAX_BLOB_BYTES, Shelf};
 use protocol::{LogUpdate, MAX_ENTRY_BYTES, decode, encode, service::STATUS_PATH};
 use replica::Unavailable;
 use tlog::Hash;
@@ -212,8 +212,10 @@ async fn get_blob(node: Shared, path: BlobPath) -> Result<Vec<u8>, Problem> {
 }
 
 /// Reads nothing from the disk.
-async fn head_blob(node: Shared, path: BlobPath) -> Result<(), Problem> {
-    stored_blob(&node, path).await.map(drop)
+async fn head_blob(node: Shared, path: BlobPath) -> Result<impl IntoResponse, Problem> {
+    let (shelf, name) = stored_blob(&node, path).await?;
+    let bytes = node.replica.read(|state| state.blobs.most_bytes(shelf, name)).map_err(unavailable)?;
+    Ok([(BLOB_SIZE_HEADER, bytes.to_string())])
 }
 
 async fn stored_blob(node: &Node, Path((shelf, name)): BlobPath) -> Result<(Shelf, Hash), Problem> {

@@ -175,3 +175,22 @@ async fn of_models_that_claim_one_version_at_once_only_one_is_logged() {
         futures_util::future::join_all(models.iter().map(|entry| refusal_of(&cluster, entry))).await;
     assert_eq!(answers.iter().flatten().collect::<Vec<_>>(), ["version_taken"; 2]);
 }
+
+#[tokio::test]
+async fn the_largest_blob_can_be_read_over_a_link_that_takes_longer_than_a_small_one_may() {
+    let (cluster, link) = (Cluster::new().started(), Port::reserve());
+    let blob = Bytes::from(vec![7; ledger_client::MAX_BLOB_BYTES]);
+    let put = async || cluster.ledger().put_blob(Shelf::Public, blob.clone()).await.ok();
+    let (name, replicas) = (eventually("a stored blob", put).await, cluster.ledger().replicas().clone());
+    let carry = async move |method: Method, uri: axum::http::Uri| {
+        let answer =
+            replicas.call(method, uri.path(), Bytes::new(), std::time::Duration::from_secs(60)).await;
+        let answer = answer.or(Err(StatusCode::BAD_GATEWAY))?;
+        // 80 Mbit/s.
+        tokio::time::sleep(std::time::Duration::from_micros(answer.body.len() as u64 / 10)).await;
+        Ok::<_, StatusCode>((answer.status, answer.headers, answer.body))
+    };
+    let _link = Process::serve(&link, axum::Router::new().fallback(carry));
+    let far = Ledger::new(vec![link.address.clone()], &cluster.token);
+    assert!(eventually("the blob", async || far.blob(Shelf::Public, &name).await.ok()).await == Some(blob));
+}
