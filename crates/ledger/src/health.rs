@@ -28,8 +28,9 @@ impl Health for Node {
         metrics.sample("ledger_requests_total", self.requests.load(Relaxed));
         let help = "Whether it leads, and cannot have its checkpoints witnessed.";
         metrics.gauge("ledger_stalled", help, status.stalled.is_some().into());
-        let whole = status.waiting_for.is_none();
-        metrics.gauge("offer_whole", "Whether a witnessed offer names every group.", whole.into());
+        let help =
+            "Whether a witnessed offer names every group, but for those that wait for their first day.";
+        metrics.gauge("offer_whole", help, status.is_offer_whole.into());
         if let Ok(bytes) = self.replica.read(|state| state.blobs.bytes_in_memory()) {
             metrics.gauge("blob_memory_bytes", "Blobs that are in memory until the next checkpoint.", bytes);
         }

@@ -25,6 +25,8 @@ pub struct Status {
     /// The first thing that stands between phones and a witnessed offer that names every group, in
     /// words. Only the leader knows of trouble with the witnesses.
     pub waiting_for: Option<String>,
+    /// Whether nothing is waited for but the first day of a group that is ready.
+    pub is_offer_whole: bool,
     /// What will stop the deployment unless its operator acts, in words.
     pub problems: Vec<String>,
     /// If it leads and cannot publish checkpoints: why not. Until it can, time stands still and nothing is released.
@@ -46,6 +48,13 @@ impl Status {
         let (log_size, witnessed_time) = published.unzip();
         let waiting_for =
             replica.waiting_for.as_ref().map(|what| format!("waits for {what}")).or(waiting_for);
+        let is_whole = |state: &State| {
+            let mut groups = node.groups(state);
+            groups.retain(|group| !only_waits(state, group.id, &node.endorsers));
+            lacking(state, &groups, &node.endorsers).is_none()
+        };
+        let is_offer_whole =
+            stalled.is_none() && replica.waiting_for.is_none() && node.replica.read(is_whole) == Ok(true);
         let offered = |state: &State| Some(state.catalog.current_offer(state.slot()?)?.weights().collect());
         let weights = node.replica.read(offered).ok().flatten().unwrap_or_default();
         let retired = node.replica.read(retired_warning).ok().flatten();
@@ -54,6 +63,7 @@ impl Status {
         Self {
             clock: node.clock.read(),
             waiting_for,
+            is_offer_whole,
             problems,
             stalled,
             replica,
@@ -108,6 +118,18 @@ fn lacking(state: &State, groups: &[Group], endorsers: &Endorsers) -> Option<Str
         );
     }
     (!state.is_witnessed(&offer?.id())).then(|| "the newest offer is not witnessed yet".to_owned())
+}
+
+/// Whether phones would accept today's key of `group`, and today's groups were settled without it.
+fn only_waits(state: &State, group: GroupId, endorsers: &Endorsers) -> bool {
+    let (catalog, Some(now)) = (&state.catalog, state.slot()) else { return false };
+    let is_endorsed = |it| endorsers.require(it, now.day(), catalog.endorsements().values()).is_ok();
+    let is_logged = |reader: &Hash| catalog.builds().values().any(|build| build.measurement == *reader);
+    let mut keys = catalog.keys().filter(|key| key.group == group && key.slots.contains(now));
+    settled_lineup(catalog, &state.directory, now.day())
+        .is_some_and(|all| all.iter().all(|(id, _)| *id != group))
+        && catalog.current_offer(now).is_some_and(|offer| state.is_witnessed(&offer.id()))
+        && keys.any(|key| key.readers.iter().all(is_logged) && key.subjects().all(is_endorsed))
 }
 
 /// Which endorsement `group` lacks today, if all its builds are logged and that is what keeps it out of the offer.

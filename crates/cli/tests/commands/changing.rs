@@ -127,11 +127,27 @@ fn a_build_that_is_retired_after_an_ordinary_upgrade_is_offered_no_more() {
     let binary = fs::read(Binaries::beside(TALLY).aggregator).unwrap();
     fs::write(site.path("new"), [&binary[..], b"!"].concat()).unwrap();
     assert!(site.ok("upgrade new --commit two").contains("Group 0 is offered until"));
+    let deployment = Deployment::open(site.path("tally-local")).unwrap();
+    // Nobody is paged for a group that only waits for its first day.
+    let monitor = transport::Client::plain().with_token(deployment.operator_token().unwrap().for_metrics());
+    let (address, runtime) =
+        (site.node("ledger-1").address(deployment::Service::Status), tokio::runtime::Runtime::new().unwrap());
+    eventually(|| {
+        let ask = monitor.call(
+            transport::Method::GET,
+            &address,
+            "/metrics",
+            Default::default(),
+            crate::site::PATIENCE,
+        );
+        let page =
+            String::from_utf8(runtime.block_on(ask).map_err(|error| error.to_string())?.body.into()).unwrap();
+        if page.contains("\ntally_offer_whole 1") { Ok(()) } else { Err(page) }
+    });
     site.ok(&format!("build retire {old}"));
 
-    let deployment = Deployment::open(site.path("tally-local")).unwrap();
     let (ledger, trust) = (deployment.ledger().unwrap(), deployment.trust().unwrap());
-    let (runtime, mut log) = (tokio::runtime::Runtime::new().unwrap(), Catalog::new(trust.clone().into()));
+    let mut log = Catalog::new(trust.clone().into());
     let follow = || runtime.block_on(ledger.follow(log.position().clone(), &trust.ledger));
     log.advance(eventually(|| follow().map_err(|error| error.to_string())).0);
     for slot in ledger::slots_ahead(Slot::at(log.position().time())).iter() {
