@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::response::{IntoResponse, Response};
 use http::{
     HeaderValue, StatusCode,
-    header::{CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER},
+    header::{CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER},
 };
 use transport::{Problem, read_body};
 
@@ -18,6 +18,10 @@ pub async fn standardise(mut response: Response) -> Response {
     let status = response.status();
     if status == StatusCode::SERVICE_UNAVAILABLE {
         response.headers_mut().entry(RETRY_AFTER).or_insert(HeaderValue::from_static("1"));
+    }
+    if status.as_u16() >= 400 {
+        // A tile or a blob that is missing now may be there in a moment, and anyone can ask a cache for it early.
+        response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     }
     let is_problem = response.headers().get(CONTENT_TYPE).is_some_and(|it| it == "application/problem+json");
     if is_problem || status.as_u16() < 400 {

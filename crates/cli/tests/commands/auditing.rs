@@ -378,3 +378,21 @@ async fn a_liar_and_a_witness_that_is_kept_in_the_dark_cannot_keep_an_old_checkp
     between.lie("/log/checkpoint", StatusCode::OK, signed.note().to_owned() + &lines.concat());
     outsider.catches(&["stale"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_cache_may_keep_that_a_tile_or_a_blob_is_not_there_yet() {
+    let site = Site::empty();
+    let _cluster = start(&site, Options::default()).await;
+    let (client, front) = to_front(&site);
+    for path in
+        ["/log/tile/entries/000.p/255", "/log/tile/0/000.p/255", &format!("/v1/blobs/{}", Hash([0; 32]))]
+    {
+        let answer = persist(async || {
+            let answer =
+                client.call(transport::Method::GET, &front, path, Default::default(), PATIENCE).await?;
+            anyhow::ensure!(answer.status == StatusCode::NOT_FOUND, "{answer:?}");
+            Ok(answer)
+        });
+        assert_eq!(answer.await.headers.get("cache-control").expect(path), "no-store");
+    }
+}
