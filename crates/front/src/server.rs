@@ -36,7 +36,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
         move |client, addresses| Batcher::start(Dispatcher::new(client, addresses).with_reminders(&vouching));
     let groups =
         Groups::follow(config.groups, client, batcher, ledger.clone(), mirror.clone(), spares.clone()).await;
-    let blobs = Blobs::start(ledger.clone(), spares, &mirror);
+    let blobs = Blobs::start(ledger.clone(), spares.clone(), &mirror);
     let provider = config.oidc.map(Provider::follow).transpose()?;
     let freshness = Freshness { mirror: mirror.clone(), groups: groups.clone(), clock };
     tokio::spawn(entrance.clone().shut_while_stale(freshness.clone()));
@@ -55,7 +55,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let vitals = phones.vitals.clone();
 
     let health = health_routes(certificates.monitored_with(vitals.clone()), Some(&config.callers));
-    let status = status::router(mirror, vitals.clone(), phones.gateway.keys(), certificates);
+    let status = status::router(mirror, vitals.clone(), phones.gateway.keys(), certificates, spares);
     tokio::spawn(serve(status_listener, config.callers.guard(&[], status).merge(health)));
     threads.first().spawn(serving::serve(listener, tls, phones, Limits::default(), threads.clone()));
     tracing::info!(listen = config.listen, "started");

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use host::DataFolder;
 use ledger_client::{DirectoryCopy, Shelf};
 use protocol::{Hash, decode, encode};
-use tokio::task::spawn_blocking;
+use tokio::{sync::watch, task::spawn_blocking};
 
 const DIRECTORY_FILE: &str = "directory";
 
@@ -17,16 +17,23 @@ pub type Name = (Shelf, Hash);
 
 /// One file for each. Clones share the folder.
 #[derive(Clone)]
-pub struct Spares(Arc<DataFolder>);
+pub struct Spares {
+    folder: Arc<DataFolder>,
+    /// Why the last write failed, if it did.
+    failure: watch::Sender<Option<String>>,
+}
 
 impl Spares {
     pub fn open(folder: &Path, deployment: &str) -> Result<Self> {
-        Ok(Self(Arc::new(DataFolder::claim(folder, deployment)?)))
+        Ok(Self {
+            folder: Arc::new(DataFolder::claim(folder, deployment)?),
+            failure: watch::Sender::default(),
+        })
     }
 
     /// Once this returns, the blob outlives a power cut.
     pub async fn store(&self, name: Name, blob: Bytes) -> Result<()> {
-        self.on_disk(move |folder| folder.store(&file_name(name), &blob)).await
+        self.write(file_name(name), blob).await
     }
 
     /// `None` if it is missing, damaged or unreadable.
@@ -48,8 +55,7 @@ impl Spares {
     }
 
     pub async fn store_directory(&self, copies: &[DirectoryCopy]) -> Result<()> {
-        let bytes = encode(&copies);
-        self.on_disk(move |folder| folder.store(DIRECTORY_FILE, &bytes)).await
+        self.write(DIRECTORY_FILE.to_owned(), encode(&copies).into()).await
     }
 
     /// Empty if it is missing, damaged or unreadable.
@@ -58,11 +64,25 @@ impl Spares {
         bytes.ok().flatten().and_then(|bytes| decode(&bytes).ok()).unwrap_or_default()
     }
 
+    /// For the status. Writes that fail are tried again, so this ends when the disk is mended.
+    pub fn problem(&self) -> Option<String> {
+        self.failure
+            .borrow()
+            .as_ref()
+            .map(|why| format!("it cannot write its spare copies of releases: {why}"))
+    }
+
+    async fn write(&self, file: String, bytes: Bytes) -> Result<()> {
+        let outcome = self.on_disk(move |folder| folder.store(&file, &bytes)).await;
+        self.failure.send_replace(outcome.as_ref().err().map(|why| why.root_cause().to_string()));
+        outcome
+    }
+
     async fn on_disk<T: Send + 'static>(
         &self,
         work: impl FnOnce(&DataFolder) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let folder = self.0.clone();
+        let folder = self.folder.clone();
         spawn_blocking(move || work(&folder)).await?
     }
 }

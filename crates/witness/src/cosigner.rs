@@ -1,6 +1,6 @@
 //! The judge's verdicts put into effect: the disk, the clock and the key.
 
-use std::{path::Path, sync::Arc};
+use std::{collections::BTreeMap, fmt::Display, path::Path, sync::Arc};
 
 use anyhow::{Context, Result};
 use aws_lc_rs::signature::Ed25519KeyPair;
@@ -27,6 +27,9 @@ pub struct Status {
     pub time: u64,
     /// Its clock, now.
     pub clock: ClockReading,
+    /// What is wrong with its disk, in words.
+    #[serde(default)]
+    pub problems: Vec<String>,
 }
 
 pub struct Cosigner {
@@ -42,6 +45,8 @@ pub struct Shown {
     report_key: Ed25519KeyPair,
     clock: SteadyClock,
     progress: watch::Sender<Progress>,
+    /// Why the last write to each file failed, if it did.
+    failures: watch::Sender<BTreeMap<&'static str, String>>,
 }
 
 struct Progress {
@@ -71,6 +76,7 @@ impl Cosigner {
             report_key: Ed25519KeyPair::from_seed_unchecked(config.seed.bytes())?,
             clock: SteadyClock::new(Clock::new(config.clock_plan.as_deref())?),
             progress: watch::Sender::new(Progress { last, ready: judge.is_ready(), caught_up: false }),
+            failures: watch::Sender::default(),
             log,
         });
         Ok(Self { judge, signer, folder, shown })
@@ -103,7 +109,7 @@ impl Cosigner {
         if self.shown.last(|last| last.signed.checkpoint() != next.signed.checkpoint()).unwrap_or(true) {
             // Commit point. After a failure the disk holds either checkpoint, and either is safe:
             // the new one extends the old, and its cosignature never left.
-            self.folder.store(STATE_FILE, next.note().as_bytes())?;
+            self.shown.note_write(STATE_FILE, self.folder.store(STATE_FILE, next.note().as_bytes()))?;
         }
         if !self.judge.is_caught_up() {
             tracing::info!("caught up, and cosigning from size {}", next.signed.checkpoint().size);
@@ -135,10 +141,21 @@ impl Shown {
     }
 
     pub fn status(&self) -> Status {
-        let clock = self.clock.read();
+        let (clock, problems) = (self.clock.read(), self.failures.borrow().values().cloned().collect());
         let Progress { last, ready, caught_up } = &*self.progress.borrow();
         let (size, time) = last.as_ref().map_or((0, 0), |last| (last.signed.checkpoint().size, last.time));
-        Status { ready: *ready, caught_up: *caught_up, size, time, clock }
+        Status { ready: *ready, caught_up: *caught_up, size, time, clock, problems }
+    }
+
+    /// Notes how a write to `file` ended.
+    pub fn note_write<T, E: Display>(&self, file: &'static str, outcome: Result<T, E>) -> Result<T, E> {
+        self.failures.send_modify(|failures| match &outcome {
+            Ok(_) => drop(failures.remove(file)),
+            Err(why) => drop(
+                failures.insert(file, format!("it cannot write its {file}, and so cannot cosign: {why:#}")),
+            ),
+        });
+        outcome
     }
 
     fn last<T>(&self, look: impl FnOnce(&Cosigned) -> T) -> Option<T> {

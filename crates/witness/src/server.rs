@@ -133,7 +133,8 @@ impl Shared {
 impl Health for Shared {
     /// Not until it has cosigned since it started: before that, a fellow that restarts learns nothing new from it.
     fn is_ready(&self) -> bool {
-        self.shown.status().caught_up
+        let status = self.shown.status();
+        status.caught_up && status.problems.is_empty()
     }
 
     fn measure(&self, metrics: &mut Metrics) {
@@ -205,7 +206,8 @@ async fn add_entries(
     }
     let proven = request.prove().map_err(|error| Problem::bad_request("unproven", error))?;
     let cosigned = shared.cosigner.lock().await.judge.checkpoint().clone();
-    shared.with_copy(move |copy| copy.add(proven, &cosigned)).await
+    let shown = shared.shown.clone();
+    shared.with_copy(move |copy| shown.note_write("entries", copy.add(proven, &cosigned))).await
 }
 
 async fn entries(

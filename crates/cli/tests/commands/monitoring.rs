@@ -19,7 +19,7 @@ use transport::{Bytes, Client, Method, StatusCode};
 use crate::{
     prometheus::promtool_test,
     running::{open, persist, start, to_front, wait_until_offered},
-    site::{PATIENCE, Site, TALLY, has_row, repository},
+    site::{PATIENCE, Site, TALLY, eventually, has_row, repository},
 };
 
 /// Runs `script` in the site's folder, with `tally` on the path, and demands that every line of it works.
@@ -192,4 +192,24 @@ async fn a_front_that_is_told_to_stop_first_answers_what_it_has_in_hand() {
     assert!(answer.starts_with("HTTP/1.1 400") && answer.contains("connection: close"), "{answer}");
     persist(async || front.log_tail().contains("unanswered=\"0\"").then_some(()).ok_or(front.log_tail()))
         .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_status_fails_while_one_witness_or_a_front_cannot_write() {
+    let site = Site::empty();
+    let _cluster = crate::running::start(&site, deployment::Options::default()).await;
+    for (version, (name, role)) in (1..).zip([("witness-1", Role::Witness), ("front-1", Role::Front)]) {
+        let (data, aside) = (site.deployment().machine(name).data(role), site.path("aside"));
+        std::fs::rename(&data, &aside).unwrap();
+        let model = site.path("model");
+        std::fs::create_dir_all(&model).unwrap();
+        std::fs::write(model.join("weights"), version.to_string()).unwrap();
+        eventually(|| site.run(&format!("model publish --version {version} model")));
+        eventually(|| match site.run("status") {
+            Err(said) if said.contains(&format!("{name}: it cannot write")) => Ok(()),
+            Ok(said) | Err(said) => Err(said),
+        });
+        std::fs::rename(&aside, &data).unwrap();
+        eventually(|| site.run("status"));
+    }
 }

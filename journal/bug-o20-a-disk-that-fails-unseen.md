@@ -1,0 +1,12 @@
+# O20: `tally status` passed while a witness or the only front could not write
+
+**How it showed.** With one witness unable to write there was none to spare, and with the front unable to, new releases had no copy. The status passed.
+
+**Cause.** Both only logged the failure.
+
+**Fix.** Both report their last failed write under `problems` until a write succeeds, and the status fails on that. Such a witness also fails `/readyz`, so that
+a rolling restart waits for it.
+
+**Tests.** `the_status_fails_while_one_witness_or_a_front_cannot_write` in `commands`.
+
+**Cost.** None.
