@@ -14,8 +14,8 @@ The harm is one-sided. Slots close and keys are erased as time passes, so a late
    that an ordinary correction stalls nothing. Nothing relied on more: the ledger, the catalog and phones each refuse to go back, and
    attack A10 is stopped by the aggregators' closed slots, with witnesses that now really do sign the morning again.
 2. **The ledger chooses its three cosignatures** (`ledger/src/timekeeping.rs`). It prefers three that agree, waits up to a second for
-   the fourth if they do not, and publishes no time more than 20 minutes ahead of its own clock. If its clock is behind the time last
-   witnessed, that time takes its place, so a ledger whose clock is a month slow goes on in five-minute steps.
+   the fourth if they do not, and publishes no time more than 20 minutes ahead of its own clock. If its clock is slow, it goes by
+   dead reckoning instead ([G2](bug-g2-fast-witnesses-carried-time-ahead.md)).
 3. **Witnesses and the ledger doubt a jump of their wall clock** (`host/src/steady.rs`), by comparing it with the monotonic clock. This
    is the only defence when every clock jumps together, as on one machine or with one time source.
 4. Each reports its clock, `tally status` compares them, and an alert pages.

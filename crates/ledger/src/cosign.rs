@@ -7,7 +7,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures_util::future::join_all;
@@ -28,7 +28,7 @@ use crate::{
     reconcile::reconcile,
     refill::Copies,
     state::Command,
-    timekeeping::{Answer, Reference, WrongClocks},
+    timekeeping::{Answer, Reckoning, Reference, WrongClocks},
 };
 
 /// How often an idle log is cosigned, in protocol time. This is what moves witnessed time.
@@ -91,8 +91,9 @@ impl Cosigning {
         let calls =
             join_all(self.witnesses.iter().map(|witness| call(node, &self.key, witness, rounds.subscribe())));
         let sign = async {
+            let mut reckoning = None;
             loop {
-                let Err(stall) = self.publish_until_stalled(node, &rounds).await;
+                let Err(stall) = self.publish_until_stalled(node, &rounds, &mut reckoning).await;
                 let pause = if matches!(stall, Stall::Clocks(_)) { LONGEST_PAUSE } else { SHORTEST_PAUSE };
                 let stall = stall.to_string();
                 if node.stalled.send_replace(Some(stall.clone())).as_ref() != Some(&stall) {
@@ -104,7 +105,12 @@ impl Cosigning {
         tokio::join!(sign, calls, self.give_way_while_cut_off(node)).0
     }
 
-    async fn publish_until_stalled(&self, node: &Node, rounds: &Rounds) -> Result<Infallible, Stall> {
+    async fn publish_until_stalled(
+        &self,
+        node: &Node,
+        rounds: &Rounds,
+        reckoning: &mut Option<Reckoning>,
+    ) -> Result<Infallible, Stall> {
         let reconciled = reconcile(node, &self.witnesses, self.policy.quorum, &self.copies);
         tokio::pin!(reconciled);
         match timeout(ROUND_TIMEOUT, &mut reconciled).await {
@@ -116,7 +122,7 @@ impl Cosigning {
             }
         }
         loop {
-            let witnessed = self.publish(node, rounds).await?;
+            let witnessed = self.publish(node, rounds, reckoning).await?;
             if node.stalled.send_replace(None).is_some() {
                 tracing::info!("checkpoints are being witnessed again");
             }
@@ -167,10 +173,16 @@ impl Cosigning {
     }
 
     /// One round, for everything that is committed.
-    async fn publish(&self, node: &Node, rounds: &Rounds) -> Result<Witnessed, Stall> {
+    async fn publish(
+        &self,
+        node: &Node,
+        rounds: &Rounds,
+        reckoning: &mut Option<Reckoning>,
+    ) -> Result<Witnessed, Stall> {
         let (head, settled, last_witnessed) = node.replica.read(|state| {
             (state.head(), state.published.as_ref().map_or(0, |it| it.size), state.catalog.position().time())
         })?;
+        let reckoning = reckoning.get_or_insert_with(|| Reckoning::from(last_witnessed, Instant::now()));
         let (holders, signed, answers, failures) = Default::default();
         let round = Arc::new(Round { head, settled, holders, signed, answers, failures });
         rounds.send_replace(Some(round.clone()));
@@ -185,9 +197,10 @@ impl Cosigning {
         let signed = Signed::verify(&self.signer.sign(&round.head), &self.policy.log, &Ed25519);
         let signed = signed.expect("the seed was checked against the log's key");
         round.signed.send_replace(Some(signed.clone()));
-        let note = signed.note().to_owned() + &self.gather(node, &round, last_witnessed).await?;
+        let note = signed.note().to_owned() + &self.gather(node, &round, last_witnessed, reckoning).await?;
         let witnessed =
             self.policy.verify(&note, &Ed25519).expect("each cosignature was verified as it came");
+        reckoning.correct(witnessed.time(), node.clock.read().time);
         // Commit point. From here every replica serves this checkpoint, or a later one.
         node.replica.propose(Command::Publish((&witnessed).into())).await?;
         Ok(witnessed)
@@ -195,11 +208,18 @@ impl Cosigning {
 
     /// The cosignatures of a quorum whose time may be published. If the first three to answer will not do, or disagree, three
     /// of all four may do better.
-    async fn gather(&self, node: &Node, round: &Round, last_witnessed: u64) -> Result<String, Stall> {
+    async fn gather(
+        &self,
+        node: &Node,
+        round: &Round,
+        last_witnessed: u64,
+        reckoning: &mut Reckoning,
+    ) -> Result<String, Stall> {
         let (mut answers, need) = (round.answers.subscribe(), self.policy.quorum);
-        let choose = || {
+        let mut choose = || {
             let answers = round.answers.borrow().clone();
-            Reference { last_witnessed, clock: node.clock.read() }.choose(answers, need)
+            let reckoned = reckoning.at(Instant::now(), node.clock.inner().speed());
+            Reference { last_witnessed, clock: node.clock.read(), reckoned }.choose(answers, need)
         };
         if !wait_for_answers(&mut answers, need, ROUND_TIMEOUT).await {
             return Err(
@@ -207,7 +227,7 @@ impl Cosigning {
             );
         }
         let mut choice = choose();
-        if !choice.as_ref().is_ok_and(|choice| choice.is_unanimous) {
+        if !choice.as_ref().is_ok_and(|choice| choice.is_best) {
             wait_for_answers(&mut answers, self.witnesses.len(), SECOND_CHANCE).await;
             choice = choose();
         }

@@ -3,6 +3,8 @@
 //! Witnessed time is the median of the published cosignatures, and can never be taken back. So the ledger publishes
 //! no time that is far ahead of its own clock, and leaves out a witness that disagrees with the rest if it can.
 
+use std::time::Instant;
+
 use host::{ClockReading, describe_offset};
 use witness::client::Cosignature;
 
@@ -23,14 +25,24 @@ pub(crate) struct Reference {
     pub last_witnessed: u64,
     /// Read after the answers came.
     pub clock: ClockReading,
+    /// See [`Reckoning`].
+    pub reckoned: u64,
+}
+
+/// The time by dead reckoning: one that the witnesses and the ledger agreed on, and what has really passed since. It stands
+/// in for a clock that is slow. The time last witnessed would not do, since each lead would then allow a greater one.
+pub(crate) struct Reckoning {
+    time: f64,
+    at: Instant,
 }
 
 /// A quorum whose time may be published.
 pub(crate) struct Choice {
     /// Its cosignatures, ready to append to the note.
     pub lines: String,
-    /// Whether its clocks all agree. If not, a witness that has yet to answer may make a better quorum.
-    pub is_unanimous: bool,
+    /// Whether its clocks all agree, and are hardly ahead of ours. If not, a witness that has yet to answer may make a
+    /// better quorum.
+    pub is_best: bool,
 }
 
 /// Why no quorum's time may be published.
@@ -49,22 +61,43 @@ impl Reference {
         let median = |quorum: &[Answer]| quorum[(quorum.len() - 1) / 2].time();
         let is_unanimous =
             |quorum: &[Answer]| quorum[quorum.len() - 1].time() - quorum[0].time() <= self.clock.tolerance;
-        // Our own clock may be the wrong one. If it is before a time that was witnessed, it certainly is.
-        let now = self.clock.time.max(self.last_witnessed);
-        let latest = now.saturating_add(MAX_LEAD).saturating_add(self.clock.tolerance);
+        // Our own clock may be the wrong one, but only a quorum that agrees is believed against it.
+        let (own, now) = (self.clock.time, self.clock.time.max(self.reckoned));
+        let [latest, latest_if_unanimous] =
+            [own, now].map(|it| it.saturating_add(MAX_LEAD + self.clock.tolerance));
+        let latest_for = |it: &[Answer]| if is_unanimous(it) { latest_if_unanimous } else { latest };
 
         let allowed =
-            answers.windows(quorum).filter(|it| (self.last_witnessed..=latest).contains(&median(it)));
+            answers.windows(quorum).filter(|it| (self.last_witnessed..=latest_for(it)).contains(&median(it)));
         if let Some(best) = allowed.min_by_key(|it| (!is_unanimous(it), median(it).abs_diff(now))) {
             let lines = best.iter().map(|answer| &*answer.cosignature.line).collect();
-            return Ok(Choice { lines, is_unanimous: is_unanimous(best) });
+            let is_best = is_unanimous(best) && median(best).saturating_sub(now) <= self.clock.tolerance / 5;
+            return Ok(Choice { lines, is_best });
         }
-        Err(if answers.windows(quorum).any(|it| median(it) > latest) {
+        Err(if answers.windows(quorum).any(|it| median(it) > latest_for(it)) {
             WrongClocks::Ahead(describe(answers.iter().filter(|it| it.time() > latest), self.clock.time))
         } else {
             let behind = answers.iter().filter(|it| it.time() < self.last_witnessed);
             WrongClocks::Behind(describe(behind, self.last_witnessed))
         })
+    }
+}
+
+impl Reckoning {
+    /// A leader has nothing better to begin with than the time last witnessed.
+    pub fn from(time: u64, now: Instant) -> Self {
+        Self { time: time as f64, at: now }
+    }
+
+    /// The time, if `speed` seconds of it have passed for each real one since the last look.
+    pub fn at(&mut self, now: Instant, speed: f64) -> u64 {
+        *self = Self { time: self.time + (now - self.at).as_secs_f64() * speed, at: now };
+        self.time as u64
+    }
+
+    /// Notes a time that was just `witnessed`, as far as our `own` clock bears it out.
+    pub fn correct(&mut self, witnessed: u64, own: u64) {
+        self.time = self.time.max(witnessed.min(own) as f64);
     }
 }
 
@@ -98,7 +131,7 @@ mod tests {
             cosignature: Cosignature { line: letter.into(), time: at(*error) },
         };
         let clock = ClockReading { time: at(own), wall: at(own), doubted_jump: 0, tolerance: 300 };
-        let reference = Reference { last_witnessed: at(-age), clock };
+        let reference = Reference { last_witnessed: at(-age), clock, reckoned: at(-age) };
         let choice = reference.choose(('a'..).zip(witnesses).map(answer).collect(), 3);
         choice.map(|choice| choice.lines).map_err(|why| why.to_string())
     }
@@ -125,6 +158,27 @@ mod tests {
         assert!(ahead.contains("(b is 60 minutes ahead, c is 30 days ahead, d is 30 days ahead)"), "{ahead}");
         let behind = choose(&[-MONTH, -MONTH, -MONTH, 0], 0, 300).unwrap_err();
         assert!(behind.contains("c is 30 days behind)"), "{behind}");
+    }
+
+    #[test]
+    fn witnesses_that_gain_a_little_in_every_round_never_get_far_ahead() {
+        let (start, clock) =
+            (Instant::now(), ClockReading { time: NOW, wall: NOW, doubted_jump: 0, tolerance: 300 });
+        for fast in 2..=4 {
+            let (mut reckoning, mut last_witnessed) = (Reckoning::from(NOW, start), NOW);
+            for lead in (1..90).map(|round| 240 * round) {
+                let answer = |n| {
+                    let time = NOW + if n < fast { lead } else { 0 };
+                    Answer { witness: String::new(), cosignature: Cosignature { line: String::new(), time } }
+                };
+                let reference = Reference { last_witnessed, clock, reckoned: reckoning.at(start, 1.0) };
+                if reference.choose((0..3).map(answer).collect(), 3).is_ok() {
+                    last_witnessed = NOW + lead;
+                    reckoning.correct(last_witnessed, NOW);
+                }
+            }
+            assert!(last_witnessed <= NOW + 20 * 60, "{fast} took it {} s ahead", last_witnessed - NOW);
+        }
     }
 
     #[test]

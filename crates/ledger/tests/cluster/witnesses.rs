@@ -82,7 +82,10 @@ async fn with_two_witnesses_down_nothing_new_is_shown_until_one_is_back() {
 
 #[tokio::test]
 async fn witnessed_time_never_goes_back_though_clocks_differ() {
-    let mut cluster = Cluster::new().started();
+    let mut cluster = Cluster::new();
+    // Within 20 minutes of the latest time that three witnesses will have to set.
+    cluster.set_clock(START + 1_000, 1.0);
+    cluster = cluster.started();
     for n in 0..4 {
         let clock = format!("clock-{n}");
         ClockPlan::starting_now(START + 1_000 * n as u64, 1.0).write(cluster.path(&clock)).unwrap();
@@ -122,4 +125,28 @@ async fn witnessed_time_follows_a_jump_that_reaches_the_witnesses_after_the_ledg
 
     set_theirs(&cluster, START).unwrap();
     cluster.log(&cluster.ledger(), |log| log.position().time() >= START).await;
+}
+
+#[tokio::test]
+async fn two_witnesses_whose_clocks_run_fast_do_not_take_witnessed_time_with_them() {
+    let mut cluster = Cluster::new();
+    let (plan, wrong) = (ClockPlan::starting_now(START, 1.0), cluster.path("wrong"));
+    plan.write(&wrong).unwrap();
+    (0..4).for_each(|n| cluster.start_witness_with_clock(n, if n < 2 { "wrong" } else { "clock" }));
+    (0..3).for_each(|n| cluster.start_replica(n));
+    let ledger = cluster.ledger();
+    cluster.append(&entries([1_000])).await;
+
+    // Both right witnesses stay up. The two others are four minutes ahead for some rounds, and then gain four in each.
+    for (n, error_s) in (0..).zip(std::iter::repeat_n(240, 40).chain((1..=30).map(|step| 240 * step))) {
+        ClockPlan { error_s, ..plan.clone() }.write(&wrong).unwrap();
+        tokio::time::sleep(std::time::Duration::from_millis(25)).await;
+        // A ledger that refuses these times may stall, which is harmless.
+        if ledger.append(&entries([n])).await.is_err() && error_s > 240 {
+            break;
+        }
+    }
+    let (log, _) = cluster.log(&ledger, |_| true).await;
+    let lead = log.position().time().saturating_sub(plan.at(host::real_ms()));
+    assert!(lead <= 21 * 60, "witnessed time is {} minutes ahead", lead / 60);
 }
