@@ -11,6 +11,7 @@ use std::{
 };
 
 use futures_util::future::join_all;
+use host::ClockReading;
 use replica::Unavailable;
 use tlog::{Checkpoint, Ed25519, Policy, Signed, Signer, Witnessed};
 use tokio::{
@@ -23,6 +24,7 @@ use witness::{
 };
 
 use crate::{
+    clocks::reached_by_most,
     deposit::Deposit,
     node::Node,
     reconcile::reconcile,
@@ -54,6 +56,8 @@ pub(crate) struct Cosigning {
     pub policy: Policy,
     pub witnesses: Vec<Witness>,
     pub copies: Copies,
+    /// How many replicas the ledger has.
+    pub machines: usize,
 }
 
 /// One request to all the witnesses, and their verified answers so far.
@@ -200,7 +204,7 @@ impl Cosigning {
         let note = signed.note().to_owned() + &self.gather(node, &round, last_witnessed, reckoning).await?;
         let witnessed =
             self.policy.verify(&note, &Ed25519).expect("each cosignature was verified as it came");
-        reckoning.correct(witnessed.time(), node.clock.read().time);
+        reckoning.correct(witnessed.time(), self.clock(node).time);
         // Commit point. From here every replica serves this checkpoint, or a later one.
         node.replica.propose(Command::Publish((&witnessed).into())).await?;
         Ok(witnessed)
@@ -219,7 +223,7 @@ impl Cosigning {
         let mut choose = || {
             let answers = round.answers.borrow().clone();
             let reckoned = reckoning.at(Instant::now(), node.clock.inner().speed());
-            Reference { last_witnessed, clock: node.clock.read(), reckoned }.choose(answers, need)
+            Reference { last_witnessed, clock: self.clock(node), reckoned }.choose(answers, need)
         };
         if !wait_for_answers(&mut answers, need, ROUND_TIMEOUT).await {
             return Err(
@@ -232,6 +236,13 @@ impl Cosigning {
             choice = choose();
         }
         Ok(choice?.lines)
+    }
+
+    /// This replica's clock, unless most replicas have said that it is later.
+    fn clock(&self, node: &Node) -> ClockReading {
+        let own = node.clock.read();
+        let most = node.replica.read(|state| reached_by_most(&state.clocks, self.machines)).unwrap_or(0);
+        ClockReading { time: own.time.max(most), ..own }
     }
 
     /// Only the witnesses that are `done` have done their part in `round`.

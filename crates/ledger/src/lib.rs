@@ -14,6 +14,7 @@
 mod backlog;
 mod blobs;
 mod chips;
+mod clocks;
 mod config;
 mod cosign;
 mod deposit;

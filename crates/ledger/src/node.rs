@@ -16,7 +16,7 @@ use witness::LogKey;
 use zeroize::Zeroizing;
 
 use crate::{
-    Config, Group,
+    Config, Group, clocks,
     cosign::Cosigning,
     offers::Offering,
     permissions::CopyKey,
@@ -53,6 +53,7 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
         policy: config.trust.ledger.clone(),
         witnesses: config.witness_clients()?,
         copies: Copies::new(&config),
+        machines: config.machines.len(),
     };
     let clock = SteadyClock::new(Clock::new(config.clock_plan.as_deref())?);
     let clients = transport::listen(&config.listen).await?;
@@ -87,6 +88,7 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
         () = stopped => Ok(()),
         never = transport::serve_within(clients, routes, limits) => match never {},
         never = node.replica.lead(lead) => match never {},
+        never = clocks::keep_telling(&node, &config.machine) => match never {},
         failure = node.replica.failed() => Err(failure.into()),
     }
 }

@@ -13,6 +13,7 @@ use transport::{Problem, StatusCode};
 
 use crate::{
     blobs::{self, Blobs},
+    clocks::Clocks,
     quotas::{Account, Quotas},
 };
 
@@ -26,6 +27,7 @@ pub(crate) struct State {
     pub gate: Gate,
     pub blobs: Blobs,
     pub directory: Directory,
+    pub clocks: Clocks,
     quotas: Quotas,
     changes: watch::Sender<()>,
 }
@@ -86,6 +88,11 @@ pub(crate) enum Command {
     /// Makes this the checkpoint that is served, unless that would be a step back or outrun an offer.
     Publish(Published),
     SetGate(Gate),
+    /// What a replica's clock says.
+    Clock {
+        machine: String,
+        time: u64,
+    },
     Store(blobs::Command),
     /// Frees these pieces, unless a blob has come to need them.
     Free(BTreeSet<Hash>),
@@ -100,6 +107,7 @@ struct Saved {
     gate: Gate,
     blobs: blobs::Index,
     directory: Directory,
+    clocks: Clocks,
     quotas: Quotas,
 }
 
@@ -231,6 +239,7 @@ impl State {
             }
             Command::Publish(published) => self.publish(published),
             Command::SetGate(gate) => self.gate = gate,
+            Command::Clock { machine, time } => drop(self.clocks.insert(machine, time)),
             Command::Store(command) => return self.blobs.apply(command),
             Command::Free(pieces) => self.blobs.free(&pieces),
             Command::Amend(changes) => self.directory.merge(changes),
@@ -255,6 +264,7 @@ impl StateMachine for State {
             gate: Gate::Unchecked,
             blobs: Blobs::default(),
             directory: Directory::default(),
+            clocks: Clocks::new(),
             quotas: Quotas::default(),
             changes: context.changes.clone(),
         }
@@ -276,6 +286,7 @@ impl StateMachine for State {
             gate: self.gate.clone(),
             blobs: self.blobs.index().clone(),
             directory: self.directory.clone(),
+            clocks: self.clocks.clone(),
             quotas: self.quotas.clone(),
         };
         let log = Part {
@@ -296,6 +307,7 @@ impl StateMachine for State {
             gate: saved.gate,
             blobs,
             directory: saved.directory,
+            clocks: saved.clocks,
             quotas: saved.quotas,
             ..Self::new(context)
         };

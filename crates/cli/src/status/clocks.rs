@@ -14,7 +14,17 @@ pub fn wrong_clocks(up: &[(&Node, &NodeStatus)]) -> BTreeMap<String, String> {
     let witnessed = ledgers.filter_map(|(_, status)| status.witnessed_time).max().unwrap_or(0);
     let clocks: Vec<_> = up.iter().filter_map(|(node, status)| Some((&node.name, status.clock?))).collect();
     let is_behind = |clock: &ClockReading| clock.time.saturating_add(clock.tolerance) < witnessed;
-    let reference = clocks.iter().filter(|(_, clock)| !is_behind(clock)).min_by_key(|(_, clock)| clock.time);
+    let mut in_order = clocks.clone();
+    in_order.sort_by_key(|(_, clock)| clock.time);
+    // Witnessed time may have stopped, and then shows nothing. So one clock that is behind all the others, which agree, is wrong.
+    let lone_slow = match &in_order[..] {
+        [(name, slow), (_, next), _, .., (_, last)] => {
+            let agree = |early: &ClockReading, late: &ClockReading| late.time - early.time <= early.tolerance;
+            (!agree(slow, next) && agree(next, last)).then_some(*name)
+        }
+        _ => None,
+    };
+    let reference = in_order.iter().find(|(name, clock)| !is_behind(clock) && Some(*name) != lone_slow);
 
     let complaint = |clock: &ClockReading| {
         let from = |time: u64| describe_offset(clock.time.wrapping_sub(time).cast_signed());
@@ -25,8 +35,9 @@ pub fn wrong_clocks(up: &[(&Node, &NodeStatus)]) -> BTreeMap<String, String> {
             return Some(format!("its clock is {} witnessed time", from(witnessed)));
         }
         let (name, earliest) = reference?;
-        (clock.time - earliest.time > clock.tolerance)
-            .then(|| format!("its clock is {} of {name}'s", from(earliest.time)))
+        let of = if clock.time > earliest.time { " of" } else { "" };
+        (clock.time.abs_diff(earliest.time) > clock.tolerance)
+            .then(|| format!("its clock is {}{of} {name}'s", from(earliest.time)))
     };
     clocks.iter().filter_map(|(name, clock)| Some(((*name).clone(), complaint(clock)?))).collect()
 }

@@ -245,3 +245,26 @@ async fn a_deployment_that_was_off_for_a_month_comes_back_by_itself() {
     clocks.until_status_passes().await;
     clocks.cluster.wait_for_offer(PATIENCE).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_whose_clock_is_slow_goes_on_after_a_pause_and_is_the_one_to_be_blamed() {
+    let clocks = Clocks::start().await;
+    let leader = persist(async || clocks.cluster.leader(None).await.ok_or("there is no leader")).await;
+    let leader = &*leader.node().name;
+    clocks.cluster.with_role(Role::Witness).for_each(Process::kill);
+    clocks.skipped.set(5 * 3600);
+    for name in clocks.timekeepers().map(|process| &*process.node().name) {
+        clocks.set(name, if name == leader { -3 * 3600 } else { 0 });
+    }
+    // With two witnesses, time still stands.
+    clocks.cluster.with_role(Role::Witness).take(2).for_each(|witness| witness.start().unwrap());
+    persist(async || match clocks.site.run("status") {
+        Err(said) if said.contains(&format!("the clock is wrong on {leader};")) => Ok(()),
+        Ok(said) | Err(said) => Err(said),
+    })
+    .await;
+    clocks.cluster.start_all().unwrap();
+    clocks.log_something().await;
+    clocks.assert_time_is_right().await;
+    clocks.assert_status_blames(&[leader], "its clock is 3 hours behind");
+}

@@ -1,0 +1,14 @@
+# V5: one slow clock on the ledger's leader stopped witnessed time
+
+**How it showed.** After the witnesses had been down for over 20 minutes, time stood still for good, and `tally status` blamed the six right clocks.
+
+**Cause.** The leader held the witnesses against its own clock alone. The status held clocks against witnessed time, which had stopped.
+
+**Fix.** A replica that finds witnessed time a quarter of an hour behind its clock commits what its clock says, and takes that back if it is set back. The
+leader goes by the later of its own clock and the time that most replicas have reached. The status names one clock that is behind all the others, if those
+agree.
+
+**Tests.** `a_leader_whose_clock_is_slow_goes_on_after_a_pause_and_is_the_one_to_be_blamed` in `commands`.
+
+**Cost.** Two replicas with fast clocks can now bear out two fast witnesses, as the leader alone always could. While time stands still, each replica commits a
+command every five minutes.
