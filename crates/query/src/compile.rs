@@ -87,6 +87,9 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
     let hourly = hourly::measures(&job, &question, counters.selected);
     notes.measures.extend(hourly.into_iter().filter(|measure| !names.contains(&measure.name)));
     job.notes = notes.text();
+    if let Some(why) = Notes::excess(&job) {
+        return Err(SqlError::new(statement.options_at, why, "select fewer, or give them shorter names"));
+    }
     // Choosing the noise runs the question over many rows.
     if job.question.len() + job.notes.len() > MAX_ENTRY_BYTES {
         return Err(SqlError::too_large(statement.options_at));

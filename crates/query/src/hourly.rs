@@ -50,8 +50,12 @@ pub(crate) fn measures(job: &Job, question: &Question, selected: usize) -> Vec<M
 /// The fleet's events in an hour, from a `count` of those that were `hours_ago` old when they were uploaded in `slots`.
 /// `None` if phones that keep to their schedule upload no such events.
 pub(crate) fn per_hour(count: Total, slots: Slots, hours_ago: &[u32]) -> Option<Interval> {
-    let shares = slots.iter().flat_map(|slot| hours_ago.iter().map(move |age| share_uploaded(slot, *age)));
-    let hours: f64 = shares.sum();
+    // The shares are the same on every day, and a release can have a great many rows.
+    let in_hour = |hour: u32| {
+        let share: f64 = hours_ago.iter().map(|age| share_uploaded(slots.start.plus(hour), *age)).sum();
+        share * f64::from((slots.len() - hour).div_ceil(24))
+    };
+    let hours: f64 = (0..slots.len().min(24)).map(in_hour).sum();
     // Which phones upload in these hours is chance. At worst each of them has as many events as the bound allows.
     let margin = Z_95 * (count.variance + count.cap * count.value.max(0.0)).sqrt();
     // An hour whose uploads are further than this from the usual number gets no estimate. One within it may be that far off.

@@ -5,6 +5,14 @@ use std::{collections::BTreeSet, ops::Not};
 use protocol::{Hash, Job};
 use serde::{Deserialize, Serialize};
 
+/// A front works out every measure for every row, so these bound what one job can make it do.
+const MAX_MEASURES: usize = 48;
+const MAX_NAME_BYTES: usize = 128;
+/// As many as a job has counters.
+const MAX_BUCKETS: usize = 16;
+/// From 0 to 48.
+const MAX_AGES: usize = 49;
+
 /// Whose a job is, whether it renews itself, and what is worked out from its totals.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -82,9 +90,39 @@ impl Formula {
 }
 
 impl Notes {
-    /// Those of `job`. If they cannot be read, they are taken to be empty.
+    /// Those of `job`. If they cannot be read, they are taken to be empty. If they have an [`excess`](Self::excess), they
+    /// are taken to have no measures.
     pub fn of(job: &Job) -> Self {
+        let notes = Self::as_written(job);
+        if notes.fit() { notes } else { Self { measures: Vec::new(), ..notes } }
+    }
+
+    /// Why nobody would work out the measures of `job`, if that is so.
+    pub fn excess(job: &Job) -> Option<String> {
+        (!Self::as_written(job).fit()).then(|| {
+            format!(
+                "a job may have at most {MAX_MEASURES} rates, averages, percentiles and hourly estimates, each with a name \
+                 of at most {MAX_NAME_BYTES} bytes, at most {MAX_BUCKETS} buckets and at most {MAX_AGES} ages"
+            )
+        })
+    }
+
+    fn as_written(job: &Job) -> Self {
         serde_json::from_str(&job.notes).unwrap_or_default()
+    }
+
+    fn fit(&self) -> bool {
+        let fits = |Measure { name, formula }: &Measure| {
+            name.len() <= MAX_NAME_BYTES
+                && match formula {
+                    Formula::Ratio { .. } => true,
+                    Formula::Percentile { buckets, edges, .. } => {
+                        buckets.len() <= MAX_BUCKETS && edges.len() <= MAX_BUCKETS + 1
+                    }
+                    Formula::Hourly { hours_ago, .. } => hours_ago.len() <= MAX_AGES,
+                }
+        };
+        self.measures.len() <= MAX_MEASURES && self.measures.iter().all(fits)
     }
 
     /// As a job holds them.

@@ -18,7 +18,9 @@ export function size(job, at) {
 
 /** What can be charted: the job's rates, averages and percentiles, its counts, and last its phones. */
 export function metrics(job) {
-  const { measures = [], parts = [] } = parsed(job.notes);
+  const { measures: written = [], parts = [] } = parsed(job.notes);
+  // As in `notes.rs`, a job that was logged with more than SQL can ask for has no measures.
+  const measures = written.length > 48 || written.some(({ percentile }) => percentile?.buckets.length > 16) ? [] : written;
   const counts = job.counters.map(({ name }, at) => ({ name, column: at + 1 }));
   return [
     ...measures.map((measure) => ({ name: measure.name, measure, isRate: isRate(measure) })),

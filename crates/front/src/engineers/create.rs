@@ -123,6 +123,9 @@ pub(super) fn prepare(mut job: Job, trust: &Trust) -> Result<(Arc<CheckedJob>, V
             format!("phones could not read the job's question: {why}"),
         ));
     }
+    if let Some(why) = Notes::excess(&job) {
+        return Err(Problem::bad_request("bad_job", why));
+    }
     if Notes::of(&job).renews && !admission::can_renew(&job) {
         return Err(Problem::bad_request(
             "bad_job",

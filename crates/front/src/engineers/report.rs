@@ -177,4 +177,34 @@ mod tests {
         assert_eq!(estimates(0, 0), [Some(1072.0), Some(1124.0)]);
         assert_eq!([estimates(1, 0), estimates(0, 1)], [[None, None], [None, None]]);
     }
+
+    #[test]
+    fn measures_that_would_take_a_front_too_long_are_refused_and_never_worked_out() {
+        let percentile = |buckets| Formula::Percentile {
+            quantile: 0.5,
+            buckets: vec![0; buckets],
+            edges: (0..=buckets as i64).collect(),
+        };
+        let hourly = |ages| Formula::Hourly { column: 0, hours_ago: vec![1; ages], dimension: None };
+        for (count, formula, fits) in [
+            (48, percentile(16), true),
+            (49, percentile(16), false),
+            (1, percentile(5000), false),
+            (1, hourly(49), true),
+            (1, hourly(5000), false),
+        ] {
+            let notes =
+                Notes { measures: vec![Measure { name: "a".into(), formula }; count], ..Notes::default() };
+            let job =
+                Job { question: Question::of("warnings").text(), notes: notes.text(), ..Job::clone(&job()) };
+            assert_eq!(crate::engineers::create::prepare(job.clone(), &crate::test_trust()).is_ok(), fits);
+            // The operator can log it anyway.
+            let job = job.check(&crate::test_trust()).unwrap();
+            let rows = vec![Row { cohort: 0.into(), values: vec![1000] }];
+            let release =
+                Release { salt: Hash::default(), job: job.id(), slots: Slots::starting(Slot(0), 6), rows };
+            let report = label(&job, &[], &release, Hash::default(), 0, 0, 0).unwrap();
+            assert_eq!(report.rows[0].measures.len(), if fits { count } else { 0 });
+        }
+    }
 }
