@@ -31,7 +31,7 @@ pub struct Total {
     pub value: f64,
     /// Of the noise in it.
     pub variance: f64,
-    /// The most that one upload adds to it.
+    /// The most that one phone adds to it, with all its uploads in the release.
     pub cap: f64,
 }
 

@@ -65,10 +65,10 @@ const matches = (labels, wanted) => wanted.every((value, at) => value === null |
  */
 export function total(job, release, metric, wanted) {
   if (!release.report) return { state: release.standing, marks: [] };
-  return { ...inReport(job, release.report, metric, wanted), marks: marksOf(release) };
+  return { ...inReport(job, release, metric, wanted), marks: marksOf(release) };
 }
 
-function inReport(job, report, metric, wanted) {
+function inReport(job, { slots, report }, metric, wanted) {
   if (metric.measure?.hourly && report.hours_missed + report.hours_uneven > 0) return { state: "no_estimate" };
   // A subtotal that phones counted themselves is better than a sum, since it includes the withheld cohorts.
   const subtotal = report.totals.find(({ labels }) =>
@@ -81,7 +81,8 @@ function inReport(job, report, metric, wanted) {
     value: d3.sum(rows, (row) => row.estimates[column].value),
     // Each cohort has noise of its own, so variances add.
     variance: report.columns[column].standard_deviation ** 2 * rows.length,
-    cap: job.counters[column - 1]?.cap ?? 1,
+    // A phone uploads on each day, and may answer alike on all of them.
+    cap: (job.counters[column - 1]?.cap ?? 1) * (Math.ceil(slots.end / 24) - Math.floor(slots.start / 24)),
   });
   const found = { state: "released", withheld: cohorts - rows.length };
   if (metric.measure?.hourly) return perHour(report, rows, metric.measure, found);

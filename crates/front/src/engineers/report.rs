@@ -51,7 +51,8 @@ pub fn label(
             .map(|((&value, &variance), cap)| Total {
                 value: value as f64,
                 variance: variance as f64,
-                cap: cap.into(),
+                // A phone uploads on each day, and may answer alike on all of them.
+                cap: f64::from(cap) * f64::from(release.slots.days_touched()),
             })
             .collect();
         let list = if labels.len() == domains.len() { &mut rows } else { &mut totals };
@@ -205,6 +206,37 @@ mod tests {
                 Release { salt: Hash::default(), job: job.id(), slots: Slots::starting(Slot(0), 6), rows };
             let report = label(&job, &[], &release, Hash::default(), 0, 0, 0).unwrap();
             assert_eq!(report.rows[0].measures.len(), if fits { count } else { 0 });
+        }
+    }
+
+    /// Each phone is active with a chance of a half, stays as it is, and uploads daily. The noise is the aggregators'.
+    #[test]
+    fn the_interval_of_a_rate_covers_the_truth_in_a_release_of_several_days() {
+        const PHONES: u64 = 64 * 2000;
+        for days in [1, 7, 28] {
+            let sql = format!(
+                "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, releases = '{days}d') \
+                 COUNTIF(links_scanned_seen > 0) / COUNT(*) AS active FROM check_ins"
+            );
+            let job = query::compile("a", &sql, &query::Schema::EXAMPLE.parse().unwrap(), Slot(0)).unwrap();
+            let (job, slots) = (job.check_for(false).unwrap(), Slots::starting(Slot(0), 24 * days));
+            let (calibration, mut noise) =
+                (job.scheduled(slots).unwrap().calibration, privacy::Noise::from_seed([1; 32]));
+            let covers = |trial: &u32| {
+                let dice = (0..PHONES / 256).flat_map(|at| Hash::of(format!("{trial} {at}").as_bytes()).0);
+                let active: u64 = dice.map(|byte| u64::from(byte.count_ones())).sum();
+                let exact = [PHONES, active, PHONES].map(|phones| phones * u64::from(days));
+                let rows =
+                    vec![Row { cohort: 0.into(), values: calibration.release(&exact, &mut noise).unwrap() }];
+                let release = Release { salt: Hash::default(), job: job.id(), slots, rows };
+                let report = label(&job, &[], &release, Hash::default(), 0, 0, 0).unwrap();
+                report.rows[0].measures[0].is_some_and(|it| it.low <= 0.5 && 0.5 <= it.high)
+            };
+            let covered = (0..1000).filter(covers).count();
+            assert!(
+                covered >= 930,
+                "in releases of {days} days, {covered} of 1,000 intervals held the truth"
+            );
         }
     }
 }
