@@ -67,16 +67,17 @@ def position(value, domain, lists, rollup):
 
 
 def cohorts_of(row, job, question, lists):
-    """The row's own cohort, and then its subtotals."""
+    """The row's own cohort, and then its subtotals. Each is None if it needs a position that the row lacks."""
     select = question["select"]
     values = [select[d.column](row, 0) if d.column in select else row.get(d.column) for d in job.dimensions]
     if jobs.is_opaque(job):
         return [key] if isinstance(values[0], str) and (key := domains.key(values[0])) else []
     places = [position(v, d.domain, lists, question["rollup"]) for v, d in zip(values, job.dimensions, strict=True)]
-    if None in places:
-        return []
     sizes, found = [jobs.domain_size(dimension.domain) for dimension in job.dimensions], []
     for kept in range(len(places), -1, -1) if question["rollup"] else [len(places)]:
+        if None in places[:kept]:
+            found.append(None)
+            continue
         cohort = 0
         for at, size in enumerate(sizes):
             cohort = cohort * size + (places[at] if at < kept else size - 1)
@@ -97,6 +98,8 @@ def cells(job, tables, lists):
     for row in tables.get(question["from"], []):
         if isinstance(passes := question["where"](row, 0), int) and passes:
             for by_cohort, cohort in zip(levels, cohorts_of(row, job, question, lists), strict=False):
+                if cohort is None:
+                    continue
                 its_rows = by_cohort.setdefault(cohort, [])
                 its_rows.append(amounts(row, len(its_rows), job, question["select"]))
     kept = []

@@ -13,6 +13,7 @@ use crate::{
     Values,
     error::{Result, SqlError, suggest},
     expression::{Table, Typed},
+    nulls::may_be_null,
     options,
     parse::{Item, call, number, unsupported},
 };
@@ -186,7 +187,11 @@ impl Table<'_> {
         let ((low, high), rows) = (arguments.range(least, most)?, self.rows(&arguments)?);
         let most_per_row = arguments.cap(high - low)?;
         let is_known = value.expr.clone().between(None, None);
-        let known = if value.may_be_null { first(self.limit(rows), is_known) } else { Expr::ONE };
+        let known = if may_be_null(&value.expr, &|name| self.is_optional(name)) {
+            first(self.limit(rows), is_known)
+        } else {
+            Expr::ONE
+        };
         let adds = if low == 0 && least >= 0 && most <= high {
             value.expr
         } else {

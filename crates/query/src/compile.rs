@@ -17,6 +17,7 @@ use crate::{
     hourly,
     narrowing::passing,
     noise::{Noise, calibrate},
+    nulls::{may_be_null, needs},
     options::Options,
     parse::{self, Item, call, number},
 };
@@ -192,6 +193,17 @@ fn group(groups: &[Sql], items: &[Item], keys: &mut [Key<'_>], table: Table<'_>)
 
 fn dimension(key: &Key<'_>, question: &Question, keys: usize, table: Table<'_>) -> Result<Dimension> {
     let column = table.schema.columns(table.name).find(|it| key.value.expr == Expr::column(&it.name));
+    // A release has no cohort for NULL, so such rows would be missing from every sum over it. Nobody adds up domains.
+    let may_lack = |name: &str| {
+        table.is_optional(name) && !question.filter.as_ref().is_some_and(|filter| needs(true, filter, name))
+    };
+    if key.value.values != Values::Domains && may_be_null(&key.value.expr, &may_lack) {
+        return Err(SqlError::new(
+            key.at,
+            format!("{} can be NULL, and rows in which it is would be in no cohort", key.name),
+            "give those rows a value with CASE and ELSE, or leave them out with a test of the optional column in WHERE",
+        ));
+    }
     let left = question.filter.as_ref().zip(column).map(|(filter, column)| passing(filter, column));
     let domain = match &key.value.values {
         Values::Names(names) => {

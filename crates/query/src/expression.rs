@@ -30,7 +30,6 @@ pub(crate) struct Table<'a> {
 pub(crate) struct Typed {
     pub expr: Expr,
     pub values: Values,
-    pub may_be_null: bool,
 }
 
 impl<'a> Table<'a> {
@@ -53,6 +52,10 @@ impl<'a> Table<'a> {
         })
     }
 
+    pub fn is_optional(self, column: &str) -> bool {
+        self.schema.columns(self.name).any(|it| it.name == column && it.optional)
+    }
+
     /// A test that some row could pass. One that none could would spend the whole budget on counting nothing.
     pub fn filter(self, sql: &Sql) -> Result<Expr> {
         let test = self.test(sql)?;
@@ -69,7 +72,7 @@ impl<'a> Table<'a> {
 
     pub fn value(self, sql: &Sql) -> Result<Typed> {
         self.budget.visit(sql)?;
-        let constant = |value, values| Ok(Typed { expr: Expr::Value(value), values, may_be_null: false });
+        let constant = |value, values| Ok(Typed { expr: Expr::Value(value), values });
         if let Some(name) = text(sql) {
             return constant(Value::Name(name.into()), Values::Names(vec![name.into()]));
         }
@@ -80,9 +83,9 @@ impl<'a> Table<'a> {
         match sql {
             Sql::Nested(inner) => self.value(inner),
             Sql::Identifier(name) => {
-                let Column { name, values, optional, .. } = self.column(name)?;
+                let Column { name, values, .. } = self.column(name)?;
                 self.budget.spend(names_in(values), sql)?;
-                Ok(Typed { expr: Expr::column(name), values: values.clone(), may_be_null: *optional })
+                Ok(Typed { expr: Expr::column(name), values: values.clone() })
             }
             Sql::Case { operand, conditions, else_result, .. } => {
                 let test = |condition: &Sql| match operand {
@@ -113,18 +116,13 @@ impl<'a> Table<'a> {
     }
 
     fn test_as_number(self, sql: &Sql) -> Result<Typed> {
-        let expr = self.test(sql)?;
-        let is_optional =
-            |name: &str| self.schema.columns(self.name).any(|it| it.name == name && it.optional);
-        let has_case = expr.nodes().iter().any(|node| matches!(node, Expr::Case(_)));
-        let may_be_null = has_case || expr.columns().any(is_optional);
-        Ok(Typed { expr, values: Values::Range { from: 0, to: 1 }, may_be_null })
+        Ok(Typed { expr: self.test(sql)?, values: Values::Range { from: 0, to: 1 } })
     }
 
     fn case<'s>(self, mut cases: Vec<(Expr, &'s Sql)>, otherwise: Option<&'s Sql>) -> Result<Typed> {
         let otherwise = otherwise.filter(|sql| !sql.to_string().eq_ignore_ascii_case("NULL"));
         cases.extend(otherwise.map(|result| (Expr::ONE, result)));
-        let (mut compiled, mut all, mut may_be_null) = (Vec::new(), None, otherwise.is_none());
+        let (mut compiled, mut all) = (Vec::new(), None);
         for (test, sql) in cases {
             let result = self.value(sql)?;
             self.budget.spend(all.as_ref().map_or(0, names_in), sql)?;
@@ -133,10 +131,9 @@ impl<'a> Table<'a> {
                 SqlError::new(sql.span(), "the results of a CASE must be of one kind", hint)
             };
             all = Some(union(all.unwrap_or_else(|| result.values.clone()), result.values).ok_or_else(mixed)?);
-            may_be_null |= result.may_be_null;
             compiled.push((test, result.expr));
         }
-        Ok(Typed { expr: Expr::Case(compiled), values: all.expect("a CASE has a WHEN"), may_be_null })
+        Ok(Typed { expr: Expr::Case(compiled), values: all.expect("a CASE has a WHEN") })
     }
 
     fn test(self, sql: &Sql) -> Result<Expr> {

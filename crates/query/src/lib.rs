@@ -30,6 +30,7 @@ mod hourly;
 mod lives;
 mod narrowing;
 mod noise;
+mod nulls;
 mod options;
 mod parse;
 mod plan;

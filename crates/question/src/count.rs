@@ -59,6 +59,7 @@ impl Question {
         for row in rows.filter(|row| self.filter.as_ref().is_none_or(|test| test.holds(row, 0) == Some(true)))
         {
             for (level, cohort) in self.cohorts(job, &row, lists).into_iter().flatten().enumerate() {
+                let Some(cohort) = cohort else { continue };
                 let place = touched.iter().position(|it| it.cell.cohort == cohort).unwrap_or_else(|| {
                     let cell = Cell { cohort, counts: vec![0; job.counters.len()] };
                     touched.push(Touched { cell, rows: 0, counted_rows: 0, level });
@@ -84,26 +85,39 @@ impl Question {
         to.counted_rows += u32::from(is_counted);
     }
 
-    /// The row's own cohort, and then its subtotals. `None` if it lies outside the job's dimensions.
-    fn cohorts(&self, job: &CheckedJob, row: &impl Row, lists: &impl Lists) -> Option<Vec<CohortKey>> {
+    /// The row's own cohort, and then its subtotals. A row that has no place in some dimension has no cohort of its own,
+    /// and is only in the subtotals that roll that dimension up.
+    fn cohorts(
+        &self,
+        job: &CheckedJob,
+        row: &impl Row,
+        lists: &impl Lists,
+    ) -> Option<Vec<Option<CohortKey>>> {
         let value = |dimension: &Dimension| match self.select.get(&dimension.column) {
             Some(expr) => expr.value(row, 0),
             None => row.get(&dimension.column).map(std::borrow::Cow::Borrowed),
         };
         if job.is_opaque() {
             let Value::Name(name) = &*value(&job.dimensions[0])? else { return None };
-            return Some(vec![domain_name::pack(name)?]);
+            return Some(vec![domain_name::pack(name)]);
         }
         let mut positions = Zeroizing::new(Vec::with_capacity(job.dimensions.len()));
-        for dimension in &job.dimensions {
+        // How many dimensions, from the first, the row has a place in.
+        let mut placed = job.dimensions.len();
+        for (at, dimension) in job.dimensions.iter().enumerate() {
             let values = dimension.domain.size() - u64::from(self.rollup);
-            positions
-                .push(position(&dimension.domain, &*value(dimension)?, lists).filter(|at| *at < values)?);
+            let place = value(dimension)
+                .and_then(|it| position(&dimension.domain, &it, lists))
+                .filter(|it| *it < values);
+            if place.is_none() {
+                placed = placed.min(at);
+            }
+            positions.push(place.unwrap_or(0));
         }
-        let mut cohorts = vec![job.cohort(&positions).into()];
+        let mut cohorts = vec![(placed == positions.len()).then(|| job.cohort(&positions).into())];
         for (at, dimension) in job.dimensions.iter().enumerate().rev().filter(|_| self.rollup) {
             positions[at] = dimension.domain.size() - 1;
-            cohorts.push(job.cohort(&positions).into());
+            cohorts.push((at <= placed).then(|| job.cohort(&positions).into()));
         }
         Some(cohorts)
     }
