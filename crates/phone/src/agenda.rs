@@ -4,11 +4,11 @@
 use std::time::Duration;
 
 use protocol::{CheckedJob, Slot};
-use question::{CHECK_INS, Question};
+use question::{CHECK_INS, Expr, Question};
 
 use crate::{
-    Config, Excess, Tariff, pace::counting_time, price::affords_the_worst_case, reading::Verified,
-    state::State,
+    Config, Excess, Schema, Tariff, Values, pace::counting_time, price::affords_the_worst_case,
+    reading::Verified, state::State,
 };
 
 /// The work of one upload.
@@ -111,7 +111,29 @@ fn check_needs(
         if !schema.table_names().any(|name| name == table) || !columns.iter().all(has) {
             return Err(Skip::Newer);
         }
+        // An app that cannot record a value would add to the denominator of its rate, and never to the numerator.
+        let mut tests = question.filter.iter().chain(question.select.values()).flat_map(Expr::nodes);
+        if tests.any(|test| asks_for_newer_values(test, schema, table)) {
+            return Err(Skip::Newer);
+        }
         reads_domains |= columns.iter().any(|column| schema.holds_domains(column));
     }
     if reads_domains && !names_domains { Err(Skip::Domains) } else { Ok(()) }
+}
+
+/// Whether `test` names a value of a column that `schema` lacks, or a range in which it has none.
+fn asks_for_newer_values(test: &Expr, schema: &Schema, table: &str) -> bool {
+    let (Expr::In(operand, _) | Expr::Between(operand, ..)) = test else { return false };
+    let Expr::Column(name) = &**operand else { return false };
+    let Some(column) = schema.columns(table).find(|column| column.name == *name) else { return false };
+    let (least, most) = column.values.ends();
+    match (test, &column.values) {
+        (Expr::In(_, values), Values::Names(_) | Values::Range { .. }) => {
+            values.iter().any(|value| column.values.number(value).is_none_or(|it| it < least || it > most))
+        }
+        (Expr::Between(_, low, high), Values::Range { .. }) => {
+            low.is_some_and(|low| low > most) || high.is_some_and(|high| high < least)
+        }
+        _ => false,
+    }
 }

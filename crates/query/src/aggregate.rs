@@ -12,7 +12,7 @@ use sqlparser::{
 use crate::{
     Values,
     error::{Result, SqlError, suggest},
-    expression::{Table, Typed},
+    expression::{Table, Typed, between},
     nulls::may_be_null,
     options,
     parse::{Item, call, number, unsupported},
@@ -54,6 +54,8 @@ pub(crate) enum Aggregate {
 #[derive(Clone, PartialEq)]
 pub(crate) struct Histogram {
     of: Expr,
+    /// The least and the most that `of` can be.
+    ends: (i64, i64),
     low: i64,
     high: i64,
     rows: Option<u32>,
@@ -186,12 +188,10 @@ impl Table<'_> {
         let (value, least, most) = self.number(arguments.values::<1>("AVG(number)")?[0])?;
         let ((low, high), rows) = (arguments.range(least, most)?, self.rows(&arguments)?);
         let most_per_row = arguments.cap(high - low)?;
+        // Any column may become optional while the job runs.
         let is_known = value.expr.clone().between(None, None);
-        let known = if may_be_null(&value.expr, &|name| self.is_optional(name)) {
-            first(self.limit(rows), is_known)
-        } else {
-            Expr::ONE
-        };
+        let known =
+            if may_be_null(&value.expr, &|_| true) { first(self.limit(rows), is_known) } else { Expr::ONE };
         let adds = if low == 0 && least >= 0 && most <= high {
             value.expr
         } else {
@@ -224,7 +224,14 @@ impl Table<'_> {
         let ((low, high), rows) = (arguments.range(least, most)?, self.limit(self.rows(&arguments)?));
         Ok(Aggregate::Percentile {
             quantile,
-            histogram: Histogram { of: value.expr, low, high, rows, noise: arguments.noise()? },
+            histogram: Histogram {
+                of: value.expr,
+                ends: (least, most),
+                low,
+                high,
+                rows,
+                noise: arguments.noise()?,
+            },
         })
     }
 
@@ -451,7 +458,8 @@ impl Histogram {
 
     /// The first and the last bucket also take the values beyond the bounds.
     fn bucket(&self, from: i64, to: i64) -> Count {
-        let test = self.of.clone().between((from > self.low).then_some(from), (to < self.high).then_some(to));
+        let test =
+            between(&self.of, self.ends, (from > self.low).then_some(from), (to < self.high).then_some(to));
         Count {
             adds: first(self.rows, test),
             cap: self.rows.unwrap_or(1),

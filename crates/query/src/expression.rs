@@ -169,7 +169,7 @@ impl<'a> Table<'a> {
             Sql::Between { expr, negated, low, high } => {
                 let operand = self.operand(expr)?;
                 let (low, high) = (operand.bound(low)?, operand.bound(high)?);
-                Ok(negated_if(*negated, operand.expr.between(Some(low), Some(high))))
+                Ok(negated_if(*negated, between(&operand.expr, operand.values.ends(), Some(low), Some(high))))
             }
             other => Err(unsupported(other, TESTS)),
         }
@@ -186,9 +186,19 @@ impl<'a> Table<'a> {
         let (bound, step) = (operand.bound(value)?, i64::from(matches!(op, Op::Lt | Op::Gt)));
         let beyond = || operand.wrong_type(value, "a smaller number");
         Ok(if matches!(op, Op::Lt | Op::LtEq) != flipped {
-            operand.expr.clone().between(None, Some(bound.checked_sub(step).ok_or_else(beyond)?))
+            between(
+                &operand.expr,
+                operand.values.ends(),
+                None,
+                Some(bound.checked_sub(step).ok_or_else(beyond)?),
+            )
         } else {
-            operand.expr.clone().between(Some(bound.checked_add(step).ok_or_else(beyond)?), None)
+            between(
+                &operand.expr,
+                operand.values.ends(),
+                Some(bound.checked_add(step).ok_or_else(beyond)?),
+                None,
+            )
         })
     }
 
@@ -245,6 +255,24 @@ impl Typed {
             format!("{} cannot be compared with {sql}", self.expr),
             format!("give {wanted}"),
         )
+    }
+}
+
+/// Whether `expr`, whose values run from `least` to `most`, is between `low` and `high`.
+///
+/// A phone takes a range that lies wholly outside a column's to be from a newer schema than its own, and skips the job.
+/// So one that lies outside this schema's too is written another way.
+pub(crate) fn between(expr: &Expr, (least, most): (i64, i64), low: Option<i64>, high: Option<i64>) -> Expr {
+    let range = |low, high| expr.clone().between(low, high);
+    let is_above =
+        |low: i64| if low > most { range(None, Some(low - 1)).negated() } else { range(Some(low), None) };
+    let is_below = |high: i64| {
+        if high < least { range(Some(high + 1), None).negated() } else { range(None, Some(high)) }
+    };
+    if low.is_some_and(|low| low > most) || high.is_some_and(|high| high < least) {
+        Expr::And(low.map(is_above).into_iter().chain(high.map(is_below)).collect())
+    } else {
+        range(low, high)
     }
 }
 

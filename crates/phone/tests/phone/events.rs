@@ -105,6 +105,29 @@ fn a_job_that_needs_what_the_app_lacks_is_skipped_and_the_others_are_answered() 
 }
 
 #[test]
+fn a_job_that_asks_about_values_that_the_app_cannot_record_is_skipped() {
+    let counting = |name, test| {
+        job_with(name, |job| {
+            job.question = Question::of(WARNINGS).selecting(&job.counters[0].name, test).text();
+            job.dimensions.clear();
+        })
+    };
+    let mut world = World::new([
+        counting("new name", Expr::column("kind").is_one_of(&["other", "qr_code"])),
+        counting("new range", Expr::column("size").between(Some(10), None).negated()),
+        counting("old name", Expr::column("kind").is_one_of(&["other"])),
+        counting("old range", Expr::column("size").between(Some(9), Some(99))),
+    ]);
+    let old = "column = [{ name = 'kind', of = 'warnings', values = ['download', 'other'] }, \
+               { name = 'size', of = 'warnings', from = 1, to = 9 }]";
+    let mut phone =
+        Phone::open(world.config().with_schema(old.parse().unwrap()), MemoryStorage::default()).unwrap();
+    phone.record(phone::Warning::new(Columns::default().name("kind", "other").integer("size", 9))).unwrap();
+    let answered: Vec<_> = world.collect(&mut phone).iter().map(|section| !section.is_empty()).collect();
+    assert_eq!(answered, [false, false, true, true]);
+}
+
+#[test]
 fn a_domain_is_neither_kept_nor_named_until_the_app_turns_that_on() {
     let listed =
         Question::of(WARNINGS).filtered(Expr::column("link").is_one_of(&["parcel-fee.com"]).negated());
