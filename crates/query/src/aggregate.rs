@@ -88,6 +88,15 @@ pub(crate) fn is_aggregate(sql: &Sql) -> bool {
     }
 }
 
+/// Whether the call `sql` gives any bounds or noise.
+pub(crate) fn has_settings(sql: &Sql) -> bool {
+    match sql {
+        Sql::Nested(inner) => has_settings(inner),
+        Sql::Function(function) => call(function).is_ok_and(|arguments| arguments.len() > 1),
+        _ => false,
+    }
+}
+
 impl Table<'_> {
     /// `items` are all that the job selects. The sides of a division may refer to them by name.
     pub fn aggregate(self, sql: &Sql, items: &[Item]) -> Result<Aggregate> {
@@ -185,6 +194,9 @@ impl Table<'_> {
 
     fn average(self, function: &Function) -> Result<Aggregate> {
         let arguments = Arguments::of(function, &[PER_GROUP, PER_ROW, MAX_ROWS])?;
+        if let Some(((_, at), _)) = arguments.get(&[PER_GROUP]).zip(arguments.get(&[PER_ROW])) {
+            return Err(SqlError::new(at, "AVG has two kinds of bounds", format!("keep only {PER_ROW}")));
+        }
         let (value, least, most) = self.number(arguments.values::<1>("AVG(number)")?[0])?;
         let ((low, high), rows) = (arguments.range(least, most)?, self.rows(&arguments)?);
         let most_per_row = arguments.cap(high - low)?;
@@ -434,7 +446,11 @@ impl Counters {
     /// The column of a release that holds `count`. If there is none yet, one is added under `name`.
     fn column(&mut self, count: &Count, mut name: String, taken: &[String]) -> usize {
         // A selected count looks at all of a phone's rows, so it cannot serve a quotient, which looks at the first ones.
-        let serves = |known: &Count| known.cap == count.cap && known.adds == count.adds;
+        let serves = |known: &Count| {
+            known.cap == count.cap
+                && known.adds == count.adds
+                && known.noise.zip(count.noise).is_none_or(|(one, other)| one == other)
+        };
         let place = self.counts.iter().position(|(_, known)| serves(known)).unwrap_or_else(|| {
             while taken.contains(&name) || self.counts.iter().any(|(known, _)| *known == name) {
                 name.push('_');

@@ -10,7 +10,7 @@ use sqlparser::{
 
 use crate::{
     Schema, Values,
-    aggregate::{Aggregate, Counters, is_aggregate},
+    aggregate::{Aggregate, Counters, has_settings, is_aggregate},
     budget::Budget,
     error::{Result, SqlError},
     expression::{Table, Typed},
@@ -117,6 +117,10 @@ fn select<'a>(items: &'a [Item], table: Table<'_>) -> Result<Selected<'a>> {
                 && aggregates == 1
                 && matches!(&aggregate, Aggregate::Count(it) if it.is_plain())
             {
+                if has_settings(&item.expression) {
+                    let hint = "it counts each phone once; set its noise with the option noise, or choose another name";
+                    return Err(refuse("uploads takes no bounds or noise", hint));
+                }
                 continue;
             }
             selected.aggregates.push((name.clone(), aggregate, at));
