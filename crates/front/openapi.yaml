@@ -882,13 +882,14 @@ components:
             length: { type: integer }
     Plan:
       type: object
-      required: [table, slots, cohorts, fleet, share_within_bounds, releases, phone, servers]
+      required: [table, slots, cohorts, fleet, share_within_bounds, most_cut, releases, phone, servers]
       properties:
         table: { type: string }
         slots: { $ref: "#/components/schemas/Slots" }
         cohorts: { type: [number, "null"], description: Null for a job that groups by domains }
         fleet: { $ref: "#/components/schemas/Fleet" }
-        share_within_bounds: { type: number }
+        share_within_bounds: { type: number, description: Of the counter that loses most to the bounds }
+        most_cut: { type: [string, "null"], description: That counter }
         releases:
           type: array
           items:

@@ -4,8 +4,8 @@
 //! A phone that has any rows in a table has a geometric number of them. They share the columns that describe the
 //! phone, and draw the others afresh.
 
-use protocol::{Counter, Job};
-use question::{CHECK_INS, Expr, Question, WARNINGS};
+use protocol::Job;
+use question::{CHECK_INS, Question, WARNINGS};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -35,8 +35,6 @@ pub struct FleetError(pub(crate) &'static str);
 /// A day of a job.
 pub(crate) struct Forecast {
     pub cohorts: Vec<Cohorts>,
-    /// The share of the job's rows that its bounds let phones report.
-    pub within_bounds: f64,
 }
 
 /// Cohorts of about the same size.
@@ -99,11 +97,6 @@ impl Forecast {
         } else {
             1.0 - (1.0 - ratio(up_to(1, passing), touched)).powf(max_cohorts)
         };
-        let rows_counted = |counter: &Counter| match question.select.get(&counter.name) {
-            Some(Expr::First(rows, _)) => *rows,
-            _ => counter.cap,
-        };
-        let cap = job.counters.iter().map(rows_counted).max().unwrap_or(u32::MAX);
         let cohorts = by_phone.iter().flat_map(|phone| {
             by_row.iter().map(move |row| Cohorts {
                 count: phone.count * row.count,
@@ -111,10 +104,7 @@ impl Forecast {
                 rows: phones * phone.each * row.each / (1.0 - again),
             })
         });
-        Self {
-            cohorts: cohorts.collect(),
-            within_bounds: ratio(named * total(&by_row, |each| up_to(cap, each)), passing / (1.0 - again)),
-        }
+        Self { cohorts: cohorts.collect() }
     }
 }
 

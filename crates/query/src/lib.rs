@@ -21,6 +21,7 @@ mod budget;
 mod chances;
 mod compile;
 mod crowd;
+mod cuts;
 mod error;
 mod estimate;
 mod expression;

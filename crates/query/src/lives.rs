@@ -16,9 +16,9 @@ use crate::{Crowd, Fleet, Schema, forecast::ratio};
 
 const LIVES: usize = 4000;
 /// Rarer values of a column than its first so many are left out.
-const VALUES: usize = 1000;
+pub(crate) const VALUES: usize = 1000;
 /// Rows drawn, times the size of the question and of a row. It bounds the time that any job takes to plan.
-const MAX_WORK: usize = 100_000_000;
+pub(crate) const MAX_WORK: usize = 100_000_000;
 
 /// A sample of a job's non-empty sections, each with the earlier ones of the same phone.
 pub(crate) struct Lives {
@@ -84,7 +84,7 @@ fn days(job: &Job) -> u32 {
 }
 
 /// What it takes of [`MAX_WORK`] to draw and count one phone, given its number of rows.
-fn counting_work(job: &Job, question: &Question, schema: &Schema) -> impl Fn(usize) -> usize {
+pub(crate) fn counting_work(job: &Job, question: &Question, schema: &Schema) -> impl Fn(usize) -> usize {
     let names = |domain: &Domain| if let Domain::Names(names) = domain { names.len() } else { 1 };
     let searched: usize = job.dimensions.iter().map(|it| names(&it.domain)).sum();
     let (levels, columns) = (question.levels(job), schema.columns(&question.from).count());

@@ -9,7 +9,7 @@ use question::Question;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Fleet, FleetError, Schema,
+    Fleet, FleetError, Schema, cuts,
     forecast::{Cohorts, Forecast, ratio},
     lives::Lives,
 };
@@ -29,8 +29,11 @@ pub struct Plan {
     pub cohorts: Option<f64>,
     /// The guesses that the forecasts rest on.
     pub fleet: Fleet,
-    /// A forecast: the share of the job's rows that its bounds let phones report.
+    /// A forecast: the share of its true total that the bounds let phones report, for the counter that loses most. It is
+    /// 0 if the guesses give the job too little to count.
     pub share_within_bounds: f64,
+    /// That counter. `None` in a job without any, where the share is of its rows.
+    pub most_cut: Option<String>,
     /// One for each kind of release, shortest first.
     pub releases: Vec<ReleasePlan>,
     /// What phones pay.
@@ -110,6 +113,7 @@ pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetErro
     let question: Question =
         job.question.parse().map_err(|_| FleetError("the job's question cannot be read"))?;
     let forecast = Forecast::of(job, &question, schema, fleet);
+    let cut = cuts::worst(job, &question, schema, fleet);
     let (limits, days) = (Limits::default(), f64::from(job.slots.days_touched()));
     let values = |dimension: &Dimension| (dimension.domain.size() - u64::from(question.rollup)) as f64;
     let at_bounds = spending::daily_rho_at_bounds(job) * days;
@@ -120,7 +124,8 @@ pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetErro
         slots: job.slots,
         cohorts: (!job.is_opaque()).then(|| job.dimensions.iter().map(values).product()),
         fleet: *fleet,
-        share_within_bounds: forecast.within_bounds,
+        share_within_bounds: cut.as_ref().map_or(0.0, |cut| cut.kept),
+        most_cut: cut.and_then(|cut| cut.counter),
         releases: job
             .releases
             .iter()

@@ -130,12 +130,15 @@ impl Plan {
             ),
             format!("Values are spread as the schema expects, or else with a skew of {skew} (0 is even)."),
         ];
-        if self.table != CHECK_INS && self.share_within_bounds > 0.0 {
-            sentences.push(format!(
-                "The job's bounds then leave {} of the {} uncounted, which the noise above does not cover.",
-                percent(1.0 - self.share_within_bounds),
-                self.noun()
-            ));
+        if self.share_within_bounds == 0.0 {
+            sentences.push("The job then has too little to count to tell what its bounds cut off.".into());
+        } else if self.table != CHECK_INS || self.share_within_bounds < 1.0 {
+            let share = percent(1.0 - self.share_within_bounds);
+            let cut = match &self.most_cut {
+                Some(counter) => format!("cut {share} from {counter}, and no more from any other count"),
+                None => format!("leave {share} of the {} uncounted", self.noun()),
+            };
+            sentences.push(format!("The job's bounds then {cut}. The noise above does not cover that."));
             if self.share_within_bounds < TIGHT {
                 sentences.push(
                     "To count more, with more noise, raise max_groups_contributed or the bounds.".into(),

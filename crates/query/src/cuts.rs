@@ -1,0 +1,79 @@
+//! What a job's bounds cut off, found by running the phones' own counting over made-up phones.
+
+use protocol::{CheckedJob, CohortKey, Job};
+use question::{CHECK_INS, Question};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    Crowd, Fleet, Schema,
+    lives::{MAX_WORK, VALUES, counting_work},
+};
+
+/// Phones are drawn until so many have had something to count.
+const PHONES: usize = 10_000;
+/// A count to which fewer rows added than this is too rare to judge.
+const ENOUGH_ROWS: u32 = 30;
+
+/// The count that loses most to the bounds.
+pub(crate) struct Cut {
+    /// `None` in a job without counters, where it is the rows themselves.
+    pub counter: Option<String>,
+    /// The share of its true total that phones report.
+    pub kept: f64,
+}
+
+#[derive(Clone, Default)]
+struct Sums {
+    rows: u32,
+    whole: f64,
+    kept: f64,
+}
+
+/// The same for the same arguments. `None` if the guesses give the job too little to count.
+pub(crate) fn worst(job: &Job, question: &Question, schema: &Schema, fleet: &Fleet) -> Option<Cut> {
+    let job = job.clone().check_for(true).ok()?;
+    let crowd = Crowd::with_commonest(VALUES.max(phone::MAX_WARNINGS + 1) as u64, schema, fleet);
+    let (work_of, mut dice) = (counting_work(&job, question, schema), ChaCha8Rng::seed_from_u64(0));
+    let (mut sums, mut phones, mut work) = (vec![Sums::default(); job.counters.len().max(1)], 0, 0);
+    while phones < PHONES && work < MAX_WORK {
+        let rows = if question.from == CHECK_INS {
+            let day = crowd.phone(&mut dice);
+            work += 100 * schema.table_names().map(|table| day.rows(table).len()).sum::<usize>();
+            day.rows(CHECK_INS).to_vec()
+        } else {
+            crowd.events(&crowd.description(&mut dice), &question.from, &mut dice)
+        };
+        work += work_of(rows.len());
+        let passes = |row: &_| question.filter.as_ref().is_none_or(|test| test.holds(row, 0) == Some(true));
+        for row in rows.iter().filter(passes) {
+            for (at, sum) in sums.iter_mut().enumerate() {
+                let adds = job.counters.get(at).and_then(|counter| question.select.get(&counter.name));
+                if let Some(amount @ 1..) = adds.map_or(Some(1), |adds| adds.integer(&row, 0)) {
+                    (sum.rows, sum.whole) = (sum.rows + 1, sum.whole + amount as f64);
+                }
+            }
+        }
+        let mut cells = question.cells(&job, rows.iter(), &());
+        cells.retain(|cell| !is_subtotal(&job, question, cell.cohort));
+        phones += usize::from(!cells.is_empty());
+        for cell in &cells {
+            for ((sum, count), counter) in sums.iter_mut().zip(&cell.counts).zip(&job.counters) {
+                sum.kept += f64::from(*count.min(&counter.cap));
+            }
+        }
+        if job.counters.is_empty() {
+            let touched = question.touched(&job, rows.iter(), &());
+            let named = touched.iter().filter(|it| cells.iter().any(|cell| cell.cohort == it.cell.cohort));
+            sums[0].kept += named.map(|it| f64::from(it.rows)).sum::<f64>();
+        }
+    }
+    let judged = sums.iter().enumerate().filter(|(_, sum)| sum.rows >= ENOUGH_ROWS);
+    let (at, kept) = judged.map(|(at, sum)| (at, sum.kept / sum.whole)).min_by(|a, b| a.1.total_cmp(&b.1))?;
+    Some(Cut { counter: job.counters.get(at).map(|counter| counter.name.clone()), kept })
+}
+
+fn is_subtotal(job: &CheckedJob, question: &Question, cohort: CohortKey) -> bool {
+    let last = job.dimensions.last().filter(|_| question.rollup).map(|it| it.domain.size());
+    last.zip(cohort.number()).is_some_and(|(size, number)| number % size == size - 1)
+}
