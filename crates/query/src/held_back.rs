@@ -2,7 +2,8 @@
 //!
 //! Phones never say that they held back. But jobs on check-ins are never held back, so one that counts the phones with any
 //! warnings shows how many could have answered. While a job's budgets are fresh, some share of those phones answers it. If that
-//! share falls later, the fall is what is being held back, unless the warnings themselves have changed in kind.
+//! share falls later, the fall is what is being held back, provided that nothing else can move it. So only a job
+//! to which every such phone adds exactly one upload is measured, and only if it withholds few of them.
 
 use protocol::{Job, Slot, Slots};
 use question::{CHECK_INS, Question, Row, Value};
@@ -12,13 +13,15 @@ use crate::{Total, Z_95};
 
 /// Above this share of answers held back, plans and results warn that the counts are too low.
 pub(crate) const LARGE_SHARE: f64 = 0.05;
+/// Nearly all of the phones that could have answered must be in the first period's releases.
+const NEARLY_ALL: f64 = 0.9;
 
 /// How many of a job's answers were held back.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HeldBack {
     /// From 0 to 1.
     pub share: f64,
-    /// Noise and chance move it by less than this, 19 times in 20.
+    /// Noise, chance and withheld cohorts move it by less than this, 19 times in 20.
     pub margin: f64,
     /// The period that it was measured in. `None` if it is only the plan's forecast.
     pub measured_in: Option<Slots>,
@@ -33,16 +36,36 @@ pub struct Turnout {
     pub answers: Total,
     /// The phones that had any rows in its table.
     pub phones: Total,
+    /// How many cohorts `answers` is the sum of.
+    pub cohorts: usize,
 }
 
 /// A check-in with so many events.
 struct Seen<'a>(&'a str, Value);
 
 impl HeldBack {
-    /// From a job's `first` period and a `later` one, which covers `slots`. `None` if the first shows too little.
+    /// Whether every phone with any rows in the table of `job` adds exactly one upload to it. Under a filter, or with
+    /// several cohorts for each phone, the uploads also follow how many rows each phone has.
+    pub fn can_be_measured(job: &Job) -> bool {
+        job.question.parse().is_ok_and(|question: Question| {
+            let counts_any_row = |counter: &protocol::Counter| !question.select.contains_key(&counter.name);
+            question.from != CHECK_INS
+                && question.filter.is_none()
+                && job.max_cohorts == 1
+                && (job.counters.is_empty() || job.counters.iter().any(counts_any_row))
+        })
+    }
+
+    /// From the `first` period of a job that [can be measured](Self::can_be_measured), and a `later` one, which covers
+    /// `slots`. `None` if they show too little, or if withheld cohorts could be taken for answers that were held back.
     pub fn measured(first: Turnout, later: Turnout, slots: Slots) -> Option<Self> {
         let totals = [first.answers, first.phones, later.phones];
         if totals.iter().any(|total| total.value <= 5.0 * total.variance.sqrt()) {
+            return None;
+        }
+        let missing_at_first = (1.0 - first.answers.value / first.phones.value).max(0.0);
+        let has_shrunk = later.phones.value < NEARLY_ALL * first.phones.value;
+        if missing_at_first > 1.0 - NEARLY_ALL || has_shrunk && later.cohorts < first.cohorts {
             return None;
         }
         let expected = first.answers.value / first.phones.value * later.phones.value;
@@ -51,6 +74,8 @@ impl HeldBack {
         let variance = |total: Total| total.variance + total.value.max(0.0);
         let relative: f64 = totals.map(|total| variance(total) / total.value.powi(2)).iter().sum();
         let margin = Z_95 * (answered.powi(2) * relative + variance(later.answers) / expected.powi(2)).sqrt();
+        // Those who were missing at first may be in cohorts that have since grown enough to appear.
+        let margin = margin + missing_at_first;
         let share = (1.0 - answered).clamp(0.0, 1.0);
         Some(Self { share, margin, measured_in: Some(slots), is_large: share > LARGE_SHARE.max(margin) })
     }

@@ -44,3 +44,72 @@ fn a_plan_says_what_the_bounds_cut_from_the_count_that_loses_most() {
         assert!(plan.to_string().contains("To count more"), "{plan}");
     }
 }
+
+/// Each of `days` gives the chance that a phone is warned, and the mean number of its warnings if it is. The kinds of
+/// warning never change. Returns the estimate for the last day if it is measured, and the share of that day's answers that were held back.
+fn estimate_and_truth(sql: &str, days: &[(f64, f64)]) -> (Option<HeldBack>, f64) {
+    let (job, question, schema) = job(sql);
+    let mut dice = ChaCha8Rng::seed_from_u64(1);
+    let mut meters: Vec<_> = (0..40_000).map(|_| Meter::default()).collect();
+    let (mut turnouts, mut truth) = (Vec::new(), 0.0);
+    for (day, &(warned, warnings_each)) in (0..).zip(days) {
+        let crowd = Crowd::with_commonest(16, &schema, &Fleet { warnings_each, ..Fleet::default() });
+        let tariff = Tariff::of(&job, Slot(24 * day)).unwrap();
+        let (mut phones, mut answers, mut held) = (0.0, 0.0, 0.0);
+        for meter in &mut meters {
+            if !dice.random_bool(warned) {
+                continue;
+            }
+            phones += 1.0;
+            let rows = crowd.events(&crowd.description(&mut dice), WARNINGS, &mut dice);
+            let cells = question.cells(&job, rows.iter(), &());
+            if !cells.is_empty() {
+                let is_paid = meter.pay(&tariff, &Squares::of(&job, &cells), &Limits::default()).is_ok();
+                *(if is_paid { &mut answers } else { &mut held }) += 1.0;
+            }
+        }
+        let exact = |value| Total { value, variance: 0.0, cap: 1.0 };
+        turnouts.push(Turnout { answers: exact(answers), phones: exact(phones), cohorts: 2 });
+        truth = held / (held + answers);
+    }
+    let last = Slots::starting(Slot(24 * (days.len() as u32 - 1)), 24);
+    (
+        HeldBack::measured(turnouts[0], turnouts[days.len() - 1], last)
+            .filter(|_| HeldBack::can_be_measured(&job)),
+        truth,
+    )
+}
+
+#[test]
+fn a_share_held_back_that_is_called_measured_is_right_in_a_wave_and_after_one() {
+    // An ordinary first day, and then six days on which half of these phones see four warnings each; and the other way round.
+    let (wave, calm) = ([[(0.5, 1.5)].as_slice(), &[(0.5, 4.0); 6]].concat(), vec![(0.5, 4.0), (0.5, 1.5)]);
+    for (rest, is_measured) in [
+        ("platform, COUNT(*) AS n FROM warnings GROUP BY platform", true),
+        ("platform, COUNT(*) AS n FROM warnings WHERE link_category = 'lookalike' GROUP BY platform", false),
+        ("platform, COUNT(*) AS n FROM warnings WHERE score < 9 GROUP BY platform", false),
+        ("platform, COUNTIF(score < 9) AS n FROM warnings GROUP BY platform", false),
+    ] {
+        for days in [&wave, &calm] {
+            let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) {rest}");
+            let (estimate, truth) = estimate_and_truth(&sql, days);
+            let is_right =
+                |it: HeldBack| (it.share - truth).abs() <= it.margin && it.is_large == (truth > 0.1);
+            assert!(
+                estimate.is_none_or(is_right),
+                "{rest}: {truth} was held back, and the engineer is told {estimate:?}"
+            );
+            assert_eq!(estimate.is_some(), is_measured, "{rest}");
+        }
+    }
+}
+
+#[test]
+fn cohorts_that_fall_below_the_threshold_are_not_taken_for_answers_held_back() {
+    let exact = |value| Total { value, variance: 0.0, cap: 1.0 };
+    let turnout =
+        |answers, phones, cohorts| Turnout { answers: exact(answers), phones: exact(phones), cohorts };
+    let measured = |first, later| HeldBack::measured(first, later, Slots::starting(Slot(24), 24));
+    assert_eq!(measured(turnout(9000.0, 9000.0, 40), turnout(2000.0, 4000.0, 10)), None);
+    assert_eq!(measured(turnout(5000.0, 9000.0, 10), turnout(20_000.0, 36_000.0, 40)), None);
+}

@@ -163,8 +163,8 @@ pub fn held_back(query::HeldBack { share, margin, measured_in, is_large }: query
             crate::output::period(slots)
         ),
         None => format!(
-            "The plan expects phones to hold back {share:.1}% of their answers. That is measured from the job's second day, \
-             if a job like warning-rate runs beside it."
+            "The plan expects phones to hold back {share:.1}% of their answers. That is not measured here, and in a wave \
+             it can be far more."
         ),
     };
     let warning = "Warning: these counts are too low, because phones have run out of privacy budget. Raise the job's noise.";

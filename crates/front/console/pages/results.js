@@ -214,7 +214,7 @@ function inOneRelease(view, choose) {
 function heldBack({ share, measured_in: measured, is_large: isLarge }) {
   const estimate = measured
     ? `Phones held back about ${percent(share)} of their answers in ${span(measured)}.`
-    : `The plan expects phones to hold back ${percent(share)} of their answers.`;
+    : `The plan expects phones to hold back ${percent(share)} of their answers. That is not measured here, and in a wave it can be far more.`;
   if (isLarge) return complaint(`These counts are too low, because phones have run out of privacy budget. ${estimate}`);
   return (share > 0 || Boolean(measured)) && aside(estimate);
 }

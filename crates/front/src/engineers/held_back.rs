@@ -9,7 +9,7 @@ use axum::{
 };
 use protocol::{AttestedRelease, Catalog, CheckedJob, ReleaseEntry, Slot, Slots, decode};
 use query::{Fleet, HeldBack, Total, Turnout};
-use question::{CHECK_INS, Question};
+use question::Question;
 use transport::{Problem, StatusCode};
 
 use super::{Shared, compute, releases::unfit};
@@ -63,7 +63,7 @@ pub(super) async fn estimate(
 
 /// Of the job's first period, and of the latest other one that ends by `end`.
 fn sources(catalog: &Catalog, job: &Arc<CheckedJob>, end: Slot) -> Option<[Sources; 2]> {
-    let table = job.question.parse::<Question>().ok().filter(|it| it.from != CHECK_INS)?.from;
+    let table = job.question.parse::<Question>().ok().filter(|_| HeldBack::can_be_measured(job))?.from;
     let running = catalog.jobs().values().map(|logged| &logged.job).filter(|it| it.slots.overlaps(job.slots));
     let mut references: Vec<_> =
         running.filter_map(|it| Some((it, HeldBack::column_of_phones(it, &table)?))).collect();
@@ -96,11 +96,16 @@ impl Shared {
     /// `None` if some of the numbers are not to be had.
     async fn turnout(&self, sources: &Sources) -> Result<Option<Turnout>, Problem> {
         let totals = self.total(&sources.answers).await?.zip(self.total(&sources.phones).await?);
-        Ok(totals.map(|(answers, phones)| Turnout { answers, phones }))
+        Ok(totals.map(|((answers, cohorts), (phones, _))| Turnout { answers, phones, cohorts }))
     }
 
-    async fn total(&self, &Tiling { column, ref releases }: &Tiling) -> Result<Option<Total>, Problem> {
+    /// With the number of rows that it is the sum of.
+    async fn total(
+        &self,
+        &Tiling { column, ref releases }: &Tiling,
+    ) -> Result<Option<(Total, usize)>, Problem> {
         let mut total = Total { value: 0.0, variance: 0.0, cap: 1.0 };
+        let mut rows = 0;
         for (entry, variance) in releases {
             let Ok(blob) = self.numbers(entry).await? else { return Ok(None) };
             let AttestedRelease { release, .. } = compute(move || decode(&blob).map_err(|_| unfit())).await?;
@@ -110,8 +115,9 @@ impl Shared {
                 .filter_map(|row| row.values.get(column))
                 .map(|it| *it as f64)
                 .sum::<f64>();
+            rows += release.rows.len();
             total.variance += release.rows.len() as f64 * *variance as f64;
         }
-        Ok(Some(total))
+        Ok(Some((total, rows)))
     }
 }

@@ -59,6 +59,7 @@ pub fn print(series: &Series, world: &World, seed: u64, bars: &mut Bars) {
             && series.question.from == WARNINGS
             && series.job.slots.start == slot(0)
             && series.job.slots.len() == 28 * 24
+            && HeldBack::can_be_measured(&series.job)
         {
             print_estimates(kind, &releases, world, held_back);
         }
@@ -154,6 +155,7 @@ fn print_estimates(kind: &ReleaseKind, releases: &[Release], world: &World, held
         let variance = uploads.clone().count() as f64 * kind.calibrations[&1].variances[0] as f64;
         let warned = world.warned[release.first_hour as usize / 24].load(Relaxed).into();
         Turnout {
+            cohorts: uploads.clone().count(),
             answers: Total { value: uploads.sum(), variance, cap: 1.0 },
             phones: Total { value: warned, variance: 0.0, cap: 1.0 },
         }
