@@ -21,7 +21,7 @@ use phone::{Excess, Limits};
 use protocol::{CheckedJob, CostError, Hash, Job, ServerCost, Slot, Slots, Trust};
 
 pub use crate::{
-    missed::hours_missed,
+    missed::{earliest_start, hours_missed},
     renewal::{
         by_seniority, can_renew, check_with_renewals, coming_terms, is_retired, next_term, renewals_due,
         renewing, term_to_resume, terms_of,

@@ -7,13 +7,35 @@ use question::Question;
 
 use crate::{expected_limits, size::check_offer};
 
-/// How many of `slots` have begun and were missed by `job`. An hour is missed if its last offer lacks the job, is
-/// too large for phones, or asks so much that phones with the default limits decline the job.
+/// How long before its start a job must be created. Witnessed time can be five minutes behind, the ledger must make a new
+/// offer, and relays show the old one for a minute more.
+const NOTICE_SECONDS: u64 = 600;
+
+/// The first slot in which a job that is created at the witnessed time `now` will be on offer from start to end.
+pub fn earliest_start(now: u64) -> Slot {
+    Slot::at(now.saturating_add(NOTICE_SECONDS)).plus(1)
+}
+
+/// Whether `job` was put on offer only after `slot` had begun. An offer for the rest of a day starts with the hour in
+/// which it was made. One that starts at midnight may have been made the day before, so it shows nothing.
+fn came_late(catalog: &Catalog, job: &Hash, slot: Slot) -> bool {
+    // A test deployment's phones wait for their jobs.
+    if catalog.trust().no_noise_jobs {
+        return false;
+    }
+    let at_the_start =
+        catalog.offers_during(Slots::starting(slot, 1)).rfind(|offer| offer.slots().start < slot);
+    at_the_start.is_some_and(|offer| !offer.offer().jobs.contains(job))
+}
+
+/// How many of `slots` have begun and were missed by `job`. An hour is missed if the job came late, or if its last
+/// offer lacks the job, is too large for phones, or asks so much that phones with the default limits decline the job.
 pub fn hours_missed(catalog: &Catalog, job: &Hash, slots: Slots) -> u32 {
     let now = Slot::at(catalog.position().time());
     let is_readable = catalog.jobs().get(job).is_some_and(|it| it.job.question.parse::<Question>().is_ok());
     let is_answered = |slot: Slot| {
         is_readable
+            && !came_late(catalog, job, slot)
             && catalog.current_offer(slot).is_some_and(|offer| {
                 let jobs: Vec<Arc<CheckedJob>> = offer.layout().jobs().cloned().collect();
                 offer.offer().jobs.contains(job)

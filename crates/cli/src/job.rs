@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail};
 use cli::{guesses::Guesses, lab};
 use front::api::{Client, JobReport, JobState, JobSummary, Role};
-use protocol::{Counter, Dimension, Domain, GRACE_SECONDS, Job, ReleaseKind, Slot};
+use protocol::{Counter, Dimension, Domain, GRACE_SECONDS, Job, ReleaseKind};
 use query::{Fleet, ReleasePlan};
 use question::{Formula, Measure, Notes, Question};
 use serde::Serialize;
@@ -115,7 +115,7 @@ async fn create(path: &Path, target: &Target) -> Result<()> {
     let client = target.client(Role::Engineer)?;
     let file = JobFile::with_schema(path, current_schema(&client).await?)?;
     // The front compiles it too, but only here can a mistake be shown in its file.
-    let job = file.compile(Slot::at(client.time().await?.witnessed_time).plus(1))?;
+    let job = file.compile(front::api::earliest_start(client.time().await?.witnessed_time))?;
     let before = client.jobs().await?;
     let report = client.create_sql_job(&file.query()).await?;
     if before.iter().any(|logged| logged.id == report.summary.id) {

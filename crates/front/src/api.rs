@@ -19,7 +19,7 @@ use question::{Measure, Value};
 use serde::{Deserialize, Serialize};
 
 pub use crate::engineers::report::{hours_unconfirmed, label};
-pub use admission::{hours_missed, hours_uneven};
+pub use admission::{earliest_start, hours_missed, hours_uneven};
 pub use client::{Client, Error, tls_client};
 pub use console::*;
 pub use export::{Format, Table};

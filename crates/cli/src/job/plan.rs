@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, anyhow};
 use front::api::{Client, JobState, JobSummary, NamedSql, Query};
 use host::Clock;
-use protocol::{Job, Slot};
+use protocol::Job;
 use query::{Fleet, Plan, Together};
 use serde::Serialize;
 
@@ -47,7 +47,8 @@ pub async fn run(
     };
     let files =
         paths.iter().map(|path| JobFile::with_schema(path, schema.clone())).collect::<Result<Vec<_>>>()?;
-    let mut all = files.iter().map(|file| file.compile(Slot::at(now).plus(1))).collect::<Result<Vec<_>>>()?;
+    let mut all =
+        files.iter().map(|file| file.compile(front::api::earliest_start(now))).collect::<Result<Vec<_>>>()?;
     if let Some(client) = &client {
         all.extend(others(&all, client).await?);
     }

@@ -145,6 +145,38 @@ async fn no_route_offers_a_job_that_phones_would_decline_and_declined_hours_are_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_job_has_its_first_hour_whole_or_that_hour_is_missed() {
+    let stage = Stage::start(Options::default()).await;
+    let hourly = |name: &str, start: Slot| {
+        let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 0.1, days = 1, releases = '1h', start = 'next hour') \
+                   COUNT(*) AS uploads FROM check_ins";
+        query::compile(name, sql, &query::Schema::EXAMPLE.parse().unwrap(), start).unwrap()
+    };
+    let last_minute = START.plus(3).time() - 60;
+    ClockPlan::starting_now(last_minute, 0.0).write(stage.site.path("clock.json")).unwrap();
+    for front in stage.fronts() {
+        persist(async || {
+            front.time().await.ok().filter(|it| it.witnessed_time >= last_minute).ok_or("it is earlier")
+        })
+        .await;
+    }
+    let (hasty, timely) = (hourly("hasty", START.plus(3)), hourly("timely", START.plus(4)));
+    assert_eq!(stage.refusal(&hasty).await, "starts_in_past");
+    persist(async || stage.api.create_job(&timely).await).await;
+    wait_until_offered(&stage.site, id(&timely)).await;
+
+    // The operator can go round the fronts, and log a job whose first hour has begun.
+    stage.advance_to(START.plus(3)).await;
+    log(&stage.site, &[Entry::Job(hasty.clone())]).await;
+    wait_until_offered(&stage.site, id(&hasty)).await;
+    stage.advance_to(START.plus(4)).await;
+    let missed = async |job| {
+        stage.api.releases(id(job)).await.unwrap()[..2].iter().map(|it| it.hours_missed).collect::<Vec<_>>()
+    };
+    assert_eq!([missed(&hasty).await, missed(&timely).await], [[1, 0], [0, 0]]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn two_fronts_that_race_for_the_last_room_admit_one_job() {
     let stage = Stage::start(Options::default()).await;
     stage.advance_to(Slot(START.0 - 1)).await;

@@ -38,6 +38,8 @@ static ARRIVING: Semaphore = Semaphore::const_new(4);
 pub(super) struct Neighbours {
     trust: Arc<Trust>,
     pub now: Slot,
+    /// The first slot that a new job would have whole.
+    pub earliest: Slot,
     /// Those that are not retired and did not end before today, oldest first.
     pub jobs: Vec<Arc<CheckedJob>>,
     /// Those that will be followed by another term.
@@ -154,7 +156,15 @@ impl Shared {
         let jobs = jobs.filter(counts).cloned().collect();
         let renewing =
             admission::renewing(catalog, &self.groups.directory().retired).into_iter().cloned().collect();
-        Neighbours { trust: catalog.trust().clone(), now, jobs, renewing, logged: catalog.jobs().len() }
+        let earliest = admission::earliest_start(catalog.position().time());
+        Neighbours {
+            trust: catalog.trust().clone(),
+            now,
+            earliest,
+            jobs,
+            renewing,
+            logged: catalog.jobs().len(),
+        }
     }
 
     /// Checks `job` against the log as it is now, and returns how many jobs that holds. `None` if it holds this one.
@@ -209,11 +219,12 @@ impl Neighbours {
     pub fn admit(&self, job: &Arc<CheckedJob>) -> Result<(), Problem> {
         let conflict = |code, detail: String| Problem::new(StatusCode::CONFLICT, code, detail);
         // Phones that have checked in this hour were not asked. A test deployment's phones wait for their jobs.
-        let earliest = self.now.plus(u32::from(!self.trust.no_noise_jobs));
+        let earliest = if self.trust.no_noise_jobs { self.now } else { self.earliest };
         if job.slots.start < earliest {
             return Err(conflict(
                 "starts_in_past",
-                "the job's start is in the past; start it with the next hour or later".into(),
+                "the job's start is in the past, or under ten minutes away; start it with a later hour"
+                    .into(),
             ));
         }
         let others: Vec<_> = self.jobs.iter().filter(|other| other.id() != job.id()).cloned().collect();

@@ -131,5 +131,5 @@ fn compile(
             return Ok((job, true));
         }
     }
-    Ok((starting(neighbours.now.plus(1), token, None)?, false))
+    Ok((starting(neighbours.earliest, token, None)?, false))
 }

@@ -101,7 +101,8 @@ impl Fault {
                 .unwrap();
                 let created = persist(async || stage.site.run("job create job.sql")).await;
                 let id = created.lines().find_map(|line| line.strip_prefix("id")).unwrap().trim();
-                stage.skip(1);
+                let now = stage.phones.now();
+                stage.skip((front::api::earliest_start(now).0 - protocol::Slot::at(now).0).into());
                 wait_until_offered(&stage.site, id.parse().unwrap()).await;
             }
             // As with real endorsers, whose keys the ledger does not hold. It would renew the trial ones' for them.

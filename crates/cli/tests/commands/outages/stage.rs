@@ -134,7 +134,7 @@ impl Stage {
 }
 
 impl Phones {
-    fn now(&self) -> u64 {
+    pub fn now(&self) -> u64 {
         real_ms() / 1000 + self.skipped.load(Relaxed)
     }
 
