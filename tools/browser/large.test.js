@@ -135,3 +135,17 @@ browse("a release with uneven hours is marked wherever its numbers are shown", a
   assert.equal(await page.locator("details .chip.marked").count(), 2);
   await inspect(page, "uneven");
 });
+
+browse("a partial release is marked, and one that missed every hour was not collected", async (page) => {
+  const missed = { [START + 6 * 109]: { hours_missed: 4 }, [START + 6 * 110]: { hours_missed: 6, rows: [] } };
+  await serve(page, job, (start) => ({ ...report(start), ...missed[start] }));
+  await page.goto(link);
+  await see(page, "partial, 4 h");
+  assert.equal(await page.getByLabel("Release", { exact: true }).inputValue(), String(START + 6 * 109));
+  await page.locator(".chart svg").waitFor();
+  assert.equal(await page.locator(".chart .marked rect").count(), 1);
+  await page.getByText("As a table").click();
+  assert.equal(await page.locator("details .chip.marked").count(), 1);
+  await page.getByLabel("Release", { exact: true }).selectOption(String(START + 6 * 110));
+  await see(page, "This release is not collected");
+});

@@ -138,7 +138,6 @@ function overTime(view, choose) {
     totals.filter(({ state }) => state !== "released").map(({ state }) => [describe(state).name, state]),
   );
   const marks = new Map(totals.flatMap(({ marks }) => marks).map((mark) => [mark.name, mark]));
-  const missed = releases.filter((release) => release.report?.hours_missed > 0);
   const unconfirmed = releases.filter((release) => release.report?.hours_unconfirmed > 0);
   const turn = (words, to) =>
     h(
@@ -168,8 +167,6 @@ function overTime(view, choose) {
         h("li", {}, h("i", { class: "hollow" }), "A hollow point, or a +, leaves out withheld cohorts."),
       [...missing.values()].map((state) => h("li", {}, chip(state), describe(state).meaning)),
       [...marks.values()].map((mark) => h("li", {}, markChip(mark, mark.name), mark.meaning)),
-      missed.length > 0 &&
-        h("li", {}, `In ${count(missed.length, "release")}, phones answered the job for only part of the time.`),
       unconfirmed.length > 0 &&
         h("li", {}, `Unconfirmed: ${count(unconfirmed.length, "release")} would be short if a backup was restored.`),
     ),

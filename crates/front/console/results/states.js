@@ -24,6 +24,10 @@ const STATES = {
 
 /** What a number that is shown may lack. Each is given the release, and says in how many hours. */
 const MARKS = {
+  partial: [
+    ({ report }) => report.hours_missed,
+    "In those hours phones were not offered the job, or declined it. The counts lack them, and are not scaled up.",
+  ],
   uneven: [
     ({ report }) => report.hours_uneven,
     "Far more or fewer phones uploaded than usual, as happens around an outage. Counts then follow the uploads, not what the fleet saw.",

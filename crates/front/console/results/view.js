@@ -26,7 +26,11 @@ export async function load(series, { summary, job }, query, fetched) {
   const withReport = async (release) => {
     if (release.standing !== "released") return release;
     if (!isComparable(jobs.get(release.job), job)) return { ...release, standing: "other_columns" };
-    return { ...release, report: await once(`jobs/${release.job}/releases/${release.slots.start}/${release.slots.end}`) };
+    const { start, end } = release.slots;
+    const report = await once(`jobs/${release.job}/releases/${start}/${end}`);
+    // It has no rows because nobody was asked, and not because too few answered.
+    const isEmpty = report.hours_missed >= end - start && report.rows.length + report.totals.length === 0;
+    return isEmpty ? { ...release, standing: "not_collected" } : { ...release, report };
   };
   const releases = await Promise.all(begun.slice(Math.max(0, end - RELEASES_ON_A_PAGE), end).map(withReport));
   const chosen = choices(job, releases, query);
