@@ -149,3 +149,16 @@ browse("a partial release is marked, and one that missed every hour was not coll
   await page.getByLabel("Release", { exact: true }).selectOption(String(START + 6 * 110));
   await see(page, "This release is not collected");
 });
+
+browse("a term's last week is marked if it is short", async (page) => {
+  const weekly = { ...job, slots: { start: START, end: START + 8 * 24 }, releases: [{ length: 168 }] };
+  await serve(page, weekly, report);
+  const week = (start, end) => ({ job: "large", slots: { start, end }, standing: "released" });
+  const json = [week(START, START + 168), week(START + 168, START + 192)];
+  await page.route("**/api/jobs/large/releases", (route) => route.fulfill({ json }));
+  await page.goto(link);
+  await see(page, "short, 24 h");
+  await page.locator(".chart svg").waitFor();
+  assert.deepEqual(await page.locator(".chart .mark text").allTextContents(), ["short"]);
+  await inspect(page, "short");
+});

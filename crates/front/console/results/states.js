@@ -28,6 +28,10 @@ const MARKS = {
     ({ report }) => report.hours_missed,
     "In those hours phones were not offered the job, or declined it. The counts lack them, and are not scaled up.",
   ],
+  short: [
+    ({ slots, length }) => length > slots.end - slots.start && slots.end - slots.start,
+    "The job or its term ended, so this release covers fewer hours than the others.",
+  ],
   uneven: [
     ({ report }) => report.hours_uneven,
     "Far more or fewer phones uploaded than usual, as happens around an outage. Counts then follow the uploads, not what the fleet saw.",

@@ -30,7 +30,7 @@ export async function load(series, { summary, job }, query, fetched) {
     const report = await once(`jobs/${release.job}/releases/${start}/${end}`);
     // It has no rows because nobody was asked, and not because too few answered.
     const isEmpty = report.hours_missed >= end - start && report.rows.length + report.totals.length === 0;
-    return isEmpty ? { ...release, standing: "not_collected" } : { ...release, report };
+    return isEmpty ? { ...release, standing: "not_collected" } : { ...release, report, length };
   };
   const releases = await Promise.all(begun.slice(Math.max(0, end - RELEASES_ON_A_PAGE), end).map(withReport));
   const chosen = choices(job, releases, query);
