@@ -162,3 +162,30 @@ browse("a term's last week is marked if it is short", async (page) => {
   assert.deepEqual(await page.locator(".chart .mark text").allTextContents(), ["short"]);
   await inspect(page, "short");
 });
+
+browse("equal models are not shown as different because one has more cohorts, or another mix of them", async (page) => {
+  const measures = [{ name: "overruled", ratio: { numerator: 2, denominator: 1, most_per_row: 1, offset: 0 } }];
+  const dimensions = [job.dimensions[0], job.dimensions[2], { column: "region", domain: { names: ["IN", "BR", "ID"] } }];
+  const counters = ["warnings", "trusted"].map((name) => ({ name, cap: 1 }));
+  const row = (integer, platform, name, warnings, share) => ({
+    labels: [{ integer }, { name: platform }, { name }],
+    estimates: [warnings, warnings, warnings * share].map((value) => ({ value })),
+  });
+  // On Android the models are alike in each region. On iOS the newer one is overruled 5 points more often in each.
+  const rows = Object.entries({ android: 0, ios: 0.05 }).flatMap(([platform, more]) => [
+    row(3, platform, "IN", 80_000, 0.1),
+    row(3, platform, "BR", 20_000, 0.4),
+    row(3, platform, "ID", 50_000, 0.8),
+    row(4, platform, "IN", 4000, 0.1 + more),
+    row(4, platform, "BR", 8000, 0.4 + more),
+  ]);
+  const columns = Array(3).fill({ standard_deviation: 10 });
+  const rated = { ...job, dimensions, counters, max_cohorts: 1, notes: JSON.stringify({ measures }) };
+  await serve(page, rated, (start) => ({ ...report(start), columns, measures, rows }));
+  await page.goto(link);
+  const [android, ios] = [/android/, /ios/].map((name) => page.getByRole("row", { name }));
+  await see(android, /^[+−]?0\.0% .*over the 2 cohorts that both have, within noise/);
+  await see(android, "30.0%*");
+  await see(ios.locator("strong"), "+5.0%");
+  await inspect(page, "rates");
+});

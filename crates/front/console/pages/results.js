@@ -164,7 +164,7 @@ function overTime(view, choose) {
       totals.some(({ state }) => state === "released") &&
         h("li", {}, h("i", { class: "swatch" }), "A band holds the true value 95 times in 100."),
       totals.some(({ withheld }) => withheld > 0) &&
-        h("li", {}, h("i", { class: "hollow" }), "A hollow point, or a +, leaves out withheld cohorts."),
+        h("li", {}, h("i", { class: "hollow" }), "A hollow point, a + or a * leaves out withheld cohorts, which can differ between models and releases."),
       [...missing.values()].map((state) => h("li", {}, chip(state), describe(state).meaning)),
       [...marks.values()].map((mark) => h("li", {}, markChip(mark, mark.name), mark.meaning)),
       unconfirmed.length > 0 &&

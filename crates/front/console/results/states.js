@@ -57,14 +57,14 @@ export function chip(state) {
   return h("span", { class: `chip ${look}`, title: meaning }, name);
 }
 
-/** A released total's value and its interval, in words. A plus marks a count that leaves out withheld cohorts. */
+/** A released total's value and its interval, in words. A plus on a count, or a star on another number, says that it leaves out withheld cohorts. */
 export function figures({ value, low, high, margin, withheld, isRate }) {
   if (margin !== undefined) return [`${number(value)}${withheld > 0 ? "+" : ""}`, `± ${number(margin)}`];
   const scale = isRate ? 100 : 1;
   // Enough decimals to give the interval's width two digits.
   const decimals = Math.max(0, Math.min(3, 1 - Math.floor(Math.log10(scale * (high - low) || 10))));
   const words = (it) => (scale * it).toFixed(decimals).replace("-", "−") + (isRate ? "%" : "");
-  return [words(value), `(${words(low)}\u00a0to\u00a0${words(high)})`];
+  return [words(value) + (withheld > 0 ? "*" : ""), `(${words(low)}\u00a0to\u00a0${words(high)})`];
 }
 
 export function inWords(total) {

@@ -1,7 +1,7 @@
 // Totals as tables: by a dimension's values in one release, and by release.
 
 import { aside, h, table } from "../dom.js";
-import { number, span } from "../words.js";
+import { count, number, span } from "../words.js";
 import { chip, figures, markChip } from "./states.js";
 import { difference } from "./totals.js";
 
@@ -59,7 +59,8 @@ function change(first, second) {
   if (!found) return h("span", { class: "aside" }, "unknown");
   const [figure, interval] = figures(found);
   const words = `${found.value > 0 ? "+" : ""}${figure}`;
+  const over = found.shared ? `, over the ${count(found.shared, "cohort")} that both have` : "";
   return found.low > 0 || found.high < 0
-    ? [h("strong", {}, words), h("span", { class: "aside" }, ` ${interval}`)]
-    : h("span", { class: "aside" }, `${words} ${interval}, within noise`);
+    ? [h("strong", {}, words), h("span", { class: "aside" }, ` ${interval}${over}`)]
+    : h("span", { class: "aside" }, `${words} ${interval}${over}, within noise`);
 }

@@ -77,10 +77,10 @@ function inReport(job, { slots, report }, metric, wanted) {
   const rows = subtotal ? [subtotal] : report.rows.filter((row) => matches(row.labels.map(label), wanted));
   if (rows.length === 0) return { state: "withheld" };
   const cohorts = wanted.reduce((product, value, at) => product * (value === null && !subtotal ? size(job, at) : 1), 1);
-  const sum = (column) => ({
-    value: d3.sum(rows, (row) => row.estimates[column].value),
+  const sum = (column, weights = rows.map(() => 1)) => ({
+    value: d3.sum(rows, (row, at) => weights[at] * row.estimates[column].value),
     // Each cohort has noise of its own, so variances add.
-    variance: report.columns[column].standard_deviation ** 2 * rows.length,
+    variance: report.columns[column].standard_deviation ** 2 * d3.sum(weights, (weight) => weight ** 2),
     // A phone uploads on each day, and may answer alike on all of them.
     cap: (job.counters[column - 1]?.cap ?? 1) * (Math.ceil(slots.end / 24) - Math.floor(slots.start / 24)),
   });
@@ -89,10 +89,21 @@ function inReport(job, { slots, report }, metric, wanted) {
   if (metric.measure) {
     // One phone may be in several of the cohorts that are added up, and then weighs that much more.
     const levels = parsed(job.question).rollup ? 1 + job.dimensions.length : 1;
-    const weight = Math.min(rows.length, job.max_cohorts / levels);
-    const columns = report.columns.map((_, column) => sum(column)).map((it) => ({ ...it, cap: it.cap * weight }));
-    const interval = estimate(metric.measure, columns);
-    return interval ? { ...found, ...interval, isRate: metric.isRate } : { state: "unknown" };
+    const most = Math.min(rows.length, job.max_cohorts / levels);
+    // `weights` has one for each row, from 0 to 1.
+    const weighed = (weights) => {
+      const columns = report.columns.map((_, column) => sum(column, weights));
+      return estimate(metric.measure, columns.map((it) => ({ ...it, cap: it.cap * most })));
+    };
+    const { ratio, percentile } = metric.measure;
+    const part = (row) => [
+      JSON.stringify(row.labels.filter((_, at) => wanted[at] === null)),
+      d3.sum(ratio ? [ratio.denominator] : percentile.buckets, (column) => row.estimates[column].value),
+    ];
+    const interval = weighed();
+    // `sizes` say how many values each cohort has, by its labels in the dimensions that are added up.
+    const sizes = subtotal ? new Map() : new Map(rows.map(part));
+    return interval ? { ...found, ...interval, isRate: metric.isRate, sizes, weighed } : { state: "unknown" };
   }
   const { value, variance } = sum(metric.column);
   const margin = Math.ceil(Z_95 * Math.sqrt(variance));
@@ -112,15 +123,35 @@ function perHour(report, rows, { name, hourly: { dimension } }, found) {
   return { ...found, value: Math.round(value), margin, low: value - margin, high: value + margin };
 }
 
-/** `second` less `first`. Null unless both are known. Counts must also be whole, or a withheld cohort could be all of it. */
+/**
+ * `second` less `first`. Null unless both are known. Counts must also be whole, or a withheld cohort could be all of it.
+ * Other numbers that are not whole are compared over the cohorts that both have, whose number is then given as `shared`.
+ */
 export function difference(first, second) {
   if ([first, second].some(({ state }) => state !== "released")) return null;
-  const value = second.value - first.value;
   if (first.margin === undefined) {
-    const low = value - Math.hypot(second.value - second.low, first.high - first.value);
-    const high = value + Math.hypot(second.high - second.value, first.value - first.low);
-    return { value, low, high, isRate: first.isRate };
+    const compared = first.withheld + second.withheld > 0 ? onEqualTerms(first, second) : { first, second };
+    return compared && { ...less(compared.second, compared.first), isRate: first.isRate, shared: compared.shared };
   }
+  const value = second.value - first.value;
   const margin = Math.ceil(Math.hypot(first.margin, second.margin));
   return first.withheld + second.withheld > 0 ? null : { value, margin, low: value - margin, high: value + margin };
+}
+
+/** Both over the cohorts that both have. Each cohort weighs the same on both sides, or their mixes would differ. */
+function onEqualTerms(...sides) {
+  const least = (cohort) => Math.max(0, Math.min(...sides.map(({ sizes }) => sizes.get(cohort) ?? 0)));
+  const weights = ({ sizes }) => [...sizes].map(([cohort, size]) => least(cohort) && least(cohort) / size);
+  const shared = weights(sides[0]).filter(Boolean).length;
+  const [first, second] = sides.map((side) => shared > 0 && side.weighed(weights(side)));
+  return first && second ? { first, second, shared } : null;
+}
+
+function less(second, first) {
+  const value = second.value - first.value;
+  return {
+    value,
+    low: value - Math.hypot(second.value - second.low, first.high - first.value),
+    high: value + Math.hypot(second.high - second.value, first.value - first.low),
+  };
 }
