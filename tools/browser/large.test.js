@@ -189,3 +189,16 @@ browse("equal models are not shown as different because one has more cohorts, or
   await see(ios.locator("strong"), "+5.0%");
   await inspect(page, "rates");
 });
+
+browse("an earlier job's numbers are not shown under a later job's question", async (page) => {
+  await serve(page, job, report);
+  const earlier = { ...job, question: '{"from":"warnings"}', slots: { start: START, end: START + 6 * 80 } };
+  await page.route("**/api/jobs/earlier", (route) => route.fulfill({ json: { job: earlier } }));
+  await page.goto(link);
+  await page.locator(".chart svg").waitFor();
+  assert.equal(await page.locator(".chart .point circle").count(), 2 * (112 - 80 - 3));
+  await page.getByLabel("Release", { exact: true }).selectOption(String(START + 6 * 79));
+  await see(page, "This release is another job’s");
+  assert.equal(await page.getByRole("link", { name: "See that job" }).getAttribute("href"), "#/results/earlier");
+  await inspect(page, "another-job");
+});

@@ -240,8 +240,9 @@ function cohorts({ job, release, metric, series, filter, by }) {
   ];
 }
 
-function whyNot({ release: { standing, slots }, now }) {
+function whyNot({ release: { job, standing, slots }, now }) {
   const { name, meaning } = describe(standing);
   const when = standing === "open" ? ` Expect it ${wait(due(slots) - now)}, at ${time(due(slots))} UTC.` : "";
-  return notice("h3", `This release is ${name}`, meaning + when);
+  const other = standing === "other_job" && h("a", { class: "button", href: `#/results/${job}` }, "See that job");
+  return notice("h3", `This release is ${name}`, meaning + when, other);
 }

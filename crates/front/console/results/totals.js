@@ -35,11 +35,10 @@ export const isOfLength = ({ slots: life, releases }, { slots: { start, end } },
   (start - life.start) % length === 0 &&
   end === Math.min(start + length, life.end);
 
-/** Whether two jobs of one name have the same columns, so that their releases can share a chart. */
+/** Whether two jobs of one name ask the same question with the same bounds, so that their releases can share a chart. */
 export function isComparable(first, second) {
-  const columns = (job) =>
-    JSON.stringify([job.dimensions.map(({ column }) => column), job.counters.map(({ name }) => name), metrics(job)]);
-  return columns(first) === columns(second);
+  const asked = (job) => JSON.stringify([job.question, job.dimensions, job.counters, job.max_cohorts, metrics(job)]);
+  return asked(first) === asked(second);
 }
 
 /** The values of the job's dimension number `at` that are worth naming. */

@@ -25,7 +25,7 @@ export async function load(series, { summary, job }, query, fetched) {
   const end = begun.length - back * RELEASES_ON_A_PAGE;
   const withReport = async (release) => {
     if (release.standing !== "released") return release;
-    if (!isComparable(jobs.get(release.job), job)) return { ...release, standing: "other_columns" };
+    if (!isComparable(jobs.get(release.job), job)) return { ...release, standing: "other_job" };
     const { start, end } = release.slots;
     const report = await once(`jobs/${release.job}/releases/${start}/${end}`);
     // It has no rows because nobody was asked, and not because too few answered.
