@@ -7,7 +7,7 @@ use std::io::{ErrorKind, IsTerminal, Write, stdout};
 
 use anyhow::{Context, Result, ensure};
 use front::api::{self, ReleaseStanding, ReleaseSummary, Role, Selection, Table, VerifiedRelease};
-use jiff::{civil::DateTime, tz::TimeZone};
+use jiff::{Timestamp, civil::DateTime, tz::TimeZone};
 use protocol::Slot;
 
 pub use self::words::as_table;
@@ -80,7 +80,7 @@ pub struct Export {
     /// The releases' length. An export has one, so that no hour is in it twice [default: the job's shortest]
     #[arg(long)]
     hours: Option<u32>,
-    /// Only releases that start then or later, such as 2027-01-31 or 2027-01-31T06:00, in UTC
+    /// Only releases that start then or later, such as 2027-01-31 or 2027-01-31T06:00. It is UTC unless it gives an offset
     #[arg(long, value_name = "TIME", value_parser = first_slot_from)]
     from: Option<u32>,
     /// Only releases that start before then
@@ -186,7 +186,13 @@ async fn export(Export { job, format, hours, from, to, target }: Export) -> Resu
 }
 
 fn first_slot_from(time: &str) -> Result<u32> {
-    let seconds = time.parse::<DateTime>()?.to_zoned(TimeZone::UTC)?.timestamp().as_second();
+    let seconds = match time.parse::<Timestamp>() {
+        Ok(exact) => exact.as_second(),
+        Err(_) => {
+            ensure!(!time.contains('['), "give the time zone as an offset, such as +01:00");
+            time.parse::<DateTime>()?.to_zoned(TimeZone::UTC)?.timestamp().as_second()
+        }
+    };
     Ok(Slot::at(u64::try_from(seconds).unwrap_or(0).next_multiple_of(3600)).0)
 }
 

@@ -146,6 +146,11 @@ async fn exports_have_stable_columns_and_load_in_pandas_and_duckdb() {
     assert_eq!(site.ok("release export sites --hours 2"), both_hours);
     assert_eq!(site.ok("release get sites 2 --format csv"), both_hours);
     assert_eq!(site.ok("release export sites --from 2030-01-02"), format!("{heading}\n"));
+    for (from, is_held) in [("00:00Z", true), ("06:00+06:00", true), ("00:00-06:00", false), ("06:00", false)]
+    {
+        let exported = site.ok(&format!("release export sites --hours 2 --from 2030-01-01T{from}"));
+        assert_eq!(exported == both_hours, is_held, "from {from}: {exported}");
+    }
     site.fails("release export sites --hours 3", "1 or 2 hours long");
 
     let expected = ["pandas", "DuckDB"].map(|reader| {

@@ -1,0 +1,11 @@
+# N11: an export's `--from` dropped a time's offset
+
+**How it showed.** `--from 2027-01-10T06:00+06:00` began at 06:00 UTC, and a time that ended in `Z` was refused.
+
+**Cause.** The time was parsed as one without a zone, which ignores an offset.
+
+**Fix.** A time with an offset or `Z` is read as an instant. One that names a zone and gives no offset is refused.
+
+**Test.** `exports_have_stable_columns_and_load_in_pandas_and_duckdb`.
+
+**Cost.** None.
