@@ -882,12 +882,14 @@ components:
             length: { type: integer }
     Plan:
       type: object
-      required: [table, slots, cohorts, fleet, share_within_bounds, most_cut, releases, phone, servers]
+      required: [table, slots, cohorts, fleet, share_with_rows, rows_each, share_within_bounds, most_cut, releases, phone, servers]
       properties:
         table: { type: string }
         slots: { $ref: "#/components/schemas/Slots" }
         cohorts: { type: [number, "null"], description: Null for a job that groups by domains }
         fleet: { $ref: "#/components/schemas/Fleet" }
+        share_with_rows: { type: number, description: The share of phones that the plan takes to have rows in the table on a day }
+        rows_each: { type: number, description: How many each of those has }
         share_within_bounds: { type: number, description: Of the counter that loses most to the bounds }
         most_cut: { type: [string, "null"], description: That counter }
         releases:
@@ -924,6 +926,7 @@ components:
           required: [share_of_daily_cap, refusal]
           properties:
             life: { oneOf: [{ $ref: "#/components/schemas/Budget" }, { type: "null" }] }
+            renews: { type: boolean, description: Whether `life` is one term of many }
             without_meter: { oneOf: [{ $ref: "#/components/schemas/Budget" }, { type: "null" }] }
             uploads_afforded: { type: [integer, "null"], description: Typical answers that a phone can afford in 28 days }
             share_held_back: { type: number, description: A forecast of the share of answers that meters hold back }

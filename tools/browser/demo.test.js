@@ -89,8 +89,8 @@ browse("jobs without regions or without models have results too", async (page) =
   await page.goto(link);
   for (const [job, title] of [
     ["overruled-warnings", "Overruled in one release"],
-    ["scam-domains", "Phones by link domain"],
-    ["phones-checking-in", "Phones by region"],
+    ["scam-domains", "Uploads by link domain"],
+    ["phones-checking-in", "Uploads by region"],
   ]) {
     await page.getByText("Other jobs").click();
     await page.getByRole("link", { name: job }).click();

@@ -5,7 +5,7 @@ use std::f64::consts::SQRT_2;
 use phone::{Limits, UPLOADS};
 use privacy::Budget;
 use protocol::{Dimension, GRACE_SECONDS, Job, ReleaseKind, ServerCost, Slot, Slots};
-use question::Question;
+use question::{CHECK_INS, Notes, Question, WARNINGS};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -29,6 +29,10 @@ pub struct Plan {
     pub cohorts: Option<f64>,
     /// The guesses that the forecasts rest on.
     pub fleet: Fleet,
+    /// The share of phones that it takes to have any rows in the table on a day. For `check_ins`, it is of warnings.
+    pub share_with_rows: f64,
+    /// How many rows it takes each of those to have, on average.
+    pub rows_each: f64,
     /// A forecast: the share of its true total that the bounds let phones report, for the counter that loses most. It is
     /// 0 if the guesses give the job too little to count.
     pub share_within_bounds: f64,
@@ -94,6 +98,8 @@ pub struct ColumnNoise {
 pub struct PhoneCost {
     /// The most that a phone's meter lets it lose over the job's life. `None` for a test job without noise.
     pub life: Option<Budget>,
+    /// Whether the job renews itself. Its `life` is then one term, and each term costs that again.
+    pub renews: bool,
     /// What a phone with no meter would lose, if it reached every bound on every day.
     pub without_meter: Option<Budget>,
     /// A forecast: how many answers of middling size a phone can afford in 28 days. `None` if it never runs out, or if
@@ -114,6 +120,8 @@ pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetErro
         job.question.parse().map_err(|_| FleetError("the job's question cannot be read"))?;
     let forecast = Forecast::of(job, &question, schema, fleet);
     let cut = cuts::worst(job, &question, schema, fleet);
+    let (share_with_rows, again) =
+        fleet.rows_of(schema, if question.from == CHECK_INS { WARNINGS } else { &question.from });
     let (limits, days) = (Limits::default(), f64::from(job.slots.days_touched()));
     let values = |dimension: &Dimension| (dimension.domain.size() - u64::from(question.rollup)) as f64;
     let at_bounds = spending::daily_rho_at_bounds(job) * days;
@@ -124,6 +132,8 @@ pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetErro
         slots: job.slots,
         cohorts: (!job.is_opaque()).then(|| job.dimensions.iter().map(values).product()),
         fleet: *fleet,
+        share_with_rows,
+        rows_each: 1.0 / (1.0 - again),
         share_within_bounds: cut.as_ref().map_or(0.0, |cut| cut.kept),
         most_cut: cut.and_then(|cut| cut.counter),
         releases: job
@@ -134,6 +144,7 @@ pub fn plan(job: &Job, schema: &Schema, fleet: &Fleet) -> Result<Plan, FleetErro
         servers: ServersCost::of(job),
         phone: PhoneCost {
             life: job.budget,
+            renews: Notes::of(job).renews,
             without_meter: job.budget.map(|life| Budget::from_rho(at_bounds, life.delta)),
             uploads_afforded: lives.as_ref().and_then(|lives| lives.uploads_afforded(job)),
             share_held_back: lives.map_or(0.0, |lives| lives.share_held_back(job)),

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use privacy::METER_DAYS;
-use question::CHECK_INS;
+use question::{CHECK_INS, WARNINGS};
 use serde::{Deserialize, Serialize};
 
 use crate::{Fleet, PhoneCost, Plan, ReleasePlan, ServersCost, held_back::LARGE_SHARE};
@@ -63,6 +63,13 @@ impl Plan {
     fn cost(&self) -> Section {
         let PhoneCost { life, without_meter, uploads_afforded, share_held_back, share_of_daily_cap, .. } =
             self.phone;
+        let period = match self.phone.renews {
+            true => format!(
+                "in each term of {} days, and terms follow until the job is retired",
+                self.slots.len() / 24
+            ),
+            false => "over the job's life".into(),
+        };
         let mut sentences = match life.zip(without_meter) {
             Some((life, without_meter)) => vec![
                 format!(
@@ -70,7 +77,7 @@ impl Plan {
                     percent(share_of_daily_cap)
                 ),
                 format!(
-                    "One phone loses at most epsilon {} (delta {:.1e}) over the job's life. With no meter \
+                    "One phone loses at most epsilon {} (delta {:.1e}) {period}. With no meter \
                      it could lose {:.2}.",
                     life.epsilon, life.delta, without_meter.epsilon
                 ),
@@ -121,12 +128,18 @@ impl Plan {
     }
 
     fn guesses(&self) -> Section {
-        let Fleet { phones, warned, warnings_each, skew } = self.fleet;
+        let Fleet { phones, skew, .. } = self.fleet;
+        let have = if [WARNINGS, CHECK_INS].contains(&&*self.table) {
+            "see warnings".into()
+        } else {
+            format!("record {}", self.noun())
+        };
         let mut sentences = vec![
             format!(
-                "{} phones check in each day; {} see warnings, {warnings_each} each on average.",
+                "{} phones check in each day; {} {have}, {} each on average.",
                 grouped(phones as f64),
-                percent(warned)
+                percent(self.share_with_rows),
+                (self.rows_each * 100.0).round() / 100.0
             ),
             format!("Values are spread as the schema expects, or else with a skew of {skew} (0 is even)."),
         ];

@@ -418,6 +418,15 @@ fn a_plan_follows_its_guesses_and_says_when_phones_would_refuse() {
 }
 
 #[test]
+fn a_plan_names_the_guesses_that_it_uses_and_says_that_each_term_costs_again() {
+    let words =
+        planned(&select("renew = TRUE, days = 7", "COUNT(*) AS n FROM scam_reports"), Fleet::default())
+            .to_string();
+    assert!(words.contains("0.5% record scam reports") && !words.contains("warnings"), "{words}");
+    assert!(words.contains("in each term of 7 days") && !words.contains("the job's life"), "{words}");
+}
+
+#[test]
 fn the_widest_column_is_planned_without_listing_it() {
     let schema =
         "column = [{ name = 'id', of = 'warning', from = 0, to = 9223372036854775807 }]".parse().unwrap();

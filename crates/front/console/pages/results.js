@@ -81,7 +81,7 @@ export async function results({ id, query, signal }) {
   return page(title, about(report.summary, report.running_cost), trouble, body);
 }
 
-const measure = ({ metric }) => (metric.column === 0 ? "phones" : spaced(metric.name));
+const measure = ({ metric }) => spaced(metric.name);
 
 function controls(view, choose, save) {
   const { job, metrics, model, series, filter } = view;
@@ -162,7 +162,7 @@ function overTime(view, choose) {
       "ul",
       { class: "legend" },
       totals.some(({ state }) => state === "released") &&
-        h("li", {}, h("i", { class: "swatch" }), "A band holds the true value 95 times in 100."),
+        h("li", {}, h("i", { class: "swatch" }), "A band holds the value that phones sent 95 times in 100. That leaves out what the job’s bounds cut off, and what phones held back."),
       totals.some(({ withheld }) => withheld > 0) &&
         h("li", {}, h("i", { class: "hollow" }), "A hollow point, a + or a * leaves out withheld cohorts, which can differ between models and releases."),
       [...missing.values()].map((state) => h("li", {}, chip(state), describe(state).meaning)),
@@ -230,7 +230,8 @@ function cohorts({ job, release, metric, series, filter, by }) {
     unnamed > 0 && aside(chip("withheld"), ` ${unnamed === Infinity ? "every other domain" : count(unnamed, "other value")}`),
     aside(
       withheld !== 0 &&
-        `A cohort with under about ${number(threshold)} phones is withheld: its count is unknown, not zero. `,
+        `A cohort with under about ${number(threshold)} uploads is withheld: its count is unknown, not zero. `,
+      metric.column === 0 && "A phone counts as one upload on each day, in each cohort that it adds to. ",
       metric.measure?.hourly &&
         "This estimates what the whole fleet saw in an hour, from the share of it that had uploaded. ",
       metric.measure

@@ -16,7 +16,7 @@ export function size(job, at) {
   return (domain.names?.length ?? (domain.range ?? domain.listed).count) - (parsed(job.question).rollup ? 1 : 0);
 }
 
-/** What can be charted: the job's rates, averages and percentiles, its counts, and last its phones. */
+/** What can be charted: the job's rates, averages and percentiles, its counts, and last its uploads. */
 export function metrics(job) {
   const { measures: written = [], parts = [] } = parsed(job.notes);
   // As in `notes.rs`, a job that was logged with more than SQL can ask for has no measures.

@@ -1,0 +1,13 @@
+# Z4: words that were false
+
+## H19, N13 and N14: the console and the plan
+
+| Id | It said | In fact | It now says |
+|---|---|---|---|
+| H19 | "A band holds the true value 95 times in 100" | The band covers what phones sent, after bounds and meters | What the band leaves out |
+| H19 | A sum of `uploads` is "phones" | A phone counts once for each cohort and day | "Uploads", and what one is |
+| N13 | A plan for any table assumes the guesses about warnings | It uses that table's own `expect` | The guess that it used |
+| N14 | A renewing job costs its epsilon "over the job's life" | That is for each term, and terms never end | "In each term of 28 days", on the command line and in the console |
+
+Each sentence was written for the first job that needed it. `a_plan_names_the_guesses_that_it_uses_and_says_that_each_term_costs_again` tests the plan's, and
+`tools/browser/large.test.js` and `demo.test.js` the console's. A plan has three more fields: `share_with_rows`, `rows_each` and `phone.renews`.
