@@ -20,10 +20,10 @@ const REGIONS: u64 = 12;
 /// One phone in so many lives in this region instead, which shows what happens to a cohort that is too small.
 pub const SMALL_REGION: (&str, u32) = ("VA", 4999);
 
-/// It is also the bound of the job that the story charts, so that job's bound cuts nothing.
-const LINKS_A_DAY: usize = 6;
+/// In one upload. It is also the bound of the job that the story charts, so that job's bound cuts nothing.
+const MOST_LINKS: usize = 6;
 /// On an ordinary day. It is far above life, or a fleet this small would have little to release.
-const SCAM_SHARE: f64 = 0.4;
+const SCAM_SHARE: f64 = 0.65;
 /// The share of scams that belong to one large campaign, on a few domains.
 const CAMPAIGN_SHARE: f64 = 0.25;
 const CAMPAIGN_DOMAINS: [(&str, u32); 3] =
@@ -53,7 +53,7 @@ impl App {
         Ok(Self { guesses: query::Crowd::with_commonest(REGIONS, &schema, &Fleet::default()), models })
     }
 
-    /// Has the phone with this `number` record the 24 hours up to `now`.
+    /// Has the phone with this `number` record what it has seen since its last upload, for one in the hour of `now`.
     pub fn live_a_day(&self, phone: &mut Phone<MemoryStorage>, number: u32, now: u64) -> Result<Truth> {
         // A phone is described the same way every day, and its links are new.
         let described = self.guesses.description(&mut SmallRng::seed_from_u64(number.into()));
@@ -65,8 +65,7 @@ impl App {
         phone.describe(description.integer("model_version", version.into()))?;
         phone.name_domains(true)?;
 
-        let mut times: Vec<_> = (0..LINKS_A_DAY).map(|_| now - dice.random_range(0..24 * 3600)).collect();
-        times.sort();
+        let times = times_of_links(Slot::at(now), dice);
         let events = times.into_iter().flat_map(|time| self.meet_a_link(version, time, dice));
         let events: Vec<_> = events.collect();
         let warnings = events.iter().filter(|event| event.table == WARNINGS).count() as u64;
@@ -123,6 +122,24 @@ impl Truth {
     }
 }
 
+/// When a phone that uploads in `slot` saw the links that it has not reported yet, oldest first. Estimates for each hour
+/// rest on the SDK's schedule, so the phone uploaded at a random moment of the day before, and sees four links a day.
+fn times_of_links(slot: Slot, dice: &mut impl Rng) -> Vec<u64> {
+    const DAY: u64 = 24 * 3600;
+    let (midnight, upload) = (slot.day().slots().start.time(), slot.time() + dice.random_range(0..3600));
+    // The mean time since the last upload is from half a day to a day and a half.
+    let share = (upload - midnight + DAY / 2) as f64 / (DAY + DAY / 2) as f64;
+    let count = (0..MOST_LINKS).filter(|_| dice.random_bool(share)).count();
+    let waiting = std::iter::repeat_with(|| {
+        let (time, last_upload) =
+            (dice.random_range(midnight - DAY..=upload), dice.random_range(midnight - DAY..midnight));
+        (time > last_upload).then_some(time)
+    });
+    let mut times: Vec<_> = waiting.flatten().take(count).collect();
+    times.sort();
+    times
+}
+
 /// Scams come in waves, which gives the charts something to show.
 fn scam_share(day: Day) -> f64 {
     const WEEK: [f64; 7] = [1.0, 0.85, 0.9, 1.5, 1.2, 0.95, 0.8];
@@ -131,4 +148,34 @@ fn scam_share(day: Day) -> f64 {
 
 fn pick(row: &DrawnRow<'_>, columns: &[&str]) -> Columns {
     columns.iter().filter_map(|name| Some((name, Value::clone(row.get(name)?)))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::Slots;
+    use query::Total;
+    use question::Formula;
+
+    use super::*;
+    use crate::demo::days::phones_in;
+
+    #[test]
+    fn a_day_of_the_demos_uploads_estimates_the_same_fleet_at_every_age() {
+        const PHONES: u32 = 240_000;
+        let (day, mut dice, mut counts) = (Day(20_000).slots(), SmallRng::seed_from_u64(1), [0.0; 49]);
+        for slot in day.iter() {
+            for _ in phones_in(Slots::starting(slot, 1), PHONES) {
+                times_of_links(slot, &mut dice)
+                    .iter()
+                    .for_each(|time| counts[(slot.0 - Slot::at(*time).0) as usize] += 1.0);
+            }
+        }
+        let truth = f64::from(PHONES) * 4.0 / 24.0;
+        for (age, value) in (0..40).zip(counts) {
+            let formula = Formula::Hourly { column: 0, hours_ago: vec![age], dimension: None };
+            let found =
+                query::estimate(&formula, &[Total { value, variance: 0.0, cap: 1.0 }], day, &[]).unwrap();
+            assert!(found.low <= truth && truth <= found.high, "{age} hours ago: {found:?} is not {truth}");
+        }
+    }
 }

@@ -1,7 +1,7 @@
 //! How the demo's time passes. The phones drive the clock: it moves to an hour, and stands still until every phone of that
 //! hour has its receipt. A slow machine therefore has longer days, and loses no upload.
 
-use std::{convert::Infallible, f64::consts::TAU, ops::Range, time::Duration};
+use std::{convert::Infallible, ops::Range, time::Duration};
 
 use anyhow::{Result, bail};
 use front::api::{JobState, JobSummary};
@@ -65,12 +65,9 @@ pub async fn keep_going(stage: &Stage, crowd: &Crowd, mut hour: Slot) -> Result<
     }
 }
 
-/// The numbers of the phones that check in during `hours`, which lie in one day. More do so by day than by night.
+/// The numbers of the phones that check in during `hours`, which lie in one day. As on the SDK's schedule, each hour has a 24th.
 pub fn phones_in(hours: Slots, phones: u32) -> Range<u32> {
     let midnight = hours.start.day().slots().start;
-    let before = |hour: Slot| {
-        let time = f64::from(hour.0 - midnight.0) / 24.0;
-        (f64::from(phones) * (time - 0.3 * (TAU * time).sin() / TAU)).round() as u32
-    };
+    let before = |hour: Slot| (u64::from(phones) * u64::from(hour.0 - midnight.0) / 24) as u32;
     before(hours.start)..before(hours.end)
 }
