@@ -239,4 +239,79 @@ mod tests {
             );
         }
     }
+
+    /// A warning: whether it was blocked, and its score.
+    struct Warning([Value; 2]);
+
+    impl question::Row for &Warning {
+        fn get(&self, column: &str) -> Option<&Value> {
+            ["action", "score"].iter().position(|it| *it == column).map(|at| &self.0[at])
+        }
+    }
+
+    /// Each phone sees the same on every day, which is the worst case, and one in eight passes every bound. The counting is
+    /// the phones', and the noise the aggregators'. The truths are worked out here by hand.
+    #[test]
+    fn intervals_of_counts_sums_rates_and_averages_hold_the_truth_over_an_hour_a_day_and_a_week() {
+        // Equally likely kinds of phone: how many warnings, whether they are blocked or else trusted, and their score.
+        const KINDS: [(u64, bool, u64); 8] = [
+            (1, true, 9),
+            (1, false, 5),
+            (1, false, 7),
+            (1, true, 6),
+            (2, false, 8),
+            (2, true, 9),
+            (3, false, 5),
+            (20, true, 9),
+        ];
+        // Of each kind's first three rows, 14 in all, 7 are blocked. Their scores add up to 103.
+        const TRUTHS: [f64; 4] = [0.5, 0.5, 103.0 / 14.0, 103.0 / 14.0];
+        for (length, hours, days) in [("1h", 1, 1), ("1d", 24, 1), ("1w", 168, 7)] {
+            let sql = format!(
+                "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 4, noise = 'worst case', releases = '{length}') \
+                 COUNT(*) AS n, SUM(score) AS scores, COUNTIF(action = 'blocked') / n AS rate, \
+                 COUNTIF(action = 'blocked') / COUNTIF(action <> 'none') AS of_those_who_acted, \
+                 scores / n AS quotient, AVG(score) AS mean FROM warnings"
+            );
+            let job = query::compile("a", &sql, &query::Schema::EXAMPLE.parse().unwrap(), Slot(0)).unwrap();
+            let (job, slots) = (job.check_for(false).unwrap(), Slots::starting(Slot(0), hours));
+            let uploads = KINDS.map(|(count, is_blocked, score)| {
+                let action = Value::Name(if is_blocked { "blocked" } else { "trusted" }.into());
+                let warning = Warning([action, Value::Integer(score as i64)]);
+                let rows = std::iter::repeat_n(&warning, count as usize);
+                let cell = job.question.parse::<Question>().unwrap().cells(&job, rows, &()).remove(0);
+                let counts = cell.counts.iter().zip(&job.counters).map(|(count, it)| *count.min(&it.cap));
+                [1].into_iter().chain(counts).map(u64::from).collect::<Vec<_>>()
+            });
+            let (mut noise, mut covered) = (privacy::Noise::from_seed([2; 32]), [0; 6]);
+            for trial in 0..1000 {
+                let mut phone_days = [0; 8];
+                let dice = (0..600).flat_map(|at| Hash::of(format!("{length} {trial} {at}").as_bytes()).0);
+                dice.for_each(|byte| phone_days[usize::from(byte % 8)] += days);
+                let sum =
+                    |of: &dyn Fn(usize) -> u64| (0..8).map(|kind| phone_days[kind] * of(kind)).sum::<u64>();
+                let exact: Vec<_> =
+                    (0..job.columns()).map(|column| sum(&|kind| uploads[kind][column])).collect();
+                let values = job.scheduled(slots).unwrap().calibration.release(&exact, &mut noise).unwrap();
+                let rows = vec![Row { cohort: 0.into(), values }];
+                let release = Release { salt: Hash::default(), job: job.id(), slots, rows };
+                let row = label(&job, &[], &release, Hash::default(), 0, 0, 0).unwrap().rows.remove(0);
+                let totals = [sum(&|at| KINDS[at].0.min(3)), sum(&|at| (KINDS[at].0 * KINDS[at].2).min(27))];
+                let counts = row.estimates[1..]
+                    .iter()
+                    .zip(totals)
+                    .map(|(it, truth)| (it.low..=it.high).contains(&(truth as i64)));
+                let measures = row
+                    .measures
+                    .iter()
+                    .zip(TRUTHS)
+                    .map(|(it, truth)| it.is_some_and(|it| (it.low..=it.high).contains(&truth)));
+                covered
+                    .iter_mut()
+                    .zip(counts.chain(measures))
+                    .for_each(|(count, holds)| *count += u32::from(holds));
+            }
+            assert!(covered.iter().all(|count| *count >= 930), "of 1,000 releases of {length}: {covered:?}");
+        }
+    }
 }
