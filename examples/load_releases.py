@@ -22,6 +22,9 @@ elif path.endswith(".csv"):
 else:
     releases = pandas.read_json(path, lines=True, convert_dates=TIMES)
 
+# A ROLLUP's subtotals would count each cohort again.
+releases = releases[releases.subtotal == 0].copy()
+
 # Noise is independent from row to row, so the margins of a sum add in squares. A withheld cohort has no row, so a
 # sum is of what was released.
 releases["squared"] = (releases[f"{column}_high"] - releases[column]) ** 2
@@ -33,7 +36,7 @@ duckdb.sql("SET TimeZone = 'UTC'")
 query = f"""
     SELECT "{dimension}", sum("{column}"), sqrt(sum(("{column}_high" - "{column}") ^ 2)),
            strftime(max(release_end), '%Y-%m-%d %H:%M')
-    FROM '{path}' GROUP BY 1 ORDER BY 1
+    FROM '{path}' WHERE subtotal = 0 GROUP BY 1 ORDER BY 1
 """
 for label, total, margin, end in duckdb.sql(query).fetchall():
     print(f"DuckDB: {label} {total} ± {margin:.0f} up to {end}")

@@ -340,7 +340,7 @@ paths:
       operationId: exportReleases
       summary: A job's releases of one length, as one table
       description: |
-        The columns are `release_start`, `release_end`, `hours_missed`, `hours_uneven` and `hours_unconfirmed`; each dimension;
+        The columns are `job_id`, `subtotal`, `release_start`, `release_end`, `hours_missed`, `hours_uneven` and `hours_unconfirmed`; each dimension;
         then `uploads` and each
         counter, then each measure, all followed by their `_low` and `_high`. Withheld cohorts and releases that are not out have no rows.
         A name's table has the columns of all its jobs, and a row is empty in those that its own job lacks.

@@ -64,8 +64,12 @@ async fn a_job_renews_itself_under_one_name_until_it_is_retired() {
         site.ok(&format!("release get phones {number} --wait"));
     }
     let export = site.ok("release export phones");
-    let days: Vec<_> =
-        export.lines().skip(1).map(|row| (&row[..10], row.split(',').nth(2).unwrap())).collect();
+    let days: Vec<_> = export
+        .lines()
+        .skip(1)
+        .map(|row| row.split(',').collect::<Vec<_>>())
+        .map(|row| (&row[2][..10], row[4]))
+        .collect();
     assert_eq!(days, [("2030-01-01", "0"), ("2030-01-02", "0")], "no hour is missed between terms: {export}");
 
     let (shown, report) = (site.ok("job show phones"), persist(async || stage.api.job("phones").await).await);

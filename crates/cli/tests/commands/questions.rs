@@ -6,9 +6,10 @@ use protocol::{Hash, Job};
 
 use crate::{
     admission::{START, Stage},
+    outsiders::{install, python_program, run},
     releases::Phones,
     running::{persist, to_front, wait_until_offered},
-    site::has_row,
+    site::{has_row, repository},
 };
 
 /// Without noise, so that every number can be checked. Cohorts of fewer than two phones are withheld.
@@ -85,6 +86,21 @@ async fn an_engineer_reads_rates_subtotals_percentiles_and_domains() {
     assert!(csv.lines().next().unwrap().ends_with(",overruled,overruled_low,overruled_high"), "{csv}");
     assert!(csv.contains(",4,,40,40,40,40,40,40,4,4,4,0.1,") && csv.contains(",,,80,80,80,"), "{csv}");
     assert!(stage.site.output("release export rates --format parquet").0.starts_with(b"PAR1"));
+    // The example adds up the released cohorts, and not their subtotals too.
+    install();
+    for format in ["csv", "jsonl", "parquet"] {
+        let file = format!("rates.{format}");
+        std::fs::write(
+            stage.site.path(&file),
+            stage.site.output(&format!("release export rates --format {format}")).0,
+        )
+        .unwrap();
+        let mut example = python_program(&stage.site, "python");
+        example.env("PYTHONUTF8", "1").arg(repository("examples/load_releases.py"));
+        let said = run(example.args([&file, "model_version", "warnings"]));
+        let sums: Vec<_> = said.lines().filter_map(|line| line.split(' ').nth(2)).collect();
+        assert_eq!(sums, ["40", "39", "40", "39"], "{format}: {said}");
+    }
 
     let scores = get("scores");
     assert!(has_row(&scores, "80 ± 0 716 ± 0 8.95 (") && scores.contains("(9.0000 to 9.0000)"), "{scores}");

@@ -1,6 +1,6 @@
 //! Releases as one flat table, in CSV, JSON lines or Parquet. No I/O.
 //!
-//! The columns depend on the job alone, and are the same in every format: `release_start`, `release_end`,
+//! The columns depend on the job alone, and are the same in every format: `job_id`, `subtotal`, `release_start`, `release_end`,
 //! `hours_missed`, `hours_uneven` and `hours_unconfirmed`; each dimension; then `uploads` and each counter, each with `_low` and `_high`;
 //! and then each rate, average and percentile likewise. A subtotal is empty in the dimensions that it rolls up.
 //! A name that is taken gains underscores until it is not. A table of several jobs has the columns of them all, and
@@ -57,6 +57,9 @@ enum Cell {
 /// What a column holds. Jobs whose columns have the same source share a column of the table.
 #[derive(Clone, PartialEq)]
 enum Source {
+    JobId,
+    /// 1 in a row that is a subtotal of other rows, and otherwise 0.
+    Subtotal,
     Start,
     End,
     HoursMissed,
@@ -149,7 +152,10 @@ impl Table {
             Value::Integer(integer) => Cell::Integer(*integer),
         };
         for row in release.rows.iter().chain(&release.totals) {
-            let mut cells: Vec<_> = when.iter().map(|number| Some(Cell::Integer(*number as i64))).collect();
+            let is_subtotal = row.labels.len() < job.dimensions.len();
+            let mut cells =
+                vec![Some(Cell::Text(release.job.to_string())), Some(Cell::Integer(is_subtotal.into()))];
+            cells.extend(when.iter().map(|number| Some(Cell::Integer(*number as i64))));
             cells.extend((0..job.dimensions.len()).map(|at| row.labels.get(at).map(label)));
             let counts = row.estimates.iter().flat_map(|it| [it.value, it.low, it.high]);
             cells.extend(counts.map(|count| Some(Cell::Integer(count))));
@@ -255,8 +261,15 @@ impl Table {
 
 /// The job's columns, in the order of a row's cells.
 fn sources(job: &Job) -> Vec<Source> {
-    let mut sources =
-        vec![Source::Start, Source::End, Source::HoursMissed, Source::HoursUneven, Source::HoursUnconfirmed];
+    let mut sources = vec![
+        Source::JobId,
+        Source::Subtotal,
+        Source::Start,
+        Source::End,
+        Source::HoursMissed,
+        Source::HoursUneven,
+        Source::HoursUnconfirmed,
+    ];
     sources.extend(job.dimensions.iter().map(|dimension| {
         let kind = if matches!(dimension.domain, Domain::Range { .. }) { Kind::Integer } else { Kind::Text };
         Source::Dimension { name: dimension.column.clone(), kind }
@@ -287,6 +300,8 @@ fn write<T: DataType>(
 impl Source {
     fn name(&self) -> String {
         match self {
+            Self::JobId => "job_id".into(),
+            Self::Subtotal => "subtotal".into(),
             Self::Start => "release_start".into(),
             Self::End => "release_end".into(),
             Self::HoursMissed => "hours_missed".into(),
@@ -303,6 +318,8 @@ impl Source {
 
     fn kind(&self) -> Kind {
         match self {
+            Self::JobId => Kind::Text,
+            Self::Subtotal => Kind::Integer,
             Self::Start | Self::End => Kind::Time,
             Self::HoursMissed | Self::HoursUneven | Self::HoursUnconfirmed | Self::Count { .. } => {
                 Kind::Integer
