@@ -63,6 +63,7 @@ browse("a month of releases, with a million sites", async (page) => {
   await see(page, "Counts warnings where action is not none");
   await see(page, "These are the largest 30 of 400");
   await see(page, "999,600 other values");
+  await see(page, "at most 3 to this count");
   await see(page, "That leaves out what the job’s bounds cut off");
   await page.locator(".chart svg").waitFor();
   assert.deepEqual(await page.locator(".key li").allInnerTexts(), ["Model 9", "Model 10", "UTC"]);

@@ -142,7 +142,10 @@ async fn get(Get { job, number, format, compare, wait, target, .. }: Get) -> Res
             let note = held_back
                 .filter(|it| it.share > 0.0 || it.measured_in.is_some())
                 .map(|it| words::held_back(it) + "\n");
-            return print(format!("{title}\n\n{table}\n{}", note.unwrap_or_default()).as_bytes());
+            return print(
+                format!("{title}\n\n{table}\n{}\n{}", words::bounds(job), note.unwrap_or_default())
+                    .as_bytes(),
+            );
         }
         Format::Json => return output::json(&report),
         Format::Raw => return print_binary(&raw),

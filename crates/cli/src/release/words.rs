@@ -4,8 +4,9 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use front::api::{Estimate, LabelledRow, ReleaseReport};
+use protocol::Job;
 use query::Interval;
-use question::{Formula, Measure};
+use question::{CHECK_INS, Expr, Formula, Measure, Notes, Question};
 
 use crate::output::{self, table};
 
@@ -153,6 +154,33 @@ pub fn notes(report: &ReleaseReport) -> impl Iterator<Item = String> {
         )
     });
     withheld(report).into_iter().chain((missed > 0).then_some(partial)).chain(uneven).chain(unconfirmed)
+}
+
+/// Which truth the intervals are about.
+pub fn bounds(job: &Job) -> String {
+    let (question, notes) = (job.question.parse::<Question>().ok(), Notes::of(job));
+    let cohorts = job.max_cohorts as usize / question.as_ref().map_or(1, |question| question.levels(job));
+    let counts = job.counters.iter().filter(|counter| !notes.parts.contains(&counter.name));
+    let caps: String =
+        counts.map(|counter| format!(", and at most {} to {}", counter.cap, counter.name)).collect();
+    let first_rows = |Measure { name, formula }: &Measure| {
+        let column = match formula {
+            Formula::Ratio { numerator, .. } => numerator,
+            Formula::Percentile { buckets, .. } => buckets.first()?,
+            Formula::Hourly { .. } => return None,
+        };
+        let counter = job.counters.get(column.checked_sub(1)?)?;
+        let rows = match question.as_ref().filter(|it| it.from != CHECK_INS)?.select.get(&counter.name) {
+            Some(Expr::First(rows, _)) => *rows,
+            Some(_) => return None,
+            None => counter.cap,
+        };
+        Some(format!(" {name} is of each phone's first {rows} rows in a cohort."))
+    };
+    let measures: String = notes.measures.iter().filter_map(first_rows).collect();
+    format!(
+        "The intervals are for what phones sent. Each day a phone adds to at most {cohorts} cohort(s){caps}.{measures}"
+    )
 }
 
 pub fn held_back(query::HeldBack { share, margin, measured_in, is_large }: query::HeldBack) -> String {

@@ -8,7 +8,7 @@ import { chip, describe, markChip, marksOf } from "../results/states.js";
 import { breakdown, byRelease } from "../results/tables.js";
 import { size, total } from "../results/totals.js";
 import { load } from "../results/view.js";
-import { count, every, number, percent, question, spaced, span, time, wait } from "../words.js";
+import { count, every, number, parsed, percent, question, spaced, span, time, wait } from "../words.js";
 
 /** How often the page asks whether another release is out. */
 const POLL_MS = 4000;
@@ -228,6 +228,7 @@ function cohorts({ job, release, metric, series, filter, by }) {
   return [
     breakdown(by ? spaced(by.name) : "Cohort", series, rows),
     unnamed > 0 && aside(chip("withheld"), ` ${unnamed === Infinity ? "every other domain" : count(unnamed, "other value")}`),
+    aside(bounds(job, metric)),
     aside(
       withheld !== 0 &&
         `A cohort with under about ${number(threshold)} uploads is withheld: its count is unknown, not zero. `,
@@ -239,6 +240,18 @@ function cohorts({ job, release, metric, series, filter, by }) {
         : series.length > 1 && "These are counts, not rates: a model that runs on more phones has more of everything.",
     ),
   ];
+}
+
+/** Which truth the intervals are about. */
+function bounds(job, { column, measure }) {
+  const { from, select, rollup } = parsed(job.question);
+  const counter = job.counters[(column ?? measure.ratio?.numerator ?? measure.hourly?.column ?? measure.percentile.buckets[0]) - 1];
+  const cohorts = count(Math.floor((job.max_cohorts ?? 1) / (rollup ? 1 + job.dimensions.length : 1)), "cohort");
+  const opening = `Each day a phone adds to at most ${cohorts}`;
+  if (!counter) return `${opening}.`;
+  if (!measure || measure.hourly) return `${opening}, and at most ${counter.cap} to this count. What it saw beyond that is left out.`;
+  const rows = select?.[counter.name]?.first?.[0] ?? counter.cap;
+  return from === "check_ins" ? `${opening}.` : `${opening}. This is of its first ${count(rows, "row")} in each.`;
 }
 
 function whyNot({ release: { job, standing, slots }, now }) {
