@@ -37,8 +37,8 @@ A simulation's clock plan jumps on purpose, so a jump between its legs counts as
 wall clock is a field of its own, `error_s`. Tolerances grow by five real seconds' worth of the plan's speed.
 
 ## Limits
-- If the ledger's leader and two witnesses are ahead together, and started so or stay so beyond their doubt, the time is believed. It
-  looks exactly like a deployment that was switched off. Nothing can take it back.
+- If the ledger's leader and two witnesses are ahead together, and stay so beyond their doubt, the time is believed. Nothing can take it back.
+  If they start so, a leap of over a day needs the operator's word ([K7](bug-k7-a-start-with-wrong-clocks.md)).
 - An error of under 20 minutes on three witnesses is published. After their correction the ledger waits that long.
 - A witness signs its wrong time for whoever asks. Someone who collects such cosignatures of one checkpoint from two witnesses can put
   together a note that phones accept, and a phone that stores it refuses true ones until that time comes. The ledger leaves such

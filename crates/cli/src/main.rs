@@ -4,6 +4,7 @@
 mod audit;
 mod build;
 mod completions;
+mod confirm_date;
 mod credential;
 mod endorse;
 mod gateway;
@@ -105,6 +106,8 @@ enum Command {
     /// Tell replicas about their machines
     #[command(subcommand)]
     Machine(machine::Command),
+    /// Let time go on in a deployment that was off for over a day
+    ConfirmDate(confirm_date::Args),
     #[command(about = lab::FLEET)]
     Fleet(lab::Args),
     #[command(about = lab::CHECK)]
@@ -153,6 +156,7 @@ async fn main() -> ExitCode {
         Command::RoleTokens(command) => role_tokens::run(command).await,
         Command::Relay(args) => relay::run(args).await,
         Command::Machine(command) => machine::run(command).await,
+        Command::ConfirmDate(args) => confirm_date::run(args).await,
         Command::Completions(args) => completions::run(&args),
         Command::Run(args) => run::run(args).await,
     };

@@ -12,6 +12,7 @@
 //! | `PUT /v1/blobs/{public or private}` | Answers once the body is on a majority of disks |
 //! | `GET` or `HEAD /v1/blobs/{public or private}/{hash}` | The blob, or 404 |
 //! | `GET /v1/endorsers` | The [`Endorsers`] that this replica heeds |
+//! | `POST /v1/time/{time}` | The operator's word that this time has come, so that witnessed time may leap to it or a day beyond |
 //! | `GET /v1/directory` | A [`DirectoryCopy`], perhaps a moment old |
 //! | `POST /v1/directory` | Merges the body, a [`Directory`], into the directory, and answers as above |
 //! | `POST /v1/directory/copies` | Merges a [`DirectoryCopy`] that the ledger once gave out |
@@ -198,6 +199,11 @@ impl Ledger {
     /// Adds to the directory whatever it has lost since `copy` was made.
     pub async fn give_back(&self, copy: &DirectoryCopy) -> Result<(), LedgerError> {
         self.post("/v1/directory/copies", encode(copy)).await.map(drop)
+    }
+
+    /// Says that `time` has come, after a deployment was off for over a day. Only the operator may.
+    pub async fn confirm_time(&self, time: u64) -> Result<(), LedgerError> {
+        self.post(&format!("/v1/time/{time}"), Vec::new()).await.map(drop)
     }
 
     async fn post(&self, path: &str, body: Vec<u8>) -> Result<Bytes, LedgerError> {

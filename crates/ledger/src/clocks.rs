@@ -4,6 +4,8 @@
 
 use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
+use protocol::{Slot, Slots};
+
 use crate::{
     node::Node,
     state::{Command, State},
@@ -12,6 +14,8 @@ use crate::{
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// An idle log is cosigned every five minutes, so it is never this far behind while all is well.
 const LATE_SECONDS: u64 = 10 * 60;
+/// How far a ledger that has just started lets witnessed time leap, in real seconds.
+const MAX_LEAP: u64 = 24 * 60 * 60;
 
 /// What each machine's clock said when it last told.
 pub(crate) type Clocks = BTreeMap<String, u64>;
@@ -38,4 +42,23 @@ pub(crate) fn reached_by_most(clocks: &Clocks, machines: usize) -> u64 {
     let mut times: Vec<_> = clocks.values().copied().collect();
     times.sort_unstable();
     times.into_iter().nth_back(machines / 2).unwrap_or(0)
+}
+
+/// The latest time that may be witnessed without a word from the operator.
+///
+/// A process that starts with a wrong date has nothing to compare it with but the log. One that started within a day of
+/// that, and whose own clock bears a time out, has seen that time pass.
+pub(crate) fn latest_credible(node: &Node, state: &State) -> u64 {
+    // After a refill the time last witnessed is from before the rollback, but offers are logged at most a day ahead.
+    let newest_offer = || state.catalog.offers_during(Slots::starting(Slot(0), u32::MAX)).next_back();
+    let offered =
+        state.published.is_none().then(newest_offer).flatten().map_or(0, |it| it.slots().start.time());
+    let known = state.catalog.position().time().max(offered).max(state.confirmed);
+    if known == 0 {
+        return u64::MAX;
+    }
+    let limit = known
+        .saturating_add((MAX_LEAP as f64 * node.clock.inner().speed().max(node.first_speed).max(1.0)) as u64);
+    let own = node.clock.read();
+    if node.started_at > limit { limit } else { limit.max(own.time.saturating_add(MAX_LEAP)) }
 }

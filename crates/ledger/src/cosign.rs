@@ -24,7 +24,7 @@ use witness::{
 };
 
 use crate::{
-    clocks::reached_by_most,
+    clocks::{latest_credible, reached_by_most},
     deposit::Deposit,
     node::Node,
     reconcile::reconcile,
@@ -222,8 +222,9 @@ impl Cosigning {
         let (mut answers, need) = (round.answers.subscribe(), self.policy.quorum);
         let mut choose = || {
             let answers = round.answers.borrow().clone();
+            let credible = node.replica.read(|state| latest_credible(node, state)).unwrap_or(0);
             let reckoned = reckoning.at(Instant::now(), node.clock.inner().speed());
-            Reference { last_witnessed, clock: self.clock(node), reckoned }.choose(answers, need)
+            Reference { last_witnessed, clock: self.clock(node), reckoned, credible }.choose(answers, need)
         };
         if !wait_for_answers(&mut answers, need, ROUND_TIMEOUT).await {
             return Err(

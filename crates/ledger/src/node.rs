@@ -34,6 +34,10 @@ const MAX_CONNECTIONS: usize = 4096;
 pub(crate) struct Node {
     pub replica: Replica<State>,
     pub clock: SteadyClock,
+    /// What that said when this process started.
+    pub started_at: u64,
+    /// How fast it ran then. A simulation that slows down has still had its outage at that speed.
+    pub first_speed: f64,
     pub copy_key: CopyKey,
     pub endorsers: Endorsers,
     first_groups: Vec<Group>,
@@ -56,6 +60,7 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
         machines: config.machines.len(),
     };
     let clock = SteadyClock::new(Clock::new(config.clock_plan.as_deref())?);
+    let (started_at, first_speed) = (clock.read().time, clock.inner().speed());
     let clients = transport::listen(&config.listen).await?;
     let peers = transport::listen(&config.listen_peers).await?;
     let offering = Offering::new(&config);
@@ -65,6 +70,8 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
         replica: Replica::start(replica_config(&config), peers, context).await?,
         endorsers: config.endorsers.clone(),
         first_groups: config.groups.clone(),
+        started_at,
+        first_speed,
         clock,
         copy_key: CopyKey::new(&config.peer_seed),
         stalled: watch::Sender::new(None),

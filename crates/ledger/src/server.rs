@@ -61,6 +61,7 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
         .route(STATUS_PATH, get(status));
     let for_the_operator = Router::new()
         .route("/v1/machines/{name}/lost", post(declare_lost))
+        .route("/v1/time/{time}", post(confirm_time))
         .route("/v1/backlog", get(missing_releases));
     callers
         .guard(&[Front, Aggregator, Issuer], for_followers)
@@ -276,6 +277,11 @@ async fn declare_lost(node: Shared, Path(machine): Path<String>) -> Result<(), P
         Unavailable::NotLost(reason) => Problem::new(StatusCode::CONFLICT, "not_lost", reason),
         other => unavailable(other),
     })
+}
+
+async fn confirm_time(node: Shared, Path(time): Path<u64>) -> Result<(), Problem> {
+    require_in_touch(&node)?;
+    node.replica.propose(Command::ConfirmTime(time)).await.map(drop).map_err(unavailable)
 }
 
 async fn status(node: Shared) -> impl IntoResponse {

@@ -28,6 +28,8 @@ pub(crate) struct State {
     pub blobs: Blobs,
     pub directory: Directory,
     pub clocks: Clocks,
+    /// A time that the operator says has come, or zero.
+    pub confirmed: u64,
     quotas: Quotas,
     changes: watch::Sender<()>,
 }
@@ -88,6 +90,8 @@ pub(crate) enum Command {
     /// Makes this the checkpoint that is served, unless that would be a step back or outrun an offer.
     Publish(Published),
     SetGate(Gate),
+    /// The operator says that this time has come. It replaces his last word, which may have been a slip.
+    ConfirmTime(u64),
     /// What a replica's clock says.
     Clock {
         machine: String,
@@ -108,6 +112,7 @@ struct Saved {
     blobs: blobs::Index,
     directory: Directory,
     clocks: Clocks,
+    confirmed: u64,
     quotas: Quotas,
 }
 
@@ -240,6 +245,7 @@ impl State {
             Command::Publish(published) => self.publish(published),
             Command::SetGate(gate) => self.gate = gate,
             Command::Clock { machine, time } => drop(self.clocks.insert(machine, time)),
+            Command::ConfirmTime(time) => self.confirmed = time,
             Command::Store(command) => return self.blobs.apply(command),
             Command::Free(pieces) => self.blobs.free(&pieces),
             Command::Amend(changes) => self.directory.merge(changes),
@@ -265,6 +271,7 @@ impl StateMachine for State {
             blobs: Blobs::default(),
             directory: Directory::default(),
             clocks: Clocks::new(),
+            confirmed: 0,
             quotas: Quotas::default(),
             changes: context.changes.clone(),
         }
@@ -287,6 +294,7 @@ impl StateMachine for State {
             blobs: self.blobs.index().clone(),
             directory: self.directory.clone(),
             clocks: self.clocks.clone(),
+            confirmed: self.confirmed,
             quotas: self.quotas.clone(),
         };
         let log = Part {
@@ -308,6 +316,7 @@ impl StateMachine for State {
             blobs,
             directory: saved.directory,
             clocks: saved.clocks,
+            confirmed: saved.confirmed,
             quotas: saved.quotas,
             ..Self::new(context)
         };

@@ -27,6 +27,8 @@ pub(crate) struct Reference {
     pub clock: ClockReading,
     /// See [`Reckoning`].
     pub reckoned: u64,
+    /// The latest time that needs no word from the operator.
+    pub credible: u64,
 }
 
 /// The time by dead reckoning: one that the witnesses and the ledger agreed on, and what has really passed since. It stands
@@ -52,6 +54,11 @@ pub(crate) enum WrongClocks {
     Behind(String),
     #[error("the witnesses' clocks are ahead of this replica's ({0}): set right whichever is wrong")]
     Ahead(String),
+    #[error(
+        "the clocks are over a day ahead of the time last witnessed ({0}), which can never be taken back: set them right, \
+         or if the deployment was really off for so long, run `tally confirm-date` with today's date"
+    )]
+    Unconfirmed(String),
 }
 
 impl Reference {
@@ -70,6 +77,9 @@ impl Reference {
         let allowed =
             answers.windows(quorum).filter(|it| (self.last_witnessed..=latest_for(it)).contains(&median(it)));
         if let Some(best) = allowed.min_by_key(|it| (!is_unanimous(it), median(it).abs_diff(now))) {
+            if median(best) > self.credible {
+                return Err(WrongClocks::Unconfirmed(describe(best.iter(), self.last_witnessed)));
+            }
             let lines = best.iter().map(|answer| &*answer.cosignature.line).collect();
             let is_best = is_unanimous(best) && median(best).saturating_sub(now) <= self.clock.tolerance / 5;
             return Ok(Choice { lines, is_best });
@@ -131,7 +141,7 @@ mod tests {
             cosignature: Cosignature { line: letter.into(), time: at(*error) },
         };
         let clock = ClockReading { time: at(own), wall: at(own), doubted_jump: 0, tolerance: 300 };
-        let reference = Reference { last_witnessed: at(-age), clock, reckoned: at(-age) };
+        let reference = Reference { last_witnessed: at(-age), clock, reckoned: at(-age), credible: u64::MAX };
         let choice = reference.choose(('a'..).zip(witnesses).map(answer).collect(), 3);
         choice.map(|choice| choice.lines).map_err(|why| why.to_string())
     }
@@ -171,7 +181,12 @@ mod tests {
                     let time = NOW + if n < fast { lead } else { 0 };
                     Answer { witness: String::new(), cosignature: Cosignature { line: String::new(), time } }
                 };
-                let reference = Reference { last_witnessed, clock, reckoned: reckoning.at(start, 1.0) };
+                let reference = Reference {
+                    last_witnessed,
+                    clock,
+                    reckoned: reckoning.at(start, 1.0),
+                    credible: u64::MAX,
+                };
                 if reference.choose((0..3).map(answer).collect(), 3).is_ok() {
                     last_witnessed = NOW + lead;
                     reckoning.correct(last_witnessed, NOW);

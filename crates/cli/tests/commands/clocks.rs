@@ -129,6 +129,14 @@ impl Clocks {
         persist(async || self.site.run("status")).await;
     }
 
+    async fn until_it_asks_for_the_date(&self) {
+        persist(async || match self.site.run("status") {
+            Err(said) if said.contains("tally confirm-date") => Ok(()),
+            Ok(said) | Err(said) => Err(said),
+        })
+        .await;
+    }
+
     /// `tally status` must fail, and say `words` of just these nodes.
     fn assert_status_blames(&self, nodes: &[&str], words: &str) {
         // On a busy machine, a node may be too slow to answer.
@@ -235,11 +243,16 @@ async fn a_jump_of_every_clock_at_once_is_not_believed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_deployment_that_was_off_for_a_month_comes_back_by_itself() {
+async fn a_deployment_that_was_off_for_a_month_comes_back_once_the_date_is_confirmed() {
     let clocks = Clocks::start().await;
     clocks.cluster.present().for_each(Process::kill);
     clocks.skip_ahead(MONTH.unsigned_abs());
     clocks.cluster.start_all().unwrap();
+    clocks.until_it_asks_for_the_date().await;
+    // Tomorrow's, in case midnight passes meanwhile.
+    let date =
+        jiff::Timestamp::from_second(clocks.now().cast_signed() + 86_400).unwrap().strftime("%Y-%m-%d");
+    persist(async || clocks.site.run(&format!("confirm-date {date}"))).await;
     clocks.log_something().await;
     clocks.assert_time_is_right().await;
     clocks.until_status_passes().await;
@@ -267,4 +280,17 @@ async fn a_leader_whose_clock_is_slow_goes_on_after_a_pause_and_is_the_one_to_be
     clocks.log_something().await;
     clocks.assert_time_is_right().await;
     clocks.assert_status_blames(&[leader], "its clock is 3 hours behind");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_start_with_every_clock_a_year_ahead_leaves_no_trace() {
+    let clocks = Clocks::start().await;
+    clocks.cluster.present().for_each(Process::kill);
+    clocks.timekeepers().for_each(|process| clocks.set(&process.node().name, 12 * MONTH));
+    clocks.cluster.start_all().unwrap();
+    clocks.until_it_asks_for_the_date().await;
+    clocks.cluster.present().for_each(Process::kill);
+    clocks.skip_ahead(0);
+    clocks.cluster.start_all().unwrap();
+    clocks.assert_no_harm_was_done().await;
 }
