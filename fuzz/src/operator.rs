@@ -195,7 +195,12 @@ impl Operator {
             Entry::Job(_) => self.logged.jobs.push(id),
             Entry::Key(key) => self.logged.keys.push((id, key.terms.public)),
             Entry::Offer(_) => self.logged.offers.push(id),
-            Entry::Chip(_) | Entry::Close(_) | Entry::Release(_) | Entry::Watermark(_) | Entry::Nonce(_) => {}
+            Entry::Chip(_)
+            | Entry::Close(_)
+            | Entry::Release(_)
+            | Entry::Watermark(_)
+            | Entry::Nonce(_)
+            | Entry::Withdrawal(_) => {}
         }
         self.catalog.push(bytes.into()).is_ok()
     }

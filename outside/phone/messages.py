@@ -91,6 +91,7 @@ ENTRY = choice(
     endorsement=fields(terms=ENDORSEMENT_TERMS, signature=B64),
     chip=BYTES,
     nonce=B32,
+    withdrawal=choice(drained=U32, retired=B32, revoked=B32),
 )
 
 TRUST = fields(

@@ -503,6 +503,7 @@ pub enum Logged {
         numbers: String,
     },
     Nonce,
+    Withdrawal,
     Watermark {
         group: u32,
     },

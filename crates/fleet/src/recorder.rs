@@ -227,6 +227,7 @@ fn logged(entry: Entry, trust: &Trust, endorsers: &Endorsers) -> Logged {
                 closing: closing.into(),
             }
         }
+        Entry::Withdrawal(_) => Logged::Withdrawal,
         Entry::Nonce(_) => Logged::Nonce,
         Entry::Watermark(entry) => Logged::Watermark { group: entry.group.0 },
         Entry::Endorsement(Endorsement { terms, signature }) => {

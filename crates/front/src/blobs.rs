@@ -171,6 +171,7 @@ fn blobs_named_by(entry: Entry) -> Vec<Name> {
         | Entry::Close(_)
         | Entry::Endorsement(_)
         | Entry::Nonce(_)
+        | Entry::Withdrawal(_)
         | Entry::Watermark(_) => Vec::new(),
     }
 }

@@ -138,7 +138,15 @@ impl Groups {
 
     /// Reads the ledger's directory, and gives back whatever it has lost with its disks.
     pub async fn exchange(&self, ledger: &Ledger) -> Result<(), LedgerError> {
-        let (began, theirs) = (Instant::now(), ledger.directory_copy().await?);
+        let (began, theirs) = (Instant::now(), ledger.directory_copy().await);
+        // It has just started, and may have lost anything. It must have the directory back before it plans an offer.
+        if matches!(&theirs, Err(LedgerError::Refused(why)) if why.code == "unchecked") {
+            let copies = self.copies().clone();
+            for copy in &copies {
+                ledger.give_back(copy).await?;
+            }
+        }
+        let theirs = theirs?;
         self.learn(theirs.clone());
         *self.read_at.lock().expect("no holder panics") = Some(began);
         let copies = self.copies().clone();

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use protocol::{Day, GroupId, IssuerKey, Weight};
+use protocol::{Day, GroupId, IssuerKey, Weight, Withdrawal};
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
@@ -99,6 +99,22 @@ impl Directory {
         let mut merged = self.clone();
         merged.merge(other.clone());
         merged == *self
+    }
+
+    /// All that it takes out of use. These are logged too, since no loss of disks may undo them.
+    pub fn withdrawals(&self) -> impl Iterator<Item = Withdrawal> {
+        let drained = self.drained.iter().copied().map(Withdrawal::Drained);
+        let retired = self.retired.iter().copied().map(Withdrawal::Retired);
+        drained.chain(retired).chain(self.revoked.iter().copied().map(Withdrawal::Revoked))
+    }
+
+    /// Takes in one that was logged.
+    pub fn withdraw(&mut self, withdrawal: Withdrawal) {
+        match withdrawal {
+            Withdrawal::Drained(group) => self.drained.insert(group),
+            Withdrawal::Retired(id) => self.retired.insert(id),
+            Withdrawal::Revoked(token) => self.revoked.insert(token),
+        };
     }
 
     /// Takes in `other`. A group keeps the addresses that it was first given, and a run its first key.

@@ -14,7 +14,7 @@
 //! | `GET /v1/endorsers` | The [`Endorsers`] that this replica heeds |
 //! | `POST /v1/time/{time}` | The operator's word that this time has come, so that witnessed time may leap to it or a day beyond |
 //! | `GET /v1/directory` | A [`DirectoryCopy`], perhaps a moment old |
-//! | `POST /v1/directory` | Merges the body, a [`Directory`], into the directory, and answers as above |
+//! | `POST /v1/directory` | Merges the body, a [`Directory`], into the directory, and answers as above once what it withdraws is witnessed |
 //! | `POST /v1/directory/copies` | Merges a [`DirectoryCopy`] that the ledger once gave out |
 //! | `/v1/registers` | One replica's copy of the issuer's register; see `issuer/src/copies.rs` |
 

@@ -17,7 +17,7 @@ pub(crate) fn may_append(caller: Party, entry: &[u8]) -> bool {
             Entry::Close(_) | Entry::Release(_) | Entry::Watermark(_) | Entry::Nonce(_) => {
                 caller == Party::Aggregator
             }
-            Entry::Chip(_) | Entry::Job(_) | Entry::Key(_) | Entry::Offer(_) => false,
+            Entry::Chip(_) | Entry::Job(_) | Entry::Key(_) | Entry::Offer(_) | Entry::Withdrawal(_) => false,
         })
 }
 

@@ -235,12 +235,20 @@ async fn stored_blob(node: &Node, Path((shelf, name)): BlobPath) -> Result<(Shel
 
 async fn directory(node: Shared) -> Result<Vec<u8>, Problem> {
     require_in_touch(&node)?;
+    // Until the log is known to be whole, it may lack withdrawals, and a front would accept a revoked token.
+    match node.replica.read(|state| state.gate.refusal().map(str::to_owned)).map_err(unavailable)? {
+        Some(reason) => Err(Problem::unavailable("unchecked", reason)),
+        None => directory_copy(&node),
+    }
+}
+
+fn directory_copy(node: &Node) -> Result<Vec<u8>, Problem> {
     let directory = node.replica.read(|state| state.directory.clone()).map_err(unavailable)?;
     Ok(encode(&node.copy_key.copy(directory)))
 }
 
 async fn amend(node: Shared, Extension(caller): Caller, body: Body) -> Result<Vec<u8>, Problem> {
-    let changes = decode(&read_body(body, MAX_AMENDMENT_BYTES, APPEND_BODY_TIMEOUT).await?)
+    let changes: Directory = decode(&read_body(body, MAX_AMENDMENT_BYTES, APPEND_BODY_TIMEOUT).await?)
         .map_err(|_| Problem::bad_request("malformed", "the body must be an encoded directory"))?;
     require_in_touch(&node)?;
     let is_allowed =
@@ -252,8 +260,15 @@ async fn amend(node: Shared, Extension(caller): Caller, body: Body) -> Result<Ve
     if !is_allowed()? {
         return Err(caller.may_not("make that change to the directory"));
     }
+    let entries: Vec<Bytes> =
+        changes.withdrawals().map(|it| encode(&protocol::Entry::Withdrawal(it)).into()).collect();
+    // First, so that a withdrawal takes effect even while the witnesses are down.
     merge(&node, changes).await?;
-    directory(node).await
+    if !entries.is_empty() {
+        commit(&node, entries.iter().map(|entry| Hash::leaf(entry)).collect(), Command::Append(entries))
+            .await?;
+    }
+    directory_copy(&node)
 }
 
 async fn take_back(node: Shared, Extension(caller): Caller, body: Body) -> Result<(), Problem> {

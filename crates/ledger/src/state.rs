@@ -181,6 +181,9 @@ impl State {
             // No witness would keep an entry of another length, and the log could never be signed again.
             if self.catalog.index_of(&id).is_none() && (1..=MAX_ENTRY_BYTES).contains(&entry.len()) {
                 self.tree.push(id);
+                if let Ok(Entry::Withdrawal(withdrawal)) = decode(&entry) {
+                    self.directory.withdraw(withdrawal);
+                }
                 if let Err(reason) = self.catalog.push(entry) {
                     tracing::debug!("entry {} is logged, and has no effect: {reason}", id.short());
                 }

@@ -138,7 +138,7 @@ impl Catalog {
             Entry::Offer(offer) => self.add_offer(offer)?,
             Entry::Close(close) => self.add_close(index, close)?,
             Entry::Release(release) => self.add_release(release)?,
-            Entry::Watermark(_) | Entry::Nonce(_) => {}
+            Entry::Watermark(_) | Entry::Nonce(_) | Entry::Withdrawal(_) => {}
             Entry::Chip(certificate) => {
                 certificate.verify(&self.trust.vendor)?;
                 self.chips.insert(id, certificate);

@@ -35,6 +35,8 @@ pub enum Entry {
     Chip(ChipCertificate),
     /// A random number that an enclave drew at its start. A checkpoint that holds it shows that enclave a fresh time.
     Nonce(Hash),
+    /// Something that the operator has taken out of use for good. Only the ledger reads it, after losing its disks.
+    Withdrawal(Withdrawal),
 }
 
 impl Entry {
@@ -42,6 +44,18 @@ impl Entry {
     pub fn id(&self) -> Hash {
         Hash::leaf(&encode(self))
     }
+}
+
+/// What is taken out of use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Withdrawal {
+    /// A group.
+    Drained(GroupId),
+    /// A job or a model by its id, or a build by its measurement.
+    Retired(Hash),
+    /// A token of the fronts' API, by its hash.
+    Revoked(Hash),
 }
 
 /// An aggregator binary, which is the public blob named `measurement`.

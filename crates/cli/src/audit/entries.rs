@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use audit::Auditor;
-use protocol::{Catalog, Endorsement, Entry, Hash, Slots, decode};
+use protocol::{Catalog, Endorsement, Entry, Hash, Slots, Withdrawal, decode};
 use serde_json::{Value, json};
 
 use super::{
@@ -115,6 +115,11 @@ fn summary(entry: &Entry) -> (&'static str, String) {
         Entry::Close(close) => ("close", period(close.slots)),
         Entry::Release(release) => {
             ("release", format!("job {}, {}", release.job.short(), period(release.slots)))
+        }
+        Entry::Withdrawal(Withdrawal::Drained(group)) => ("withdrawal", format!("group {group} is drained")),
+        Entry::Withdrawal(Withdrawal::Retired(id)) => ("withdrawal", format!("{} is retired", id.short())),
+        Entry::Withdrawal(Withdrawal::Revoked(id)) => {
+            ("withdrawal", format!("token {} is revoked", id.short()))
         }
         Entry::Nonce(nonce) => ("nonce", nonce.short()),
         Entry::Watermark(watermark) => ("watermark", format!("group {}", watermark.group)),

@@ -358,3 +358,13 @@ async fn f10_a_fork_that_is_longer_than_the_witnessed_log_is_not_signed() {
     cluster.is_waiting_for("has cosigned 2 entries that differ from the log's").await;
     assert!(cluster.ledger().append(&entries([2])).await.is_err());
 }
+
+#[tokio::test]
+async fn f10_no_drain_retirement_or_revocation_is_undone_by_the_loss_of_every_disk() {
+    let mut cluster = Cluster::new().started();
+    let (drained, retired, revoked) = ([GroupId(3)].into(), [Hash([1; 32])].into(), [Hash([2; 32])].into());
+    let changes = ledger_client::Directory { drained, retired, revoked, ..Default::default() };
+    eventually("a change", async || cluster.ledger().amend(&changes).await.ok()).await;
+    cluster.power_cut(|disks| fs::remove_dir_all(disks).unwrap());
+    assert_eq!(eventually("a directory", async || cluster.ledger().directory().await.ok()).await, changes);
+}

@@ -1,0 +1,15 @@
+# K18: a loss of the ledger's disks undid drains, retirements and revocations
+
+**How it showed.** With every ledger disk lost and no front left that knew the directory, a drained group and a retired build were offered again, and a revoked
+token was accepted.
+
+**Cause.** They were only in the directory, which is beside the log and which only fronts give back.
+
+**Fix.** Each is also a `withdrawal` entry, and the change is acknowledged only once that is witnessed. A ledger that takes its log back finds them there. After
+a cold start it gives out no directory until it has checked its log, and fronts give back their copies when it says so.
+
+**Tests.** `f10_no_drain_retirement_or_revocation_is_undone_by_the_loss_of_every_disk` in `ledger`.
+
+**Cost.** A new kind of entry, which makes public the hashes of revoked tokens. While the witnesses are down these changes take effect, but their commands fail
+and must be given again. A ledger that starts while the witnesses are down gives out no directory, so fronts refuse engineers' tokens as if it were down. A
+drain that was applied with `--now` can still return to the two days that were on offer.
