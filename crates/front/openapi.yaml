@@ -340,7 +340,7 @@ paths:
       operationId: exportReleases
       summary: A job's releases of one length, as one table
       description: |
-        The columns are `job_id`, `subtotal`, `release_start`, `release_end`, `hours_missed`, `hours_uneven` and `hours_unconfirmed`; each dimension;
+        The columns are `job_id`, `subtotal`, `release_start`, `release_end`, `hours_missed` and `hours_uneven`; each dimension;
         then `uploads` and each
         counter, then each measure, all followed by their `_low` and `_high`. Withheld cohorts and releases that are not out have no rows.
         A name's table has the columns of all its jobs, and a row is empty in those that its own job lacks.
@@ -720,7 +720,7 @@ components:
 
     ReleaseSummary:
       type: object
-      required: [job, slots, share, standing, hours_missed, hours_uneven, hours_unconfirmed]
+      required: [job, slots, share, standing, hours_missed, hours_uneven]
       properties:
         job: { $ref: "#/components/schemas/Hash" }
         slots: { $ref: "#/components/schemas/Slots" }
@@ -728,16 +728,14 @@ components:
         standing: { type: string, enum: [open, pending, released, lost, not_collected, unaffordable, too_large, unattested] }
         hours_missed: { $ref: "#/components/schemas/U32", description: In which phones were not offered the job or declined it }
         hours_uneven: { $ref: "#/components/schemas/U32", description: In which far more or fewer phones uploaded than usual }
-        hours_unconfirmed: { $ref: "#/components/schemas/U32", description: Which would be short had a backup been restored }
     ReleaseReport:
       type: object
-      required: [job, slots, hours_missed, hours_uneven, hours_unconfirmed, numbers, dimensions, columns, measures, threshold, withheld, rows, totals]
+      required: [job, slots, hours_missed, hours_uneven, numbers, dimensions, columns, measures, threshold, withheld, rows, totals]
       properties:
         job: { $ref: "#/components/schemas/Hash" }
         slots: { $ref: "#/components/schemas/Slots" }
         hours_missed: { $ref: "#/components/schemas/U32", description: In which phones were not offered the job or declined it }
         hours_uneven: { $ref: "#/components/schemas/U32", description: In which far more or fewer phones uploaded than usual }
-        hours_unconfirmed: { $ref: "#/components/schemas/U32", description: Which would be short had a backup been restored }
         numbers: { $ref: "#/components/schemas/Hash", description: Of the raw release }
         dimensions: { type: array, items: { type: string } }
         columns:

@@ -155,11 +155,7 @@ impl Operator {
             }),
             Move::Close { key, slots, closing } => {
                 let closings = [
-                    Closing::Frozen {
-                        mark: Hash([closing; 32]),
-                        uploads: closing.into(),
-                        confirmed: closing < 128,
-                    },
+                    Closing::Frozen { mark: Hash([closing; 32]), uploads: closing.into() },
                     Closing::Lost,
                     Closing::Unused,
                 ];

@@ -78,7 +78,7 @@ BUILD, CHIP = 0, 1
 ENDORSEMENT_TERMS = fields(
     endorser=B32, subjects=set_of(converted(tuple_of(U32, B32), subject, tuple)), first_day=U32, last_day=U32
 )
-CLOSING = choice(frozen=fields(mark=B32, uploads=U64, confirmed=BOOL), lost=NOTHING, unused=NOTHING)
+CLOSING = choice(frozen=fields(mark=B32, uploads=U64), lost=NOTHING, unused=NOTHING)
 ENTRY = choice(
     build=fields(measurement=B32, commit=STRING, compilers=list_of(STRING)),
     model=fields(version=U32, files=map_of(STRING, B32)),

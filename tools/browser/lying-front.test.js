@@ -71,7 +71,7 @@ test("a job named .. does not lead the page past the routes that are verified", 
     "/api/": { summary, job, running_cost: null },
     "/api/releases": [{ job: "..", slots, standing: "released" }],
     [`/api/releases/${slots.start}/${slots.end}`]: {
-      ...{ slots, hours_missed: 0, hours_unconfirmed: 0, threshold: 100, measures: [], withheld: 0, totals: [] },
+      ...{ slots, hours_missed: 0, threshold: 100, measures: [], withheld: 0, totals: [] },
       columns: ["uploads", "warnings"].map((name) => ({ name, standard_deviation: 33, is_part: false })),
       rows: [{ labels: [{ name: "BR" }], estimates: [estimate, estimate], measures: [] }],
     },

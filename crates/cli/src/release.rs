@@ -124,12 +124,11 @@ async fn get(Get { job, number, format, compare, wait, target, .. }: Get) -> Res
     let job = job::find(&client, &job).await?;
     let releases =
         if wait { wait::until_out(&client, &job, number).await? } else { client.releases(&job).await? };
-    let &ReleaseSummary { job: id, slots, hours_missed, hours_uneven, hours_unconfirmed, .. } =
-        choose(&releases, number)?;
+    let &ReleaseSummary { job: id, slots, hours_missed, hours_uneven, .. } = choose(&releases, number)?;
     let verifying = target.verifying_client().await?;
     let verified = verifying.job(&job, id).await?;
     let (job, title) = (&verified.job, format!("{}, {}", verified.job.name, period(slots)));
-    let release = verifying.release(&verified, slots, hours_missed, hours_uneven, hours_unconfirmed).await;
+    let release = verifying.release(&verified, slots, hours_missed, hours_uneven).await;
     let VerifiedRelease { report, raw } = release.with_context(|| format!("no numbers for {title}"))?;
     // The numbers are worth having even if this fails.
     let held_back = client.held_back(id, slots.end).await.ok();
@@ -216,14 +215,13 @@ fn print(bytes: &[u8]) -> Result<()> {
 }
 
 fn listing(releases: &[ReleaseSummary]) -> String {
-    let row = |(
-        number,
-        ReleaseSummary { slots, standing, hours_missed, hours_uneven, hours_unconfirmed, .. },
-    ): (usize, &ReleaseSummary)| {
+    let row = |(number, ReleaseSummary { slots, standing, hours_missed, hours_uneven, .. }): (
+        usize,
+        &ReleaseSummary,
+    )| {
         let (from, to) = (date(slots.start.time()), date(slots.end.time()));
         let missed = if *hours_missed > 0 { format!("{hours_missed}h") } else { String::new() };
-        let unconfirmed = *hours_unconfirmed > 0 && *standing == ReleaseStanding::Released;
-        let standing = standing.code().replace('_', " ") + if unconfirmed { ", unconfirmed" } else { "" };
+        let standing = standing.code().replace('_', " ");
         let uneven = if *hours_uneven > 0 { format!("{hours_uneven}h") } else { String::new() };
         vec![number.to_string(), from, to, length(slots.len()), standing, missed, uneven]
     };

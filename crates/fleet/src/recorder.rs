@@ -216,8 +216,7 @@ fn logged(entry: Entry, trust: &Trust, endorsers: &Endorsers) -> Logged {
         },
         Entry::Close(close) => {
             let closing = match close.closing {
-                Closing::Frozen { confirmed: true, .. } => "frozen",
-                Closing::Frozen { confirmed: false, .. } => "unconfirmed",
+                Closing::Frozen { .. } => "frozen",
                 Closing::Lost => "lost",
                 Closing::Unused => "unused",
             };

@@ -18,7 +18,7 @@ use query::Interval;
 use question::{Measure, Value};
 use serde::{Deserialize, Serialize};
 
-pub use crate::engineers::report::{hours_unconfirmed, label};
+pub use crate::engineers::report::label;
 pub use admission::{earliest_start, hours_missed, hours_uneven};
 pub use client::{Client, Error, tls_client};
 pub use console::*;
@@ -131,8 +131,6 @@ pub struct ReleaseSummary {
     pub hours_missed: u32,
     /// See [`ReleaseReport::hours_uneven`]. It is 0 until the release is charged.
     pub hours_uneven: u32,
-    /// See [`ReleaseReport::hours_unconfirmed`].
-    pub hours_unconfirmed: u32,
 }
 
 /// Whether a scheduled release can be read, and if not, why.
@@ -213,9 +211,6 @@ pub struct ReleaseReport {
     /// In how many of the hours that it rests on far more or fewer phones uploaded than usual, as in and around an
     /// outage. The totals are of the uploads that were made, so they follow the outage and not what the fleet saw.
     pub hours_uneven: u32,
-    /// How many of those hours were open when a whole group restarted, and closed without every front's word that
-    /// nothing was missing. They are whole, unless that group's disks were restored from a backup.
-    pub hours_unconfirmed: u32,
     /// The hash that the ledger's entry gives for the raw release.
     pub numbers: Hash,
     /// What each row's labels are.

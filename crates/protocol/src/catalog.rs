@@ -1,7 +1,7 @@
 //! What the ledger's entries add up to. Everyone who replays the same log gets the same catalog.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, HashMap},
     sync::Arc,
 };
 
@@ -55,8 +55,6 @@ struct LoggedKey {
     entry: Hash,
     key: Arc<CheckedKey>,
     closings: BTreeMap<Slot, Closing>,
-    /// Kept apart from `closings`, where a later loss would hide it from releases that are already out.
-    unconfirmed: BTreeSet<Slot>,
 }
 
 /// Why an entry has no effect.
@@ -230,11 +228,6 @@ impl Catalog {
         self.keys.get(key)?.closings.get(&slot).copied()
     }
 
-    /// Whether `key` froze `slot` without every front's word that nothing was missing.
-    pub fn is_unconfirmed(&self, key: &PublicKey, slot: Slot) -> bool {
-        self.keys.get(key).is_some_and(|logged| logged.unconfirmed.contains(&slot))
-    }
-
     /// Each slot up to `last` that had uploads, latest first, with their number by the log's first `size` entries.
     pub fn uploads_until(&self, last: Slot, size: u64) -> impl Iterator<Item = (Slot, u64)> {
         self.uploads.range(..=last).rev().filter_map(move |(slot, closes)| {
@@ -267,12 +260,7 @@ impl Catalog {
     fn add_key(&mut self, id: Hash, key: Key) -> Result<(), Ignored> {
         let certificate = self.chips.get(&key.chip);
         let key = Arc::new(key.check(&self.trust, certificate)?);
-        let first = LoggedKey {
-            entry: id,
-            key: key.clone(),
-            closings: BTreeMap::new(),
-            unconfirmed: BTreeSet::new(),
-        };
+        let first = LoggedKey { entry: id, key: key.clone(), closings: BTreeMap::new() };
         // Each replica's chip quotes a key differently, so one key can have several entries. It is still one key.
         let first = &self.keys.entry(key.public).or_insert(first).key;
         if ***first != **key || first.build() != key.build() {
@@ -305,9 +293,6 @@ impl Catalog {
             let closing = logged.closings.entry(slot).or_insert(close.closing);
             if close.closing == Closing::Lost {
                 *closing = Closing::Lost;
-            }
-            if matches!(closing, Closing::Frozen { confirmed: false, .. }) {
-                logged.unconfirmed.insert(slot);
             }
         }
         Ok(())

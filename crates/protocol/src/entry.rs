@@ -101,9 +101,6 @@ pub enum Closing {
         /// How many were counted in each of the slots. Every phone uploads whatever it saw, so this says nothing of
         /// anyone's counts. It shows readers the hours in which an outage kept phones away, or piled them up.
         uploads: u64,
-        /// False if the group cold-started while they were open, and some front that had passed on its receipts
-        /// never spoke again. Had the disks been restored from a recent backup, the counts would be short.
-        confirmed: bool,
     },
     /// Acknowledged uploads may be missing, so nothing that covers the slot is released. This overrides any
     /// other closing.

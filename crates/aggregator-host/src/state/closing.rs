@@ -68,7 +68,7 @@ impl State {
         for key in self.keys.values_mut() {
             for slot in key.open_slots().filter(|slot| *slot < before).collect::<Vec<_>>() {
                 let uploads = key.uploads.get(&slot).map_or(0, |count| *count as u64);
-                key.close(slot, Closing::Frozen { mark, uploads, confirmed: true });
+                key.close(slot, Closing::Frozen { mark, uploads });
             }
         }
     }

@@ -104,7 +104,7 @@ impl Machine {
         let close =
             || Request::Close { state: STATE, slots: vec![(self.key, slot(0))], forget_before: Some(TODAY) };
         while self.ask::<StateSummary>(close()).has_leftovers {}
-        let closing = protocol::Closing::Frozen { mark: Hash(random()), uploads: 0, confirmed: true };
+        let closing = protocol::Closing::Frozen { mark: Hash(random()), uploads: 0 };
         world.log(Entry::Close(protocol::Close { key: self.key, slots: hour(0), closing }));
         self.follow(world);
     }

@@ -174,7 +174,7 @@ impl<'a> HostileHost<'a> {
 
     fn close_on_the_ledger(&mut self) {
         for (_, key) in &self.deployment.upload_keys {
-            let closing = Closing::Frozen { mark: Hash::default(), uploads: 0, confirmed: true };
+            let closing = Closing::Frozen { mark: Hash::default(), uploads: 0 };
             self.ledger.append(Entry::Close(Close { key: *key, slots: hours(), closing }));
         }
         self.move_time_to(hours().end.time() + GRACE_SECONDS);

@@ -79,9 +79,7 @@ async fn release(
         let claimed = client.release(&series, slots).await?;
         let verifying = reader.verifying().await?;
         let job = verifying.job(&series, claimed.job).await?;
-        verifying
-            .release(&job, slots, claimed.hours_missed, claimed.hours_uneven, claimed.hours_unconfirmed)
-            .await
+        verifying.release(&job, slots, claimed.hours_missed, claimed.hours_uneven).await
     };
     Ok(Json(verify.await.map_err(as_problem)?.report))
 }

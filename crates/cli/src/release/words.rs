@@ -146,14 +146,7 @@ pub fn notes(report: &ReleaseReport) -> impl Iterator<Item = String> {
             report.hours_uneven
         )
     });
-    let unconfirmed = (report.hours_unconfirmed > 0).then(|| {
-        format!(
-            "Unconfirmed: a whole group restarted during {} of these {hours} hours, and not every front vouched for \
-             it. The totals are whole, unless its disks were restored from a backup.",
-            report.hours_unconfirmed
-        )
-    });
-    withheld(report).into_iter().chain((missed > 0).then_some(partial)).chain(uneven).chain(unconfirmed)
+    withheld(report).into_iter().chain((missed > 0).then_some(partial)).chain(uneven)
 }
 
 /// Which truth the intervals are about.

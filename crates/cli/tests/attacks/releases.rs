@@ -148,7 +148,7 @@ fn a24_a_forged_close_loses_the_slot_and_releases_nothing() {
     let operator = Operator::start();
     let (group, sealed) = (operator.group(), operator.uploads([1, 2]));
     group.save(&sealed[..1]);
-    let closing = Closing::Frozen { mark: Hash::of(b"a guess"), uploads: 0, confirmed: true };
+    let closing = Closing::Frozen { mark: Hash::of(b"a guess"), uploads: 0 };
     operator.append(&[Entry::Close(Close { key: operator.key().terms.public, slots: hours(0, 1), closing })]);
     group.gateway.lost_close();
     group.expect(&sealed[1..], Verdict::Closed);

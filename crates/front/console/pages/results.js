@@ -138,7 +138,6 @@ function overTime(view, choose) {
     totals.filter(({ state }) => state !== "released").map(({ state }) => [describe(state).name, state]),
   );
   const marks = new Map(totals.flatMap(({ marks }) => marks).map((mark) => [mark.name, mark]));
-  const unconfirmed = releases.filter((release) => release.report?.hours_unconfirmed > 0);
   const turn = (words, to) =>
     h(
       "button",
@@ -167,8 +166,6 @@ function overTime(view, choose) {
         h("li", {}, h("i", { class: "hollow" }), "A hollow point, a + or a * leaves out withheld cohorts, which can differ between models and releases."),
       [...missing.values()].map((state) => h("li", {}, chip(state), describe(state).meaning)),
       [...marks.values()].map((mark) => h("li", {}, markChip(mark, mark.name), mark.meaning)),
-      unconfirmed.length > 0 &&
-        h("li", {}, `Unconfirmed: ${count(unconfirmed.length, "release")} would be short if a backup was restored.`),
     ),
     h("details", {}, h("summary", {}, "As a table"), byRelease(releases, series)),
   );

@@ -1,7 +1,7 @@
 //! Releases as one flat table, in CSV, JSON lines or Parquet. No I/O.
 //!
 //! The columns depend on the job alone, and are the same in every format: `job_id`, `subtotal`, `release_start`, `release_end`,
-//! `hours_missed`, `hours_uneven` and `hours_unconfirmed`; each dimension; then `uploads` and each counter, each with `_low` and `_high`;
+//! `hours_missed` and `hours_uneven`; each dimension; then `uploads` and each counter, each with `_low` and `_high`;
 //! and then each rate, average and percentile likewise. A subtotal is empty in the dimensions that it rolls up.
 //! A name that is taken gains underscores until it is not. A table of several jobs has the columns of them all, and
 //! a row is empty in those that its own job lacks.
@@ -64,7 +64,6 @@ enum Source {
     End,
     HoursMissed,
     HoursUneven,
-    HoursUnconfirmed,
     Dimension {
         name: String,
         kind: Kind,
@@ -145,7 +144,6 @@ impl Table {
             release.slots.end.time(),
             release.hours_missed.into(),
             release.hours_uneven.into(),
-            release.hours_unconfirmed.into(),
         ];
         let label = |value: &Value| match value {
             Value::Name(name) => Cell::Text(name.clone()),
@@ -268,7 +266,6 @@ fn sources(job: &Job) -> Vec<Source> {
         Source::End,
         Source::HoursMissed,
         Source::HoursUneven,
-        Source::HoursUnconfirmed,
     ];
     sources.extend(job.dimensions.iter().map(|dimension| {
         let kind = if matches!(dimension.domain, Domain::Range { .. }) { Kind::Integer } else { Kind::Text };
@@ -306,7 +303,6 @@ impl Source {
             Self::End => "release_end".into(),
             Self::HoursMissed => "hours_missed".into(),
             Self::HoursUneven => "hours_uneven".into(),
-            Self::HoursUnconfirmed => "hours_unconfirmed".into(),
             Self::Dimension { name, .. } => name.clone(),
             Self::Count { name, part, .. } | Self::Measure { name, part } => match part {
                 Part::Value => name.clone(),
@@ -321,9 +317,7 @@ impl Source {
             Self::JobId => Kind::Text,
             Self::Subtotal => Kind::Integer,
             Self::Start | Self::End => Kind::Time,
-            Self::HoursMissed | Self::HoursUneven | Self::HoursUnconfirmed | Self::Count { .. } => {
-                Kind::Integer
-            }
+            Self::HoursMissed | Self::HoursUneven | Self::Count { .. } => Kind::Integer,
             Self::Dimension { kind, .. } => *kind,
             Self::Measure { .. } => Kind::Real,
         }

@@ -14,7 +14,7 @@ const MAX_COHORTS: usize = 1000;
 const TAKEN_LABELS: [&str; 9] =
     ["name", "hours", "column", "subtotal", "job", "instance", "node", "alertname", "severity"];
 /// Each metric's name and help. The first three are for each number, and the rest for the release as a whole.
-const METRICS: [(&str, &str); 9] = [
+const METRICS: [(&str, &str); 8] = [
     ("result", "A number of the job's newest release of that many hours."),
     ("result_low", "The lower end of its 95% interval."),
     ("result_high", "The upper end of its 95% interval."),
@@ -24,10 +24,6 @@ const METRICS: [(&str, &str); 9] = [
     (
         "result_uneven_slots",
         "Hours in which far more or fewer phones uploaded than usual, as around an outage.",
-    ),
-    (
-        "result_unconfirmed_slots",
-        "Hours of the release that are short if a group was restored from a backup.",
     ),
     ("result_cohorts_omitted", "Released cohorts that are left off this page, which has only the largest."),
 ];
@@ -65,7 +61,6 @@ impl Samples {
             report.threshold,
             report.hours_missed.into(),
             report.hours_uneven.into(),
-            report.hours_unconfirmed.into(),
             rows.len().saturating_sub(MAX_COHORTS) as u64,
         ];
         samples.add(3, &release, &about_the_release.map(|number| number as f64));

@@ -2,7 +2,7 @@
 //!
 //! The front is the operator's, so its own checks protect nobody from him. This client takes only raw releases from it,
 //! checks that an endorsed build produced each, and adds the names and intervals itself. What stays the front's word is
-//! which releases exist, and their `hours_missed`, `hours_uneven` and `hours_unconfirmed`. `tally audit release` checks those too.
+//! which releases exist, and their `hours_missed` and `hours_uneven`. `tally audit release` checks those too.
 
 use std::collections::{BTreeMap, btree_map::Entry};
 
@@ -75,20 +75,11 @@ impl VerifyingClient {
         slots: Slots,
         hours_missed: u32,
         hours_uneven: u32,
-        hours_unconfirmed: u32,
     ) -> Result<VerifiedRelease, Error> {
         let raw = self.client.raw_release(job.id(), slots).await?;
         let checked = QuotedRelease::check(&raw, &self.trust)?;
         let checked = checked.require_endorsed(&self.endorsers, self.endorsements.iter())?;
-        let report = label(
-            job,
-            domains,
-            checked.release(),
-            checked.hash(),
-            hours_missed,
-            hours_uneven,
-            hours_unconfirmed,
-        );
+        let report = label(job, domains, checked.release(), checked.hash(), hours_missed, hours_uneven);
         let report = report.filter(|report| report.slots == slots && !checked.is_too_large());
         Ok(VerifiedRelease {
             report: report.ok_or_else(|| refused("it is another release than was asked for"))?,
@@ -124,9 +115,9 @@ impl VerifyingClient {
         // A front that listed a release twice would double its numbers in every sum over the table.
         releases.sort_by_key(|it| (it.slots, it.job));
         releases.dedup_by_key(|it| (it.slots, it.job));
-        let fetches = releases.into_iter().map(|it| {
-            self.release(&jobs[&it.job], it.slots, it.hours_missed, it.hours_uneven, it.hours_unconfirmed)
-        });
+        let fetches = releases
+            .into_iter()
+            .map(|it| self.release(&jobs[&it.job], it.slots, it.hours_missed, it.hours_uneven));
         let mut fetched = stream::iter(fetches.collect::<Vec<_>>()).buffered(PARALLEL_FETCHES);
         while let Some(VerifiedRelease { report, .. }) = fetched.try_next().await? {
             table

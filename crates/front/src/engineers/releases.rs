@@ -42,22 +42,13 @@ pub(super) async fn list(
     let reader = shared.clone();
     let schedule = compute(move || reader.read_series(&job, |_, series| Ok(series.releases(|_, _| true))));
     let shared = &shared;
-    let summarise =
-        |Listed { job, slots, share, hours_missed, hours_uneven, hours_unconfirmed, standing }| async move {
-            let standing = match charged(standing) {
-                Ok(entry) => shared.standing_of(&entry).await?,
-                Err(standing) => standing,
-            };
-            Ok(ReleaseSummary {
-                job: job.id(),
-                slots,
-                share,
-                standing,
-                hours_missed,
-                hours_uneven,
-                hours_unconfirmed,
-            })
+    let summarise = |Listed { job, slots, share, hours_missed, hours_uneven, standing }| async move {
+        let standing = match charged(standing) {
+            Ok(entry) => shared.standing_of(&entry).await?,
+            Err(standing) => standing,
         };
+        Ok(ReleaseSummary { job: job.id(), slots, share, standing, hours_missed, hours_uneven })
+    };
     stream::iter(schedule.await?).map(summarise).buffered(PARALLEL_LOOKUPS).try_collect().await.map(Json)
 }
 
@@ -74,15 +65,8 @@ pub(super) async fn labelled(State(shared): State<Shared>, path: ReleasePath) ->
 /// `domains` are the job's, with any lists fetched.
 pub(super) fn report(release: &Listed, domains: &[Domain], blob: &[u8]) -> Result<ReleaseReport, Problem> {
     let AttestedRelease { release: numbers, .. } = decode(blob).map_err(|_| unfit())?;
-    let report = label(
-        &release.job,
-        domains,
-        &numbers,
-        Hash::of(blob),
-        release.hours_missed,
-        release.hours_uneven,
-        release.hours_unconfirmed,
-    );
+    let report =
+        label(&release.job, domains, &numbers, Hash::of(blob), release.hours_missed, release.hours_uneven);
     report.filter(|report| report.slots == release.slots).ok_or_else(unfit)
 }
 

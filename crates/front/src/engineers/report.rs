@@ -1,19 +1,10 @@
 //! From what the ledger holds to what a person wants to read. No I/O.
 
-use std::collections::BTreeSet;
-
-use protocol::{Catalog, CheckedJob, CohortKey, Domain, Hash, Job, Release, Slots};
+use protocol::{CheckedJob, CohortKey, Domain, Hash, Job, Release};
 use query::{Total, Z_95};
 use question::{Formula, Measure, Notes, Question, Value, domain_name};
 
 use crate::api::{Column, Estimate, LabelledRow, ReleaseReport};
-
-/// See [`ReleaseReport::hours_unconfirmed`].
-pub fn hours_unconfirmed(catalog: &Catalog, job: &Hash, slots: Slots) -> u32 {
-    let offers = catalog.offers_during(slots).filter(|offer| offer.offer().jobs.contains(job));
-    let keys: BTreeSet<_> = offers.flat_map(|offer| offer.keys()).map(|key| key.public).collect();
-    slots.iter().filter(|slot| keys.iter().any(|key| catalog.is_unconfirmed(key, *slot))).count() as u32
-}
 
 /// Names the release's cohorts from `domains`, which are the job's with any lists fetched. `None` if the
 /// release does not fit the job.
@@ -24,7 +15,6 @@ pub fn label(
     numbers: Hash,
     hours_missed: u32,
     hours_uneven: u32,
-    hours_unconfirmed: u32,
 ) -> Option<ReleaseReport> {
     let scheduled = job.scheduled(release.slots)?;
     let (notes, variances) = (Notes::of(job), &scheduled.calibration.variances);
@@ -81,7 +71,6 @@ pub fn label(
         slots: release.slots,
         hours_missed,
         hours_uneven,
-        hours_unconfirmed,
         numbers,
         dimensions: job.dimensions.iter().map(|dimension| dimension.column.clone()).collect(),
         columns,
@@ -127,7 +116,7 @@ fn estimate(value: i64, column: &Column) -> Estimate {
 #[cfg(test)]
 mod tests {
     use privacy::{Budget, Fraction};
-    use protocol::{ReleaseKind, Row, Slot};
+    use protocol::{ReleaseKind, Row, Slot, Slots};
 
     use super::*;
 
@@ -154,7 +143,7 @@ mod tests {
         let fits = |rows| {
             let slots = Slots::starting(Slot(0), 6);
             let release = Release { salt: Hash::default(), job: job.id(), slots, rows };
-            label(&job, &[], &release, Hash::default(), 0, 0, 0).is_some()
+            label(&job, &[], &release, Hash::default(), 0, 0).is_some()
         };
         let row = |cohort: u64, columns| Row { cohort: cohort.into(), values: vec![i64::MAX; columns] };
         assert!(fits(vec![row(0, 1)]));
@@ -171,7 +160,7 @@ mod tests {
         let release =
             Release { salt: Hash::default(), job: job.id(), slots: Slots::starting(Slot(48), 1), rows };
         let estimates = |missed, uneven| {
-            let rows = label(&job, &domains, &release, Hash::default(), missed, uneven, 0).unwrap().rows;
+            let rows = label(&job, &domains, &release, Hash::default(), missed, uneven).unwrap().rows;
             rows.iter().map(|row| row.measures[0].map(|it| it.value.round())).collect::<Vec<_>>()
         };
         // The hour's uploads are a 24th of the fleet, less the phones that uploaded those events before midnight.
@@ -204,7 +193,7 @@ mod tests {
             let rows = vec![Row { cohort: 0.into(), values: vec![1000] }];
             let release =
                 Release { salt: Hash::default(), job: job.id(), slots: Slots::starting(Slot(0), 6), rows };
-            let report = label(&job, &[], &release, Hash::default(), 0, 0, 0).unwrap();
+            let report = label(&job, &[], &release, Hash::default(), 0, 0).unwrap();
             assert_eq!(report.rows[0].measures.len(), if fits { count } else { 0 });
         }
     }
@@ -229,7 +218,7 @@ mod tests {
                 let rows =
                     vec![Row { cohort: 0.into(), values: calibration.release(&exact, &mut noise).unwrap() }];
                 let release = Release { salt: Hash::default(), job: job.id(), slots, rows };
-                let report = label(&job, &[], &release, Hash::default(), 0, 0, 0).unwrap();
+                let report = label(&job, &[], &release, Hash::default(), 0, 0).unwrap();
                 report.rows[0].measures[0].is_some_and(|it| it.low <= 0.5 && 0.5 <= it.high)
             };
             let covered = (0..1000).filter(covers).count();
@@ -295,7 +284,7 @@ mod tests {
                 let values = job.scheduled(slots).unwrap().calibration.release(&exact, &mut noise).unwrap();
                 let rows = vec![Row { cohort: 0.into(), values }];
                 let release = Release { salt: Hash::default(), job: job.id(), slots, rows };
-                let row = label(&job, &[], &release, Hash::default(), 0, 0, 0).unwrap().rows.remove(0);
+                let row = label(&job, &[], &release, Hash::default(), 0, 0).unwrap().rows.remove(0);
                 let totals = [sum(&|at| KINDS[at].0.min(3)), sum(&|at| (KINDS[at].0 * KINDS[at].2).min(27))];
                 let counts = row.estimates[1..]
                     .iter()

@@ -6,8 +6,6 @@ use std::{collections::BTreeSet, sync::Arc};
 use admission::{hours_missed, hours_uneven};
 use protocol::{Catalog, CheckedJob, Hash, LoggedJob, Scheduled, Slot, Slots, Standing};
 
-use super::report::hours_unconfirmed;
-
 /// One job or more, oldest first.
 pub(super) struct Series<'a> {
     catalog: &'a Catalog,
@@ -22,7 +20,6 @@ pub(super) struct Listed {
     pub share: privacy::Fraction,
     pub hours_missed: u32,
     pub hours_uneven: u32,
-    pub hours_unconfirmed: u32,
     pub standing: Standing,
 }
 
@@ -84,7 +81,6 @@ impl<'a> Series<'a> {
             share: release.share,
             hours_missed: hours_missed(self.catalog, &logged.job.id(), release.slots),
             hours_uneven: hours_uneven(self.catalog, &logged.job.id(), release.slots),
-            hours_unconfirmed: hours_unconfirmed(self.catalog, &logged.job.id(), release.slots),
             standing: self.catalog.standing(logged, release),
         }
     }

@@ -130,7 +130,7 @@ impl Report {
             released.get(cohort).map_or_else(blank, |row| (*row).clone())
         };
         let padded = Release { rows: listed.iter().map(row).collect(), ..outcome.release.clone() };
-        let labelled = front::api::label(&trial.job, &trial.domains, &padded, Hash::default(), 0, 0, 0);
+        let labelled = front::api::label(&trial.job, &trial.domains, &padded, Hash::default(), 0, 0);
         let labelled = labelled.context("the release does not fit its job")?;
         let (mut plain, mut subtotals) = (labelled.rows.iter(), labelled.totals.iter());
         let cohort = |key: &CohortKey| {

@@ -11,7 +11,7 @@ use tlog::{Checkpoint, Tree};
 
 use crate::fixtures::{BUILD, DAY, ORIGIN, hour, hours, job, note, quoted, terms, trust};
 
-const FROZEN: Closing = Closing::Frozen { mark: Hash([1; 32]), uploads: 0, confirmed: true };
+const FROZEN: Closing = Closing::Frozen { mark: Hash([1; 32]), uploads: 0 };
 
 struct Log {
     catalog: Catalog,

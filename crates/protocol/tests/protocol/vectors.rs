@@ -89,7 +89,7 @@ pub fn entries() -> Vec<Entry> {
         gateway: None,
         issuers: vec![],
     });
-    let closing = Closing::Frozen { mark: Hash([0x70; 32]), uploads: 300, confirmed: true };
+    let closing = Closing::Frozen { mark: Hash([0x70; 32]), uploads: 300 };
     let close = Entry::Close(Close { key: terms(RECIPIENT).public, slots: hours(0, 6), closing });
     let (job, share) = (warnings.id(), "1/2".parse().unwrap());
     let release = ReleaseEntry {

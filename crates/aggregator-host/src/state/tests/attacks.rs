@@ -195,7 +195,7 @@ fn a18_a_build_logged_later_gets_nothing_that_was_sent_to_earlier_keys() {
     world.log(Entry::Close(Close {
         key: public,
         slots: hour(0),
-        closing: Closing::Frozen { mark: ROGUE, uploads: 0, confirmed: true },
+        closing: Closing::Frozen { mark: ROGUE, uploads: 0 },
     }));
     world.pass(0);
     group.close(&mut world);
