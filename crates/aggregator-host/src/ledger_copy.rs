@@ -24,7 +24,11 @@ pub(crate) async fn entries(
 pub(crate) async fn unpublished(State(node): State<Arc<Node>>) -> Result<Vec<u8>, Problem> {
     let unpublished = node.replica.read(|state| Unpublished {
         log_size: state.catalog().position().size(),
-        numbers: state.charged_releases().map(|draft| draft.entry.numbers).collect(),
+        numbers: state
+            .charged_releases()
+            .map(|draft| draft.entry.numbers)
+            .chain(state.kept_numbers())
+            .collect(),
     });
     Ok(encode(&unpublished.map_err(unavailable)?))
 }

@@ -2,6 +2,7 @@
 //!
 //! Each pass does whatever the state and the ledger say is undone, so a new leader needs no handover:
 //! **draft** and commit the numbers, **log** their hash, and **publish** them if the ledger charged that entry.
+//! The group keeps what it has published for a month, and **gives it back** to a ledger that has lost it.
 //! A large job's draft can take minutes, so those are made in a loop of their own, and hold nothing else up.
 
 use std::time::Duration;
@@ -10,7 +11,7 @@ use aggregator::{Request, api::Sealed};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use ledger_client::Shelf;
-use protocol::{Entry, Subject, chip_id};
+use protocol::{Entry, Hash, Subject, chip_id};
 use tokio::{
     sync::{Mutex, Notify},
     time::sleep,
@@ -28,6 +29,7 @@ const AT_ONCE: usize = 8;
 const PIECE_BYTES: usize = 1 << 20;
 /// The ledger asks each replica for its chip more often than this.
 const CHIP_LOGGED_WITHIN: Duration = Duration::from_secs(5);
+const LOOK_FOR_LOSSES_EVERY: Duration = Duration::from_secs(3);
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
@@ -51,7 +53,33 @@ pub(crate) async fn release(node: &Node) {
         let large = due()?.into_iter().filter(|due| !due.job.is_small());
         each(large.collect(), |due| draft_large(node, due, &sorting)).await
     };
-    tokio::join!(repeat(quick_pass, &node.news), repeat(slow_pass, &large_is_due));
+    tokio::join!(repeat(quick_pass, &node.news), repeat(slow_pass, &large_is_due), keep_giving_back(node));
+}
+
+async fn keep_giving_back(node: &Node) {
+    loop {
+        sleep(LOOK_FOR_LOSSES_EVERY).await;
+        let unstored = node.ledger.unstored_releases().await.unwrap_or_default();
+        if let Err(why) = each(unstored, |numbers| give_back(node, numbers)).await {
+            tracing::debug!("a release is not given back yet: {why}");
+        }
+    }
+}
+
+async fn give_back(node: &Node, numbers: Hash) -> Result<(), Setback> {
+    let mut blob = Vec::new();
+    for (role, in_memory) in node.replica.read(|state| state.kept_pieces(numbers))? {
+        blob.extend(match in_memory {
+            Some(piece) => piece,
+            None => node.replica.read_part(role).await?.ok_or("a piece of it is not on the disk")?,
+        });
+    }
+    // Otherwise it is another group's, or is still being published.
+    if Hash::of(&blob) == numbers {
+        node.ledger.put_blob(Shelf::Private, blob.into()).await?;
+        tracing::warn!("the ledger had lost release {}, and has it back", numbers.short());
+    }
+    Ok(())
 }
 
 /// Runs `pass` whenever `wake` is rung, and again after a pause if it fails.
@@ -139,7 +167,12 @@ async fn publish(node: &Node, draft: HeldDraft) -> Result<(), Setback> {
     let (entry, state) =
         (draft.entry, node.replica.read(State::enclave_state)?.ok_or("the group has no state")?);
     let numbers: Bytes = node.enclave.call(Request::Reveal(state, entry, draft.sealed())).await?;
-    node.ledger.put_blob(Shelf::Private, numbers).await?;
+    node.ledger.put_blob(Shelf::Private, numbers.clone()).await?;
+    for (number, piece) in numbers.chunks(PIECE_BYTES).enumerate() {
+        node.replica
+            .propose(Command::Keep { numbers: entry.numbers, number, bytes: numbers.slice_ref(piece) })
+            .await?;
+    }
     node.replica.propose(Command::Published(entry)).await?;
     tracing::info!(job = %entry.job.short(), slots = %entry.slots, "released");
     Ok(())

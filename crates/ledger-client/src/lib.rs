@@ -11,6 +11,7 @@
 //! | `POST /v1/jobs/{count}` | The body is a job's entry. As above, but only if the log holds exactly `count` jobs |
 //! | `PUT /v1/blobs/{public or private}` | Answers once the body is on a majority of disks |
 //! | `GET` or `HEAD /v1/blobs/{public or private}/{hash}` | The blob, or 404 |
+//! | `GET /v1/unstored` | The hashes of the charged releases whose numbers the blob store lacks |
 //! | `GET /v1/endorsers` | The [`Endorsers`] that this replica heeds |
 //! | `POST /v1/time/{time}` | The operator's word that this time has come, so that witnessed time may leap to it or a day beyond |
 //! | `GET /v1/directory` | A [`DirectoryCopy`], perhaps a moment old |
@@ -157,6 +158,12 @@ impl Ledger {
         }
         let said = answer.ok()?.headers.get(BLOB_SIZE_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
         Ok(Some(MAX_BLOB_BYTES.min(said.unwrap_or(usize::MAX))))
+    }
+
+    /// The hashes of the charged releases whose numbers the blob store lacks, perhaps as of a moment ago.
+    pub async fn unstored_releases(&self) -> Result<Vec<Hash>, LedgerError> {
+        let answer = self.0.call(Method::GET, "/v1/unstored", Bytes::new(), BLOB_READ_TIMEOUT).await?;
+        Ok(decode(&answer.ok()?.body)?)
     }
 
     /// The blob named `hash`, checked against its name, or `None` if it has not been stored.

@@ -1,9 +1,7 @@
 //! The releases that should be out and are not, judged from the log and the blob store.
 
 use ledger_client::Shelf;
-use std::sync::Arc;
-
-use protocol::{CheckedKey, GRACE_SECONDS, Hash, Slot, Slots, Standing};
+use protocol::{GRACE_SECONDS, Hash, Slot, Slots, Standing};
 use replica::Unavailable;
 use serde::{Deserialize, Serialize};
 
@@ -62,13 +60,18 @@ pub(crate) fn backlog(node: &Node) -> Result<Vec<Missing>, Unavailable> {
     Ok(missing)
 }
 
+/// The hashes of the charged releases whose numbers the blob store lacks.
+pub(crate) fn unstored(state: &State) -> Vec<Hash> {
+    let charged = state.catalog.jobs().values().flat_map(|logged| logged.releases.values());
+    charged.map(|entry| entry.numbers).filter(|numbers| !state.blobs.has(Shelf::Private, *numbers)).collect()
+}
+
 fn of_job(state: &State, job: &Hash) -> Vec<Missing> {
     let (Some(logged), Some(published)) = (state.catalog.jobs().get(job), &state.published) else {
         return Vec::new();
     };
     let end = Slot::at(published.time.saturating_sub(GRACE_SECONDS + ALLOWED_SECONDS));
     let due = logged.job.schedule_during(Slots { start: Slot(end.0.saturating_sub(OVERDUE_FOR_SLOTS)), end });
-    let is_removed = |key: &Arc<CheckedKey>| state.directory.removed.contains(&key.group);
     let missing = due.into_iter().filter(|release| release.slots.end <= end).filter_map(|release| {
         let why = match state.catalog.standing(logged, &release) {
             Standing::NotCollected => return None,
@@ -80,8 +83,6 @@ fn of_job(state: &State, job: &Hash) -> Vec<Missing> {
                 return None;
             }
             Standing::Charged(entry) if state.catalog.draft_is_lost(&entry) => Why::Lost,
-            // A group is removed only once it has nothing left to hand over.
-            Standing::Charged(entry) if state.catalog.drafter(&entry).is_some_and(is_removed) => Why::Lost,
             Standing::Charged(_) => Why::NotStored,
         };
         let is_news = why.is_overdue() || release.slots.end.plus(MENTIONED_FOR_SLOTS) > end;

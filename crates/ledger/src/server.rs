@@ -52,6 +52,7 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
         .route("/v1/follow/{size}/{time}", get(follow))
         .route("/v1/entries", post(append))
         .route("/v1/blobs/{shelf}", put(put_blob))
+        .route("/v1/unstored", get(unstored_releases))
         .route("/v1/endorsers", get(async |node: Shared| encode(&node.endorsers)))
         .route("/v1/directory", get(directory).post(amend));
     let for_fronts = Router::new()
@@ -301,6 +302,12 @@ async fn confirm_time(node: Shared, Path(time): Path<u64>) -> Result<(), Problem
 
 async fn status(node: Shared) -> impl IntoResponse {
     json(Status::of(&node))
+}
+
+async fn unstored_releases(node: Shared) -> Result<Vec<u8>, Problem> {
+    require_in_touch(&node)?;
+    let unstored = move || node.replica.read(|state| encode(&crate::backlog::unstored(state)));
+    in_background(unstored).await?.map_err(unavailable)
 }
 
 async fn missing_releases(node: Shared) -> Result<impl IntoResponse, Problem> {

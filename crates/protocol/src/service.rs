@@ -85,7 +85,7 @@ pub struct ReminderAnswer {
     pub time: u64,
 }
 
-/// The charged releases whose numbers a group has yet to hand to the blob store.
+/// The charged releases whose numbers a group holds, and will hand to a blob store that lacks them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unpublished {
     /// How many entries of the log it has read.

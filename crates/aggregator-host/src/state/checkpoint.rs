@@ -1,4 +1,4 @@
-//! The state as the parts of a checkpoint: an outline, the ledger's entries, and then the enclave's snapshot.
+//! The state as the parts of a checkpoint: an outline, the ledger's entries, the numbers that are kept, and then the enclave's snapshot.
 
 use std::{collections::BTreeMap, io};
 
@@ -8,7 +8,7 @@ use replica::{Part, StateMachine};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
-    Context, Doubt, EnclaveState, Grace, History, State,
+    Context, Doubt, EnclaveState, Grace, History, Kept, State,
     keys::{HeldKey, SealingKeys},
     releases::HeldDraft,
 };
@@ -26,6 +26,7 @@ struct Outline {
     keys: BTreeMap<PublicKey, HeldKey>,
     minted_today: u32,
     drafts: Vec<HeldDraft>,
+    kept: Kept,
     doubt: Doubt,
     history: History,
     grace: Grace,
@@ -45,11 +46,13 @@ pub(super) fn write(state: &State) -> Vec<Part> {
         keys: state.keys.clone(),
         minted_today: state.minted_today,
         drafts: state.drafts.values().cloned().collect(),
+        kept: state.kept.clone(),
         doubt: state.doubt,
         history: state.history.clone(),
         grace: state.grace.clone(),
     };
     parts.insert(0, part(format!("{OUTLINE}{}", hex::encode(encode(&state.needed_keys()))), false, outline));
+    parts.extend(state.kept.parts());
     if let Some((inside, key)) = state.inside.as_ref().zip(state.sealing_key()) {
         // A checkpoint can fail only as it is written, so that is when this failure shows.
         let failing =
@@ -60,7 +63,7 @@ pub(super) fn write(state: &State) -> Vec<Part> {
 }
 
 pub(super) fn read(context: &Context, parts: Vec<(String, Bytes)>) -> io::Result<State> {
-    let mut parts = parts.into_iter();
+    let mut parts = parts.into_iter().filter(|(role, _)| !Kept::is_role(role));
     let outline: Outline = value_of(parts.next())?;
     let mut state = State::new(context);
     for _ in 0..outline.entry_parts {
@@ -76,6 +79,7 @@ pub(super) fn read(context: &Context, parts: Vec<(String, Bytes)>) -> io::Result
     state.drafts =
         outline.drafts.into_iter().map(|draft| ((draft.entry.job, draft.entry.slots), draft)).collect();
     state.minted_today = outline.minted_today;
+    state.kept = outline.kept;
     state.doubt = outline.doubt;
     state.history = outline.history;
     state.grace = outline.grace;

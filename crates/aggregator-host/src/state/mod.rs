@@ -8,6 +8,7 @@ mod closing;
 mod enclave_state;
 mod grace;
 mod history;
+mod kept;
 mod keys;
 mod releases;
 #[cfg(test)]
@@ -34,6 +35,7 @@ use self::{
     enclave_state::EnclaveState,
     grace::Grace,
     history::History,
+    kept::Kept,
     keys::{HeldKey, SealingKeys},
 };
 pub(crate) use self::{
@@ -58,6 +60,7 @@ pub(crate) struct State {
     minted_today: u32,
     /// By job and range.
     drafts: BTreeMap<(Hash, Slots), HeldDraft>,
+    kept: Kept,
     /// Acknowledged uploads may be missing, and the slots that they were in have not been marked yet.
     doubt: Doubt,
     history: History,
@@ -101,7 +104,9 @@ pub(crate) enum Command {
     GiveUpDoubtfulSlots,
     /// Stores part of a release that has not been charged.
     Draft(Piece),
-    /// Forgets a release that the blob store now holds.
+    /// Keeps piece `number` of the revealed `numbers`.
+    Keep { numbers: Hash, number: usize, bytes: Bytes },
+    /// Forgets the draft of a release whose numbers the blob store now holds, and this state too.
     Published(ReleaseEntry),
 }
 
@@ -136,6 +141,7 @@ impl State {
         }
         if self.today() > day_before {
             self.minted_today = 0;
+            self.forget_old_numbers();
         }
         if !entries.is_empty() {
             self.compare_closes_with_ledger();
@@ -197,6 +203,7 @@ impl StateMachine for State {
             keys: BTreeMap::new(),
             minted_today: 0,
             drafts: BTreeMap::new(),
+            kept: Kept::default(),
             doubt: Doubt::None,
             history: History::default(),
             grace: Grace::default(),
@@ -231,6 +238,7 @@ impl StateMachine for State {
                 self.close_in_enclave(None, false)?;
             }
             Command::Draft(piece) => self.store_draft(piece),
+            Command::Keep { numbers, number, bytes } => self.keep(numbers, number, bytes),
             Command::Published(entry) => self.forget_draft(&entry),
         }
         Ok(Reply { verdicts, watermark: self.watermark() })
@@ -271,10 +279,11 @@ impl StateMachine for State {
     }
 
     fn stays_on_disk(role: &str) -> bool {
-        enclave_state::is_chunk(role)
+        enclave_state::is_chunk(role) || Kept::is_role(role)
     }
 
     fn shelved(&mut self, roles: &[&str]) {
+        self.kept.shelved(roles);
         // If the enclave has stopped, so will this process.
         _ = self.inside.as_ref().filter(|_| !roles.is_empty()).map(|inside| inside.free_chunks(roles));
     }

@@ -97,23 +97,28 @@ async fn f10_a_restored_ledger_gets_back_an_entry_that_no_group_read_and_a_relea
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn f10_a_restored_ledger_is_refilled_and_a_release_that_nobody_kept_is_lost_and_not_redrawn() {
+async fn f10_a_restored_ledger_is_refilled_and_a_release_that_no_front_kept_comes_back_from_its_group() {
     let stage = Stage::start().await;
     back_up(&stage, Role::Ledger, "old").await;
     stage.save_some().await;
     stage.go_to(4).await;
     let (_, unread) = (stored(&stage, 1).await, stored(&stage, 2).await);
     stage.assert_whole(1).await;
-    // Once the group has published a later release, it has forgotten these two, and has read the whole log.
+    // Once the group has published a later release, it has forgotten the drafts of these two, and has read the whole log.
     stage.go_to(5).await;
     stored(&stage, 3).await;
     stage.save_some().await;
     eventually("a spare copy to destroy", async || fs::remove_file(spare(&stage, &unread))).await;
 
+    // The group restarts too, so the numbers come from its disks.
+    cut_power(stage.all(Role::Aggregator));
     restore(&stage, Role::Ledger, "old");
     stage.go_to(7).await;
+    stage.deliver(&stage.seal().await).await;
+    stage.go_to(9).await;
     stage.assert_whole(5).await;
-    assert_eq!(stage.release(stage.hourly, hours(2, 1)).await, Err("lost".into()));
+    let numbers = stage.release(stage.hourly, hours(2, 1)).await;
+    assert_eq!(numbers.map(|numbers| protocol::Hash::of(&numbers)), Ok(unread.numbers));
     stored(&stage, 1).await;
     stage.assert_whole(1).await;
     let log = eventually("the log", async || stage.log().await).await;

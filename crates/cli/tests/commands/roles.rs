@@ -154,6 +154,7 @@ async fn cases(site: &Site) -> Vec<Case> {
         get(Ledger, "/v1/follow/0/0", &[Front, Aggregator, Issuer]),
         get(Ledger, "/v1/directory", &[Front, Aggregator, Issuer]),
         get(Ledger, "/v1/endorsers", &[Front, Aggregator, Issuer]),
+        get(Ledger, "/v1/unstored", &[Front, Aggregator, Issuer]),
         get(Ledger, "/v1/backlog", &[]),
         get(Ledger, "/v1/registers", &[Issuer]),
         post(Ledger, "/v1/machines/nobody/lost", Vec::new(), &[]),

@@ -4,7 +4,6 @@
 use std::{
     collections::HashSet,
     sync::{MutexGuard, PoisonError},
-    time::Duration,
 };
 
 use axum::{
@@ -17,20 +16,15 @@ use endorsing::QuotedRelease;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger_client::Shelf;
 use protocol::{
-    AttestedRelease, Catalog, CheckedJob, Domain, Entry, Hash, ReleaseEntry, Slot, Slots, Standing, decode,
-    service::{UNPUBLISHED_PATH, Unpublished},
+    AttestedRelease, CheckedJob, Domain, Entry, Hash, ReleaseEntry, Slot, Slots, Standing, decode,
 };
-use transport::{Method, Problem, StatusCode};
+use transport::{Problem, StatusCode};
 
 use super::{Shared, compute, ledger_down, report::label, series::Listed};
 use crate::api::{ReleaseReport, ReleaseStanding, ReleaseSummary};
 
 /// How many releases one listing looks for in the blob store at once.
 const PARALLEL_LOOKUPS: usize = 8;
-/// After the ledger returns, other fronts have this long to give back the blobs that it lacks.
-const GIVE_BACK_WITHIN: Duration = Duration::from_secs(5);
-/// For each of a group's replicas.
-const ASK_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A job's id or name, a first slot and the slot after the last.
 type ReleasePath = Path<(String, String, String)>;
@@ -118,7 +112,7 @@ impl Shared {
         let fetch = async || self.blobs.get(Shelf::Private, &entry.numbers).await.map_err(ledger_down);
         let mut blob = fetch().await?;
         if blob.is_none() {
-            if !self.nobody_will_store(entry).await {
+            if !self.nobody_will_store(entry) {
                 return Ok(Err(ReleaseStanding::Pending));
             }
             // They may have been stored since the first look.
@@ -151,25 +145,10 @@ impl Shared {
         Ok(is_attested)
     }
 
-    /// Whether the only group that knew the numbers has lost them, or has handed them over and forgotten them.
-    async fn nobody_will_store(&self, entry: &ReleaseEntry) -> bool {
-        let look = |catalog: &Catalog| {
-            let index = catalog.index_of(&Entry::Release(*entry).id())?;
-            Some((catalog.draft_is_lost(entry), catalog.drafter(entry)?.group, index))
-        };
-        let Some((is_lost, group, index)) = self.mirror.read(look).flatten() else { return false };
-        let settled = self.mirror.contact().borrow().is_some_and(|since| since.elapsed() > GIVE_BACK_WITHIN);
-        let has_forgotten = async {
-            // A group is removed only once it has nothing left to hand over.
-            if self.groups.directory().removed.contains(&group) {
-                return Some(true);
-            }
-            let route = self.groups.get(group)?;
-            let answer = route.replicas.call(Method::GET, UNPUBLISHED_PATH, Bytes::new(), ASK_TIMEOUT);
-            let held: Unpublished = decode(&answer.await.ok()?.ok().ok()?.body).ok()?;
-            Some(held.log_size > index && !held.numbers.contains(&entry.numbers))
-        };
-        is_lost || (settled && has_forgotten.await == Some(true))
+    /// Whether the only group that knew the numbers has said that it lost them. Otherwise they may yet come, from that
+    /// group or from the disk of a front that is down, even if the ledger has lost them.
+    fn nobody_will_store(&self, entry: &ReleaseEntry) -> bool {
+        self.mirror.read(|catalog| catalog.draft_is_lost(entry)).unwrap_or(false)
     }
 
     fn known_releases(&self) -> MutexGuard<'_, HashSet<Hash>> {

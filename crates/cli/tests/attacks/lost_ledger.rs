@@ -1,0 +1,66 @@
+//! The ledger loses its disks. The group that made the release loses nothing, so neither do engineers.
+
+use std::fs;
+
+use deployment::{Process, Role, Shape};
+use front::api::{self, ReleaseStanding};
+use ledger_client::Shelf;
+
+use crate::toolkit::{jobs::*, *};
+
+#[test]
+fn f10_a_release_that_no_front_had_copied_outlives_the_ledger_s_disks() {
+    let operator = Operator::start();
+    operator.group().save(&operator.uploads(0..10));
+    release_while_away(&operator, operator.cluster.with_role(Role::Front).next().unwrap());
+
+    wipe_the_ledger(&operator);
+    operator.cluster.with_role(Role::Front).for_each(|front| front.start().unwrap());
+    assert_eq!(operator.census().map(|release| uploads(&release)), Ok(once_each(0..10)));
+}
+
+#[test]
+fn f10_a_release_that_was_served_is_not_called_lost_and_then_served_again() {
+    let operator = Setup { shape: Shape { fronts: 2, ..Shape::default() }, ..Setup::default() }.start();
+    let [first, second] = operator.cluster.with_role(Role::Front).collect::<Vec<_>>()[..] else { panic!() };
+    operator.group().save(&operator.uploads(0..10));
+    release_while_away(&operator, first);
+    let mut answers = vec![operator.census().map(|release| uploads(&release).len())];
+
+    second.kill();
+    wipe_the_ledger(&operator);
+    first.start().unwrap();
+    // It may say "not yet" for as long as it likes.
+    let (api, job) = (operator.cluster.deployment().api(api::Role::Reader).unwrap(), census());
+    let is_called_lost = (0..200).any(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        wait(api.raw_release(id(&job), job.slots)).is_err_and(|error| error.code() == Some("lost"))
+    });
+    answers.extend(is_called_lost.then_some(Err(ReleaseStanding::Lost)));
+
+    second.start().unwrap();
+    answers.push(Ok(find("the release", || operator.census().ok()).rows.len()));
+    assert!(
+        answers.iter().all(|answer| *answer == Ok(10)),
+        "one release had these final answers: {answers:?}"
+    );
+}
+
+/// Has the census released while `front` is down, and waits until the group has handed it over.
+fn release_while_away(operator: &Operator, front: &Process) {
+    operator.group().gateway.hold(Held::Releases);
+    operator.end_first_hour();
+    let entry = operator.group().gateway.draft();
+    front.kill();
+    operator.group().gateway.hold(Held::Nothing);
+    let ledger = operator.cluster.deployment().ledger().unwrap();
+    until("the numbers", || wait(ledger.has_blob(Shelf::Private, &entry.numbers)).unwrap_or(false));
+    operator.group().says("released");
+}
+
+fn wipe_the_ledger(operator: &Operator) {
+    let replicas = || operator.cluster.with_role(Role::Ledger);
+    replicas().for_each(Process::kill);
+    replicas().for_each(|replica| fs::remove_dir_all(replica.data_folder()).unwrap());
+    replicas().for_each(|replica| replica.start().unwrap());
+}
