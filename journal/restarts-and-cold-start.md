@@ -76,4 +76,3 @@ A follower campaigns 460 to 600 ms after it last heard from the leader, which is
 - A group needs a majority of its machines running, so declaring a majority lost is not enough: replacements must be started too.
 - A first start cannot be told from the loss of every disk, so it reports `may_have_lost` and needs every machine.
 - A replacement takes over the lost machine's name. The list of names is fixed for the life of a group.
-- A leader that can dial out but cannot be dialled keeps leading, and commands proposed on its followers time out.

@@ -8,6 +8,7 @@ use std::{
     fs, io,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Instant,
 };
 
 use aggregator::{
@@ -51,6 +52,8 @@ pub(crate) struct Keyring {
     synced: watch::Sender<KeyringSummary>,
     /// Whether this process has written the file. It is locked during a write, so that an older keyring cannot replace a newer one.
     has_written: Arc<Mutex<bool>>,
+    /// When the write that is under way began.
+    writing_since: watch::Sender<Option<Instant>>,
     is_fresh: watch::Sender<bool>,
     /// Why keys could not be had from peers, at the last attempt.
     obstacle: watch::Sender<Option<String>>,
@@ -92,8 +95,19 @@ impl Keyring {
     }
 
     pub fn new(enclave: Enclave, nonce: Hash, folder: &Path, peers: Vec<String>, pass: Pass) -> Self {
-        let (synced, has_written, is_fresh, obstacle) = Default::default();
-        Self { enclave, nonce, path: folder.join(FILE), peers, pass, synced, has_written, is_fresh, obstacle }
+        let (synced, has_written, writing_since, is_fresh, obstacle) = Default::default();
+        Self {
+            enclave,
+            nonce,
+            path: folder.join(FILE),
+            peers,
+            pass,
+            synced,
+            has_written,
+            writing_since,
+            is_fresh,
+            obstacle,
+        }
     }
 
     /// Whether the enclave had a fresh time when it was last asked. Once it has one, it keeps it.
@@ -104,6 +118,10 @@ impl Keyring {
     /// Why the keys of the group cannot be had, if that is so.
     pub fn obstacle(&self) -> Option<String> {
         self.obstacle.borrow().clone()
+    }
+
+    pub fn writing_since(&self) -> Option<Instant> {
+        *self.writing_since.borrow()
     }
 
     pub fn has_sealing_key_before(&self, day: Day) -> bool {
@@ -131,11 +149,15 @@ impl Keyring {
         let mut has_written = self.has_written.clone().lock_owned().await;
         let (sealed, summary): (Bytes, KeyringSummary) =
             self.enclave.call(Request::SaveKeyring { drop_before }).await?;
-        let (path, synced) = (self.path.clone(), self.synced.clone());
+        let (path, synced, writing_since) =
+            (self.path.clone(), self.synced.clone(), self.writing_since.clone());
         // The lock goes with the write, which runs to its end even if our caller gives up.
         spawn_blocking(move || {
             if !*has_written || summary != *synced.borrow() {
-                host::replace_file(path, &sealed).map_err(|error| io::Error::other(format!("{error:#}")))?;
+                writing_since.send_replace(Some(Instant::now()));
+                let written = host::replace_file(path, &sealed);
+                writing_since.send_replace(None);
+                written.map_err(|error| io::Error::other(format!("{error:#}")))?;
                 synced.send_replace(summary);
                 *has_written = true;
             }

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use rustls::{ClientConfig, ServerConfig};
@@ -45,6 +46,11 @@ pub trait StateMachine: Send + Sync + Sized + 'static {
     /// The same for each part of another machine's checkpoint.
     fn prepare_for_part(_: &Self::Context, _role: &str) -> impl Future<Output = io::Result<()>> + Send {
         async { Ok(()) }
+    }
+
+    /// When the write of any such thing began, if one is under way. A replica withdraws from its group while its disk hangs.
+    fn writing_since(_: &Self::Context) -> Option<Instant> {
+        None
     }
 
     /// Applied in log order at the start of each generation, the very first included.

@@ -260,6 +260,10 @@ impl StateMachine for State {
         Ok(())
     }
 
+    fn writing_since(context: &Context) -> Option<std::time::Instant> {
+        context.keyring.writing_since()
+    }
+
     fn cold_started(&mut self, generation: replica::Generation, loss: Option<Loss>) {
         self.history.begin(Generation { number: generation.number, nonce: generation.tag });
         self.grace.service = Service::Resuming(self.watermark());

@@ -6,10 +6,11 @@ use anyhow::ensure;
 use deployment::{Process, Role, Service};
 use futures_util::future::join_all;
 use phone::Verdict;
+use power_cut::Syncs;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{sleep, timeout};
 
-use crate::stage::{Stage, cut_power, eventually, hours, slot};
+use crate::stage::{Stage, cut_power, eventually, hours, job, slot};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn f7_power_cuts_under_load_and_during_recovery_lose_nothing() {
@@ -178,6 +179,50 @@ async fn a_machine_that_cannot_dial_for_twenty_minutes_loses_no_slot() {
 
     stage.go_to(4).await;
     assert_eq!(stage.release(stage.hourly, hours(1, 1)).await.err(), None, "no disk was lost");
+    stage.assert_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn releases_go_on_past_midnight_while_the_leaders_disk_hangs() {
+    let stage = Stage::on_volatile_disks().await;
+    let late = stage.publish(&job(22, 8, 1)).await;
+    stage.go_to(23).await;
+    stage.recover().await;
+    let [leader, ..] = stage.aggregators().await;
+    stage.disks.of_node(leader).unwrap().set_syncs(Syncs::Hang);
+    stage.save_some().await;
+
+    stage.go_to(24).await;
+    stage.until_waiting_for(vec![leader], "its disk, which hangs").await;
+    stage.go_to(27).await;
+    assert_eq!(stage.counted(late, hours(23, 1)).await, stage.acknowledged(hours(23, 1)));
+    assert!(stage.tally("status").is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn uploads_are_saved_after_a_restart_while_one_followers_disk_hangs() {
+    let stage = Stage::on_volatile_disks().await;
+    stage.recover().await;
+    let [leader, restarted, hung] = stage.aggregators().await;
+    stage.disks.of_node(hung).unwrap().set_syncs(Syncs::Hang);
+    stage.save_some().await;
+    stage.until_two_vote([leader, restarted]).await;
+    restarted.restart().unwrap();
+    stage.save_some().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ledger_replica_whose_disk_hangs_sends_its_callers_elsewhere() {
+    let stage = Stage::on_volatile_disks().await;
+    stage.recover().await;
+    // Everyone begins by following this one.
+    let hung = stage.all(Role::Ledger)[0];
+    stage.disks.of_node(hung).unwrap().set_syncs(Syncs::Hang);
+    stage.publish(&job(22, 8, 1)).await;
+    stage.until_waiting_for(vec![hung], "its disk, which hangs").await;
+    assert!(stage.tally("status").is_err());
+    stage.save_some().await;
+    stage.go_to(3).await;
     stage.assert_whole(1).await;
 }
 

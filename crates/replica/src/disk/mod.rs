@@ -14,6 +14,7 @@ pub(crate) mod folder;
 #[cfg(fuzzing)]
 #[path = "../../../../fuzz/inside/replica.rs"]
 pub mod fuzzing;
+pub(crate) mod pulse;
 pub(crate) mod seal;
 mod segment;
 pub(crate) mod wal;
@@ -44,7 +45,7 @@ fn replace(folder: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
 
 /// Works on files and folders alike.
 fn sync(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
+    File::open(path)?.sync_all().inspect(|()| pulse::beat())
 }
 
 /// Makes the next read of a file come from the disk.

@@ -63,6 +63,7 @@ impl Appender {
 
         self.file.write_all_at(frame, self.length)?;
         self.file.sync_data()?;
+        super::pulse::beat();
         self.frames += 1;
         self.length += padded as u64;
         self.chain = extend(&self.chain, &tag);

@@ -155,7 +155,11 @@ async fn carry(
             _ = caller.ok_or_else(refused)?.send(answer);
         }
     };
-    tokio::select! { ended = send => ended, ended = receive => ended }
+    peers
+        .while_present(async {
+            tokio::select! { ended = send => ended, ended = receive => ended }
+        })
+        .await
 }
 
 /// Answers a peer's calls until the connection ends.

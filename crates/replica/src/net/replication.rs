@@ -250,7 +250,8 @@ impl<S: StateMachine> RaftNetworkV2<Types> for Client<S> {
     {
         let (results, mut received) = mpsc::channel(MAX_UNANSWERED);
         let drive = async move {
-            if let Err(error) = self.pipeline(requests, &results).await {
+            let peers = self.peers.clone();
+            if let Err(error) = peers.while_present(self.pipeline(requests, &results)).await {
                 _ = results.send(Err(unreachable(error).into())).await;
             }
         };
@@ -299,7 +300,7 @@ impl<S: StateMachine> RaftNetworkV2<Types> for Client<S> {
                 .redial
                 .dial(&self.peers, self.target.id.machine, Purpose::Checkpoint(self.target))
                 .await?;
-            transfer::send(wire, &self.store, vote, snapshot.snapshot).await
+            self.peers.while_present(transfer::send(wire, &self.store, vote, snapshot.snapshot)).await
         };
         tokio::select! {
             sent = send => Ok(sent.map_err(unreachable)?),

@@ -36,7 +36,7 @@ impl<S: StateMachine> Node<S> {
         let vote = member.metrics(|metrics| metrics.vote);
         let leader = Target { id: vote.leader_id.node_id, ..member.target };
         let follows = vote.committed && leader != member.target;
-        if !follows || *known_dead == Some(vote) || !self.peers.has_ended(leader, LEASE).await {
+        if !follows || *known_dead == Some(vote) || self.peers.absence(leader, LEASE).await.is_none() {
             return;
         }
         *known_dead = Some(vote);

@@ -54,7 +54,7 @@ type Reports = BTreeMap<MachineId, Report>;
 pub(super) async fn seek<S: StateMachine>(node: &Arc<Node<S>>) -> Infallible {
     let mut search = Search::new(node);
     loop {
-        if node.member().is_some_and(|member| member.in_touch_within(LEASE)) {
+        if node.peers.is_withdrawn() || node.member().is_some_and(|member| member.in_touch_within(LEASE)) {
             search = Search::new(node);
             sleep(LEASE / 3).await;
         } else {

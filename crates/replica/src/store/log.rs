@@ -3,14 +3,16 @@
 use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, RangeBounds};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
+use std::time::Instant;
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use tokio::sync::{Semaphore, oneshot};
 
 use super::entries::Entries;
-use super::writer::{self, Task};
+use super::writer::{self, Pace, Task};
 use crate::alarm::Alarm;
 use crate::cold_start::Standing;
 use crate::disk::wal::Wal;
@@ -30,17 +32,19 @@ pub(crate) struct Log {
     standing: Mutex<Standing>,
     tasks: mpsc::Sender<Task>,
     unwritten: Arc<Semaphore>,
-    pub deleted: Arc<std::sync::atomic::AtomicU64>,
+    pub deleted: Arc<AtomicU64>,
+    pace: Arc<Pace>,
 }
 
 impl Log {
     pub(super) fn start(wal: Wal, entries: Entries, alarm: Alarm) -> io::Result<Self> {
         let (tasks, queue) = mpsc::channel();
+        let pace = Arc::new(Pace { synced: entries.last().next_index().into(), ..Pace::default() });
         let entries = Arc::new(Mutex::new(entries));
         let standing = Mutex::new(wal.standing().clone().after_restart());
-        let (shared, deleted) = (entries.clone(), wal.deleted.clone());
+        let (shared, deleted, its_pace) = (entries.clone(), wal.deleted.clone(), pace.clone());
         std::thread::Builder::new().name("replica-log".into()).spawn(move || {
-            if let Err(error) = writer::run(wal, queue, || shared.lock().committed) {
+            if let Err(error) = writer::run(wal, queue, &its_pace, || shared.lock().committed) {
                 alarm.raise(format_args!("writing its log failed ({error})"));
             }
         })?;
@@ -49,12 +53,23 @@ impl Log {
             standing,
             tasks,
             deleted,
+            pace,
             unwritten: Arc::new(Semaphore::new(MAX_UNWRITTEN_BYTES as usize)),
         })
     }
 
     pub fn entries(&self) -> MutexGuard<'_, Entries> {
         self.entries.lock()
+    }
+
+    /// Since when the disk has been busy with one write, if it is.
+    pub fn writing_since(&self) -> Option<Instant> {
+        self.pace.pulse.waiting_since()
+    }
+
+    /// Whether the group has committed an entry that this disk does not have yet.
+    pub fn is_left_behind(&self) -> bool {
+        self.entries().committed.next_index() > self.pace.synced.load(Ordering::Relaxed)
     }
 
     pub fn standing(&self) -> Standing {

@@ -1,6 +1,8 @@
 //! The thread that writes the log. Whatever queues up during one fsync shares the next.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 
@@ -8,6 +10,7 @@ use openraft::storage::IOFlushed;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::cold_start::Standing;
+use crate::disk::pulse::Pulse;
 use crate::disk::wal::{Change, Frame, Wal};
 use crate::raft::{Entry, LogId, Types, weight};
 
@@ -32,19 +35,31 @@ pub(super) enum Task {
     Close(oneshot::Sender<()>),
 }
 
+/// How the writer is getting on.
+#[derive(Default)]
+pub(crate) struct Pace {
+    pub pulse: Arc<Pulse>,
+    /// One more than the index of the last entry that it synced.
+    pub synced: AtomicU64,
+}
+
 /// Runs until the log is closed or dropped, or a write fails. Nothing is acknowledged after a failure.
 pub(super) fn run(
     mut wal: Wal,
     tasks: Receiver<Task>,
+    pace: &Pace,
     committed: impl Fn() -> Option<LogId>,
 ) -> io::Result<()> {
     let (mut recorded, mut ends_in_changes) = (None, true);
+    pace.pulse.follow_this_thread();
     loop {
+        pace.pulse.set_busy(false);
         let first = match tasks.recv_timeout(IDLE) {
             Ok(task) => Some(task),
             Err(RecvTimeoutError::Timeout) => None,
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
         };
+        pace.pulse.set_busy(true);
         let idle = first.is_none();
         let mut frame = Frame { changes: Vec::new(), committed: committed() };
         let (mut bytes, mut permits, mut afterwards) = (0, Vec::new(), Vec::new());
@@ -65,6 +80,9 @@ pub(super) fn run(
 
         if !frame.changes.is_empty() || idle && (ends_in_changes || frame.committed != recorded) {
             wal.append(&frame)?;
+            if let Some(Change::Append(last)) = frame.changes.last() {
+                pace.synced.store(last.log_id.index + 1, Ordering::Relaxed);
+            }
             (recorded, ends_in_changes) = (frame.committed, !frame.changes.is_empty());
         }
         for task in afterwards {
@@ -76,6 +94,7 @@ pub(super) fn run(
                 Task::Flush(done) => _ = done.send(()),
                 Task::Close(done) => {
                     drop(wal);
+                    pace.pulse.set_busy(false);
                     _ = done.send(());
                     return Ok(());
                 }

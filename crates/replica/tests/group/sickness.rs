@@ -76,6 +76,58 @@ fn a_refilled_replica_has_not_caught_up_until_its_disk_has_the_entries() {
     });
 }
 
+#[test]
+fn a_follower_whose_disk_hangs_withdraws_and_another_may_then_restart() {
+    on_a_disk_that_can_hang(async |group, disk| {
+        give_the_lead_to(group, 1).await;
+        hang_and_then_restart_another(group, disk).await;
+    });
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_withdraws_and_another_may_then_restart() {
+    on_a_disk_that_can_hang(async |group, disk| {
+        give_the_lead_to(group, 0).await;
+        hang_and_then_restart_another(group, disk).await;
+    });
+}
+
+async fn hang_and_then_restart_another(group: &Group, disk: &Disk) {
+    disk.set_syncs(Syncs::Hang);
+    group.write(1, 5).await;
+    group.until_voters(&[1, 2]).await;
+    let status = group.status(0);
+    assert!(
+        !status.in_touch && status.waiting_for.is_some_and(|what| what.contains("its disk, which hangs"))
+    );
+    group.kill(&[2]).await;
+    group.start(2).await;
+    group.write(1, 5).await;
+}
+
+#[test]
+fn a_cold_start_does_not_wait_for_a_machine_that_lost_its_vote_and_whose_disk_hangs() {
+    on_a_disk_that_can_hang(async |group, disk| {
+        group.network.reject(0);
+        group.until_voters(&[1, 2]).await;
+        disk.set_syncs(Syncs::Hang);
+        group.write(1, 5).await;
+        group.kill(&[2]).await;
+        group.network.heal();
+        group.start(2).await;
+        group.write(1, 1).await;
+    });
+}
+
+async fn give_the_lead_to(group: &Group, machine: usize) {
+    while let [leader] = group.by_role().await
+        && leader != machine
+    {
+        group.replica(leader).stand_aside("a test");
+        sleep(Duration::from_millis(200)).await;
+    }
+}
+
 /// Runs `test` on a group of three in which all vote. The disk is that of machine 0.
 fn on_a_disk_that_can_hang(test: impl AsyncFnOnce(&Group, &Disk)) {
     let runtime = Runtime::new().unwrap();
