@@ -488,6 +488,7 @@ impl<'a> World<'a> {
     fn change_roster(&mut self, at: usize) -> Option<()> {
         let roster = self.settled_roster(at)?;
         let silent = if self.one_in(12) { self.below(self.rules.size) } else { usize::MAX };
+        let is_stuck = self.one_in(3);
         let process = &self.places[at];
         let (member, me) = (process.member.as_ref()?, process.target?.id);
         let applied = self.entries[process.now.committed].at?;
@@ -499,6 +500,7 @@ impl<'a> World<'a> {
             let runs = self.places[place].life != 0 && self.is_open(at, place);
             let is_admitted = |log: &Log| self.roster(*log).is_some_and(|it| it.members.contains(id));
             match (*id != me && (place == silent || !runs), held.is_some_and(is_admitted)) {
+                (true, _) if is_stuck && place == silent => Health::Stuck,
                 (true, _) => Health::Failing,
                 (false, true) => Health::CaughtUp,
                 (false, false) => Health::Behind,

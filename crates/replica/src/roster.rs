@@ -18,6 +18,8 @@ pub struct Roster {
 pub enum Health {
     /// Silent, or too slow ever to catch up from the log.
     Failing,
+    /// It answers, but has long taken none of the entries that it lacks.
+    Stuck,
     /// It answers, but lacks entries.
     Behind,
     /// It keeps up.
@@ -45,9 +47,14 @@ impl Roster {
             return Some(self.with_voters(vec![voters.clone(), others.chain([ready]).copied().collect()]));
         }
         let spare_voter =
-            voters.iter().find(|id| voters.len() > fewest_voters(size) && health(id) == Health::Failing);
-        let failing = BTreeSet::from([*learner(Health::Failing).or(spare_voter)?]);
-        Some(Self { voters: vec![voters - &failing], members: &self.members - &failing })
+            |wanted| voters.iter().find(|id| voters.len() > fewest_voters(size) && health(id) == wanted);
+        if let Some(failing) = learner(Health::Failing).or(spare_voter(Health::Failing)) {
+            let failing = BTreeSet::from([*failing]);
+            return Some(Self { voters: vec![voters - &failing], members: &self.members - &failing });
+        }
+        // It stays a learner, since it may only be receiving a large checkpoint.
+        let stuck = BTreeSet::from([*spare_voter(Health::Stuck)?]);
+        Some(Self { voters: vec![voters - &stuck], members: self.members.clone() })
     }
 
     /// The ids that can be counted on to vote. One that is halfway through its promotion cannot yet make up for the
@@ -109,6 +116,14 @@ mod tests {
             std::iter::successors(Some(before.admitting(id(32))), |it| it.next(3, |_| Health::CaughtUp));
         let sure: Vec<_> = [before.clone()].into_iter().chain(steps).map(|it| it.sure_voters()).collect();
         assert_eq!(sure, [ids(&[11, 21, 31]), ids(&[11, 21]), ids(&[11, 21]), ids(&[11, 21, 32])]);
+    }
+
+    #[test]
+    fn a_voter_that_takes_no_entries_becomes_a_learner_if_it_can_be_spared() {
+        let before = Roster { voters: vec![ids(&[11, 21, 31])], members: ids(&[11, 21, 31]) };
+        let health = |member: &NodeId| if member.machine == 1 { Health::CaughtUp } else { Health::Stuck };
+        let after = std::iter::successors(Some(before.clone()), |it| it.next(3, health)).last().unwrap();
+        assert_eq!(after, Roster { voters: vec![ids(&[11, 31])], ..before });
     }
 
     #[test]

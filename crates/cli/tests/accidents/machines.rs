@@ -226,6 +226,30 @@ async fn a_ledger_replica_whose_disk_hangs_sends_its_callers_elsewhere() {
     stage.assert_whole(1).await;
 }
 
+/// With other parties as endorsers, a replacement runs for hours or days before `tally machine admit` can succeed.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rolling_restart_works_while_a_replacement_waits_for_its_endorsers() {
+    let stage = Stage::start().await;
+    stage.save_some().await;
+    stage.recover().await;
+    let [a, b, c] = stage.aggregators().await;
+    c.kill();
+    stage.until_two_vote([a, b]).await;
+    stage.tally(&format!("machine replace {}", c.node().machine)).unwrap();
+    // The trial endorsers signed at once, which others would not have.
+    let host = stage.cluster.deployment().machine(&c.node().machine).path().join("aggregator-host.json");
+    let mut config: serde_json::Value = serde_json::from_slice(&fs::read(&host).unwrap()).unwrap();
+    config["chip_endorsements"] = serde_json::json!([]);
+    fs::write(host, config.to_string()).unwrap();
+    c.start().unwrap();
+    sleep(Duration::from_secs(2)).await;
+
+    for survivor in [b, a] {
+        survivor.restart().unwrap();
+        stage.save_some().await;
+    }
+}
+
 /// How soon is a bar of `tools/bars`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_killed_leader_is_known_to_have_ended_and_a_frozen_one_is_only_timed_out() {

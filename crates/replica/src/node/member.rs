@@ -23,6 +23,7 @@ pub(crate) struct Member<S: StateMachine> {
     pub raft: Raft<Types, RaftMachine<S>>,
     pub store: Arc<Store<S>>,
     campaigns: AtomicBool,
+    is_stuck: AtomicBool,
 }
 
 impl<S: StateMachine> Member<S> {
@@ -43,7 +44,13 @@ impl<S: StateMachine> Member<S> {
         let log = RaftLog::new(store.log.clone(), target.id, vote, on_vote);
         let machine = RaftMachine { store: store.clone(), me: target.id };
         let raft = Raft::new(target.id, Arc::new(raft::config()), network, log, machine).await;
-        Ok(Self { target, raft: raft.map_err(io::Error::other)?, store, campaigns: true.into() })
+        Ok(Self {
+            target,
+            raft: raft.map_err(io::Error::other)?,
+            store,
+            campaigns: true.into(),
+            is_stuck: false.into(),
+        })
     }
 
     pub fn metrics<T>(&self, look: impl FnOnce(&Metrics) -> T) -> T {
@@ -64,6 +71,16 @@ impl<S: StateMachine> Member<S> {
         self.leads_within(limit)
             || self
                 .metrics(|metrics| metrics.last_leader_contact.is_some_and(|heard| heard.elapsed() < limit))
+    }
+
+    /// Whether it has long led without committing what it has. Heartbeats can keep a leader in office whose followers take no
+    /// entries. It then takes no more commands, so that its log does not grow, and it does not stand in the way of a cold start.
+    pub fn is_stuck(&self) -> bool {
+        self.is_stuck.load(Ordering::Relaxed) && self.raft.is_leader()
+    }
+
+    pub fn set_stuck(&self, is_stuck: bool) {
+        self.is_stuck.store(is_stuck, Ordering::Relaxed);
     }
 
     /// Whether it campaigns when its leader falls silent.
@@ -96,8 +113,11 @@ impl<S: StateMachine> Member<S> {
         })
     }
 
-    /// Returns the encoded reply, or `None` if this id does not lead, or stops leading.
+    /// Returns the encoded reply, or `None` if this id does not lead, stops leading or is stuck.
     pub async fn commit(&self, command: Bytes) -> Option<Bytes> {
+        if self.is_stuck() {
+            return None;
+        }
         S::prepare_for_command(&self.store.site.context, &command).await.ok()?;
         self.raft.client_write(Action::Command(command)).await.ok().map(|written| written.data)
     }

@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::network::Network;
-use crate::notebook::{Command, Notebook};
+use crate::notebook::{Ailments, Command, Notebook};
 
 const DEADLINE: Duration = Duration::from_secs(90);
 
@@ -30,6 +30,7 @@ pub const SECRET: &[u8] = b"what one phone counted. ";
 pub struct Group {
     pub size: usize,
     pub network: Network,
+    pub ailments: Vec<Arc<Ailments>>,
     root: Arc<TempDir>,
     checkpoint_every_bytes: u64,
     replicas: Arc<[watch::Sender<Option<Replica<Notebook>>>]>,
@@ -48,6 +49,7 @@ impl Group {
         Self {
             size,
             network: Network::new(size).await,
+            ailments: (0..size).map(|_| Arc::default()).collect(),
             root: Arc::new(TempDir::new().unwrap()),
             checkpoint_every_bytes,
             replicas: (0..size).map(|_| watch::Sender::new(None)).collect(),
@@ -93,7 +95,8 @@ impl Group {
     pub async fn start_with(&self, machine: usize, config: Config) -> Result<(), StartError> {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        self.replicas[machine].send_replace(Some(Replica::start(config, listener, ()).await?));
+        self.replicas[machine]
+            .send_replace(Some(Replica::start(config, listener, self.ailments[machine].clone()).await?));
         self.network.set_listening(machine, Some(address));
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! Machines that are half alive. The others must go on without an operator.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use power_cut::{Disk, Syncs};
@@ -9,7 +10,7 @@ use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use crate::harness::{Group, RARELY};
+use crate::harness::{Group, RARELY, files};
 
 /// As behind a firewall that lets nothing in, and lets the machine's own connections out.
 #[tokio::test]
@@ -55,6 +56,47 @@ async fn a_group_in_which_all_stand_aside_still_elects_a_leader() {
     group.kill(&[a]).await;
     group.write(b, 5).await;
     assert_eq!(BTreeSet::from([b, c].map(|machine| group.status(machine).generation)), [generation].into());
+}
+
+#[tokio::test]
+async fn a_rolling_restart_works_while_a_replacement_takes_no_entries() {
+    let group = Group::running(3, RARELY).await;
+    let [a, b, c] = group.by_role().await;
+    group.kill(&[c]).await;
+    group.until_voters(&[a, b]).await;
+    group.wipe(c);
+    group.ailments[c].takes_no_command.store(true, Ordering::Relaxed);
+    group.start(c).await;
+    let _load = group.load();
+    // The first restart takes a cold start, which gives a vote to every machine.
+    for restarted in [b, a] {
+        group.kill(&[restarted]).await;
+        group.start(restarted).await;
+        group.write(restarted, 5).await;
+    }
+    group.until_voters(&[a, b]).await;
+    group.ailments[c].takes_no_command.store(false, Ordering::Relaxed);
+    group.check_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn a_leader_that_can_commit_nothing_stops_adding_to_its_log() {
+    let group = Group::running(3, RARELY).await;
+    let [a, b, c] = group.by_role().await;
+    let set_sick = |is| _ = [b, c].map(|it| group.ailments[it].takes_no_command.store(is, Ordering::Relaxed));
+    // Without a third machine, no other can be elected.
+    group.kill(&[c]).await;
+    set_sick(true);
+    let _load = group.load();
+    let says_so = || group.status(a).waiting_for.is_some_and(|what| what.contains("can commit nothing"));
+    group.until("it says that it is stuck", says_so).await;
+    let size = || files(&group.folder(a)).iter().flat_map(std::fs::metadata).map(|it| it.len()).sum::<u64>();
+    let before = size();
+    _ = group.try_write(a, 5_000_000).await;
+    assert!(size() < before + 1_000_000, "its log has grown from {before} bytes to {}", size());
+    set_sick(false);
+    group.write(a, 5).await;
+    group.check_nothing_lost().await;
 }
 
 #[test]
