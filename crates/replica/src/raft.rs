@@ -91,6 +91,8 @@ pub(crate) fn config() -> openraft::Config {
         // Checkpoints and purges go by bytes, which only `upkeep` knows.
         snapshot_policy: SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: u64::MAX,
+        // Raft answers nothing while this queue is full, and it fills for as long as a checkpoint is being restored.
+        state_machine_channel_size: Some(1 << 20),
         ..Default::default()
     }
 }

@@ -43,6 +43,7 @@ impl<S: StateMachine> RaftStateMachine<Types> for RaftMachine<S> {
         let entries: Vec<_> = entries.try_collect().await?;
         let (store, me) = (self.store.clone(), self.me);
         blocking(move || {
+            store.restore()?;
             for (entry, responder) in entries {
                 let reply = store.apply(Some(me), entry)?;
                 if let Some(responder) = responder {
@@ -59,14 +60,16 @@ impl<S: StateMachine> RaftStateMachine<Types> for RaftMachine<S> {
 
     async fn get_snapshot_builder(&mut self) -> Builder<S> {
         let store = self.store.clone();
-        let taken = blocking(move || Ok(store.checkpoint())).await;
+        let taken = blocking(move || store.checkpoint()).await;
         Builder { store: self.store.clone(), taken: Mutex::new(taken.ok()) }
     }
 
     async fn install_snapshot(&mut self, _: &SnapshotMeta, manifest: Arc<Manifest>) -> io::Result<()> {
         self.store.adopt(&manifest);
         let (store, me) = (self.store.clone(), self.me);
-        blocking(move || store.restore(Some(me), &manifest)).await?;
+        blocking(move || store.install(Some(me), manifest)).await?;
+        let store = self.store.clone();
+        tokio::task::spawn_blocking(move || store.restore());
         self.store.note_progress(me).await
     }
 
@@ -86,7 +89,7 @@ impl<S: StateMachine> RaftSnapshotBuilder<Types> for Builder<S> {
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let taken = self.taken.lock().take();
-        let (progress, parts) = taken.ok_or_else(|| io::Error::other("taking a checkpoint panicked"))?;
+        let (progress, parts) = taken.ok_or_else(|| io::Error::other("taking a checkpoint failed"))?;
         let (store, meta) = (self.store.clone(), progress.meta());
         let written = self.store.shelve(move |shelf| {
             let newest = shelf.write(progress, parts)?;

@@ -10,7 +10,7 @@ use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use crate::harness::{Group, RARELY, files};
+use crate::harness::{Group, OFTEN, RARELY, files};
 
 /// As behind a firewall that lets nothing in, and lets the machine's own connections out.
 #[tokio::test]
@@ -97,6 +97,48 @@ async fn a_leader_that_can_commit_nothing_stops_adding_to_its_log() {
     set_sick(false);
     group.write(a, 5).await;
     group.check_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn a_replica_restores_one_checkpoint_however_far_the_log_moves_meanwhile() {
+    let (group, [a, _, c]) = with_one_machine_restoring().await;
+    group.write_past_a_purge(a).await;
+    // More commits than Raft's own queue for the state machine would hold.
+    for _ in 0..1200 {
+        _ = group.try_write(a, 0).await;
+    }
+    group.write_past_a_purge(a).await;
+    assert_eq!(group.replica(c).read(|_| ()), Err(Unavailable::CatchingUp));
+    let restores = finish_restoring(&group, c).await;
+    assert_eq!(restores, 1);
+}
+
+#[tokio::test]
+async fn a_replica_that_is_restoring_holds_up_no_cold_start() {
+    let (group, [a, b, c]) = with_one_machine_restoring().await;
+    group.kill(&[a, b]).await;
+    group.start_all().await;
+    group.write(a, 5).await;
+    assert_eq!(finish_restoring(&group, c).await, 1);
+}
+
+async fn with_one_machine_restoring() -> (Group, [usize; 3]) {
+    let group = Group::running(3, OFTEN).await;
+    let [a, b, c] = group.by_role().await;
+    group.kill(&[c]).await;
+    group.wipe(c);
+    group.write_past_a_purge(a).await;
+    group.ailments[c].restores_slowly.store(true, Ordering::Relaxed);
+    group.start(c).await;
+    group.until("it restores", || group.ailments[c].restores_begun.load(Ordering::Relaxed) > 0).await;
+    (group, [a, b, c])
+}
+
+/// Returns how many restores it took.
+async fn finish_restoring(group: &Group, machine: usize) -> u64 {
+    group.ailments[machine].restores_slowly.store(false, Ordering::Relaxed);
+    group.check_nothing_lost().await;
+    group.ailments[machine].restores_begun.load(Ordering::Relaxed)
 }
 
 #[test]
