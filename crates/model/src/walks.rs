@@ -862,8 +862,7 @@ impl<'a> World<'a> {
         let roll = |entry: Log| {
             let Entry { at, roster, .. } = &self.entries[entry];
             let Roster { voters, members } = &**roster.as_ref()?;
-            let machines = members.iter().map(|id| id.machine).collect();
-            Some(Roll { at: (*at)?, voters: voters.clone(), machines })
+            Some(Roll::new((*at)?, voters.clone(), members))
         };
         let settled = self.entries[committed].last_roster;
         let earlier = |entry: &Log| Some(self.entries[self.entries[*entry].before].last_roster);

@@ -112,11 +112,7 @@ pub(crate) fn position(id: LogId) -> Position {
 }
 
 pub(crate) fn roll(at: LogId, membership: &Membership) -> Roll {
-    Roll {
-        at: position(at),
-        voters: membership.get_joint_config().clone(),
-        machines: membership.nodes().map(|(id, ())| id.machine).collect(),
-    }
+    Roll::new(position(at), membership.get_joint_config().clone(), &members(membership))
 }
 
 pub(crate) fn members(membership: &Membership) -> BTreeSet<NodeId> {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::ids::{NodeId, fewest_voters};
+use crate::ids::{NodeId, fewest_voters, majority};
 
 /// A membership.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -41,6 +41,7 @@ impl Roster {
         if self.voters.len() > 1 {
             return Some(self.with_voters(vec![voters.clone()]));
         }
+        let health = |id: &NodeId| if id.is_empty_seat() { Health::Failing } else { health(id) };
         let learner = |wanted| self.members.difference(voters).find(|id| health(id) == wanted);
         if let Some(ready) = learner(Health::CaughtUp) {
             let others = voters.iter().filter(|voter| voter.machine != ready.machine);
@@ -52,6 +53,16 @@ impl Roster {
             let failing = BTreeSet::from([*failing]);
             return Some(Self { voters: vec![voters - &failing], members: &self.members - &failing });
         }
+        // A failing voter that cannot be spared gives its seat to an id that nobody runs. The quorum stays as it was, and a cold
+        // start need not wait for the machine, which can help to commit nothing more. A majority must stay real members.
+        let real = || voters.iter().filter(|id| !id.is_empty_seat());
+        if let Some(failing) =
+            real().find(|id| real().count() > majority(size) && health(id) == Health::Failing)
+        {
+            let others = voters.iter().copied().filter(|voter| voter != failing);
+            let after = others.chain([NodeId::empty_seat(failing.machine)]).collect();
+            return Some(self.with_voters(vec![voters.clone(), after]));
+        }
         // It stays a learner, since it may only be receiving a large checkpoint.
         let stuck = BTreeSet::from([*spare_voter(Health::Stuck)?]);
         Some(Self { voters: vec![voters - &stuck], members: self.members.clone() })
@@ -61,8 +72,12 @@ impl Roster {
     /// loss of another, and one whose machine has a new learner has stopped for good.
     pub fn sure_voters(&self) -> BTreeSet<NodeId> {
         let is_sure = |id: &&NodeId| {
-            let succeeds = |other: &NodeId| other.machine == id.machine && other != *id;
-            self.voters.iter().all(|set| set.contains(id)) && !self.members.iter().any(succeeds)
+            // A seat that is being emptied is still one seat.
+            let keeps_its_seat =
+                |set: &BTreeSet<_>| set.contains(*id) || set.contains(&NodeId::empty_seat(id.machine));
+            let succeeds =
+                |other: &NodeId| other.machine == id.machine && other != *id && !other.is_empty_seat();
+            self.voters.iter().all(keeps_its_seat) && !self.members.iter().any(succeeds)
         };
         self.voters.iter().flatten().filter(is_sure).copied().collect()
     }
@@ -124,6 +139,15 @@ mod tests {
         let health = |member: &NodeId| if member.machine == 1 { Health::CaughtUp } else { Health::Stuck };
         let after = std::iter::successors(Some(before.clone()), |it| it.next(3, health)).last().unwrap();
         assert_eq!(after, Roster { voters: vec![ids(&[11, 31])], ..before });
+    }
+
+    #[test]
+    fn a_failing_voter_that_cannot_be_spared_leaves_an_empty_seat_until_a_machine_returns() {
+        let all = &[11, 21, 31, 41, 51];
+        assert_eq!(settled(5, all, &[], &[41, 51], &[]).members, ids(&[11, 21, 31, 50]));
+        assert_eq!(settled(5, all, &[], &[31, 41, 51], &[]).members, ids(&[11, 21, 40, 51]));
+        assert_eq!(settled(5, &[11, 21, 31, 50], &[42], &[], &[]).members, ids(&[11, 21, 31, 42]));
+        assert_eq!(settled(5, &[11, 21, 31, 50], &[52], &[], &[]).members, ids(&[11, 21, 31, 52]));
     }
 
     #[test]

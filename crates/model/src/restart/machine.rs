@@ -94,8 +94,7 @@ impl Machine {
     pub fn report(&self) -> Report {
         let roll = |entry: &Arc<Entry>| {
             let Roster { voters, members } = entry.roster.as_ref()?;
-            let machines = members.iter().map(|id| id.machine).collect();
-            Some(Roll { at: entry.at, voters: voters.clone(), machines })
+            Some(Roll::new(entry.at, voters.clone(), members))
         };
         let (committed, rest) = self.disk.log.split_at(self.committed);
         Report {

@@ -137,6 +137,25 @@ async fn five_machines_keep_four_voters_and_survive_two_bad_disks() {
 }
 
 #[tokio::test]
+async fn with_two_of_five_machines_gone_the_others_restart_without_an_operator() {
+    let group = Group::running(5, OFTEN).await;
+    let [a, b, c, d, e] = group.by_role().await;
+    let applied = group.status(a).applied;
+    group.kill(&[d, e]).await;
+    // One entry removes the first, and two more empty the seat of the second.
+    group.until("both have left", || group.status(a).applied >= applied + 3).await;
+    for restarted in [c, b, a] {
+        group.write(a, 5).await;
+        group.kill(&[restarted]).await;
+        group.start(restarted).await;
+        group.check_nothing_lost().await;
+    }
+    group.start_all().await;
+    group.until_voters(&[0, 1, 2, 3, 4]).await;
+    group.check_nothing_lost().await;
+}
+
+#[tokio::test]
 async fn a_stale_membership_does_not_excuse_the_machine_with_the_newest_log() {
     let group = Group::running(3, RARELY).await;
     let [a, b, c] = group.by_role().await;
