@@ -38,6 +38,8 @@ pub(crate) enum Request {
     DialBack(Process),
     /// To the machine that would win a cold start: can you dial enough of these to be elected?
     Reach(Machines),
+    /// To a machine that a cold start could do without: answer once you have written to your disk.
+    TryDisk,
     /// The three steps of a cold start.
     Poll,
     Promise {

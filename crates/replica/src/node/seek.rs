@@ -295,7 +295,19 @@ async fn cold_start<S: StateMachine>(
             None => return Ok(()),
         }
     }
-    coordinate(node, polled).await;
+    // Whoever is invited is awaited from then on. So one that is not needed must show that it could promise. If its disk hangs, it
+    // soon withdraws, and a later poll is judged without it.
+    let is_spare = |machine: &&MachineId| {
+        let mut others = polled.clone();
+        others.remove(machine);
+        matches!(decide(node.peers.machines.len(), &others), Decision::Start(_))
+    };
+    let try_disk =
+        |machine: &MachineId| call_while_it_answers(node, *machine, Request::TryDisk, STEP_TIMEOUT);
+    let answers = join_all(polled.keys().filter(is_spare).map(try_disk)).await;
+    if answers.iter().all(|answer| matches!(answer, Some(Answer::Done))) {
+        coordinate(node, polled).await;
+    }
     Ok(())
 }
 

@@ -87,6 +87,13 @@ impl Log {
         }
     }
 
+    /// Changes nothing, but returns only once the disk has synced a write.
+    pub async fn rewrite_standing(&self) -> io::Result<()> {
+        // The lock keeps it in order with any amendment.
+        self.send(Task::SetStanding(self.standing.lock().clone()))?;
+        self.flush().await
+    }
+
     /// A disk that holds its own id's admission holds all that was committed before it.
     pub fn note_membership(&self, me: NodeId, membership: &Membership) {
         if membership.get_node(&me).is_some() {

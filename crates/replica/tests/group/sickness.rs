@@ -180,6 +180,8 @@ async fn hang_and_then_restart_another(group: &Group, disk: &Disk) {
     disk.set_syncs(Syncs::Hang);
     group.write(1, 5).await;
     group.until_voters(&[1, 2]).await;
+    // So that both know the removal to be committed.
+    group.write(1, 5).await;
     let status = group.status(0);
     assert!(
         !status.in_touch && status.waiting_for.is_some_and(|what| what.contains("its disk, which hangs"))
