@@ -259,6 +259,10 @@ async fn f8_two_wiped_disks_lose_nothing_if_one_machine_had_been_dropped_and_is_
     b.kill();
     [b, c].iter().for_each(|wiped| fs::remove_dir_all(wiped.data_folder()).unwrap());
     b.start().unwrap();
+    // A's disk could be an old copy, from before C was taken in again. Only the operator can say that C's will not show it.
+    stage.until_waiting_for(vec![b], &format!("for {} to answer", c.node().machine)).await;
+    let line = format!("machine lost {}", c.node().machine);
+    eventually(&line, async || stage.tally(&line)).await;
     stage.save_some().await;
     stage.recover().await;
     stage.go_to(3).await;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use replica::{Config, Machine, Replica};
+use replica::{Config, Loss, Machine, Replica};
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
@@ -246,6 +246,27 @@ async fn a_machine_that_was_replaced_and_has_caught_up_no_longer_counts_as_lost(
     sleep(PATIENCE).await;
     group.network.heal();
     group.check_nothing_lost().await;
+}
+
+/// The story of the simulator's seed 6238, when that was found.
+#[tokio::test]
+async fn two_empty_disks_are_reported_although_the_third_is_from_when_one_had_been_removed() {
+    let group = Group::running(3, RARELY).await;
+    let [a, b, c] = group.by_role().await;
+    group.kill(&[c]).await;
+    group.until_voters(&[a, b]).await;
+    group.write(a, 5).await;
+    sleep(SETTLING).await;
+    let without_c = group.back_up(a);
+    group.start(c).await;
+    group.until_voters(&[a, b, c]).await;
+    group.write(a, 5).await;
+
+    group.kill_all().await;
+    group.restore(a, &without_c);
+    [b, c].into_iter().for_each(|machine| group.wipe(machine));
+    start_the_last_one_late(&group, [a, b, c]).await;
+    assert_eq!(group.read(a, |it| it.losses().pop()).await, Some(Some(Loss::Anything)));
 }
 
 /// Machine 2 is replaced while its process lives on. Nobody dials that process any more, and its own calls are held back.
