@@ -1,7 +1,9 @@
 //! `tally machine`.
 
 use anyhow::{Context, Result, ensure};
-use deployment::{Deployment, Node, Operator, Role, admit_chip, move_machine, replace_machine};
+use deployment::{
+    Deployment, Node, Operator, Role, admit_chip, move_machine, replace_machine, set_written_off,
+};
 use protocol::{Catalog, LogPosition};
 use transport::MOVES_FILE;
 
@@ -96,6 +98,11 @@ async fn replace(deployment: &Deployment, name: &str, address: Option<&str>) -> 
         silent_replicas(deployment, name).await?;
         let kept = replace_machine(deployment, name)?;
         say!("What was left of the old {name} is in {}.", kept.display());
+        if set_written_off(deployment, name, false)? && address.is_none() {
+            say!(
+                "{name} no longer counts as lost. Copy admin/{MOVES_FILE} into the folder of every machine that runs elsewhere."
+            );
+        }
     }
     if let Some(address) = address {
         move_machine(deployment, name, address)?;
@@ -129,6 +136,10 @@ async fn declare_lost(deployment: &Deployment, names: &[String]) -> Result<()> {
     for name in names {
         lost.extend(silent_replicas(deployment, name).await?);
     }
+    // First, since a group may go on as soon as it is told. It only ever makes a cold start wait for more.
+    for name in names {
+        set_written_off(deployment, name, true)?;
+    }
     for node in &lost {
         for fellow in nodes.iter().filter(|other| other.is_peer_of(node) && !lost.contains(other)) {
             match operator.declare_lost(fellow, &node.machine).await {
@@ -144,5 +155,9 @@ async fn declare_lost(deployment: &Deployment, names: &[String]) -> Result<()> {
     say!(
         "A replica forgets this when it restarts. If its group then waits for a lost machine, run this again."
     );
+    say!(
+        "Copy admin/{MOVES_FILE} into the folder of every machine that runs elsewhere. It says which are lost, so that"
+    );
+    say!("their groups do not rely on their old disks if they return. `tally machine replace` ends that.");
     Ok(())
 }

@@ -10,10 +10,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use host::replace_file;
-use transport::MOVES_FILE;
+use transport::{MOVES_FILE, WRITTEN_OFF};
 
 use crate::{
-    Deployment, Machine, Node, Role, Service,
+    Deployment, Machine, Node, Role, Service, Topology,
     authority::Authority,
     extend::Editing,
     files::{PUBLIC, edit},
@@ -43,22 +43,53 @@ pub fn move_machine(deployment: &Deployment, name: &str, address: &str) -> Resul
         machine.nodes().iter().try_for_each(|node| listen_anew(deployment, &machine, node))?;
         replace_file(deployment.machine(name).description(), toml::to_string_pretty(&machine)?.as_bytes())?;
     }
-    let folders = editing.topology.machines.iter().map(|machine| deployment.machine(&machine.name));
-    let copies = folders.filter(|folder| folder.path().exists()).map(|folder| folder.path().join(MOVES_FILE));
-    for path in copies {
-        replace_file(path, moves.text().as_bytes())?;
-    }
-    // The moves are no secret, and a copy that root makes must be readable by the user that the roles run as.
-    for (name, text) in public_addresses(&editing.topology)?.into_iter().chain([(MOVES, moves.text())]) {
-        let path = deployment.path().join(name);
-        replace_file(&path, text.as_bytes())?;
-        fs::set_permissions(path, Permissions::from_mode(PUBLIC))?;
+    moves.write(deployment, &editing.topology)?;
+    for (name, text) in public_addresses(&editing.topology)? {
+        write_public(deployment, name, &text)?;
     }
     // Commit point. All the above is done again if it is not reached.
     editing.save()
 }
 
+/// Writes into every machine's folder whether the machine `name` stands declared lost. Returns whether that is news.
+///
+/// Its peers forget a declaration with their data, and this is how they still know not to rely on its old disk.
+pub fn set_written_off(deployment: &Deployment, name: &str, is_written_off: bool) -> Result<bool> {
+    let (editing, mut moves) = (Editing::begin(deployment)?, Moves::read(deployment)?);
+    let before = moves.text();
+    let nodes = editing.topology.nodes().into_iter();
+    for node in nodes.filter(|node| node.machine == name && node.role.is_replicated()) {
+        let address = node.address(Service::Peers);
+        _ = if is_written_off {
+            moves.0.insert(address, WRITTEN_OFF.into())
+        } else {
+            moves.0.remove(&address)
+        };
+    }
+    let is_news = moves.text() != before;
+    if is_news {
+        moves.write(deployment, &editing.topology)?;
+    }
+    Ok(is_news)
+}
+
+/// It is no secret, and a copy that root makes must be readable by the user that the roles run as.
+fn write_public(deployment: &Deployment, name: &str, text: &str) -> Result<()> {
+    let path = deployment.path().join(name);
+    replace_file(&path, text.as_bytes())?;
+    Ok(fs::set_permissions(path, Permissions::from_mode(PUBLIC))?)
+}
+
 impl Moves {
+    /// The operator's own copy comes last, so that a command which is interrupted writes them all again.
+    fn write(&self, deployment: &Deployment, topology: &Topology) -> Result<()> {
+        let folders = topology.machines.iter().map(|machine| deployment.machine(&machine.name));
+        for folder in folders.filter(|folder| folder.path().exists()) {
+            replace_file(folder.path().join(MOVES_FILE), self.text().as_bytes())?;
+        }
+        write_public(deployment, MOVES, &self.text())
+    }
+
     pub fn read(deployment: &Deployment) -> Result<Self> {
         let text = match fs::read_to_string(deployment.path().join(MOVES)) {
             Err(error) if error.kind() == ErrorKind::NotFound => String::new(),

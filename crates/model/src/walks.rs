@@ -42,9 +42,11 @@ enum Defence {
     Pending,
     /// Only the process that answers at a machine's address may join, or have its promise count.
     OneProcess,
+    /// A machine that was declared lost, and returns with its disk, excuses no other.
+    WrittenOff,
 }
 
-const DEFENCES: &[Defence] = &[Defence::Invited, Defence::Pending, Defence::OneProcess];
+const DEFENCES: &[Defence] = &[Defence::Invited, Defence::Pending, Defence::OneProcess, Defence::WrittenOff];
 
 struct Rules {
     size: usize,
@@ -61,6 +63,9 @@ impl Rules {
         for report in reports.values_mut() {
             if self.lacks(Defence::Invited) {
                 report.standing.invited.clear();
+            }
+            if self.lacks(Defence::WrittenOff) {
+                report.written_off.clear();
             }
             if self.lacks(Defence::Pending) {
                 report.pending.clear();
@@ -198,6 +203,10 @@ struct World<'a> {
     /// Machines whose disks were lost or rolled back, and that have not caught up since.
     bad: Machines,
     gone: Machines,
+    /// Those among them whose disks were good when they went.
+    may_return: Machines,
+    /// Declared lost, and not replaced since.
+    written_off: Machines,
     acknowledged: Log,
     /// Whether every disk has been good. Faults begin only then.
     has_settled: bool,
@@ -229,6 +238,8 @@ impl<'a> World<'a> {
             // A new disk counts as empty until it has caught up.
             bad: (0..rules.size as u8).collect(),
             gone: Machines::new(),
+            may_return: Machines::new(),
+            written_off: Machines::new(),
             acknowledged: 0,
             has_settled: false,
             lateness: 0,
@@ -311,6 +322,7 @@ impl<'a> World<'a> {
                 self.backups[at] = backups;
                 self.bad.insert(machine);
                 self.gone.remove(&machine);
+                self.may_return.remove(&machine);
                 self.count("bad disks");
                 tell!(self, "{at} has an {} disk", if is_empty { "empty" } else { "old" });
                 self.start(at);
@@ -319,7 +331,9 @@ impl<'a> World<'a> {
                 tell!(self, "{at} is gone");
                 self.stop(at);
                 self.gone.insert(machine);
-                self.bad.insert(machine);
+                if self.bad.insert(machine) {
+                    self.may_return.insert(machine);
+                }
                 self.count("lost machines");
             }
             8 if may_spoil && self.places[at].life != 0 => {
@@ -341,8 +355,14 @@ impl<'a> World<'a> {
     }
 
     fn bring_back(&mut self, at: usize) {
-        tell!(self, "{at} is replaced");
-        self.places[at].durable = Disk::default();
+        if self.may_return.remove(&(at as u8)) && self.one_in(2) {
+            tell!(self, "{at} returns with its disk");
+            self.bad.remove(&(at as u8));
+        } else {
+            tell!(self, "{at} is replaced");
+            self.places[at].durable = Disk::default();
+            self.written_off.remove(&(at as u8));
+        }
         self.gone.remove(&(at as u8));
         self.start(at);
     }
@@ -408,6 +428,7 @@ impl<'a> World<'a> {
             4 | 6 => self.ask_to_join(at),
             5 => {
                 for machine in self.gone.clone() {
+                    self.written_off.insert(machine);
                     for to in 0..self.rules.size {
                         self.send(at, (to, Some(self.places[to].life)), Body::DeclareLost(machine));
                     }
@@ -871,6 +892,7 @@ impl<'a> World<'a> {
         pending.reverse();
         Report {
             id: process.target.map(|target| target.id),
+            written_off: self.written_off.clone(),
             last: self.entries[log].at,
             committed: self.entries[committed].at,
             lineage: Lineage::clone(&self.entries[log].lineage),

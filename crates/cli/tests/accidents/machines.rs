@@ -1,6 +1,6 @@
 //! Power cuts, and machines that never come back.
 
-use std::{cell::Cell, fs, time::Duration};
+use std::{cell::Cell, fs, process::Command, time::Duration};
 
 use anyhow::ensure;
 use deployment::{Process, Role, Service};
@@ -248,6 +248,37 @@ async fn a_rolling_restart_works_while_a_replacement_waits_for_its_endorsers() {
         survivor.restart().unwrap();
         stage.save_some().await;
     }
+}
+
+/// The disks of B and C are never touched.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_machine_that_was_declared_lost_and_returns_on_its_old_disk_excuses_no_other() {
+    let stage = Stage::start().await;
+    stage.recover().await;
+    let [a, b, c] = stage.aggregators().await;
+    c.kill();
+    stage.until_two_vote([a, b]).await;
+    stage.save_some().await;
+    sleep(Duration::from_millis(500)).await;
+    cut_power([a, b]);
+    let backup = a.data_folder().with_file_name("backup");
+    assert!(Command::new("cp").arg("-R").args([&a.data_folder(), &backup]).status().unwrap().success());
+
+    // A and C go on without B, which knows only that C was removed.
+    [a, c].iter().for_each(|process| process.start().unwrap());
+    let line = format!("machine lost {}", b.node().machine);
+    eventually(&line, async || stage.tally(&line)).await;
+    stage.save_some().await;
+
+    cut_power([a, c]);
+    fs::remove_dir_all(a.data_folder()).unwrap();
+    fs::rename(backup, a.data_folder()).unwrap();
+    [a, b].iter().for_each(|process| process.start().unwrap());
+    sleep(Duration::from_secs(3)).await;
+    stage.recover().await;
+    stage.go_to(4).await;
+    assert_eq!(stage.release(stage.hourly, hours(1, 1)).await.err(), None, "only one disk was put back");
+    stage.assert_whole(1).await;
 }
 
 /// How soon is a bar of `tools/bars`.

@@ -269,6 +269,31 @@ async fn two_empty_disks_are_reported_although_the_third_is_from_when_one_had_be
     assert_eq!(group.read(a, |it| it.losses().pop()).await, Some(Some(Loss::Anything)));
 }
 
+#[tokio::test]
+async fn a_machine_that_was_declared_lost_and_returns_loses_nothing_with_one_empty_disk() {
+    let group = Group::running(3, RARELY).await;
+    sleep(SETTLING).await;
+    let [a, b, c] = group.by_role().await;
+    group.kill(&[c]).await;
+    group.until_voters(&[a, b]).await;
+    group.write(a, 5).await;
+    sleep(SETTLING).await;
+
+    // B is only cut off, but the others cannot tell, and their status says to declare it lost.
+    group.network.isolate(b);
+    group.start(c).await;
+    group.until_waiting_for(a, b).await;
+    group.until_waiting_for(c, b).await;
+    group.replica(a).declare_lost(&group.name(b)).await.unwrap();
+    group.write(a, 5).await;
+
+    group.kill_all().await;
+    group.network.heal();
+    group.wipe(a);
+    start_the_last_one_late(&group, [a, b, c]).await;
+    group.check_nothing_lost().await;
+}
+
 /// Machine 2 is replaced while its process lives on. Nobody dials that process any more, and its own calls are held back.
 async fn replace_a_frozen_machine() -> (Group, Replica<Notebook>, Network) {
     let (group, its_calls) = (Group::new(3, RARELY).await, Network::new(3).await);
