@@ -10,25 +10,32 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use replica::cold_start::{
-    Decision, Generation, Lineage, MachineId, Machines, NodeId, Plan, Position, Report, Roll, Standing,
+    Decision, Generation, Lineage, Loss, MachineId, Machines, NodeId, Plan, Position, Report, Roll, Standing,
     decide, majority, next_generation,
 };
 use replica::roster::{Health, Roster};
 
 #[test]
 fn walks_of_three_machines_lose_nothing() {
-    assert_eq!(walk(Rules { size: 3, without: None }), BTreeSet::new());
+    assert_eq!(walk(Rules { size: 3, without: None, starts_afresh: false }), BTreeSet::new());
 }
 
 #[test]
 fn walks_of_five_machines_lose_nothing() {
-    assert_eq!(walk(Rules { size: 5, without: None }), BTreeSet::new());
+    assert_eq!(walk(Rules { size: 5, without: None, starts_afresh: false }), BTreeSet::new());
+}
+
+#[test]
+fn a_group_that_has_lost_every_disk_loses_nothing_more_to_disks_from_before() {
+    for size in [3, 5] {
+        assert_eq!(walk(Rules { size, without: None, starts_afresh: true }), BTreeSet::new());
+    }
 }
 
 #[test]
 fn a_walk_fails_once_any_defence_is_taken_out() {
     for without in DEFENCES {
-        let rules = Rules { size: 3, without: Some(*without) };
+        let rules = Rules { size: 3, without: Some(*without), starts_afresh: false };
         let fails = |seed| World::walked(&rules, seed, false).fault.is_some();
         assert!((0..30_000).any(fails), "no walk needs {without:?}");
     }
@@ -51,6 +58,8 @@ const DEFENCES: &[Defence] = &[Defence::Invited, Defence::Pending, Defence::OneP
 struct Rules {
     size: usize,
     without: Option<Defence>,
+    /// Whether every disk is wiped early in the walk. The backups are kept, and the clocks are as wrong as ever.
+    starts_afresh: bool,
 }
 
 impl Rules {
@@ -208,6 +217,8 @@ struct World<'a> {
     /// Declared lost, and not replaced since.
     written_off: Machines,
     acknowledged: Log,
+    /// Every log before this one is of a history that the group has lost.
+    abandoned: Log,
     /// Whether every disk has been good. Faults begin only then.
     has_settled: bool,
     /// Out of 1000, how many messages come very late.
@@ -241,6 +252,7 @@ impl<'a> World<'a> {
             may_return: Machines::new(),
             written_off: Machines::new(),
             acknowledged: 0,
+            abandoned: 0,
             has_settled: false,
             lateness: 0,
             aim: 0,
@@ -258,6 +270,9 @@ impl<'a> World<'a> {
         let mut acknowledged_before = 0;
         while world.step < STEPS && world.fault.is_none() {
             world.step += 1;
+            if rules.starts_afresh && world.step == STEPS / 5 {
+                world.lose_every_disk();
+            }
             world.has_settled |= world.bad.is_empty();
             // While the group is stuck, repairs are likelier than further faults.
             let is_stuck = world.acknowledged == acknowledged_before;
@@ -352,6 +367,19 @@ impl<'a> World<'a> {
             _ => {}
         }
         None
+    }
+
+    fn lose_every_disk(&mut self) {
+        tell!(self, "every disk is lost");
+        let size = self.rules.size;
+        self.stop(size);
+        for at in 0..size {
+            self.places[at].durable = Disk::default();
+            self.start(at);
+        }
+        (self.messages, self.gone, self.may_return, self.written_off) = Default::default();
+        (self.bad, self.has_settled) = ((0..size as u8).collect(), false);
+        (self.acknowledged, self.abandoned) = (0, self.entries.len());
     }
 
     fn bring_back(&mut self, at: usize) {
@@ -740,7 +768,9 @@ impl<'a> World<'a> {
                 if *winner == target.id.machine {
                     self.count("cold starts");
                     tell!(self, "{at} founds generation {}", target.generation.number);
-                    if loss.is_some() && self.has_settled {
+                    // A disk from before does prove that something was lost once.
+                    let is_old_news = self.abandoned > 0 && matches!(loss, Some(Loss::UpTo(_)));
+                    if loss.is_some() && self.has_settled && !is_old_news {
                         self.fault = Some("a loss was reported needlessly");
                     }
                     self.places[at].member = Some(Member { vote: (0, target.id), ..Member::default() });
@@ -788,11 +818,14 @@ impl<'a> World<'a> {
     }
 
     fn take_seat(&mut self, at: usize, target: Target, lineage: &Lineage) {
-        let Report { last, committed, .. } = self.report(at);
+        let Report { mut last, committed, .. } = self.report(at);
         if last.is_some_and(|last| last.generation > target.generation)
             || committed.is_some_and(|it| it.generation != target.generation && !lineage.holds(it))
         {
-            self.fault = Some("a disk was set aside");
+            if self.places[at].now.log >= self.abandoned {
+                self.fault = Some("a disk was set aside");
+            }
+            (self.places[at].now, self.places[at].caught_up, last) = Default::default();
         }
         let last = last.filter(|last| last.generation == target.generation).unwrap_or_default();
         self.places[at].member = None;
