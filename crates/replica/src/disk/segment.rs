@@ -18,7 +18,7 @@ use super::damaged;
 use super::seal::{Chain, FileKey, TAG_BYTES, extend};
 
 /// Frames start on block boundaries, so that no write touches a block that is already durable.
-const BLOCK: usize = 4096;
+pub(super) const BLOCK: usize = 4096;
 const FIELD_BYTES: usize = 8;
 const HEADER_BYTES: usize = FIELD_BYTES + TAG_BYTES;
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::folder::Folder;
 use super::seal::{Chain, Salt, random};
 use super::segment::{self, Appender};
-use super::{damaged, drop_from_cache, sync};
+use super::{damaged, drop_from_cache, read_past_failed_writes, sync};
 use crate::cold_start::Standing;
 use crate::raft::{Entry, LogId};
 
@@ -111,7 +111,7 @@ impl Wal {
             if end.is_none() {
                 drop_from_cache(&path(&folder, segment.file))?;
             }
-            let mut file = fs::read(path(&folder, segment.file))?;
+            let mut file = read_past_failed_writes(&path(&folder, segment.file))?;
             let key = folder.sealer.key(SEGMENT, &segment.salt);
             chain = segment::read(&mut file, &key, segment.start, end, |body| {
                 let frame =
