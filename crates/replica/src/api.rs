@@ -85,6 +85,12 @@ pub trait StateMachine: Send + Sync + Sized + 'static {
     fn take_checkpoint_request(&mut self) -> bool {
         false
     }
+
+    /// A number that changes about once a day, if old commands must not stay on the disk. At each change a checkpoint is taken,
+    /// and the log from before the previous change is purged, however little there is. Its files are deleted at the next.
+    fn era(&self) -> u64 {
+        0
+    }
 }
 
 /// One file of a checkpoint.

@@ -296,6 +296,10 @@ impl StateMachine for State {
         self.inside.as_ref().map_or(Ok(()), |inside| inside.index(role, bytes))
     }
 
+    fn era(&self) -> u64 {
+        self.sealing_key().map_or(0, |key| key.day.0.into())
+    }
+
     fn take_checkpoint_request(&mut self) -> bool {
         std::mem::take(&mut self.has_stale_files)
     }

@@ -162,6 +162,15 @@ impl Wal {
         self.folder.sealer.write(&self.folder.log(), HEAD, &self.head)
     }
 
+    /// Deletes the spare files, which still hold what was purged, and starts a segment in a file that holds nothing old.
+    pub fn start_a_new_file(&mut self) -> io::Result<()> {
+        self.spares.drain(..).try_for_each(|file| fs::remove_file(path(&self.folder, file)))?;
+        // It ends where the old one would have, so that the machines still take turns at starting segments.
+        self.ends_at = self.ends_at.saturating_sub(self.appender.length);
+        self.appender = start_segment(&self.folder, &mut self.head, &mut self.spares, self.appender.chain)?;
+        Ok(())
+    }
+
     /// Gives up the segments that hold nothing above `index`, which a durable checkpoint must cover.
     pub fn purge(&mut self, index: u64) -> io::Result<()> {
         let older = self.head.segments.iter().take(self.head.segments.len() - 1);
@@ -169,7 +178,9 @@ impl Wal {
         if count == 0 {
             return Ok(());
         }
-        let highest = self.head.segments[count - 1].highest_index;
+        // A segment may have no entries.
+        let highest =
+            self.head.segments.range(..count).map(|segment| segment.highest_index).max().unwrap_or_default();
         self.spares.extend(self.head.segments.drain(..count).map(|segment| segment.file));
         self.folder.sealer.write(&self.folder.log(), HEAD, &self.head)?;
         self.deleted.fetch_max(highest + 1, Ordering::Relaxed);

@@ -115,6 +115,12 @@ impl Log {
         Ok(())
     }
 
+    /// Ends the newest segment, so that it can be purged, and deletes those that were. Returns how many entries there have been.
+    pub(super) fn start_a_new_file(&self) -> io::Result<u64> {
+        self.send(Task::StartANewFile)?;
+        Ok(self.entries().last().next_index())
+    }
+
     /// Returns once everything so far is durable.
     pub async fn flush(&self) -> io::Result<()> {
         self.ask(Task::Flush).await

@@ -26,6 +26,7 @@ pub(super) enum Task {
     Append(Vec<Entry>, OwnedSemaphorePermit),
     Truncate(u64),
     Purge(u64),
+    StartANewFile,
     SetStanding(Standing),
     /// Tells Raft once all before it is durable.
     Acknowledge(IOFlushed<Types>),
@@ -89,6 +90,7 @@ pub(super) fn run(
             match task {
                 Task::Append(..) | Task::Truncate(_) => {}
                 Task::Purge(index) => wal.purge(index)?,
+                Task::StartANewFile => wal.start_a_new_file()?,
                 Task::SetStanding(standing) => wal.set_standing(standing)?,
                 Task::Acknowledge(callback) => callback.io_completed(Ok(())),
                 Task::Flush(done) => _ = done.send(()),

@@ -196,3 +196,23 @@ async fn no_keystream_is_used_twice_not_even_by_a_disk_that_was_rolled_back() {
     }
     assert!(seen.len() > 100_000);
 }
+
+#[tokio::test]
+async fn old_commands_leave_the_disk_however_little_is_written() {
+    let group = Group::running(3, RARELY).await;
+    group.write(0, 100).await;
+    let (written, mut days) = (group.status(0).applied, 0..10);
+    let log_bytes = |machine| {
+        segments(&group.folder(machine)).iter().flat_map(fs::metadata).map(|it| it.len()).sum::<u64>()
+    };
+    while !(0..3).all(|machine| group.replica(machine).has_deleted(written) && log_bytes(machine) < 500_000) {
+        let day = days.next().expect("the notes are still on a disk after ten days");
+        group.freeze(0, format!("a new day {day}").into()).await;
+        let has_a_checkpoint = |machine| parts(&group.folder(machine)).len() == day + 2;
+        group.until("each has a checkpoint", || (0..3).all(has_a_checkpoint)).await;
+        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+    }
+    group.kill_all().await;
+    group.start_all().await;
+    group.check_nothing_lost().await;
+}
