@@ -298,6 +298,20 @@ async fn a_loser_fetches_only_the_frozen_parts_that_it_lacks() {
 }
 
 #[tokio::test]
+async fn an_empty_disk_is_refilled_although_the_list_of_parts_fits_in_no_message() {
+    let group = Group::running(3, OFTEN).await;
+    let [a, _, c] = group.by_role().await;
+    group.kill(&[c]).await;
+    group.wipe(c);
+    for part in 0..10 {
+        group.freeze(a, format!("a long name {part}").into()).await;
+    }
+    group.write_past_a_purge(a).await;
+    group.start(c).await;
+    assert_eq!(group.read(c, |it| it.frozen.len()).await, 10);
+}
+
+#[tokio::test]
 async fn p6_one_disk_from_a_history_that_the_group_has_abandoned_does_not_win_a_cold_start() {
     for is_wiped in [true, false] {
         let group = Group::running(3, RARELY).await;
