@@ -6,8 +6,8 @@ With the shortcut of [R1](bug-r1-a-moving-cut-and-one-lost-disk.md) gone, it too
 **Cause.** Peers knew a caller only by its machine's number. The old process could still dial them, and it answered its own poll, so nobody waited for the real machine.
 
 **Fix.** Each process draws a nonce, and the process that speaks for a machine is the one that answers a new call to its address. A leader dials back before it admits anyone.
-A coordinator has enough peers dial it back to make a majority with it: once before it asks for promises, and again when it has them. It then hangs up on everyone, so that
-the last step goes out on new connections, where only the process that made a promise can confirm it. A refused process says why in its status and its log.
+A coordinator has enough peers dial it back to make a majority with it: once before it asks for promises, and again when it has them. It also hangs up on everyone, and
+polls them on new connections, where only the process that made a promise can report the id that goes with it. A refused process says why in its status and its log.
 
 It is the coordinator that checks, and not those who promise, because a machine that can dial nobody must still be able to promise ([R2](bug-r2-a-cold-start-that-looped.md)).
 

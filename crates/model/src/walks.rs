@@ -759,6 +759,11 @@ impl<'a> World<'a> {
                 };
                 let voters = plan.voters.iter().map(id).collect();
                 search.plan = Some((plan, voters));
+                let promised: Vec<_> = search.promised.values().filter_map(|report| report.id).collect();
+                let answers_a_new_call =
+                    |id: &NodeId| self.places[usize::from(id.machine)].target.is_some_and(|it| it.id == *id);
+                (promised.iter().all(answers_a_new_call) || self.rules.lacks(Defence::OneProcess))
+                    .then_some(())?;
                 self.passes_a_dial_back(at).then_some(())?;
                 self.ask_to_begin(at, false);
             }

@@ -331,8 +331,13 @@ async fn coordinate<S: StateMachine>(node: &Arc<Node<S>>, polled: Reports) -> Op
     let plan = plan.preferring(node.peers.me, &reports);
 
     // Each who promised must prove, with every id stopped, to be the process that speaks for its machine. A connection may
-    // date from before a replacement. On a new one, only the process that made a promise can say that it holds it.
+    // date from before a replacement. On a new one, only the process that made a promise can report the id that goes with it.
     node.callers.iter().for_each(Caller::hang_up);
+    let is_the_same = async |machine: MachineId| {
+        let answer = node.call(machine, Request::Poll, POLL_TIMEOUT).await;
+        matches!(answer, Ok(Answer::Report { report, .. }) if report.id == reports[&machine].id)
+    };
+    join_all(invited.iter().copied().map(is_the_same)).await.into_iter().all(|is| is).then_some(())?;
     confirm_address(node, &invited).await.ok()?;
 
     // An absent voter's seat goes to an id that nobody runs.
