@@ -72,12 +72,20 @@ struct Search<'a, S: StateMachine> {
     startable_since: Option<Instant>,
     /// What the last attempt to join or to coordinate has to wait for, if it was not merely unlucky.
     obstacle: Option<String>,
+    has_tried_its_disk: bool,
     logged: String,
 }
 
 impl<'a, S: StateMachine> Search<'a, S> {
     fn new(node: &'a Arc<Node<S>>) -> Self {
-        Self { node, began: Instant::now(), startable_since: None, obstacle: None, logged: String::new() }
+        Self {
+            node,
+            began: Instant::now(),
+            startable_since: None,
+            obstacle: None,
+            has_tried_its_disk: false,
+            logged: String::new(),
+        }
     }
 
     async fn round(&mut self) {
@@ -87,6 +95,12 @@ impl<'a, S: StateMachine> Search<'a, S> {
         match decide(node.peers.machines.len(), &reports) {
             Decision::Join(leader, generation) => {
                 self.about_to_try(format!("the leader, {}, to take it in", node.peers.name(leader)));
+                // A member is awaited, so one whose disk hangs must not ask to be one. A process that runs no id has only just written.
+                if let Some(member) =
+                    node.member().filter(|_| !std::mem::replace(&mut self.has_tried_its_disk, true))
+                {
+                    _ = member.store.log.rewrite_standing().await;
+                }
                 self.has_tried(join(node, leader, generation).await).await;
             }
             Decision::Wait(machines) => self.wait_for(describe_wait(&node.peers, &machines, &failures)),
