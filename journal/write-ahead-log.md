@@ -56,6 +56,6 @@ every 65,536 uploads. Ids do not depend on counts, so a skipped transfer tells t
 ## Limits
 - Cutting off the end of the newest segment, or restoring the whole folder, is a rollback. No disk can show that; the cold start's rule that
   a majority of disks is good covers it.
-- A checkpoint is verified when it is loaded or sent, and the log only at a start. Nothing scrubs a running replica's disk.
+- The log and the manifest are verified only at a start. A checkpoint's parts are [scrubbed](bug-q2-a-flipped-bit-waited-unseen.md).
 - Entries and network buffers are not zeroed when they are freed.
 - Of the folders that were set aside, the first is kept, since the cause may be only a wrong key, and so is the latest.

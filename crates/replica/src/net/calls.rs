@@ -53,6 +53,8 @@ pub(crate) enum Request {
         voters: Vec<NodeId>,
     },
     DeclareLost(MachineId),
+    /// The bytes of this frozen part of your checkpoint, since mine are damaged.
+    Part(String),
     /// From a leader that is about to stop: elect the successor that it names.
     HandOver(Target, TransferLeaderRequest<Types>),
 }

@@ -216,3 +216,37 @@ async fn old_commands_leave_the_disk_however_little_is_written() {
     group.start_all().await;
     group.check_nothing_lost().await;
 }
+
+#[tokio::test]
+async fn f11_a_bit_that_flips_in_an_old_part_is_mended_from_a_peer_before_another_machine_needs_it() {
+    const LENGTH: usize = 300_000;
+    let group = Group::running(3, OFTEN).await;
+    let [leader, follower, _] = group.by_role().await;
+    group.freeze(leader, vec![7; LENGTH]).await;
+    for machine in 0..3 {
+        group.write_past_a_purge(machine).await;
+    }
+    let is_it = |file: &PathBuf| {
+        fs::metadata(file).is_ok_and(|it| (LENGTH..LENGTH + 100).contains(&(it.len() as usize)))
+    };
+    let copies = || parts(&group.folder(leader)).into_iter().filter(is_it);
+    let damaged = copies().next().unwrap();
+    edit(&damaged, |bytes| bytes[3] ^= 1);
+    group
+        .until("the damaged part is written anew", || {
+            copies().any(|file| file != damaged) && !damaged.exists()
+        })
+        .await;
+
+    group.kill(&[follower]).await;
+    group.wipe(follower);
+    group.start(follower).await;
+    group.until_voters(&[0, 1, 2]).await;
+    group.kill_all().await;
+    group.start_all().await;
+    group.check_nothing_lost().await;
+    for machine in 0..3 {
+        assert_eq!(group.set_aside(machine), 0);
+        assert_eq!(group.read(machine, |notebook| notebook.frozen.clone()).await, [vec![7; LENGTH]]);
+    }
+}

@@ -1,0 +1,14 @@
+# Q2: a flipped bit waited unseen, and replacing another machine then lost the day
+
+**How it showed.** One bit flipped in an old chunk on the leader. Eighteen hours later a follower got an empty disk. Sending it that chunk ended the leader, which set
+its whole folder aside. With two disks empty, the day's release of 400,000 saved uploads was lost.
+
+**Cause.** A frozen part is written once, and nothing read it again until it was needed.
+
+**Fix.** Every replica, of a group or of the ledger, reads all the parts of its checkpoint over and over, past the kernel's cache (`replica/src/node/scrub.rs`).
+It logs a warning for a damaged part, and fetches a frozen one from a peer by its role. For any other it takes a new checkpoint. Its log and its vote stay.
+
+**Test.** `f11_a_bit_that_flips_in_an_old_part_is_mended_from_a_peer_before_another_machine_needs_it`, in `replica`'s `group`.
+
+**Cost.** Reads of up to 32 MiB a second, for at most a fifth of the time. The peers' protocol has a new message. Damage that a transfer or a sort meets before the next
+pass still makes the replica rebuild, and the log, which every checkpoint replaces, is still verified only at a start.
