@@ -1,4 +1,4 @@
-# K5: a good disk that proved a loss was set aside, and the release was short
+# K5, R7: a good disk that proved a loss was set aside, and the release was short
 
 **How it showed.** Two of three disks went back while the third machine was off, and the front restarted. The third returned, saw that the group lacked its entries, and set its
 disk aside. Hour 1 was released with 20 of 30 acknowledged uploads.
@@ -10,3 +10,16 @@ disk aside. Hour 1 was released with 20 of 30 acknowledged uploads.
 **Test.** `f13_a_rollback_of_two_disks_is_reported_though_the_good_one_is_away_at_first`, in `accidents`.
 
 **Cost.** That of K2. The slots are reported lost, although one disk had their uploads.
+
+## R7: two empty disks were not reported
+
+**How it showed.** In the simulator's seed 6238, at the time, two disks were wiped and the third was old. It was from when one of the wiped machines had been removed, so that one was not awaited, and no loss was reported.
+
+**Cause.** A cold start believed the memberships of fewer than a majority of whole disks.
+
+**Fix.** Unless a majority of whole disks has answered, it waits for every machine. One that is no member and is then declared lost does not count towards a loss, since the members hold all that was committed without it.
+
+**Tests.** `two_empty_disks_are_reported_although_the_third_is_from_when_one_had_been_removed`, in `replica`'s `group`, tells that seed's story, since any change of the code changes what a seed means.
+`f8_two_wiped_disks_lose_nothing_if_one_machine_had_been_dropped_and_is_still_away` now demands the wait too, and still that nothing is lost.
+
+**Cost.** With one machine of three dead, replacing another's disk needs `tally machine lost`. If the third disk is old as well, only the watermark shows that.

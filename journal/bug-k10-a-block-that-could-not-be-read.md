@@ -1,0 +1,13 @@
+# K10: after a few seconds of failed writes, a replica crashed at every start
+
+**How it showed.** A thinly provisioned device was full for five seconds. All three replicas on it then stopped at every start with `Input/output error`, until the file system was mounted again.
+
+**Cause.** A start drops the newest segment from the page cache and reads it again. On ext4, the block whose write failed then gives `EIO`, and that was taken for a disk that does not work.
+
+**Fix.** A segment that gives `EIO` is read block by block, and a block that cannot be read counts as zeros. The seals then decide, as ever, between a torn last write and damage.
+A device that is away for a moment must not make a log look short, so a block is given up only if it fails again between two small writes that are synced and read back.
+For the same reason, `EIO` in any other file still stops the replica, and sets nothing aside. No other file is named before its write has succeeded.
+
+**Test.** The unit test `a_block_whose_write_failed_reads_as_zeros_but_a_device_that_is_away_loses_nothing`. A real failing device needs root, so `make test` has none.
+
+**Cost.** None for a disk that works.

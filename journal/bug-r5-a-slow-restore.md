@@ -1,0 +1,13 @@
+# R5, Q4: a replica whose checkpoint was slow to restore never caught up, and held up cold starts
+
+**How it showed.** With a restore of 5 s under load, a refilled replica was still a learner after a minute. If another replica restarted meanwhile, the group saved nothing for twice the time of a restore.
+
+**Cause.** Raft answers nothing while it installs a checkpoint. So the leader gave the learner up, purged the entries that followed the checkpoint, and had to send another. A promise began the restore afresh, and waited for it.
+
+**Fix.** Installing a checkpoint now only takes its place in the log, and drops the old state. The state is rebuilt in the background, and only applying entries waits for that (`Store::install` and `Store::restore`).
+Meanwhile the replica stores and acknowledges entries, votes and promises, and the same restore runs on across a cold start. It answers no read and is not ready. If it is elected, it passes the lead on.
+
+**Tests.** `a_replica_restores_one_checkpoint_however_far_the_log_moves_meanwhile` and `a_replica_that_is_restoring_holds_up_no_cold_start`, in `replica`'s `group`, and the simulator's round `slow-restore`.
+None of them has gigabytes of real chunks.
+
+**Cost.** The entries that arrive during a restore are held in the learner's memory. A replica that had caught up, and is sent a checkpoint, refuses reads until it has restored it, where it used to hold both states and answer from the old.
