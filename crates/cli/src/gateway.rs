@@ -3,7 +3,7 @@
 use anyhow::Result;
 use deployment::{add_gateway_key, offer_gateway_key, retire_gateway_keys};
 
-use crate::{output::say, target::Folder};
+use crate::{output::say, role_tokens::ROLL_OUT, target::Folder};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -19,17 +19,14 @@ pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Add(folder) => {
             say!("The fronts' folders have the new key {:?}.", add_gateway_key(&folder.open()?)?);
-            say!("Copy and restart each, and then run: tally gateway offer{}", folder.option());
+            say!("{ROLL_OUT}, and then run: tally gateway offer{}", folder.option());
         }
         Command::Offer(folder) => {
             say!("The ledger's folders name the key {:?}.", offer_gateway_key(&folder.open()?).await?);
-            say!(
-                "Copy and restart each, one at a time. In three days run: tally gateway retire{}",
-                folder.option()
-            );
+            say!("{ROLL_OUT}. In three days run: tally gateway retire{}", folder.option());
         }
         Command::Retire(folder) => match retire_gateway_keys(&folder.open()?).await? {
-            0 | 1 => say!("The fronts' folders have no old key left. Copy and restart each."),
+            0 | 1 => say!("The fronts' folders have no old key left.\n{ROLL_OUT}."),
             left => {
                 say!("Recent offers still name {} old key(s), which were kept. Try again tomorrow.", left - 1)
             }

@@ -81,13 +81,20 @@ pub async fn run(command: Command) -> Result<()> {
     | Drain { folder, .. }
     | Remove { folder, .. }) = &command;
     let survey = &mut Survey::of(&folder.open()?).await?;
+    if let Drain { group, .. } | Remove { group, .. } = command
+        && survey.confirm_removed(GroupId(group)).await?
+    {
+        say!("Group {group} has been removed already, and the ledger knows it.");
+        return Ok(());
+    }
     match &command {
         List { json, .. } => list(survey, *json).await,
         Add { at, weight, when, .. } => {
             let groups = [survey.add_group(at, *weight).await?];
             see_started(survey, &groups, folder).await?;
             when.apply(survey).await?;
-            tell_added(survey, &groups).await
+            tell_added(survey, &groups).await?;
+            survey.finish_adding(groups[0].id)
         }
         Weigh { weights, when, .. } => {
             let by_group = BTreeMap::from_iter(weights.iter().copied());
@@ -143,7 +150,7 @@ pub async fn see_started(survey: &mut Survey, groups: &[Group], folder: &Folder)
         "A `tally up` of the whole deployment starts them by itself. Otherwise copy each to its machine, and"
     );
     say!("there run: tally up --dir FOLDER");
-    say!("Waiting for them to give keys...");
+    say!("Waiting for them to give keys... To call this off, drain them.");
     survey.wait_until_ready(groups).await
 }
 

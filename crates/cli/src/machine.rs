@@ -1,11 +1,14 @@
 //! `tally machine`.
 
-use anyhow::{Context, Result, ensure};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
 use deployment::{
-    Deployment, Node, Operator, Role, admit_chip, move_machine, replace_machine, set_written_off,
+    Deployment, MachineFolder, Node, Operator, Role, admit_chip, move_machine, replace_machine,
+    set_written_off, update_machine,
 };
 use protocol::{Catalog, LogPosition};
-use transport::MOVES_FILE;
+use transport::{CallError, MOVES_FILE};
 
 use crate::{output::say, target::Folder};
 
@@ -29,6 +32,14 @@ pub enum Command {
         #[command(flatten)]
         folder: Folder,
     },
+    /// On a machine: take new role tokens and gateway keys from the operator's copy of its folder, and nothing else
+    Update {
+        /// The operator's copy, from machines/
+        from: PathBuf,
+        /// The folder that the machine runs from
+        #[arg(long, value_name = "FOLDER")]
+        dir: PathBuf,
+    },
     /// Give machines the logged endorsements of their chips, without which other aggregators refuse them
     ///
     /// Trial endorsers need no such step. Start a new machine first, so that the ledger logs its chip. Then run this,
@@ -48,8 +59,24 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Replace { name, address, folder } => {
             replace(&folder.open()?, &name, address.as_deref()).await
         }
+        Command::Update { from, dir } => update(&from, &dir),
         Command::Admit { names, folder } => admit(&folder.open()?, &names).await,
     }
+}
+
+fn update(from: &Path, installed: &Path) -> Result<()> {
+    let open = |path: &Path| {
+        MachineFolder::at(path).with_context(|| format!("{} is not a machine's folder", path.display()))
+    };
+    for (file, settings) in update_machine(&open(installed)?, &open(from)?)? {
+        say!(
+            "{} keeps its own {}. Set the same in the operator's copy, from which a replacement would be made.",
+            file.display(),
+            settings.join(", ")
+        );
+    }
+    say!("It has the operator's tokens and gateway keys. Restart its roles, one at a time.");
+    Ok(())
 }
 
 async fn admit(deployment: &Deployment, names: &[String]) -> Result<()> {
@@ -79,12 +106,16 @@ async fn silent_replicas(deployment: &Deployment, name: &str) -> Result<Vec<Node
     let (mut lost, operator) = (deployment.topology()?.nodes(), Operator::new(deployment)?);
     lost.retain(|node| node.machine == name && node.role.is_replicated());
     ensure!(!lost.is_empty(), "no machine named {name} runs a replica; `tally status` lists them");
-    for node in &lost {
-        ensure!(
-            operator.status(node).await.is_err(),
-            "{} still answers, so its machine is not lost",
-            node.name
-        );
+    for (node, answer) in lost.iter().zip(operator.patient_statuses(&lost).await) {
+        // A refusal is an answer too, such as that of a node whose disk is full.
+        match answer {
+            Ok(_) => bail!("{} still answers, so its machine is not lost", node.name),
+            Err(error) => ensure!(
+                error.is::<CallError>(),
+                "{} still answers, so its machine is not lost. It says: {error:#}",
+                node.name
+            ),
+        }
     }
     Ok(lost)
 }
@@ -115,6 +146,9 @@ async fn replace(deployment: &Deployment, name: &str, address: Option<&str>) -> 
         say!(
             "Copy {} to the new machine, and run `tally up` on it.",
             deployment.machine(name).path().display()
+        );
+        say!(
+            "It lacks any setting that was made only on the old machine, such as a new seed. Make those first."
         );
     }
     if machine.aggregator.is_some() && deployment.trial_endorsers()?.is_empty() {

@@ -5,7 +5,9 @@ use deployment::{add_role_tokens, retire_role_tokens, switch_role_tokens};
 
 use crate::{output::say, target::Folder};
 
-const ROLL_OUT: &str = "Copy each machine its folder, and restart its roles one at a time";
+/// To copy a folder over the one that a machine runs from would undo what was set on that machine.
+pub const ROLL_OUT: &str = "On each machine that runs elsewhere, run `tally machine update COPY --dir FOLDER` with a fresh \
+                            copy of its folder from machines/.\nRestart the roles one at a time";
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use deployment::{Role, read_toml};
+use deployment::{Role, kept_build, read_toml};
 use protocol::Hash;
 
 pub use self::full_disk::DISK_FULL;
@@ -63,8 +63,7 @@ pub async fn run(args: Args) -> Result<()> {
             let host: aggregator_host::HostConfig = serde_json::from_slice(&read(&config.host)?)
                 .with_context(|| format!("cannot understand {}", config.host.display()))?;
             wait_for_room(&host.folder, &host.listen_host).await?;
-            refuse_another_builds_data(&binary, &host.folder)?;
-            let config = chip::Config { binary, ..config };
+            let config = chip::Config { binary: build_for(&host.folder, binary)?, ..config };
             // One thread is enough to move messages, and costs less than several. Raft and the enclave have their own.
             let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
             tokio::task::spawn_blocking(move || runtime()?.block_on(run_aggregator(&config, host))).await?
@@ -80,24 +79,44 @@ async fn run_aggregator(config: &chip::Config, host: aggregator_host::HostConfig
 }
 
 /// A build cannot unseal another's files, and takes them for a corrupt disk. A whole group that was rebuilt and
-/// restarted would so lose every open slot. The host therefore notes, beside the data, which build it is for.
-fn refuse_another_builds_data(binary: &Path, data: &Path) -> Result<()> {
-    let (note, build) = (data.with_extension("build"), Hash::of(&read(binary)?));
+/// restarted would so lose every open slot. The host therefore notes, beside the data, which build it is for, and keeps
+/// a copy of that build. It returns the copy if another build has been `installed` since.
+fn build_for(data: &Path, installed: PathBuf) -> Result<PathBuf> {
+    let (note, kept) = (data.with_extension("build"), absolute(kept_build(data))?);
+    let has_kept = |build| fs::read(&kept).is_ok_and(|copy| Hash::of(&copy) == build);
     let has_data = fs::read_dir(data).is_ok_and(|mut files| files.next().is_some());
-    match fs::read_to_string(&note).ok().and_then(|text| owner_in(&text)) {
-        Some(owner) if owner == build => Ok(()),
-        Some(owner) if has_data => bail!(
+    let binary = read(&installed);
+    let noted = fs::read_to_string(&note).ok().and_then(|text| owner_in(&text));
+    if let Some(owner) = noted.filter(|_| has_data)
+        && !binary.as_ref().is_ok_and(|binary| Hash::of(binary) == owner)
+    {
+        if has_kept(owner) {
+            let (build, installed) = (owner.short(), installed.display());
+            tracing::warn!("the data is sealed to build {build}, so its copy runs in place of {installed}");
+            return Ok(kept);
+        }
+        binary?;
+        bail!(
             "{} is sealed to build {owner}, and {} is another build, which cannot read it. Run the old build \
              with --aggregator (if it was published, fronts serve it under /v1/blobs/). Or, to give up this \
              replica's counts, move that folder away",
             absolute(data)?.display(),
-            binary.display(),
-        ),
-        _ => {
-            host::create_folder(&note.with_file_name(""))?;
-            host::replace_file(&note, note_of(build).as_bytes())
-        }
+            installed.display(),
+        );
     }
+    let binary = binary?;
+    let build = Hash::of(&binary);
+    if noted != Some(build) {
+        host::create_folder(&note.with_file_name(""))?;
+        host::replace_file(&note, note_of(build).as_bytes())?;
+    }
+    // A disk that is nearly full must not keep the replica down. The next start tries again.
+    if !has_kept(build)
+        && let Err(error) = host::replace_file(&kept, &binary)
+    {
+        tracing::warn!("no copy of the build is kept, so do not replace it: {error:#}");
+    }
+    Ok(installed)
 }
 
 /// The build is written twice, so that a damaged note counts as none. Taken for another build's, it would keep the

@@ -1,12 +1,14 @@
 //! `tally upgrade`.
 
-use std::path::PathBuf;
+use std::{env, fs, path::PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use deployment::{Group, Survey, Upgrade};
+use front::api::Role;
 use protocol::Hash;
+use transport::Bytes;
 
-use crate::{files, group, output::say, target::Folder};
+use crate::{files, group, output::say, target::Target};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -18,27 +20,37 @@ pub struct Args {
     #[command(flatten)]
     when: group::When,
     #[command(flatten)]
-    folder: Folder,
+    target: Target,
 }
 
-pub async fn run(Args { build, commit, when, folder }: Args) -> Result<()> {
-    let binary = files::read(&build)?;
-    let (survey, measurement) = (&mut Survey::of(&folder.open()?).await?, Hash::of(&binary));
-    let Upgrade { new, old } = survey.begin_upgrade(binary.into(), &commit).await?;
+pub async fn run(Args { build, commit, when, target }: Args) -> Result<()> {
+    let (binary, folder) = (Bytes::from(files::read(&build)?), &target.folder);
+    let measurement = Hash::of(&binary);
+    let is_this_program = || env::current_exe().and_then(fs::read).is_ok_and(|own| own == binary);
+    ensure!(
+        is_whole_program(&binary) && !is_this_program(),
+        "{} is not a tally-aggregator, or is cut short. Nothing was logged",
+        build.display()
+    );
+    let (publisher, survey) = (target.client(Role::Publisher)?, &mut Survey::of(&folder.open()?).await?);
+    let mut upgrade = survey.begin_upgrade_as(&publisher, binary.clone(), &commit).await?;
     say!("Build {measurement} is logged.");
     if folder.open()?.trial_endorsers()?.is_empty() {
         say!(
             "Its groups will not be ready until its endorsers have run: tally endorse build --commit {commit}"
         );
     }
-    if !old.is_empty() {
-        group::see_started(survey, &new, &folder).await?;
-        survey.drain(&old).await?;
+    let has_work = !upgrade.old.is_empty() || !upgrade.new.iter().any(|group| survey.is_ready(group.id));
+    let mut is_finished = !has_work;
+    while !is_finished {
+        group::see_started(survey, &upgrade.new, folder).await?;
+        is_finished = survey.finish_upgrade(&mut upgrade, &binary).await?;
     }
+    let Upgrade { new, old } = upgrade;
     when.apply(survey).await?;
-    if !old.is_empty() {
+    if has_work {
         group::tell_added(survey, &new).await?;
-        group::tell_drained(survey, &old, &folder).await?;
+        group::tell_drained(survey, &old, folder).await?;
     }
     let is_still_offered =
         |group: &Group| group.build != Some(measurement) && survey.drained_from(group.id).is_some();
@@ -49,4 +61,16 @@ pub async fn run(Args { build, commit, when, folder }: Args) -> Result<()> {
         false => say!("New uploads go to build {}.", measurement.short()),
     }
     Ok(())
+}
+
+/// Whether `file` is a little-endian 64-bit ELF file that reaches the end of its table of sections, which comes last.
+fn is_whole_program(file: &[u8]) -> bool {
+    let Some(header) = file.first_chunk::<64>().filter(|header| header.starts_with(b"\x7fELF\x02\x01"))
+    else {
+        return false;
+    };
+    let number = |bytes: &[u8]| bytes.iter().rev().fold(0, |number, byte| number << 8 | u128::from(*byte));
+    let (start, entry_bytes, entries) =
+        (number(&header[40..48]), number(&header[58..60]), number(&header[60..62]));
+    start + entry_bytes * entries <= file.len() as u128
 }

@@ -4,6 +4,8 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
+    io::ErrorKind,
+    path::PathBuf,
     time::Duration,
 };
 
@@ -36,32 +38,63 @@ pub struct Upgrade {
 
 impl Survey {
     /// Makes a group of the build that phones are offered, with a replica at each of `at`, or if that is empty
-    /// beside those of a serving group. It can be offered, under `weight`, once someone has started it.
+    /// beside those of a serving group. It can be offered, under `weight`, once someone has started it. Until
+    /// [`finish_adding`](Self::finish_adding), the same request gives the same group.
     pub async fn add_group(&mut self, at: &[String], weight: Weight) -> Result<Group> {
         let groups = self.undrained_groups()?;
-        let unlisted = |group: &&Group| {
-            group.machines[0].build.is_some() && !self.directory.added.contains_key(&group.id)
+        let one_serves =
+            |survey: &Self| groups.is_empty() || groups.iter().any(|group| survey.is_ready(group.id));
+        timeout(FIRST_OFFER_WITHIN, self.wait_until(one_serves)).await.unwrap_or(Ok(()))?;
+
+        let mut editing = self.begin_change().await?;
+        let request = format!("at = {at:?}\nweight = {weight}\n");
+        let is_unfinished = |group: &Group| {
+            let is_unlisted =
+                group.machines[0].build.is_some() && !self.directory.added.contains_key(&group.id);
+            is_unlisted || fs::read_to_string(self.unfinished_note(group.id)).is_ok_and(|it| it == request)
         };
-        let id = match groups.iter().find(unlisted) {
+        let id = match self.undrained_groups()?.into_iter().find(is_unfinished) {
             Some(interrupted) => interrupted.id,
             None => {
-                let one_serves = |survey: &Self| groups.iter().any(|group| survey.is_ready(group.id));
-                timeout(FIRST_OFFER_WITHIN, self.wait_until(one_serves)).await.unwrap_or(Ok(()))?;
                 let (like, binary) = self.newest_serving_group().await?;
+                let id = self.unused_id(&editing)?;
+                host::replace_file(self.unfinished_note(id), request.as_bytes())?;
                 match at {
-                    [] => self.make_group(like.addresses(), weight, &binary, Some(like.id))?,
-                    _ => self.make_group(at.to_vec(), weight, &binary, None)?,
+                    [] => editing.add_group(id, weight, &like.addresses(), &binary, Some(like.id))?,
+                    _ => editing.add_group(id, weight, at, &binary, None)?,
                 }
+                id
             }
         };
-        self.list_new_groups().await?;
+        self.list_groups().await?;
         self.group(id)
     }
 
-    /// With the binary that it runs.
+    /// Notes that the operator has been told that `group` is ready, so that his next request is for another.
+    pub fn finish_adding(&self, group: GroupId) -> Result<()> {
+        let note = self.unfinished_note(group);
+        match fs::remove_file(&note) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed.with_context(|| format!("cannot remove {}", note.display())),
+        }
+    }
+
+    /// With the binary that it runs. If every group is drained, it is the newest whose build is not retired.
     pub async fn newest_serving_group(&self) -> Result<(Group, Bytes)> {
-        let group = self.undrained_groups()?.into_iter().rfind(|group| self.is_ready(group.id));
-        let group = group.context("no group is serving yet; `tally status` says why")?;
+        let undrained = self.undrained_groups()?;
+        let group = if undrained.is_empty() {
+            let is_usable = |group: &Group| {
+                self.was_ever_offered(group.id)
+                    && group.build.is_some_and(|it| !self.directory.retired.contains(&it))
+            };
+            let group = self.groups()?.into_iter().rfind(is_usable);
+            group.context(
+                "every group is drained, and no build that has served is left; run `tally upgrade`",
+            )?
+        } else {
+            let group = undrained.into_iter().rfind(|group| self.is_ready(group.id));
+            group.context("no group is serving yet; `tally status` says why")?
+        };
         let build = group.build.expect("it has given a key");
         let binary = match persist(|| self.ledger.blob(Shelf::Public, &build)).await? {
             Some(binary) => binary,
@@ -81,29 +114,60 @@ impl Survey {
         copies.find(|binary| Hash::of(binary) == build).map(Bytes::from)
     }
 
-    /// Logs `binary`, and makes a group of it beside each group of another build, with that group's weight. Once they are
-    /// [ready](Self::wait_until_ready), the old ones can be [drained](Self::drain).
+    /// As [`begin_upgrade_as`](Self::begin_upgrade_as), with the folder's own publisher's token.
     pub async fn begin_upgrade(&mut self, binary: Bytes, commit: &str) -> Result<Upgrade> {
+        self.begin_upgrade_as(&self.deployment.api(api::Role::Publisher)?, binary, commit).await
+    }
+
+    /// Logs `binary`, and makes a group of it beside each group of another build, with that group's weight. Once they are
+    /// [ready](Self::wait_until_ready), the upgrade can be [finished](Self::finish_upgrade).
+    pub async fn begin_upgrade_as(
+        &mut self,
+        publisher: &api::Client,
+        binary: Bytes,
+        commit: &str,
+    ) -> Result<Upgrade> {
         let build = Hash::of(&binary);
         ensure!(!self.directory.retired.contains(&build), "build {} is retired for good", build.short());
         let publish = || async {
-            match self.deployment.publish_build(binary.clone(), commit).await {
+            match self.deployment.publish_build_as(publisher, binary.clone(), commit).await {
                 Err(error) if error.downcast_ref().is_some_and(api::Error::is_transient) => Err(error),
                 outcome => Ok(outcome),
             }
         };
         persist(publish).await??;
-        let Upgrade { new, old } = self.upgrade_to(build)?;
-        for group in old.iter().skip(new.len()) {
-            self.make_group(group.addresses(), group.weight, &binary, Some(group.id))?;
-        }
-        self.list_new_groups().await?;
-        self.upgrade_to(build)
+        let mut editing = self.begin_change().await?;
+        self.make_successors(&mut editing, &binary, |_| true).await
     }
 
-    /// Waits for as long as it takes for each of `groups` to be [serving](Phase::Serving) or [ready](Phase::Ready).
+    /// Drains every group of another build than `binary`, and returns true. But if groups were added to the old builds
+    /// since the `upgrade` began, it makes their successors instead, which must be waited for in turn.
+    pub async fn finish_upgrade(&mut self, upgrade: &mut Upgrade, binary: &[u8]) -> Result<bool> {
+        let mut editing = self.begin_change().await?;
+        self.require_undrained(&upgrade.new)?;
+        // Were two upgrades to make successors for each other's groups, neither would end.
+        let was_there =
+            |group: &Group| upgrade.old.iter().any(|old| old.build.is_none() || old.build == group.build);
+        let now = self.make_successors(&mut editing, binary, was_there).await?;
+        if !now.new.iter().all(|group| self.is_ready(group.id)) {
+            upgrade.new = now.new;
+            return Ok(false);
+        }
+        self.withdraw(editing, &now.old).await?;
+        *upgrade = now;
+        Ok(true)
+    }
+
+    /// Waits for as long as it takes for each of `groups` to be [serving](Phase::Serving) or [ready](Phase::Ready). It
+    /// fails if one is drained meanwhile, since the ledger asks such a group for no key.
     pub async fn wait_until_ready(&mut self, groups: &[Group]) -> Result<()> {
-        self.wait_until(|survey| groups.iter().all(|group| survey.is_ready(group.id))).await
+        loop {
+            self.require_undrained(groups)?;
+            if groups.iter().all(|group| self.is_ready(group.id)) {
+                return Ok(());
+            }
+            self.look_again().await?;
+        }
     }
 
     /// Applies the changes of groups and weights that wait for a later day to the days that are on offer already, and
@@ -159,7 +223,17 @@ impl Survey {
     /// Has offers leave `groups` out for good. Waits for the first that does, unless that is
     /// [for a later day](Self::drained_from).
     pub async fn drain(&mut self, groups: &[Group]) -> Result<()> {
-        self.withdraw(groups).await
+        let editing = self.begin_change().await?;
+        self.withdraw(editing, groups).await
+    }
+
+    /// If `group` is one of the first groups and has been removed, makes sure that the ledger knows, and returns true.
+    pub async fn confirm_removed(&mut self, group: GroupId) -> Result<bool> {
+        if !self.removed_first_groups()?.contains(&group) {
+            return Ok(false);
+        }
+        let _editing = self.begin_change().await?;
+        self.list_groups().await.map(|()| true)
     }
 
     /// Waits for as long as it takes for the drained `group` to be [finished](Phase::Finished).
@@ -177,12 +251,14 @@ impl Survey {
             "group {group} is still needed; once it is drained, `tally group list` says until when"
         );
         self.amend(Directory { removed: [group].into(), ..Directory::default() }).await?;
-        Editing::begin(&self.deployment)?.remove_group(group)
+        self.finish_adding(group)?;
+        Editing::when_free(&self.deployment).await?.remove_group(group)
     }
 
     /// Drains the groups of the build whose measurement starts so, and keeps its keys from being offered again. This
     /// cannot wait for a later day. Returns those groups, once no offer names them and every front and relay knows it.
     pub async fn retire_build(&mut self, start: &str) -> Result<Vec<Group>> {
+        let editing = self.begin_change().await?;
         let builds = self.catalog.builds().values().map(|build| build.measurement);
         let builds: BTreeSet<_> = builds.filter(|build| build.to_string().starts_with(start)).collect();
         ensure!(builds.len() < 2, "several builds start with {start}; give more digits");
@@ -210,6 +286,7 @@ impl Survey {
             NOWHERE_TO_UPLOAD
         );
         self.amend(changes.clone()).await?;
+        drop(editing);
         self.wait_until(|survey| !is_named(survey, ahead(survey))).await?;
         self.wait_until_shown().await?;
         Ok(groups)
@@ -251,7 +328,7 @@ impl Survey {
         group.with_context(|| format!("there is no group {id}; `tally group list` shows them"))
     }
 
-    async fn withdraw(&mut self, groups: &[Group]) -> Result<()> {
+    async fn withdraw(&mut self, editing: Editing, groups: &[Group]) -> Result<()> {
         let drained: BTreeSet<_> = groups.iter().map(|group| group.id).collect();
         let remains = |group: &Group| !drained.contains(&group.id) && self.is_ready(group.id);
         ensure!(
@@ -259,11 +336,13 @@ impl Survey {
             NOWHERE_TO_UPLOAD
         );
         self.amend(Directory { drained, ..Directory::default() }).await?;
+        drop(editing);
         let lags = |survey: &Self, group| survey.is_offered(group) && survey.drained_from(group).is_none();
         self.wait_until(|survey| !groups.iter().any(|group| lags(survey, group.id))).await
     }
 
-    fn is_ready(&self, group: GroupId) -> bool {
+    /// Whether `group` is [serving](Phase::Serving) or [ready](Phase::Ready), unless it is drained.
+    pub fn is_ready(&self, group: GroupId) -> bool {
         self.is_offered(group) || self.ready_from(group).is_some()
     }
 
@@ -276,22 +355,73 @@ impl Survey {
         Ok(self.groups()?.into_iter().filter(|group| !self.directory.drained.contains(&group.id)).collect())
     }
 
-    /// Under a number that no group has ever had.
-    fn make_group(
-        &self,
-        at: Vec<String>,
-        weight: Weight,
-        binary: &[u8],
-        beside: Option<GroupId>,
-    ) -> Result<GroupId> {
-        let mut editing = Editing::begin(&self.deployment)?;
-        let listed = self.directory.added.keys().chain(&self.directory.drained).copied();
-        let last = addresses(&editing.topology).into_keys().chain(listed).max().map_or(0, |last| last.0);
-        let id = GroupId(last.checked_add(1).context("no number is left for another group")?);
-        editing.add_group(id, weight, &at, binary, beside).map(|()| id)
+    fn require_undrained(&self, groups: &[Group]) -> Result<()> {
+        for Group { id, .. } in groups {
+            ensure!(
+                !self.directory.drained.contains(id),
+                "group {id} was drained meanwhile, so this change is called off; see `tally group list`"
+            );
+        }
+        Ok(())
     }
 
-    async fn list_new_groups(&mut self) -> Result<()> {
+    /// Gives each undrained group of another build that is `wanted` a group of `binary` beside it, unless it has one.
+    async fn make_successors(
+        &mut self,
+        editing: &mut Editing,
+        binary: &[u8],
+        wanted: impl Fn(&Group) -> bool,
+    ) -> Result<Upgrade> {
+        let build = Hash::of(binary);
+        ensure!(!self.directory.retired.contains(&build), "build {} is retired for good", build.short());
+        let Upgrade { new, old } = self.upgrade_to(build)?;
+        // The groups of an earlier upgrade that never came to serve stand beside others already.
+        let has_served = |group: &Group| {
+            let serves = |it: &Group| self.was_ever_offered(it.id) || self.is_ready(it.id);
+            group.machines[0].build.is_none() || old.iter().any(|it| it.build == group.build && serves(it))
+        };
+        let mut places: Vec<_> =
+            old.iter().filter(|group| wanted(group) && has_served(group)).cloned().collect();
+        if places.is_empty() {
+            // Every group may have been drained, and there must be a way back.
+            places.extend(self.groups()?.pop());
+        }
+        for group in places.iter().skip(new.len()) {
+            let id = self.unused_id(editing)?;
+            self.finish_adding(id)?;
+            editing.add_group(id, group.weight, &group.addresses(), binary, Some(group.id))?;
+        }
+        self.list_groups().await?;
+        self.upgrade_to(build)
+    }
+
+    fn was_ever_offered(&self, group: GroupId) -> bool {
+        let mut offers = self.keys_of(group).flat_map(|key| self.catalog.offers_during(key.slots));
+        offers.any(|offer| offer.keys().iter().any(|key| key.group == group))
+    }
+
+    /// A number that no group has ever had.
+    fn unused_id(&self, editing: &Editing) -> Result<GroupId> {
+        let listed =
+            self.directory.added.keys().chain(&self.directory.drained).chain(&self.first_groups).copied();
+        let used = addresses(&editing.topology).into_keys().chain(listed);
+        let last = used.chain(self.catalog.keys().map(|key| key.group)).max().map_or(0, |last| last.0);
+        Ok(GroupId(last.checked_add(1).context("no number is left for another group")?))
+    }
+
+    /// It holds the request for `group` from just before the group is made until it is ready.
+    fn unfinished_note(&self, group: GroupId) -> PathBuf {
+        self.deployment.path().join(format!("admin/adding-group-{group}.txt"))
+    }
+
+    /// The topology has had each first group from the start, and loses one only when it is removed.
+    fn removed_first_groups(&self) -> Result<BTreeSet<GroupId>> {
+        let present = addresses(&self.deployment.topology()?);
+        Ok(self.first_groups.iter().copied().filter(|id| !present.contains_key(id)).collect())
+    }
+
+    /// Tells the ledger how the topology differs from its configuration. It may have lost that with its disks.
+    async fn list_groups(&mut self) -> Result<()> {
         let topology = self.deployment.topology()?;
         let came_later = topology.machines.iter().filter(|machine| machine.build.is_some());
         let came_later: BTreeSet<_> =
@@ -299,7 +429,10 @@ impl Survey {
         let added = addresses(&topology).into_iter().filter(|(id, _)| came_later.contains(id)).collect();
         let first = |id| (id, Weighing { serial: 0, weight: topology.weight(id) });
         let weights = came_later.into_iter().map(first).collect();
-        self.amend(Directory { added, weights, ..Directory::default() }).await
+        let drained = self.removed_first_groups()?;
+        // One that still ran may have been offered again, and must be left to close its slots.
+        let removed = drained.iter().copied().filter(|id| self.open_keys(*id).next().is_none()).collect();
+        self.amend(Directory { added, weights, drained, removed, ..Directory::default() }).await
     }
 
     async fn amend(&mut self, changes: Directory) -> Result<()> {

@@ -63,9 +63,18 @@ impl Deployment {
 
     /// Logs an aggregator binary, and has any trial endorsers endorse it. It is harmless to repeat.
     pub async fn publish_build(&self, binary: Bytes, commit: &str) -> Result<api::Published> {
-        let (api, build) = (self.api(api::Role::Publisher)?, Subject::Build(Hash::of(&binary)));
+        self.publish_build_as(&self.api(api::Role::Publisher)?, binary, commit).await
+    }
+
+    pub(crate) async fn publish_build_as(
+        &self,
+        api: &api::Client,
+        binary: Bytes,
+        commit: &str,
+    ) -> Result<api::Published> {
+        let build = Subject::Build(Hash::of(&binary));
         let published = api.publish_build(binary, commit).await?;
-        self.endorse_on_trial(&api, [build].into()).await?;
+        self.endorse_on_trial(api, [build].into()).await?;
         Ok(published)
     }
 }

@@ -18,19 +18,25 @@ use crate::{
     moves::Moves,
 };
 
-/// The right to change the topology, which one command has at a time.
-pub(crate) struct Editing<'a> {
-    deployment: &'a Deployment,
+/// The right to change the topology and the groups, which one command has at a time.
+pub(crate) struct Editing {
+    deployment: Deployment,
     pub topology: Topology,
     _lock: File,
 }
 
-impl<'a> Editing<'a> {
-    pub fn begin(deployment: &'a Deployment) -> Result<Self> {
+impl Editing {
+    pub fn begin(deployment: &Deployment) -> Result<Self> {
         let admin = deployment.path().join("admin");
         let lock = File::open(&admin).with_context(|| format!("cannot read {}", admin.display()))?;
         lock.lock().with_context(|| format!("cannot lock {}", admin.display()))?;
-        Ok(Self { deployment, topology: deployment.topology()?, _lock: lock })
+        Ok(Self { deployment: deployment.clone(), topology: deployment.topology()?, _lock: lock })
+    }
+
+    /// The same, without blocking other tasks, one of which may have the right.
+    pub async fn when_free(deployment: &Deployment) -> Result<Self> {
+        let deployment = deployment.clone();
+        tokio::task::spawn_blocking(move || Self::begin(&deployment)).await?
     }
 
     /// Makes a machine of `group` at each of `addresses`, on ports above any in use there. Each gets its own copy of
@@ -52,7 +58,7 @@ impl<'a> Editing<'a> {
             .map(|it| self.deployment.machine(&it.name))
             .collect();
         let (before, build) = (self.topology.machines.len(), Some(Hash::of(binary)));
-        let moves = Moves::read(self.deployment)?;
+        let moves = Moves::read(&self.deployment)?;
         for (number, address) in (1..).zip(addresses) {
             let here = || self.topology.machines.iter().filter(|machine| machine.address == *address);
             let after = |node: Node| node.port.saturating_add(node.role.services().len() as u16);
@@ -73,7 +79,7 @@ impl<'a> Editing<'a> {
         }
         self.topology.weights.insert(group, weight);
         self.topology.check()?;
-        let maker = ChipMaker::of(self.deployment)?;
+        let maker = ChipMaker::of(&self.deployment)?;
         for (place, machine) in self.topology.machines[before..].iter().enumerate() {
             let chip = hosts.get(place).map_or_else(|| Ok(maker.make()), MachineFolder::chip)?;
             self.write_folder(machine, binary, chip)?;
@@ -124,7 +130,7 @@ impl<'a> Editing<'a> {
     }
 
     fn write_folder(&self, machine: &Machine, binary: &[u8], chip: EndorsedChip) -> Result<()> {
-        let (deployment, nodes) = (self.deployment, self.topology.nodes());
+        let (deployment, nodes) = (&self.deployment, self.topology.nodes());
         let (folder, node) = (deployment.machine(&machine.name), &machine.nodes()[0]);
         if folder.path().exists() && !folder.data(Role::Aggregator).exists() {
             fs::remove_dir_all(folder.path())?;
@@ -135,6 +141,9 @@ impl<'a> Editing<'a> {
         let ledger = nodes.iter().filter(|node| node.role == Role::Ledger);
         let witnesses = nodes.iter().filter(|node| node.role == Role::Witness);
         let (operator, fellow) = (deployment.operator_token()?, self.any_host()?);
+        // While the roles' tokens are being rotated, the others accept a second set.
+        let mut callers = operator.callers_of(Party::Aggregator);
+        callers.extend(fellow.callers);
         let host = aggregator_host::HostConfig {
             group: node.group.expect("an aggregator has a group"),
             machine: node.machine.clone(),
@@ -150,7 +159,7 @@ impl<'a> Editing<'a> {
             ledger: ledger.map(|node| node.address(Service::Main)).collect(),
             groups: addresses(&self.topology).into_iter().map(|(id, at)| (id, at.partials)).collect(),
             token: operator.for_role(Party::Aggregator),
-            callers: operator.callers_of(Party::Aggregator),
+            callers,
             checkpoint_every_bytes: Options::default().checkpoint_every_bytes,
             outage_after_ms: Options::default().outage_after_ms,
         };

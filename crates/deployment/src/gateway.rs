@@ -36,7 +36,7 @@ pub async fn offer_gateway_key(deployment: &Deployment) -> Result<PublicKey> {
             operator.status(front).await.with_context(|| format!("{} does not answer", front.name))?;
         ensure!(
             status.gateway_keys.contains(&key),
-            "{} lacks the new key; copy its folder and restart it",
+            "{} lacks the new key; run `tally machine update` there, and restart it",
             front.name
         );
     }

@@ -3,13 +3,12 @@
 use std::{fs, path::PathBuf};
 
 use anyhow::{Context, Result};
-use host::real_ms;
+use host::{real_ms, replace_file};
 
 use crate::{
     Deployment, Role,
     chips::{ChipMaker, EndorsedChip},
-    files::write_toml,
-    read_toml,
+    files::{edit, read},
 };
 
 /// Gives the machine `name` a new chip, and its replicas empty disks. It keeps its name and address, so no other
@@ -25,15 +24,16 @@ pub fn replace_machine(deployment: &Deployment, name: &str) -> Result<PathBuf> {
             .with_context(|| format!("cannot move {} to {}", path.display(), kept.display()))
     };
     for role in nodes.iter().map(|node| node.role).filter(|role| role.is_replicated()) {
+        // The new chip first, and each file whole. So a failure leaves the data where it is, and this can be repeated.
+        if role == Role::Aggregator {
+            let (EndorsedChip { chip, endorsements }, config) = (maker.make(), machine.config(role));
+            let copy = kept.join(config.file_name().unwrap_or_default());
+            replace_file(copy, read(&config)?.as_bytes())?;
+            edit(&config, |old| Ok(chip::Config { chip, ..old }))?;
+            machine.set_chip_endorsements(endorsements)?;
+        }
         if machine.data(role).exists() {
             keep(machine.data(role))?;
-        }
-        if role == Role::Aggregator {
-            let EndorsedChip { chip, endorsements } = maker.make();
-            let config = chip::Config { chip, ..read_toml(&machine.config(role))? };
-            keep(machine.config(role))?;
-            write_toml(&machine.config(role), &config)?;
-            machine.set_chip_endorsements(endorsements)?;
         }
     }
     Ok(kept)

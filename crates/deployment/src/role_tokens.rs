@@ -34,8 +34,12 @@ pub async fn switch_role_tokens(deployment: &Deployment) -> Result<()> {
     let new: RoleToken = deployment.read_token(NEXT_OPERATOR).context("run `tally role-tokens add` first")?;
     let operator = Operator::with_token(new.clone());
     for node in editing.topology.nodes().iter().filter(|node| !node.role.is_outside()) {
-        let advice =
-            || format!("{} does not accept the new tokens; copy its folder and restart it", node.name);
+        let advice = || {
+            format!(
+                "{} does not accept the new tokens; run `tally machine update` there, and restart it",
+                node.name
+            )
+        };
         operator.status(node).await.with_context(advice)?;
     }
     configure(deployment, &editing, &new, Some(&deployment.operator_token()?))?;
@@ -54,7 +58,7 @@ pub fn retire_role_tokens(deployment: &Deployment) -> Result<()> {
 /// Both arguments are operator's tokens, from which each role's is derived.
 fn configure(
     deployment: &Deployment,
-    editing: &Editing<'_>,
+    editing: &Editing,
     sent: &RoleToken,
     also_accepted: Option<&RoleToken>,
 ) -> Result<()> {

@@ -17,12 +17,17 @@ use protocol::{
 use tokio::time::sleep;
 use transport::{Bytes, Client, Method, Party, Replicas};
 
-use crate::{Deployment, Machine, extend::addresses};
+use crate::{
+    Deployment, Machine, Operator, Role,
+    extend::{Editing, addresses},
+};
 
 /// Outlasts an election in the ledger, and a restart of all of it.
 const PATIENCE: Duration = Duration::from_secs(30);
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(200);
+/// A command may wait for days, during which the ledger may be restarted with other settings.
+const CONFIGURATION_LASTS: Duration = Duration::from_secs(10);
 
 /// The operator's copy of a running deployment's log and directory.
 pub struct Survey {
@@ -32,7 +37,13 @@ pub struct Survey {
     pub(crate) directory: Directory,
     /// Releases known to be in the blob store.
     stored: BTreeSet<Hash>,
+    /// Whose endorsements phones demand.
     endorsers: Endorsers,
+    /// Whose each ledger replica demands, when it last said. That is more while an endorser is being replaced.
+    ledgers_endorsers: BTreeMap<String, Endorsers>,
+    /// The groups that the ledger's configuration names.
+    pub(crate) first_groups: BTreeSet<GroupId>,
+    configuration_read: Instant,
 }
 
 /// One group of the topology.
@@ -79,10 +90,14 @@ impl Survey {
             ledger: deployment.ledger()?,
             catalog: Catalog::new(Arc::new(deployment.trust()?)),
             endorsers: deployment.endorsers()?,
+            ledgers_endorsers: BTreeMap::new(),
+            first_groups: BTreeSet::new(),
+            configuration_read: Instant::now(),
             directory: Directory::default(),
             stored: BTreeSet::new(),
         };
-        survey.refresh().await.map(|()| survey)
+        survey.refresh().await?;
+        survey.read_configuration().await.map(|()| survey)
     }
 
     /// The groups of the topology, in order.
@@ -109,10 +124,7 @@ impl Survey {
             return Ok(if self.is_offered(group) { Phase::Serving } else { waiting });
         }
         let catalog = &self.catalog;
-        let is_open = |key: &&Arc<CheckedKey>| {
-            key.slots.iter().any(|slot| catalog.closing(&key.public, slot).is_none())
-        };
-        let mut ends: Vec<_> = self.keys_of(group).filter(is_open).map(|key| key.slots.end).collect();
+        let mut ends: Vec<_> = self.open_keys(group).map(|key| key.slots.end).collect();
         let open_keys = ends.len();
         for ((_, slots), standing) in self.releases_of(group) {
             let needed = match standing {
@@ -163,11 +175,13 @@ impl Survey {
         days.map_while(|day| Some((day, ledger::settled_lineup(&self.catalog, &self.directory, day)?)))
     }
 
-    /// Whether `group` has given a key for `day` that phones would accept. A group whose build waits for its endorsers
-    /// must not count as ready, or an upgrade would drain the only groups that can serve.
+    /// Whether `group` has given a key for `day` that the ledger would offer and phones accept. A group whose build
+    /// waits for its endorsers must not count as ready, or an upgrade would drain the only groups that can serve.
     pub(crate) fn has_key(&self, group: GroupId, day: Day) -> bool {
-        let is_endorsed =
-            |subject| self.endorsers.require(subject, day, self.catalog.endorsements().values()).is_ok();
+        let is_endorsed = |subject| {
+            let mut demands = self.ledgers_endorsers.values().chain([&self.endorsers]);
+            demands.all(|it| it.require(subject, day, self.catalog.endorsements().values()).is_ok())
+        };
         self.keys_of(group).any(|key| key.slots == day.slots() && key.subjects().all(is_endorsed))
     }
 
@@ -190,6 +204,34 @@ impl Survey {
         Ok(())
     }
 
+    /// Asks the ledger's replicas what they were configured with. One answer will do.
+    async fn read_configuration(&mut self) -> Result<()> {
+        let (operator, mut nodes) = (Operator::new(&self.deployment)?, self.deployment.topology()?.nodes());
+        nodes.retain(|node| node.role == Role::Ledger);
+        let ask = || async {
+            let answers = nodes.iter().zip(operator.statuses(&nodes).await);
+            let answers: Vec<_> = answers.filter_map(|(node, status)| Some((node, status.ok()?))).collect();
+            Some(answers).filter(|it| !it.is_empty()).ok_or("no replica of the ledger gives its status")
+        };
+        for (node, status) in persist(ask).await? {
+            self.first_groups.extend(status.first_groups);
+            self.ledgers_endorsers.extend(status.endorsers.map(|it| (node.name.clone(), it)));
+        }
+        self.configuration_read = Instant::now();
+        Ok(())
+    }
+
+    /// Waits for the right to change the groups, and then learns of every change that was made before. So a check that
+    /// is made while the right is held stays true until it is dropped.
+    pub(crate) async fn begin_change(&mut self) -> Result<Editing> {
+        let editing = Editing::when_free(&self.deployment).await?;
+        // A replica may answer a read from behind the others, but not once it has made a change.
+        let nothing = Directory::default();
+        self.directory.merge(persist(|| self.ledger.amend(&nothing)).await?.directory);
+        self.read_configuration().await?;
+        self.refresh().await.map(|()| editing)
+    }
+
     pub(crate) async fn wait_until(&mut self, mut done: impl FnMut(&Self) -> bool) -> Result<()> {
         while !done(self) {
             self.look_again().await?;
@@ -199,6 +241,9 @@ impl Survey {
 
     pub(crate) async fn look_again(&mut self) -> Result<()> {
         sleep(PAUSE).await;
+        if self.configuration_read.elapsed() > CONFIGURATION_LASTS {
+            self.read_configuration().await?;
+        }
         self.refresh().await
     }
 
@@ -225,8 +270,14 @@ impl Survey {
             .is_some_and(|(held, index)| held.log_size > index && !held.numbers.contains(&entry.numbers)))
     }
 
-    fn keys_of(&self, group: GroupId) -> impl Iterator<Item = &Arc<CheckedKey>> {
+    pub(crate) fn keys_of(&self, group: GroupId) -> impl Iterator<Item = &Arc<CheckedKey>> {
         self.catalog.keys().filter(move |key| key.group == group)
+    }
+
+    /// Those with a slot that is not closed.
+    pub(crate) fn open_keys(&self, group: GroupId) -> impl Iterator<Item = &Arc<CheckedKey>> {
+        self.keys_of(group)
+            .filter(|key| key.slots.iter().any(|slot| self.catalog.closing(&key.public, slot).is_none()))
     }
 
     /// Every release that sums a key of `group`. An offer that was replaced counts too: a phone may have used it.

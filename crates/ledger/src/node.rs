@@ -40,7 +40,7 @@ pub(crate) struct Node {
     pub first_speed: f64,
     pub copy_key: CopyKey,
     pub endorsers: Endorsers,
-    first_groups: Vec<Group>,
+    pub first_groups: Vec<Group>,
     /// While this replica leads: what keeps its checkpoints from being witnessed.
     pub stalled: watch::Sender<Option<String>>,
     /// How many it has been sent since it started, probes and metrics aside.

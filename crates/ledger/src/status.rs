@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Group, node::Node, retired_on_offer, settled_lineup, slots_ahead, state::State};
 
+const ALL_DRAINED: &str =
+    "every group is drained, so uploads stop when the logged offers end: run `tally group add`";
+
 /// The answer to `GET /status`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -22,6 +25,10 @@ pub struct Status {
     pub clock: ClockReading,
     /// The groups that phones are offered now.
     pub weights: BTreeMap<GroupId, Weight>,
+    /// The groups that its configuration names. Later ones are in the directory.
+    pub first_groups: Vec<GroupId>,
+    /// Whose endorsements it demands before it offers a key.
+    pub endorsers: Endorsers,
     /// The first thing that stands between phones and a witnessed offer that names every group, in
     /// words. Only the leader knows of trouble with the witnesses.
     pub waiting_for: Option<String>,
@@ -58,7 +65,10 @@ impl Status {
         let offered = |state: &State| Some(state.catalog.current_offer(state.slot()?)?.weights().collect());
         let weights = node.replica.read(offered).ok().flatten().unwrap_or_default();
         let retired = node.replica.read(retired_warning).ok().flatten();
-        let problems = retired.into_iter().chain(first_to_expire(node).and_then(expiry_warning)).collect();
+        let is_all_drained = node.replica.read(|state| node.groups(state).is_empty()).unwrap_or(false);
+        let drained = is_all_drained.then(|| ALL_DRAINED.to_owned());
+        let expiring = first_to_expire(node).and_then(expiry_warning);
+        let problems = retired.into_iter().chain(drained).chain(expiring).collect();
         let stalled = stalled.filter(|_| replica.role == Role::Leader);
         Self {
             clock: node.clock.read(),
@@ -70,6 +80,8 @@ impl Status {
             log_size,
             witnessed_time,
             weights,
+            first_groups: node.first_groups.iter().map(|group| group.id).collect(),
+            endorsers: node.endorsers.clone(),
         }
     }
 }
@@ -106,6 +118,9 @@ fn lacking(state: &State, groups: &[Group], endorsers: &Endorsers) -> Option<Str
     }
     if let Some(warning) = retired_warning(state) {
         return Some(warning);
+    }
+    if groups.is_empty() {
+        return Some(ALL_DRAINED.to_owned());
     }
     let offer = state.catalog.current_offer(now);
     let offered = |group| offer.is_some_and(|offer| offer.keys().iter().any(|key| key.group == group));

@@ -75,6 +75,11 @@ fn a_rebuilt_aggregator_is_kept_from_the_old_builds_data() {
     site.up().signal(Signal::INT);
     let binary = fs::read(Binaries::beside(TALLY).aggregator).unwrap();
     fs::write(site.path("rebuilt"), [&binary[..], b"changed"].concat()).unwrap();
+    // With their copies of the old build, they would run those.
+    for replica in 1..=3 {
+        let machine = site.deployment().machine(&format!("aggregator-0-{replica}"));
+        fs::write(deployment::kept_build(&machine.data(deployment::Role::Aggregator)), "damaged").unwrap();
+    }
     up_fails(&site, "up --aggregator rebuilt", &["is sealed to build", &Hash::of(&binary).to_string()]);
     site.up().signal(Signal::INT);
 

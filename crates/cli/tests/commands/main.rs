@@ -17,6 +17,7 @@ mod issuing;
 mod lab;
 mod lasting;
 mod metering;
+mod mishaps;
 mod monitoring;
 mod names;
 mod newcomers;

@@ -1,0 +1,356 @@
+//! The commands of `docs/changing.md` when they are interrupted, given at the same time, or given the wrong thing.
+
+use std::{fs, path::Path, process::Command};
+
+use deployment::{Binaries, Cluster, Options, Phase, Role, Shape, Survey, Topology, init, read_toml};
+use endorsing::Signer;
+use front::api;
+use host::{ClockPlan, Seed};
+use ledger_client::Directory;
+use protocol::{Day, Endorsers, GroupId, Hash, Subject, chip_id};
+use rustix::process::Signal;
+use transport::Problem;
+
+use crate::{
+    running::persist,
+    site::{Site, TALLY, Up, eventually, has_row},
+};
+
+const DAY: Day = Day(21_915);
+
+/// A deployment with tokens, whose new machines run only once the test starts them.
+struct Stage {
+    cluster: Cluster,
+    site: Site,
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_two_drains_at_once_the_second_is_refused() {
+    let stage = Stage::serving(2);
+    // Both have read the directory before either changes it.
+    let (mut one, mut other) = (stage.survey().await, stage.survey().await);
+    let groups = one.groups().unwrap();
+    let outcomes = tokio::join!(one.drain(&groups[..1]), other.drain(&groups[1..]));
+    let refusals: Vec<_> = [outcomes.0, outcomes.1].into_iter().filter_map(Result::err).collect();
+    assert!(matches!(&refusals[..], [why] if why.to_string().contains("nowhere to upload")), "{refusals:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deployment_whose_groups_are_all_drained_says_so_and_can_be_brought_back() {
+    let stage = Stage::serving(1);
+    let ledger = stage.site.deployment().ledger().unwrap();
+    for (group, line) in [(0, "group add --now"), (1, "upgrade new --commit two --now")] {
+        let drain = Directory { drained: [GroupId(group)].into(), ..Directory::default() };
+        persist(async || ledger.amend(&drain).await).await;
+        stage.wait_for("status", "every group is drained");
+        let said = stage.finish(stage.begin(line));
+        assert!(said.contains(&format!("Group {} is serving", group + 1)), "{said}");
+    }
+}
+
+#[test]
+fn an_interrupted_group_add_carries_on_with_the_same_group() {
+    let stage = Stage::serving(1);
+    // It is killed twice while it waits, and the machines are started before it is given a third time.
+    (0..2).for_each(|_| drop(stage.begin("group add")));
+    assert_eq!(stage.groups(), [0, 1]);
+    stage.start_new_machines();
+    stage.wait_for("group list", "1 ready");
+    let said = stage.finish(stage.site.start("group add"));
+    assert!(said.contains("Group 1 is ready"), "{said}");
+
+    // Only a command that did not end is carried on, and only by the same command.
+    let _waiting = ["group add", "group add --weight 7"].map(|line| stage.begin(line));
+    assert_eq!(stage.groups(), [0, 1, 2, 3]);
+}
+
+#[test]
+fn a_group_that_is_added_while_an_upgrade_waits_is_upgraded_too() {
+    let stage = Stage::serving(1);
+    let mut upgrade = stage.begin("upgrade new --commit two --now");
+    let withheld = stage.cluster.follow_topology().unwrap();
+    stage.finish(stage.begin("group add --weight 7 --now"));
+    withheld.iter().for_each(|process| process.start().unwrap());
+    upgrade.wait_for("Group 3 runs from");
+    stage.finish(upgrade);
+    let (list, new) = (stage.site.ok("group list"), Hash::of(&new_build()).short());
+    for row in ["0 draining", &format!("1 serving 3 {new} 50"), "2 draining", &format!("3 serving 3 {new} 7")]
+    {
+        assert!(has_row(&list, row), "{list}");
+    }
+}
+
+#[test]
+fn a_command_that_waits_for_a_group_ends_when_that_group_is_drained() {
+    let stage = Stage::serving(1);
+    for (group, line) in [(1, "upgrade new --commit two"), (2, "group add")] {
+        let mut waiting = stage.begin(line);
+        stage.site.ok(&format!("group drain {group}"));
+        assert!(
+            !waiting.ended().success() && waiting.output().contains("called off"),
+            "{}",
+            waiting.output()
+        );
+    }
+    stage.wait_for("group list", "0 serving");
+}
+
+#[test]
+fn an_upgrade_logs_only_a_program_and_makes_no_successor_for_one_that_never_served() {
+    let stage = Stage::serving(1);
+    let (new, tally) = (new_build(), fs::read(TALLY).unwrap());
+    for wrong in [&b"a line of text\n"[..], &new[..new.len() / 2], &tally] {
+        fs::write(stage.site.path("wrong"), wrong).unwrap();
+        let mut upgrade = stage.site.start("upgrade wrong --commit two");
+        assert!(!upgrade.ended().success() && upgrade.output().contains("Nothing was logged"));
+    }
+    fs::copy("/bin/true", stage.site.path("wrong")).unwrap();
+    drop(stage.begin("upgrade wrong --commit two"));
+    let _never_started = stage.cluster.follow_topology().unwrap();
+    let upgrade = stage.begin("upgrade new --commit two");
+    assert_eq!(stage.groups(), [0, 1, 2]);
+    stage.finish(upgrade);
+    stage.wait_for("group list", "1 finished");
+}
+
+#[test]
+fn an_upgrade_uses_the_token_that_it_is_given() {
+    let stage = Stage::serving(1);
+    let token = stage.site.ok("token create deployer --role publisher");
+    fs::write(stage.site.path("tally-local/admin/publisher.token"), "one-that-no-front-accepts-any-longer")
+        .unwrap();
+    eventually(|| stage.site.run(&format!("job list --token {}", token.trim())));
+    stage.finish(stage.begin(&format!("upgrade new --commit two --token {}", token.trim())));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upgrade_waits_for_as_many_endorsers_as_the_ledger_demands() {
+    let parties = [1, 2, 3].map(|seed| Signer::new(&[seed; 32]));
+    let keys = parties.iter().enumerate().map(|(at, it)| (format!("party-{at}"), it.key())).collect();
+    let stage = Stage::made(1, Some(Endorsers { quorum: 2, keys }));
+    let (site, deployment) = (&stage.site, stage.site.deployment());
+    // As from step 2 of "Replace an endorser" until step 4, while `public/endorsers.toml` still says 2.
+    for ledger in stage.cluster.with_role(Role::Ledger) {
+        edit(&deployment.machine(&ledger.node().machine).config(Role::Ledger), |config| {
+            config["endorsers"]["quorum"] = 3.into();
+        });
+    }
+    stage.cluster.start_all().unwrap();
+    eventually(|| site.run("build publish --commit one"));
+    let (api, trust) = (deployment.api(api::Role::Reader).unwrap(), deployment.trust().unwrap());
+    let endorse = async |parties: &[Signer], subjects: &[Subject]| {
+        for party in parties {
+            let signed = party.endorse(&trust, subjects.iter().copied().collect(), DAY);
+            persist(async || api.log_endorsement(&signed).await).await;
+        }
+    };
+    let machines = ["aggregator-0-1", "aggregator-0-2", "aggregator-0-3"];
+    let chips = machines
+        .map(|it| Subject::Chip(chip_id(&deployment.machine(it).chip_evidence().unwrap().certificate)));
+    let [old, new] = [old_build(), new_build()].map(|binary| Subject::Build(Hash::of(&binary)));
+    endorse(&parties, &[&chips[..], &[old]].concat()).await;
+    eventually(|| site.run(&format!("machine admit {}", machines.join(" "))));
+    machines.iter().for_each(|name| stage.cluster.process(name).unwrap().restart().unwrap());
+    stage.wait_for("group list", "0 serving");
+
+    endorse(&parties[..2], &[new]).await;
+    let upgrade = stage.begin("upgrade new --commit two");
+    stage.start_new_machines();
+    eventually(|| {
+        site.run("audit entries")
+            .and_then(|all| (all.matches("group 1, ").count() >= 2).then_some(()).ok_or(all))
+    });
+    assert_eq!(stage.survey().await.phase(GroupId(1)).await.unwrap(), Phase::Joining);
+    endorse(&parties[2..], &[new]).await;
+    stage.finish(upgrade);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ledger_that_has_forgotten_that_a_first_group_was_removed_can_be_told_again() {
+    // The folder is as `tally group remove 1` leaves it, and the directory as the loss of the ledger's disks does.
+    let stage = Stage::made(2, None);
+    edit(&stage.site.path("tally-local/admin/topology.toml"), |topology| {
+        let is_kept = |machine: &toml::Value| !machine["name"].as_str().unwrap().starts_with("aggregator-1");
+        topology["machine"].as_array_mut().unwrap().retain(is_kept);
+    });
+    let cluster = Cluster::start(stage.site.deployment(), Binaries::beside(TALLY)).unwrap();
+    eventually(|| stage.site.run("build publish --commit one"));
+    assert!(stage.site.ok("group drain 1").contains("removed already"));
+    let ledger = cluster.deployment().ledger().unwrap();
+    persist(async || {
+        let Directory { drained, removed, .. } = ledger.directory().await?;
+        anyhow::ensure!(drained == removed && removed == [GroupId(1)].into(), "{drained:?}, {removed:?}");
+        Ok(())
+    })
+    .await;
+    stage.site.fails("group drain 2", "there is no group 2");
+    stage.wait_for("group list", "0 serving");
+    let _waiting = stage.begin("group add");
+    assert_eq!(stage.groups(), [0, 2], "its number is not used again");
+}
+
+#[test]
+fn a_group_that_is_added_while_role_tokens_are_rotated_accepts_both_sets() {
+    let stage = Stage::serving(1);
+    stage.site.ok("role-tokens add");
+    drop(stage.begin("group add"));
+    let callers = |machine: &str| {
+        let path = stage.site.deployment().machine(machine).path().join("aggregator-host.json");
+        serde_json::from_slice::<serde_json::Value>(&fs::read(path).unwrap()).unwrap()["callers"].clone()
+    };
+    assert_eq!(callers("aggregator-1-1"), callers("aggregator-0-1"));
+}
+
+#[test]
+fn rotating_tokens_and_gateway_keys_keeps_what_was_set_on_a_machine() {
+    let site = Site::initialised();
+    let machines = ["issuer-1", "front-1", "ledger-1", "aggregator-0-1"];
+    for name in machines {
+        let copy = Command::new("cp")
+            .arg("-rT")
+            .arg(site.deployment().machine(name).path())
+            .arg(site.path(name))
+            .status();
+        assert!(copy.unwrap().success());
+    }
+    // As docs/tokens.md says to do when the seed has leaked.
+    edit(&site.path("issuer-1/issuer.toml"), |config| {
+        config["seeds"].as_array_mut().unwrap().insert(0, toml::Value::try_from(Seed::generate()).unwrap());
+    });
+    let seeds = read_toml::<toml::Table>(&site.path("issuer-1/issuer.toml")).unwrap()["seeds"].clone();
+    for line in ["role-tokens add", "gateway add"] {
+        assert!(site.ok(line).contains("tally machine update"));
+    }
+    let said =
+        machines.map(|name| site.ok(&format!("machine update tally-local/machines/{name} --dir {name}")));
+    assert!(
+        said[0].contains("keeps its own seeds.") && !said[1..].concat().contains("keeps its own"),
+        "{said:?}"
+    );
+
+    let both =
+        |file: &str| [file.to_owned(), format!("tally-local/machines/{file}")].map(|it| site.path(&it));
+    let [installed, mut expected] =
+        both("issuer-1/issuer.toml").map(|it| read_toml::<toml::Table>(&it).unwrap());
+    expected["seeds"] = seeds;
+    assert_eq!(installed, expected);
+    for file in ["front-1/front.toml", "ledger-1/ledger.toml"] {
+        let [installed, operators] = both(file).map(|it| read_toml::<toml::Table>(&it).unwrap());
+        assert_eq!(installed, operators);
+    }
+    let [installed, operators] = both("aggregator-0-1/aggregator-host.json")
+        .map(|it| serde_json::from_slice::<serde_json::Value>(&fs::read(it).unwrap()).unwrap());
+    assert_eq!(installed, operators);
+
+    site.ok("init --dir other");
+    for wrong in ["other/machines/ledger-1", "tally-local/machines/ledger-2"] {
+        site.fails(&format!("machine update {wrong} --dir ledger-1"), "another machine or deployment");
+    }
+}
+
+#[test]
+fn a_deployment_starts_again_with_its_own_build_after_another_was_installed() {
+    let site = Site::initialised();
+    for binary in [old_build(), new_build()] {
+        fs::write(site.path("installed"), binary).unwrap();
+        let mut up = site.start("up --aggregator installed");
+        up.wait_for("Ready at");
+        site.ok("build publish --commit one");
+        let status = eventually(|| site.run("status"));
+        assert_eq!(status.matches(&Hash::of(&old_build()).short()).count(), 3, "{status}");
+        assert!(up.signal(Signal::INT).success());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_machine_that_refuses_for_a_full_disk_is_not_taken_for_lost() {
+    let (site, name) = (Site::initialised(), "aggregator-0-1");
+    let listener = transport::listen(&site.node(name).address(deployment::Service::Status)).await.unwrap();
+    let refuse = axum::Router::new().fallback(async || Problem::unavailable("disk_full", "its disk is full"));
+    let server = tokio::spawn(transport::serve(listener, refuse));
+    let config = site.deployment().machine(name).config(Role::Aggregator);
+    let before = fs::read(&config).unwrap();
+    for command in ["replace", "lost"] {
+        site.fails(&format!("machine {command} {name}"), "is not lost. It says: its disk is full");
+    }
+    assert_eq!(fs::read(&config).unwrap(), before);
+
+    server.abort();
+    eventually(|| site.run(&format!("machine replace {name}")));
+    assert_ne!(fs::read(&config).unwrap(), before);
+}
+
+impl Stage {
+    /// Nothing is started. The file `new` is another build.
+    fn made(groups: u8, endorsers: Option<Endorsers>) -> Self {
+        let site = Site::empty();
+        ClockPlan::starting_now(DAY.slots().start.plus(1).time(), 1.0)
+            .write(site.path("clock.json"))
+            .unwrap();
+        fs::write(site.path("new"), new_build()).unwrap();
+        let shape = Shape { groups, tokens: true, ..Shape::default() };
+        let topology = Topology { endorsers, ..Topology::local(shape, &site.loopback.address()) };
+        let options =
+            Options { no_noise_jobs: true, clock_plan: Some(site.path("clock.json")), ..Options::default() };
+        let deployment = init(&topology, site.path("tally-local"), options).unwrap();
+        Self { cluster: Cluster::new(deployment, Binaries::beside(TALLY)).unwrap(), site }
+    }
+
+    fn serving(groups: u8) -> Self {
+        let stage = Self::made(groups, None);
+        stage.cluster.start_all().unwrap();
+        eventually(|| stage.site.run("build publish --commit one"));
+        (0..groups).for_each(|group| stage.wait_for("group list", &format!("{group} serving")));
+        stage
+    }
+
+    async fn survey(&self) -> Survey {
+        Survey::of(&self.site.deployment()).await.unwrap()
+    }
+
+    fn groups(&self) -> Vec<u64> {
+        let list: Vec<serde_json::Value> = serde_json::from_str(&self.site.ok("group list --json")).unwrap();
+        list.iter().map(|group| group["id"].as_u64().unwrap()).collect()
+    }
+
+    #[track_caller]
+    fn wait_for(&self, line: &str, words: &str) {
+        eventually(|| {
+            let said = self.site.run(line).unwrap_or_else(|complaint| complaint);
+            has_row(&said, words).then_some(()).ok_or(said)
+        });
+    }
+
+    /// Returns once the command waits for machines.
+    fn begin(&self, line: &str) -> Up {
+        let mut command = self.site.start(line);
+        command.wait_for("Waiting for them");
+        command
+    }
+
+    fn start_new_machines(&self) {
+        self.cluster.follow_topology().unwrap().into_iter().for_each(|process| process.start().unwrap());
+    }
+
+    /// Starts the machines that the command waits for, and returns what it said.
+    #[track_caller]
+    fn finish(&self, mut command: Up) -> String {
+        self.start_new_machines();
+        assert!(command.ended().success(), "{}", command.output());
+        command.output()
+    }
+}
+
+fn old_build() -> Vec<u8> {
+    fs::read(Binaries::beside(TALLY).aggregator).unwrap()
+}
+
+fn new_build() -> Vec<u8> {
+    [old_build(), b"!".into()].concat()
+}
+
+fn edit(path: &Path, change: impl FnOnce(&mut toml::Table)) {
+    let mut table = read_toml(path).unwrap();
+    change(&mut table);
+    fs::write(path, toml::to_string(&table).unwrap()).unwrap();
+}
