@@ -14,7 +14,7 @@ use protocol::{Day, Hash, Slot, Subject};
 
 use self::{home::Home, rebuild::Checkout};
 use crate::{
-    output::{date, say},
+    output::{date, harmless, say},
     target::Folder,
 };
 
@@ -207,7 +207,7 @@ impl Endorser {
     async fn keep_renewing(&mut self, every: Duration) {
         loop {
             if let Err(error) = self.renew().await {
-                eprintln!("The renewal failed, and will be tried again: {error:#}");
+                eprintln!("The renewal failed, and will be tried again: {}", harmless(&format!("{error:#}")));
             }
             tokio::time::sleep(every).await;
         }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 use cli::{guesses::Guesses, lab};
-use front::api::{Client, JobReport, JobState, JobSummary, Role};
+use front::api::{Client, JobReport, JobState, JobSummary, Role, looks_like_id};
 use protocol::{Counter, Dimension, Domain, GRACE_SECONDS, Job, ReleaseKind};
 use query::{Fleet, ReleasePlan};
 use question::{Formula, Measure, Notes, Question};
@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use crate::{
     job_file::{JobFile, current_schema},
-    output::{self, date, length, period, say, table},
+    output::{self, date, length, one_line, period, say, table},
     target::Target,
 };
 
@@ -82,7 +82,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::List { json, target } => print(&target.client(Role::Reader)?.jobs().await?[..], json, list),
         Command::Retire { job, target } => {
             let client = target.client(Role::Engineer)?;
-            let name = client.retire_job(find(&client, &job).await?).await?.name;
+            let name = one_line(&client.retire_job(find(&client, &job).await?).await?.name);
             say!("{name} is retired: phones stop answering it with the next offer.");
             say!(
                 "`tally release list{} {job}` shows how much of each release was collected.",
@@ -92,16 +92,17 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Show { job, json, target } => {
             let client = target.client(Role::Reader)?;
-            print(&client.job(find(&client, &job).await?).await?, json, show)
+            let series = find(&client, &job).await?;
+            print(&client.job(&series).await?.verified(&series, &target.folder.open()?.trust()?)?, json, show)
         }
     }
 }
 
 /// What the API calls `wanted`: itself if it is a name, which covers every job that has had it, or else the only
-/// id that starts so.
+/// id that starts so. What looks like an id is never taken for a name, which the operator could give to any job.
 pub async fn find(client: &Client, wanted: &str) -> Result<String> {
     let jobs = client.jobs().await?;
-    if jobs.iter().any(|job| job.name == wanted) {
+    if !looks_like_id(wanted) && jobs.iter().any(|job| job.name == wanted) {
         return Ok(wanted.to_owned());
     }
     match jobs.iter().filter(|job| job.id.to_string().starts_with(wanted)).collect::<Vec<_>>()[..] {
@@ -117,7 +118,8 @@ async fn create(path: &Path, target: &Target) -> Result<()> {
     // The front compiles it too, but only here can a mistake be shown in its file.
     let job = file.compile(front::api::earliest_start(client.time().await?.witnessed_time))?;
     let before = client.jobs().await?;
-    let report = client.create_sql_job(&file.query()).await?;
+    let report =
+        client.create_sql_job(&file.query()).await?.verified(&job.name, &target.folder.open()?.trust()?)?;
     if before.iter().any(|logged| logged.id == report.summary.id) {
         say!("This job is logged already.\n");
         show(&report);
@@ -152,7 +154,7 @@ fn list(jobs: &[JobSummary]) {
         vec![
             job.id.short(),
             job.name.clone(),
-            job.owner.replace(char::is_control, " "),
+            job.owner.clone(),
             state(job),
             date(job.slots.start.time()),
             length(job.slots.len()),
@@ -191,11 +193,11 @@ fn show(JobReport { summary, job, running_cost }: &JobReport) {
 }
 
 fn show_question(job: &Job) {
-    say!("name       {}", job.name);
+    say!("name       {}", one_line(&job.name));
     let notes = Notes::of(job);
     for (label, words) in [("owner", &notes.owner), ("about", &notes.description)] {
         if !words.is_empty() {
-            say!("{label:<10} {}", words.replace(char::is_control, " "));
+            say!("{label:<10} {}", one_line(words));
         }
     }
     say!("collects   {}", period(job.slots));
@@ -205,19 +207,28 @@ fn show_question(job: &Job) {
             length(job.slots.len())
         );
     }
+    say!("{}", definition(job));
+}
+
+/// All that decides a job's numbers. Two jobs of one name may differ in any of it.
+pub fn definition(job: &Job) -> String {
+    let (notes, mut lines) = (Notes::of(job), Vec::new());
     let Ok(question) = job.question.parse::<Question>() else {
-        return say!("asks       something that this version of tally cannot read: {}", job.question);
+        return one_line(&format!(
+            "asks       something that this version of tally cannot read: {}",
+            job.question
+        ));
     };
     let expr = |name: &String| question.select.get(name);
     let filter = question.filter.as_ref().map(|test| format!(", where {test}")).unwrap_or_default();
-    say!("counts     {}{filter}", question.from.replace('_', " "));
+    lines.push(format!("counts     {}{filter}", question.from.replace('_', " ")));
     for Dimension { column, domain } in &job.dimensions {
         let meaning = expr(column).map(|expr| format!(": {expr}")).unwrap_or_default();
-        say!("by         {column} ({}){meaning}", values(domain, question.rollup));
+        lines.push(format!("by         {column} ({}){meaning}", values(domain, question.rollup)));
     }
     for Counter { name, cap } in job.counters.iter().filter(|counter| !notes.parts.contains(&counter.name)) {
         let meaning = expr(name).map(|expr| format!("; a row adds: {expr}")).unwrap_or_default();
-        say!("counter    {name}: up to {cap} in a cohort of one upload{meaning}");
+        lines.push(format!("counter    {name}: up to {cap} in a cohort of one upload{meaning}"));
     }
     let column = |at: usize| {
         job.counters
@@ -228,19 +239,26 @@ fn show_question(job: &Job) {
         match formula {
             Formula::Ratio { numerator, denominator, .. } => {
                 let [above, below] = [numerator, denominator].map(|at| column(*at).unwrap_or_default());
-                say!("ratio      {name}: {above}; divided by: {below}");
+                lines.push(format!("ratio      {name}: {above}; divided by: {below}"));
             }
             Formula::Percentile { quantile, buckets, .. } => {
-                say!("percentile {name}: the {quantile} quantile, from {} buckets", buckets.len());
+                let each: Vec<_> = buckets.iter().map(|at| column(*at).unwrap_or_default()).collect();
+                lines.push(format!(
+                    "percentile {name}: the {quantile} quantile, from {} buckets: {}",
+                    buckets.len(),
+                    each.join("; ")
+                ));
             }
-            Formula::Hourly { .. } => say!("estimate   {name}: what the whole fleet sees in an hour"),
+            Formula::Hourly { .. } => {
+                lines.push(format!("estimate   {name}: what the whole fleet sees in an hour"))
+            }
         }
     }
-    say!(
+    lines.push(format!(
         "bounds     an upload names up to {} cohort(s); those with under {} phones are withheld",
-        job.max_cohorts,
-        job.k
-    );
+        job.max_cohorts, job.k
+    ));
+    lines.iter().map(|line| one_line(line)).collect::<Vec<_>>().join("\n")
 }
 
 fn show_noise(job: &Job) {

@@ -2,21 +2,48 @@
 
 use std::process::ExitCode;
 
-use comfy_table::{Row, Table, presets::NOTHING};
+use comfy_table::{Table, presets::NOTHING};
 use front::api;
 use jiff::Timestamp;
 use phone::Value;
 use protocol::Slots;
 
-/// `println!` that does not panic when the reader has gone, as `head` does.
+/// `println!` that does not panic when the reader has gone, as `head` does, and prints only what is [`harmless`].
 #[macro_export]
 macro_rules! say {
+    () => { $crate::say_styled!() };
+    ($($text:tt)+) => { $crate::say_styled!("{}", $crate::output::harmless(&format!($($text)+))) };
+}
+
+/// The same for text that is all our own, and may have colours.
+#[macro_export]
+macro_rules! say_styled {
     ($($text:tt)*) => {{
         use std::io::Write as _;
         writeln!(std::io::stdout(), $($text)*).ok();
     }};
 }
-pub use crate::say;
+pub use crate::{say, say_styled};
+
+/// Names and reasons come from servers and from the log. This spells out each character that could redraw a terminal
+/// or reorder a line, as JSON would. So JSON keeps its meaning. Line feeds stay.
+pub fn harmless(text: &str) -> String {
+    let mut shown = String::with_capacity(text.len());
+    for character in text.chars() {
+        let reorders = matches!(character, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+        if character != '\n' && (character.is_control() || reorders) {
+            shown += &format!("\\u{:04x}", u32::from(character));
+        } else {
+            shown.push(character);
+        }
+    }
+    shown
+}
+
+/// The same for a name, which must not pass for further lines of ours either.
+pub fn one_line(text: &str) -> String {
+    harmless(text).replace('\n', "\\n")
+}
 
 /// What `--json` prints.
 pub fn json(document: &impl serde::Serialize) -> anyhow::Result<()> {
@@ -26,7 +53,7 @@ pub fn json(document: &impl serde::Serialize) -> anyhow::Result<()> {
 
 /// Reports the error that ends a command.
 pub fn fail(error: &anyhow::Error) -> ExitCode {
-    eprintln!("error: {error:#}");
+    eprintln!("error: {}", harmless(&format!("{error:#}")));
     if let Some(api::Error::Unreachable(_)) = error.downcast_ref() {
         eprintln!("No front answers. Is the deployment running? `tally up` starts it.");
     }
@@ -34,7 +61,12 @@ pub fn fail(error: &anyhow::Error) -> ExitCode {
 }
 
 /// Columns with a heading and no rules, which `grep` and `awk` can read.
-pub fn table(heading: impl Into<Row>, rows: impl IntoIterator<Item = Vec<String>>) -> String {
+pub fn table(
+    heading: impl IntoIterator<Item = impl AsRef<str>>,
+    rows: impl IntoIterator<Item = Vec<String>>,
+) -> String {
+    let heading: Vec<_> = heading.into_iter().map(|name| one_line(name.as_ref())).collect();
+    let rows = rows.into_iter().map(|row| row.iter().map(|cell| one_line(cell)).collect::<Vec<_>>());
     let mut table = Table::new();
     table.load_style(NOTHING).set_header(heading).add_rows(rows);
     table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));

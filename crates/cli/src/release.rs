@@ -14,7 +14,7 @@ pub use self::words::as_table;
 use self::words::{Comparison, notes};
 use crate::{
     job,
-    output::{self, date, length, period, say, table},
+    output::{self, date, harmless, length, one_line, period, say, table},
     target::Target,
 };
 
@@ -127,7 +127,7 @@ async fn get(Get { job, number, format, compare, wait, target, .. }: Get) -> Res
     let &ReleaseSummary { job: id, slots, hours_missed, hours_uneven, .. } = choose(&releases, number)?;
     let verifying = target.verifying_client().await?;
     let verified = verifying.job(&job, id).await?;
-    let (job, title) = (&verified.job, format!("{}, {}", verified.job.name, period(slots)));
+    let (job, title) = (&verified.job, format!("{}, {}", one_line(&verified.job.name), period(slots)));
     let release = verifying.release(&verified, slots, hours_missed, hours_uneven).await;
     let VerifiedRelease { report, raw } = release.with_context(|| format!("no numbers for {title}"))?;
     // The numbers are worth having even if this fails.
@@ -141,10 +141,11 @@ async fn get(Get { job, number, format, compare, wait, target, .. }: Get) -> Res
             let note = held_back
                 .filter(|it| it.share > 0.0 || it.measured_in.is_some())
                 .map(|it| words::held_back(it) + "\n");
-            return print(
-                format!("{title}\n\n{table}\n{}\n{}", words::bounds(job), note.unwrap_or_default())
-                    .as_bytes(),
-            );
+            // A name proves nothing: the operator can log another question under it.
+            let (note, asked) = (note.unwrap_or_default(), job::definition(job));
+            let bounds = one_line(&words::bounds(job));
+            let text = format!("{title}\n\n{table}\n{bounds}\n{note}\njob        {id}\n{asked}\n");
+            return print(harmless(&text).as_bytes());
         }
         Format::Json => return output::json(&report),
         Format::Raw => return print_binary(&raw),
@@ -199,7 +200,11 @@ fn first_slot_from(time: &str) -> Result<u32> {
 }
 
 fn print_file(file: &[u8], format: api::Format) -> Result<()> {
-    if format == api::Format::Parquet { print_binary(file) } else { print(file) }
+    match format {
+        api::Format::Parquet => print_binary(file),
+        _ if stdout().is_terminal() => print(harmless(&String::from_utf8_lossy(file)).as_bytes()),
+        _ => print(file),
+    }
 }
 
 fn print_binary(bytes: &[u8]) -> Result<()> {

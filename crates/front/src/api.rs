@@ -28,7 +28,7 @@ pub(crate) use prometheus::Samples;
 pub use selection::Selection;
 pub use spending::Spending;
 pub use tokens::{Role, TokenGrant};
-pub use verifying::{VerifiedJob, VerifiedRelease, VerifyingClient};
+pub use verifying::{VerifiedJob, VerifiedRelease, VerifyingClient, looks_like_id};
 
 /// The deployment's clock, as one front knows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -53,7 +53,11 @@ impl Problem {
     /// Makes what sense it can of a failed answer, which a proxy may have written.
     pub(crate) fn from_answer(status: StatusCode, body: &[u8]) -> Self {
         match serde_json::from_slice(body) {
-            Ok(Document { code, detail, .. }) if !code.is_empty() => Self { status, code, detail },
+            Ok(Document { code, detail, .. }) if !code.is_empty() => {
+                // They end up on terminals and in logs, which the server must not be able to redraw.
+                let [code, detail] = [code, detail].map(|text| text.replace(char::is_control, " "));
+                Self { status, code, detail }
+            }
             _ => {
                 let text = String::from_utf8_lossy(&body[..body.len().min(MAX_QUOTED)]);
                 let text = text.replace(char::is_control, " ");

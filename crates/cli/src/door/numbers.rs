@@ -14,7 +14,7 @@ use deployment::Deployment;
 use front::api::{
     Client, Error, Format, JobReport, ReleaseReport, ReleaseSummary, Selection, VerifyingClient,
 };
-use protocol::{Endorsers, Job, Slot, Slots, Trust};
+use protocol::{Endorsers, Slot, Slots, Trust};
 use transport::{BearerToken, Problem, StatusCode};
 
 use super::TIMEOUT;
@@ -45,12 +45,7 @@ async fn job(
     State(reader): State<Arc<Reader>>,
     Path(series): Path<String>,
 ) -> Result<Json<JobReport>, Problem> {
-    let client = &reader.client;
-    let verify = async {
-        let claimed = client.job(&series).await?;
-        let verified = reader.verifying().await?.job(&series, claimed.summary.id).await?;
-        Ok(JobReport { job: Job::clone(&verified.job), ..claimed })
-    };
+    let verify = async { reader.client.job(&series).await?.verified(&series, &reader.trust) };
     verify.await.map(Json).map_err(as_problem)
 }
 

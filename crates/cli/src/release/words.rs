@@ -128,6 +128,7 @@ fn footer(report: &ReleaseReport) -> String {
 
 fn hourly(Measure { name, formula }: &Measure) -> Option<String> {
     matches!(formula, Formula::Hourly { .. }).then(|| {
+        let name = output::one_line(name);
         format!(
             "{name} estimates what the whole fleet saw in an hour, from the share of it that had uploaded."
         )

@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    path::Path,
     process::{Command, Output},
     sync::{Arc, Mutex},
 };
@@ -12,11 +13,13 @@ use cli::door::Door;
 use deployment::Deployment;
 use front::api::{self, ReleaseStanding};
 use ledger_client::Shelf;
+use phone::{Expr, Question, Value, WARNINGS};
 use protocol::{
     Attestation, AttestationTerms, AttestedRelease, Build, Entry, Hash, Job, Release, ReleaseEntry, Row,
     encode, keys_digest,
 };
 use rustls::crypto::aws_lc_rs::default_provider;
+use serde_json::json;
 use tempfile::TempDir;
 use transport::{Bytes, Client, Method, StatusCode};
 
@@ -190,6 +193,131 @@ fn a42_a_front_that_serves_invented_numbers_is_caught_by_the_command_line_and_th
     }
 }
 
+#[test]
+fn another_jobs_numbers_do_not_pass_for_those_of_the_job_that_was_asked_for() {
+    let wanted = id(&census()).to_string();
+    let [by_id, by_start, namesake] = [&wanted, &wanted[..12], "census"].map(impostor_named);
+    let operator = released(&[census(), by_id.clone(), by_start, namesake.clone()]);
+    let (api, liar) =
+        (operator.cluster.deployment().api(api::Role::Reader).unwrap(), LyingFront::start(&operator));
+    let releases = |job: &Job| wait(api.releases(id(job))).unwrap();
+    let report = |job: &Job| wait(api.job(id(job))).unwrap();
+    let (is_shown, table) = liar.run(&["release", "get", &wanted[..12]]);
+    assert!(is_shown && table.contains(&wanted) && !table.contains("54321"), "{table}");
+
+    // By name, it is plain whose numbers they are and what they count, and no hour is exported twice.
+    let its_id = id(&namesake).to_string();
+    liar.lie("/api/jobs/census/releases", json!(releases(&namesake)).to_string());
+    let (_, table) = liar.run(&["release", "get", "census"]);
+    assert!(table.contains(&its_id) && table.contains("a row adds: 54321"), "{table}");
+    let (_, csv) = liar.run(&["release", "export", "census"]);
+    assert!(csv.starts_with("job_id,") && csv.contains(&format!("\n{its_id},")), "{csv}");
+    liar.lie(
+        "/api/jobs/census/releases",
+        json!([releases(&census())[0], releases(&namesake)[0]]).to_string(),
+    );
+    let (is_shown, text) = liar.run(&["release", "export", "census"]);
+    assert!(!is_shown && text.contains("one name and the same hours"), "{text}");
+
+    // The console shows them under their own question or not at all.
+    let door = wait(Door::open(&liar.engineers_folder, 0)).unwrap();
+    liar.lie("/api/jobs/census/releases", json!(releases(&namesake)).to_string());
+    for (shown, expected) in [(census(), "hidden"), (namesake.clone(), "shown")] {
+        let mut claimed = report(&shown);
+        claimed.summary.description = "It found 987,654 warnings".into();
+        liar.lie("/api/jobs/census", json!(claimed).to_string());
+        in_a_browser(
+            "namesake.test.js",
+            &[("LINK", &door.link), ("JOB", &id(&shown).to_string()), ("NUMBERS", expected)],
+        );
+    }
+
+    // An id stands for one job and one question, whatever another job is called.
+    liar.lie(&format!("/api/jobs/{wanted}/releases"), json!(releases(&by_id)).to_string());
+    liar.lie(&format!("/api/jobs/{wanted}"), json!(report(&by_id)).to_string());
+    liar.lie(
+        &format!("/api/jobs/{its_id}"),
+        json!(api::JobReport { job: census(), ..report(&namesake) }).to_string(),
+    );
+    for arguments in [
+        ["release", "get", &wanted],
+        ["release", "export", &wanted],
+        ["job", "show", &wanted],
+        ["job", "show", &its_id],
+    ] {
+        let (is_shown, text) = liar.run(&arguments);
+        assert!(!is_shown && text.contains("another job than was asked for"), "{arguments:?}: {text}");
+    }
+    let engineer = operator.cluster.deployment().api(api::Role::Engineer).unwrap();
+    assert_eq!(
+        wait(engineer.create_job(&impostor_named(&its_id[..8]))).unwrap_err().code(),
+        Some("bad_name")
+    );
+}
+
+#[test]
+fn neither_a_front_nor_a_jobs_names_can_draw_on_a_terminal_or_put_a_formula_in_a_spreadsheet() {
+    const DRAWING: &str = "\r\x1b[2K\u{9b}2J\nforged line";
+    let drawing = edited(|job| (job.name, job.counters[0].name) = (DRAWING.into(), DRAWING.into()));
+    let formula = edited(|job| (job.name, job.counters[0].name) = ("formula".into(), "=1+1".into()));
+    let operator = released(&[drawing.clone(), formula]);
+    let (liar, its_id) = (LyingFront::start(&operator), id(&drawing).to_string());
+    let is_plain = |text: &str| !text.contains(['\x1b', '\r', '\u{9b}']) && !text.contains("\nforged line");
+    for arguments in [
+        &["job", "list"][..],
+        &["job", "list", "--json"],
+        &["job", "show", &its_id],
+        &["release", "get", &its_id],
+    ] {
+        let (is_shown, text) = liar.run(arguments);
+        assert!(is_shown && text.contains("forged line") && is_plain(&text), "{arguments:?}: {text:?}");
+    }
+    let listed: Vec<api::JobSummary> = serde_json::from_str(&liar.run(&["job", "list", "--json"]).1).unwrap();
+    assert!(listed.iter().any(|job| job.name == DRAWING), "JSON keeps its meaning");
+    let (_, csv) = liar.run(&["release", "export", "formula"]);
+    assert!(csv.contains(",'=1+1,") && !csv.contains(",="), "{csv}");
+
+    liar.answer(
+        "/api/jobs",
+        StatusCode::NOT_FOUND,
+        json!({ "code": "other", "detail": DRAWING }).to_string(),
+    );
+    let (is_shown, text) = liar.run(&["release", "get", "formula"]);
+    assert!(!is_shown && text.contains("forged line") && is_plain(&text), "{text:?}");
+    let engineer = operator.cluster.deployment().api(api::Role::Engineer).unwrap();
+    assert_eq!(wait(engineer.create_job(&impostor_named("a\x1b[2J"))).unwrap_err().code(), Some("bad_name"));
+}
+
+/// One phone, which was warned once, answers `jobs`. Returns once they are all released.
+fn released(jobs: &[Job]) -> Operator {
+    let operator = Setup { jobs: jobs.into(), ..Setup::default() }.start();
+    operator.group().save(&operator.uploads([1]));
+    operator.end_first_hour();
+    jobs.iter().for_each(|job| drop(operator.release(job, job.slots).ok().unwrap()));
+    operator
+}
+
+/// The census's columns, but a question that has each warning count as 54,321.
+fn impostor_named(name: &str) -> Job {
+    edited(|job| {
+        (job.name, job.counters[0].cap) = (name.into(), 65_535);
+        job.question =
+            Question::of(WARNINGS).selecting("warnings", Expr::Value(Value::Integer(54_321))).text();
+    })
+}
+
+/// The `steps` are in `tools/browser/`.
+fn in_a_browser(steps: &str, settings: &[(&str, &str)]) {
+    let tools = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tools");
+    assert!(Command::new(tools.join("install")).arg("browser").status().unwrap().success());
+    let output = Command::new("node")
+        .arg(tools.join("browser").join(steps))
+        .envs(settings.iter().copied())
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
+}
+
 fn invented(job: &Job) -> Release {
     let rows = vec![Row { cohort: INVENTED_SITE.into(), values: vec![1, 1] }];
     Release { salt: Hash::default(), job: id(job), slots: job.slots, rows }
@@ -207,11 +335,13 @@ fn tally(deployment: &Deployment, arguments: &[&str]) -> Output {
     Command::new(TALLY).args(arguments).env("TALLY_DIR", deployment.path()).output().unwrap()
 }
 
+type Lies = Arc<Mutex<Vec<(String, StatusCode, Bytes)>>>;
+
 /// It has the real front's certificate, and passes on whatever it has no lie for.
 struct LyingFront {
     /// The deployment's `public/` and a reader's token, with this as its only front.
     engineers_folder: Deployment,
-    lies: Arc<Mutex<Vec<(String, Bytes)>>>,
+    lies: Lies,
     _server: tokio::task::JoinSet<std::convert::Infallible>,
     _folder: TempDir,
 }
@@ -219,16 +349,15 @@ struct LyingFront {
 impl LyingFront {
     fn start(operator: &Operator) -> Self {
         let deployment = operator.cluster.deployment();
-        let (front, lies) =
-            (deployment.fronts().unwrap().remove(0), Arc::<Mutex<Vec<(String, Bytes)>>>::default());
+        let (front, lies) = (deployment.fronts().unwrap().remove(0), Lies::default());
         let client =
             Client::tls(deployment.tls().unwrap()).with_token(deployment.token(api::Role::Reader).unwrap());
         let (told, upstream) = (lies.clone(), front.clone());
         let answer = async move |request: Request| {
-            let lie = told.lock().unwrap().iter().rfind(|(path, _)| path == request.uri().path()).cloned();
+            let lie = told.lock().unwrap().iter().rfind(|(path, ..)| path == request.uri().path()).cloned();
             let path = request.uri().path_and_query().unwrap().as_str();
             let truth = client.call(Method::GET, &upstream, path, Bytes::new(), TIMEOUT).await.unwrap();
-            lie.map_or((truth.status, truth.body), |(_, lie)| (StatusCode::OK, lie)).into_response()
+            lie.map_or((truth.status, truth.body), |(_, status, lie)| (status, lie)).into_response()
         };
 
         let tls =
@@ -259,6 +388,16 @@ impl LyingFront {
     }
 
     fn lie(&self, path: &str, body: impl Into<Bytes>) {
-        self.lies.lock().unwrap().push((path.to_owned(), body.into()));
+        self.answer(path, StatusCode::OK, body);
+    }
+
+    fn answer(&self, path: &str, status: StatusCode, body: impl Into<Bytes>) {
+        self.lies.lock().unwrap().push((path.to_owned(), status, body.into()));
+    }
+
+    /// Whether `tally` succeeded through this front, and all that it printed.
+    fn run(&self, arguments: &[&str]) -> (bool, String) {
+        let output = tally(&self.engineers_folder, arguments);
+        (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
     }
 }

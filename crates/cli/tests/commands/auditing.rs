@@ -21,8 +21,8 @@ use crate::{
 
 const JOB: &str =
     "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 2, days = 10) COUNT(*) AS uploads FROM check_ins";
-/// The job is named after it, and so tries to clear the auditor's screen.
-const JOB_FILE: &str = "phones\u{1b}[2J.sql";
+/// It tries to clear the auditor's screen. A front would refuse it, so the operator logs the job himself.
+const JOB_NAME: &str = "phones\u{1b}[2J";
 
 /// Somebody with a copy of what the app carries, and no other file.
 struct Outsider {
@@ -108,9 +108,11 @@ async fn an_outsider_accounts_for_budgets_and_checks_a_release() {
     ClockPlan::starting_now(eve, 0.0).write(&clock).unwrap();
     let _cluster = start(&site, Options { clock_plan: Some(clock.clone()), ..Options::default() }).await;
     site.ok("model publish --version 1 @models/1");
-    fs::write(site.path(JOB_FILE), JOB).unwrap();
-    site.ok(&format!("job create {JOB_FILE}"));
-    let job = site.deployment().api(front::api::Role::Reader).unwrap().jobs().await.unwrap()[0].id;
+    let job = query::compile(JOB_NAME, JOB, &query::Schema::EXAMPLE.parse().unwrap(), Slot::at(eve).plus(1));
+    let entry = Entry::Job(job.unwrap());
+    let (job, api) = (entry.id(), site.deployment().api(front::api::Role::Reader).unwrap());
+    log(&site, &[entry]).await;
+    persist(async || api.job(job).await).await;
 
     let mut outsider = Outsider::of(&site, &format!("https://{}", to_front(&site).1));
     outsider.expect(3, "audit");

@@ -79,7 +79,8 @@ async fn an_engineer_reads_rates_subtotals_percentiles_and_domains() {
     ] {
         assert!(has_row(&table, row), "{row:?} is not in {table}");
     }
-    assert!(!table.contains("unsure") && table.contains("30 of 32 cohorts are withheld"), "{table}");
+    let (numbers, _question) = table.split_once("\njob ").unwrap();
+    assert!(!numbers.contains("unsure") && table.contains("30 of 32 cohorts are withheld"), "{table}");
     assert!(table.contains("at most 3 to warnings. overruled is of each phone's first 3 rows"), "{table}");
     let difference = get("rates --compare model_version=3,4");
     assert!(has_row(&difference, "(all) +0 ± 0 +0 ± 0 -40% ("), "{difference}");

@@ -8,7 +8,7 @@ import { chip, describe, markChip, marksOf } from "../results/states.js";
 import { breakdown, byRelease } from "../results/tables.js";
 import { size, total } from "../results/totals.js";
 import { load } from "../results/view.js";
-import { count, every, number, parsed, percent, question, spaced, span, time, wait } from "../words.js";
+import { count, every, number, parsed, percent, question, spaced, span, terms, time, wait } from "../words.js";
 
 /** How often the page asks whether another release is out. */
 const POLL_MS = 4000;
@@ -78,7 +78,9 @@ export async function results({ id, query, signal }) {
     h("ul", {}, names.map(link)),
   );
   const title = heading(report.job.name, question(report.job), names.length > 1 && others);
-  return page(title, about(report.summary, report.running_cost), trouble, body);
+  // A name proves nothing: the operator can log another question under it.
+  const asked = h("p", { class: "aside asked" }, `This is job ${report.summary.id}. `, terms(report.job).join(" "));
+  return page(title, about(report.summary, report.running_cost), trouble, body, asked);
 }
 
 const measure = ({ metric }) => spaced(metric.name);

@@ -201,9 +201,9 @@ impl Table {
 
     fn csv(&self) -> csv::Result<Vec<u8>> {
         let mut csv = csv::Writer::from_writer(Vec::new());
-        csv.write_record(self.columns.iter().map(|column| &column.name))?;
+        csv.write_record(self.columns.iter().map(|column| inert(column.name.clone())))?;
         for row in 0..self.rows {
-            csv.write_record(self.columns.iter().map(|column| column.text(row).unwrap_or_default()))?;
+            csv.write_record(self.columns.iter().map(|column| inert(column.text(row).unwrap_or_default())))?;
         }
         csv.into_inner().map_err(|error| error.into_error().into())
     }
@@ -255,6 +255,14 @@ impl Table {
         group.close()?;
         file.into_inner()
     }
+}
+
+/// A spreadsheet runs a cell that begins like a formula, and names are anybody's. An apostrophe makes it text. One is
+/// also put before an apostrophe, so that a reader can always take the first away again.
+fn inert(cell: String) -> String {
+    let is_number = || cell.parse::<f64>().is_ok_and(f64::is_finite);
+    let is_formula = cell.trim_start().starts_with(['=', '+', '-', '@']) && !is_number();
+    if is_formula || cell.starts_with(['\'', '\t', '\r']) { format!("'{cell}") } else { cell }
 }
 
 /// The job's columns, in the order of a row's cells.

@@ -9,13 +9,18 @@ use std::collections::{BTreeMap, btree_map::Entry};
 use bytes::Bytes;
 use endorsing::{QuotedRelease, ReleaseError};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use protocol::{CheckedEndorsement, CheckedJob, Domain, Endorsers, Hash, Slots, Trust, decode};
+use protocol::{CheckedEndorsement, CheckedJob, Domain, Endorsers, Hash, Job, Slots, Trust, decode};
+use question::Notes;
 use tlog::Ed25519;
 
-use super::{Client, Error, ReleaseReport, ReleaseStanding, Selection, Table, label};
+use super::{
+    Client, Error, JobReport, JobSummary, ReleaseReport, ReleaseStanding, ReleaseSummary, Selection, Table,
+    label,
+};
 
 /// How many releases an export fetches at once.
 const PARALLEL_FETCHES: usize = 8;
+const LEAST_ID_DIGITS: usize = 8;
 
 /// A [`Client`] that shows only numbers which an endorsed build produced.
 pub struct VerifyingClient {
@@ -50,9 +55,7 @@ impl VerifyingClient {
 
     /// The job `id`, which the front has said is one of `series`: a name, or that same id.
     pub async fn job(&self, series: &str, id: Hash) -> Result<VerifiedJob, Error> {
-        let job = self.client.job(id).await?.job.check(&self.trust).ok();
-        let job = job.filter(|job| job.id() == id && (job.name == series || id.to_string() == series));
-        let job = job.ok_or_else(|| refused("it comes with another job than was asked for"))?;
+        let job = check_job(self.client.job(id).await?.job, id, series, &self.trust)?;
         let mut domains = Vec::new();
         for dimension in &job.dimensions {
             domains.push(match &dimension.domain {
@@ -115,6 +118,7 @@ impl VerifyingClient {
         // A front that listed a release twice would double its numbers in every sum over the table.
         releases.sort_by_key(|it| (it.slots, it.job));
         releases.dedup_by_key(|it| (it.slots, it.job));
+        refuse_overlaps(&releases)?;
         let fetches = releases
             .into_iter()
             .map(|it| self.release(&jobs[&it.job], it.slots, it.hours_missed, it.hours_uneven));
@@ -126,6 +130,50 @@ impl VerifyingClient {
         }
         Ok(table)
     }
+}
+
+impl JobReport {
+    /// Checks that the job is the one with the report's id, and one of `series`. Whatever the summary repeats of the
+    /// job is then taken from the job. Its state and its spending stay the front's word.
+    pub fn verified(self, series: &str, trust: &Trust) -> Result<Self, Error> {
+        let job = Job::clone(&*check_job(self.job, self.summary.id, series, trust)?);
+        let Notes { owner, description, .. } = Notes::of(&job);
+        let summary =
+            JobSummary { name: job.name.clone(), slots: job.slots, owner, description, ..self.summary };
+        Ok(Self { summary, job, ..self })
+    }
+}
+
+/// Whether `text` is a job's id or enough of its start to be taken for one. Such a text never stands for a name.
+pub fn looks_like_id(text: &str) -> bool {
+    text.len() >= LEAST_ID_DIGITS && text.bytes().all(|digit| digit.is_ascii_hexdigit())
+}
+
+fn check_job(job: Job, id: Hash, series: &str, trust: &Trust) -> Result<CheckedJob, Error> {
+    // The operator can log a job under any name, even another job's id.
+    let is_of_series = |job: &CheckedJob| match looks_like_id(series) {
+        true => id.to_string().eq_ignore_ascii_case(series),
+        false => job.name == series,
+    };
+    let job = job.check(trust).ok().filter(|job| job.id() == id && is_of_series(job));
+    job.ok_or_else(|| refused("it comes with another job than was asked for"))
+}
+
+/// A name has one job at a time. Two of its releases share hours only if one job was retired and the other took its
+/// place, and then each of those hours is missed by one of them. `releases` are of one length, and in order.
+fn refuse_overlaps(releases: &[ReleaseSummary]) -> Result<(), Error> {
+    for (at, first) in releases.iter().enumerate() {
+        for second in releases[at + 1..].iter().take_while(|it| it.slots.start < first.slots.end) {
+            if second.slots.within(first.slots).len() > first.hours_missed.saturating_add(second.hours_missed)
+            {
+                let (one, other) = (first.job, second.job);
+                return Err(refused(&format!(
+                    "jobs {one} and {other} have one name and the same hours (ask for one by its id)"
+                )));
+            }
+        }
+    }
+    Ok(())
 }
 
 impl From<ReleaseError> for Error {

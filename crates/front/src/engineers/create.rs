@@ -21,7 +21,7 @@ use super::{
     publish::{LOG_TIMEOUT, not_witnessed},
 };
 use crate::{
-    api::{JobReport, move_long_lists_out},
+    api::{JobReport, looks_like_id, move_long_lists_out},
     oidc::Person,
 };
 
@@ -143,6 +143,15 @@ pub(super) fn check_name(name: &str) -> Result<(), Problem> {
     if name.trim_matches([' ', '.']).is_empty() || name.len() > MAX_NAME_BYTES {
         let detail = format!("give the job a name of 1 to {MAX_NAME_BYTES} bytes");
         return Err(Problem::bad_request("bad_name", detail));
+    }
+    if looks_like_id(name) {
+        return Err(Problem::bad_request(
+            "bad_name",
+            "that name would be taken for a job's id; choose another",
+        ));
+    }
+    if name.contains(char::is_control) {
+        return Err(Problem::bad_request("bad_name", "a job's name cannot hold control characters"));
     }
     Ok(())
 }

@@ -28,7 +28,7 @@ use self::{
     screen::{aside, done, grouped, heading},
     stage::{Stage, patiently},
 };
-use crate::{door::Door, output::say, switch::Switch};
+use crate::{door::Door, output::say_styled as say, switch::Switch};
 
 const CHARTED_JOB: &str = "daily-warnings";
 /// Phones that are shown the tampered build.

@@ -5,7 +5,7 @@ use std::{fmt::Display, time::Duration};
 use console::style;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
-use crate::output::say;
+use crate::output::say_styled as say;
 
 /// Under a heading's words.
 pub const MARGIN: &str = "   ";
