@@ -111,6 +111,11 @@ impl CheckedRelease {
         &self.0.attested.release
     }
 
+    /// How far above its job's its threshold was, so that its rows would fit.
+    pub fn raised_by(&self) -> u64 {
+        self.0.attested.attestation.terms.raised_by
+    }
+
     /// Whether it had more uploads than its job has room for, and so will never have numbers.
     pub fn is_too_large(&self) -> bool {
         self.0.attested.attestation.terms.is_too_large

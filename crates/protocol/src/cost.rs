@@ -138,7 +138,7 @@ impl Job {
             cpu_seconds: counting_seconds(STORING_WORK)
                 + sorted_bytes.saturating_mul(FLEET_UPLOADS_PER_DAY) / SORTED_BYTES_PER_SECOND,
             lacks_room: calibrations().any(|(days, calibration)| {
-                self.room_in_rows(calibration).is_some_and(|room| room < uploads_in(*days))
+                self.room_in(calibration).is_some_and(|room| room < uploads_in(*days))
             }),
         }
     }

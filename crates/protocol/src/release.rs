@@ -62,8 +62,10 @@ pub struct Attestation {
 pub struct AttestationTerms {
     /// The [`keys_digest`] of the keys whose counts it summed.
     pub keys: Hash,
-    /// Whether it had more uploads than [`Job::room_in`] it. It then has no rows.
+    /// Whether its job [refuses](Job::is_too_large) so many uploads. It then has no rows.
     pub is_too_large: bool,
+    /// How far above its job's its gate and its threshold were: see [`Job::gate_raised_by`].
+    pub raised_by: u64,
 }
 
 impl AttestationTerms {
@@ -92,18 +94,31 @@ impl Job {
         2 * size_of::<Hash>() + 3 * INTEGER + rows * (key + 1 + self.columns() * INTEGER)
     }
 
-    /// The most uploads that a release with this `calibration` can cover, or `None` if there is no limit. Its rows
-    /// must fit in [`MAX_RELEASE_BYTES`], and its cells must fit on the disk where they are sorted.
+    /// The most uploads that cannot fill more rows than fit in [`MAX_RELEASE_BYTES`], or `None` if no number can. A cohort
+    /// gets a row only once `gate` of them name it.
     pub fn room_in(&self, calibration: &Calibration) -> Option<u64> {
-        let on_disk = ServerCost::MAX_DISK_BYTES / self.sorted_bytes_per_upload().max(1);
-        self.room_in_rows(calibration).into_iter().chain((!self.is_small()).then_some(on_disk)).min()
+        let cells = self.row_limit()?.saturating_mul(calibration.gate.max(1));
+        Some(cells / u64::from(self.max_cohorts.max(1)))
     }
 
-    /// The most uploads that cannot fill more rows than fit. A cohort gets a row only once `gate` of them name it.
-    pub(crate) fn room_in_rows(&self, calibration: &Calibration) -> Option<u64> {
+    /// How far a release's gate must rise to make [room](Self::room_in) for so many `uploads`. Its threshold rises by as
+    /// much. That withholds only more, and depends only on public numbers.
+    pub fn gate_raised_by(&self, calibration: &Calibration, uploads: u64) -> u64 {
+        let cells = uploads.saturating_mul(self.max_cohorts.into());
+        self.row_limit().map_or(0, |rows| cells.div_ceil(rows).saturating_sub(calibration.gate.max(1)))
+    }
+
+    /// Whether a release of so many `uploads` is given up for the disk that its sort would take. That of a job which is
+    /// [admitted](ServerCost::check) never is, however the fleet grows.
+    pub fn is_too_large(&self, uploads: u64) -> bool {
+        uploads.saturating_mul(self.sorted_bytes_per_upload()) > ServerCost::MAX_DISK_BYTES
+            && self.server_cost().disk_bytes > ServerCost::MAX_DISK_BYTES
+    }
+
+    /// The most rows that fit in a release, if the job has more cohorts than that.
+    fn row_limit(&self) -> Option<u64> {
         let bytes = |rows| self.max_release_bytes(rows);
         let rows = ((MAX_RELEASE_BYTES - bytes(0)) / (bytes(1) - bytes(0))) as u64;
-        let cells = rows.saturating_mul(calibration.gate.max(1));
-        (self.cohorts() > rows).then(|| cells / u64::from(self.max_cohorts.max(1)))
+        (self.cohorts() > rows).then_some(rows)
     }
 }

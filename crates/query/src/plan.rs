@@ -179,11 +179,10 @@ impl Plan {
 
 fn release(job: &Job, kind: &ReleaseKind, fleet: &Fleet, cohorts: &[Cohorts]) -> Option<ReleasePlan> {
     let (_, calibration) = kind.calibrations.last_key_value()?;
-    let (variance, threshold) = (*calibration.variances.first()? as f64, calibration.threshold as f64);
     let (days, (_, tightest)) = (f64::from(kind.length) / 24.0, kind.calibrations.first_key_value()?);
     let room = job.room_in(tightest);
-    let cohorts =
-        if room.is_some_and(|room| fleet.phones as f64 * days > room as f64) { &[] } else { cohorts };
+    let raised = calibration.threshold + job.gate_raised_by(calibration, (fleet.phones as f64 * days) as u64);
+    let (variance, threshold) = (*calibration.variances.first()? as f64, raised as f64);
     // A cohort's true size varies by chance too, with a variance equal to its mean.
     let appears = |cohort: &Cohorts| {
         let uploads = cohort.uploads * days;
@@ -199,7 +198,7 @@ fn release(job: &Job, kind: &ReleaseKind, fleet: &Fleet, cohorts: &[Cohorts]) ->
         hours: kind.length,
         due_within_hours: kind.length + Slot::at(GRACE_SECONDS).0,
         noise: noise.collect(),
-        threshold: calibration.threshold,
+        threshold: raised,
         smallest_likely_cohort: (threshold + ONE_WAY * variance.sqrt()).ceil() as u64,
         room,
         // An empty cohort never passes the gate, however many of them there are.

@@ -170,8 +170,8 @@ impl ReleasePlan {
     /// A warning, if there is a limit to its [`room`](Self::room).
     pub fn about_room(&self) -> Option<String> {
         Some(format!(
-            "With so many cohorts, a release of {} hours has room for {} uploads, empty ones too, and is given up \
-             if it gets more. For more room, group by less or lower max_groups_contributed.",
+            "With so many cohorts, a release of {} hours has room for {} uploads, empty ones too. Its threshold \
+             rises if it gets more. For more room, group by less or lower max_groups_contributed.",
             self.hours,
             grouped(self.room? as f64)
         ))

@@ -84,6 +84,7 @@ impl VerifyingClient {
         let checked = checked.require_endorsed(&self.endorsers, self.endorsements.iter())?;
         let report = label(job, domains, checked.release(), checked.hash(), hours_missed, hours_uneven);
         let report = report.filter(|report| report.slots == slots && !checked.is_too_large());
+        let report = report.map(|report| report.raised_by(checked.raised_by()));
         Ok(VerifiedRelease {
             report: report.ok_or_else(|| refused("it is another release than was asked for"))?,
             raw,

@@ -58,10 +58,11 @@ pub(super) async fn labelled(State(shared): State<Shared>, path: ReleasePath) ->
 
 /// `domains` are the job's, with any lists fetched.
 pub(super) fn report(release: &Listed, domains: &[Domain], blob: &[u8]) -> Result<ReleaseReport, Problem> {
-    let AttestedRelease { release: numbers, .. } = decode(blob).map_err(|_| unfit())?;
+    let AttestedRelease { release: numbers, attestation } = decode(blob).map_err(|_| unfit())?;
     let report =
         label(&release.job, domains, &numbers, Hash::of(blob), release.hours_missed, release.hours_uneven);
-    report.filter(|report| report.slots == release.slots).ok_or_else(unfit)
+    let report = report.filter(|report| report.slots == release.slots).ok_or_else(unfit)?;
+    Ok(report.raised_by(attestation.terms.raised_by))
 }
 
 impl Shared {

@@ -82,6 +82,13 @@ pub fn label(
     })
 }
 
+impl ReleaseReport {
+    /// The report of a release whose quote says that its threshold was so much above its job's.
+    pub fn raised_by(self, excess: u64) -> Self {
+        Self { threshold: self.threshold.saturating_add(excess), ..self }
+    }
+}
+
 /// A cohort's value in each dimension that is not rolled up. `None` if no honest phone names the cohort.
 fn labels(job: &CheckedJob, domains: &[Domain], cohort: CohortKey, rollup: bool) -> Option<Vec<Value>> {
     if job.is_opaque() {

@@ -1,7 +1,9 @@
 //! What jobs cost the aggregators, and which are too costly.
 
 use privacy::Fraction;
-use protocol::{CostError, Dimension, Domain, Job, ReleaseKind, ServerCost};
+use protocol::{
+    CostError, Dimension, Domain, FLEET_UPLOADS_PER_DAY, Job, MAX_RELEASE_BYTES, ReleaseKind, ServerCost,
+};
 
 use crate::fixtures::{hours, job, range};
 
@@ -50,4 +52,20 @@ fn a_job_is_refused_if_too_many_windows_would_wait_for_its_longest_release() {
     };
     assert_eq!((hourly_and(28, 800), hourly_and(7, 12_000)), (Ok(()), Ok(())));
     assert!(matches!(hourly_and(28, 12_000), Err(CostError::Memory { .. })));
+}
+
+#[test]
+fn the_release_of_a_job_that_was_only_just_admitted_fits_however_the_fleet_grows() {
+    for (job, days) in [(domains(31, 1), 1), (domains(100, 13), 13)] {
+        let calibration = &job.releases[0].calibrations[&days];
+        assert_eq!(job.gate_raised_by(calibration, FLEET_UPLOADS_PER_DAY * u64::from(days)), 0);
+        for fleets in [2, 3, 100] {
+            let uploads = fleets * FLEET_UPLOADS_PER_DAY * u64::from(days);
+            let gate = calibration.gate + job.gate_raised_by(calibration, uploads);
+            assert!(!job.is_too_large(uploads) && gate <= fleets * calibration.gate);
+            assert!(job.max_release_bytes((uploads / gate) as usize) <= MAX_RELEASE_BYTES);
+        }
+    }
+    let (refused, room) = (domains(100, 14), ServerCost::MAX_DISK_BYTES / 32);
+    assert!(!refused.is_too_large(room) && refused.is_too_large(room + 1));
 }

@@ -1,12 +1,12 @@
 //! What happens at the limits on keys, counts and releases.
 
-use protocol::{AttestedRelease, Counter, Hash, Job, MAX_RELEASE_BYTES, Standing, decode};
+use protocol::{AttestedRelease, Cell, Counter, GroupId, Hash, Job, MAX_RELEASE_BYTES, Standing, decode};
 
 use super::{
     group::Group,
     world::{CAP, SPARSE, TODAY, World, hour, job},
 };
-use crate::state::{Command, MAX_MINTS_PER_DAY};
+use crate::state::MAX_MINTS_PER_DAY;
 
 /// As little room as a job can have.
 fn widest() -> Job {
@@ -28,37 +28,40 @@ fn the_room_in_a_release_is_all_that_its_largest_encoding_allows() {
 }
 
 #[test]
-fn a_release_is_too_large_by_the_number_of_uploads_to_all_its_keys_and_says_so() {
-    let closed_with = |beyond_the_room: u64| {
+fn a_release_with_more_uploads_than_it_has_room_for_withholds_only_its_smallest_cohorts() {
+    // Sites 0, 1 and 2 are named by 500 uploads, by 2 and by 1. The others are empty, and are shared between two keys.
+    let released_with = |uploads: fn(u64) -> u64| {
         let (mut world, mut groups, job) = World::collecting::<2>(widest());
-        let room = job.room_in(job.scheduled(hour(0)).unwrap().calibration).unwrap();
-        groups[0].count_forged(&world, 0..u128::from(room / 2), &[]);
-        groups[1].count_forged(&world, u128::from(room / 2)..u128::from(room + beyond_the_room), &[]);
+        let all = u128::from(uploads(job.room_in(job.scheduled(hour(0)).unwrap().calibration).unwrap()));
+        for (ids, site) in [(0..500, 0), (500..502, 1), (502..503, 2)] {
+            let header = world.header(GroupId(0), 0);
+            let cell = Cell { cohort: site.into(), counts: vec![1; 16] };
+            let record = world.catalog.offer(&header.offer).unwrap().layout().pack(|_| vec![cell.clone()]);
+            let (example, _) = groups[0].open(&[world.seal(&header, &record)]);
+            let command = groups[0].chip.forge(&example[0], |all| all[0].repeat_under(ids));
+            groups[0].apply(command).unwrap();
+        }
+        groups[0].count_forged(&world, 503..all / 2, &[]);
+        groups[1].count_forged(&world, all / 2..all, &[]);
         world.pass(0);
         [0, 1, 0].into_iter().for_each(|at| groups[at].close(&mut world));
         let at = groups.iter().position(|group| !group.due().is_empty()).unwrap();
         let pieces = groups[at].draft(&groups[at].due()[0], &groups).unwrap();
-        (world, groups.into_iter().nth(at).unwrap(), job, pieces)
+        let group = &mut groups[at];
+        group.apply_all(pieces);
+        group.log_releases(&mut world);
+        group.follow(&world);
+        let blob = group.reveal(group.state.charged_releases().next().unwrap()).unwrap();
+        assert!(
+            matches!(world.standing(&job, hour(0)), Standing::Charged(it) if it.numbers == Hash::of(&blob))
+        );
+        assert!(group.due().is_empty() && !group.state.is_in_doubt());
+        let AttestedRelease { release, attestation } = decode(&blob).unwrap();
+        (Vec::from_iter(release.rows.iter().map(|row| row.values[0])), attestation.terms.raised_by)
     };
-    let entry_of = |pieces: &[Command]| match &pieces[0] {
-        Command::Draft(piece) => piece.entry,
-        _ => unreachable!(),
-    };
-    assert!(!entry_of(&closed_with(0).3).is_too_large);
-    let (mut world, mut group, job, pieces) = closed_with(1);
-    let too_large = entry_of(&pieces);
-    assert!(too_large.is_too_large);
-
-    group.apply_all(pieces);
-    group.log_releases(&mut world);
-    group.follow(&world);
-    assert!(matches!(world.standing(&job, hour(0)), Standing::Charged(entry) if entry.is_too_large));
-    let blob = group.reveal(group.state.charged_releases().next().unwrap()).unwrap();
-    let AttestedRelease { release, attestation } = decode(&blob).unwrap();
-    assert!(
-        release.rows.is_empty() && attestation.terms.is_too_large && Hash::of(&blob) == too_large.numbers
-    );
-    assert!(group.due().is_empty() && !group.state.is_in_doubt());
+    assert_eq!(released_with(|room| room), (vec![500, 2, 1], 0));
+    assert_eq!(released_with(|room| room + 1), (vec![500, 2], 1));
+    assert_eq!(released_with(|room| 2 * room), (vec![500, 2], 1));
 }
 
 #[test]
