@@ -46,7 +46,12 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         encode(&AttestedRelease {
             release: Release { salt: BUILD, job: BUILD, slots: TODAY, rows },
             attestation: Attestation {
-                terms: AttestationTerms { keys: BUILD, is_too_large: false, raised_by: 0 },
+                terms: AttestationTerms {
+                    keys: BUILD,
+                    builds: [BUILD].into(),
+                    is_too_large: false,
+                    raised_by: 0,
+                },
                 quote: crate::operator::QUOTE.clone(),
             },
         }),

@@ -61,6 +61,11 @@ def releases_come_from_what_is_endorsed(record):
             f"the build of {window}",
         )
         days = range(min(days), last_day + 1)
+        for summed in release.builds:
+            yield (
+                any(endorsements.is_endorsed((BUILD, summed), day, genuine, endorsers) for day in days),
+                f"a build whose counts are in {window}",
+            )
         yield (
             any(endorsements.is_endorsed((CHIP, chip), day, genuine, endorsers) for day in days),
             f"the chip of {window}",

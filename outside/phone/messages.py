@@ -112,7 +112,7 @@ COHORT = converted(
     lambda key: tuple((key >> shift) % 2**64 for shift in (192, 128, 64, 0)),
 )
 NUMBERS = dict(salt=B32, job=B32, slots=SLOTS, rows=list_of(tuple_of(COHORT, list_of(I64))))
-ATTESTED = dict(keys=B32, is_too_large=BOOL, raised_by=U64)
+ATTESTED = dict(keys=B32, builds=set_of(B32), is_too_large=BOOL, raised_by=U64)
 # An AttestedRelease, with the fields of its parts side by side.
 RELEASE = fields(**NUMBERS, **ATTESTED, certificate=BYTES, report=BYTES)
 NAMES = list_of(STRING)

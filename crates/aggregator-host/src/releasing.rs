@@ -135,7 +135,10 @@ async fn require_readable(node: &Node, due: &Due) -> Result<(), Setback> {
         })
     };
     let refusal = |why| format!("its readers would refuse it, because in the ledger {why}");
-    require(Subject::Build(node.measurement))?.map_err(refusal)?;
+    // Our own build is among them.
+    for key in &due.keys {
+        require(Subject::Build(key.build()))?.map_err(refusal)?;
+    }
     let chip = Subject::Chip(chip_id(&node.chip.certificate));
     if require(chip)?.is_err() {
         sleep(CHIP_LOGGED_WITHIN).await;

@@ -70,14 +70,15 @@ impl QuotedRelease {
         Ok(Self { attested, hash: Hash::of(blob), build: quoted.measurement(), chip })
     }
 
-    /// Demands that the build and the chip were each endorsed on the release's first day or on a later one. It needs no copy of the log,
+    /// Demands that the build, the chip and every build whose counts were summed were each endorsed on the release's first day or on a later one. It needs no copy of the log,
     /// since an endorsed build lets out only numbers that it coordinated and that the ledger has charged.
     pub fn require_endorsed<'a>(
         self,
         endorsers: &Endorsers,
         endorsements: impl Iterator<Item = &'a CheckedEndorsement> + Clone,
     ) -> Result<CheckedRelease, ReleaseError> {
-        for subject in [Subject::Build(self.build), Subject::Chip(self.chip)] {
+        let builds = self.attested.attestation.terms.builds.iter().chain([&self.build]);
+        for subject in builds.copied().map(Subject::Build).chain([Subject::Chip(self.chip)]) {
             require_endorsed_for(subject, self.attested.release.slots, endorsers, endorsements.clone())?;
         }
         Ok(CheckedRelease(self))
@@ -90,7 +91,7 @@ impl QuotedRelease {
         catalog: &Catalog,
         endorsers: &Endorsers,
     ) -> Result<CheckedRelease, ReleaseError> {
-        let (release, terms) = (&self.attested.release, self.attested.attestation.terms);
+        let (release, terms) = (&self.attested.release, self.attested.attestation.terms.clone());
         let logged =
             catalog.jobs().get(&release.job).ok_or(ReleaseError::NotCharged("its job is not in the log"))?;
         let entry = match logged.releases.get(&release.slots) {

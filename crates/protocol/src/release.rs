@@ -58,10 +58,12 @@ pub struct Attestation {
 }
 
 /// What an aggregator says of a release that it made.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AttestationTerms {
     /// The [`keys_digest`] of the keys whose counts it summed.
     pub keys: Hash,
+    /// The builds that hold those keys. It took each one's word for its counts.
+    pub builds: BTreeSet<Hash>,
     /// Whether its job [refuses](Job::is_too_large) so many uploads. It then has no rows.
     pub is_too_large: bool,
     /// How far above its job's its gate and its threshold were: see [`Job::gate_raised_by`].

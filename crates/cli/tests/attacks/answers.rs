@@ -26,7 +26,7 @@ use transport::{Bytes, Client, Method, StatusCode};
 use crate::toolkit::{jobs::*, *};
 
 const INVENTED_SITE: u64 = 666;
-const FORGERIES: [&str; 7] = [
+const FORGERIES: [&str; 8] = [
     "bare",
     "borrowed-quote",
     "own-build",
@@ -34,6 +34,7 @@ const FORGERIES: [&str; 7] = [
     "other-keys",
     "other-release",
     "too-large",
+    "own-partial",
 ];
 
 #[test]
@@ -54,11 +55,11 @@ fn a25_a_forged_release_spends_the_budget_and_nobody_is_shown_its_numbers() {
     operator.append(&[Entry::Release(draft_of(&census()))]);
     let genuine = operator.raw_census();
 
-    let terms = genuine.attestation.terms;
+    let terms = genuine.attestation.terms.clone();
     assert_eq!(terms.keys, keys_digest(operator.catalog().current_offer(DAY.slots().start).unwrap().keys()));
     let ledger = operator.cluster.deployment().ledger().unwrap();
     let forge = |job: &Job| {
-        let release = invented(job);
+        let (release, terms) = (invented(job), terms.clone());
         let blob = match &*job.name {
             "bare" => encode(&release),
             "borrowed-quote" => encode(&AttestedRelease { release, ..genuine.clone() }),
@@ -67,6 +68,11 @@ fn a25_a_forged_release_spends_the_budget_and_nobody_is_shown_its_numbers() {
             "other-keys" => {
                 let terms = AttestationTerms { keys: keys_digest(&[]), ..terms };
                 quoted(&operator, operator.build.measurement, release, terms)
+            }
+            // What the genuine coordinator says once it has summed a key that his own build holds.
+            "own-partial" => {
+                let builds = [operator.build.measurement, own_build.measurement].into();
+                quoted(&operator, operator.build.measurement, release, AttestationTerms { builds, ..terms })
             }
             "other-release" => encode(&genuine),
             _ => quoted(

@@ -35,7 +35,7 @@ fn release(job: Hash) -> AttestedRelease {
     let rows = vec![Row { cohort: 9.into(), values: vec![5012, 7340, -85] }];
     let release = Release { salt: Hash([0x60; 32]), job, slots: hours(0, 6), rows };
     let keys = Hash::of(&encode(&vec![terms(RECIPIENT).digest()]));
-    let terms = AttestationTerms { keys, is_too_large: false, raised_by: 0 };
+    let terms = AttestationTerms { keys, builds: [BUILD].into(), is_too_large: false, raised_by: 0 };
     let quote = quote(&terms.digest(&Hash::of(&encode(&release))), 0x30);
     AttestedRelease { release, attestation: Attestation { terms, quote } }
 }
