@@ -1,7 +1,8 @@
 //! Patch levels, and the least that this build accepts.
 //!
 //! The floor is in the build and not in the trust configuration, because a changed trust configuration is a new
-//! deployment. Raising it is an ordinary upgrade of the aggregators, and an update of the app.
+//! deployment. Raising it is an ordinary upgrade of the aggregators, and an update of the app. It must not change what
+//! the log's past means, so it applies only where secrets move, and to releases from its own day on.
 
 use std::fmt;
 
@@ -48,6 +49,22 @@ impl Requirements {
         hidden_ciphertext: true,
     };
 
+    /// For replaying the log, which must give the same result in every build.
+    pub const ANY_FIRMWARE: Self =
+        Self { milan_or_genoa: PatchLevel::LOWEST, turin: PatchLevel::LOWEST, ..Self::CURRENT };
+
+    /// What [`Self::CURRENT`] was in earlier builds, oldest first, each with the Unix time by which no aggregator ran on
+    /// such firmware any more. Whoever raises a floor adds the old one here.
+    pub const FORMER: &[(Self, u64)] = &[];
+
+    /// What was demanded at the Unix time `time`, given the `former` requirements.
+    pub fn at(time: u64, former: &[(Self, u64)]) -> Self {
+        former
+            .iter()
+            .find(|(_, until)| time < *until)
+            .map_or(Self::CURRENT, |(requirements, _)| *requirements)
+    }
+
     pub(crate) fn floor(&self, generation: Generation) -> PatchLevel {
         match generation {
             Generation::MilanOrGenoa => self.milan_or_genoa,
@@ -57,6 +74,8 @@ impl Requirements {
 }
 
 impl PatchLevel {
+    const LOWEST: Self = Self { fmc: 0, boot_loader: 0, tee: 0, snp: 0, microcode: 0 };
+
     /// From the eight bytes of a report.
     pub(crate) fn read(bytes: [u8; 8], generation: Generation) -> Self {
         let (fmc, boot_loader, tee, snp) = match generation {

@@ -3,6 +3,7 @@
 //! Anyone who can write to the ledger can have a job's budget charged for numbers of his own. What he cannot get for
 //! them is a quote from an endorsed build, so everything that shows numbers to people checks them here first.
 
+use attest::{Report, Requirements};
 use protocol::{
     AttestedRelease, Catalog, CheckedEndorsement, Endorsers, Hash, Release, Slots, Subject, Trust,
     Unendorsed, chip_id, decode, encode,
@@ -63,10 +64,22 @@ impl QuotedRelease {
 
     /// Decodes `blob` and checks its quote. This is the only step whose time grows with the release.
     pub fn check(blob: &[u8], trust: &Trust) -> Result<Self, ReleaseError> {
+        Self::check_under(Requirements::FORMER, blob, trust)
+    }
+
+    /// The same in a build that knows of these `former` requirements. Those of the release's first hour apply.
+    pub fn check_under(
+        former: &[(Requirements, u64)],
+        blob: &[u8],
+        trust: &Trust,
+    ) -> Result<Self, ReleaseError> {
         let attested: AttestedRelease = decode(blob).map_err(|_| ReleaseError::Malformed)?;
         let data = attested.attestation.terms.digest(&Hash::of(&encode(&attested.release)));
-        let quoted = attested.attestation.quote.verify(&trust.vendor, &trust.digest(), &data)?;
-        let chip = chip_id(&attested.attestation.quote.chip);
+        let (quote, required) =
+            (&attested.attestation.quote, Requirements::at(attested.release.slots.start.time(), former));
+        let (certified, chip) = (quote.chip.verify(&trust.vendor)?, chip_id(&quote.chip));
+        let quoted =
+            quote.report.verify_against(&required, &certified, &trust.digest(), &Report::padded(&data))?;
         Ok(Self { attested, hash: Hash::of(blob), build: quoted.measurement(), chip })
     }
 

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use attest::{ChipCertificate, QuoteError};
+use attest::{ChipCertificate, QuoteError, Requirements};
 use bytes::Bytes;
 use privacy::{Accountant, Charge};
 use tlog::{Ed25519, Hash};
@@ -259,7 +259,8 @@ impl Catalog {
 
     fn add_key(&mut self, id: Hash, key: Key) -> Result<(), Ignored> {
         let certificate = self.chips.get(&key.chip);
-        let key = Arc::new(key.check(&self.trust, certificate)?);
+        // Phones may have sealed to it under the floor of an earlier build, and its releases must still sum it.
+        let key = Arc::new(key.check_against(&Requirements::ANY_FIRMWARE, &self.trust, certificate)?);
         let first = LoggedKey { entry: id, key: key.clone(), closings: BTreeMap::new() };
         // Each replica's chip quotes a key differently, so one key can have several entries. It is still one key.
         let first = &self.keys.entry(key.public).or_insert(first).key;

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fmt, ops::Deref};
 
-use attest::{ChipCertificate, Quote, QuoteError, Report};
+use attest::{ChipCertificate, Quote, QuoteError, Report, Requirements};
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
@@ -79,10 +79,21 @@ impl Key {
     /// Checks the quote. `certificate` is that of the entry [`Key::chip`], if that was logged before the key.
     /// Whether the readers are logged builds is for the offer's check.
     pub fn check(self, trust: &Trust, certificate: Option<&ChipCertificate>) -> Result<CheckedKey, KeyError> {
+        self.check_against(&Requirements::CURRENT, trust, certificate)
+    }
+
+    /// The same under other `requirements`, for a key that nothing is about to be sealed to.
+    pub(crate) fn check_against(
+        self,
+        requirements: &Requirements,
+        trust: &Trust,
+        certificate: Option<&ChipCertificate>,
+    ) -> Result<CheckedKey, KeyError> {
         let Self { terms, chip, report } = self;
         let certificate = certificate.filter(|it| chip_id(it) == chip).ok_or(KeyError::UnloggedChip)?;
         let certified = certificate.verify(&trust.vendor)?;
-        let build = report.verify(&certified, &trust.digest(), &terms.digest())?.measurement();
+        let data = Report::padded(&terms.digest());
+        let build = report.verify_against(requirements, &certified, &trust.digest(), &data)?.measurement();
         if terms.slots.days_touched() != 1 {
             return Err(KeyError::Slots);
         }

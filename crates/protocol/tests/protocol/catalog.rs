@@ -243,3 +243,16 @@ fn a_follower_takes_only_the_entries_that_were_witnessed() {
     assert_eq!((catalog.position().size(), catalog.position().time(), catalog.jobs().len()), (2, 6, 1));
     assert!(matches!(check(&catalog, update(1, &[8, 8, 8], &[])), Err(FollowError::Behind)));
 }
+
+#[test]
+fn raising_the_firmware_floor_does_not_change_which_keys_an_old_release_sums() {
+    let (mut log, quote) = (Log::new(), crate::fixtures::quote_before_an_update(&terms(7).digest()));
+    let key = protocol::Key::new(terms(7), quote.clone());
+    assert!(key.clone().check(&trust(), Some(&quote.chip)).is_err(), "phones refuse it from now on");
+    log.push(Entry::Chip(quote.chip)).unwrap();
+    for key in [log.push(Entry::Key(key)).expect("the old key has no effect"), log.key(8, 1)] {
+        log.offer(&[key], |_| ()).unwrap();
+    }
+    [7, 8].into_iter().for_each(|secret| log.close(secret, DAY.slots(), FROZEN));
+    assert_eq!(log.partials(DAY.slots()), 2);
+}

@@ -64,6 +64,17 @@ pub fn quote(data: &Hash, seed: u8) -> attest::Quote {
     chip(seed).quote(Identity { measurement: BUILD, trust: trust().digest() }, data)
 }
 
+/// From a chip one step below the floor, which stands for one that was at the floor until this build raised it.
+pub fn quote_before_an_update(data: &Hash) -> attest::Quote {
+    let floor = attest::Requirements::CURRENT.turin;
+    let level = attest::PatchLevel { microcode: floor.microcode - 1, ..floor };
+    let identity = Identity { measurement: BUILD, trust: trust().digest() };
+    Vendor::for_tests().make_chip_at(&[5; 32], level).quote_altered(identity, data, |report| {
+        let bytes = [level.fmc, level.boot_loader, level.tee, level.snp, 0, 0, 0, level.microcode];
+        report[attest::report::field::REPORTED_TCB..][..8].copy_from_slice(&bytes);
+    })
+}
+
 pub fn chip(seed: u8) -> Chip {
     Vendor::for_tests().make_chip_from(&[seed; 32])
 }

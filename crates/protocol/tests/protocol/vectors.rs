@@ -292,3 +292,16 @@ fn the_published_vectors_are_what_the_code_produces() {
         );
     }
 }
+
+#[test]
+fn a_release_is_held_to_the_firmware_floor_of_its_own_time() {
+    let mut old = release(Hash::default());
+    let data = old.attestation.terms.digest(&Hash::of(&encode(&old.release)));
+    old.attestation.quote = crate::fixtures::quote_before_an_update(&data);
+    let passes = |floor_raised_at| {
+        let former = [(attest::Requirements::ANY_FIRMWARE, floor_raised_at)];
+        endorsing::QuotedRelease::check_under(&former, &encode(&old), &trust()).is_ok()
+    };
+    let began = old.release.slots.start.time();
+    assert!(passes(began + 1) && !passes(began));
+}
