@@ -84,6 +84,10 @@ impl Hardware {
     }
 
     /// The key that only this build, under this trust configuration and on this chip, is ever given.
+    ///
+    /// It must also depend on the guest's policy and privilege level, and on the firmware's patch level. Otherwise the host
+    /// could launch this build with debugging allowed, or on old firmware, and read what it unseals; no check of our own
+    /// would help, since a debugger can skip it. SEV-SNP mixes these in only if the request selects them.
     pub fn sealing_key(&self) -> Result<Zeroizing<[u8; 32]>, HardwareError> {
         self.ask(&Request::SealingKey).map(Zeroizing::new)
     }

@@ -60,9 +60,23 @@ impl Chip {
         Quote { chip: self.certificate.clone(), report: Report::new(&report) }
     }
 
-    /// The key that only this chip gives, and only to this build under this trust configuration.
+    /// The key that only this chip gives, and only to this build under this trust configuration, policy and firmware.
     pub fn sealing_key(&self, identity: Identity) -> Zeroizing<[u8; 32]> {
-        self.derive(&[b"tally sealing key v1\n", &identity.measurement.0, &identity.trust.0])
+        self.sealing_key_altered(identity, |_| {})
+    }
+
+    /// As [`sealing_key`](Self::sealing_key), for a guest that is launched so that its reports are [altered](Self::quote_altered).
+    pub fn sealing_key_altered(
+        &self,
+        identity: Identity,
+        alter: impl FnOnce(&mut [u8]),
+    ) -> Zeroizing<[u8; 32]> {
+        let mut report = self.unsigned_report(identity, &Hash::default());
+        alter(&mut report);
+        let launch =
+            [(field::POLICY, 8), (field::VMPL, 4), (field::LAUNCH_TCB, 8), (field::COMMITTED_TCB, 8)];
+        let launch = launch.map(|(at, length)| &report[at..][..length]).concat();
+        self.derive(&[b"tally sealing key v2\n", &identity.measurement.0, &identity.trust.0, &launch])
     }
 
     fn unsigned_report(&self, identity: Identity, data: &Hash) -> [u8; REPORT_BYTES] {

@@ -129,12 +129,32 @@ fn a_sealing_key_depends_on_the_chip_the_build_and_the_trust_configuration() {
     assert_ne!(key, chip.sealing_key(Identity { measurement: OURS.trust, trust: OURS.measurement }));
 }
 
+#[test]
+fn a44_a_guest_that_its_host_can_read_is_given_another_sealing_key() {
+    let chip = Vendor::for_tests().make_chip();
+    assert_eq!(chip.sealing_key_altered(OURS, |_| {}), chip.sealing_key(OURS));
+    for (at, bit, what) in [
+        (field::POLICY, 19, "debugging"),
+        (field::POLICY, 18, "migration"),
+        (field::POLICY, 24, "visible ciphertext"),
+        (field::VMPL, 0, "a lower privilege level"),
+        (field::LAUNCH_TCB, 63, "old firmware"),
+        (field::COMMITTED_TCB, 63, "firmware that can be rolled back"),
+    ] {
+        let key = chip.sealing_key_altered(OURS, |report| report[at + bit / 8] ^= 1 << (bit % 8));
+        assert!(key != chip.sealing_key(OURS), "a guest with {what} can unseal the keyring");
+    }
+}
+
 /// A key that followed from the chip's certificate would pass the test above, and every quote shows that.
 #[test]
 fn a_sealing_key_is_a_mac_under_the_chips_secret() {
     let chip = Vendor::for_tests().make_chip();
     let secret: Hash = serde_json::from_value(serde_json::to_value(&chip).unwrap()["secret"].take()).unwrap();
-    let message = [&b"tally sealing key v1\n"[..], &OURS.measurement.0, &OURS.trust.0].concat();
+    let report = chip.quote(OURS, &DATA).report.with_data(&[0; 64]);
+    let launch = [(field::POLICY, 8), (field::VMPL, 4), (field::LAUNCH_TCB, 8), (field::COMMITTED_TCB, 8)];
+    let launch = launch.map(|(at, length)| &report[at..][..length]).concat();
+    let message = [&b"tally sealing key v2\n"[..], &OURS.measurement.0, &OURS.trust.0, &launch].concat();
     let mac = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &secret.0), &message);
     assert_eq!(chip.sealing_key(OURS)[..], *mac.as_ref());
 }
