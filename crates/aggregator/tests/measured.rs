@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, fs, path::Path, process::Command};
 const MEASURED: &str = "aggregator attest constant-time counting id-table privacy protocol tlog x25519-batch";
 
 /// The libraries that a measured crate may name.
-const LIBRARIES: &str = "aws-lc-rs base64 bytes chacha20 hashbrown hex hmac ml-kem postcard rustix rustls \
+const LIBRARIES: &str = "aws-lc-rs base64 bytes chacha20 hashbrown hex hmac libm ml-kem postcard rustix rustls \
     serde sha2 shake thiserror zeroize";
 
 /// Where `unsafe` is allowed: starting a process, the issuer's calls to AWS-LC, the processor's vector instructions,

@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `GET /v1/follow/{size}/{time}` | A [`LogUpdate`], as soon as there is a witnessed checkpoint with more entries or a later time, or else after [`FOLLOW_WAIT`]. It may hold only the first of the new entries |
 //! | `POST /v1/entries` | The body is a list of encoded entries, appended in order unless already logged. Answers once a witnessed checkpoint holds them all |
-//! | `POST /v1/jobs/{count}` | The body is a job's entry. As above, but only if the log holds exactly `count` jobs |
+//! | `POST /v1/jobs/{count}` | The body is a job's entry. As above, but only if the log holds exactly `count` jobs' entries |
 //! | `PUT /v1/blobs/{public or private}` | Answers once the body is on a majority of disks |
 //! | `GET` or `HEAD /v1/blobs/{public or private}/{hash}` | The blob, or 404 |
 //! | `GET /v1/unstored` | The hashes of the charged releases whose numbers the blob store lacks |
@@ -129,7 +129,7 @@ impl Ledger {
         self.post("/v1/entries", encode(&entries)).await.map(drop)
     }
 
-    /// Logs the job `entry` as [`append`](Self::append) does, but only while the log holds exactly `count` jobs.
+    /// Logs the job `entry` as [`append`](Self::append) does, but only while the log holds exactly `count` jobs' entries.
     pub async fn append_job(&self, entry: &Entry, count: usize) -> Result<(), LedgerError> {
         self.post(&format!("/v1/jobs/{count}"), encode(entry)).await.map(drop)
     }

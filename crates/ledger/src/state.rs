@@ -194,7 +194,7 @@ impl State {
     /// Whether any of `entries` is an offer that was planned without knowing of the newest. That one may have settled
     /// its day's weights.
     fn is_overtaken(&self, entries: &[Bytes]) -> bool {
-        let next = self.catalog.offer_count();
+        let next = self.catalog.offer_entries();
         entries.iter().any(|entry| matches!(decode(entry), Ok(Entry::Offer(offer)) if offer.serial != next))
     }
 
@@ -229,7 +229,7 @@ impl State {
                 return false;
             }
             Command::AppendJob { jobs, .. }
-                if self.gate != Gate::Open || jobs != self.catalog.jobs().len() as u64 =>
+                if self.gate != Gate::Open || jobs != self.catalog.job_entries() =>
             {
                 return false;
             }

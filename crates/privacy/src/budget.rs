@@ -72,10 +72,10 @@ impl Order {
     /// Bisects on ln(α − 1). The optimum is flat, so these steps leave an error near 1e-13, far inside the
     /// slack that verifiers allow.
     fn search(delta: f64, is_too_low: impl Fn(&Self) -> bool) -> Self {
-        let ln_delta = delta.ln();
+        let ln_delta = libm::log(delta);
         let between = |low: f64, high: f64| {
             let excess = (low * high).sqrt();
-            Self { excess, surprise: -ln_delta - excess.ln_1p() }
+            Self { excess, surprise: -ln_delta - libm::log1p(excess) }
         };
         let (mut low, mut high) = (1e-12, 1e18);
         for _ in 0..28 {
@@ -94,7 +94,7 @@ impl Order {
     }
 
     fn epsilon(&self, rho: f64) -> f64 {
-        self.alpha() * rho - self.excess.recip().ln_1p() + self.surprise / self.excess
+        self.alpha() * rho - libm::log1p(self.excess.recip()) + self.surprise / self.excess
     }
 
     /// The ρ for which this order is the best one (dε/dα = 0). It falls as α grows, and its ε with it.

@@ -5,7 +5,8 @@ use crate::{Budget, Calibration, Fraction, MAX_VARIANCE, SAMPLER_ERROR};
 
 /// Phones limit what all jobs together cost in this many days, and no release may touch more.
 pub const METER_DAYS: u32 = 28;
-/// Logarithms differ in their last bits between platforms, so a verifier forgives this relative shortfall.
+/// Another implementation's logarithm may differ in its last bits, so a verifier forgives this relative shortfall.
+/// That only moves the edge. Ours is `libm`'s, so that all who replay the log agree on a job that sits on it.
 const SLACK: f64 = 1e-9;
 /// A larger ε protects nobody, and serves only tests that want little noise. The sampler's error is not counted for it.
 const MAX_MEANINGFUL_EPSILON: f64 = 32.0;
@@ -148,7 +149,7 @@ fn drawable(column: usize, variance: u64) -> Result<u64, PrivacyError> {
 fn delta_for_gates(terms: &Terms, parts: f64) -> Result<f64, PrivacyError> {
     let draws = parts * terms.caps.len() as f64;
     let left = terms.budget.delta / 2.0
-        - (1.0 + terms.budget.epsilon.min(MAX_MEANINGFUL_EPSILON).exp()) * draws * SAMPLER_ERROR;
+        - (1.0 + libm::exp(terms.budget.epsilon.min(MAX_MEANINGFUL_EPSILON))) * draws * SAMPLER_ERROR;
     if left > 0.0 { Ok(left) } else { Err(PrivacyError::SamplerError) }
 }
 
@@ -176,12 +177,12 @@ impl<'a> Needs<'a> {
         let parts = f64::from(terms.days) * f64::from(terms.max_cohorts) / share.to_f64();
         // A meter rounds each column's price up to 2^-40, and its budget down.
         let roundings = f64::from(terms.days) * f64::from(days_touched) * terms.caps.len() as f64 + 1.0;
-        let rho = (rho - roundings * 2f64.powi(-40) / share.to_f64()).max(0.0);
+        let rho = (rho - roundings / (1u64 << 40) as f64 / share.to_f64()).max(0.0);
         Ok(Self {
             terms,
             // A phone's u uploads to one range cost u² times as much as one, and u <= days_touched.
             unit_variance: f64::from(days_touched) * parts / 2.0 / rho,
-            surprise: parts.ln() - delta_for_gates(terms, parts)?.ln(),
+            surprise: libm::log(parts) - libm::log(delta_for_gates(terms, parts)?),
             gate: gate(terms.k, days_touched),
             most_when_lifted: terms.k.checked_mul(days_touched.into()).ok_or(PrivacyError::HugeK)?,
         })
@@ -195,5 +196,29 @@ impl<'a> Needs<'a> {
     /// The height that noise reaches with probability at most δ₀, from P[Z ≥ t] ≤ exp(−t²/2σ²).
     fn margin(&self, variance: u64) -> f64 {
         (2.0 * variance as f64 * self.surprise).sqrt()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A job can be made to sit on the edge of its check, where the last bit decides.
+    #[test]
+    fn a_jobs_check_computes_the_same_bits_on_every_machine() {
+        let digest = (1..=20_000u32).fold(0u64, |digest, number| {
+            let budget = Budget { epsilon: f64::from(number) / 5000.0, delta: f64::from(number) * 1e-13 };
+            let terms = Terms {
+                budget,
+                days: number,
+                max_cohorts: 3,
+                k: 100,
+                caps: vec![1],
+                weights: vec![Fraction::ONE],
+            };
+            let surprise = Needs::new(&terms, Fraction::ONE, 1).unwrap().surprise;
+            digest.wrapping_mul(31).wrapping_add(surprise.to_bits()).wrapping_add(budget.rho().to_bits())
+        });
+        assert_eq!(digest, 14_877_928_677_547_760_289);
     }
 }

@@ -36,6 +36,8 @@ pub struct Catalog {
     offers_by_day: BTreeMap<Day, Vec<Arc<CheckedOffer>>>,
     /// For each slot that had uploads: the index of each close that froze some, and their number.
     uploads: BTreeMap<Slot, Vec<(u64, u64)>>,
+    job_entries: u64,
+    offer_entries: u64,
 }
 
 /// A job and what it has spent.
@@ -102,6 +104,8 @@ impl Catalog {
             offers: HashMap::new(),
             offers_by_day: BTreeMap::new(),
             uploads: BTreeMap::new(),
+            job_entries: 0,
+            offer_entries: 0,
         }
     }
 
@@ -128,7 +132,10 @@ impl Catalog {
         if *self.indexes.entry(id).or_insert(index) != index {
             return Err(Ignored::Conflict("the same entry was logged before"));
         }
-        match decode(&entry)? {
+        let entry = decode(&entry)?;
+        self.job_entries += u64::from(matches!(entry, Entry::Job(_)));
+        self.offer_entries += u64::from(matches!(entry, Entry::Offer(_)));
+        match entry {
             Entry::Build(build) => drop(self.builds.insert(id, build)),
             Entry::Model(model) => drop(self.models.insert(id, model)),
             Entry::Job(job) => drop(self.jobs.insert(id, LoggedJob::new(job.check(&self.trust)?))),
@@ -244,6 +251,17 @@ impl Catalog {
     /// How many offers there are.
     pub fn offer_count(&self) -> u64 {
         self.offers.len() as u64
+    }
+
+    /// How many `job` entries there are, with an effect or not. Two versions of this code agree on that even if their
+    /// checks differ, so the ledger's replicas may decide by it.
+    pub fn job_entries(&self) -> u64 {
+        self.job_entries
+    }
+
+    /// The same for `offer` entries. It is the next offer's serial.
+    pub fn offer_entries(&self) -> u64 {
+        self.offer_entries
     }
 
     /// The offer that is current for `slot`.

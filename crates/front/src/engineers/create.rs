@@ -172,7 +172,7 @@ impl Shared {
             earliest,
             jobs,
             renewing,
-            logged: catalog.jobs().len(),
+            logged: catalog.job_entries() as usize,
         }
     }
 
