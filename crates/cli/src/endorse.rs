@@ -10,7 +10,7 @@ use audit::{Auditor, Memory, Source};
 use front::api;
 use host::Clock;
 use phone::Limits;
-use protocol::{Day, Hash, Slot, Subject};
+use protocol::{Day, Hash, Slot, Subject, Trust};
 
 use self::{home::Home, rebuild::Checkout};
 use crate::{
@@ -47,7 +47,7 @@ pub enum Command {
         #[command(flatten)]
         place: Place,
     },
-    /// Stop renewing a build or a chip. What you have signed holds until it expires
+    /// Stop renewing a build or a chip, in every deployment. What you have signed holds until it expires
     Withdraw {
         /// The first digits of its measurement or id
         subject: String,
@@ -77,6 +77,7 @@ pub struct Place {
 /// An endorser, and its own verified copy of a deployment's log.
 struct Endorser {
     home: Home,
+    trust: Trust,
     /// One for each front, of which any will do.
     auditors: Vec<Auditor>,
     api: api::Client,
@@ -149,7 +150,7 @@ impl Endorser {
         };
         let fronts = deployment.fronts()?;
         let auditors = fronts.iter().map(auditor).collect::<Result<_, _>>()?;
-        Ok(Self { auditors, api: api::Client::anonymous(fronts, tls), home })
+        Ok(Self { auditors, api: api::Client::anonymous(fronts, tls), home, trust })
     }
 
     /// The log as the first front to answer has it, and the witnessed day.
@@ -180,7 +181,7 @@ impl Endorser {
 
     /// The list is saved first, so if the endorsement cannot be logged now, the next renewal logs it.
     async fn add(&mut self, subjects: Vec<Subject>) -> Result<()> {
-        subjects.into_iter().try_for_each(|subject| self.home.add(subject))?;
+        subjects.into_iter().try_for_each(|subject| self.home.add(&self.trust, subject))?;
         if !self.renew().await.context("it is on your list, so `tally endorse renew` will finish this")? {
             say!("Your endorsement is in the ledger already.");
         }
@@ -189,7 +190,7 @@ impl Endorser {
 
     /// Logs a new endorsement if one is due, and returns whether it was.
     async fn renew(&mut self) -> Result<bool> {
-        let (signer, subjects) = (self.home.signer(), self.home.subjects()?);
+        let (signer, subjects) = (self.home.signer(), self.home.subjects(&self.trust)?);
         let (auditor, today) = self.read_log().await?;
         let catalog = auditor.catalog();
         let Some(endorsement) =

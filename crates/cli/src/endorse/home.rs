@@ -1,4 +1,4 @@
-//! An endorser's own folder: its secret key, and the list of what it vouches for.
+//! An endorser's own folder: its secret key, and for each deployment the list of what it vouches for there.
 
 use std::{
     collections::BTreeSet,
@@ -15,7 +15,8 @@ use protocol::{Subject, Trust};
 use serde::{Deserialize, Serialize};
 
 const KEY: &str = "endorser-key.toml";
-const LIST: &str = "endorsed.toml";
+/// A list's name is its deployment's whole trust digest, followed by this.
+const LIST: &str = ".endorsed.toml";
 
 pub struct Home {
     path: PathBuf,
@@ -44,7 +45,6 @@ impl Home {
         let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
         made.with_context(|| format!("cannot make {}", path.display()))?;
         let home = Self { path: fs::canonicalize(path)?, seed: Seed::generate() };
-        home.save(BTreeSet::new())?;
         replace_file(home.path.join(KEY), toml::to_string(&KeyFile { seed: home.seed.clone() })?.as_bytes())?;
         Ok(home)
     }
@@ -68,27 +68,48 @@ impl Home {
     }
 
     /// Read afresh each time, so that a running `renew` follows the other commands.
-    pub fn subjects(&self) -> Result<BTreeSet<Subject>> {
-        read_toml(&self.path.join(LIST)).map(|list: ListFile| list.subjects)
+    pub fn subjects(&self, trust: &Trust) -> Result<BTreeSet<Subject>> {
+        read_list(&self.list_of(trust))
     }
 
-    pub fn add(&self, subject: Subject) -> Result<()> {
-        self.save(self.subjects()?.into_iter().chain([subject]).collect())
+    pub fn add(&self, trust: &Trust, subject: Subject) -> Result<()> {
+        save_list(&self.list_of(trust), self.subjects(trust)?.into_iter().chain([subject]).collect())
     }
 
-    /// Takes off the list the subject whose hash begins with `start`, and returns it.
+    /// Takes off every deployment's list the subject whose hash begins with `start`, and returns it.
     pub fn withdraw(&self, start: &str) -> Result<Subject> {
+        let mut lists = Vec::new();
+        for file in fs::read_dir(&self.path)? {
+            let path = file?.path();
+            if path.to_string_lossy().ends_with(LIST) {
+                lists.push((read_list(&path)?, path));
+            }
+        }
         let matches =
             |(Subject::Build(hash) | Subject::Chip(hash)): &Subject| hash.to_string().starts_with(start);
-        let (found, others): (BTreeSet<_>, _) = self.subjects()?.into_iter().partition(matches);
-        match Vec::from_iter(found)[..] {
-            [subject] => self.save(others).map(|()| subject),
-            [] => bail!("nothing in {} starts with {start}", self.path.join(LIST).display()),
+        let found: BTreeSet<_> = lists.iter().flat_map(|(list, _)| list).copied().filter(matches).collect();
+        let subject = match Vec::from_iter(found)[..] {
+            [subject] => subject,
+            [] => bail!("nothing on the lists in {} starts with {start}", self.path.display()),
             _ => bail!("several of your subjects start with {start}; give more digits"),
+        };
+        for (mut list, path) in lists {
+            if list.remove(&subject) {
+                save_list(&path, list)?;
+            }
         }
+        Ok(subject)
     }
 
-    fn save(&self, subjects: BTreeSet<Subject>) -> Result<()> {
-        replace_file(self.path.join(LIST), toml::to_string(&ListFile { subjects })?.as_bytes())
+    fn list_of(&self, trust: &Trust) -> PathBuf {
+        self.path.join(format!("{}{LIST}", trust.digest()))
     }
+}
+
+fn read_list(path: &Path) -> Result<BTreeSet<Subject>> {
+    Ok(if path.try_exists()? { read_toml::<ListFile>(path)?.subjects } else { BTreeSet::new() })
+}
+
+fn save_list(path: &Path, subjects: BTreeSet<Subject>) -> Result<()> {
+    replace_file(path, toml::to_string(&ListFile { subjects })?.as_bytes())
 }

@@ -199,3 +199,22 @@ async fn phones_accept_an_offer_only_while_two_other_parties_vouch_for_the_build
     assert_eq!(renewal.matches("build ").count(), 1, "{renewal}");
     days_left(&site, 30).await;
 }
+
+#[test]
+fn what_was_endorsed_for_one_deployment_is_not_signed_for_another() {
+    let (staging, production) = (Site::empty(), Site::empty());
+    let home = staging.path("endorser").display().to_string();
+    let key =
+        EndorserKey(staging.ok(&format!("endorse keygen {home}")).lines().last().unwrap().parse().unwrap());
+    let keys = [("ours".into(), key), ("another".into(), ::endorsing::Signer::new(&[1; 32]).key())];
+    let _clusters = [&staging, &production].map(|site| {
+        let mut topology = Topology::local(Shape::default(), &site.loopback.address());
+        topology.endorsers = Some(Endorsers { quorum: 2, keys: keys.clone().into() });
+        let deployment = init(&topology, site.path("tally-local"), Options::default()).unwrap();
+        Cluster::start(deployment, Binaries::beside(TALLY)).unwrap()
+    });
+    let chip = chip_id(&staging.deployment().machine("aggregator-0-1").chip_evidence().unwrap().certificate);
+    eventually(|| staging.run(&format!("endorse chip {chip} --home {home}")));
+    let said = eventually(|| production.run(&format!("endorse renew --home {home}")));
+    assert!(said.contains("Nothing is due"), "{said}");
+}
