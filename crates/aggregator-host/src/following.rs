@@ -8,7 +8,6 @@ use std::{
 use protocol::{Entry, Hash, MAX_ENTRY_BYTES, Slot, Watermark};
 
 use crate::{
-    keyring_upkeep::rotate_if_due,
     node::{Node, Setback},
     state::{Command, Service},
 };
@@ -40,14 +39,13 @@ struct LastLook {
 pub(crate) async fn follow(node: &Node) {
     let mut steadiness = Steadiness::default();
     let mut last_look = LastLook { at: Instant::now() - LOOK_BACK, watermark: None };
-    let (mut sealing_key, mut complained) = (None, false);
-    let mut duty = node.replica.duty("follow the ledger");
+    // Until its first sealing key, a group has no state that could take in the ledger.
+    while !node.replica.read(|state| state.sealing_key().is_some()).unwrap_or(false) {
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+    let (mut duty, mut complained) = (node.replica.duty("follow the ledger"), false);
     loop {
-        let stepped = async {
-            rotate_if_due(node, &mut sealing_key).await?;
-            step(node, &mut steadiness, &mut last_look).await
-        };
-        match stepped.await {
+        match step(node, &mut steadiness, &mut last_look).await {
             Ok(()) => {
                 complained = false;
                 duty.done();

@@ -28,9 +28,10 @@ use serde::{Serialize, de::DeserializeOwned};
 use transport::{Callers, Party, Problem, StatusCode, read_body};
 
 use crate::{
+    keyring_upkeep::add_key,
     ledger_copy,
     node::Node,
-    state::{Command, MAX_MINTS_PER_DAY, NewKey, Service},
+    state::{MAX_MINTS_PER_DAY, NewKey, Service},
 };
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -135,7 +136,7 @@ async fn key(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Probl
         let generate = Request::GenerateUploadKey { slots, readers: readers.clone() };
         let key = NewKey::Upload(node.enclave.call(generate).await.map_err(failed)?);
         // Commit point. A key is shown to nobody until a majority has synced its secret.
-        node.replica.propose(Command::AddKey(key)).await.map_err(unavailable)?;
+        add_key(&node, key).await.map_err(|why| Problem::unavailable("no_key", why))?;
         node.replica.barrier().await.map_err(unavailable)?;
     }
     let terms = held()?.ok_or_else(|| unavailable(Unavailable::CatchingUp))?;

@@ -3,6 +3,8 @@
 //! Keys are never in the Raft log, which only names them. A host accepts an entry or a snapshot that names a key only once it has
 //! fetched that key from a peer and synced it. So a key is on a majority of disks by the time that its entry is committed,
 //! and every disk can read its own log.
+//!
+//! An entry that peers refuse would hold up all that follow it. So whoever draws a key gives it to a majority first.
 
 use std::{
     fs, io,
@@ -181,13 +183,47 @@ impl Keyring {
         }
     }
 
+    /// Syncs `key` if the enclave holds it, and returns whether it does.
+    pub async fn sync_if_held(&self, key: KeyName) -> io::Result<bool> {
+        match key.is_settled_in(&self.describe().await?) {
+            true => self.secure(key).await.map(|()| true),
+            false => Ok(false),
+        }
+    }
+
+    /// Returns once `key` is on this machine's disk, and on enough others to make a majority of so many `voters`.
+    pub async fn spread(&self, key: KeyName, voters: usize) -> io::Result<()> {
+        self.secure(key).await?;
+        let give = |address| async move {
+            let mut peer = Peer::dial(address, self.pass, Wanted::ToGiveKeys(self.nonce)).await?;
+            peer.carry(self.enclave.begin(Request::GiveKeys)?).await?;
+            peer.finish().await?;
+            Peer::dial(address, self.pass, Wanted::Synced(self.nonce, key)).await.map(drop)
+        };
+        let mut giving: FuturesUnordered<_> = self.peers.iter().map(String::as_str).map(give).collect();
+        let (mut lacking, mut failures) = (voters / 2, Vec::new());
+        while lacking > 0 {
+            match giving.next().await {
+                Some(Ok(())) => lacking -= 1,
+                Some(Err(why)) => failures.push(why.to_string()),
+                None => {
+                    failures.sort();
+                    failures.dedup();
+                    let why = failures.join("; ");
+                    return Err(io::Error::other(format!("too few of its peers take a new key: {why}")));
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Has the enclave take the keyring of the first peer to answer that holds `key`, or with no key, whose time is fresh.
     pub async fn take_from_a_peer(&self, key: Option<KeyName>) -> io::Result<()> {
         let dial = |address| Peer::dial(address, self.pass, Wanted::Keys(self.nonce, key));
         let mut dialling: FuturesUnordered<_> = self.peers.iter().map(String::as_str).map(dial).collect();
         let mut failure = io::Error::other("no other replica of the group has it");
         while let Some(dialled) = dialling.next().await {
-            let Ok(peer) = dialled else { continue };
+            let Ok(mut peer) = dialled else { continue };
             match peer.carry(self.enclave.begin(Request::TakeKeys)?).await {
                 Ok(()) => {
                     self.obstacle.send_replace(None);

@@ -8,11 +8,11 @@ use protocol::{Day, Generation};
 use tokio::time::sleep;
 
 use crate::{
-    keyring::KeyName,
     node::{Node, Setback},
-    state::{Command, State},
+    state::{Command, NewKey, State},
 };
 
+const LOOK_EVERY: Duration = Duration::from_millis(50);
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 
@@ -72,8 +72,31 @@ async fn drop_unneeded_keys(
     Ok(())
 }
 
-/// The leader's part. `drawn` is the last key that it drew, which it proposes again rather than draw another.
-pub(crate) async fn rotate_if_due(node: &Node, drawn: &mut Option<SealingKeyId>) -> Result<(), Setback> {
+/// Gives the group each day's sealing key. Runs until dropped, which is when this replica stops leading.
+///
+/// Nothing else waits for it: until it succeeds, the group goes on under the key that it has.
+pub(crate) async fn rotate(node: &Node) {
+    let (mut drawn, mut duty, mut complained) = (None, node.replica.duty("give its peers a new key"), false);
+    loop {
+        match rotate_if_due(node, &mut drawn).await {
+            Ok(()) => {
+                duty.done();
+                complained = false;
+                sleep(LOOK_EVERY).await;
+            }
+            Err(why) => {
+                if !std::mem::replace(&mut complained, true) {
+                    tracing::warn!("the group has no sealing key for today yet: {why}");
+                }
+                duty.failed(&why);
+                sleep(LONGEST_PAUSE).await;
+            }
+        }
+    }
+}
+
+/// `drawn` is the last key that this leader drew, which it proposes again rather than draw another.
+async fn rotate_if_due(node: &Node, drawn: &mut Option<SealingKeyId>) -> Result<(), Setback> {
     let (in_use, today) = node.replica.read(|state| (state.sealing_key(), state.today()))?;
     if in_use.is_some_and(|key| key.day >= today) {
         return Ok(());
@@ -82,7 +105,12 @@ pub(crate) async fn rotate_if_due(node: &Node, drawn: &mut Option<SealingKeyId>)
         Some(key) => key,
         None => *drawn.insert(node.enclave.call(Request::GenerateSealingKey(today)).await?),
     };
-    node.keyring.secure(KeyName::Sealing(key)).await?;
-    node.replica.propose(Command::AddKey(crate::state::NewKey::Sealing(key))).await?;
+    add_key(node, NewKey::Sealing(key)).await
+}
+
+/// Has the group use a key that this replica's enclave drew.
+pub(crate) async fn add_key(node: &Node, key: NewKey) -> Result<(), Setback> {
+    node.keyring.spread(key.name(), node.replica.status().voters.len()).await?;
+    node.replica.propose(Command::AddKey(key)).await?;
     Ok(())
 }

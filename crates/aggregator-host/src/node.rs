@@ -119,7 +119,8 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
     tokio::spawn(async move { register::keep(&keeper).await });
     let duties = || async {
         let watermarks = async { tokio::join!(watermarks::log(&node), watermarks::take_over(&node)) };
-        tokio::join!(following::follow(&node), releasing::release(&node), watermarks).0
+        let rotation = keyring_upkeep::rotate(&node);
+        tokio::join!(following::follow(&node), rotation, releasing::release(&node), watermarks).0
     };
     tokio::select! {
         biased;

@@ -46,6 +46,10 @@ pub enum Wanted {
     Partial(PartialId),
     /// A sealed chunk of a large job's cells.
     Chunk(Hash),
+    /// To give the keyring of the enclave with this nonce to another enclave.
+    ToGiveKeys(Hash),
+    /// The word of another host than that of the enclave with this nonce, that it has the key on its disk.
+    Synced(Hash, KeyName),
 }
 
 /// Shows that a caller is the host of an aggregator. It keeps strangers from wasting our time, and protects no secret.
@@ -84,13 +88,18 @@ impl Peer {
     }
 
     /// Carries the enclave's records, until it has finished with this peer and its request.
-    pub(crate) async fn carry(mut self, mut call: Call) -> io::Result<()> {
+    pub(crate) async fn carry(&mut self, mut call: Call) -> io::Result<()> {
         loop {
             match call.next().await? {
                 Step::Ask(ask) => self.answer(&call, ask).await?,
                 Step::Done(()) => return Ok(()),
             }
         }
+    }
+
+    /// Waits until the other host hangs up, which it does once its enclave has finished.
+    pub(crate) async fn finish(mut self) -> io::Result<()> {
+        within(TIMEOUT, tokio::io::copy(&mut self.0, &mut tokio::io::sink())).await.map(drop)
     }
 
     /// Does what the enclave asks. If the connection fails, the enclave finds that out as it does the end of any stream.
@@ -155,6 +164,11 @@ async fn answer(socket: TcpStream, node: Arc<Node>) -> io::Result<()> {
     }
     let request = match wanted {
         Wanted::Keys(asker, key) => node.keyring.can_give(asker, key).await?.then_some(Request::GiveKeys),
+        Wanted::ToGiveKeys(giver) => (giver != node.keyring.nonce).then_some(Request::TakeKeys),
+        Wanted::Synced(asker, key) => {
+            let is_synced = asker != node.keyring.nonce && node.keyring.sync_if_held(key).await?;
+            return peer.0.write_u8(is_synced.into()).await;
+        }
         Wanted::Partial(id) => {
             let state = node.replica.read(|state| state.holder_of_partial(id)).ok().flatten();
             state.map(|state| Request::GivePartial(state, id))

@@ -144,11 +144,9 @@ async fn require_readable(node: &Node, due: &Due) -> Result<(), Setback> {
         sleep(CHIP_LOGGED_WITHIN).await;
     }
     let Err(why) = require(chip)? else { return Ok(()) };
-    tracing::warn!(
-        "this replica makes way for another, since in the ledger {why}; see that the ledger can reach it, and that \
-         its chip is endorsed"
-    );
-    node.replica.hand_over().await;
+    node.replica.stand_aside(format!(
+        "in the ledger {why}; see that the ledger can reach it, and that it is endorsed"
+    ));
     Err(refusal(why).into())
 }
 

@@ -254,9 +254,9 @@ impl Stage {
         [all[0], all[1], all[2]]
     }
 
-    /// From now on, nothing that `from` dials at `address` is answered. With no address, all is well again.
-    pub fn block(&self, from: &[&Process], address: Option<String>) {
-        let moves = address.map(|address| format!("{address} 127.0.0.1:1\n")).unwrap_or_default();
+    /// From now on, nothing that `from` dials at `addresses` is answered. With none, all is well again.
+    pub fn block(&self, from: &[&Process], addresses: impl IntoIterator<Item = String>) {
+        let moves: String = addresses.into_iter().map(|address| format!("{address} 127.0.0.1:1\n")).collect();
         for process in from {
             let folder = self.cluster.deployment().machine(&process.node().machine);
             std::fs::write(folder.path().join(transport::MOVES_FILE), &moves).unwrap();
