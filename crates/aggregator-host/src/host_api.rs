@@ -129,12 +129,11 @@ async fn key(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Probl
             let detail = format!("this group has made {MAX_MINTS_PER_DAY} keys today; ask again tomorrow");
             return Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, "too_many_keys", detail));
         }
-        // A key that is drawn and never committed stays in the keyring until it expires.
         if !has_begun || !node.replica.has_quorum() {
             return Err(unavailable(Unavailable::NoQuorum));
         }
-        let generate = Request::GenerateUploadKey { slots, readers: readers.clone() };
-        let key = NewKey::Upload(node.enclave.call(generate).await.map_err(failed)?);
+        let terms = node.drawn.key_for(&node, slots, &readers).await;
+        let key = NewKey::Upload(terms.map_err(|why| Problem::unavailable("no_key", why))?.into());
         // Commit point. A key is shown to nobody until a majority has synced its secret.
         add_key(&node, key).await.map_err(|why| Problem::unavailable("no_key", why))?;
         node.replica.barrier().await.map_err(unavailable)?;

@@ -1,15 +1,15 @@
 //! The keyring's chores: getting a fresh time and any key that is missing, drawing each day's sealing key,
 //! and dropping the keys that nothing needs.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use aggregator::{Request, api::SealingKeyId};
-use protocol::{Day, Generation};
-use tokio::time::sleep;
+use protocol::{Day, Generation, Hash, KeyTerms, Slots};
+use tokio::{sync::Mutex, time::sleep};
 
 use crate::{
     node::{Node, Setback},
-    state::{Command, NewKey, State},
+    state::{Command, MAX_MINTS_PER_DAY, NewKey, State},
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -23,6 +23,45 @@ struct Need {
     index: u64,
     /// Neither that state nor any later entry needs a sealing key of an earlier day.
     first_day: Day,
+}
+
+/// The upload keys that this process has drawn and its group has not taken, each with the generation that it was for.
+///
+/// Each stays in the keyring until it expires, and the ledger asks every few seconds for as long as a stall lasts.
+#[derive(Default)]
+pub(crate) struct DrawnKeys(Mutex<Vec<(Generation, KeyTerms)>>);
+
+impl DrawnKeys {
+    /// A key to propose for these terms. It is a new one only if none is waiting.
+    pub async fn key_for(
+        &self,
+        node: &Node,
+        slots: Slots,
+        readers: &BTreeSet<Hash>,
+    ) -> Result<KeyTerms, Setback> {
+        let mut waiting = self.0.lock().await;
+        let generation = node.replica.read(|state| {
+            let generation = state.watermark().generation;
+            // An earlier generation may have taken a key, and lost it with its counts. That one must not come back as new.
+            waiting.retain(|(drawn_for, key)| {
+                *drawn_for == generation
+                    && !state.has_key(&key.public)
+                    && key.slots.start.day() >= state.today()
+            });
+            generation
+        })?;
+        if let Some((_, key)) = waiting.iter().find(|(_, key)| key.slots == slots && key.readers == *readers)
+        {
+            return Ok(key.clone());
+        }
+        if waiting.len() >= MAX_MINTS_PER_DAY as usize {
+            return Err("too many keys are waiting to be committed".into());
+        }
+        let key: KeyTerms =
+            node.enclave.call(Request::GenerateUploadKey { slots, readers: readers.clone() }).await?;
+        waiting.push((generation, key.clone()));
+        Ok(key)
+    }
 }
 
 /// Runs for ever, on every replica.

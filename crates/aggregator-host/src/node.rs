@@ -47,6 +47,7 @@ pub(crate) struct Node {
     pub measurement: Hash,
     pub chip: ChipEvidence,
     pub keyring: Arc<Keyring>,
+    pub drawn: keyring_upkeep::DrawnKeys,
     pub trust: Arc<Trust>,
     pub group: GroupId,
     /// Where the replica keeps its files.
@@ -100,6 +101,7 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
         rounds: Rounds::start(move |round| intake.clone().take(round)),
         ledger: Ledger::new(config.ledger, &config.token),
         groups: Mutex::new(config.groups),
+        drawn: Default::default(),
         news: tokio::sync::Notify::new(),
         contact: Mutex::new(Contact::new(Duration::from_millis(config.outage_after_ms), Instant::now())),
         enclave,

@@ -10,7 +10,7 @@ use std::{
 };
 
 use aggregator::api::SealingKeyId;
-use protocol::{Closing, Day, GroupId, Hash, KeyTerms, Slot, Slots};
+use protocol::{Closing, Day, GroupId, Hash, KeyTerms, PublicKey, Slot, Slots};
 use serde::{Deserialize, Serialize};
 
 use super::{EnclaveState, State};
@@ -88,6 +88,11 @@ impl State {
         let usable = |key: &&HeldKey| !key.closings.values().any(|closing| *closing == Closing::Unused);
         let mut terms = self.keys.values().filter(usable).map(|key| &key.terms);
         terms.find(|terms| (terms.group, terms.slots, &terms.readers) == (group, slots, readers))
+    }
+
+    /// Whether the group has ever taken this upload key.
+    pub fn has_key(&self, public: &PublicKey) -> bool {
+        self.keys.contains_key(public)
     }
 
     /// How many upload keys have been made today, by witnessed time.
