@@ -57,10 +57,10 @@ impl Opener {
         let (enclave, _) = Enclave::start(hardware, setup).unwrap();
         enclave.answer(Request::NewState(0), &mut Absent).unwrap();
         enclave.change(0, |state| state.catalog = catalog).unwrap();
-        let (key, secret) = (terms.public, UploadSecret::new(&seed));
+        let (key, day, secret) = (terms.public, terms.slots.start.day(), UploadSecret::new(&seed));
         enclave.keyring().upload_keys.insert(key, Arc::new(UploadKey { terms, seed: seed.into(), secret }));
         enclave.keyring().note_time(0, true);
-        let sealing_key = enclave.keyring().generate_sealing_key(Day(0));
+        let sealing_key = enclave.keyring().generate_sealing_key(day);
         Self { enclave, key, sealing_key }
     }
 

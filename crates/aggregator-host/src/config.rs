@@ -19,7 +19,7 @@ pub struct HostConfig {
     pub machine: String,
     /// The group's machines, with their `listen_peers` ports.
     pub machines: Vec<Machine>,
-    /// Shown to peers, who refuse a chip that too few endorsers vouch for. The ledger logs them too.
+    /// Shown to peers, who refuse a chip that too few endorsers vouch for. The ledger logs them too, and gives back newer ones.
     #[serde(default)]
     pub chip_endorsements: Vec<Endorsement>,
     /// For the sealed log and checkpoints.

@@ -225,6 +225,14 @@ impl Keyring {
         while let Some(dialled) = dialling.next().await {
             let Ok(mut peer) = dialled else { continue };
             match peer.carry(self.enclave.begin(Request::TakeKeys)?).await {
+                Ok(())
+                    if !self
+                        .describe()
+                        .await
+                        .is_ok_and(|ours| key.is_none_or(|key| key.is_settled_in(&ours))) =>
+                {
+                    failure = io::Error::other("its chip, or its peer's, is not endorsed for the key's days");
+                }
                 Ok(()) => {
                     self.obstacle.send_replace(None);
                     return Ok(());

@@ -14,6 +14,7 @@
 mod config;
 mod contact;
 pub mod enclave;
+mod endorsements;
 mod following;
 mod health;
 mod host_api;

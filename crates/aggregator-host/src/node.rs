@@ -25,7 +25,7 @@ use crate::{
     HostConfig,
     contact::Contact,
     enclave::Enclave,
-    following, host_api,
+    endorsements, following, host_api,
     intake::Intake,
     keyring::Keyring,
     keyring_upkeep,
@@ -78,7 +78,7 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
     let chip = ChipEvidence { certificate: started.certificate, endorsements: config.chip_endorsements };
     if let Err(why) = chip.require_endorsed(&trust) {
         tracing::warn!(
-            "no peer will give this replica its keys: {why}; run `tally machine admit {}`",
+            "no peer will give this replica its keys until the ledger has endorsements of its chip: {why}; see `tally machine admit {}`",
             config.machine
         );
     }
@@ -131,6 +131,7 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
         () = stop => {}
         never = node.replica.lead(duties) => match never {},
         () = keyring_upkeep::run(&node) => {}
+        () = endorsements::keep_current(&node) => {}
     }
     // Batches that are still in hand are not waited for: their fronts send them to another replica at once.
     node.replica.hand_over().await;

@@ -51,7 +51,9 @@ pub enum Request {
     QuoteKey(PublicKey),
     /// Drops the sealing keys of earlier days than this. Answered with the keyring sealed to the chip, and its summary.
     SaveKeyring { drop_before: Day },
-    /// Accepts an attested connection from the same build, and sends it the keyring.
+    /// From now on, shows peers these endorsements of its chip.
+    ShowEndorsements(Vec<Endorsement>),
+    /// Accepts an attested connection from the same build, and sends it the keys of the days for which its chip is endorsed.
     GiveKeys,
     /// Makes such a connection, and adds to the keyring what it lacks.
     TakeKeys,
@@ -158,7 +160,7 @@ pub enum Refusal {
 /// Names a sealing key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SealingKeyId {
-    /// The day for which the host had it drawn.
+    /// The day for which the host had it drawn. See [`Self::last_day`].
     pub day: Day,
     /// Tells it from others of that day.
     pub random: [u8; 16],
@@ -243,6 +245,20 @@ pub struct PartialId {
     pub job: Hash,
     /// The release's slots.
     pub slots: Slots,
+}
+
+impl SealingKeyId {
+    /// The last day whose uploads may be sealed under it, in any form, and so the day through which a chip must be
+    /// endorsed to hold it. It is the day after its own, so that nothing waits for the next key at midnight.
+    pub fn last_day(self) -> Day {
+        Day(self.day.0.saturating_add(1))
+    }
+
+    pub(crate) fn require_for(self, day: Day) -> Result<(), Refusal> {
+        let too_old =
+            || Refusal::because(format!("a sealing key of day {} is too old for day {}", self.day.0, day.0));
+        (day <= self.last_day()).then_some(()).ok_or_else(too_old)
+    }
 }
 
 impl Refusal {

@@ -7,7 +7,7 @@ use std::{
 
 use attest::{Hardware, Peers, RaTls};
 use bytes::Bytes;
-use protocol::{Entry, Hash, Key, Trust, decode, encode};
+use protocol::{Endorsement, Entry, Hash, Key, Trust, decode, encode};
 use serde::de::DeserializeOwned;
 
 use crate::{
@@ -21,10 +21,7 @@ use crate::{
 pub struct Enclave {
     pub(crate) hardware: Hardware,
     pub(crate) trust: Arc<Trust>,
-    /// Attests the other replicas of this group.
-    pub(crate) same_build: RaTls,
-    /// Attests other groups, whatever their build.
-    pub(crate) any_build: RaTls,
+    tls: Mutex<Tls>,
     /// Seals what only this process will open again.
     pub(crate) process_secret: Secret,
     /// The id of the ledger entry that holds this process's nonce.
@@ -32,6 +29,24 @@ pub struct Enclave {
     keyring: Mutex<Keyring>,
     /// There is usually one, and a second while a snapshot is restored. More give the host nothing that a clone would not.
     states: Mutex<BTreeMap<StateId, Arc<RwLock<State>>>>,
+}
+
+/// Attested TLS, with the endorsements that the host gave last.
+#[derive(Clone)]
+pub(crate) struct Tls {
+    /// Attests the other replicas of this group.
+    pub same_build: RaTls,
+    /// Attests other groups, whatever their build.
+    pub any_build: RaTls,
+}
+
+impl Tls {
+    fn new(hardware: &Hardware, trust: &Arc<Trust>, endorsements: &[Endorsement]) -> Result<Self, Refusal> {
+        let with = |peers| {
+            RaTls::new(hardware, trust.clone(), encode(&endorsements), peers).map_err(Refusal::because)
+        };
+        Ok(Self { same_build: with(Peers::SameBuild)?, any_build: with(Peers::AnyBuild)? })
+    }
 }
 
 /// The host, as one request sees it.
@@ -51,11 +66,7 @@ impl Enclave {
     pub fn start(hardware: Hardware, setup: Setup) -> Result<(Self, Started), Refusal> {
         let trust: Arc<Trust> = Arc::new(decode(hardware.trust_configuration()).map_err(Refusal::because)?);
         trust.ledger.check().map_err(Refusal::because)?;
-        let attested_tls = |peers| {
-            RaTls::new(&hardware, trust.clone(), encode(&setup.chip_endorsements), peers)
-                .map_err(Refusal::because)
-        };
-        let (same_build, any_build) = (attested_tls(Peers::SameBuild)?, attested_tls(Peers::AnyBuild)?);
+        let tls = Mutex::new(Tls::new(&hardware, &trust, &setup.chip_endorsements)?);
         let chip_secret = Secret::from(*hardware.sealing_key().map_err(Refusal::because)?);
         let (keyring, kept_keyring) = Keyring::load(chip_secret, setup.group, setup.keyring);
         let (measurement, nonce) = (hardware.identity().measurement, Hash(*random()));
@@ -64,8 +75,7 @@ impl Enclave {
         let enclave = Self {
             hardware,
             trust,
-            same_build,
-            any_build,
+            tls,
             process_secret: Secret::generate(),
             nonce_entry: Entry::Nonce(nonce).id(),
             keyring: Mutex::new(keyring),
@@ -89,6 +99,11 @@ impl Enclave {
                 encode(&Key::new(key.terms.clone(), quote))
             }
             Request::SaveKeyring { drop_before } => encode(&self.keyring().save(drop_before)),
+            Request::ShowEndorsements(endorsements) => {
+                let tls = Tls::new(&self.hardware, &self.trust, &endorsements)?;
+                *self.tls.lock().expect("no holder panics") = tls;
+                encode(&())
+            }
             Request::GiveKeys => encode(&self.give_keys(host)?),
             Request::TakeKeys => encode(&self.take_keys(host)?),
 
@@ -142,6 +157,10 @@ impl Enclave {
     /// Our own build, as the chip measured it.
     pub(crate) fn measurement(&self) -> Hash {
         self.hardware.identity().measurement
+    }
+
+    pub(crate) fn tls(&self) -> Tls {
+        self.tls.lock().expect("no holder panics").clone()
     }
 
     pub(crate) fn keyring(&self) -> MutexGuard<'_, Keyring> {

@@ -1,6 +1,7 @@
 //! The keyring: a machine's upload keys and sealing keys, and the time by which they expire.
 //!
-//! Keys are drawn here. They leave only sealed to this machine's chip, or over mutual RA-TLS to the same build. They are never
+//! Keys are drawn here. They leave only sealed to this machine's chip, or over mutual RA-TLS to the same build, on a chip that is
+//! endorsed for their days. They are never
 //! in a command or a snapshot, so replaying those cannot bring back a key that was erased, or give one other terms.
 
 #[cfg(fuzzing)]
@@ -57,17 +58,27 @@ const LABEL: &[u8] = b"tally keyring v1\n";
 
 impl Enclave {
     pub(crate) fn give_keys(&self, host: &mut dyn Host) -> Result<(), Refusal> {
-        peer::give(&self.same_build, host, LABEL, |_| {
+        peer::give(&self.tls().same_build, host, LABEL, |peer| {
             let keyring = self.keyring();
-            Ok(encode_secret(&(keyring.keys(), keyring.is_fresh)))
+            Ok(encode_secret(&(keyring.keys().until(peer.endorsed_until), keyring.is_fresh)))
         })
     }
 
     /// The handshake shows that the peer is running now. So if its time is newer than its own start, we count it as fresh too.
     pub(crate) fn take_keys(&self, host: &mut dyn Host) -> Result<(), Refusal> {
-        let (_, message) = peer::take(&self.same_build, host, LABEL)?;
-        let (keys, is_fresh) = parse(&message)?;
-        self.keyring().add(keys, is_fresh)
+        let (peer, message) = peer::take(&self.tls().same_build, host, LABEL)?;
+        let (keys, is_fresh): (Keys, _) = parse(&message)?;
+        // Whoever has broken a retired chip could otherwise have us use a key that he knows.
+        self.keyring().add(keys.until(peer.endorsed_until), is_fresh)
+    }
+}
+
+impl Keys {
+    /// Those that a chip may hold whose endorsements end with `last_day`.
+    fn until(mut self, last_day: Day) -> Self {
+        self.sealing_keys.retain(|id, _| id.last_day() <= last_day);
+        self.upload_keys.retain(|(terms, _)| terms.slots.start.day() <= last_day);
+        self
     }
 }
 

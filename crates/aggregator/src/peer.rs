@@ -8,7 +8,7 @@ use std::io::{self, Read, Write};
 use attest::RaTls;
 use bytes::{Buf, Bytes};
 use constant_time::declassify_bytes;
-use protocol::Hash;
+use protocol::{Day, Hash};
 use rustls::{ClientConnection, CommonState, ServerConnection, Stream, pki_types::ServerName};
 use zeroize::Zeroizing;
 
@@ -20,17 +20,25 @@ use crate::{
 /// More than any table of totals, list of chunks or keyring.
 const MAX_MESSAGE_BYTES: usize = 8 << 20;
 
-/// Accepts a connection, and sends what `message_for` allows the build at its other end to have.
+/// The other end of a connection.
+#[derive(Clone, Copy)]
+pub(crate) struct Peer {
+    pub build: Hash,
+    /// After this day, its chip may be in anybody's hands.
+    pub endorsed_until: Day,
+}
+
+/// Accepts a connection, and sends what `message_for` allows the peer at its other end to have.
 pub(crate) fn give(
     tls: &RaTls,
     host: &mut dyn Host,
     label: &[u8],
-    message_for: impl FnOnce(Hash) -> Result<Zeroizing<Vec<u8>>, Refusal>,
+    message_for: impl FnOnce(Peer) -> Result<Zeroizing<Vec<u8>>, Refusal>,
 ) -> Result<(), Refusal> {
     let mut connection = ServerConnection::new(tls.server()).map_err(Refusal::because)?;
     let mut link = Link { host, unsent: Vec::new(), unread: Bytes::new() };
     connection.complete_io(&mut link).map_err(Refusal::because)?;
-    let message = message_for(build_of_peer(tls, &connection)?)?;
+    let message = message_for(peer_of(tls, &connection)?)?;
     let length = (message.len() as u64).to_le_bytes();
     connection.set_buffer_limit(None);
     let sent = connection.writer().write_all(&[label, &length].concat());
@@ -38,12 +46,12 @@ pub(crate) fn give(
     Stream::new(&mut connection, &mut link).flush().map_err(Refusal::because)
 }
 
-/// Makes a connection. Returns the build at its other end, and its message.
+/// Makes a connection. Returns the peer at its other end, and its message.
 pub(crate) fn take(
     tls: &RaTls,
     host: &mut dyn Host,
     label: &[u8],
-) -> Result<(Hash, Zeroizing<Vec<u8>>), Refusal> {
+) -> Result<(Peer, Zeroizing<Vec<u8>>), Refusal> {
     let name = ServerName::try_from("enclave").expect("it is a valid name");
     let mut connection = ClientConnection::new(tls.client(), name).map_err(Refusal::because)?;
     let mut link = Link { host, unsent: Vec::new(), unread: Bytes::new() };
@@ -60,14 +68,15 @@ pub(crate) fn take(
         return Err(Refusal::because("the peer's message is too long"));
     }
     let message = read(length as usize)?;
-    Ok((build_of_peer(tls, &connection)?, message))
+    Ok((peer_of(tls, &connection)?, message))
 }
 
-fn build_of_peer(tls: &RaTls, connection: &CommonState) -> Result<Hash, Refusal> {
+fn peer_of(tls: &RaTls, connection: &CommonState) -> Result<Peer, Refusal> {
     let certificate = connection.peer_certificates().and_then(|chain| chain.first());
     let certificate = certificate.filter(|_| !connection.is_handshaking());
     let certificate = certificate.ok_or(Refusal::because("the handshake did not finish"))?;
-    Ok(tls.peer(certificate).map_err(Refusal::because)?.measurement())
+    let (attested, last_day) = tls.peer_and_last_day(certificate).map_err(Refusal::because)?;
+    Ok(Peer { build: attested.measurement(), endorsed_until: Day(last_day) })
 }
 
 /// The connection that the host has made for this request.

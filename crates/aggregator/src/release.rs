@@ -8,7 +8,7 @@ use protocol::{Hash, ReleaseEntry, Slots, Standing};
 
 use crate::{
     Enclave, Host,
-    api::{Ask, PartialId, Refusal, Sealed, StateId},
+    api::{Ask, PartialId, Refusal, Sealed, SealingKeyId, StateId},
     draft::{Drawn, reveal},
     scratch::SealedScratch,
     seal::{Purpose, parse},
@@ -58,7 +58,8 @@ impl Enclave {
         };
 
         let draft = drawn.attest(&keys, |data| self.hardware.quote(data)).map_err(Refusal::because)?;
-        let key = host.ask(Ask::SealingKey)?;
+        let key: SealingKeyId = host.ask(Ask::SealingKey)?;
+        keys.iter().try_for_each(|summed| key.require_for(summed.slots.start.day()))?;
         let secret = self.keyring().sealing_key(key)?;
         let bytes = secret.seal_value(Purpose::PendingRelease(draft.entry), &draft.contents);
         Ok((draft.entry, Sealed { key, bytes }))

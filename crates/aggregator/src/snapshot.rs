@@ -7,7 +7,7 @@
 //! arrived, never from what they held.
 
 use bytes::Bytes;
-use protocol::Hash;
+use protocol::{Hash, LogUpdate};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -28,11 +28,14 @@ pub(crate) enum Part {
 /// Gives a snapshot's mutable parts in turn, each checked against the manifest.
 pub(crate) type NextPart<'a> = &'a mut dyn FnMut() -> Result<Zeroizing<Vec<u8>>, Refusal>;
 
+const NOTE_PADDED_TO: usize = 2048;
+
 #[derive(Serialize, Deserialize)]
 struct Manifest {
     /// The ledger's entries are public, and the host has them. These fix which they are.
     log_size: u64,
-    log_root: Hash,
+    /// A signed note, padded so that its size does not show how many witnesses answered.
+    checkpoint: String,
     time: u64,
     /// The hash of each mutable part, as it was sealed.
     parts: Vec<Hash>,
@@ -46,14 +49,13 @@ impl Enclave {
         host: &mut dyn Host,
     ) -> Result<Sealed, Refusal> {
         let secret = self.keyring().sealing_key(key)?;
-        let (position, parts) =
-            self.read(state, |state| (state.catalog.position().clone(), state.capture()))?;
-        let mut manifest = Manifest {
-            log_size: position.size(),
-            log_root: position.root(),
-            time: position.time(),
-            parts: Vec::new(),
-        };
+        let (position, mut checkpoint, last_day, parts) = self.read(state, |state| {
+            (state.catalog.position().clone(), state.checkpoint.clone(), state.last_day(), state.capture())
+        })?;
+        key.require_for(last_day)?;
+        checkpoint += &" ".repeat(checkpoint.len().next_multiple_of(NOTE_PADDED_TO) - checkpoint.len());
+        let mut manifest =
+            Manifest { log_size: position.size(), checkpoint, time: position.time(), parts: Vec::new() };
 
         let mut wanted: usize = host.ask(Ask::Listed(parts.iter().map(Part::name).collect()))?;
         for (place, part) in parts.into_iter().enumerate() {
@@ -74,19 +76,20 @@ impl Enclave {
     }
 
     pub(crate) fn restore(&self, manifest: &Sealed, host: &mut dyn Host) -> Result<State, Refusal> {
-        let secret = self.keyring().sealing_key(manifest.key)?;
+        let (key, secret) = (manifest.key, self.keyring().sealing_key(manifest.key)?);
         let manifest: Manifest = secret.open_value(Purpose::SnapshotManifest, &manifest.bytes)?;
         let mismatch = || Refusal::Unsealing("a snapshot whose parts are not those of its manifest".into());
 
         let mut state = State::new(self.trust.clone());
         let entries: Vec<Bytes> = host.ask(Ask::Entries(manifest.log_size))?;
-        entries.into_iter().for_each(|entry| drop(state.catalog.push(entry)));
-        state.catalog.witness(manifest.time);
-        if (state.catalog.position().size(), state.catalog.position().root())
-            != (manifest.log_size, manifest.log_root)
-        {
-            return Err(mismatch());
+        // A retired chip knows old sealing keys, and so can forge a manifest. It must not be able to make up a log with it,
+        // nor counts of a later day whose readers it chose.
+        if manifest.log_size > 0 {
+            let (checkpoint, size) =
+                (manifest.checkpoint.trim_end_matches(' ').to_owned(), manifest.log_size);
+            state.follow(LogUpdate { checkpoint, size, entries }).map_err(|_| mismatch())?;
         }
+        state.catalog.witness(manifest.time);
 
         let mut hashes = manifest.parts.into_iter();
         state.restore(&mut || {
@@ -96,6 +99,7 @@ impl Enclave {
             }
             secret.open(Purpose::SnapshotPart, &sealed)
         })?;
+        key.require_for(state.last_day())?;
         Ok(state)
     }
 }

@@ -39,8 +39,9 @@ pub trait Roots: fmt::Debug + Send + Sync {
     /// Who must have made it.
     fn vendor(&self) -> &VendorKey;
 
-    /// Checks that enough parties vouch for `chip` in the `endorsements` that it showed. The error says why not.
-    fn check_endorsed(&self, chip: &ChipCertificate, endorsements: &[u8]) -> Result<(), String>;
+    /// Checks that enough parties vouch for `chip` in the `endorsements` that it showed. Returns the last day for which
+    /// they do, counted from 1970. The error says why they do not.
+    fn check_endorsed(&self, chip: &ChipCertificate, endorsements: &[u8]) -> Result<u32, String>;
 }
 
 impl VendorKey {

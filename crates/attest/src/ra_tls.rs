@@ -139,6 +139,11 @@ impl RaTls {
     /// Which build is at the other end of a finished handshake that showed `certificate`. Certificates
     /// are not secret, so one that came any other way proves nothing about its sender.
     pub fn peer(&self, certificate: &CertificateDer<'_>) -> Result<Attested, PeerError> {
+        Ok(self.peer_and_last_day(certificate)?.0)
+    }
+
+    /// The same, with the last day for which its chip is endorsed: see [`Roots::check_endorsed`].
+    pub fn peer_and_last_day(&self, certificate: &CertificateDer<'_>) -> Result<(Attested, u32), PeerError> {
         self.verifier.attest(certificate)
     }
 }
@@ -165,15 +170,16 @@ impl Credential {
 }
 
 impl Verifier {
-    fn attest(&self, certificate: &[u8]) -> Result<Attested, PeerError> {
+    fn attest(&self, certificate: &[u8]) -> Result<(Attested, u32), PeerError> {
         let Credential { key, quote, endorsements } = Credential::decode(certificate)?;
         let attested = quote.verify(self.roots.vendor(), &self.ours.trust, &binding(&key))?;
-        self.roots.check_endorsed(&quote.chip, &endorsements).map_err(PeerError::UnendorsedChip)?;
+        let last_day =
+            self.roots.check_endorsed(&quote.chip, &endorsements).map_err(PeerError::UnendorsedChip)?;
         let (ours, theirs) = (self.ours.measurement, attested.measurement());
         if self.peers == Peers::SameBuild && theirs != ours {
             return Err(PeerError::OtherBuild { ours, theirs });
         }
-        Ok(attested)
+        Ok((attested, last_day))
     }
 }
 

@@ -110,8 +110,8 @@ impl Roots for AnyChip {
         &self.0
     }
 
-    fn check_endorsed(&self, _chip: &ChipCertificate, endorsements: &[u8]) -> Result<(), String> {
-        if endorsements == Vendor::ENDORSEMENT { Ok(()) } else { Err("nobody vouches for it".into()) }
+    fn check_endorsed(&self, _chip: &ChipCertificate, endorsements: &[u8]) -> Result<u32, String> {
+        if endorsements == Vendor::ENDORSEMENT { Ok(u32::MAX) } else { Err("nobody vouches for it".into()) }
     }
 }
 

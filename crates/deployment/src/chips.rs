@@ -3,16 +3,14 @@
 //! An aggregator shows its chip's endorsements to its peers, who otherwise refuse it. Trial endorsers sign for a chip
 //! as it is made. Other parties sign once the ledger has logged it, and [`admit_chip`] then hands it their word.
 
-use std::{collections::BTreeMap, fs, path::PathBuf};
+use std::{fs, path::PathBuf};
 
 use aggregator_host::HostConfig;
 use anyhow::{Context, Result};
 use chip::{Chip, Vendor};
 use endorsing::Signer;
-use host::{real_ms, replace_file};
-use protocol::{
-    Catalog, ChipEvidence, Endorsement, Entry, Hash, Slot, Subject, Trust, chip_id, decode, encode,
-};
+use host::{Clock, replace_file};
+use protocol::{Catalog, ChipEvidence, Endorsement, Hash, Slot, Subject, Trust, chip_id, encode};
 
 use crate::{
     Binaries, Deployment, MachineFolder, Role,
@@ -25,6 +23,8 @@ pub(crate) struct ChipMaker {
     pub vendor: Vendor,
     pub trust: Trust,
     pub trial_endorsers: Vec<Signer>,
+    /// That of a test deployment. Trial endorsers date their word by it, if it is there yet.
+    pub clock_plan: Option<PathBuf>,
 }
 
 /// A chip, and the endorsements that its aggregator shows to its peers. There may be none yet.
@@ -36,12 +36,16 @@ pub(crate) struct EndorsedChip {
 impl ChipMaker {
     pub fn of(deployment: &Deployment) -> Result<Self> {
         let (vendor, trust) = (deployment.vendor()?, deployment.trust()?);
-        Ok(Self { vendor, trust, trial_endorsers: deployment.trial_endorsers()? })
+        let ledger = deployment.topology()?.nodes().into_iter().find(|node| node.role == Role::Ledger);
+        let config = ledger.map(|node| deployment.machine(&node.machine).config(Role::Ledger));
+        let clock_plan = config.and_then(|path| read_toml::<ledger::Config>(&path).ok()?.clock_plan);
+        Ok(Self { vendor, trust, trial_endorsers: deployment.trial_endorsers()?, clock_plan })
     }
 
     /// A new chip, with any trial endorsers' word for it.
     pub fn make(&self) -> EndorsedChip {
-        let (chip, today) = (self.vendor.make_chip(), Slot::at(real_ms() / 1000).day());
+        let clock = Clock::new(self.clock_plan.as_deref()).unwrap_or_else(|_| Clock::system());
+        let (chip, today) = (self.vendor.make_chip(), Slot::at(clock.now()).day());
         let subject = Subject::Chip(chip_id(chip.certificate()));
         let quorum = self.trial_endorsers.iter().take(self.trust.chip_endorsers.quorum);
         let endorsements =
@@ -92,22 +96,11 @@ impl MachineFolder {
     }
 }
 
-/// Gives the aggregator in `machine` the newest logged endorsement of its chip by each endorser. Returns the chip's id.
+/// Gives the aggregator in `machine` the logged endorsements of its chip that last longest. Returns the chip's id.
 pub fn admit_chip(machine: &MachineFolder, catalog: &Catalog) -> Result<Hash> {
     let certificate = machine.chip_evidence()?.certificate;
-    let (id, endorsers) = (chip_id(&certificate), &catalog.trust().chip_endorsers);
-    let mut newest = BTreeMap::new();
-    for (entry, terms) in catalog.in_log_order(catalog.endorsements()) {
-        if endorsers.includes(&terms.endorser) && terms.subjects.contains(&Subject::Chip(id)) {
-            newest.insert(terms.endorser, entry);
-        }
-    }
-    let signed = |entry| match decode(&catalog.entries()[catalog.index_of(entry)? as usize]) {
-        Ok(Entry::Endorsement(endorsement)) => Some(endorsement),
-        _ => None,
-    };
-    let evidence =
-        ChipEvidence { certificate, endorsements: newest.into_values().filter_map(signed).collect() };
+    let id = chip_id(&certificate);
+    let evidence = ChipEvidence { certificate, endorsements: endorsing::to_show_peers(catalog, id) };
     let advice = || match catalog.chips().contains_key(&id) {
         true => format!("ask the endorsers to run `tally endorse chip {id}`, and then try again"),
         false => "start the machine, so that the ledger logs its chip, and then try again".to_owned(),

@@ -292,6 +292,7 @@ impl<'a> Writer<'a, '_> {
             vendor: vendor.clone(),
             trust: trust.clone(),
             trial_endorsers: trial_endorsers.signers(),
+            clock_plan: self.clock_plan()?,
         };
         maker.make().install(folder, trust, host)
     }

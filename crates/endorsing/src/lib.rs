@@ -8,7 +8,7 @@ mod expiry;
 mod release;
 mod signer;
 
-pub use choice::choose;
+pub use choice::{choose, to_show_peers};
 pub use compilers::compilers_of;
 pub use expiry::{WARN_BELOW_DAYS, days_endorsed, first_to_expire};
 pub use release::{CheckedRelease, QuotedRelease, ReleaseError, require_endorsed_for};

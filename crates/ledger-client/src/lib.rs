@@ -14,6 +14,7 @@
 //! | `GET /v1/unstored` | The hashes of the charged releases whose numbers the blob store lacks |
 //! | `GET /v1/endorsers` | The [`Endorsers`] that this replica heeds |
 //! | `POST /v1/time/{time}` | The operator's word that this time has come, so that witnessed time may leap to it or a day beyond |
+//! | `GET /v1/chips/{id}` | A [`ChipStanding`] |
 //! | `GET /v1/directory` | A [`DirectoryCopy`], perhaps a moment old |
 //! | `POST /v1/directory` | Merges the body, a [`Directory`], into the directory, and answers as above once what it withdraws is witnessed |
 //! | `POST /v1/directory/copies` | Merges a [`DirectoryCopy`] that the ledger once gave out |
@@ -25,7 +26,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::{Method, StatusCode};
-use protocol::{Advance, Endorsers, Entry, FollowError, LogPosition, LogUpdate, Malformed, decode, encode};
+use protocol::{
+    Advance, Endorsement, Endorsers, Entry, FollowError, LogPosition, LogUpdate, Malformed, decode, encode,
+};
 use serde::{Deserialize, Serialize};
 use tlog::{Ed25519, Hash, MAX_ENTRY_BYTES, Policy, Witnessed};
 use transport::{CallError, Client, Party, Problem, Replicas, RoleToken};
@@ -60,6 +63,15 @@ pub enum Shelf {
     Public,
     /// Engineers: releases.
     Private,
+}
+
+/// How the log vouches for one chip.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChipStanding {
+    /// What it should show its peers.
+    pub endorsements: Vec<Endorsement>,
+    /// For how many days, from today on, it has a quorum both of the endorsers whom aggregators heed and of the ledger's.
+    pub days_endorsed: u32,
 }
 
 /// Why the ledger was of no use this time. Every request is safe to repeat.
@@ -186,6 +198,13 @@ impl Ledger {
     /// Whose endorsements count. Phones and readers have lists of their own, which the operator keeps this one in step with.
     pub async fn endorsers(&self) -> Result<Endorsers, LedgerError> {
         Ok(decode(&self.0.call(Method::GET, "/v1/endorsers", Bytes::new(), MARGIN).await?.ok()?.body)?)
+    }
+
+    /// How the log vouches for the chip `id`.
+    pub async fn chip_standing(&self, id: &Hash) -> Result<ChipStanding, LedgerError> {
+        Ok(decode(
+            &self.0.call(Method::GET, &format!("/v1/chips/{id}"), Bytes::new(), MARGIN).await?.ok()?.body,
+        )?)
     }
 
     /// What the operator has changed.

@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::Result;
 use bytes::Bytes;
-use protocol::{Catalog, ChipEvidence, Entry, Hash, Trust, chip_id, decode, service::CHIP_PATH};
+use ledger_client::ChipStanding;
+use protocol::{
+    Catalog, ChipEvidence, Day, Endorsers, Entry, Hash, Subject, Trust, chip_id, decode, service::CHIP_PATH,
+};
 use tlog::Ed25519;
 use tokio::{sync::watch, time::sleep};
 use transport::{Client, Method};
@@ -65,4 +68,13 @@ pub(crate) fn unlogged(catalog: &Catalog, chips: &Chips) -> Vec<Entry> {
     // Chips that were endorsed together show the same endorsements.
     let by_id: BTreeMap<_, _> = entries.map(|entry| (entry.id(), entry)).collect();
     by_id.into_iter().filter(|(id, _)| catalog.index_of(id).is_none()).map(|(_, entry)| entry).collect()
+}
+
+/// How the log vouches for the chip `id` from `today` on. `endorsers` are the ledger's own.
+pub(crate) fn standing(catalog: &Catalog, endorsers: &Endorsers, id: Hash, today: Day) -> ChipStanding {
+    let days = |endorsers| endorsing::days_endorsed(catalog, endorsers, Subject::Chip(id), today);
+    ChipStanding {
+        endorsements: endorsing::to_show_peers(catalog, id),
+        days_endorsed: days(endorsers).min(days(&catalog.trust().chip_endorsers)),
+    }
 }

@@ -54,6 +54,7 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
         .route("/v1/blobs/{shelf}", put(put_blob))
         .route("/v1/unstored", get(unstored_releases))
         .route("/v1/endorsers", get(async |node: Shared| encode(&node.endorsers)))
+        .route("/v1/chips/{id}", get(chip_standing))
         .route("/v1/directory", get(directory).post(amend));
     let for_fronts = Router::new()
         .route("/v1/jobs/{count}", post(append_job))
@@ -232,6 +233,16 @@ async fn stored_blob(node: &Node, Path((shelf, name)): BlobPath) -> Result<(Shel
     }
     let missing = || Problem::not_found("no_blob", format!("there is no {} blob {name}", shelf.name()));
     is_here()?.then_some((shelf, name)).ok_or_else(missing)
+}
+
+async fn chip_standing(node: Shared, Path(id): Path<String>) -> Result<Vec<u8>, Problem> {
+    let id = id.parse().map_err(|_| Problem::bad_request("bad_hash", "a chip's id is 64 hex digits"))?;
+    require_in_touch(&node)?;
+    let look = |state: &State| {
+        Some(crate::chips::standing(&state.catalog, &node.endorsers, id, state.slot()?.day()))
+    };
+    let standing = node.replica.read(look).map_err(unavailable)?;
+    Ok(encode(&standing.ok_or_else(|| unavailable(Unavailable::CatchingUp))?))
 }
 
 async fn directory(node: Shared) -> Result<Vec<u8>, Problem> {

@@ -151,7 +151,10 @@ fn only_waits(state: &State, group: GroupId, endorsers: &Endorsers) -> bool {
 fn unendorsed(state: &State, group: GroupId, now: Slot, endorsers: &Endorsers) -> Option<String> {
     let catalog = &state.catalog;
     let is_logged = |reader: &Hash| catalog.builds().values().any(|build| build.measurement == *reader);
-    let keys = catalog.keys().filter(|key| key.group == group && key.slots.contains(now));
+    // Chips that are not endorsed for today cannot share a key for it, so the group may have only earlier ones.
+    let own = || catalog.keys().filter(|key| key.group == group && key.slots.start <= now);
+    let newest = own().map(|key| key.slots.start.day()).max()?;
+    let keys = own().filter(|key| key.slots.start.day() == newest);
     let mut subjects = keys.filter(|key| key.readers.iter().all(is_logged)).flat_map(|key| key.subjects());
     let lack =
         subjects.find_map(|it| endorsers.require(it, now.day(), catalog.endorsements().values()).err())?;

@@ -50,6 +50,10 @@ impl Ids {
         Some(day) < self.first_day
     }
 
+    pub fn last_day(&self) -> Option<Day> {
+        self.days.keys().next_back().copied()
+    }
+
     /// How many uploads it remembers.
     pub fn len(&self) -> usize {
         self.days.values().map(|day| day.count).sum()

@@ -31,12 +31,15 @@ use self::{
 };
 use crate::{
     api::{PartialId, Refusal, StateSummary},
+    intake::covers,
     seal::{Secret, parse},
     snapshot::{NextPart, Part},
 };
 
 pub(crate) struct State {
     pub catalog: Catalog,
+    /// The witnessed checkpoint of the catalog's entries, as a signed note. It is empty at first.
+    pub checkpoint: String,
     pub ids: Ids,
     /// For each upload key that has been sent anything that a release may still need.
     keys: BTreeMap<PublicKey, Counts>,
@@ -60,6 +63,7 @@ impl State {
     pub fn new(trust: Arc<Trust>) -> Self {
         Self {
             catalog: Catalog::new(trust),
+            checkpoint: String::new(),
             ids: Ids::default(),
             keys: BTreeMap::new(),
             closed: BTreeSet::new(),
@@ -81,7 +85,8 @@ impl State {
     /// Every replica checks the witnesses' signatures for itself, so the host cannot make up an entry or a time.
     pub fn follow(&mut self, update: LogUpdate) -> Result<StateSummary, Refusal> {
         let checked = self.catalog.position().clone().check(update, &self.catalog.trust().ledger);
-        let (advance, _) = checked.map_err(Refusal::because)?;
+        let (advance, witnessed) = checked.map_err(Refusal::because)?;
+        self.checkpoint = witnessed.note().to_owned();
         let has_entries = !advance.entries().is_empty();
         self.catalog.advance(advance);
         let dropped_chunks = has_entries && self.forget_what_no_release_needs();
@@ -111,7 +116,8 @@ impl State {
         new_uploads: &mut Vec<(PublicKey, Slot, usize)>,
     ) -> Result<Vec<Verdict>, Refusal> {
         let Records { header, readers, storage_secret, bytes } = records;
-        let Some(offer) = self.catalog.offer(&header.offer) else { return Ok(Vec::new()) };
+        let offer = self.catalog.offer(&header.offer).filter(|offer| covers(offer, &header));
+        let Some(offer) = offer else { return Ok(Vec::new()) };
         let mut bytes = Zeroizing::new(Vec::from(bytes));
         let uploads: Vec<_> =
             bytes.chunks_exact_mut(Records::stride(offer)).map(|it| Records::split(offer, it)).collect();
@@ -151,6 +157,17 @@ impl State {
             Some(_) => Err(Refusal::because("the build that asks is not one of the key's readers")),
             None => Ok(Partial::empty(&logged.job)),
         }
+    }
+
+    /// The day of a logged upload key. A state counts only for those.
+    pub fn day_of(&self, key: &PublicKey) -> Option<Day> {
+        Some(self.catalog.key(key)?.0.slots.start.day())
+    }
+
+    /// The latest day of which it holds anything secret. Counts for a key that is not logged might be of any day.
+    pub fn last_day(&self) -> Day {
+        let of_keys = self.keys.keys().map(|key| self.day_of(key).unwrap_or(Day(u32::MAX)));
+        of_keys.chain(self.ids.last_day()).max().unwrap_or(Day(0))
     }
 
     pub fn chunk_of_cells(&self, name: Hash) -> Option<Chunk> {

@@ -148,9 +148,14 @@ impl World {
 
     /// What that chip must show its peers.
     pub fn chip_endorsements(&self) -> Vec<Endorsement> {
+        self.chip_endorsements_until(Day(TODAY.0 + 1000))
+    }
+
+    /// The same, with an end.
+    pub fn chip_endorsements_until(&self, last_day: Day) -> Vec<Endorsement> {
         let ((pair, endorser), subjects) =
             (endorser(), [Subject::Chip(protocol::chip_id(self.chip.certificate()))].into());
-        let terms = EndorsementTerms { endorser, subjects, first_day: TODAY, last_day: TODAY };
+        let terms = EndorsementTerms { endorser, subjects, first_day: last_day, last_day };
         let signature = pair.sign(&terms.message(&self.catalog.trust().digest()));
         vec![Endorsement { terms, signature: signature.as_ref().as_chunks().0.try_into().unwrap() }]
     }

@@ -96,7 +96,7 @@ impl Deployment {
         let (jobs, keyrings, sealing_keys, upload_keys, uploads) = Default::default();
         let chip = vendor.make_chip();
         let subjects = [Subject::Chip(chip_id(chip.certificate()))].into();
-        let terms = EndorsementTerms { endorser, subjects, first_day: TODAY, last_day: TODAY };
+        let terms = EndorsementTerms { endorser, subjects, first_day: TODAY, last_day: Day(TODAY.0 + 44) };
         let signature =
             signer.sign(&terms.message(&trust.digest())).as_ref().as_chunks().0.try_into().unwrap();
         let chip_endorsement = Endorsement { terms, signature };

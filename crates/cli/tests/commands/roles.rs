@@ -155,6 +155,7 @@ async fn cases(site: &Site) -> Vec<Case> {
         get(Ledger, "/v1/directory", &[Front, Aggregator, Issuer]),
         get(Ledger, "/v1/endorsers", &[Front, Aggregator, Issuer]),
         get(Ledger, "/v1/unstored", &[Front, Aggregator, Issuer]),
+        get(Ledger, "/v1/chips/none", &[Front, Aggregator, Issuer]),
         get(Ledger, "/v1/backlog", &[]),
         get(Ledger, "/v1/registers", &[Issuer]),
         post(Ledger, "/v1/machines/nobody/lost", Vec::new(), &[]),

@@ -23,7 +23,10 @@ fn showing(endorsements: [Endorsement; 2]) -> ChipEvidence {
 #[test]
 fn a_peers_chip_needs_two_of_the_deployments_own_endorsers() {
     let first = endorsement(0, subject(1));
-    assert_eq!(showing([first.clone(), endorsement(2, subject(1))]).require_endorsed(&trust()), Ok(()));
+    assert_eq!(
+        showing([first.clone(), endorsement(2, subject(1))]).require_endorsed(&trust()),
+        Ok(Day(DAY.0 + 44))
+    );
 
     let mut altered = endorsement(1, subject(2));
     altered.terms.subjects.insert(subject(1));
@@ -42,11 +45,13 @@ fn a_peers_chip_needs_two_of_the_deployments_own_endorsers() {
 }
 
 #[test]
-fn a_later_build_can_refuse_endorsements_that_have_ended() {
-    let evidence = showing([0, 1].map(|endorser| endorsement(endorser, subject(1))));
-    let last_day = evidence.endorsements[0].terms.last_day;
-    assert!(evidence.require_endorsed_since(&trust(), last_day).is_ok());
-    assert!(evidence.require_endorsed_since(&trust(), Day(last_day.0 + 1)).is_err());
+fn a_chip_is_endorsed_until_all_but_one_of_its_endorsers_have_stopped() {
+    let from = |(endorser, days): (usize, u32)| {
+        endorsers()[endorser].endorse(&trust(), [subject(1)].into(), Day(DAY.0 + days))
+    };
+    let endorsements = [(0, 0), (1, 7), (2, 90), (2, 100)].map(from).into();
+    let evidence = ChipEvidence { certificate: chip(1).certificate().clone(), endorsements };
+    assert_eq!(evidence.require_endorsed(&trust()), Ok(Day(DAY.0 + 7 + 44)));
 }
 
 #[test]
