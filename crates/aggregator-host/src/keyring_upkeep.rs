@@ -4,7 +4,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use aggregator::{Request, api::SealingKeyId};
-use protocol::{Day, Generation, Hash, KeyTerms, Slots};
+use protocol::{Day, Entry, Generation, Hash, KeyTerms, Slots};
 use tokio::{sync::Mutex, time::sleep};
 
 use crate::{
@@ -81,12 +81,36 @@ pub(crate) async fn run(node: &Node) {
         // Keys are otherwise fetched only for what comes from a peer, and a keyring may be older than the log beside it.
         if let Ok(needed) = node.replica.read(State::needed_keys) {
             _ = node.keyring.secure_all(needed).await;
+            if let Err(why) = refresh_stale_keys(node).await {
+                tracing::debug!("some upload keys cannot be used yet: {why}");
+            }
         }
         if let Err(why) = drop_unneeded_keys(node, &mut noted, &mut day_saved).await {
             tracing::debug!("old keys are not dropped yet: {why}");
         }
         sleep(LONGEST_PAUSE).await;
     }
+}
+
+/// A key that came from a disk usually becomes usable with the enclave's first fresh time. It does not if it came later
+/// from a peer that had restarted too, or if that time came from a peer which lacked it.
+async fn refresh_stale_keys(node: &Node) -> Result<(), Setback> {
+    let wanted = async || {
+        let stale = node.keyring.describe().await?.stale;
+        let in_use = |state: &State| {
+            stale.iter().filter(|(key, _)| state.has_key(key)).map(|(_, nonce)| *nonce).collect()
+        };
+        Ok::<BTreeSet<_>, Setback>(node.replica.read(in_use)?)
+    };
+    if wanted().await?.is_empty() {
+        return Ok(());
+    }
+    _ = node.keyring.take_from_a_peer(None).await;
+    let nonces: Vec<_> = wanted().await?.into_iter().map(Entry::Nonce).collect();
+    if !nonces.is_empty() {
+        node.ledger.append(&nonces).await?;
+    }
+    Ok(())
 }
 
 /// A sealing key is dropped once the log that it sealed has left this disk. An upload key expires by itself in the enclave,

@@ -1,7 +1,7 @@
 //! All that passes between the enclave and its host. Nothing that the host says is trusted, and nothing that it is told
 //! depends on a phone's counts, until the ledger has charged a release.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use attest::ChipCertificate;
 use bytes::Bytes;
@@ -186,6 +186,9 @@ pub struct KeyringSummary {
     pub time: u64,
     /// Whether that time is newer than the start of this process.
     pub is_fresh: bool,
+    /// The upload keys that it will not open with yet, each with a nonce. It will once it has read that nonce in the
+    /// ledger, or has had the key from a peer that opens with it.
+    pub stale: BTreeMap<PublicKey, Hash>,
 }
 
 /// What is public about a state.

@@ -68,8 +68,8 @@ impl Enclave {
         trust.ledger.check().map_err(Refusal::because)?;
         let tls = Mutex::new(Tls::new(&hardware, &trust, &setup.chip_endorsements)?);
         let chip_secret = Secret::from(*hardware.sealing_key().map_err(Refusal::because)?);
-        let (keyring, kept_keyring) = Keyring::load(chip_secret, setup.group, setup.keyring);
         let (measurement, nonce) = (hardware.identity().measurement, Hash(*random()));
+        let (keyring, kept_keyring) = Keyring::load(chip_secret, setup.group, setup.keyring, nonce);
         let certificate = hardware.certificate().map_err(Refusal::because)?;
         let started = Started { measurement, certificate, nonce, kept_keyring, host_key: keyring.host_key() };
         let enclave = Self {
@@ -193,6 +193,8 @@ impl Enclave {
     /// newer than our start, however old the disks that we were started from.
     fn note_time_of(&self, state: &State) {
         let is_fresh = state.catalog.index_of(&self.nonce_entry).is_some();
-        self.keyring().note_time(state.catalog.position().time(), is_fresh);
+        let mut keyring = self.keyring();
+        keyring.note_time(state.catalog.position().time(), is_fresh);
+        keyring.note_nonces(|nonce| state.catalog.index_of(&Entry::Nonce(nonce).id()).is_some());
     }
 }

@@ -33,6 +33,9 @@ pub(crate) struct Keyring {
     /// The latest witnessed time that we, or a peer, have verified. It never falls.
     time: u64,
     is_fresh: bool,
+    /// The upload keys that came from a disk, and so may have expired long before `time` says. Each has a nonce that was
+    /// drawn after it came. A checkpoint that holds that nonce, or a peer that is using that very key, ends the doubt.
+    stale: BTreeMap<PublicKey, Hash>,
     sealing_keys: BTreeMap<SealingKeyId, Secret>,
     upload_keys: BTreeMap<PublicKey, Arc<UploadKey>>,
 }
@@ -60,16 +63,22 @@ impl Enclave {
     pub(crate) fn give_keys(&self, host: &mut dyn Host) -> Result<(), Refusal> {
         peer::give(&self.tls().same_build, host, LABEL, |peer| {
             let keyring = self.keyring();
-            Ok(encode_secret(&(keyring.keys().until(peer.endorsed_until), keyring.is_fresh)))
+            let stale: BTreeSet<_> = keyring.stale.keys().collect();
+            Ok(encode_secret(&(keyring.keys().until(peer.endorsed_until), keyring.is_fresh, stale)))
         })
     }
 
-    /// The handshake shows that the peer is running now. So if its time is newer than its own start, we count it as fresh too.
+    /// The handshake shows that the peer is running now. So we may use the keys that it may, but its time says nothing of our others.
     pub(crate) fn take_keys(&self, host: &mut dyn Host) -> Result<(), Refusal> {
         let (peer, message) = peer::take(&self.tls().same_build, host, LABEL)?;
-        let (keys, is_fresh): (Keys, _) = parse(&message)?;
+        let (keys, is_fresh, stale): (Keys, _, BTreeSet<PublicKey>) = parse(&message)?;
         // Whoever has broken a retired chip could otherwise have us use a key that he knows.
-        self.keyring().add(keys.until(peer.endorsed_until), is_fresh)
+        self.keyring().add(
+            keys.until(peer.endorsed_until),
+            is_fresh,
+            |key| stale.contains(key),
+            Hash(*random()),
+        )
     }
 }
 
@@ -84,7 +93,7 @@ impl Keys {
 
 impl Keyring {
     /// The keyring that was `saved`, and true. If there is none, or it does not unseal, an empty one and false.
-    pub fn load(chip_secret: Secret, group: GroupId, saved: Option<Bytes>) -> (Self, bool) {
+    pub fn load(chip_secret: Secret, group: GroupId, saved: Option<Bytes>, nonce: Hash) -> (Self, bool) {
         let saved = saved.and_then(|sealed| chip_secret.open_value(Purpose::Keyring, &sealed).ok());
         let mut keyring = Self {
             chip_secret,
@@ -92,11 +101,12 @@ impl Keyring {
             group,
             time: 0,
             is_fresh: false,
+            stale: BTreeMap::new(),
             sealing_keys: BTreeMap::new(),
             upload_keys: BTreeMap::new(),
         };
         let Some((identity, keys)) = saved else { return (keyring, false) };
-        let is_ours = keyring.add(keys, false).is_ok();
+        let is_ours = keyring.add(keys, false, |_| true, nonce).is_ok();
         if is_ours {
             keyring.identity = identity;
         }
@@ -114,6 +124,7 @@ impl Keyring {
             upload_keys: self.upload_keys.keys().copied().collect(),
             time: self.time,
             is_fresh: self.is_fresh,
+            stale: self.stale.clone(),
         }
     }
 
@@ -157,7 +168,7 @@ impl Keyring {
     /// The key with which to open uploads, unless it has expired. Only a fresh time can show that it has not.
     pub fn key_to_open_with(&self, public: &PublicKey) -> Result<Option<Arc<UploadKey>>, Refusal> {
         match self.upload_key(public) {
-            Some(_) if !self.is_fresh => Err(Refusal::NotFresh),
+            Some(_) if !self.is_fresh || self.stale.contains_key(public) => Err(Refusal::NotFresh),
             key => Ok(key),
         }
     }
@@ -169,11 +180,17 @@ impl Keyring {
         self.erase_expired_keys();
     }
 
+    /// Ends the doubt about the keys whose nonces are in a witnessed checkpoint. Its time must have been noted.
+    pub fn note_nonces(&mut self, is_logged: impl Fn(Hash) -> bool) {
+        self.stale.retain(|_, nonce| !is_logged(*nonce));
+    }
+
     /// A key expires when its last slot ended longer ago than any phone goes on resending. So an intruder who comes later,
     /// with old disks and recorded uploads, finds an enclave that will not open them.
     fn erase_expired_keys(&mut self) {
         let oldest_in_use = Slot::first_not_overdue(self.time);
         self.upload_keys.retain(|_, key| key.terms.slots.end > oldest_in_use);
+        self.stale.retain(|public, _| self.upload_keys.contains_key(public));
     }
 
     fn keys(&self) -> Keys {
@@ -182,7 +199,14 @@ impl Keyring {
         Keys { group: self.group, time: self.time, sealing_keys: self.sealing_keys.clone(), upload_keys }
     }
 
-    fn add(&mut self, keys: Keys, is_fresh: bool) -> Result<(), Refusal> {
+    /// `nonce` must have been drawn no earlier than this.
+    fn add(
+        &mut self,
+        keys: Keys,
+        is_fresh: bool,
+        is_stale: impl Fn(&PublicKey) -> bool,
+        nonce: Hash,
+    ) -> Result<(), Refusal> {
         if keys.group != self.group {
             return Err(Refusal::because(format!("those are the keys of group {}", keys.group)));
         }
@@ -191,6 +215,11 @@ impl Keyring {
         }
         for (terms, seed) in keys.upload_keys {
             let public = terms.public;
+            match self.upload_keys.get(&public) {
+                None if is_stale(&public) => drop(self.stale.insert(public, nonce)),
+                Some(ours) if ours.terms == terms && !is_stale(&public) => drop(self.stale.remove(&public)),
+                _ => {}
+            }
             let expand = || Arc::new(UploadKey { terms, secret: UploadSecret::new(seed.bytes()), seed });
             self.upload_keys.entry(public).or_insert_with(expand);
         }

@@ -7,15 +7,15 @@ use std::{
 };
 
 use bytes::Bytes;
-use protocol::{Day, GroupId, Hash, encode, service::Outcome};
+use protocol::{Day, Entry, GroupId, Hash, encode, service::Outcome};
 
 use super::{
     machine::{Disk, Machine, STATE, start},
-    world::{DENSE, TODAY, World, hour, job},
+    world::{DENSE, GENUINE, TODAY, World, hour, job},
 };
 use crate::{
     Enclave, Host, Request,
-    api::{Ask, Opened, PartialId, Refusal, Sealed, Source},
+    api::{Ask, Opened, PartName, PartialId, Refusal, Sealed, Setup, Source},
     seal::Purpose,
 };
 
@@ -25,8 +25,8 @@ const TOMORROW: Day = Day(TODAY.0 + 1);
 /// A host that carries the enclave's records, and has one place to look for a partial aggregate.
 struct Carrier(UnixStream, Option<Source>);
 
-/// A host that stores one snapshot, and has the ledger's entries.
-struct Store(Vec<Bytes>, Vec<Bytes>);
+/// A host that stores one snapshot's mutable parts, and has the ledger's entries and the names of the parts to come.
+struct Store(Vec<Bytes>, Vec<Bytes>, Vec<PartName>);
 
 impl Host for Carrier {
     fn ask_encoded(&mut self, ask: Ask) -> Result<Bytes, Refusal> {
@@ -48,10 +48,14 @@ impl Host for Store {
             Ask::Entries(_) => encode(&self.1),
             Ask::Part => encode(&self.0.remove(0)),
             Ask::Store(part) => {
-                self.0.push(part);
+                self.0.extend(matches!(self.2.remove(0), PartName::Mutable).then_some(part));
                 encode(&0usize)
             }
-            _ => encode(&0usize),
+            Ask::Listed(names) => {
+                self.2 = names;
+                encode(&0usize)
+            }
+            _ => unreachable!("that is no part of a snapshot"),
         }))
     }
 }
@@ -131,7 +135,7 @@ fn nothing_of_today_is_sealed_or_believed_under_a_key_that_a_retired_chip_may_kn
 
     machine.save_all(&[upload]);
     machine.close_first_slot(&mut world);
-    let store = || Store(Vec::new(), world.catalog.entries().to_vec());
+    let store = || Store(Vec::new(), world.catalog.entries().to_vec(), Vec::new());
     assert!(enclave.snapshot(STATE, old, &mut store()).is_err());
 
     // A snapshot that he forges: of today's counts, and then of a log that the witnesses never saw.
@@ -143,7 +147,7 @@ fn nothing_of_today_is_sealed_or_believed_under_a_key_that_a_retired_chip_may_kn
         let hashes: Vec<_> = parts.iter().map(|part| Hash::of(part)).collect();
         let size = size.max(entries.len() as u64);
         let bytes = secret(key).seal_value(Purpose::SnapshotManifest, &(size, &note, time, hashes));
-        enclave.restore(&Sealed { key, bytes }, &mut Store(parts, entries)).is_ok()
+        enclave.restore(&Sealed { key, bytes }, &mut Store(parts, entries, Vec::new())).is_ok()
     };
     assert!(restore(manifest.key, genuine.0.clone(), genuine.1.clone()));
     let forged = genuine.0.iter().map(|part| resealed(Purpose::SnapshotPart, part)).collect();
@@ -161,4 +165,35 @@ fn nothing_of_today_is_sealed_or_believed_under_a_key_that_a_retired_chip_may_kn
             enclave.prepare_release(STATE, job.id(), hour(0), 1024, &mut Drafting(encode(&key).into()));
         assert_eq!(draft.is_ok(), is_sealed);
     }
+}
+
+#[test]
+fn an_old_disks_key_is_not_made_usable_by_an_enclave_that_was_left_running_without_it() {
+    let (mut world, serving, _) = Machine::collecting(job(DENSE));
+    let (group, key, (old_disk, _)) = (serving.group, serving.key, serving.enclave.keyring().save(Day(0)));
+    let forgotten = Machine::new(&mut world, group);
+    forgotten.follow(&world);
+    let restart = || {
+        let setup =
+            Setup { group, keyring: Some(old_disk.clone()), chip_endorsements: world.chip_endorsements() };
+        Enclave::start(world.hardware(GENUINE), setup).unwrap().0
+    };
+    let opens = |enclave: &Enclave| enclave.keyring().key_to_open_with(&key).is_ok_and(|key| key.is_some());
+
+    // Neither the time nor the key may be carried to the other.
+    let restarted = restart();
+    pass_keys(&forgotten.enclave, &restarted);
+    assert!(!opens(&restarted), "an old time vouched for a key from a disk");
+    pass_keys(&restarted, &forgotten.enclave);
+    forgotten.follow(&world);
+    assert!(!opens(&forgotten.enclave), "a key from a disk was taken under an old time");
+
+    // A peer that is using the key vouches for it, so an ordinary restart needs no ledger.
+    pass_keys(&serving.enclave, &restarted);
+    assert!(opens(&restarted));
+    // So does a checkpoint that is newer than the key's arrival, unless its time says that the key has expired.
+    let nonce = forgotten.enclave.keyring().summary().stale[&key];
+    world.log(Entry::Nonce(nonce));
+    forgotten.follow(&world);
+    assert!(opens(&forgotten.enclave));
 }

@@ -43,7 +43,7 @@ fn the_noise_follows_from_nothing_in_the_release_and_the_salt_from_nothing_known
 }
 
 fn empty_keyring() -> Keyring {
-    Keyring::load([0; 32].into(), GroupId(0), None).0
+    Keyring::load([0; 32].into(), GroupId(0), None, Default::default()).0
 }
 
 #[test]
