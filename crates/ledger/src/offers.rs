@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use endorsing::Signer;
-use futures_util::{FutureExt, future::join_all};
+use futures_util::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use protocol::{
     GroupId, Hash, Key, PublicKey, Trust, Weight, decode, encode,
     service::{KEYS_PATH, KeyRequest},
@@ -25,7 +25,7 @@ use crate::{
     Config, Group,
     chips::{self, Chips},
     node::Node,
-    plan::{Admission, Answers, Waits, plan},
+    plan::{Admission, Answers, Waits, may_quote, plan},
     state::{Command, Gate, State},
 };
 
@@ -92,7 +92,7 @@ impl Offering {
         let replicas = groups.iter().flat_map(|group| group.addresses.clone());
         let asking_chips =
             join_all(replicas.map(|at| chips::keep_asking(&self.client, at, &self.trust, &desk.chips)));
-        let asking = join_all(groups.into_iter().map(|group| self.keep_asking(group, desk)));
+        let asking = join_all(groups.into_iter().map(|group| self.keep_asking(node, group, desk)));
         let working = async {
             tokio::try_join!(
                 keep_planning(node, &weighed, admission, desk),
@@ -107,13 +107,14 @@ impl Offering {
         }
     }
 
-    async fn keep_asking(&self, Group { id, addresses, .. }: Group, desk: &Desk) {
+    async fn keep_asking(&self, node: &Node, Group { id, addresses, .. }: Group, desk: &Desk) {
         let group = &Replicas::new(self.client.clone(), addresses);
         let (mut requests, mut failing) = (desk.requests.subscribe(), false);
         loop {
             let wanted = requests.borrow_and_update().clone();
             let wanted = wanted.iter().filter(|(asked, _)| *asked == id);
-            let outcomes = join_all(wanted.map(|(_, request)| self.ask(id, group, request, desk))).await;
+            let outcomes =
+                join_all(wanted.map(|(_, request)| self.ask(node, id, group, request, desk))).await;
             let failure = outcomes.into_iter().find_map(Result::err);
             match &failure {
                 Some(error) if !failing => tracing::warn!("group {id} gives no key: {error}"),
@@ -125,10 +126,44 @@ impl Offering {
         }
     }
 
-    async fn ask(&self, id: GroupId, group: &Replicas, request: &KeyRequest, desk: &Desk) -> Result<()> {
-        let answer = group.call(Method::POST, KEYS_PATH, encode(request).into(), ASK_TIMEOUT).await?.ok()?;
-        let (key, place): (Key, _) = (decode(&answer.body)?, (request.slots.start.day(), id));
-        if desk.answers.borrow().get(&place).is_some_and(|known| known.terms == key.terms) {
+    async fn ask(
+        &self,
+        node: &Node,
+        id: GroupId,
+        group: &Replicas,
+        request: &KeyRequest,
+        desk: &Desk,
+    ) -> Result<()> {
+        let (body, day) = (Bytes::from(encode(request)), request.slots.start.day());
+        let answer = group.call(Method::POST, KEYS_PATH, body.clone(), ASK_TIMEOUT).await?.ok()?;
+        let (mut key, place): (Key, _) = (decode(&answer.body)?, (day, id));
+        let is_accepted = |key: &Key| {
+            node.replica
+                .read(|state| may_quote(&state.catalog, &node.endorsers, key.chip, day))
+                .unwrap_or(false)
+        };
+        let known = desk.answers.borrow().get(&place).filter(|known| known.terms == key.terms).cloned();
+        if known.as_ref().is_some_and(is_accepted) {
+            return Ok(());
+        }
+        // Phones would refuse this replica's chip, but any other replica can quote the same key.
+        if !is_accepted(&key) {
+            let (body, is_accepted) = (&body, &is_accepted);
+            let ask = |address| async move {
+                let answer =
+                    self.client.call(Method::POST, address, KEYS_PATH, body.clone(), ASK_TIMEOUT).await;
+                decode::<Key>(&answer.ok()?.ok().ok()?.body).ok().filter(is_accepted)
+            };
+            let mut asking: FuturesUnordered<_> =
+                group.addresses().iter().map(String::as_str).map(ask).collect();
+            while let Some(answer) = asking.next().await {
+                if let Some(other) = answer {
+                    key = other;
+                    break;
+                }
+            }
+        }
+        if known.is_some() && !is_accepted(&key) {
             return Ok(());
         }
         let mut chips = desk.chips.subscribe();

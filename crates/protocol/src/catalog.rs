@@ -54,7 +54,8 @@ pub struct LoggedJob {
 
 #[derive(Clone)]
 struct LoggedKey {
-    entry: Hash,
+    /// The ids of its entries, in the order logged.
+    entries: Vec<Hash>,
     key: Arc<CheckedKey>,
     closings: BTreeMap<Slot, Closing>,
 }
@@ -227,7 +228,13 @@ impl Catalog {
 
     /// A key, and the id of its first entry.
     pub fn key(&self, public: &PublicKey) -> Option<(&Arc<CheckedKey>, Hash)> {
-        self.keys.get(public).map(|logged| (&logged.key, logged.entry))
+        self.keys.get(public).map(|logged| (&logged.key, logged.entries[0]))
+    }
+
+    /// A key as each of its entries has it, with that entry's id, oldest first. They differ only in their chips.
+    pub fn quotes_of(&self, public: &PublicKey) -> impl Iterator<Item = (&Arc<CheckedKey>, Hash)> + use<'_> {
+        let ids = self.keys.get(public).into_iter().flat_map(|logged| &logged.entries);
+        ids.map(|id| (&self.key_entries[id], *id))
     }
 
     /// How `key` closed `slot`, if it has.
@@ -279,12 +286,13 @@ impl Catalog {
         let certificate = self.chips.get(&key.chip);
         // Phones may have sealed to it under the floor of an earlier build, and its releases must still sum it.
         let key = Arc::new(key.check_against(&Requirements::ANY_FIRMWARE, &self.trust, certificate)?);
-        let first = LoggedKey { entry: id, key: key.clone(), closings: BTreeMap::new() };
+        let first = LoggedKey { entries: Vec::new(), key: key.clone(), closings: BTreeMap::new() };
         // Each replica's chip quotes a key differently, so one key can have several entries. It is still one key.
-        let first = &self.keys.entry(key.public).or_insert(first).key;
-        if ***first != **key || first.build() != key.build() {
+        let logged = self.keys.entry(key.public).or_insert(first);
+        if **logged.key != **key || logged.key.build() != key.build() {
             return Err(Ignored::Conflict("the key was logged before with other terms"));
         }
+        logged.entries.push(id);
         self.key_entries.insert(id, key);
         Ok(())
     }

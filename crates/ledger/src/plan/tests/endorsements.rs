@@ -183,3 +183,17 @@ fn no_entry_is_planned_or_logged_that_witnesses_would_refuse_to_keep() {
     state.accept(Command::Append(vec![vec![1; protocol::MAX_ENTRY_BYTES + 1].into()]));
     assert_eq!(state.tree.size(), 0);
 }
+
+#[test]
+fn a_key_is_offered_once_a_replica_on_an_endorsed_chip_has_quoted_it() {
+    let mut world = World::new(&[OLD]);
+    let endorsed = std::mem::replace(&mut world.chip, Vendor::for_tests().make_chip());
+    world.log(Entry::Chip(world.chip.certificate().clone()));
+    world.settle();
+    assert_eq!(world.catalog.offer_count(), 0);
+
+    world.chip = endorsed;
+    assert_eq!(world.settle(), 2 + 2, "each day's key again, and its offer");
+    assert!(world.has_offer() && world.catalog.current_offer(hour(24)).is_some());
+    assert_eq!(world.settle(), 0);
+}
