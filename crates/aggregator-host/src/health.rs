@@ -15,6 +15,10 @@ impl Health for Node {
         for (name, help, value) in self.replica.status().gauges() {
             metrics.gauge(name, help, value);
         }
+        if let Some(days) = *self.days_endorsed.borrow() {
+            let help = "For how long this replica's chip is endorsed, from the start of today.";
+            metrics.gauge("chip_endorsed_for_seconds", help, u64::from(days) * 24 * 3600);
+        }
         _ = self.replica.read(|state| {
             metrics.log(state.catalog().position().size(), state.catalog().position().time());
             metrics.gauge(

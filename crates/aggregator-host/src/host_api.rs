@@ -151,6 +151,7 @@ async fn status(State(node): State<Arc<Node>>) -> impl IntoResponse {
         "log_size": position.as_ref().map(|position| position.size()),
         "witnessed_time": position.as_ref().map(|position| position.time()),
         "lacks": node.lacks(),
+        "problems": Vec::from_iter(crate::endorsements::problem(&node)),
         "in_service": node.replica.read(|state| state.service() == Service::Running).ok(),
         "open_ids": node.replica.read(|state| state.open_ids()).ok(),
     });

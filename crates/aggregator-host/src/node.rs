@@ -46,6 +46,8 @@ pub(crate) struct Node {
     /// The enclave's build, as its chip measured it.
     pub measurement: Hash,
     pub chip: ChipEvidence,
+    /// For how many days the log vouches for that chip, once the ledger has said.
+    pub days_endorsed: tokio::sync::watch::Sender<Option<u32>>,
     pub keyring: Arc<Keyring>,
     pub drawn: keyring_upkeep::DrawnKeys,
     pub trust: Arc<Trust>,
@@ -102,6 +104,7 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
         ledger: Ledger::new(config.ledger, &config.token),
         groups: Mutex::new(config.groups),
         drawn: Default::default(),
+        days_endorsed: Default::default(),
         news: tokio::sync::Notify::new(),
         contact: Mutex::new(Contact::new(Duration::from_millis(config.outage_after_ms), Instant::now())),
         enclave,

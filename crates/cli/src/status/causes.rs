@@ -47,7 +47,7 @@ impl<'a> Findings<'a> {
             Vec::from_iter(self.uploads_stopped()),
             Vec::from_iter(self.overdue_releases()),
             // These warn of what is to come, so they must not hide an outage.
-            self.reported_by(&[Role::Witness, Role::Ledger]),
+            self.reported_by(&[Role::Witness, Role::Ledger, Role::Aggregator]),
             Vec::from_iter(self.not_serving()),
         ]
         .concat()

@@ -218,3 +218,44 @@ fn what_was_endorsed_for_one_deployment_is_not_signed_for_another() {
     let said = eventually(|| production.run(&format!("endorse renew --home {home}")));
     assert!(said.contains("Nothing is due"), "{said}");
 }
+
+#[test]
+fn status_names_every_running_chip_whose_endorsements_are_running_out() {
+    let (site, signers) = (Site::empty(), [1, 2, 3].map(|seed| ::endorsing::Signer::new(&[seed; 32])));
+    let mut topology = Topology::local(Shape::default(), &site.loopback.address());
+    topology.endorsers = Some(::endorsing::policy_of(&signers));
+    go_to_day(&site, 0);
+    let options =
+        Options { no_noise_jobs: true, clock_plan: Some(site.path("clock.json")), ..Options::default() };
+    let deployment = init(&topology, site.path("tally-local"), options).unwrap();
+    let _cluster = Cluster::start(deployment.clone(), Binaries::beside(TALLY)).unwrap();
+    let chips = ["aggregator-0-1", "aggregator-0-2", "aggregator-0-3"]
+        .map(|name| Subject::Chip(chip_id(&deployment.machine(name).chip_evidence().unwrap().certificate)));
+    let build = Subject::Build(Hash::of(&fs::read(Binaries::beside(TALLY).aggregator).unwrap()));
+    let api = front::api::Client::anonymous(deployment.fronts().unwrap(), deployment.tls().unwrap());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let endorse = |day: u32, chips: &[Subject]| {
+        for signer in &signers[..2] {
+            let subjects = chips.iter().copied().chain([build]).collect();
+            let signed = signer.endorse(&deployment.trust().unwrap(), subjects, Day(FIRST_DAY.0 + day));
+            eventually(|| {
+                runtime.block_on(api.log_endorsement(&signed)).map(drop).map_err(|why| why.to_string())
+            });
+        }
+    };
+    // The machines are not restarted: they find their endorsements in the ledger.
+    eventually(|| site.run("build publish --commit one"));
+    endorse(0, &chips);
+    eventually(|| site.run("status"));
+
+    go_to_day(&site, 30);
+    endorse(30, &[]);
+    let named = || {
+        let said = site.run("status").unwrap_or_else(|complaint| complaint);
+        chips.map(|chip| said.contains(&format!("{chip} run out in 15 days")))
+    };
+    eventually(|| Some(named()).filter(|it| *it == [true; 3]).ok_or("a chip is not named".to_owned()));
+    endorse(30, &chips);
+    go_to_day(&site, 50);
+    eventually(|| site.run("status"));
+}
