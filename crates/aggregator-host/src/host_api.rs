@@ -145,13 +145,14 @@ async fn key(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Probl
 
 async fn status(State(node): State<Arc<Node>>) -> impl IntoResponse {
     let position = node.replica.read(|state| state.catalog().position().clone()).ok();
+    let lack_of_room = node.lack_of_room.borrow().clone().filter(|_| node.replica.leads());
     let status = serde_json::json!({
         "replica": node.replica.status(),
         "measurement": node.measurement,
         "log_size": position.as_ref().map(|position| position.size()),
         "witnessed_time": position.as_ref().map(|position| position.time()),
         "lacks": node.lacks(),
-        "problems": Vec::from_iter(crate::endorsements::problem(&node)),
+        "problems": Vec::from_iter(crate::endorsements::problem(&node).into_iter().chain(lack_of_room)),
         "in_service": node.replica.read(|state| state.service() == Service::Running).ok(),
         "open_ids": node.replica.read(|state| state.open_ids()).ok(),
     });

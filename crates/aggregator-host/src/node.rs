@@ -54,6 +54,10 @@ pub(crate) struct Node {
     pub group: GroupId,
     /// Where the replica keeps its files.
     pub folder: PathBuf,
+    /// What a sort must leave free there, for the log and checkpoints.
+    pub spare_bytes: u64,
+    /// Why a sort that is due cannot begin, if this replica leads.
+    pub lack_of_room: tokio::sync::watch::Sender<Option<String>>,
     pub replica: Replica<State>,
     pub rounds: Rounds,
     pub register: Arc<Register>,
@@ -105,6 +109,8 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
         groups: Mutex::new(config.groups),
         drawn: Default::default(),
         days_endorsed: Default::default(),
+        spare_bytes: config.checkpoint_every_bytes.saturating_mul(4),
+        lack_of_room: Default::default(),
         news: tokio::sync::Notify::new(),
         contact: Mutex::new(Contact::new(Duration::from_millis(config.outage_after_ms), Instant::now())),
         enclave,

@@ -1,6 +1,6 @@
 //! Running the enclave's errands while it prepares a release: finding partial aggregates and chunks, and storing a sort's tiles.
 
-use std::{fs::File, io, os::unix::fs::FileExt, sync::Arc};
+use std::{fs::File, io, os::unix::fs::FileExt, path::Path, sync::Arc};
 
 use aggregator::{
     Request,
@@ -40,6 +40,19 @@ pub(crate) async fn prepare(node: &Node, due: &Due) -> Result<(ReleaseEntry, Sea
             Step::Ask(Ask::Chunk(key, name)) => {
                 call.answer(&fetch_chunk(node, group_of(due, key)?, name).await?)?
             }
+            Step::Ask(Ask::Room(bytes)) => {
+                let (folder, spare) = (node.folder.clone(), node.spare_bytes);
+                if let Some(lack) =
+                    spawn_blocking(move || lack_of_room(&folder, bytes.saturating_add(spare))).await?
+                {
+                    let problem = format!("it cannot sort a release of job {}: {lack}", due.job.id().short());
+                    if node.lack_of_room.send_replace(Some(problem.clone())).is_none() {
+                        tracing::warn!("{problem}");
+                    }
+                    return Err(problem.into());
+                }
+                call.answer(&())?
+            }
             Step::Ask(Ask::WriteTile(place, tile)) => {
                 call.answer(&scratch.write(node, place, tile).await?)?
             }
@@ -49,6 +62,15 @@ pub(crate) async fn prepare(node: &Node, due: &Due) -> Result<(ReleaseEntry, Sea
             Step::Ask(ask) => peer.as_mut().ok_or_else(out_of_turn)?.answer(&call, ask).await?,
         }
     }
+}
+
+/// Why `folder` cannot take so many more `bytes`, if it cannot. A sort that filled the disk would end the replica.
+fn lack_of_room(folder: &Path, bytes: u64) -> Option<String> {
+    let free = rustix::fs::statvfs(folder).map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize)).ok()?;
+    let (needed_mb, free_mb) = (bytes.div_ceil(1 << 20), free >> 20);
+    (free < bytes).then(|| {
+        format!("that needs {needed_mb} MiB of disk, and {free_mb} are free; give this group larger disks")
+    })
 }
 
 fn group_of(due: &Due, key: PublicKey) -> Result<GroupId, Setback> {
@@ -163,5 +185,17 @@ impl ScratchFile {
             Ok(tile.into())
         })
         .await?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sort_is_not_begun_without_room_for_it() {
+        let folder = tempfile::tempdir().unwrap();
+        assert_eq!(lack_of_room(folder.path(), 0), None);
+        assert!(lack_of_room(folder.path(), 1 << 60).unwrap().contains("needs 1099511627776 MiB"));
     }
 }

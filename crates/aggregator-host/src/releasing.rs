@@ -51,7 +51,9 @@ pub(crate) async fn release(node: &Node) {
     };
     let slow_pass = || async {
         let large = due()?.into_iter().filter(|due| !due.job.is_small());
-        each(large.collect(), |due| draft_large(node, due, &sorting)).await
+        each(large.collect(), |due| draft_large(node, due, &sorting)).await?;
+        node.lack_of_room.send_replace(None);
+        Ok(())
     };
     tokio::join!(repeat(quick_pass, &node.news), repeat(slow_pass, &large_is_due), keep_giving_back(node));
 }

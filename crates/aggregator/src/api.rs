@@ -116,6 +116,8 @@ pub enum Ask {
     Connect(PartialId),
     /// Wants a sealed chunk of cells, from the group that holds the key.
     Chunk(PublicKey, Hash),
+    /// A sort is about to store at most about this many bytes. The host may give up if it has no room for them.
+    Room(u64),
     /// Store a sealed tile of a sort, at this place.
     WriteTile(usize, Bytes),
     /// Wants the tile at this place.

@@ -49,6 +49,13 @@ impl Enclave {
                 chunks.extend(parse::<Vec<Chunk>>(&list)?.into_iter().map(|chunk| (key.public, chunk)));
             }
             let bytes = chunks.iter().map(|(_, chunk)| chunk.length as u64).fold(0, u64::saturating_add);
+            let uploads = bytes / job.stored_bytes() as u64;
+            let (sorted, memory) =
+                (uploads.saturating_mul(job.sorted_bytes_per_upload()), sort_memory_bytes as u64);
+            if sorted > memory && !job.is_too_large(uploads) {
+                // The sort pads its rows, by less than two of the lines that fit in memory.
+                host.ask::<()>(Ask::Room(sorted.saturating_add(memory.saturating_mul(2))))?;
+            }
             let host = std::cell::RefCell::new(&mut *host);
             let cells = chunks.iter().map(|(key, chunk)| {
                 let sealed: Bytes = host.borrow_mut().ask(Ask::Chunk(*key, chunk.name))?;

@@ -144,7 +144,7 @@ impl Job {
     }
 
     /// While it is sorted, each cell takes whole 64-bit words.
-    pub(crate) fn sorted_bytes_per_upload(&self) -> u64 {
+    pub fn sorted_bytes_per_upload(&self) -> u64 {
         self.cell_bits().div_ceil(64) as u64 * 8 * u64::from(self.max_cohorts)
     }
 

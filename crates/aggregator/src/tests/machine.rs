@@ -128,6 +128,7 @@ impl Machine {
 impl Host for Disk {
     fn ask_encoded(&mut self, ask: Ask) -> Result<Bytes, Refusal> {
         let answer = match ask {
+            Ask::Room(_) => Some(encode(&())),
             Ask::WriteTile(place, tile) => Some(encode(&drop(self.tiles.borrow_mut().insert(place, tile)))),
             Ask::ReadTile(place) => self.tiles.borrow().get(&place).map(encode),
             _ => None,

@@ -48,6 +48,7 @@ impl HostileHost<'_> {
                 answer(&source)
             }
             Ask::Chunk(_, name) => answer(&self.chunk_of_cells(name).unwrap_or_default()),
+            Ask::Room(_) => answer(&()),
             Ask::WriteTile(place, tile) => answer(&tiles.push((place, tile))),
             Ask::ReadTile(_) if swaps_tiles && self.dice.percent(20) => {
                 answer(&self.dice.any(&tiles).unwrap().1)

@@ -85,6 +85,7 @@ impl Group {
             sort_memory_bytes: SORT_MEMORY_BYTES.max(cell_bytes / 4),
         })?;
         let (mut tried, mut link, mut tiles) = (None, None, BTreeMap::new());
+        let mut has_room = false;
         loop {
             match call.next_blocking()? {
                 Step::Done(prepared) => return Ok(pieces(prepared)),
@@ -107,7 +108,14 @@ impl Group {
                     call.answer(&&records[..length])
                 }
                 Step::Ask(Ask::Chunk(key, name)) => call.answer(&holder(key).unwrap().sealed_chunk(name)),
-                Step::Ask(Ask::WriteTile(place, tile)) => call.answer(&drop(tiles.insert(place, tile))),
+                Step::Ask(Ask::Room(bytes)) => {
+                    has_room = bytes > 0;
+                    call.answer(&())
+                }
+                Step::Ask(Ask::WriteTile(place, tile)) => {
+                    assert!(has_room, "a sort wrote to the disk without asking for room");
+                    call.answer(&drop(tiles.insert(place, tile)))
+                }
                 Step::Ask(Ask::ReadTile(place)) => call.answer(&tiles[&place]),
                 Step::Ask(Ask::SealingKey) => call.answer(&self.state.sealing_key().unwrap()),
                 Step::Ask(_) => panic!("that is no part of preparing a release"),
