@@ -30,6 +30,8 @@ const WORK_PER_SECOND: u64 = 500_000_000_000;
 const SORTED_BYTES_PER_SECOND: u64 = 30_000_000;
 /// Each window is a part of every snapshot, however small its table. This much is charged for that.
 const WINDOW_BYTES: u64 = 128 << 10;
+/// A large job has up to two open windows, and each keeps up to 4 MiB of cells in memory until they are a chunk.
+const OPEN_CELLS_BYTES: u64 = 8 << 20;
 const REPLICAS: u64 = 3;
 
 /// What one job, or the sum of an offer's jobs, costs the aggregators. Figures for a day or a disk assume that one
@@ -133,7 +135,7 @@ impl Job {
         ServerCost {
             work: STORING_WORK,
             stored_bytes,
-            memory_bytes: windows * WINDOW_BYTES,
+            memory_bytes: windows * WINDOW_BYTES + OPEN_CELLS_BYTES,
             disk_bytes: most_uploads.saturating_mul(stored_bytes + self.sorted_bytes_per_upload()),
             cpu_seconds: counting_seconds(STORING_WORK)
                 + sorted_bytes.saturating_mul(FLEET_UPLOADS_PER_DAY) / SORTED_BYTES_PER_SECOND,

@@ -69,3 +69,14 @@ fn the_release_of_a_job_that_was_only_just_admitted_fits_however_the_fleet_grows
     let (refused, room) = (domains(100, 14), ServerCost::MAX_DISK_BYTES / 32);
     assert!(!refused.is_too_large(room) && refused.is_too_large(room + 1));
 }
+
+#[test]
+fn large_jobs_are_charged_for_the_cells_that_they_keep_in_memory() {
+    let large = job(|job| {
+        (job.dimensions, job.counters, job.max_cohorts) = (vec![range("serial", 1 << 32)], vec![], 1);
+        (job.slots, job.releases) = (hours(0, 24), vec![ReleaseKind::new(1, Fraction::ONE)]);
+    });
+    let check = |copies| std::iter::repeat_n(large.server_cost(), copies).sum::<ServerCost>().check();
+    assert_eq!(check(15), Ok(()));
+    assert!(matches!(check(16), Err(CostError::Memory { .. })));
+}

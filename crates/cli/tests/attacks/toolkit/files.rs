@@ -56,10 +56,10 @@ pub fn records(segment: &[u8]) -> Vec<(Range<usize>, usize)> {
     records
 }
 
-/// Waits until a replica's checkpoint is at rest with `count` parts, and returns their names and sizes. The four that only say
-/// what the enclave's other parts are do not count: its manifest, and its lists of keys, of days and of one key's tables.
+/// Waits until a replica's checkpoint is at rest with `count` parts, and returns their names and sizes. The five that say
+/// what the enclave's other parts are do not count: its manifest, and its lists of keys, of days, of one key's tables and of the census's cells.
 pub fn checkpoint_parts(data: &Path, count: usize) -> BTreeMap<PathBuf, usize> {
-    let count = count + 4;
+    let count = count + 5;
     let written = |path: &Path| fs::metadata(data.join(path)).and_then(|file| file.modified()).ok();
     let mut before = BTreeMap::new();
     find(&format!("a checkpoint of {count} parts"), || {
