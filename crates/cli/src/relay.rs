@@ -34,6 +34,7 @@ pub async fn run(Args { folder, listen, listen_status, certificate, key }: Args)
         fronts: deployment.fronts()?,
         fronts_ca: deployment.ca_path(),
         trust: deployment.trust()?,
+        clock_plan: None,
         certificates: vec![Certificate { chain: certificate, key }],
     };
     host::init_logging();

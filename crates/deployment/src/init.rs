@@ -360,6 +360,7 @@ impl<'a> Writer<'a, '_> {
             listen_status: listen(Service::Status),
             fronts: fronts.into_iter().map(|(_, address)| address).collect(),
             fronts_ca,
+            clock_plan: self.clock_plan()?,
             trust: self.secrets.trust.clone(),
             certificates: self.secrets.authority.issue(node, folder)?,
         })

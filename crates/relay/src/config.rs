@@ -22,6 +22,8 @@ pub struct Config {
     pub fronts_ca: PathBuf,
     /// What the log is checked against, as on phones.
     pub trust: Trust,
+    /// A [`host::ClockPlan`], in simulations. An offer is then shown for a minute of that clock, if that is sooner.
+    pub clock_plan: Option<PathBuf>,
     /// Its own, in order of preference.
     pub certificates: Vec<Certificate>,
 }

@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use host::Clock;
 use protocol::{Hash, LogUpdate, Trust, service::RELAY_CHECKPOINT_PATH};
 use tlog::{Ed25519, TileId, TilePath, decode_bundle};
 use tokio::{sync::Notify, time::sleep};
@@ -25,8 +26,12 @@ pub(crate) struct Mirror {
 
 impl Mirror {
     /// Starts two tasks on the calling runtime, so that a long download does not hold up the checkpoint.
-    pub fn follow(fronts: Arc<Fronts>, trust: Arc<Trust>) -> Arc<Self> {
-        let mirror = Arc::new(Self { shown: Shown::new(trust.clone()).into(), trust, polled: Notify::new() });
+    pub fn follow(fronts: Arc<Fronts>, trust: Arc<Trust>, simulation: Option<Clock>) -> Arc<Self> {
+        let mirror = Arc::new(Self {
+            shown: Shown::new(trust.clone(), simulation).into(),
+            trust,
+            polled: Notify::new(),
+        });
         tokio::spawn(mirror.clone().follow_log(fronts.clone()));
         tokio::spawn(mirror.clone().fetch_blobs(fronts));
         mirror

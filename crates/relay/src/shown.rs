@@ -11,6 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use host::Clock;
 use log_copy::{LogCopy, Views};
 use protocol::{Advance, CheckedOffer, Domain, Hash, Slot, Trust};
 use tlog::Witnessed;
@@ -18,13 +19,15 @@ use tlog::Witnessed;
 /// An offer is shown for at least this long after a phone first reads it. An upload names its offer, so an offer that was shown to few phones
 /// would tell the front when they had read it.
 const HOLD: Duration = Duration::from_secs(60);
-/// With no word from any front for this long, views are refused. A phone would seal its counts for a stale slot.
+/// With no word from any front for this long, views are refused, once the offer has had its time. A phone would seal its
+/// counts for a stale slot.
 const SILENCE: Duration = Duration::from_secs(5);
 /// No more model files are fetched once this much is held, which leaves room for the lists.
 const MAX_MODEL_BYTES: usize = 512 << 20;
 
 pub(crate) struct Shown {
     pub log: LogCopy,
+    simulation: Option<Clock>,
     /// When a front last sent a witnessed checkpoint.
     heard: Option<Instant>,
     offer: Option<Arc<CheckedOffer>>,
@@ -39,22 +42,33 @@ pub(crate) struct Shown {
     missing: HashMap<Hash, Moment>,
 }
 
-/// A time by our clock and by the witnesses'. A simulation may speed up the second, or stop it.
+/// A time by our own clock, and by a simulation's if there is one. Witnessed time would not do, since a front chooses
+/// when we hear of it.
 #[derive(Clone, Copy)]
 struct Moment {
     ours: Instant,
-    witnessed: u64,
+    simulated: u64,
 }
 
 impl Shown {
-    pub fn new(trust: Arc<Trust>) -> Self {
+    pub fn new(trust: Arc<Trust>, simulation: Option<Clock>) -> Self {
         let (heard, offer, first_read, earlier, views, blobs, missing) = Default::default();
-        Self { log: LogCopy::new(trust), heard, offer, first_read, earlier, views, blobs, missing }
+        Self {
+            log: LogCopy::new(trust),
+            simulation,
+            heard,
+            offer,
+            first_read,
+            earlier,
+            views,
+            blobs,
+            missing,
+        }
     }
 
     /// The offer and its views, if phones may have them now.
     pub fn views(&self, now: Instant) -> Option<(&CheckedOffer, &Views)> {
-        self.heard.filter(|heard| now < *heard + SILENCE)?;
+        self.heard.filter(|heard| now < *heard + SILENCE || self.is_on_hold(now))?;
         let shown = self.offer.as_deref().zip(self.views.as_ref())?;
         self.first_read.get_or_init(|| self.moment(now));
         Some(shown)
@@ -72,6 +86,11 @@ impl Shown {
     /// Takes in what a front has said of the log: nothing new, or a checked advance.
     pub fn hear(&mut self, news: Option<(Advance, Witnessed)>, now: Instant) {
         self.heard = Some(now);
+        // The log waits, if its time would end an offer that has not had its own. A slot's grace is much longer.
+        let ends_offer = |time| {
+            self.views.is_some() && self.offer.as_ref().is_some_and(|it| it.slots().end.time() <= time)
+        };
+        let news = news.filter(|(advance, _)| !(self.is_on_hold(now) && ends_offer(advance.time())));
         let has_advanced = news.is_some_and(|(advance, witnessed)| self.log.advance(advance, &witnessed));
         if self.change_offer(now) || has_advanced {
             self.make_views();
@@ -107,7 +126,7 @@ impl Shown {
     /// Moves to the log's current offer, if all that it names is here and the last has had its time.
     fn change_offer(&mut self, now: Instant) -> bool {
         let Some(current) = self.log.current_offer() else { return false };
-        let is_on_hold = self.first_read.get().is_some_and(|read| !self.has_held(*read, now));
+        let is_on_hold = self.is_on_hold(now);
         let stays =
             |shown: &Arc<CheckedOffer>| shown.id() == current.id() || self.applies(shown) && is_on_hold;
         let is_settled = |file| self.blobs.contains_key(&file) || self.missing.contains_key(&file);
@@ -148,11 +167,15 @@ impl Shown {
     }
 
     fn moment(&self, now: Instant) -> Moment {
-        Moment { ours: now, witnessed: self.log.catalog.position().time() }
+        Moment { ours: now, simulated: self.simulation.as_ref().map_or(0, Clock::now) }
+    }
+
+    fn is_on_hold(&self, now: Instant) -> bool {
+        self.first_read.get().is_some_and(|read| !self.has_held(*read, now))
     }
 
     fn has_held(&self, since: Moment, now: Instant) -> bool {
-        now >= since.ours + HOLD || self.moment(now).witnessed >= since.witnessed + HOLD.as_secs()
+        now >= since.ours + HOLD || self.moment(now).simulated >= since.simulated + HOLD.as_secs()
     }
 }
 

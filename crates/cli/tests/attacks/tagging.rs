@@ -1,10 +1,16 @@
 //! Tagging phones through an honest relay: the front treats one phone differently, and later recognises it.
 
-use std::{collections::BTreeSet, thread, time::Instant};
+use std::{
+    collections::BTreeSet,
+    thread,
+    time::{Duration, Instant},
+};
 
+use deployment::{Role, read_toml};
 use hyper::{Request as Http, Response, StatusCode};
 use phone::Request;
-use protocol::{Domain, Entry, Hash, Model, Offer, View, decode, encode};
+use protocol::{Domain, Entry, Hash, Model, Offer, View, decode, encode, service::RELAY_CHECKPOINT_PATH};
+use tlog::{Checkpoint, Signer};
 use transport::Bytes;
 
 use crate::{
@@ -136,4 +142,75 @@ fn a_phone_hears_the_relays_refusal_and_never_the_fronts() {
             assert!(!format!("{answer:?}").contains("4242"), "{answer:?}");
         }
     }
+}
+
+/// From now on, the front tells the relay that the log ends with the entry `last`. The checkpoint is what honest witnesses
+/// would have signed at `time`.
+fn feed(operator: &Operator, peephole: &Peephole, last: &Entry, time: u64) -> u64 {
+    let (log, machine) = (operator.log(), |name: &str| operator.cluster.deployment().machine(name));
+    let size = log.entries.iter().position(|entry| Hash::leaf(entry) == last.id()).unwrap() as u64 + 1;
+    let checkpoint = Checkpoint { size, root: log.tree().root(size).unwrap(), ..log.checkpoint.clone() };
+    let ledger: ledger::Config = read_toml(&machine("ledger-1").config(Role::Ledger)).unwrap();
+    let cosign = |number| {
+        let witness: witness::Config =
+            read_toml(&machine(&format!("witness-{number}")).config(Role::Witness)).unwrap();
+        Signer::witness(&witness.name, witness.seed.bytes()).cosign(&checkpoint, time)
+    };
+    let note = Signer::log(operator.trust.ledger.log.name(), ledger.log_seed.bytes()).sign(&checkpoint)
+        + &(1..=4).map(cosign).collect::<String>();
+    peephole.lie(move |head| {
+        (head.uri.path() == RELAY_CHECKPOINT_PATH).then(|| Response::new(note.clone().into()))
+    });
+    size
+}
+
+/// Keeps the relay from following the log, until it is fed.
+fn starve(peephole: &Peephole) {
+    peephole.lie(|head| (head.uri.path() == RELAY_CHECKPOINT_PATH).then(|| Response::new("nothing".into())));
+    // It asks one thing at a time, so after two more polls no true answer is on its way.
+    for _ in 0..3 {
+        until("a poll", || peephole.take().iter().any(|seen| seen.head.uri.path() == RELAY_CHECKPOINT_PATH));
+    }
+}
+
+/// The front keeps the relay behind, and then passes on two checkpoints in a row, or falls silent.
+#[test]
+fn an_offer_that_a_phone_has_read_is_shown_for_a_minute_whatever_the_front_withholds() {
+    let (operator, peephole) = watched();
+    starve(&peephole);
+    let honest = operator.offer();
+    let [first, second] = [0, 1].map(|number| Offer {
+        serial: honest.serial + number,
+        slots: hours(0, 1 + number as u32),
+        ..honest.clone()
+    });
+    let entries = [&first, &second].map(|offer| Entry::Offer(offer.clone()));
+    let time = operator.append(&entries).time;
+    let size = feed(&operator, &peephole, &entries[0], time);
+    until("the relay to catch up", || {
+        read(&operator, format!("/v1/entry/{}/{size}", entries[0].id())).is_some()
+    });
+    let began = Instant::now();
+    assert_eq!(shown(&operator, size), first);
+
+    let stays = |why| {
+        for _ in 0..8 {
+            thread::sleep(Duration::from_secs(1));
+            let view = read(&operator, "/v1/view/0".into()).map(|view| decode::<View>(&view).unwrap());
+            let is_shown = view.is_some_and(|view| Hash::leaf(&view.offer.entry) == entries[0].id());
+            assert!(
+                is_shown || began.elapsed().as_secs() >= 60,
+                "{why} ended it after {:?}",
+                began.elapsed()
+            );
+        }
+    };
+    feed(&operator, &peephole, &entries[1], time + 120);
+    stays("a later checkpoint");
+    starve(&peephole);
+    stays("silence");
+    feed(&operator, &peephole, &entries[1], time + HOUR);
+    stays("the end of its hour");
+    operator.set_clocks(1);
+    until("the second offer", || shown(&operator, 0) == second);
 }
