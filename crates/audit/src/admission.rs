@@ -49,6 +49,14 @@ impl Admission {
             }
         }
         let day = offer.slots.start.day();
+        let was_named = |run: &Day| self.days.get(run).is_some_and(|seen| !seen.issuers.is_empty());
+        if let Some(run) = length.runs_offered(day).skip(offer.issuers.len()).find(was_named) {
+            let why = format!(
+                "the issuer key for the tokens from {} on was named before, and is left out",
+                date(run)
+            );
+            self.findings.push(Fault::IssuerKeyChanged.because(why).at(index));
+        }
         let seen = self.days.entry(day).or_default();
         if let Some(key) = offer.gateway {
             if self.gateway.replace(key).is_some_and(|last| last != key) {
@@ -114,6 +122,14 @@ mod tests {
         assert_eq!(review(&[(1, 0, &[1, 2, 3], &[0]), (2, 0, &[2, 3, 4], &[0, 1])]), (vec![], vec![]));
         let swapped = review(&[(1, 0, &[1, 2, 3], &[0]), (2, 0, &[2, 9, 4], &[0]), (3, 0, &[9, 4], &[0])]);
         assert_eq!(swapped.0, [(Fault::IssuerKeyChanged, 1)]);
+    }
+
+    #[test]
+    fn an_issuer_key_may_come_late_but_may_not_be_left_out_again() {
+        let offers: [(_, _, &[u8], &[u32]); 3] =
+            [(1, 0, &[1], &[0]), (1, 0, &[1, 2], &[0]), (1, 0, &[1], &[0])];
+        assert_eq!(review(&offers[..2]).0, []);
+        assert_eq!(review(&offers).0, [(Fault::IssuerKeyChanged, 2)]);
     }
 
     #[test]

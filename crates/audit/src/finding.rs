@@ -46,7 +46,7 @@ pub enum Fault {
     HiddenOffer,
     /// A key's quote or terms are false.
     BadKey,
-    /// Offers name two issuer keys for one day.
+    /// Offers name two issuer keys for one day, or leave out one that was named before.
     IssuerKeyChanged,
     /// One day's offers name more than two gateway keys.
     GatewayKeys,

@@ -5,7 +5,8 @@
 //! `journal/tagging-through-the-relay.md`.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
@@ -13,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use host::Clock;
 use log_copy::{LogCopy, Views};
-use protocol::{Advance, CheckedOffer, Domain, Hash, Slot, Trust};
+use protocol::{Advance, CheckedOffer, Day, Domain, Hash, Slot, Slots, Trust};
 use tlog::Witnessed;
 
 /// An offer is shown for at least this long after a phone first reads it. An upload names its offer, so an offer that was shown to few phones
@@ -132,6 +133,7 @@ impl Shown {
         let is_settled = |file| self.blobs.contains_key(&file) || self.missing.contains_key(&file);
         // Without its lists, only the phones that hold them already would upload.
         if self.offer.as_ref().is_some_and(stays)
+            || !self.names_known_issuer_keys(current)
             || !lists(current).all(|list| self.blobs.contains_key(&list))
             || !self.model_files(current).all(is_settled)
         {
@@ -141,6 +143,21 @@ impl Shown {
         self.first_read.take();
         self.forget_unnamed_blobs();
         true
+    }
+
+    /// Whether `offer` names, for each of its runs, the first key that was named by any offer whose time has come. A phone
+    /// asks the issuer only for runs whose keys it has read, so a key that comes and goes would mark its readers' accounts.
+    fn names_known_issuer_keys(&self, offer: &CheckedOffer) -> bool {
+        let catalog = &self.log.catalog;
+        let (length, now) = (catalog.trust().days_per_token, Slot::at(catalog.position().time()));
+        let earliest = Day(length.run_of(now.day()).0.saturating_sub(length.days_offered_ahead()));
+        let mut begun: Vec<_> =
+            catalog.offers_during(Slots { start: earliest.slots().start, end: now.plus(1) }).collect();
+        begun.sort_by_key(|earlier| Reverse(catalog.index_of(&earlier.id())));
+        let first_named: BTreeMap<_, _> =
+            begun.iter().flat_map(|it| it.offer().issuer_keys(length)).collect();
+        let named: BTreeMap<_, _> = offer.offer().issuer_keys(length).collect();
+        length.runs_offered(now.day()).all(|run| first_named.get(&run) == named.get(&run))
     }
 
     fn make_views(&mut self) {

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use deployment::{Role, read_toml};
+use deployment::{Role, Shape, read_toml};
 use hyper::{Request as Http, Response, StatusCode};
 use phone::Request;
 use protocol::{Domain, Entry, Hash, Model, Offer, View, decode, encode, service::RELAY_CHECKPOINT_PATH};
@@ -213,4 +213,32 @@ fn an_offer_that_a_phone_has_read_is_shown_for_a_minute_whatever_the_front_withh
     stays("the end of its hour");
     operator.set_clocks(1);
     until("the second offer", || shown(&operator, 0) == second);
+}
+
+/// If one offer alone named the key of the next run, whoever then asked for that run's token would have read that offer.
+#[test]
+fn an_issuer_key_that_one_offer_names_cannot_be_kept_from_later_phones() {
+    let operator =
+        Setup { shape: Shape { relays: 1, tokens: true, ..Shape::default() }, ..Setup::default() }.prepare();
+    let peephole = Peephole::before(operator.cluster.deployment(), 0);
+    operator.open();
+    until("both keys", || operator.offer().issuers.len() == 2);
+    starve(&peephole);
+    let honest = operator.offer();
+    let offers = [(0, 2), (1, 1), (2, 0), (3, 2)].map(|(number, keys)| Offer {
+        serial: honest.serial + number,
+        issuers: honest.issuers[..keys].to_vec(),
+        ..honest.clone()
+    });
+    let entries = offers.clone().map(Entry::Offer);
+    let time = operator.append(&entries).time;
+    operator.run_clocks(61.0);
+    for (minute, expected) in [0, 0, 0, 3].into_iter().enumerate() {
+        let size = feed(&operator, &peephole, &entries[minute], time + 100 * minute as u64);
+        shown(&operator, size);
+        // Three times as long as an offer is held, at this speed.
+        thread::sleep(Duration::from_secs(3));
+        assert_eq!(shown(&operator, size).issuers.len(), 2, "the relay shows an offer that drops a key");
+        until("the offer", || shown(&operator, size) == offers[expected]);
+    }
 }
