@@ -16,6 +16,9 @@ use tokio::{sync::Notify, time::sleep};
 use crate::{fronts::Fronts, shown::Shown};
 
 const POLL_EVERY: Duration = Duration::from_millis(250);
+/// How long one front may be silent before another is asked too. Views stop after a few seconds with no news.
+const LOG_PATIENCE: Duration = Duration::from_millis(400);
+const BLOB_PATIENCE: Duration = Duration::from_secs(5);
 
 pub(crate) struct Mirror {
     trust: Arc<Trust>,
@@ -62,7 +65,7 @@ impl Mirror {
     }
 
     async fn catch_up(&self, fronts: &Fronts, turn: usize) -> Result<()> {
-        let note = fronts.get(turn, RELAY_CHECKPOINT_PATH).await?;
+        let note = fronts.get(turn, RELAY_CHECKPOINT_PATH, LOG_PATIENCE).await?;
         if note == self.shown().log.note {
             self.change().hear(None, Instant::now());
             return Ok(());
@@ -76,7 +79,7 @@ impl Mirror {
         }
         let mut entries = Vec::new();
         while let Some(id) = TileId::holding(position.size() + entries.len() as u64, size) {
-            let bundle = fronts.get(turn, &format!("/log/{}", TilePath::Entries(id))).await?;
+            let bundle = fronts.get(turn, &format!("/log/{}", TilePath::Entries(id)), LOG_PATIENCE).await?;
             let bundle = decode_bundle(&bundle).ok().filter(|bundle| bundle.len() == usize::from(id.width));
             let known = position.size().saturating_sub(id.range().start) as usize;
             let added = &bundle.context("a front's bundle of entries is malformed")?[known..];
@@ -106,7 +109,7 @@ impl Mirror {
 
     async fn fetch_blob(&self, fronts: &Fronts, turn: usize, hash: Hash) -> Result<Bytes> {
         anyhow::ensure!(self.shown().has_room_for(&hash), "the models on offer are too large; retire some");
-        let blob = fronts.get(turn, &format!("/v1/blobs/{hash}")).await?;
+        let blob = fronts.get(turn, &format!("/v1/blobs/{hash}"), BLOB_PATIENCE).await?;
         anyhow::ensure!(Hash::of(&blob) == hash, "a front sent other bytes");
         Ok(blob)
     }

@@ -1,10 +1,15 @@
 //! Faults in front of the aggregators, which must not cost a phone its day.
 
-use std::fs;
+use std::{
+    fs,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread::{scope, sleep},
+    time::{Duration, Instant},
+};
 
 use deployment::{Role, read_toml};
 use phone::{Outcome, Request, Response};
-use protocol::{Slot, Verdict, service::RELAY_CHECKPOINT_PATH};
+use protocol::{Entry, Model, Slot, Verdict, service::RELAY_CHECKPOINT_PATH};
 use tokio::{
     io::copy_bidirectional,
     net::{TcpListener, TcpStream},
@@ -87,4 +92,21 @@ fn a_front_without_the_ledger_shows_its_old_hour_only_while_the_groups_confirm_i
     // For all that the front knows, the ledger and the group now go on without it.
     operator.group().kill();
     until("the front to refuse views", || operator.front(&view()).is_none());
+}
+
+/// The first front is frozen behind a proxy that still answers pings. The second is healthy throughout.
+#[test]
+fn one_front_that_does_not_answer_does_not_stop_the_relays_views() {
+    let operator = with_relay(2).prepare();
+    let _proxy = Peephole::before(operator.cluster.deployment(), 0);
+    operator.open();
+    find("the relay", || at_relay(&operator, &view()));
+    operator.cluster.with_role(Role::Front).next().unwrap().pause();
+    // Each new checkpoint comes well before the relay would give up on a silent front, after 30 s.
+    for version in 1..=4 {
+        let size = operator.append(&[Entry::Model(Model { version, files: [].into() })]).checkpoint.size;
+        let began = Instant::now();
+        find("the new checkpoint", || at_relay(&operator, &Request::get(format!("/v1/view/{size}"), 0)));
+        assert!(began.elapsed() < Duration::from_secs(20), "the relay waited for the frozen front");
+    }
 }
