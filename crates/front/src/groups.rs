@@ -91,11 +91,14 @@ impl Groups {
         self.routes.read().expect("no writer panics").clone()
     }
 
-    /// Whether every group in use is backed up, so that a check-in begun now would only be refused later.
-    pub fn are_backed_up(&self) -> bool {
+    /// Whether every group on offer is backed up, so that a check-in begun now would only be refused later. One that has
+    /// nothing to do is not, whatever waits for the others.
+    pub fn are_backed_up(&self, on_offer: impl FnOnce() -> Vec<GroupId>) -> bool {
         let routes = self.routes.read().expect("no writer panics");
-        let mut in_use = routes.values().filter_map(|route| route.batcher.is_backed_up()).peekable();
-        in_use.peek().is_some() && in_use.all(|is_backed_up| is_backed_up)
+        let backed_up = routes.iter().filter(|(_, route)| route.batcher.is_backed_up() == Some(true));
+        let backed_up: Vec<_> = backed_up.map(|(group, _)| *group).collect();
+        drop(routes);
+        !backed_up.is_empty() && on_offer().iter().all(|group| backed_up.contains(group))
     }
 
     /// Whether a replica of `group` has lately told this front that it has a quorum.

@@ -7,9 +7,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use deployment::{Role, read_toml};
+use deployment::{Role, Shape, read_toml};
 use phone::{Outcome, Request, Response};
-use protocol::{Entry, Model, Slot, Verdict, service::RELAY_CHECKPOINT_PATH};
+use protocol::{
+    Entry, Model, Slot, Verdict, encode,
+    service::{BUNDLE_PATH, RELAY_CHECKPOINT_PATH},
+};
 use tokio::{
     io::copy_bidirectional,
     net::{TcpListener, TcpStream},
@@ -109,4 +112,44 @@ fn one_front_that_does_not_answer_does_not_stop_the_relays_views() {
         find("the new checkpoint", || at_relay(&operator, &Request::get(format!("/v1/view/{size}"), 0)));
         assert!(began.elapsed() < Duration::from_secs(20), "the relay waited for the frozen front");
     }
+}
+
+/// Retries wait for the group that is down, at the front and at the relay. The other group has nothing to do.
+#[test]
+fn a_group_that_is_down_holds_up_only_its_own_phones() {
+    let operator =
+        Setup { shape: Shape { groups: 2, relays: 1, ..Shape::default() }, ..Setup::default() }.start();
+    let (retry, deployment) = (operator.uploads_to(1, [vec![1]]).remove(0), operator.cluster.deployment());
+    find("the relay", || at_relay(&operator, &view()));
+    operator.groups[1].kill();
+
+    let (is_over, relay) = (AtomicBool::new(false), relay(&operator));
+    let retry_at_relay = async |lane: u32| {
+        tokio::time::sleep(lane * Duration::from_millis(100)).await;
+        let sender = http2(deployment, &relay, 1 << 20).await;
+        let send = async |_| {
+            let request = hyper::Request::post("https://relay/v1/upload").body(()).unwrap();
+            let (answer, mut body) = sender.clone().ready().await?.send_request(request, false)?;
+            body.send_data(retry.clone(), true)?;
+            answer.await
+        };
+        while !is_over.load(Relaxed) {
+            futures_util::future::join_all((0..250).map(&send)).await;
+        }
+    };
+    let refused = scope(|threads| {
+        threads.spawn(|| wait(futures_util::future::join_all((0..15).map(&retry_at_relay))));
+        sleep(Duration::from_secs(4));
+        let statuses = (0..20).flat_map(|_| {
+            sleep(Duration::from_millis(150));
+            [&deployment.fronts().unwrap()[0], &relay].map(|to| {
+                let request = hyper::Request::get("/v1/view/0").body(Bytes::new()).unwrap();
+                https_from(deployment, [127, 0, 0, 1].into(), to, request).map(|answer| answer.status())
+            })
+        });
+        let refused = statuses.flatten().filter(|status| !status.is_success()).count();
+        is_over.store(true, Relaxed);
+        refused
+    });
+    assert_eq!(refused, 0, "of 40 views");
 }

@@ -1,0 +1,11 @@
+# X7: while one group was down, the other groups' phones were refused too
+
+**How it showed.** With 3,500 retries waiting for a dead group, a front refused 34 of 40 views, although its other group was healthy.
+
+**Cause.** A front left idle groups out when it asked whether every group was backed up. Refusing views then kept the healthy group idle. The relay's single backlog had the same fault.
+
+**Fix.** Both refuse views only if no group on offer is idle.
+
+**Test.** `fronts::a_group_that_is_down_holds_up_only_its_own_phones` in `attacks`.
+
+**Cost.** If only some groups are overloaded, their excess is refused as uploads and not as views. A relay cannot see the group of an encapsulated upload, so those still share one backlog.
