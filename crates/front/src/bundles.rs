@@ -48,6 +48,9 @@ pub async fn answer(phones: &Phones, body: RequestBody) -> Result<Response, Prob
         };
         let sent = outcomes.iter_mut().filter(|outcome| **outcome == Outcome::Retry);
         sent.zip(answered).for_each(|(outcome, answered)| *outcome = answered);
+    } else {
+        // As for a single upload. `Retry` would blame a group that may have been removed long ago.
+        outcomes.iter_mut().filter(|it| **it == Outcome::Retry).for_each(|it| *it = Outcome::Unknown);
     }
     phones.vitals.count_outcomes(arrived, &outcomes);
     Ok(Response::new(encode(&outcomes).into()))

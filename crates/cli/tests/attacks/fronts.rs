@@ -153,3 +153,38 @@ fn a_group_that_is_down_holds_up_only_its_own_phones() {
     });
     assert_eq!(refused, 0, "of 40 views");
 }
+
+/// The value of one of the first front's or the first relay's metrics.
+fn metric(operator: &Operator, role: Role, name: &str) -> u64 {
+    let client =
+        Client::plain().with_token(operator.cluster.deployment().operator_token().unwrap().for_metrics());
+    let address =
+        operator.cluster.with_role(role).next().unwrap().node().address(deployment::Service::Status);
+    let page = wait(client.call(Method::GET, &address, "/metrics", Bytes::new(), TIMEOUT)).unwrap().body;
+    let value = str::from_utf8(&page).unwrap().lines().find_map(|line| line.strip_prefix(name));
+    value.map_or(0, |value| value.trim().parse().unwrap())
+}
+
+#[test]
+fn junk_for_a_removed_group_is_not_counted_as_an_outage() {
+    let operator =
+        Setup { shape: Shape { groups: 2, relays: 1, ..Shape::default() }, ..Setup::default() }.start();
+    let junk = operator.uploads_to(1, [vec![1]]).remove(0);
+    let gone = [protocol::GroupId(1)];
+    let removal =
+        ledger_client::Directory { drained: gone.into(), removed: gone.into(), ..Default::default() };
+    persist("the removal", || wait(operator.cluster.deployment().ledger().unwrap().amend(&removal)));
+    find("the relay", || at_relay(&operator, &view()));
+    let bundle =
+        Request { path: BUNDLE_PATH.into(), body: Some(encode(&vec![junk.clone()]).into()), ..view() };
+    let upload = Request { path: "/v1/upload".into(), body: Some(junk), ..view() };
+    until("the front to drop the group", || operator.front(&upload).is_none());
+
+    let counts = || {
+        let at_front = metric(&operator, Role::Front, r#"tally_uploads_total{outcome="no_quorum"}"#);
+        (at_front, metric(&operator, Role::Relay, r#"tally_relay_forwarded_total{outcome="refused"}"#))
+    };
+    let before = counts();
+    assert!(operator.front(&bundle).is_some() && at_relay(&operator, &upload).is_none());
+    assert_eq!(counts(), before);
+}
