@@ -15,8 +15,9 @@ use transport::{Health, Metrics};
 
 use crate::{freshness::Freshness, groups::Groups, mirror::Mirror};
 
-/// A receipt, one that refuses the token, each code that means "send it again", and all other refusals.
-const OUTCOMES: [&str; 6] = ["receipt", "refused", "no_quorum", "overloaded", "unknown_offer", "invalid"];
+/// A receipt that says `saved`, the two that do not, each code that means "send it again", and all other refusals.
+const OUTCOMES: [&str; 7] =
+    ["receipt", "closed", "refused", "no_quorum", "overloaded", "unknown_offer", "invalid"];
 /// The upper ends of the histogram's buckets, but for the last.
 const BUCKETS_MS: [u64; 7] = [10, 25, 50, 100, 250, 500, 1000];
 
@@ -71,6 +72,7 @@ impl Vitals {
         for outcome in outcomes {
             self.uploads.count(match outcome {
                 Outcome::Receipt(receipt) if receipt[0] == Verdict::Refused as u8 => "refused",
+                Outcome::Receipt(receipt) if receipt[0] == Verdict::Closed as u8 => "closed",
                 Outcome::Receipt(_) => "receipt",
                 Outcome::Retry => "no_quorum",
                 Outcome::Unknown => "unknown_offer",

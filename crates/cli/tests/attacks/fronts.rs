@@ -188,3 +188,15 @@ fn junk_for_a_removed_group_is_not_counted_as_an_outage() {
     assert!(operator.front(&bundle).is_some() && at_relay(&operator, &upload).is_none());
     assert_eq!(counts(), before);
 }
+
+#[test]
+fn an_upload_that_came_too_late_is_not_counted_as_saved() {
+    let operator = Operator::start();
+    let late = Request { path: "/v1/upload".into(), body: operator.uploads([1]).pop(), ..view() };
+    operator.end_first_hour();
+    operator.census().unwrap();
+    assert_eq!(find("a receipt", || operator.front(&late))[0], Verdict::Closed as u8);
+    let count =
+        |outcome| metric(&operator, Role::Front, &format!("tally_uploads_total{{outcome={outcome:?}}}"));
+    assert_eq!((count("receipt"), count("closed")), (0, 1));
+}
