@@ -42,6 +42,7 @@ impl<'a> Findings<'a> {
             self.roles_down(),
             self.reported_by(&[Role::Issuer, Role::Front]),
             self.fronts_cut_off(),
+            self.groups_behind(),
             Vec::from_iter(self.no_offer()),
             self.reported_by(&[Role::Relay]),
             Vec::from_iter(self.uploads_stopped()),
@@ -151,6 +152,23 @@ impl<'a> Findings<'a> {
         [None].into_iter().chain(self.groups().into_iter().map(Some)).filter_map(describe).collect()
     }
 
+    /// Such a group refuses every upload under an offer that it has not read.
+    fn groups_behind(&self) -> Vec<String> {
+        let ledgers = || self.up(Role::Ledger).map(|(_, status)| status);
+        // Under a simulation's fast clock, the answers themselves are further apart.
+        let tolerance = ledgers().filter_map(|status| Some(status.clock?.tolerance)).max().unwrap_or(0);
+        let describe = |group: GroupId| {
+            let now = ledgers().filter_map(|status| status.witnessed_time).max()?;
+            let behind = now.saturating_sub(self.leader(Some(group))?.witnessed_time?);
+            let what = format!(
+                "group {group} has a leader, but it cannot reach the ledger, and is {} minutes behind",
+                behind / 60
+            );
+            (behind > BEHIND_SECONDS.max(2 * tolerance)).then(|| see("TallyGroupBehind", what))
+        };
+        self.groups().into_iter().filter_map(describe).collect()
+    }
+
     fn no_offer(&self) -> Option<String> {
         let names = list(self.fronts().filter(|(_, front)| !front.has_offer).map(|(name, _)| name))?;
         let why = self
@@ -174,21 +192,13 @@ impl<'a> Findings<'a> {
 
     fn overdue_releases(&self) -> Option<String> {
         let overdue: Vec<_> = self.missing.iter().filter(|missing| missing.why.is_overdue()).collect();
-        let now = self.up(Role::Ledger).filter_map(|(_, status)| status.witnessed_time).max()?;
-        let is_behind = |group: &GroupId| {
-            self.leader(Some(*group))
-                .is_some_and(|leader| leader.witnessed_time.unwrap_or(0) + BEHIND_SECONDS < now)
-        };
-        let why = match (self.groups().into_iter().find(is_behind), overdue.first()?.why) {
-            (Some(group), _) => format!("group {group} has a leader, but it cannot reach the ledger"),
-            (None, Why::NotClosed) => {
+        let why = match overdue.first()?.why {
+            Why::NotClosed => {
                 "a group has not closed its slots; after an outage it first gives phones an hour to retry"
                     .to_owned()
             }
-            (None, Why::NotDrafted) => {
-                "its coordinator has not logged it, and its leader's log says why".to_owned()
-            }
-            (None, _) => "its numbers have not reached the ledger".to_owned(),
+            Why::NotDrafted => "its coordinator has not logged it, and its leader's log says why".to_owned(),
+            _ => "its numbers have not reached the ledger".to_owned(),
         };
         Some(see("TallyReleaseOverdue", format!("{} release(s) are overdue: {why}", overdue.len())))
     }

@@ -103,3 +103,15 @@ async fn f9_without_the_ledger_or_two_witnesses_slots_stay_open_and_releases_wai
         stage.go_to(hour + 3).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_fails_while_a_group_is_cut_off_from_the_ledger_although_no_release_is_overdue() {
+    let stage = Stage::start().await;
+    stage.tap.set(Link::Cut);
+    stage.go_to(2).await;
+    crate::stage::eventually("the cause", async || {
+        let said = stage.tally("status").err().unwrap_or_default();
+        if said.contains("TallyGroupBehind") { Ok(()) } else { Err(said) }
+    })
+    .await;
+}
