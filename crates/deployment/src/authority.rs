@@ -40,7 +40,7 @@ impl Authority {
     pub fn issue(&self, node: &Node, folder: &MachineFolder) -> Result<Vec<Certificate>> {
         let issue = |(kind, key): (&str, KeyPair)| {
             let file = |ending| format!("{}-{kind}.{ending}", node.role).into();
-            let files = Certificate { chain: file("pem"), key: file("key") };
+            let files = Certificate { chain: file("pem"), key: file("key"), for_addresses: true };
             let written = files.within(folder.path());
             replace_file(written.key, key.serialize_pem().as_bytes())?;
             replace_file(written.chain, self.certify(&node.host, &key)?.as_bytes())?;

@@ -5,6 +5,7 @@
 
 use std::{
     fs,
+    net::IpAddr,
     path::{Path, PathBuf},
     sync::{Arc, RwLock, RwLockReadGuard},
     thread,
@@ -37,6 +38,9 @@ pub struct Certificate {
     pub chain: PathBuf,
     /// In PEM, as PKCS #8, PKCS #1 or SEC 1, with no password.
     pub key: PathBuf,
+    /// Whether its first IP address is the one that clients dial. Those that dial an address do not say which.
+    #[serde(default)]
+    pub for_addresses: bool,
 }
 
 /// The certificates that a server shows, in order of preference.
@@ -50,7 +54,7 @@ struct Loaded {
     /// When every certificate of the chain is valid, in Unix seconds.
     not_before: u64,
     not_after: u64,
-    names_an_address: bool,
+    first_address: Option<IpAddr>,
     /// Why the files, as they are now, are not in use.
     reload_error: Option<String>,
 }
@@ -63,7 +67,7 @@ struct Monitored {
 impl Certificate {
     /// The same files, for a program that does not run in `folder`.
     pub fn within(&self, folder: &Path) -> Self {
-        Self { chain: folder.join(&self.chain), key: folder.join(&self.key) }
+        Self { chain: folder.join(&self.chain), key: folder.join(&self.key), ..*self }
     }
 }
 
@@ -129,7 +133,14 @@ impl ResolvesServerCert for Certificates {
         let mut usable =
             loaded.iter().filter(|it| it.certified.key.choose_scheme(hello.signature_schemes()).is_some());
         let first = usable.next()?;
-        let fitting = [first].into_iter().chain(usable).find(|it| it.is_for(hello.server_name()));
+        // A client that dials an IP address sends no name.
+        let own_address =
+            || loaded.iter().filter(|it| it.files.for_addresses).find_map(|it| it.first_address);
+        let dialled = match hello.server_name() {
+            Some(name) => ServerName::try_from(name).ok(),
+            None => own_address().map(ServerName::from),
+        };
+        let fitting = [first].into_iter().chain(usable).find(|it| it.is_for(dialled.as_ref()));
         Some(fitting.unwrap_or(first).certified.clone())
     }
 }
@@ -170,7 +181,7 @@ impl Loaded {
             certified: certified.into(),
             not_before: periods().map(|it| it.not_before.to_unix_duration().as_secs()).fold(0, u64::max),
             not_after: periods().map(|it| it.not_after.to_unix_duration().as_secs()).fold(u64::MAX, u64::min),
-            names_an_address: names.iter().any(|name| matches!(name, GeneralName::IpAddress(_))),
+            first_address: names.iter().find_map(address_in),
             reload_error: None,
         })
     }
@@ -204,14 +215,18 @@ impl Loaded {
         Ok(Some(renewed))
     }
 
-    /// A client that dials an IP address sends no name.
-    fn is_for(&self, dialled: Option<&str>) -> bool {
-        let Some(dialled) = dialled else { return self.names_an_address };
-        match (ParsedCertificate::try_from(&self.certified.cert[0]), ServerName::try_from(dialled)) {
-            (Ok(own), Ok(name)) => verify_server_name(&own, &name).is_ok(),
-            _ => false,
-        }
+    /// If we cannot tell what was dialled, any certificate that names an address may do.
+    fn is_for(&self, dialled: Option<&ServerName<'_>>) -> bool {
+        let Some(dialled) = dialled else { return self.first_address.is_some() };
+        let own = ParsedCertificate::try_from(&self.certified.cert[0]);
+        own.is_ok_and(|own| verify_server_name(&own, dialled).is_ok())
     }
+}
+
+fn address_in(name: &GeneralName) -> Option<IpAddr> {
+    let GeneralName::IpAddress(address) = name else { return None };
+    let short = <[u8; 4]>::try_from(address.as_bytes()).map(IpAddr::from);
+    short.or(<[u8; 16]>::try_from(address.as_bytes()).map(IpAddr::from)).ok()
 }
 
 fn read_chain(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
@@ -240,7 +255,8 @@ mod tests {
     #[test]
     fn only_a_whole_and_valid_renewal_replaces_a_certificate() {
         let folder = tempfile::tempdir().unwrap();
-        let files = Certificate { chain: "chain.pem".into(), key: "key.pem".into() }.within(folder.path());
+        let files = Certificate { chain: "chain.pem".into(), key: "key.pem".into(), for_addresses: false }
+            .within(folder.path());
         let write = |chain: &str, key: &str| fs::write(&files.chain, chain).and(fs::write(&files.key, key));
         let (old, new) = (valid(2000, 2001), valid(2000, 3000));
         write(&old.0, &old.1).unwrap();

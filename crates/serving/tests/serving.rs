@@ -70,7 +70,8 @@ impl Server {
     async fn within(limits: Limits) -> Self {
         let made = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
         let folder = tempfile::tempdir().unwrap();
-        let files = Certificate { chain: "chain.pem".into(), key: "key.pem".into() }.within(folder.path());
+        let files = Certificate { chain: "chain.pem".into(), key: "key.pem".into(), for_addresses: false }
+            .within(folder.path());
         std::fs::write(&files.chain, made.cert.pem()).unwrap();
         std::fs::write(&files.key, made.signing_key.serialize_pem()).unwrap();
         let certificates = Certificates::watch(&[files]).unwrap();
@@ -430,4 +431,30 @@ async fn cancelling_requests_makes_no_room_for_endless_work() {
         }
     }
     panic!("a thousand requests are in hand");
+}
+
+#[tokio::test]
+async fn a_client_that_dials_an_address_gets_the_deployments_certificate_whatever_the_companys_names() {
+    let (folder, mut roots) = (tempfile::tempdir().unwrap(), Vec::new());
+    let files = [("tally.example.com", "203.0.113.7", false), ("localhost", "127.0.0.1", true)].map(
+        |(name, address, for_addresses)| {
+            let made = rcgen::generate_simple_self_signed([name.to_owned(), address.to_owned()]).unwrap();
+            let files =
+                Certificate { chain: name.into(), key: address.into(), for_addresses }.within(folder.path());
+            std::fs::write(&files.chain, made.cert.pem()).unwrap();
+            std::fs::write(&files.key, made.signing_key.serialize_pem()).unwrap();
+            roots.push(made.cert.der().clone());
+            files
+        },
+    );
+    let tls = serving::server_config(Certificates::watch(&files).unwrap(), default_provider()).unwrap();
+    let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(tls));
+    for (dialled, root) in ["tally.example.com", "127.0.0.1"].into_iter().zip(roots) {
+        let mut trusting = Server { address: String::new(), roots: RootCertStore::empty() };
+        trusting.roots.add(root).unwrap();
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let connecting =
+            TlsConnector::from(trusting.client(&[X25519])).connect(dialled.try_into().unwrap(), near);
+        tokio::join!(connecting, acceptor.accept(far)).0.unwrap();
+    }
 }
