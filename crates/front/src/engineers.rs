@@ -65,6 +65,8 @@ struct Shared {
     /// The text of the schema in the configuration, which the directory may have replaced.
     first_schema: Arc<str>,
     last_record: Arc<Mutex<Option<transparency::Kept>>>,
+    /// How many endorsements the log had when they were last listed, and that list.
+    last_endorsements: Arc<Mutex<Option<(usize, bytes::Bytes)>>>,
     rendered: Arc<tokio::sync::Mutex<metrics::Rendered>>,
 }
 
@@ -126,6 +128,7 @@ pub fn router(
             released: Arc::default(),
             first_schema: schema.into(),
             last_record: Arc::default(),
+            last_endorsements: Arc::default(),
             rendered: Arc::default(),
         })
         .merge(oidc::router(provider))

@@ -96,3 +96,18 @@ fn the_logs_entries_are_not_copied_for_each_caller() {
     let grown = front.usage().peak_rss_bytes - before;
     assert!(served == 100 && grown < 64 << 20, "{served} were served, and the front grew by {grown} bytes");
 }
+
+#[test]
+fn an_endorsement_that_is_sent_again_does_not_reach_the_ledger() {
+    let operator = Operator::start();
+    let Entry::Endorsement(logged) = operator.endorsements_of(&[operator.build.measurement]).remove(0) else {
+        panic!()
+    };
+    let again = Request {
+        body: Some(protocol::encode(&logged).into()),
+        ..Request::get("/api/endorsements".into(), 0)
+    };
+    let first = find("an answer", || operator.front(&again));
+    operator.cluster.with_role(Role::Ledger).for_each(|replica| replica.kill());
+    assert_eq!(operator.front(&again), Some(first));
+}

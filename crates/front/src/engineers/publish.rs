@@ -7,7 +7,10 @@ use bytes::Bytes;
 use ledger_client::{MAX_BLOB_BYTES, Shelf};
 use protocol::{Build, Endorsement, Entry, Hash, MAX_ENTRY_BYTES, Model, decode, encode};
 use tlog::Ed25519;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
 use transport::{Problem, StatusCode, read_body};
 
 use super::{BODY_TIMEOUT, Shared, ledger_down, read_document};
@@ -16,6 +19,10 @@ use crate::api::{NewBuild, Published, Stored};
 /// Long enough to outlast an election in the ledger.
 pub(super) const LOG_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// Anyone can send an endorsement again, and each that is not logged yet costs a connection to the ledger.
+static ENDORSING: Semaphore = Semaphore::const_new(4);
+/// The same for those who have a token. It is apart, so that strangers cannot hold them up.
+static PUBLISHING: Semaphore = Semaphore::const_new(16);
 
 pub(super) async fn file(State(shared): State<Shared>, body: Body) -> Result<Json<Stored>, Problem> {
     let file = read_body(body, MAX_BLOB_BYTES, BODY_TIMEOUT).await?;
@@ -103,8 +110,13 @@ impl Shared {
         }
         let id = entry.id();
         let mut obstacle = not_witnessed();
+        let is_logged = || self.mirror.read(|catalog| catalog.index_of(&id)).flatten().is_some();
+        let turns = if matches!(entry, Entry::Endorsement(_)) { &ENDORSING } else { &PUBLISHING };
         let logging = async {
-            while let Err(error) = self.ledger.append(slice::from_ref(&entry)).await {
+            let _turn = if is_logged() { None } else { Some(turns.acquire().await) };
+            while !is_logged()
+                && let Err(error) = self.ledger.append(slice::from_ref(&entry)).await
+            {
                 obstacle = ledger_down(error);
                 if obstacle.status.is_client_error() {
                     return Err(obstacle.clone());

@@ -54,13 +54,18 @@ pub(super) async fn record(State(shared): State<Shared>) -> Result<Response, Pro
 /// The endorsers' logged endorsements, encoded. They are signed, so a client can check releases by them.
 pub(super) async fn endorsements(State(shared): State<Shared>) -> Result<Bytes, Problem> {
     shared.read(|catalog| {
+        // Anyone can ask, so the list is made once for all.
+        let mut last = shared.last_endorsements.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((_, list)) = last.as_ref().filter(|(count, _)| *count == catalog.endorsements().len()) {
+            return Ok(list.clone());
+        }
         let known = catalog.endorsements().iter().filter(|(_, it)| shared.endorsers.includes(&it.endorser));
         let entries =
             known.filter_map(|(id, _)| match decode(&catalog.entries()[catalog.index_of(id)? as usize]) {
                 Ok(Entry::Endorsement(endorsement)) => Some(endorsement),
                 _ => None,
             });
-        Ok(encode(&entries.collect::<Vec<_>>()).into())
+        Ok(last.insert((catalog.endorsements().len(), encode(&entries.collect::<Vec<_>>()).into())).1.clone())
     })
 }
 
