@@ -8,7 +8,7 @@ use tlog::{TILE_WIDTH, TileId, encode_bundle};
 
 const WIDTH: usize = TILE_WIDTH as usize;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct EntryBundles {
     /// The last may be partial.
     encoded: Vec<Bytes>,

@@ -9,12 +9,15 @@ use std::{
 use host::Clock;
 use ledger_client::{Ledger, LedgerError};
 use log_copy::{LogCopy, Views};
-use protocol::{Catalog, GroupId, Trust};
+use protocol::{Advance, Catalog, GroupId, Trust};
+use tlog::Witnessed;
 use tokio::sync::{Notify, watch};
 
 use crate::entry_bundles::EntryBundles;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// A check-in reads the log for a few microseconds. For a reader who takes longer than this, it is copied.
+const READERS_LEAVE_WITHIN: Duration = Duration::from_millis(1);
 /// How long, in protocol time, a cache may keep a view or the checkpoint.
 const CACHE_LIFETIME: Duration = Duration::from_secs(60);
 
@@ -23,7 +26,8 @@ const CACHE_LIFETIME: Duration = Duration::from_secs(60);
 pub struct Mirror(Arc<Shared>);
 
 struct Shared {
-    log: RwLock<Log>,
+    /// The lock is held only to take a reference or to change the log, so nobody waits for a slow reader.
+    log: RwLock<Arc<Log>>,
     changed: Notify,
     contact: watch::Sender<Option<Instant>>,
 }
@@ -48,7 +52,7 @@ impl Mirror {
             cache_control: cache_control(&clock),
         };
         let mirror = Self(Arc::new(Shared {
-            log: RwLock::new(log),
+            log: RwLock::new(log.into()),
             changed: Notify::new(),
             contact: watch::Sender::new(None),
         }));
@@ -79,7 +83,7 @@ impl Mirror {
 
     /// Looks at the whole log. `None` before the first checkpoint.
     pub fn look<T>(&self, look: impl FnOnce(&Log) -> T) -> Option<T> {
-        let log = self.0.log.read().expect("no writer panics");
+        let log = self.0.log.read().expect("no writer panics").clone();
         (!log.note.is_empty()).then(|| look(&log))
     }
 
@@ -102,18 +106,40 @@ impl Mirror {
     async fn catch_up(&self, ledger: &Ledger, trust: &Trust, clock: &Clock) -> Result<(), LedgerError> {
         let position = self.read(|catalog| catalog.position().clone()).unwrap_or_default();
         let (advance, witnessed) = ledger.follow(position, &trust.ledger).await?;
-        let mut log = self.0.log.write().expect("no writer panics");
-        if log.copy.advance(advance, &witnessed) {
-            log.publish(clock);
-            drop(log);
-            self.0.changed.notify_waiters();
-        }
+        self.take_in(advance, &witnessed, clock);
         Ok(())
+    }
+
+    /// Only the follower calls this.
+    fn take_in(&self, advance: Advance, witnessed: &Witnessed, clock: &Clock) {
+        if self.read(|catalog| advance.entries().is_empty() && advance.time() <= catalog.position().time())
+            == Some(true)
+        {
+            return;
+        }
+        let mut shared = self.0.log.write().expect("no writer panics");
+        if Arc::strong_count(&shared) > 1 {
+            std::thread::sleep(READERS_LEAVE_WITHIN);
+        }
+        if let Some(log) = Arc::get_mut(&mut shared) {
+            log.advance(advance, witnessed, clock);
+            drop(shared);
+        } else {
+            // Its readers keep the old one, and check-ins go on with it until the new one is ready.
+            let old = Arc::clone(&shared);
+            drop(shared);
+            let (copy, bundles) = (old.copy.clone(), old.bundles.clone());
+            let mut new = Log { copy, bundles, views: None, cache_control: old.cache_control.clone() };
+            new.advance(advance, witnessed, clock);
+            *self.0.log.write().expect("no writer panics") = new.into();
+        }
+        self.0.changed.notify_waiters();
     }
 }
 
 impl Log {
-    fn publish(&mut self, clock: &Clock) {
+    fn advance(&mut self, advance: Advance, witnessed: &Witnessed, clock: &Clock) {
+        self.copy.advance(advance, witnessed);
         self.bundles.extend_to(self.copy.catalog.entries());
         self.cache_control = cache_control(clock);
         self.views = self.current_offer().and_then(|offer| Views::of(self, offer));
@@ -132,4 +158,49 @@ fn cache_control(clock: &Clock) -> http::HeaderValue {
     // A simulation's clock that stands still will be moved by hand, at any moment.
     let lifetime = if clock.speed() == 0.0 { Duration::ZERO } else { clock.real(CACHE_LIFETIME) };
     format!("max-age={}", lifetime.as_secs()).try_into().expect("it is plain ASCII")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::mpsc, thread};
+
+    use bytes::Bytes;
+    use protocol::{Hash, LogUpdate};
+    use tlog::{Checkpoint, Signer, Tree};
+
+    use super::*;
+    use crate::test_trust;
+
+    /// Has `mirror` hear of the log's entry number `size`, counting from 1.
+    fn grow(mirror: &Mirror, size: u8) {
+        let (mut tree, witness) = (Tree::default(), Signer::witness("witness", &[1; 32]));
+        let policy = tlog::Policy { witnesses: vec![witness.vkey()], quorum: 1, ..test_trust().ledger };
+        (1..=size).for_each(|entry| tree.push(Hash::leaf(&[entry])));
+        let (size, entries) = (tree.size(), vec![Bytes::from(vec![size])]);
+        let checkpoint = Checkpoint { origin: "log".into(), size, root: tree.root(size).unwrap() };
+        let update = LogUpdate {
+            checkpoint: Signer::log("log", &[0; 32]).sign(&checkpoint) + &witness.cosign(&checkpoint, 1),
+            size,
+            entries,
+        };
+        let position = mirror.read(|catalog| catalog.position().clone()).unwrap_or_default();
+        let (advance, witnessed) = position.check(update, &policy).unwrap();
+        mirror.take_in(advance, &witnessed, &Clock::system());
+    }
+
+    #[tokio::test]
+    async fn a_slow_reader_holds_up_neither_the_log_nor_other_readers() {
+        let ledger = Ledger::new(Vec::new(), &transport::RoleToken::generate());
+        let mirror = Mirror::follow(ledger, test_trust().into(), Clock::system());
+        grow(&mirror, 1);
+        let ((report, reports), other) = (mpsc::channel(), mirror.clone());
+        mirror.look(|slowly_read| {
+            thread::spawn(move || {
+                grow(&other, 2);
+                report.send(other.look(|log| log.tree.size()))
+            });
+            assert_eq!(reports.recv_timeout(Duration::from_secs(30)), Ok(Some(2)));
+            assert_eq!(slowly_read.tree.size(), 1);
+        });
+    }
 }

@@ -13,6 +13,7 @@ use tlog::{Tree, Witnessed};
 pub use views::Views;
 
 /// The log as of one witnessed checkpoint.
+#[derive(Clone)]
 pub struct LogCopy {
     /// What the entries add up to.
     pub catalog: Catalog,
