@@ -14,7 +14,10 @@ use axum::{
 };
 use http::header::CACHE_CONTROL;
 use serde_json::{Value, json};
-use tokio::sync::Semaphore;
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    time::timeout,
+};
 use transport::{Problem, read_body};
 
 use super::Provider;
@@ -22,7 +25,9 @@ use super::Provider;
 const MAX_BODY_BYTES: usize = 16 << 10;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// Anyone can have the front call the provider, so only a few such calls are made at once.
-static REDEEMING: Semaphore = Semaphore::const_new(8);
+static REDEEMING: Semaphore = Semaphore::const_new(32);
+/// Turns are given in order, so strangers who take them all only make others wait.
+const TURN_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub fn router(provider: Option<Arc<Provider>>) -> Router {
     Router::new()
@@ -49,8 +54,7 @@ async fn redeem(
         })?;
     let provider = provider
         .ok_or_else(|| Problem::not_found("no_provider", "this front has no [oidc] in its configuration"))?;
-    let busy = |_| Problem::unavailable("overloaded", "too many people are signing in; try again");
-    let _turn = REDEEMING.try_acquire().map_err(busy)?;
+    let _turn = turn().await?;
     let token = provider.redeem(&authorization).await?;
     let person = provider.identify(&token).await?;
     tracing::info!(person = person.name, role = person.role.name(), "signed in");
@@ -58,4 +62,33 @@ async fn redeem(
     let tokens =
         json!({ "token_type": "Bearer", "access_token": token, "id_token": token, "name": person.name });
     Ok(([(CACHE_CONTROL, "no-store")], Json(tokens)))
+}
+
+async fn turn() -> Result<SemaphorePermit<'static>, Problem> {
+    let busy = || Problem::unavailable("overloaded", "too many people are signing in; try again");
+    timeout(TURN_TIMEOUT, REDEEMING.acquire()).await.ok().and_then(Result::ok).ok_or_else(busy)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::task::{JoinSet, yield_now};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn strangers_who_take_every_turn_again_and_again_keep_nobody_out() {
+        let mut strangers = JoinSet::new();
+        for _ in 0..100 {
+            strangers.spawn(async {
+                loop {
+                    let _turn = turn().await;
+                    yield_now().await;
+                }
+            });
+        }
+        while REDEEMING.available_permits() > 0 {
+            yield_now().await;
+        }
+        assert!(turn().await.is_ok());
+    }
 }
