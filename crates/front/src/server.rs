@@ -24,6 +24,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let listener = threads.listen(&config.listen).await?;
     let status_listener = listen(&config.listen_status).await?;
     let spares = Spares::open(&config.folder, &config.trust.deployment)?;
+    tokio::spawn(spares.clone().keep_claiming());
     let clock = Clock::new(config.clock_plan.as_deref())?;
     let ledger = Ledger::new(config.ledger, &config.token);
     let mirror = Mirror::follow(ledger.clone(), Arc::new(config.trust), clock.clone());

@@ -1,7 +1,11 @@
 //! A spare copy, on this front's disk, of the directory and of blobs. They are for a ledger
 //! that has lost its disks. A front that loses its own fetches them again.
 
-use std::{fs, path::Path, sync::Arc};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, OnceLock},
+};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -18,17 +22,50 @@ pub type Name = (Shelf, Hash);
 /// One file for each. Clones share the folder.
 #[derive(Clone)]
 pub struct Spares {
-    folder: Arc<DataFolder>,
+    folder: Arc<Folder>,
     /// Why the last write failed, if it did.
     failure: watch::Sender<Option<String>>,
 }
 
+/// It is claimed when the disk first allows that.
+struct Folder {
+    path: PathBuf,
+    deployment: String,
+    claimed: OnceLock<DataFolder>,
+    claiming: Mutex<()>,
+}
+
+impl Folder {
+    fn claim(&self) -> Result<&DataFolder> {
+        let _claiming = self.claiming.lock().expect("no holder panics");
+        if let Some(folder) = self.claimed.get() {
+            return Ok(folder);
+        }
+        let folder = DataFolder::claim(&self.path, &self.deployment)?;
+        Ok(self.claimed.get_or_init(|| folder))
+    }
+}
+
 impl Spares {
+    /// A disk that is too full to begin the folder on is no error, since phones need nothing from it.
     pub fn open(folder: &Path, deployment: &str) -> Result<Self> {
-        Ok(Self {
-            folder: Arc::new(DataFolder::claim(folder, deployment)?),
-            failure: watch::Sender::default(),
-        })
+        let (path, deployment) = (folder.into(), deployment.into());
+        let folder = Folder { path, deployment, claimed: OnceLock::new(), claiming: Mutex::default() };
+        if let Err(why) = folder.claim() {
+            let kind = why.root_cause().downcast_ref::<io::Error>().map(io::Error::kind);
+            if !matches!(kind, Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)) {
+                return Err(why);
+            }
+            tracing::warn!("serving with no spare copies until there is room: {why:#}");
+        }
+        Ok(Self { folder: folder.into(), failure: watch::Sender::default() })
+    }
+
+    /// Returns once the folder is ours.
+    pub async fn keep_claiming(self) {
+        while self.on_disk(|_| Ok(())).await.is_err() {
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        }
     }
 
     /// Once this returns, the blob outlives a power cut.
@@ -66,10 +103,9 @@ impl Spares {
 
     /// For the status. Writes that fail are tried again, so this ends when the disk is mended.
     pub fn problem(&self) -> Option<String> {
-        self.failure
-            .borrow()
-            .as_ref()
-            .map(|why| format!("it cannot write its spare copies of releases: {why}"))
+        let unclaimed = || self.folder.claimed.get().is_none().then(|| "its disk is full".to_owned());
+        let why = self.failure.borrow().clone().or_else(unclaimed);
+        why.map(|why| format!("it cannot write its spare copies of releases: {why}"))
     }
 
     async fn write(&self, file: String, bytes: Bytes) -> Result<()> {
@@ -83,7 +119,7 @@ impl Spares {
         work: impl FnOnce(&DataFolder) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let folder = self.folder.clone();
-        spawn_blocking(move || work(&folder)).await?
+        spawn_blocking(move || work(folder.claim()?)).await?
     }
 }
 
@@ -94,4 +130,31 @@ fn file_name((shelf, hash): Name) -> String {
 fn parse(file_name: &str) -> Option<Name> {
     let (shelf, hash) = file_name.split_once('-')?;
     Some(([Shelf::Public, Shelf::Private].into_iter().find(|it| it.name() == shelf)?, hash.parse().ok()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{env, process::Command};
+
+    use super::*;
+
+    /// To mount a small disk, the test runs itself again in a namespace of its own.
+    #[tokio::test]
+    async fn a_front_starts_on_an_empty_disk_that_is_full_and_uses_it_once_there_is_room() {
+        let Some(disk) = env::var_os("SMALL_DISK").map(PathBuf::from) else {
+            let (disk, mut again) = (tempfile::tempdir().unwrap(), Command::new("unshare"));
+            let script = r#"mount -t tmpfs -o size=64k disk "$SMALL_DISK" && exec "$0" a_front_starts_on_an_empty_disk"#;
+            again.args(["--map-root-user", "--mount", "sh", "-c", script]).arg(env::current_exe().unwrap());
+            let output = again.env("SMALL_DISK", disk.path()).output().unwrap();
+            let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+            return assert!(said.contains("1 passed"), "this test needs user namespaces:\n{said}");
+        };
+        fs::write(disk.join("filler"), vec![1; 1 << 20]).unwrap_err();
+        let spares = Spares::open(&disk.join("front"), "test").unwrap();
+        let name = (Shelf::Public, Hash::of(b"blob"));
+        assert!(spares.store(name, "blob".into()).await.is_err() && spares.problem().is_some());
+        fs::remove_file(disk.join("filler")).unwrap();
+        spares.store(name, "blob".into()).await.unwrap();
+        assert_eq!((spares.load(name).await, spares.problem()), (Some("blob".into()), None));
+    }
 }
