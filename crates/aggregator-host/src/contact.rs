@@ -14,13 +14,22 @@ pub(crate) struct Contact {
     /// The first and the last moment of the latest spell in which phones were turned away, although there was a quorum.
     refusals: Option<(Instant, Instant)>,
     last_heard: Instant,
+    /// When a front last said that phones cannot reach it.
+    heard_shut: Option<Instant>,
     /// When the last outage ended.
     resumed: Option<Instant>,
 }
 
 impl Contact {
     pub fn new(outage_after: Duration, now: Instant) -> Self {
-        Self { outage_after, failing_since: None, refusals: None, last_heard: now, resumed: None }
+        Self {
+            outage_after,
+            failing_since: None,
+            refusals: None,
+            last_heard: now,
+            heard_shut: None,
+            resumed: None,
+        }
     }
 
     /// Forgets all that came before `now`.
@@ -34,6 +43,18 @@ impl Contact {
             self.resumed = Some(now);
         }
         self.last_heard = now;
+    }
+
+    /// Notes that a front says, at `now`, that phones cannot reach it.
+    pub fn note_shut(&mut self, now: Instant) {
+        self.heard_shut = Some(now);
+    }
+
+    /// Notes that some batch was committed. While a front says that phones are shut out, it may be a stranger's.
+    pub fn note_commit(&mut self, now: Instant) {
+        if self.heard_shut.is_none_or(|then| now - then > REFUSAL_LASTS) {
+            self.note(now);
+        }
     }
 
     /// Notes how a proposal of the leader's own ended. Fronts may be heard although nothing can be committed.

@@ -119,7 +119,7 @@ async fn note_service(node: &Node, last_look: &mut LastLook) -> Result<(), Setba
         node.contact().restart(now);
     } else if last_look.watermark.is_some_and(|last| last != watermark) {
         // Fronts that cannot reach the leader may still commit through its followers.
-        node.contact().note(now);
+        node.contact().note_commit(now);
     }
     let (is_lost, was_lost) = {
         let contact = node.contact();

@@ -89,7 +89,9 @@ async fn hear_front(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>
         node.contact().note_refusal(Instant::now());
     }
     let has_quorum = node.replica.has_quorum();
-    if has_quorum && reminder.serves_phones {
+    if !reminder.serves_phones {
+        node.contact().note_shut(Instant::now());
+    } else if has_quorum {
         node.contact().note(Instant::now());
     }
     Ok(encode(&ReminderAnswer { has_quorum, time }))

@@ -35,6 +35,7 @@ pub async fn run(Args { folder, listen, listen_status, certificate, key }: Args)
         fronts_ca: deployment.ca_path(),
         trust: deployment.trust()?,
         clock_plan: None,
+        token: None,
         certificates: vec![Certificate { chain: certificate, key, for_addresses: false }],
     };
     host::init_logging();

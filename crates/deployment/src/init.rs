@@ -117,6 +117,7 @@ struct Secrets {
     witnesses: BTreeMap<String, Seed>,
     authority: Authority,
     operator: RoleToken,
+    relay: BearerToken,
     tokens: [(api::Role, BearerToken); 3],
 }
 
@@ -172,6 +173,7 @@ impl Secrets {
             gateway: topology.gateway.then(Seed::generate),
             witnesses,
             operator: RoleToken::generate(),
+            relay: BearerToken::generate(),
             tokens: api::Role::ALL.map(|role| (role, BearerToken::generate())),
         })
     }
@@ -311,6 +313,7 @@ impl<'a> Writer<'a, '_> {
             folder: MachineFolder::relative_data(node.role),
             certificates,
             behind_relay: self.nodes.iter().any(|node| node.role == Role::Relay),
+            relay_tokens: vec![protocol::Hash::of(self.secrets.relay.reveal().as_bytes())],
             gateway_seeds: self.secrets.gateway.iter().cloned().collect(),
             schema: self.options.schema.clone(),
             endorsers: self.secrets.endorsers.clone(),
@@ -360,6 +363,7 @@ impl<'a> Writer<'a, '_> {
             listen_status: listen(Service::Status),
             fronts: fronts.into_iter().map(|(_, address)| address).collect(),
             fronts_ca,
+            token: Some(self.secrets.relay.clone()),
             clock_plan: self.clock_plan()?,
             trust: self.secrets.trust.clone(),
             certificates: self.secrets.authority.issue(node, folder)?,

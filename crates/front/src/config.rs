@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use host::Seed;
-use protocol::{Endorsers, GroupId, Trust};
+use protocol::{Endorsers, GroupId, Hash, Trust};
 use serde::{Deserialize, Serialize};
 use serving::Certificate;
 use transport::{Callers, RoleToken};
@@ -44,6 +44,9 @@ pub struct Config {
     /// stay open that much longer.
     #[serde(default)]
     pub behind_relay: bool,
+    /// The hashes of the tokens by which such relays show that they are up.
+    #[serde(default)]
+    pub relay_tokens: Vec<Hash>,
     /// Where uploads go. Groups that came later are found in the ledger's directory.
     pub groups: Vec<Group>,
     /// Who may use the engineers' API.

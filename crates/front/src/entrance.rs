@@ -14,6 +14,8 @@ use std::{
 
 use protocol::{Hash, service::Reminder};
 
+use http::{HeaderMap, header::AUTHORIZATION};
+
 use crate::freshness::Freshness;
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
@@ -24,6 +26,7 @@ const OPEN_FOR: Duration = Duration::from_secs(1);
 #[derive(Clone, Default)]
 pub struct Entrance {
     behind_relay: bool,
+    relay_tokens: Arc<[Hash]>,
     relay_heard: Arc<Mutex<Option<Instant>>>,
     /// Whether the front refuses views. Its load balancer then sends phones elsewhere.
     is_stale: Arc<AtomicBool>,
@@ -32,8 +35,8 @@ pub struct Entrance {
 }
 
 impl Entrance {
-    pub fn new(behind_relay: bool) -> Self {
-        Self { behind_relay, ..Self::default() }
+    pub fn new(behind_relay: bool, relay_tokens: Vec<Hash>) -> Self {
+        Self { behind_relay, relay_tokens: relay_tokens.into(), ..Self::default() }
     }
 
     /// Runs for good.
@@ -46,9 +49,12 @@ impl Entrance {
         }
     }
 
-    /// Anyone can claim to be a relay. That only makes slots close on time while the real one is down.
-    pub fn hear_relay(&self) {
-        *self.relay_heard.lock().expect("no holder panics") = Some(Instant::now());
+    /// Only a relay with a token is believed. A stranger could otherwise have slots close while phones are shut out.
+    pub fn hear_relay(&self, headers: &HeaderMap) {
+        let shown = headers.get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+        if shown.is_some_and(|token| self.relay_tokens.contains(&Hash::of(token))) {
+            *self.relay_heard.lock().expect("no holder panics") = Some(Instant::now());
+        }
     }
 
     /// What groups are to be told.

@@ -30,7 +30,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let mirror = Mirror::follow(ledger.clone(), Arc::new(config.trust), clock.clone());
 
     let client = Client::plain().with_token(config.token.shown_to(Party::Aggregator));
-    let entrance = Entrance::new(config.behind_relay);
+    let entrance = Entrance::new(config.behind_relay, config.relay_tokens);
     let vouching = entrance.clone();
     // Here and not on the serving threads, where each step of a batch would wait for a round.
     let batcher =

@@ -7,8 +7,9 @@ use protocol::Trust;
 use rustls::{ClientConfig, crypto::aws_lc_rs::default_provider};
 use serde::{Deserialize, Serialize};
 use serving::Certificate;
+use transport::BearerToken;
 
-/// Everything that a relay needs to know. None of it is secret.
+/// Everything that a relay needs to know. Nothing in it lets anyone read or change a count.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
@@ -24,6 +25,8 @@ pub struct Config {
     pub trust: Trust,
     /// A [`host::ClockPlan`], in simulations. An offer is then shown for a minute of that clock, if that is sooner.
     pub clock_plan: Option<PathBuf>,
+    /// Shown to the fronts with every request, if they count on this relay to let phones in.
+    pub token: Option<BearerToken>,
     /// Its own, in order of preference.
     pub certificates: Vec<Certificate>,
 }

@@ -38,7 +38,8 @@ impl BearerToken {
         &self.0
     }
 
-    pub(crate) fn header(&self) -> HeaderValue {
+    /// As the value of `Authorization`.
+    pub fn header(&self) -> HeaderValue {
         let mut value = HeaderValue::try_from([SCHEME, &self.0].concat()).expect("a token is printable");
         value.set_sensitive(true);
         value

@@ -200,3 +200,36 @@ fn an_upload_that_came_too_late_is_not_counted_as_saved() {
         |outcome| metric(&operator, Role::Front, &format!("tally_uploads_total{{outcome={outcome:?}}}"));
     assert_eq!((count("receipt"), count("closed")), (0, 1));
 }
+
+/// A phone seals its upload, and the only relay is then down for three hours. A stranger polls as it did, and uploads.
+#[test]
+fn a_stranger_cannot_make_an_outage_of_the_relay_count_as_service() {
+    let operator = with_relay(1).prepare();
+    for machine in operator.cluster.with_role(Role::Aggregator).map(|it| &it.node().machine) {
+        let path = operator.cluster.deployment().machine(machine).path().join("aggregator-host.json");
+        let mut config: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        config["outage_after_ms"] = 3000.into();
+        fs::write(path, config.to_string()).unwrap();
+    }
+    operator.open();
+    let mut uploads = operator.uploads(0..41).into_iter().map(|body| Request {
+        path: "/v1/upload".into(),
+        body: Some(body),
+        ..view()
+    });
+    let sealed = uploads.next().unwrap();
+    find("the relay", || at_relay(&operator, &view()));
+
+    let relay = operator.cluster.with_role(Role::Relay).next().unwrap();
+    relay.kill();
+    for (number, upload) in uploads.enumerate() {
+        operator.front(&Request::get(RELAY_CHECKPOINT_PATH.into(), 0));
+        operator.front(&upload);
+        sleep(Duration::from_millis(400));
+        if number == 25 {
+            operator.group().follow(&operator.advance_to(3));
+        }
+    }
+    relay.start().unwrap();
+    assert_eq!(find("a receipt", || at_relay(&operator, &sealed))[0], Verdict::Saved as u8);
+}
