@@ -10,6 +10,7 @@ mod metrics;
 mod publish;
 mod releases;
 pub(crate) mod report;
+mod room;
 mod schema;
 mod series;
 mod sql;

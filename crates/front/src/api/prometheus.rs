@@ -32,8 +32,8 @@ const METRICS: [(&str, &str); 8] = [
 pub struct Samples([String; METRICS.len()]);
 
 impl Samples {
-    /// Of a release of the job called `name`.
-    pub fn of(name: &str, report: &ReleaseReport) -> Self {
+    /// Of a release of the job called `name`, from which so many small cohorts were `dropped` before it was labelled.
+    pub fn of(name: &str, report: &ReleaseReport, dropped: usize) -> Self {
         let mut samples = Self(Default::default());
         let release = format!("name={},hours=\"{}\"", quoted(name), report.slots.len());
         let dimensions = label_names(&report.dimensions);
@@ -61,7 +61,7 @@ impl Samples {
             report.threshold,
             report.hours_missed.into(),
             report.hours_uneven.into(),
-            rows.len().saturating_sub(MAX_COHORTS) as u64,
+            (dropped + rows.len().saturating_sub(MAX_COHORTS)) as u64,
         ];
         samples.add(3, &release, &about_the_release.map(|number| number as f64));
         samples

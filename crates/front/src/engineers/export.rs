@@ -13,11 +13,12 @@ use transport::Problem;
 use super::{
     Shared, compute,
     releases::{charged, report, unfit},
+    room::Room,
     series::{Listed, Series},
 };
 use crate::api::{Format, Selection, Table};
 
-/// The file is made in memory. A single release may have more.
+/// The file is made in memory. A single release may have more, if its [`Room`] allows.
 const MAX_ROWS: usize = 1_000_000;
 
 pub(super) async fn export(
@@ -27,6 +28,7 @@ pub(super) async fn export(
 ) -> Result<Response, Problem> {
     let format: Format = format.parse().map_err(|why| Problem::not_found("unknown_format", why))?;
     let (selection, reader) = (Selection::parse(&query.unwrap_or_default())?, shared.clone());
+    let mut room = Room::wait().await?;
     let (jobs, releases) =
         compute(move || reader.read_series(&job, |_, series| select(series, selection))).await?;
     let (mut table, mut domains_of) = (Table::default(), HashMap::new());
@@ -39,19 +41,19 @@ pub(super) async fn export(
             None => Arc::new(shared.domains(&release.job).await?),
         };
         domains_of = HashMap::from([(entry.job, domains.clone())]);
-        table = compute(move || {
-            let report = report(&release, &domains, &blob)?;
+        (table, room) = compute(move || {
+            let report = report(&release, &domains, &blob, |rows| room.take(&release.job, &domains, rows))?;
             if table.rows() > 0 && table.rows() + report.rows.len() > MAX_ROWS {
                 let detail =
                     format!("that is over {MAX_ROWS} rows; ask for fewer releases, with `from` and `to`");
                 return Err(Problem::bad_request("too_many_rows", detail));
             }
             table.add_rows(&release.job, &report).ok_or_else(unfit)?;
-            Ok(table)
+            Ok((table, room))
         })
         .await?;
     }
-    let file = compute(move || Ok(table.write(format))).await?;
+    let file = compute(move || Ok((table.write(format), room))).await?.0;
     Ok(([(CONTENT_TYPE, format.media_type())], file).into_response())
 }
 

@@ -13,6 +13,7 @@ use transport::Problem;
 use super::{
     Shared, compute,
     releases::{charged, report},
+    room::keep_largest,
     series::{Listed, Series},
 };
 use crate::api::Samples;
@@ -72,8 +73,15 @@ impl Shared {
         let Ok(blob) = self.numbers(&entry).await? else { return Ok(None) };
         let domains = self.domains(&release.job).await?;
         // A release that does not fit its job is passed over, so that it cannot hide the results of other jobs.
-        let render =
-            move || Ok(report(&release, &domains, &blob).map(|it| Samples::of(&release.job.name, &it)).ok());
+        let render = move || {
+            let mut dropped = 0;
+            let keep = |rows: &mut Vec<_>| {
+                dropped = keep_largest(&release.job, &domains, rows);
+                Ok(())
+            };
+            let report = report(&release, &domains, &blob, keep).ok();
+            Ok(report.map(|report| Samples::of(&release.job.name, &report, dropped)))
+        };
         Ok(compute(render).await?.map(|samples| (id, samples.into())))
     }
 }

@@ -20,7 +20,7 @@ use protocol::{
 };
 use transport::{Problem, StatusCode};
 
-use super::{Shared, compute, ledger_down, report::label, series::Listed};
+use super::{Shared, compute, ledger_down, report::label, room::Room, series::Listed};
 use crate::api::{ReleaseReport, ReleaseStanding, ReleaseSummary};
 
 /// How many releases one listing looks for in the blob store at once.
@@ -51,14 +51,28 @@ pub(super) async fn raw(State(shared): State<Shared>, path: ReleasePath) -> Resu
 }
 
 pub(super) async fn labelled(State(shared): State<Shared>, path: ReleasePath) -> Result<Response, Problem> {
+    let mut room = Room::wait().await?;
     let (release, blob) = shared.release(path).await?;
     let domains = shared.domains(&release.job).await?;
-    compute(move || Ok(Json(report(&release, &domains, &blob)?).into_response())).await
+    compute(move || {
+        let report = report(&release, &domains, &blob, |rows| room.take(&release.job, &domains, rows))?;
+        Ok(Json(report).into_response())
+    })
+    .await
 }
 
-/// `domains` are the job's, with any lists fetched.
-pub(super) fn report(release: &Listed, domains: &[Domain], blob: &[u8]) -> Result<ReleaseReport, Problem> {
-    let AttestedRelease { release: numbers, attestation } = decode(blob).map_err(|_| unfit())?;
+/// `domains` are the job's, with any lists fetched. `make_fit` must bound the rows before they are labelled.
+pub(super) fn report(
+    release: &Listed,
+    domains: &[Domain],
+    blob: &[u8],
+    make_fit: impl FnOnce(&mut Vec<protocol::Row>) -> Result<(), Problem>,
+) -> Result<ReleaseReport, Problem> {
+    let AttestedRelease { release: mut numbers, attestation } = decode(blob).map_err(|_| unfit())?;
+    if !numbers.rows.is_sorted_by(|a, b| a.cohort < b.cohort) {
+        return Err(unfit());
+    }
+    make_fit(&mut numbers.rows)?;
     let report =
         label(&release.job, domains, &numbers, Hash::of(blob), release.hours_missed, release.hours_uneven);
     let report = report.filter(|report| report.slots == release.slots).ok_or_else(unfit)?;
