@@ -41,7 +41,11 @@ impl Tally {
     ///
     /// `do_daily_work` calls it. An app that keeps its own timers must call it every day, warnings or not.
     pub fn check_in(&self) -> CheckIn {
-        let session = self.session();
+        let Some(session) = self.session_for_upload() else {
+            let detail =
+                "tokens are being fetched; check in later, at a time of the app's own choosing".to_owned();
+            return CheckIn { outcome: Outcome::Retry, code: "busy".to_owned(), detail };
+        };
         CheckIn::of(self.upload(&session), &session)
     }
 
@@ -79,6 +83,7 @@ impl Tally {
         begin: Begin,
     ) -> Result<phone::Outcome, Refusal> {
         let has_withdrawn = self.withdrawals.watch();
+        self.awaits_issuer.fetch_or(issuer.is_some(), std::sync::atomic::Ordering::Relaxed);
         let send = |request: &phone::Request| match request.to {
             _ if request.body.is_some() && has_withdrawn() => None,
             Destination::Front => session.send(request),

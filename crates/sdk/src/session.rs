@@ -2,7 +2,7 @@
 
 use std::{
     cell::Cell,
-    sync::{Arc, MutexGuard},
+    sync::{Arc, MutexGuard, TryLockError, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -30,8 +30,28 @@ pub(crate) struct Session<'a> {
 
 impl Tally {
     pub(crate) fn session(&self) -> Session<'_> {
+        self.session_with(lock(&self.https))
+    }
+
+    /// Waits for any other session, but not for the issuer. That knows the account, and by holding back its answer it could
+    /// choose the moment of the upload.
+    pub(crate) fn session_for_upload(&self) -> Option<Session<'_>> {
+        loop {
+            match self.https.try_lock() {
+                Ok(https) => return Some(self.session_with(https)),
+                Err(TryLockError::Poisoned(poisoned)) => {
+                    return Some(self.session_with(poisoned.into_inner()));
+                }
+                Err(TryLockError::WouldBlock) if self.awaits_issuer.load(Relaxed) => return None,
+                Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(10)),
+            }
+        }
+    }
+
+    fn session_with<'a>(&'a self, https: MutexGuard<'a, Arc<dyn Https>>) -> Session<'a> {
+        self.awaits_issuer.store(false, Relaxed);
         Session {
-            https: lock(&self.https),
+            https,
             last_failure: Cell::new(None),
             deadline: Cell::new(Instant::now() + PATIENCE),
             _pause: self.store.pause_writer(),

@@ -27,6 +27,8 @@ pub struct Tally {
     pub(crate) config: Config,
     /// Locked for a whole session.
     pub(crate) https: Mutex<Arc<dyn Https>>,
+    /// Whether the latest session has called on the issuer, or is about to.
+    pub(crate) awaits_issuer: std::sync::atomic::AtomicBool,
     pub(crate) folder: Folder,
     pub(crate) schema: Schema,
     pub(crate) withdrawals: Withdrawals,
@@ -65,6 +67,7 @@ impl Tally {
             store: Store::open(phone)?,
             config,
             https: https.into(),
+            awaits_issuer: false.into(),
             folder,
             schema,
             withdrawals: Withdrawals::default(),

@@ -359,3 +359,22 @@ fn a_session_that_has_lasted_too_long_makes_no_more_requests() {
     let ended = crate::CheckIn::of(tally.upload(&session), &session);
     assert_eq!(ended.detail, "the front did not answer (the server is too slow)");
 }
+
+/// The fetch stalls at its first request, as it would at the issuer's.
+#[test]
+fn a_check_in_does_not_wait_for_a_fetch_of_tokens() {
+    let ((report, stalled), (release, released)) =
+        (std::sync::mpsc::channel(), std::sync::mpsc::channel::<()>());
+    let (handset, released) = (Handset::new(), Mutex::new(released));
+    let tally = handset.open_with(move || {
+        _ = report.send(());
+        _ = released.lock().unwrap().recv_timeout(Duration::from_secs(20));
+    });
+    thread::scope(|threads| {
+        threads.spawn(|| tally.fetch_tokens(Arc::new(Unreachable(Box::new(|| ())))));
+        stalled.recv().unwrap();
+        let check_in = tally.check_in();
+        drop(release);
+        assert!(check_in.outcome == crate::Outcome::Retry && check_in.code == "busy", "{}", check_in.code);
+    });
+}
