@@ -139,7 +139,7 @@ async fn get(Get { job, number, format, compare, wait, target, .. }: Get) -> Res
         Format::Table => {
             let table = compare.map_or_else(|| Ok(as_table(&report)), |it| it.table(&report))?;
             let note = held_back
-                .filter(|it| it.share > 0.0 || it.measured_in.is_some())
+                .filter(|it| it.share > 0.0 || !words::is_on_check_ins(job))
                 .map(|it| words::held_back(it) + "\n");
             // A name proves nothing: the operator can log another question under it.
             let (note, asked) = (note.unwrap_or_default(), job::definition(job));

@@ -177,6 +177,11 @@ pub fn bounds(job: &Job) -> String {
     )
 }
 
+/// Such a job is never held back. Any other can be in a wave, even if the plan expects none of that.
+pub fn is_on_check_ins(job: &Job) -> bool {
+    job.question.parse().is_ok_and(|question: Question| question.from == CHECK_INS)
+}
+
 pub fn held_back(query::HeldBack { share, margin, measured_in, is_large }: query::HeldBack) -> String {
     let (share, margin) = (100.0 * share, 100.0 * margin);
     let estimate = match measured_in {

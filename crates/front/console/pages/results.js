@@ -203,16 +203,17 @@ function inOneRelease(view, choose) {
     ),
     release.report && marksOf(release).map((mark) => h("p", {}, markChip(mark, mark.words), ` ${mark.meaning}`)),
     release.report ? cohorts(view) : whyNot(view),
-    view.heldBack && heldBack(view.heldBack),
+    view.heldBack && heldBack(view.job, view.heldBack),
   );
 }
 
-function heldBack({ share, measured_in: measured, is_large: isLarge }) {
+function heldBack(job, { share, measured_in: measured, is_large: isLarge }) {
   const estimate = measured
     ? `Phones held back about ${percent(share)} of their answers in ${span(measured)}.`
     : `The plan expects phones to hold back ${percent(share)} of their answers. That is not measured here, and in a wave it can be far more.`;
   if (isLarge) return complaint(`These counts are too low, because phones have run out of privacy budget. ${estimate}`);
-  return (share > 0 || Boolean(measured)) && aside(estimate);
+  // A job on check-ins is never held back. Any other can be in a wave, even if the plan expects none of that.
+  return (share > 0 || parsed(job.question).from !== "check_ins") && aside(estimate);
 }
 
 function cohorts({ job, release, metric, series, filter, by }) {
