@@ -101,7 +101,9 @@ async fn a_leader_that_can_commit_nothing_stops_adding_to_its_log() {
 
 #[tokio::test]
 async fn a_replica_restores_one_checkpoint_however_far_the_log_moves_meanwhile() {
-    let (group, [a, _, c]) = with_one_machine_restoring().await;
+    let (group, [a, b, c]) = with_one_machine_restoring().await;
+    // From here every commit needs its word, so it cannot merely fall behind.
+    group.kill(&[b]).await;
     group.write_past_a_purge(a).await;
     // More commits than Raft's own queue for the state machine would hold.
     for _ in 0..1200 {
@@ -127,10 +129,14 @@ async fn with_one_machine_restoring() -> (Group, [usize; 3]) {
     let [a, b, c] = group.by_role().await;
     group.kill(&[c]).await;
     group.wipe(c);
+    group.until_voters(&[a, b]).await;
     group.write_past_a_purge(a).await;
     group.ailments[c].restores_slowly.store(true, Ordering::Relaxed);
     group.start(c).await;
     group.until("it restores", || group.ailments[c].restores_begun.load(Ordering::Relaxed) > 0).await;
+    let votes = || [a, b].into_iter().all(|machine| group.status(machine).voters.len() == 3);
+    group.until("it has the whole log, and votes", votes).await;
+    group.write(a, 1).await;
     (group, [a, b, c])
 }
 
