@@ -71,7 +71,7 @@ A follower campaigns 460 to 600 ms after it last heard from the leader, which is
 - `read` went on answering for a moment after the disk had failed. The full-disk test caught it only on a crowded core.
 
 ## Limits
-- A machine that dies for good *before* the leader has removed it (3 s) is still awaited by a cold start. That takes `declare_lost`.
+- A machine that dies for good *before* the leader has removed it (3 s, or 60 s if it is only silent) is still awaited by a cold start. That takes `declare_lost`.
 - With three machines and one removed, both others are needed: a second death stops the group until one returns or is declared lost.
 - A group needs a majority of its machines running, so declaring a majority lost is not enough: replacements must be started too.
 - A first start cannot be told from the loss of every disk, so it reports `may_have_lost` and needs every machine.
