@@ -60,6 +60,7 @@ impl Target {
     pub async fn verifying_client(&self) -> Result<VerifyingClient> {
         let deployment = self.folder.open()?;
         Ok(VerifyingClient::new(self.client(Role::Reader)?, deployment.trust()?, deployment.endorsers()?)
-            .await?)
+            .await?
+            .distrusting(deployment.distrusted()?))
     }
 }

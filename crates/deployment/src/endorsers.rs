@@ -42,6 +42,15 @@ impl Deployment {
         read_toml(&self.path.join(ENDORSERS))
     }
 
+    /// The builds and chips whose releases this folder's owner refuses, though they were once endorsed.
+    pub fn distrusted(&self) -> Result<std::collections::BTreeSet<Hash>> {
+        let path = self.path.join("public/distrusted.txt");
+        let text = if path.try_exists()? { std::fs::read_to_string(&path)? } else { String::new() };
+        let bad =
+            |word| anyhow::anyhow!("{word:?} in {} is not a whole measurement or chip's id", path.display());
+        text.split_whitespace().map(|word| word.parse().map_err(|_| bad(word))).collect()
+    }
+
     /// Its trial endorsers. There are none if other parties endorse it, or if this folder has no `admin/`.
     pub fn trial_endorsers(&self) -> Result<Vec<Signer>> {
         let path = self.path.join(TRIAL_ENDORSERS);

@@ -3,6 +3,8 @@
 //! Anyone who can write to the ledger can have a job's budget charged for numbers of his own. What he cannot get for
 //! them is a quote from an endorsed build, so everything that shows numbers to people checks them here first.
 
+use std::collections::BTreeSet;
+
 use attest::{Report, Requirements};
 use protocol::{
     AttestedRelease, Catalog, CheckedEndorsement, Endorsers, Hash, Release, Slots, Subject, Trust,
@@ -133,6 +135,12 @@ impl CheckedRelease {
     /// Whether it had more uploads than its job has room for, and so will never have numbers.
     pub fn is_too_large(&self) -> bool {
         self.0.attested.attestation.terms.is_too_large
+    }
+
+    /// Whether it rests on the word of any of these builds and chips.
+    pub fn rests_on_any(&self, builds_and_chips: &BTreeSet<Hash>) -> bool {
+        let summed = &self.0.attested.attestation.terms.builds;
+        summed.iter().chain([&self.0.build, &self.0.chip]).any(|it| builds_and_chips.contains(it))
     }
 
     /// The hash of its blob, by which the ledger names it.

@@ -24,6 +24,7 @@ struct Reader {
     client: Client,
     trust: Trust,
     endorsers: Endorsers,
+    distrusted: std::collections::BTreeSet<protocol::Hash>,
 }
 
 pub(super) fn router(deployment: &Deployment, token: BearerToken) -> Result<Router> {
@@ -31,6 +32,7 @@ pub(super) fn router(deployment: &Deployment, token: BearerToken) -> Result<Rout
         client: Client::new(deployment.fronts()?, deployment.tls()?, token).with_timeout(TIMEOUT),
         trust: deployment.trust()?,
         endorsers: deployment.endorsers()?,
+        distrusted: deployment.distrusted()?,
     };
     Ok(Router::new()
         .route("/api/jobs/{job}", get(job))
@@ -93,7 +95,8 @@ async fn export(
 
 impl Reader {
     async fn verifying(&self) -> Result<VerifyingClient, Error> {
-        VerifyingClient::new(self.client.clone(), self.trust.clone(), self.endorsers.clone()).await
+        let client = VerifyingClient::new(self.client.clone(), self.trust.clone(), self.endorsers.clone());
+        Ok(client.await?.distrusting(self.distrusted.clone()))
     }
 }
 

@@ -116,6 +116,24 @@ fn a25_a_forged_release_spends_the_budget_and_nobody_is_shown_its_numbers() {
     assert!(group.gateway.numbers() == [genuine.release], "the true numbers of the others never leave");
 }
 
+#[test]
+fn a_build_that_was_once_endorsed_forges_no_release_for_a_reader_who_distrusts_it() {
+    let (operator, bad) = (Operator::start(), Hash::of(b"a build that proved to be bad"));
+    operator.endorse(&[bad]);
+    operator.group().save(&operator.uploads([1]));
+    operator.end_first_hour();
+    let (terms, slots, liar) =
+        (operator.raw_census().attestation.terms, census().slots, LyingFront::start(&operator));
+    fs::write(liar.engineers_folder.path().join("public/distrusted.txt"), format!("{bad}\n")).unwrap();
+    let get = || tally(&liar.engineers_folder, &["release", "get", "census"]);
+    assert!(get().status.success());
+
+    let path = format!("/api/jobs/{}/releases/{}/{}/raw", id(&census()), slots.start.0, slots.end.0);
+    liar.lie(&path, quoted(&operator, bad, invented(&census()), terms));
+    let output = get();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("that you distrust"), "{output:?}");
+}
+
 /// The front's own checks are worth nothing against whoever runs the front.
 #[test]
 fn a42_a_front_that_serves_invented_numbers_is_caught_by_the_command_line_and_the_local_console() {

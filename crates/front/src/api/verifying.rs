@@ -4,6 +4,8 @@
 //! checks that an endorsed build produced each, and adds the names and intervals itself. What stays the front's word is
 //! which releases exist, and their `hours_missed` and `hours_uneven`. `tally audit release` checks those too.
 
+use std::collections::BTreeSet;
+
 use std::collections::{BTreeMap, btree_map::Entry};
 
 use bytes::Bytes;
@@ -28,6 +30,7 @@ pub struct VerifyingClient {
     trust: Trust,
     endorsers: Endorsers,
     endorsements: Vec<CheckedEndorsement>,
+    distrusted: BTreeSet<Hash>,
 }
 
 /// A job that has the id which was asked for, and its domains with any lists fetched.
@@ -50,7 +53,13 @@ impl VerifyingClient {
     pub async fn new(client: Client, trust: Trust, endorsers: Endorsers) -> Result<Self, Error> {
         let (digest, served) = (trust.digest(), client.endorsements().await?);
         let endorsements = served.into_iter().filter_map(|it| it.check(&digest, &Ed25519).ok()).collect();
-        Ok(Self { client, trust, endorsers, endorsements })
+        Ok(Self { client, trust, endorsers, endorsements, distrusted: BTreeSet::new() })
+    }
+
+    /// Also refuses whatever rests on these builds and chips. One that was once endorsed could otherwise forge the releases
+    /// of those days for ever.
+    pub fn distrusting(self, distrusted: BTreeSet<Hash>) -> Self {
+        Self { distrusted, ..self }
     }
 
     /// The job `id`, which the front has said is one of `series`: a name, or that same id.
@@ -82,6 +91,9 @@ impl VerifyingClient {
         let raw = self.client.raw_release(job.id(), slots).await?;
         let checked = QuotedRelease::check(&raw, &self.trust)?;
         let checked = checked.require_endorsed(&self.endorsers, self.endorsements.iter())?;
+        if checked.rests_on_any(&self.distrusted) {
+            return Err(refused("it rests on a build or a chip that you distrust"));
+        }
         let report = label(job, domains, checked.release(), checked.hash(), hours_missed, hours_uneven);
         let report = report.filter(|report| report.slots == slots && !checked.is_too_large());
         let report = report.map(|report| report.raised_by(checked.raised_by()));
