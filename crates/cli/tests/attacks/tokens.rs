@@ -263,6 +263,25 @@ fn a29_other_weights_logged_by_hand_are_another_list_and_the_auditor_says_so() {
     until("the auditor's note", || audit(&operator)["notes"].to_string().contains("their weights"));
 }
 
+#[test]
+#[should_panic(expected = "one token paid for two uploads")]
+fn known_issue_k11_a_token_counts_once_on_a_day_whose_weights_were_changed_with_now() {
+    let operator = start(2);
+    let before = Stuffer::new(&operator);
+    tally(&operator, &["group", "weigh", "0=5", "--now"]);
+    let after = find("the new weights", || {
+        Some(Stuffer::new(&operator)).filter(|it| it.offer.id() != before.offer.id())
+    });
+    operator.groups.iter().for_each(|group| group.follow(&operator.log()));
+    let mut tokens = (0..60).map(|account| before.buy(&format!("account {account}"), 0, DAY));
+    let Some(token) = tokens.find(|token| before.home(token) != after.home(token)) else { return };
+    for stuffer in [&before, &after] {
+        let home = stuffer.home(&token);
+        operator.groups[home].deliver(&[stuffer.seal(home, 0, 1, &token)]);
+    }
+    assert_eq!(counted(&operator), [(1, 1)].into(), "one token paid for two uploads");
+}
+
 /// The lists of groups and weights that the offers of `day` name.
 fn lists(operator: &Operator, day: Day) -> BTreeSet<Vec<(u32, u8)>> {
     let list = |offer: &CheckedOffer| offer.weights().map(|(id, weight)| (id.0, weight.get())).collect();
