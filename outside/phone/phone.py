@@ -7,7 +7,7 @@ the body of a 200, and otherwise None.
 
 from . import checkpoints, counting, merkle, oblivious, questions, sealing, tokens
 from .jobs import is_opaque
-from .messages import TRUST, VIEW, sha256
+from .messages import TRUST, VIEW, entry_id, sha256
 from .meter import PERIOD, Meter, may_answer
 from .offers import Shelf, fetch
 from .refusal import Refusal, require
@@ -50,7 +50,7 @@ class Phone:
             except Refusal:
                 pass
         view = self.advance(front, now)
-        self.discard_expired()
+        self.discard_if_closed(view)
         require(not self.pending, "unanswered")
         day = self.checkpoint.time // 86_400
         blinding = self.blindings.get(self.run_of(day))
@@ -175,6 +175,10 @@ class Phone:
         upload, self.pending = self.pending, None
         return upload.receipts[receipt]
 
-    def discard_expired(self):
-        if self.pending and sealing.has_expired(self.pending, self.checkpoint.time):
+    def discard_if_closed(self, view):
+        if not self.pending:
+            return
+        closes = (it for it in view.entries if sealing.is_closed_by(self.pending, it.entry))
+        is_closed = any(merkle.is_included(entry_id(it.entry), it.index, it.proof, self.checkpoint) for it in closes)
+        if is_closed or sealing.has_expired(self.pending, self.checkpoint.time):
             self.pending = None

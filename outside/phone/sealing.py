@@ -8,7 +8,9 @@ from cryptography.hazmat.primitives.asymmetric.mlkem import MLKEM768PublicKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from pyhpke import CipherSuite
 
+from .messages import decode_entry
 from .oblivious import SUITE as CLASSICAL
+from .postcard import Malformed
 from .refusal import Refusal
 
 LABEL = bytes.fromhex("5c2e2f2f5e5c")
@@ -47,3 +49,14 @@ def seal(trust_digest, offer_id, key, slot, message, chosen=None):
 
 def has_expired(upload, now):
     return now >= (upload.slot + 25) * 3600
+
+
+def is_closed_by(upload, entry):
+    """Whether the entry says that the upload's key takes no more uploads in its slot."""
+    try:
+        kind, close = decode_entry(entry)
+    except Malformed:
+        return False
+    if kind != "close" or close.key != upload.body[33:65]:
+        return False
+    return upload.slot in close.slots or (close.closing.kind == "frozen" and close.slots.stop > upload.slot)

@@ -1,8 +1,13 @@
 //! The views of one checkpoint and one offer. A view depends only on the size of the phone's last checkpoint, so each
 //! is made once and served to every phone that has that size.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use bytes::Bytes;
-use protocol::{CheckedOffer, Day, Hash, MAX_ENDORSED_DAYS, ProvenEntry, Slot, Slots, View, encode};
+use protocol::{
+    CheckedKey, CheckedOffer, Closing, Day, Entry, Hash, MAX_ENDORSED_DAYS, ProvenEntry, Slot, Slots, View,
+    decode, encode,
+};
 
 use crate::{LogCopy, memo::Memo};
 
@@ -11,12 +16,18 @@ const MAX_KEYS_INCLUDED: usize = 1;
 /// The most bytes of entries and proofs that a view includes besides its offer. A phone fetches the rest one by one.
 /// Anyone can ask for a view with a few bytes, so its cost must not grow with what the offer names.
 const MAX_INCLUDED_BYTES: usize = 64 << 10;
+/// Each has under 1 KB, proof included. A phone whose `close` is left out waits until its upload expires.
+const MAX_CLOSES_INCLUDED: usize = 48;
+/// Longer entries are of other kinds, and are not worth decoding.
+const MAX_CLOSE_BYTES: usize = 256;
 
 /// The answers to `GET /v1/view/{since}`. They must be made afresh whenever the log's copy advances.
 pub struct Views {
     offer: ProvenEntry,
     /// Included in every view: a phone needs a new key each day, however long ago it was logged.
     keys: Vec<ProvenEntry>,
+    /// Included in every view too, for the phones whose uploads can no longer get a receipt.
+    closes: Vec<ProvenEntry>,
     /// Each is included for phones whose last checkpoint has at most so many entries.
     others: Vec<(u64, ProvenEntry)>,
     made: Memo,
@@ -38,6 +49,7 @@ impl Views {
         Some(Self {
             offer: prove(&offer.id())?,
             keys: keys.iter().filter_map(|key| prove(&key.id)).collect(),
+            closes: closes_of_silent_keys(log, offer).iter().filter_map(prove).collect(),
             others: endorsements.chain(as_logged).collect(),
             made: Memo::default(),
         })
@@ -49,7 +61,7 @@ impl Views {
             let consistency = log.tree.consistency(since, log.tree.size())?;
             let unseen = self.others.iter().filter(|(size, _)| since <= *size).map(|(_, proven)| proven);
             let mut bytes = 0;
-            let included = self.keys.iter().chain(unseen).take_while(|proven| {
+            let included = self.keys.iter().chain(&self.closes).chain(unseen).take_while(|proven| {
                 bytes += proven.entry.len() + size_of_val(&proven.proof[..]);
                 bytes <= MAX_INCLUDED_BYTES
             });
@@ -57,6 +69,38 @@ impl Views {
             Some(encode(&View { checkpoint, consistency, offer, entries: included.cloned().collect() }))
         })
     }
+}
+
+/// The `close` entries that let a phone give up an upload to a key that may never answer again: one whose group has lost
+/// slots or has left the offer. Uploads to keys from before yesterday have expired. On most days there are none.
+fn closes_of_silent_keys(log: &LogCopy, offer: &CheckedOffer) -> Vec<Hash> {
+    let (catalog, today) = (&log.catalog, offer.slots().start.day());
+    let recently = Slots { start: Day(today.0.saturating_sub(1)).slots().start, ..today.slots() };
+    let may_be_silent = |key: &CheckedKey| {
+        let is_lost =
+            |slot| matches!(catalog.closing(&key.public, slot), Some(Closing::Lost | Closing::Unused));
+        offer.keys().iter().all(|it| it.group != key.group) || key.slots.iter().any(is_lost)
+    };
+    let keys: BTreeMap<_, _> =
+        catalog.offers_during(recently).flat_map(|it| it.keys()).map(|key| (key.public, key)).collect();
+    // Each with the place of its entry, after which its closes come.
+    let silent: BTreeMap<_, _> = keys
+        .into_iter()
+        .filter(|(_, key)| may_be_silent(key))
+        .filter_map(|(public, _)| Some((public, catalog.index_of(&catalog.key(&public)?.1)?)))
+        .collect();
+    let Some(first) = silent.values().min() else { return Vec::new() };
+    let mut frozen = BTreeSet::new();
+    let latest_first = catalog.entries()[*first as usize..].iter().rev();
+    let wanted =
+        latest_first.filter(|entry| entry.len() <= MAX_CLOSE_BYTES).filter(|entry| match decode(entry) {
+            // Slots are frozen in order, so a key's latest such entry stands for the rest.
+            Ok(Entry::Close(close)) if silent.contains_key(&close.key) => {
+                !matches!(close.closing, Closing::Frozen { .. }) || frozen.insert(close.key)
+            }
+            _ => false,
+        });
+    wanted.take(MAX_CLOSES_INCLUDED).map(|entry| Hash::leaf(entry)).collect()
 }
 
 /// How large a phone's last checkpoint can be if the offer that it read then did not name the `endorsement`.

@@ -4,7 +4,7 @@
 //!          nothing pending                    all proven
 //! start ───────────────────▶ view ──▶ fetch ─────────────▶ seal ──▶ send ──▶ receipt
 //!   │                         ▲ │
-//!   │ pending       no receipt│ └──▶ stop, unless witnessed time lets the pending upload go
+//!   │ pending       no receipt│ └──▶ stop, unless the view shows that the pending upload's slot is closed
 //!   └────────────▶ resend ────┘
 //! ```
 //!
@@ -244,7 +244,7 @@ impl<S: Storage> Phone<S> {
         let head = self.advance(&view, now)?;
         if is_upload {
             // Only now, when it has just been sent once more in vain.
-            self.discard_expired()?;
+            self.discard_if_closed(&view, &head)?;
         }
         if blocked(self) {
             return Err(Refusal::Unanswered);

@@ -2,13 +2,14 @@
 
 use bytes::Bytes;
 use oblivious::Exchange;
-use protocol::{Header, OfferError, PublicKey, ReceiptKey, Slot};
+use protocol::{Closing, Entry, Header, OfferError, PublicKey, ReceiptKey, Slot, Upload, View, decode};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::{
     Disclosure, Outcome, PaddedDisclosure, Phone, Refusal, Request, Response, Storage, StorageError,
-    agenda::Agenda, check_in::Began, count, metering::Metered, random, reading::Verified, relayed,
+    agenda::Agenda, check_in::Began, count, head::Head, metering::Metered, random, reading::Verified,
+    relayed,
 };
 
 /// An upload that has no receipt yet.
@@ -26,6 +27,15 @@ impl Pending {
     /// Whether, at this witnessed time, its slot is closed however long an outage there has been.
     fn has_expired(&self, time: u64) -> bool {
         self.slot < Slot::first_not_overdue(time)
+    }
+
+    /// Whether `entry` says that its key takes no more uploads in its slot. A key's slots are frozen in order.
+    fn is_closed_by(&self, entry: &[u8]) -> bool {
+        let (Ok(Entry::Close(close)), Ok(upload)) = (decode(entry), Upload::parse(&self.upload)) else {
+            return false;
+        };
+        let is_later = matches!(close.closing, Closing::Frozen { .. }) && close.slots.end > self.slot;
+        close.key == upload.header.key && (close.slots.contains(self.slot) || is_later)
     }
 }
 
@@ -84,12 +94,13 @@ impl<S: Storage> Phone<S> {
         Ok(Outcome::Answered { verdict, slot })
     }
 
-    pub(crate) fn discard_expired(&mut self) -> Result<(), StorageError> {
-        match (&self.state.pending, &self.head) {
-            (Some(pending), Some(head)) if pending.has_expired(head.time) => {
-                self.commit(|state| state.pending = None)
-            }
-            _ => Ok(()),
-        }
+    /// Gives up the pending upload if no copy of it can count any more. A group that has lost its key, or has been removed,
+    /// cannot say so with a receipt.
+    pub(crate) fn discard_if_closed(&mut self, view: &View, head: &Head) -> Result<(), StorageError> {
+        let is_closed = self.state.pending.as_ref().is_some_and(|pending| {
+            let mut closes = view.entries.iter().filter(|it| pending.is_closed_by(&it.entry));
+            pending.has_expired(head.time) || closes.any(|close| head.includes(close).is_ok())
+        });
+        if is_closed { self.commit(|state| state.pending = None) } else { Ok(()) }
     }
 }

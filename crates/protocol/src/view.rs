@@ -14,7 +14,8 @@ pub struct View {
     pub consistency: Vec<Hash>,
     /// The current offer for the checkpoint's witnessed time.
     pub offer: ProvenEntry,
-    /// Entries that the offer names and that such a phone is likely to lack. It fetches any others.
+    /// Entries that the offer names and that such a phone is likely to lack. It fetches any others. There may also
+    /// be `close` entries, for phones whose uploads can no longer get a receipt.
     pub entries: Vec<ProvenEntry>,
 }
 

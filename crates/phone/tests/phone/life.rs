@@ -268,3 +268,50 @@ fn a_phone_that_is_suspended_before_it_seals_keeps_its_warnings() {
         assert_eq!(world.collect(&mut phone), [[(1, vec![1])]]);
     }
 }
+
+#[test]
+fn an_upload_to_a_key_that_is_gone_is_given_up_once_the_log_has_closed_its_slot() {
+    use protocol::{Close, Closing, GroupId, Slot, Slots, Upload};
+
+    let mut world = World::new([job("a")]);
+    let mut phone = world.phone();
+    world.pass(12);
+    world.check_in_via(&mut phone, drop_receipts).unwrap_err();
+    let stuck = phone.pending().unwrap().clone();
+    let (key, slot) = (Upload::parse(&stuck).unwrap().header.key, Slot::at(world.time));
+    world.pass(4);
+    let frozen = Closing::Frozen { mark: Default::default(), uploads: 0, confirmed: true };
+
+    // Returns whether the phone makes the next day's upload, though its last one is never answered.
+    let goes_on = |closings: &[(i32, Closing)], is_replaced: bool| {
+        let (mut world, mut phone) = (world.clone(), phone.clone());
+        for (hours_later, closing) in closings {
+            let slots = Slots::starting(Slot(slot.0.strict_add_signed(*hours_later)), 1);
+            world.log(Entry::Close(Close { key, slots, closing: *closing }));
+        }
+        if is_replaced {
+            let terms = protocol::KeyTerms { group: GroupId(1), ..world.key().terms };
+            world.publish_key(world.quoted(terms, crate::world::BUILD));
+        }
+        let outcome =
+            phone.check_in_with(world.time, |request| match request.path.strip_prefix("/v1/view/") {
+                Some(since) => Some(world.fronts_view(since.parse().unwrap())),
+                None => world.serve(request).filter(|_| request.body.as_ref() != Some(&stuck)),
+            });
+        assert_eq!(outcome.is_ok(), phone.pending().is_none());
+        outcome.is_ok()
+    };
+    assert!(goes_on(&[(-1, frozen), (0, Closing::Lost), (1, Closing::Unused)], false), "its group was wiped");
+    assert!(goes_on(&[(0, frozen), (1, Closing::Lost)], false), "its group was wiped later");
+    assert!(goes_on(&[(-1, frozen), (0, frozen), (1, frozen)], true), "its group was removed");
+    assert!(!goes_on(&[(-1, frozen)], true), "its slot is still open");
+    assert!(!goes_on(&[(-1, Closing::Lost), (1, Closing::Unused)], false), "its slot is still open");
+
+    let close = Entry::Close(Close { key, slots: Slots::starting(slot, 1), closing: Closing::Lost });
+    let entry = bytes::Bytes::from(protocol::encode(&close));
+    let mut unlogged = crate::world::edit_view(|view| {
+        view.entries.push(protocol::ProvenEntry { entry: entry.clone(), ..view.offer.clone() });
+    });
+    let refusal = world.check_in_via(&mut phone, |request, it| unlogged(request, drop_receipts(request, it)));
+    assert_eq!((refusal.unwrap_err().code(), phone.pending()), ("unanswered", Some(&stuck)));
+}

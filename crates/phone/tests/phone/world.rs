@@ -257,6 +257,16 @@ impl World {
         }
     }
 
+    /// The view that a real front would give.
+    pub fn fronts_view(&self, since: u64) -> Bytes {
+        let (catalog, tree, note) = (self.catalog.clone(), self.tree.clone(), self.view(since).checkpoint);
+        let log = log_copy::LogCopy { catalog, tree, note };
+        log_copy::Views::of(&log, log.catalog.offer(&self.current).unwrap())
+            .unwrap()
+            .since(&log, since)
+            .unwrap()
+    }
+
     pub fn serve(&mut self, request: &Request) -> Response {
         self.requests.push(request.clone());
         let body: Bytes = match request.path.split('/').collect::<Vec<_>>()[1..] {
