@@ -10,7 +10,8 @@ unless that job's budget pays for every bound on every day, which it works out i
 Simulated phones are marked as first installations, and an app's tests can call `test_backdate_installation`.
 
 P2 and P3 have the brief's strength again. The outside judge has its rule `noise-affords-the-budget` back, for every job but the one that
-chooses its own noise.
+chooses its own noise. A workload's job can now choose its noise too, so that meters run under the fleet's faults
+(`meters_keep_a_job_within_its_budget_while_receipts_are_lost_and_servers_fail`).
 
 **Tests**, in the phone's `metering`: `installing_the_app_again_gives_a_running_job_no_second_budget`,
 `neither_a_stale_view_nor_an_opt_out_makes_a_new_installation_older_than_a_job` and

@@ -26,8 +26,10 @@ pub fn judge(evidence: &Evidence, findings: &mut Findings) {
         }
         if let Some((epsilon, delta)) = job.budget {
             let rho = over_a_life(job, |terms| rho_per_upload(job, terms));
-            let spent = delta_at(rho, epsilon)
-                + over_a_life(job, |terms| f64::from(job.max_cohorts) * delta_per_cohort(terms));
+            // What phones really gave a metered job is judged in `privacy_loss`. Its thresholds are judged here.
+            let by_noise = if job.is_metered { 0.0 } else { delta_at(rho, epsilon) };
+            let spent =
+                by_noise + over_a_life(job, |terms| f64::from(job.max_cohorts) * delta_per_cohort(terms));
             findings.case(Check::NoiseAffordsBudget, spent <= delta * (1.0 + SLACK), || {
                 format!("\"{}\" claims delta {delta:e} at epsilon {epsilon}, but gives {spent:.2e}", job.name)
             });

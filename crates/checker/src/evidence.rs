@@ -69,6 +69,8 @@ pub struct Upload {
     pub size: u32,
     values: Range<usize>,
     is_cells: bool,
+    /// The jobs that the phone says that its meter told nothing.
+    pub held_back: Vec<u32>,
     pub attempts: u32,
     /// When the first attempt began.
     pub first_sent_ms: u64,
@@ -186,6 +188,10 @@ impl Evidence {
             }
             Event::Sealed(sealed) => self.take_upload(sealed)?,
             Event::Attempt(attempt) => self.take_attempt(&attempt)?,
+            Event::HeldBack(history::HeldBack { serial, job }) => {
+                let place = *self.by_serial.get(&serial).ok_or("nobody sealed its upload")?;
+                self.uploads[place].held_back.push(job);
+            }
             Event::Cheated(cheated) => {
                 let place = |serial| self.by_serial.get(&serial).copied().ok_or("nobody sealed its upload");
                 let upload = &mut self.uploads[place(cheated.serial)?];
@@ -285,6 +291,7 @@ impl Evidence {
             size,
             values: start..self.values.len(),
             is_cells: matches!(contents, Contents::Cells(_)),
+            held_back: Vec::new(),
             attempts: 0,
             first_sent_ms: u64::MAX,
             done_ms: at_ms,

@@ -43,6 +43,8 @@ pub enum Event {
     Loaded(Loaded),
     /// An upload came to exist.
     Sealed(Sealed),
+    /// A phone's meter emptied a section of the upload that it just sealed.
+    HeldBack(HeldBack),
     /// An upload that was just sealed has no right to count.
     Cheated(Cheated),
     /// The issuer signed something for an account.
@@ -136,6 +138,9 @@ pub struct Job {
     pub slots: Slots,
     /// The total (epsilon, delta), or `None` for no noise.
     pub budget: Option<(f64, f64)>,
+    /// Whether the workload chose its noise. Then phones' meters must keep to its epsilon, and otherwise its noise alone must.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_metered: bool,
     /// Every release that it will have.
     pub releases: Vec<Scheduled>,
 }
@@ -277,6 +282,15 @@ pub enum Contents {
     /// What was found in the record, or what an attacker wrote into it, as (job, cohort, count), in the order written. Counts may exceed
     /// the job's cap, and must be clipped to it. The count is 0 in a job with no counter.
     Cells(Vec<(u32, u64, u64)>),
+}
+
+/// A section that was sent empty, to keep within a budget. Only a [metered](Job::is_metered) job may have any.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HeldBack {
+    /// Which upload.
+    pub serial: u64,
+    /// Which job.
+    pub job: u32,
 }
 
 /// An attacker's upload that is sound but for its token.

@@ -169,6 +169,7 @@ impl<H: Iterator<Item = io::Result<Event>>> Merged<H> {
             Event::Start(_)
             | Event::Loaded(_)
             | Event::Attempt(_)
+            | Event::HeldBack(_)
             | Event::Cheated(_)
             | Event::Issued(_)
             | Event::Junk(_)

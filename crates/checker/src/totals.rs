@@ -49,6 +49,9 @@ impl<'a> Bounds<'a> {
     /// Fills `cells` with each cohort that `upload` names, and what it adds to the counter there.
     pub fn cells(&self, upload: &Upload, cells: &mut Vec<(u64, u64)>) {
         cells.clear();
+        if self.job.is_metered && upload.held_back.contains(&self.job.job) {
+            return;
+        }
         match (self.evidence.inside(upload), self.job.max_count) {
             (Inside::Rows { phone, .. }, None) => cells.extend(self.cohort(upload, phone).map(|it| (it, 0))),
             (Inside::Rows { warnings: [], .. }, Some(_)) => {}

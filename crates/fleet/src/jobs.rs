@@ -34,6 +34,8 @@ pub struct Planned {
     pub job: Job,
     /// In simulated hours. At 0, it exists before the run.
     pub publish_h: f64,
+    /// Whether it chose its own noise, and so leaves its budget to the phones' meters.
+    pub is_metered: bool,
 }
 
 impl Jobs {
@@ -41,16 +43,21 @@ impl Jobs {
     pub fn compile(workload: &Workload, first: Slot) -> Result<Self> {
         columns::check_size(workload)?;
         let serial = serial_job(workload, first).calibrated().context("the run spans too many days")?;
-        let mut jobs = Self { planned: vec![Planned { job: serial, publish_h: 0.0 }], skipped: Vec::new() };
+        let mut jobs = Self {
+            planned: vec![Planned { job: serial, publish_h: 0.0, is_metered: false }],
+            skipped: Vec::new(),
+        };
         for (table, number) in workload.job.iter().zip(1..) {
             for copy in 0..table.count {
                 let name = format!("job {number}.{copy} by [{}]", table.group_by.join(", "));
                 let publish_h = table.start_h + f64::from(copy) * table.stagger_h;
                 match term(workload, table, first, round_up(publish_h)) {
                     Ok((slots, budget)) => {
-                        let job = job(workload, table, name, slots, budget)?.calibrated();
+                        let job = job(workload, table, name, slots, budget)?;
+                        let noise = table.noise.map_or_else(Vec::new, |noise| vec![noise; job.columns()]);
+                        let job = job.with_noise(&noise);
                         let job = job.with_context(|| format!("job {number} cannot be published"))?;
-                        jobs.planned.push(Planned { job, publish_h });
+                        jobs.planned.push(Planned { job, publish_h, is_metered: table.noise.is_some() });
                     }
                     Err(reason) => jobs.skipped.push(format!("{name}: {reason}")),
                 }

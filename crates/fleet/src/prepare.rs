@@ -68,6 +68,8 @@ pub async fn prepare(
     let ids = early().map(|planned| Ok(planned.job.clone().check(&trust)?.id()));
     let ids = ids.collect::<Result<Vec<_>>>()?;
     let config = phone::Config::shared(trust, deployment.endorsers()?, Limits::for_tests());
+    // Only a disclosure says what a meter held back.
+    let config = if jobs.planned.iter().any(|it| it.is_metered) { config.with_disclosures() } else { config };
     let site = Site {
         dialer: Dialer::new(&*deployment.tls()?),
         fronts: deployment.fronts()?,

@@ -29,7 +29,7 @@ pub fn model_files(version: u64) -> BTreeMap<String, Vec<u8>> {
 }
 
 /// Publishes a job when it is due.
-pub async fn job(world: Arc<World>, Planned { job, publish_h }: Planned) -> Result<()> {
+pub async fn job(world: Arc<World>, Planned { job, publish_h, .. }: Planned) -> Result<()> {
     let (api, ledger) =
         (world.deployment.api(api::Role::Engineer)?.with_timeout(TIMEOUT), world.deployment.ledger()?);
     world.timeline.until(publish_h * world.workload.hour_s()).await;

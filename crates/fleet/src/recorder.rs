@@ -69,7 +69,7 @@ impl Recorder {
     }
 
     /// Defines `job` as the job numbered `number`.
-    pub fn job(&self, number: u32, job: &CheckedJob) {
+    pub fn job(&self, number: u32, job: &CheckedJob, is_metered: bool) {
         let dimension = |dimension: &protocol::Dimension| history::Dimension {
             column: dimension.column.clone(),
             size: dimension.domain.size(),
@@ -91,6 +91,7 @@ impl Recorder {
             k: job.k,
             slots: slots(job.slots),
             budget: job.budget.map(|budget| (budget.epsilon, budget.delta)),
+            is_metered,
             releases: job.schedule().into_iter().map(scheduled).collect(),
         }));
     }

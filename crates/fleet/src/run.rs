@@ -216,7 +216,9 @@ async fn run_in(
         mirror,
         recorder,
     });
-    world.jobs.iter().zip(0..).for_each(|(job, number)| world.recorder.job(number, job));
+    for ((job, planned), number) in world.jobs.iter().zip(&jobs.planned).zip(0..) {
+        world.recorder.job(number, job, planned.is_metered);
+    }
 
     let played = play(&world, &jobs, cluster, folder).await?;
     let cpu = cluster.map(|cluster| cluster.cpu_since(&cpu_before)).unwrap_or_default();

@@ -302,6 +302,12 @@ impl<'a> Visit<'a> {
             hash: fingerprint(&sent.bytes),
             size: sent.bytes.len() as u32,
         }));
+        let answers = self.phone.disclosure().and_then(|it| it.read()).into_iter().flat_map(|it| it.answers);
+        let held_back = answers.filter(|answer| answer.held_back);
+        for job in held_back.filter_map(|answer| world.jobs.iter().position(|job| job.id() == answer.job)) {
+            recorder
+                .record(Event::HeldBack(checker::history::HeldBack { serial: sent.serial, job: job as u32 }));
+        }
         self.handset.unsealed = Vec::new();
     }
 

@@ -291,6 +291,7 @@ fn job(number: u32) -> Job {
         k,
         slots: Slots { start: 0, end: 24 },
         budget,
+        is_metered: false,
         releases: WINDOWS.map(release).into(),
     }
 }

@@ -73,6 +73,34 @@ fn a_bad_network_and_every_attack_change_no_total() {
 }
 
 #[test]
+fn meters_keep_a_job_within_its_budget_while_receipts_are_lost_and_servers_fail() {
+    // The job's budget pays for one upload's single warning, and not for two.
+    let run = Run::of(
+        r#"phones = 150
+        days = 4
+        phase = [{ duration_s = 16, rate = 35 }]
+        dimension = [{ name = "region", scope = "phone", cardinality = 2 }]
+        job = [{ group_by = ["region"], k = 1, window_h = 24, max_cohorts = 1, max_count = 1, epsilon = 4, noise = 1.3 }]
+        warnings = { zero_share = 0.1 }
+        network = { lost_ack = 0.2, duplicate = 0.2 }
+        fault = [
+          { at_s = 3, action = "kill", role = "aggregator-leader", for_s = 2 },
+          { at_s = 7, action = "kill", role = "ledger-leader", for_s = 2 },
+          { at_s = 10, action = "kill-all", role = "all", for_s = 1 },
+        ]"#,
+        &plain_unless(""),
+    );
+    assert!(run.any(|event| matches!(event, Event::HeldBack(_))));
+    // Had the phones sent what they held back, the judge would have seen it.
+    let broken = run.broken_once_edited(|event| {
+        if let Event::HeldBack(held_back) = event {
+            held_back.job = u32::MAX;
+        }
+    });
+    assert!(broken.contains_key("phone-keeps-job-budget"), "{broken:?}");
+}
+
+#[test]
 fn jobs_of_every_shape_are_counted_over_several_days() {
     let run = Run::of(
         r#"seed = 7

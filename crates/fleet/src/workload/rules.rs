@@ -140,6 +140,7 @@ fn check_job(file: &File, job: &Job) -> Result<()> {
     positive([
         ("epsilon", job.epsilon),
         ("budget_epsilon", job.budget_epsilon.unwrap_or(1.0)),
+        ("noise", job.noise.unwrap_or(1.0)),
         ("k", job.k.into()),
         ("max_cohorts", job.max_cohorts.into()),
         ("max_count", job.max_count.into()),

@@ -108,6 +108,7 @@ pub struct Job {
     #[serde(default = "one_in::<100_000_000>")]
     pub delta: f64,
     pub budget_epsilon: Option<f64>,
+    pub noise: Option<f64>,
     #[serde(default = "count::<50>")]
     pub k: u32,
     #[serde(default = "count::<4>")]

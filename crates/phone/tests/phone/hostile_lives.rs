@@ -170,6 +170,7 @@ fn described(job: &CheckedJob, number: u32) -> history::Job {
         k: job.k,
         slots: slots(job.slots),
         budget: job.budget.map(|budget| (budget.epsilon, budget.delta)),
+        is_metered: true,
         releases: job.schedule().into_iter().map(release).collect(),
     }
 }
