@@ -18,5 +18,7 @@ chooses its own noise. A workload's job can now choose its noise too, so that me
 `a_new_installation_answers_a_running_job_from_its_second_day_if_the_noise_covers_the_worst_case`. In `outside/`:
 `test_no_job_passes_its_budget_when_the_app_is_installed_again`.
 
-**Cost.** Counts leave out the phones that were installed during the job, and the plan says so.
+**Cost.** Counts leave out the phones that were installed during the job, and the plan says so. One real phone was installed on each of a job's 28 days. They
+missed 406 uploads to a metered job, and 28 to one with noise for the worst case. So if 0.1% of the fleet installs the app each day, the first job is 1.5% short on average and
+2.8% on its last day, and the second 0.1%. The loss grows with a job's length, and is not marked beside its results.
 The limit on all jobs together is still for one installation. A folder that the app lets be restored from a backup is not detected.
