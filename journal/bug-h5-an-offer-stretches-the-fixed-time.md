@@ -13,11 +13,11 @@ charged once. And the times were constants, whatever the phone's speed.
   is encoded after the state's fixed time.
 - `work` charges a rollup's question once more for each dimension.
 - Each fixed time is multiplied, up to 64 times, by how slow the processor proves to be at a rehearsal on made-up columns. The wait for
-  the last rows before a check-in is multiplied likewise by how slow the disk proves to be at a write that every phone makes.
+  the last rows before any task is multiplied likewise by how slow the disk proves to be at a write that every phone makes.
 
 **Tests**, in the phone's `timing`: `declined_jobs_use_up_none_of_any_fixed_time`, `an_offer_that_is_too_long_for_the_log_is_refused`,
 `a_rollup_is_charged_for_each_level_of_subtotals`, `a_slow_processor_does_not_overrun_only_when_it_has_many_warnings` and
 `a_slow_disk_does_not_show_whether_there_were_warnings_to_write`.
 
-**Cost.** Slow phones pause for longer. Each try at a check-in writes 768 KiB more. A rollup takes more of the phones' allowance of work.
+**Cost.** Slow phones pause for longer. Each check-in, fetch of tokens or update of the model writes 768 KiB more. A rollup takes more of the phones' allowance of work.
 The formats of the state file and the history changed. A stall that begins in the middle of a step can still overrun it.

@@ -64,6 +64,7 @@ impl Tally {
         // There is a write here only if something was recorded, so its failure must not change what the check-in does (P7).
         // The rows then stay in the queue, for a later upload.
         let was_pending = self.flush_in_fixed_time().0.pending().is_some();
+        session.has_flushed.set(true);
         let result = self.exchange(session, None, Phone::check_in);
         let Ok(phone::Outcome::Answered { slot, .. }) = result else { return result };
         if was_pending && slot.day() < Slot::at(now()).day() {
@@ -89,6 +90,10 @@ impl Tally {
             Destination::Front => session.send(request),
             Destination::Issuer => session.send_through(issuer?, request),
         };
+        if !session.has_flushed.replace(true) {
+            // On a slow disk, a write that is under way would outlast the fixed time of the first step.
+            drop(self.flush_in_fixed_time());
+        }
         let mut step = self.step(|phone| begin(phone, now()))?;
         loop {
             match step {

@@ -25,6 +25,8 @@ pub(crate) struct Session<'a> {
     /// Why the last request that failed did so. The phone itself is told only that there was no response.
     last_failure: Cell<Option<String>>,
     deadline: Cell<Instant>,
+    /// Whether a write that was under way when it began has been waited out.
+    pub has_flushed: Cell<bool>,
     _pause: Pause<'a>,
 }
 
@@ -53,6 +55,7 @@ impl Tally {
         Session {
             https,
             last_failure: Cell::new(None),
+            has_flushed: Cell::new(false),
             deadline: Cell::new(Instant::now() + PATIENCE),
             _pause: self.store.pause_writer(),
         }

@@ -378,3 +378,14 @@ fn a_check_in_does_not_wait_for_a_fetch_of_tokens() {
         assert!(check_in.outcome == crate::Outcome::Retry && check_in.code == "busy", "{}", check_in.code);
     });
 }
+
+#[test]
+fn p7_every_task_begins_with_the_wait_that_allows_for_a_slow_disk() {
+    let handset = Handset::new();
+    let tally = handset.open();
+    let _pause = tally.store.pause_writer();
+    describe(&tally, "PT");
+    warn(&tally, 5);
+    assert!(tally.update_model(None).is_err());
+    assert_eq!(tally.store.phone().events().count(), 1, "that wait writes what was recorded");
+}
