@@ -280,7 +280,7 @@ fn an_upload_to_a_key_that_is_gone_is_given_up_once_the_log_has_closed_its_slot(
     let stuck = phone.pending().unwrap().clone();
     let (key, slot) = (Upload::parse(&stuck).unwrap().header.key, Slot::at(world.time));
     world.pass(4);
-    let frozen = Closing::Frozen { mark: Default::default(), uploads: 0, confirmed: true };
+    let frozen = Closing::Frozen { mark: Default::default(), uploads: 0 };
 
     // Returns whether the phone makes the next day's upload, though its last one is never answered.
     let goes_on = |closings: &[(i32, Closing)], is_replaced: bool| {
