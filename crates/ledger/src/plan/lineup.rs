@@ -7,6 +7,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -32,7 +33,12 @@ pub fn settled_lineup(catalog: &Catalog, directory: &Directory, day: Day) -> Opt
     };
     let replaced = directory.lineups.get(&day).map(|replacement| &replacement.lineup);
     replaced.filter(|lineup| !lineup.iter().any(runs_retired)).cloned().or_else(|| {
-        let first = offers().rev().take_while(|offer| retired_in(offer, directory).is_none()).last()?;
+        let since_retirement = || offers().rev().take_while(|offer| retired_in(offer, directory).is_none());
+        // Drained groups that have left the day stay out, even if the ledger has lost the replacement that took them out.
+        let is_undrained =
+            |offer: &&Arc<CheckedOffer>| offer.weights().all(|(id, _)| !directory.drained.contains(&id));
+        let first =
+            since_retirement().take_while(is_undrained).last().or_else(|| since_retirement().last())?;
         Some(first.weights().collect())
     })
 }
