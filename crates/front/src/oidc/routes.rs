@@ -71,24 +71,17 @@ async fn turn() -> Result<SemaphorePermit<'static>, Problem> {
 
 #[cfg(test)]
 mod tests {
-    use tokio::task::{JoinSet, yield_now};
+    use futures_util::FutureExt;
 
     use super::*;
 
     #[tokio::test]
     async fn strangers_who_take_every_turn_again_and_again_keep_nobody_out() {
-        let mut strangers = JoinSet::new();
-        for _ in 0..100 {
-            strangers.spawn(async {
-                loop {
-                    let _turn = turn().await;
-                    yield_now().await;
-                }
-            });
-        }
-        while REDEEMING.available_permits() > 0 {
-            yield_now().await;
-        }
-        assert!(turn().await.is_ok());
+        let mut strangers = Vec::from_iter(std::iter::from_fn(|| REDEEMING.try_acquire().ok()));
+        let mut person = Box::pin(turn());
+        assert!((&mut person).now_or_never().is_none(), "the person was turned away");
+        strangers.pop();
+        assert!(REDEEMING.try_acquire().is_err(), "a stranger went first");
+        assert!(person.await.is_ok());
     }
 }
