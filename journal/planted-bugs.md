@@ -2,8 +2,8 @@
 
 ## The problem
 A checker that has only ever said "ok" may be blind. We plant bugs and demand that a *named* check breaks, since a run
-that merely crashes has caught nothing. The bugs are patches, so the shipped code has no switch for them. They carry no
-context lines, so they go stale only when the very line that they change does.
+that merely crashes has caught nothing. The bugs are patches, so the shipped code has no switch for them. At first they carried no
+context lines, so that they would seldom go stale. [That was a mistake](bug-z1-planted-bugs-stopped-early.md).
 
 ## A disk that forgets
 This rig has since been replaced by [a disk that needs no patch](a-disk-that-loses-writes.md).

@@ -28,6 +28,16 @@ fn a_long_chain_of_absences_and_one_minority_of_bad_disks_lose_nothing() {
 }
 
 #[test]
+fn a_group_serves_and_restarts_while_a_minority_stays_sick() {
+    passes("1 16 --scenario replicas --round sick-minority");
+}
+
+#[test]
+fn a_replica_whose_restores_are_slow_catches_up_while_writes_go_on() {
+    passes("1 8 --scenario replicas --round slow-restore");
+}
+
+#[test]
 fn a_cold_start_does_not_wait_for_a_machine_that_lost_power_in_it() {
     passes("1 40 --scenario replicas --round interrupted-cold-start");
 }

@@ -9,9 +9,10 @@ fn every_planted_bug_still_applies_and_names_what_catches_it() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").canonicalize().unwrap();
     let (folder, checks) =
         (root.join("planted-bugs"), fs::read_to_string(root.join("docs/promises.md")).unwrap());
+    let listing = fs::read_to_string(root.join("docs/accidents.md")).unwrap();
     let assert_applies = |patch: &Path| {
         let mut git = Command::new("git");
-        git.args(["apply", "--check", "--unidiff-zero"]).arg(patch).current_dir(&root);
+        git.args(["apply", "--check"]).arg(patch).current_dir(&root);
         // Inside somebody else's repository, git would skip the patch without a word.
         let applies = git.env("GIT_CEILING_DIRECTORIES", root.parent().unwrap()).status().unwrap().success();
         assert!(applies, "move {} to where the code now is, and run `make planted-bugs`", patch.display());
@@ -21,7 +22,11 @@ fn every_planted_bug_still_applies_and_names_what_catches_it() {
     assert!(!patches.is_empty());
     for patch in patches {
         assert_applies(&patch);
+        let name = patch.file_stem().unwrap().display();
+        assert!(listing.contains(&format!("`{name}`")), "docs/accidents.md does not list {name}");
         let text = fs::read_to_string(&patch).unwrap();
+        // Without context, a line that a patch only adds would go wherever its old line number now is.
+        assert!(text.lines().any(|line| line.starts_with(' ')), "{name} has no lines of context");
         let header = |name| text.lines().find_map(|line| line.strip_prefix(name)?.split(' ').next());
         match (header("Workload: "), header("Caught by: "), header("Test: ")) {
             (Some(workload), Some(check), None) => {
