@@ -209,7 +209,7 @@ fn a7_of_many_fresh_one_day_jobs_phones_answer_only_what_the_daily_cap_allows() 
 fn a20_racing_the_witnesses_clocks_does_not_get_a_day_s_answers_over_and_over() {
     let operator = Operator::start();
     let mut phone = operator.phone_with(Limits::default(), &[]);
-    let mut sealed = Vec::new();
+    let (mut sealed, mut believed) = (Vec::new(), 0);
     // He gives no receipt, so the phone goes on retrying. By its own clock, not a second passes.
     for day in 0..5 {
         operator.advance_to(25 * day);
@@ -217,7 +217,10 @@ fn a20_racing_the_witnesses_clocks_does_not_get_a_day_s_answers_over_and_over() 
         let (offer, log) =
             find("the day's offer", || Some(operator.log()).and_then(|log| Some((offer(&log)?, log))));
         sealed.extend(operator.show(&mut phone, &log, offer));
-        assert_eq!(phone.checkpoint().unwrap().1, log.time);
+        // It takes every checkpoint, but no time that is more than 36 hours ahead of its own.
+        believed = if day < 2 { log.time } else { believed };
+        let (checkpoint, time) = phone.checkpoint().unwrap();
+        assert_eq!((checkpoint, time), (&log.checkpoint, believed));
     }
     sealed.dedup();
     assert_eq!(sealed.len(), 2, "today's, and tomorrow's for the sake of phones whose clocks are slow");
