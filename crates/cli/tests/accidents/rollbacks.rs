@@ -72,7 +72,7 @@ async fn f13_a_rollback_of_over_ten_minutes_is_found_in_the_ledger_though_no_wit
 async fn f13_a_rollback_is_reported_while_the_front_is_out_of_touch() {
     let stage = Stage::start().await;
     back_up(&stage, Role::Aggregator, "empty").await;
-    stage.save_some().await;
+    save_some_unseen_by_the_ledger(&stage).await;
 
     let front = stage.all(Role::Front)[0];
     front.pause();
@@ -93,7 +93,7 @@ async fn f13_a_rollback_is_reported_while_the_front_is_out_of_touch() {
 async fn f13_a_short_rollback_is_reported_though_every_process_has_restarted() {
     let stage = Stage::start().await;
     back_up(&stage, Role::Aggregator, "earlier").await;
-    stage.save_some().await;
+    save_some_unseen_by_the_ledger(&stage).await;
     cut_power(stage.cluster.present().collect::<Vec<_>>());
     restore(&stage, Role::Aggregator, "earlier");
     stage.recover().await;
@@ -128,11 +128,10 @@ async fn f13_a_rollback_of_hours_is_reported_though_the_group_could_not_reach_th
 #[tokio::test(flavor = "multi_thread")]
 async fn f13_a_rollback_is_reported_though_only_one_witness_that_answers_knows_of_it() {
     let stage = Stage::start().await;
-    back_up(&stage, Role::Aggregator, "empty").await;
     let witnesses = stage.all(Role::Witness);
     cut_power(witnesses[..2].to_vec());
-    stage.save_some().await;
-    cut_power(stage.all(Role::Aggregator));
+    snapshot(&stage, "empty");
+    save_some_unseen_by_the_ledger(&stage).await;
     witnesses[2].pause();
     cut_power(stage.all(Role::Front));
     restore(&stage, Role::Aggregator, "empty");
@@ -154,7 +153,7 @@ async fn f13_a_rollback_of_two_disks_is_reported_though_the_good_one_is_away_at_
         assert!(std::process::Command::new("cp").arg("-a").args([disk, copy]).status().unwrap().success());
     }
     stage.recover().await;
-    stage.save_some().await;
+    save_some_unseen_by_the_ledger(&stage).await;
 
     cut_power([a, b, c, stage.all(Role::Front)[0]]);
     for (disk, copy) in &old_disks {
@@ -197,6 +196,44 @@ async fn f13_a_power_cut_is_not_taken_for_a_rollback_though_a_witness_holds_an_o
     stage.save_some().await;
     stage.go_to(3).await;
     stage.assert_whole(1).await;
+}
+
+/// Two witnesses are down while the uploads are saved. Of the two that hold the watermark, one loses it and one is silent.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "was released with 0 of 10 acknowledged uploads")]
+async fn known_issue_k22_a_rollback_is_reported_though_all_four_witnesses_fail_in_turn() {
+    let stage = Stage::start().await;
+    let witnesses = stage.all(Role::Witness);
+    cut_power(witnesses[..2].to_vec());
+    snapshot(&stage, "empty");
+    save_some_unseen_by_the_ledger(&stage).await;
+    forget_watermarks(&witnesses[2..3]);
+    witnesses[3].pause();
+    restore(&stage, Role::Aggregator, "empty");
+    stage.go_to(2).await;
+    stage.deliver(&stage.seal().await).await;
+    stage.go_to(4).await;
+    assert_lost(&stage, 1).await;
+}
+
+/// Backs up the aggregators without a restart, which would by itself leave a trace at three witnesses.
+fn snapshot(stage: &Stage, name: &str) {
+    let aggregators = stage.all(Role::Aggregator);
+    aggregators.iter().for_each(|process| process.pause());
+    for disk in aggregators.iter().map(|process| process.data_folder()) {
+        let copied =
+            std::process::Command::new("cp").arg("-R").arg(&disk).arg(disk.with_file_name(name)).status();
+        assert!(copied.unwrap().success());
+    }
+    aggregators.iter().for_each(|process| process.resume());
+}
+
+/// Leaves the aggregators killed. The ledger gets no watermark meanwhile, so only witnesses can know of these uploads.
+async fn save_some_unseen_by_the_ledger(stage: &Stage) {
+    stage.tap.set(Link::Cut);
+    stage.save_some().await;
+    cut_power(stage.all(Role::Aggregator));
+    stage.tap.set(Link::Open);
 }
 
 /// Kills the witnesses, and deletes their registers.

@@ -46,6 +46,31 @@ fn f10_a_release_that_was_served_is_not_called_lost_and_then_served_again() {
     );
 }
 
+/// The group loses its disks as well, and the only front with a copy is down.
+#[test]
+#[should_panic(expected = "a release that was served is called lost")]
+fn known_issue_k23_a_release_that_was_served_is_not_called_lost_after_its_group_is_wiped_too() {
+    let operator = Setup { shape: Shape { fronts: 2, ..Shape::default() }, ..Setup::default() }.start();
+    let [first, second] = operator.cluster.with_role(Role::Front).collect::<Vec<_>>()[..] else { panic!() };
+    operator.group().save(&operator.uploads(0..10));
+    release_while_away(&operator, first);
+    assert!(operator.census().is_ok());
+
+    second.kill();
+    operator.roll_back(&[(); 3].map(|()| files::Files::new()));
+    operator.group().start();
+    operator.group().gateway.lost_close();
+    wipe_the_ledger(&operator);
+    first.start().unwrap();
+    let (api, job) = (operator.cluster.deployment().api(api::Role::Reader).unwrap(), census());
+    // It may say "not yet" for as long as it likes.
+    let is_called_lost = (0..600).any(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        wait(api.raw_release(id(&job), job.slots)).is_err_and(|error| error.code() == Some("lost"))
+    });
+    assert!(!is_called_lost, "a release that was served is called lost");
+}
+
 /// Has the census released while `front` is down, and waits until the group has handed it over.
 fn release_while_away(operator: &Operator, front: &Process) {
     operator.group().gateway.hold(Held::Releases);
