@@ -48,7 +48,8 @@ impl Status {
         let stalled = refusal.or(stalled);
         let look = |state: &State| {
             let published = state.published.as_ref().map(|published| (published.size, published.time));
-            (published, stalled.clone().or_else(|| lacking(state, &node.groups(state), &node.endorsers)))
+            let lacks = || lacking(state, &node.groups(state), |_| true, &node.endorsers);
+            (published, stalled.clone().or_else(lacks))
         };
         let (published, waiting_for) =
             node.replica.read(look).unwrap_or_else(|error| (None, Some(error.to_string())));
@@ -56,9 +57,8 @@ impl Status {
         let waiting_for =
             replica.waiting_for.as_ref().map(|what| format!("waits for {what}")).or(waiting_for);
         let is_whole = |state: &State| {
-            let mut groups = node.groups(state);
-            groups.retain(|group| !only_waits(state, group.id, &node.endorsers));
-            lacking(state, &groups, &node.endorsers).is_none()
+            let is_due = |group: &GroupId| !only_waits(state, *group, &node.endorsers);
+            lacking(state, &node.groups(state), is_due, &node.endorsers).is_none()
         };
         let is_offer_whole =
             stalled.is_none() && replica.waiting_for.is_none() && node.replica.read(is_whole) == Ok(true);
@@ -111,7 +111,13 @@ fn expiry_warning((subject, days): (Subject, u32)) -> Option<String> {
     (days < endorsing::WARN_BELOW_DAYS).then(|| format!("the endorsements of {subject} {when}: {advice}"))
 }
 
-fn lacking(state: &State, groups: &[Group], endorsers: &Endorsers) -> Option<String> {
+/// Of the undrained `groups`, the offer need name only those that are due.
+fn lacking(
+    state: &State,
+    groups: &[Group],
+    is_due: impl Fn(&GroupId) -> bool,
+    endorsers: &Endorsers,
+) -> Option<String> {
     let Some(now) = state.slot() else { return Some("no checkpoint has been witnessed yet".to_owned()) };
     if state.catalog.builds().is_empty() {
         return Some("no build is logged: run `tally build publish`".to_owned());
@@ -125,7 +131,7 @@ fn lacking(state: &State, groups: &[Group], endorsers: &Endorsers) -> Option<Str
     let offer = state.catalog.current_offer(now);
     let offered = |group| offer.is_some_and(|offer| offer.keys().iter().any(|key| key.group == group));
     let has_key = |group| state.catalog.keys().any(|key| key.group == group && key.slots.contains(now));
-    let missing = groups.iter().map(|group| group.id).filter(|&group| !offered(group));
+    let missing = groups.iter().map(|group| group.id).filter(|&group| !offered(group)).filter(is_due);
     // One that has given no key comes first, since it may be what holds the others up.
     if let Some(group) = missing.min_by_key(|&group| has_key(group)) {
         return Some(
