@@ -292,13 +292,21 @@ impl Survey {
         Ok(groups)
     }
 
-    /// Waits until every front and relay that answers has followed the log as far as we have.
+    /// Waits until every front and relay has followed the log as far as we have. One that we cannot reach may be cut off
+    /// from the ledger too, and still be reached by phones.
     async fn wait_until_shown(&self) -> Result<()> {
         let (operator, mut nodes) = (Operator::new(&self.deployment)?, self.deployment.topology()?.nodes());
         nodes.retain(|node| matches!(node.role, Role::Front | Role::Relay));
         persist(|| async {
             for (node, status) in nodes.iter().zip(operator.statuses(&nodes).await) {
-                let size = status.ok().and_then(|status| status.log_size).filter(|size| *size > 0);
+                let Ok(status) = status else {
+                    anyhow::bail!(
+                        "the build is retired, but {} does not answer, and if it is running it may still show phones \
+                         the old offer",
+                        node.name
+                    );
+                };
+                let size = status.log_size.filter(|size| *size > 0);
                 ensure!(
                     size.is_none_or(|size| size >= self.catalog.position().size()),
                     "{} is behind the ledger, and may still show phones the old offer",

@@ -144,6 +144,15 @@ fn a_build_that_is_retired_after_an_ordinary_upgrade_is_offered_no_more() {
             String::from_utf8(runtime.block_on(ask).map_err(|error| error.to_string())?.body.into()).unwrap();
         if page.contains("\ntally_offer_whole 1") { Ok(()) } else { Err(page) }
     });
+    // For all that the command can tell, a silent front goes on showing the old offer.
+    let fronts = site.processes("front-1");
+    fronts.iter().for_each(|front| kill_process(*front, Signal::STOP).unwrap());
+    let said = site.run(&format!("build retire {old}"));
+    fronts.iter().for_each(|front| kill_process(*front, Signal::CONT).unwrap());
+    assert!(
+        said.as_ref().is_err_and(|said| said.contains("retired, but front-1 does not answer")),
+        "{said:?}"
+    );
     site.ok(&format!("build retire {old}"));
 
     let (ledger, trust) = (deployment.ledger().unwrap(), deployment.trust().unwrap());
