@@ -29,7 +29,7 @@ use crate::{
     node::Node,
     reconcile::reconcile,
     refill::Copies,
-    state::Command,
+    state::{Command, Published, State},
     timekeeping::{Answer, Reckoning, Reference, WrongClocks},
 };
 
@@ -63,7 +63,7 @@ pub(crate) struct Cosigning {
 /// One request to all the witnesses, and their verified answers so far.
 struct Round {
     head: Checkpoint,
-    /// How many of its entries had been witnessed when it began.
+    /// How many of its entries a checkpoint is known to have been signed for.
     settled: u64,
     /// The witnesses that have said that they keep its entries.
     holders: watch::Sender<BTreeSet<String>>,
@@ -117,16 +117,16 @@ impl Cosigning {
     ) -> Result<Infallible, Stall> {
         let reconciled = reconcile(node, &self.witnesses, self.policy.quorum, &self.copies);
         tokio::pin!(reconciled);
-        match timeout(ROUND_TIMEOUT, &mut reconciled).await {
+        let cosigned = match timeout(ROUND_TIMEOUT, &mut reconciled).await {
             Ok(outcome) => outcome?,
             Err(_) => {
                 let stall = "too few witnesses confirm what the log holds: see that they are up";
                 node.stalled.send_replace(Some(stall.to_owned()));
-                reconciled.await?;
+                reconciled.await?
             }
-        }
+        };
         loop {
-            let witnessed = self.publish(node, rounds, reckoning).await?;
+            let witnessed = self.publish(node, rounds, cosigned, reckoning).await?;
             if node.stalled.send_replace(None).is_some() {
                 tracing::info!("checkpoints are being witnessed again");
             }
@@ -176,17 +176,21 @@ impl Cosigning {
         answers.iter().filter(is_there).count() >= self.policy.quorum
     }
 
-    /// One round, for everything that is committed.
+    /// One round, for everything that is committed. A witness has shown a checkpoint of `cosigned` entries, which may never
+    /// have been published, or only before a rollback.
     async fn publish(
         &self,
         node: &Node,
         rounds: &Rounds,
+        cosigned: u64,
         reckoning: &mut Option<Reckoning>,
     ) -> Result<Witnessed, Stall> {
         let (head, settled, last_witnessed) = node.replica.read(|state| {
-            (state.head(), state.published.as_ref().map_or(0, |it| it.size), state.catalog.position().time())
+            let published = state.published.as_ref().map_or(0, |it| it.size);
+            (state.head(), published.max(cosigned), state.catalog.position().time())
         })?;
-        let reckoning = reckoning.get_or_insert_with(|| Reckoning::from(last_witnessed, Instant::now()));
+        let inherited = node.replica.read(|state| inherited_reckoning(node, state))?;
+        let reckoning = reckoning.get_or_insert(inherited);
         let (holders, signed, answers, failures) = Default::default();
         let round = Arc::new(Round { head, settled, holders, signed, answers, failures });
         rounds.send_replace(Some(round.clone()));
@@ -204,9 +208,9 @@ impl Cosigning {
         let note = signed.note().to_owned() + &self.gather(node, &round, last_witnessed, reckoning).await?;
         let witnessed =
             self.policy.verify(&note, &Ed25519).expect("each cosignature was verified as it came");
-        reckoning.correct(witnessed.time(), self.clock(node).time);
+        let reckoned = reckoning.correct(witnessed.time(), self.clock(node).time);
         // Commit point. From here every replica serves this checkpoint, or a later one.
-        node.replica.propose(Command::Publish((&witnessed).into())).await?;
+        node.replica.propose(Command::Publish(Published::of(&witnessed, reckoned))).await?;
         Ok(witnessed)
     }
 
@@ -254,6 +258,16 @@ impl Cosigning {
         let why = |name| format!("; {name}: {}", failures.get(name).map_or("no answer", |why| why));
         Stall::NoQuorum { have: done.len(), need: self.policy.quorum, silent: silent.map(why).collect() }
     }
+}
+
+/// A new leader carries on the last one's reckoning. If it began with the time last witnessed, witnesses that run fast would
+/// be allowed a further lead at every election.
+fn inherited_reckoning(node: &Node, state: &State) -> Reckoning {
+    let (last_witnessed, now) = (state.catalog.position().time(), Instant::now());
+    let reckoned = state.published.as_ref().map_or(last_witnessed, |published| {
+        Reckoning::from(published.reckoned, state.published_at).at(now, node.clock.inner().speed())
+    });
+    Reckoning::from(reckoned.min(last_witnessed), now)
 }
 
 /// Whether `count` witnesses answer within `limit`.

@@ -23,16 +23,17 @@ const LAST_WITNESS_WAIT: Duration = Duration::from_millis(300);
 /// While the gate is shut. A group that has the missing entries may come up at any moment.
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
-/// Returns once `quorum` witnesses hold nothing that the log lacks, and the gate is open.
+/// Returns once `quorum` witnesses hold nothing that the log lacks, and the gate is open. The answer is the size of
+/// the largest checkpoint of this log that any of them has shown.
 pub(crate) async fn reconcile(
     node: &Node,
     witnesses: &[Witness],
     quorum: usize,
     copies: &Copies,
-) -> Result<(), Unavailable> {
+) -> Result<u64, Unavailable> {
     let mut complained = false;
     loop {
-        let (gate, lacking) = judge(node, witnesses, quorum).await?;
+        let (gate, lacking, signed) = judge(node, witnesses, quorum).await?;
         let was = node.replica.read(|state| state.gate.clone())?;
         let set_gate = async || {
             if was != gate {
@@ -48,7 +49,7 @@ pub(crate) async fn reconcile(
             {
                 continue;
             }
-            return set_gate().await;
+            return set_gate().await.map(|()| signed);
         };
         set_gate().await?;
         if copies.refill(node, witnesses, &lacking).await? {
@@ -62,32 +63,32 @@ pub(crate) async fn reconcile(
 }
 
 /// Waits for as many witnesses as it takes to decide, and a moment for the rest if no entries are being taken anyway.
-/// With the gate come the checkpoints that the log lacks.
+/// With the gate come the checkpoints that the log lacks, and the size of the largest that it holds.
 async fn judge(
     node: &Node,
     witnesses: &[Witness],
     quorum: usize,
-) -> Result<(Gate, Vec<Checkpoint>), Unavailable> {
+) -> Result<(Gate, Vec<Checkpoint>, u64), Unavailable> {
     let mut reports: FuturesUnordered<_> = witnesses.iter().map(|witness| report(node, witness)).collect();
-    let (mut agreeing, mut objections) = (0, Vec::new());
+    let (mut agreeing, mut objections, mut signed) = (0, Vec::new(), 0);
     while agreeing < quorum
         && objections.len() <= witnesses.len() - quorum
         && let Some(report) = reports.next().await
     {
         match report? {
-            None => agreeing += 1,
-            Some(objection) => objections.push(objection),
+            Ok(size) => (agreeing, signed) = (agreeing + 1, signed.max(size)),
+            Err(objection) => objections.push(objection),
         }
     }
     if node.replica.read(|state| state.gate != Gate::Open)? {
         while let Ok(Some(report)) = timeout(LAST_WITNESS_WAIT, reports.next()).await {
-            objections.extend(report?);
+            objections.extend(report?.err());
         }
     }
     let (mut objections, lacking): (Vec<_>, _) = objections.into_iter().unzip();
     if agreeing >= quorum {
         objections.iter().for_each(|words| tracing::warn!("{words}"));
-        return Ok((Gate::Open, lacking));
+        return Ok((Gate::Open, lacking, signed));
     }
     objections.sort();
     let reason = format!(
@@ -95,14 +96,15 @@ async fn judge(
          witness or a group of aggregators that holds the missing entries, or start its replicas on their newest disks",
         objections.join("; ")
     );
-    Ok((Gate::Shut(reason), lacking))
+    Ok((Gate::Shut(reason), lacking, signed))
 }
 
-/// What `witness` holds that the log does not, also in words. It cannot make this up: the log signed it.
-async fn report(node: &Node, witness: &Witness) -> Result<Option<(String, Checkpoint)>, Unavailable> {
-    let Some(theirs) = last_cosigned(witness).await else { return Ok(None) };
+/// The size that `witness` has cosigned, or else what it holds that the log does not, also in words. It can make up
+/// neither: the log signed them.
+async fn report(node: &Node, witness: &Witness) -> Result<Result<u64, (String, Checkpoint)>, Unavailable> {
+    let Some(theirs) = last_cosigned(witness).await else { return Ok(Ok(0)) };
     if node.replica.read(|state| state.holds(&theirs))? {
-        return Ok(None);
+        return Ok(Ok(theirs.size));
     }
     // A leader that has been replaced, and does not know it yet, is behind for an innocent reason.
     node.replica.barrier().await?;
@@ -112,7 +114,7 @@ async fn report(node: &Node, witness: &Witness) -> Result<Option<(String, Checkp
             true => format!("{name} has cosigned {size} entries, and the log has only {ours}"),
             false => format!("{name} has cosigned {size} entries that differ from the log's"),
         };
-        (!state.holds(&theirs)).then_some((words, theirs))
+        if state.holds(&theirs) { Ok(size) } else { Err((words, theirs)) }
     })
 }
 

@@ -1,6 +1,6 @@
 //! What the replicas agree on: the entries, the newest witnessed checkpoint, the blobs and the directory.
 
-use std::{collections::BTreeSet, io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use ledger_client::Directory;
@@ -24,6 +24,8 @@ pub(crate) struct State {
     /// Over the same entries.
     pub tree: Tree,
     pub published: Option<Published>,
+    /// When this process learnt of that. It is its own, and no command depends on it.
+    pub published_at: Instant,
     pub gate: Gate,
     pub blobs: Blobs,
     pub directory: Directory,
@@ -47,6 +49,8 @@ pub(crate) struct Published {
     pub note: String,
     pub size: u64,
     pub time: u64,
+    /// The same, less any lead that the witnesses had over the leader's reckoning.
+    pub reckoned: u64,
     pub root: Hash,
 }
 
@@ -213,7 +217,7 @@ impl State {
         let onward = self.published.as_ref().is_none_or(|old| old.size <= new.size && old.time <= new.time);
         if onward && self.tree.root(new.size) == Some(new.root) && !self.would_outrun_an_offer(&new) {
             self.catalog.witness(new.time);
-            self.published = Some(new);
+            (self.published, self.published_at) = (Some(new), Instant::now());
         }
     }
 }
@@ -270,6 +274,7 @@ impl StateMachine for State {
             catalog: Catalog::new(context.trust.clone()),
             tree: Tree::default(),
             published: None,
+            published_at: Instant::now(),
             gate: Gate::Unchecked,
             blobs: Blobs::default(),
             directory: Directory::default(),
@@ -340,10 +345,10 @@ impl StateMachine for State {
     }
 }
 
-impl From<&Witnessed> for Published {
-    fn from(witnessed: &Witnessed) -> Self {
+impl Published {
+    pub fn of(witnessed: &Witnessed, reckoned: u64) -> Self {
         let Checkpoint { size, root, .. } = *witnessed.checkpoint();
-        Self { note: witnessed.note().to_owned(), size, time: witnessed.time(), root }
+        Self { note: witnessed.note().to_owned(), size, time: witnessed.time(), reckoned, root }
     }
 }
 

@@ -94,7 +94,7 @@ impl Reference {
 }
 
 impl Reckoning {
-    /// A leader has nothing better to begin with than the time last witnessed.
+    /// It was `time` at the instant `now`.
     pub fn from(time: u64, now: Instant) -> Self {
         Self { time: time as f64, at: now }
     }
@@ -105,9 +105,10 @@ impl Reckoning {
         self.time as u64
     }
 
-    /// Notes a time that was just `witnessed`, as far as our `own` clock bears it out.
-    pub fn correct(&mut self, witnessed: u64, own: u64) {
+    /// Notes a time that was just `witnessed`, as far as our `own` clock bears it out. Returns how much of it is borne out.
+    pub fn correct(&mut self, witnessed: u64, own: u64) -> u64 {
         self.time = self.time.max(witnessed.min(own) as f64);
+        witnessed.min(self.time as u64)
     }
 }
 

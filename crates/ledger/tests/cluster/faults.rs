@@ -285,15 +285,20 @@ async fn p4_a_restored_ledger_keeps_to_a_checkpoint_that_only_an_absent_witness_
     eventually("its next", async || cluster.witnessed_by(3).await.filter(|size| *size == 3)).await;
 }
 
+/// Offers the ledger `entry` as its second, while too few witnesses are up to sign for it, until witness `n` keeps it.
+async fn leave_with(cluster: &Cluster, n: usize, entry: u32) {
+    eventually("a deposit", async || {
+        assert!(cluster.ledger().append(&entries([entry])).await.is_err());
+        cluster.kept_by(n).await.filter(|size| *size == 2)
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn p4_entries_that_reached_only_one_witness_were_never_signed_and_give_way_after_a_restore() {
     let (mut cluster, backup) = backed_up().await;
     cluster.witnesses[..3].fill_with(|| None);
-    eventually("a lone deposit", async || {
-        assert!(cluster.ledger().append(&entries([1])).await.is_err());
-        cluster.kept_by(3).await.filter(|size| *size == 2)
-    })
-    .await;
+    leave_with(&cluster, 3, 1).await;
     cluster.is_waiting_for("witnesses").await;
     assert_eq!(cluster.witnessed_by(3).await, Some(1), "a checkpoint was signed that a restore can undo");
     cluster.witnesses[3] = None;
@@ -307,6 +312,77 @@ async fn p4_entries_that_reached_only_one_witness_were_never_signed_and_give_way
     cluster.witnesses[0] = None;
     cluster.append(&entries([3])).await;
     cluster.assert_serves(0, &entries([0, 2, 3])).await;
+}
+
+#[tokio::test]
+async fn f10_a_refilled_ledger_goes_on_with_three_witnesses_though_one_keeps_entries_that_lost() {
+    let (mut cluster, backup) = backed_up().await;
+    cluster.witnesses[..3].fill_with(|| None);
+    leave_with(&cluster, 3, 1).await;
+    cluster.witnesses[3] = None;
+    cluster.power_cut(|disks| copy_folder(&backup, disks));
+    (0..3).for_each(|n| cluster.start_witness(n));
+    cluster.append(&entries([2])).await;
+
+    cluster.witnesses[0] = None;
+    cluster.power_cut(|disks| fs::remove_dir_all(disks).unwrap());
+    cluster.start_witness(3);
+    cluster.append(&entries([3])).await;
+    cluster.assert_serves(0, &entries([0, 2, 3])).await;
+}
+
+/// Leaves one second entry with two witnesses, and restores a backup that has another. Returns whether that was witnessed.
+async fn split_the_witnesses() -> (Cluster, bool) {
+    let (mut cluster, older) = backed_up().await;
+    let newer = cluster.path("newer");
+    cluster.witnesses[..3].fill_with(|| None);
+    leave_with(&cluster, 3, 1).await;
+    cluster.witnesses[3] = None;
+    cluster.power_cut(|disks| {
+        copy_folder(disks, &newer);
+        copy_folder(&older, disks);
+    });
+    (0..3).for_each(|n| cluster.start_witness(n));
+    cluster.set_clock(START + 7_200, 1.0);
+    cluster.log(&cluster.ledger(), |log| log.position().time() >= START + 7_200).await;
+    cluster.witnesses[2] = None;
+    leave_with(&cluster, 0, 2).await;
+    eventually("another deposit", async || cluster.kept_by(1).await.filter(|size| *size == 2)).await;
+
+    cluster.power_cut(|disks| copy_folder(&newer, disks));
+    (2..4).for_each(|n| cluster.start_witness(n));
+    let went_on = eventually("an outcome", async || {
+        for n in 0..3 {
+            let status = cluster.status(n).await?;
+            if status.stalled.is_some_and(|why| why.matches("it will not keep our entries").count() == 2) {
+                return Some(false);
+            }
+        }
+        (cluster.status(0).await?.log_size > Some(1)).then_some(true)
+    })
+    .await;
+    (cluster, went_on)
+}
+
+#[tokio::test]
+#[should_panic(expected = "the ledger is stuck")]
+async fn known_issue_g6c_the_ledger_goes_on_by_itself_when_the_witnesses_are_split_two_and_two() {
+    assert!(split_the_witnesses().await.1, "the ledger is stuck");
+}
+
+#[tokio::test]
+async fn p4_nothing_is_signed_while_the_witnesses_are_split_and_one_emptied_copy_ends_that() {
+    let (mut cluster, _) = split_the_witnesses().await;
+    for n in 0..4 {
+        let cosigned = eventually("a report", async || cluster.witness(n).last_cosigned().await.ok()).await;
+        assert!(cosigned.is_none_or(|it| it.checkpoint().size < 2));
+    }
+    cluster.witnesses[0] = None;
+    fs::remove_file(cluster.path("witness-0/entries")).unwrap();
+    cluster.start_witness(0);
+    cluster.append(&entries([3])).await;
+    cluster.assert_serves(0, &entries([0, 1, 3])).await;
+    eventually("the last witness", async || cluster.witnessed_by(1).await.filter(|size| *size == 3)).await;
 }
 
 #[tokio::test]

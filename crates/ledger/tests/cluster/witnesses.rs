@@ -150,3 +150,44 @@ async fn two_witnesses_whose_clocks_run_fast_do_not_take_witnessed_time_with_the
     let lead = log.position().time().saturating_sub(plan.at(host::real_ms()));
     assert!(lead <= 21 * 60, "witnessed time is {} minutes ahead", lead / 60);
 }
+
+#[tokio::test]
+async fn witnesses_that_all_run_fast_gain_no_further_lead_under_a_new_leader() {
+    let mut cluster = Cluster::new().started();
+    let plan = ClockPlan::read(cluster.path("clock")).unwrap();
+    let set_ahead = |cluster: &mut Cluster, minutes: i64| {
+        cluster.witnesses = Default::default();
+        ClockPlan { error_s: 60 * minutes, ..plan.clone() }.write(cluster.path("wrong")).unwrap();
+        (0..4).for_each(|n| cluster.start_witness_with_clock(n, "wrong"));
+    };
+    cluster.append(&entries([0])).await;
+    set_ahead(&mut cluster, 18);
+    cluster.append(&entries([1])).await;
+    set_ahead(&mut cluster, 36);
+    cluster.power_cut(|_| ());
+    eventually("the ledger to refuse that time", async || {
+        assert!(cluster.ledger().append(&entries([2])).await.is_err(), "a lead of 36 minutes was published");
+        let stalled = cluster.status(cluster.leader().await).await?.stalled?;
+        stalled.contains("clocks are ahead").then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_ledger_whose_clocks_are_all_slow_goes_on_under_each_new_leader() {
+    let mut cluster = Cluster::new();
+    let plan = ClockPlan::read(cluster.path("clock")).unwrap();
+    plan.write(cluster.path("right")).unwrap();
+    (0..4).for_each(|n| cluster.start_witness_with_clock(n, "right"));
+    (0..3).for_each(|n| cluster.start_replica(n));
+    cluster.append(&entries([0])).await;
+    ClockPlan { error_s: -3 * 3_600, ..plan }.write(cluster.path("clock")).unwrap();
+    cluster.power_cut(|_| ());
+    for n in 1..4 {
+        cluster.append(&entries([n])).await;
+        let leader = cluster.leader().await;
+        cluster.replicas[leader] = None;
+        cluster.start_replica(leader);
+    }
+    cluster.append(&entries([4])).await;
+}
