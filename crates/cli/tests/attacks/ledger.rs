@@ -226,6 +226,26 @@ fn a20_racing_the_witnesses_clocks_does_not_get_a_day_s_answers_over_and_over() 
     assert_eq!(sealed.len(), 2, "today's, and tomorrow's for the sake of phones whose clocks are slow");
 }
 
+#[test]
+#[should_panic(expected = "the retired build was given an upload")]
+fn known_issue_o3c_an_upload_that_was_sealed_earlier_does_not_reach_a_retired_build() {
+    let operator = Operator::start();
+    let mut phone = operator.phone(&[1]);
+    let (log, offer) = (operator.log(), operator.catalog().current_offer(DAY.slots().start).unwrap().clone());
+    operator.show(&mut phone, &log, offer.id()).unwrap();
+    let changes =
+        ledger_client::Directory { retired: [offer.keys()[0].build()].into(), ..Default::default() };
+    let ledger = operator.cluster.deployment().ledger().unwrap();
+    persist("the retirement", || wait(ledger.amend(&changes)));
+    let size = operator.log().checkpoint.size;
+    until("the front to know of it", || {
+        _ = phone.refresh_with(operator.now(), |request| operator.front(request));
+        phone.checkpoint().is_some_and(|(checkpoint, _)| checkpoint.size >= size)
+    });
+    let retry = phone.check_in_with(operator.now(), |request| operator.front(request));
+    assert!(retry.is_err(), "the retired build was given an upload");
+}
+
 /// Counts the phones that answer it.
 fn headcount(name: &str) -> Job {
     let job = Job {
