@@ -13,3 +13,7 @@ its own noise must leave the same margin.
 **Test.** `noise_for_the_worst_case_keeps_a_long_job_within_its_pace`, in the phone's `metering`, over 60 schedules.
 
 **Cost.** Such jobs get 3% more noise with weekly releases, and 12% more with releases of four weeks. Phones are unchanged.
+
+## The attempt to break it
+
+The trial that first showed the bug was run again. Day 29 reads 1,009,998 ± 102 for a true 1,010,000, and nothing is held back.

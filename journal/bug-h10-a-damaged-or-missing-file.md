@@ -12,3 +12,7 @@ a state proves a loss. The phone then takes the checkpoint's day as used, and it
 `an_opt_out_outlasts_the_loss_of_any_one_file_and_so_does_opting_in_again`. They replace a test that expected damage to stop the phone.
 
 **Cost.** One more small write for each view. A phone that loses its state loses its waiting events and its tokens, and tells jobs nothing for 30 days.
+
+## The attempt to break it
+
+By reading, each file was lost in turn, also between the writes of the checkpoint and its copy, and after an opt-out. None gives a fresh budget or an older checkpoint than one that was relied on.

@@ -11,3 +11,7 @@ lasted ten minutes with the same allowance, and ends a step at its first failed 
 `a_session_that_has_lasted_too_long_makes_no_more_requests` in the SDK.
 
 **Cost.** A link slower than 16 KiB a second cannot fetch a large model. A server that really sends a model of 64 MiB at that speed still holds the writer for over an hour.
+
+## The attempt to break it
+
+By reading, trickled headers, a trickled body and many slow requests each meet a deadline. Kotlin's deadline has still not met a server that trickles.

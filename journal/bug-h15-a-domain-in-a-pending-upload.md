@@ -9,3 +9,7 @@
 **Test.** `turning_domains_off_drops_an_upload_that_may_name_one`, in the phone's `events`.
 
 **Cost.** That phone's day is lost, if the upload had not arrived.
+
+## The attempt to break it
+
+By reading, the pending upload is dropped whatever it holds, and the day stays used. Nothing was found.

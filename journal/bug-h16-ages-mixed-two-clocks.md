@@ -9,3 +9,7 @@
 **Test.** `the_age_of_an_event_does_not_depend_on_how_the_phones_clock_is_set`, in the phone's `events`.
 
 **Cost.** None. A clock that is set between the event and the check-in still shifts the age.
+
+## The attempt to break it
+
+By reading, events and their ages now use one clock. Nothing was found.

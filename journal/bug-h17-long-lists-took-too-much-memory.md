@@ -9,3 +9,7 @@
 **Test.** `a_long_list_takes_little_more_memory_than_its_bytes`, in the phone's `timing`. It allows five times the list at the peak.
 
 **Cost.** Finding a name takes two binary searches. The first check-in of each process sorts the index.
+
+## The attempt to break it
+
+Only the change was read, and nothing was found. Its test has not been seen to fail with the old code.

@@ -10,3 +10,7 @@ timetable that could not be read stopped every upload.
 **Tests**, in the SDK: `a_phone_that_has_opted_out_opens_without_writing` and `a_history_or_a_timetable_that_cannot_be_read_is_begun_anew`.
 
 **Cost.** A read that fails only once can lose the user's history of uploads.
+
+## The attempt to break it
+
+By reading, nothing that the phone decides depends on a file that is now begun anew. Nothing was found.

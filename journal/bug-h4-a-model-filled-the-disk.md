@@ -10,3 +10,7 @@ are no longer offered go first. An opt-out removes the history, and is then reco
 **Tests.** `no_draft_outlasts_a_failed_write_or_a_killed_process_and_spare_room_is_kept` in the SDK, and `an_opt_out_works_on_a_full_disk` in the phone's `crashes`.
 
 **Cost.** A phone with too little room downloads the model again each day.
+
+## The attempt to break it
+
+By reading, a write that fails at each of its steps leaves no draft, and an opt-out needs no free block. Nothing was found.

@@ -21,3 +21,8 @@ charged once. And the times were constants, whatever the phone's speed.
 
 **Cost.** Slow phones pause for longer. Each check-in, fetch of tokens or update of the model writes 768 KiB more. A rollup takes more of the phones' allowance of work.
 The formats of the state file and the history changed. A stall that begins in the middle of a step can still overrun it.
+
+## The attempt to break it
+
+By reading, no work whose size the operator chooses is left inside a fixed time, and a rollup cannot be spelt so that `work` misses it. Stalls of every length up to 6.4 s were then
+injected into a step. One that nearly fills the step still shows whether the work took 1 ms or 20. That is the known issue K20b.

@@ -11,3 +11,7 @@ model that the app's schema can name, so the phone goes on recording. It takes a
 `test_an_app_keeps_to_the_newest_model_that_its_schema_can_name` in `crates/sdk/tests/phones.py`.
 
 **Cost.** An old app gets a model beyond its range only with an update, or once the older models are retired. In that last case it records no rows, and totals leave it out.
+
+## The attempt to break it
+
+By reading, a description with several wrong columns, and an offer with no model that the app can name, give no row a false label. Nothing was found.

@@ -12,3 +12,7 @@ the same way. A long job's pace, which is no promise, still goes by witnessed da
 **Test.** `a_stale_view_does_not_fit_two_budgets_into_28_days`, in the phone's `metering`, with a right clock, a slow one and an opt-out.
 
 **Cost.** None while the two days agree. Otherwise a phone that is at its limit waits up to two days longer.
+
+## The attempt to break it
+
+By reading, with views from fresh to 36 hours old, an opt-out between two charges, and a clock that is wrong but steady. No order forgets a charge early.

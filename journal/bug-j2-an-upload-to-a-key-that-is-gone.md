@@ -11,3 +11,7 @@ drops it if one of those is proven to close its slot. No copy of it could have c
 **Test.** `an_upload_to_a_key_that_is_gone_is_given_up_once_the_log_has_closed_its_slot`, in the phone's `life`, with the views that fronts really make.
 
 **Cost.** For up to two days after a loss or a drain, each view has under 1 KB more for each such entry. The format is unchanged. `tally demo` still ends if every disk of its group is wiped.
+
+## The attempt to break it
+
+By reading, a false `close` gains the operator nothing, since the phone keeps its charge and still seals only one upload a day. Nothing was found.

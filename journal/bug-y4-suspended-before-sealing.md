@@ -12,3 +12,7 @@ by the wall clock. The app then retries, with all its warnings. The check depend
 
 **Cost.** A check-in whose downloads take over ten minutes needs a second try, which finds them stored. A long suspension between that write
 and the request still loses the day, as P1 allows of an upload without a receipt.
+
+## The attempt to break it
+
+By reading, the check is made after the fixed time and before the write, and a clock that is set back is refused too. Nothing was found.

@@ -9,3 +9,7 @@
 **Test.** `test_an_upload_that_is_being_sealed_does_not_leave_once_the_user_has_asked_to_opt_out`, in `crates/sdk/tests/phones.py`.
 
 **Cost.** A check-in that overlaps a call of `name_domains(false)` needs a retry.
+
+## The attempt to break it
+
+By reading, an opt-out that begins before, during or just after the sealing step stops the request, and so does one that ends before the request is made. Nothing was found.

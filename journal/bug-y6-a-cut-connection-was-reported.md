@@ -9,3 +9,7 @@
 **Test.** `test_a_body_that_is_cut_short_is_no_response`, in `crates/sdk/tests/phones.py`.
 
 **Cost.** None.
+
+## The attempt to break it
+
+By reading, a chunked body that is cut short raises an error too. A body that ends only with its connection cannot be told from a cut one, but fronts and relays send none.

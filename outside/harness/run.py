@@ -135,12 +135,16 @@ class Run:
         """A group may count as fast as Python sends, so its batches are delayed to fill the queue."""
         machines, delays = self.cluster.machines.values(), self.cluster.network.delays
         fronts, replicas = ([m.name for m in machines if m.role == role] for role in ["front", "aggregator"])
-        before, shed = dict(delays), self.rush.shed.value
-        # The delay would hide a late leader among its followers.
-        if not episode.late:
-            delays.update(dict.fromkeys(itertools.product(fronts, replicas), rush.DELAY_S))
+        before, shed, served = dict(delays), self.rush.shed.value, self.rush.served.value
+        if not episode.late or episode.rush == "delayed":
+            delays.update({link: delays.get(link, 0) + rush.DELAY_S for link in itertools.product(fronts, replicas)})
         self.rush.wanted.set()
         self.cluster.wait_until("a front sheds a new upload", lambda: self.rush.shed.value > shed)
+        self.cluster.wait_until("a wave is saved in part and shed in part", lambda: self.rush.served.value > served)
+        if episode.late:
+            # A late leader must stand out from its followers when the blows fall.
+            delays.clear()
+            delays.update(before)
         self.cluster.wait_until("the next wave waits for its answers", self.rush.waiting.is_set)
         yield
         self.rush.wanted.clear()

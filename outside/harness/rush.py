@@ -24,6 +24,8 @@ NEW_IN_A_WAVE = 24
 ENCAPSULATED = 0.15
 # Longer than a wave takes to send, and shorter than a front waits for a group.
 DELAY_S = 1
+# The first byte of the receipt `saved`. The judge checks the rest.
+SAVED = b"\0"
 BARE = multiplexed.post("/v1/upload", "application/octet-stream")
 WRAPPED = multiplexed.post(oblivious.PATH, oblivious.CONTENT_TYPE)
 
@@ -39,6 +41,8 @@ class Signals:
         self.waiting = processes.Event()
         # New uploads that were refused as `overloaded`.
         self.shed = processes.Value("q", 0)
+        # Waves of which some uploads were refused as `overloaded`, and others were saved.
+        self.served = processes.Value("q", 0)
 
 
 def play(site, stopping, signals, seed):
@@ -108,6 +112,9 @@ class Rush:
             facts = dict(began=began, by=front, encapsulated=bool(request.attempt), times=times)
             routes.record_sent(self.site, request.upload, status, body, **facts)
             self.signals.shed.value += request in new and routes.code_of(status, body) == "overloaded"
+        has_saved = any(status == 200 and body.startswith(SAVED) for _, status, body in answers)
+        has_shed = any(routes.code_of(status, body) == "overloaded" for _, status, body in answers)
+        self.signals.served.value += has_saved and has_shed
 
     def exchange(self, front, requests):
         connections = self.connections.setdefault(front, [])

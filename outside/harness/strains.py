@@ -13,7 +13,7 @@ TOUR = Schedule(
     episodes=[
         Episode(["empty aggregator-follower"], hours=0, late="lag", change="reweigh"),
         Episode(["kill aggregator-leader"], hours=24, late="stutter"),
-        Episode(["cut aggregator-follower"], hours=24, rush=True),
+        Episode(["cut aggregator-follower"], hours=24, rush="delayed"),
     ],
 )
 
@@ -37,8 +37,10 @@ def late_leaders(chance, shape):
 
 def rushes(chance, shape):
     """With one group, so that its queue can fill, and a gateway, which sheds even if the group keeps up."""
-    ways = [None, "lag", "stutter"] * 2
-    return shape | {"groups": 1, "relay": "on"}, [episode(chance, shape)._replace(rush=True, late=how) for how in ways]
+    ways = [("delayed", late) for late in [None, "lag", "stutter"] * 2]
+    ways += [("unaided", late) for late in ["lag", "stutter"] * 2]
+    episodes = [episode(chance, shape)._replace(rush=rush, late=late) for rush, late in ways]
+    return shape | {"groups": 1, "relay": "on"}, episodes
 
 
 def new_weights(chance, shape):

@@ -283,6 +283,22 @@ fn a_slow_disk_does_not_show_whether_there_were_warnings_to_write() {
 }
 
 #[test]
+#[should_panic(expected = "the stall showed the work")]
+fn known_issue_k20b_a_stall_in_the_middle_of_a_step_does_not_show_how_long_its_work_took() {
+    let config = World::new([]).config().with_clock(Arc::new(Ticking));
+    let end = |stall_ms: u64, work_ms: u64| {
+        NOW.set(Duration::ZERO);
+        let stalled_work = Duration::from_millis(stall_ms + work_ms);
+        config.in_fixed_time(Duration::from_millis(100), |_| NOW.set(NOW.get() + stalled_work));
+        NOW.get()
+    };
+    assert_eq!(end(0, 1), end(0, 20));
+    (0..6400)
+        .step_by(10)
+        .for_each(|stall| assert_eq!(end(stall, 1), end(stall, 20), "the stall showed the work"));
+}
+
+#[test]
 fn a_long_list_takes_little_more_memory_than_its_bytes() {
     let list = protocol::encode(&(0..400_000).map(|n| format!("{n:05x}")).collect::<Vec<_>>());
     let mut world = World::new([]);

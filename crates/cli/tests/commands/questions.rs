@@ -83,6 +83,7 @@ async fn an_engineer_reads_rates_subtotals_percentiles_and_domains() {
     assert!(!numbers.contains("unsure") && table.contains("30 of 32 cohorts are withheld"), "{table}");
     assert!(table.contains("at most 3 to warnings. overruled is of each phone's first 3 rows"), "{table}");
     assert!(table.contains("to hold back 0.0% of their answers. That is not measured"), "{table}");
+    assert!(table.contains("installed the app after the job began may be left out"), "{table}");
     let difference = get("rates --compare model_version=3,4");
     assert!(has_row(&difference, "(all) +0 ± 0 +0 ± 0 -40% ("), "{difference}");
     let csv = stage.site.ok("release export rates");

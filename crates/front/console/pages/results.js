@@ -228,7 +228,7 @@ function cohorts({ job, release, metric, series, filter, by }) {
   return [
     breakdown(by ? spaced(by.name) : "Cohort", series, rows),
     unnamed > 0 && aside(chip("withheld"), ` ${unnamed === Infinity ? "every other domain" : count(unnamed, "other value")}`),
-    aside(bounds(job, metric)),
+    aside(`${bounds(job, metric)} Phones that installed the app after the job began may be left out.`),
     aside(
       withheld !== 0 &&
         `A cohort with under about ${number(threshold)} uploads is withheld: its count is unknown, not zero. `,

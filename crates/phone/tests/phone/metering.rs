@@ -285,6 +285,18 @@ fn installing_the_app_again_gives_a_running_job_no_second_budget() {
 }
 
 #[test]
+#[should_panic(expected = "the restored phone paid again")]
+fn known_issue_k4b_a_folder_that_is_restored_from_a_backup_gives_no_job_a_second_budget() {
+    let mut world = World::new([two_uploads(1, 28)]);
+    let mut phone = install(&world);
+    assert_eq!(a_day(&mut world, &mut phone), [false]);
+    let mut restored = phone.clone();
+    let mut told = |phone: &mut _| (0..4).filter(|_| a_day(&mut world, phone)[0]).count();
+    assert_eq!(told(&mut phone), 2);
+    assert_eq!(told(&mut restored), 0, "the restored phone paid again");
+}
+
+#[test]
 fn neither_a_stale_view_nor_an_opt_out_makes_a_new_installation_older_than_a_job() {
     let mut world = World::new([two_uploads(1, 28)]);
     let mut phone = install(&world);
