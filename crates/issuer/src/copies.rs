@@ -1,11 +1,16 @@
 //! The copies of the register that the ledger's replicas keep, so that the issuer can lose its disk and forget nobody.
 //!
 //! Nothing is answered until a majority of the replicas have all that our own disk had when it was decided. An issuer that
-//! starts first takes from a majority whatever it lacks. The files only grow, so this needs no leader and no votes.
+//! starts first takes from them whatever it lacks. The files only grow, so this needs no leader and no votes.
+//!
+//! A replica that has restarted may have an old or empty disk, and cannot tell. So it counts towards the majority that an
+//! issuer starts from only once an issuer has *filled* it: given it everything. Without such a majority, any one
+//! replica may be the last to hold a line, and the issuer waits for them all.
 //!
 //! | Request | Answer |
 //! |---|---|
-//! | `GET /v1/registers` | Each file's length |
+//! | `GET /v1/registers` | Whether it has been filled since it started, and each file's length |
+//! | `PUT /v1/registers` | Counts as filled from now on, if its files are at least as long as these |
 //! | `GET /v1/registers/{name}/{at}` | A page of its lines, from byte `at` |
 //! | `PUT /v1/registers/{name}/{at}` | Answers once those lines are on that replica's disk |
 //! | `DELETE /v1/registers-before/{day}` | Removes the files of earlier runs |
@@ -15,7 +20,7 @@ use std::{collections::BTreeMap, convert::Infallible, io, sync::Arc, time::Durat
 use anyhow::Result;
 use futures_util::future::{join_all, select_all};
 use host::{RegisterName, Registers};
-use protocol::{Day, decode};
+use protocol::{Day, decode, encode};
 use tokio::{
     sync::watch,
     task::spawn_blocking,
@@ -62,17 +67,21 @@ impl Copies {
         majority_holds(&self.theirs.borrow(), 1)
     }
 
-    /// Takes what we lack from every replica that answers, until a majority have. It fails only if our own disk does.
+    /// Takes what we lack from every replica that answers, until all have, or a majority that are filled. It fails only
+    /// if our own disk does.
     pub async fn catch_up(&self) -> io::Result<()> {
         loop {
-            let (addresses, mut read) = (self.replicas.addresses(), 0);
+            let (addresses, mut read, mut filled) = (self.replicas.addresses(), 0, 0);
             let lengths = join_all(addresses.iter().map(|address| self.lengths_at(address))).await;
             let answered =
                 addresses.iter().zip(lengths).filter_map(|(at, lengths)| Some((at, lengths.ok()?)));
-            for (address, lengths) in answered {
-                read += usize::from(self.take(address, lengths).await?);
+            for (address, (is_filled, lengths)) in answered {
+                if self.take(address, lengths).await? {
+                    read += 1;
+                    filled += usize::from(is_filled);
+                }
             }
-            if 2 * read > addresses.len() {
+            if read == addresses.len() || 2 * filled > addresses.len() {
                 return Ok(());
             }
             sleep(RETRY_PAUSE).await;
@@ -111,7 +120,8 @@ impl Copies {
     async fn supply_until_failure(&self, index: usize, address: &str) -> Result<Infallible> {
         let mut commits = self.own.subscribe();
         loop {
-            let (mut theirs, next_check) = (self.lengths_at(address).await?, Instant::now() + CHECK_EVERY);
+            let (mut is_filled, mut theirs) = self.lengths_at(address).await?;
+            let next_check = Instant::now() + CHECK_EVERY;
             loop {
                 // The number is read before the lengths, so these cover that commit.
                 let (commit, first_day) = *commits.borrow_and_update();
@@ -120,11 +130,15 @@ impl Copies {
                     self.call(Method::DELETE, address, &path, Bytes::new()).await?;
                     theirs.retain(|name, _| name.day >= first_day.0);
                 }
-                for (name, length) in self.files.lengths() {
+                let ours = self.files.lengths();
+                for (&name, &length) in &ours {
                     let at = theirs.entry(name).or_default();
                     while *at < length {
                         *at += self.give(address, name, *at).await?;
                     }
+                }
+                if !std::mem::replace(&mut is_filled, true) {
+                    self.call(Method::PUT, address, "/v1/registers", encode(&ours).into()).await?;
                 }
                 self.theirs.send_modify(|theirs| theirs[index] = commit);
                 if Instant::now() >= next_check || timeout_at(next_check, commits.changed()).await.is_err() {
@@ -144,7 +158,8 @@ impl Copies {
         Ok(length)
     }
 
-    async fn lengths_at(&self, address: &str) -> Result<Lengths> {
+    /// With whether that replica is filled.
+    async fn lengths_at(&self, address: &str) -> Result<(bool, Lengths)> {
         Ok(decode(&self.call(Method::GET, address, "/v1/registers", Bytes::new()).await?)?)
     }
 

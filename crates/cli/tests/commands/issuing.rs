@@ -166,11 +166,18 @@ async fn a_power_cut_just_after_a_signature_gives_no_account_a_second_token() {
     const AT_ONCE: usize = 8;
     let office = Office::open().await;
     let (keys, issuer) = (office.keys().await, office.issuer());
-    issuer.kill();
+    // The ledger's power goes too, or its copies would make good whatever the issuer had not synced.
+    let replicas: Vec<_> = office.cluster.with_role(Role::Ledger).collect();
+    let all = [&[issuer], &replicas[..]].concat();
+    all.iter().for_each(|node| node.kill());
     fs::remove_dir_all(issuer.data_folder()).unwrap();
-    let disks = VolatileDisks::of([issuer]).unwrap();
-    let cut_power = |survivors| disks.lose_unsynced(issuer, survivors).and_then(|()| issuer.start()).unwrap();
-    issuer.start().unwrap();
+    let disks = VolatileDisks::of(all.iter().copied()).unwrap();
+    let start = || all.iter().for_each(|node| node.start().unwrap());
+    let cut_power = |survivors| {
+        all.iter().for_each(|node| disks.lose_unsynced(node, survivors).unwrap());
+        start();
+    };
+    start();
     let mut signed = Vec::new();
     for (cut, survivors) in Survivors::ALL.into_iter().enumerate() {
         // Every other cut follows the first lines of a new register.
@@ -187,12 +194,13 @@ async fn a_power_cut_just_after_a_signature_gives_no_account_a_second_token() {
         };
         signed.extend(join_all((0..AT_ONCE).map(apply)).await);
     }
-    for syncs in [Syncs::Hang, Syncs::Fail] {
-        let (account, first) = (format!("account-{syncs:?}"), request(&keys[&DAY], 0));
+    for (sick, syncs) in [(&all[..1], Syncs::Hang), (&all[..1], Syncs::Fail), (&replicas[1..], Syncs::Hang)] {
+        let (account, first) =
+            (format!("account-{}-{syncs:?}", sick[0].node().name), request(&keys[&DAY], 0));
         office.ask(&format!("{account}-before"), DAY, &first).await.unwrap();
-        disks.of_node(issuer).unwrap().set_syncs(syncs);
+        sick.iter().for_each(|node| disks.of_node(node).unwrap().set_syncs(syncs));
         let answer = timeout(Duration::from_secs(1), office.ask(&account, DAY, &first)).await;
-        assert!(!matches!(answer, Ok(Ok(_))), "it signed, though syncs {syncs:?}");
+        assert!(!matches!(answer, Ok(Ok(_))), "it signed for {account}, with no sync");
         cut_power(Survivors::Nothing);
     }
     let ask_again = async |(account, day, signature): (String, Day, Bytes)| {
@@ -346,4 +354,39 @@ async fn an_issuer_whose_disk_is_empty_old_or_damaged_gives_no_account_a_second_
     assert_eq!(office.post(credential, DAY, first.clone()).await, Err(503));
     replicas[1].start().unwrap();
     assert!(office.ask("late", DAY, &first).await.is_ok());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_issuer_that_loses_its_disk_with_one_of_the_ledgers_waits_for_the_last_copy() {
+    let office = Office::open().await;
+    let (keys, issuer) = (office.keys().await, office.issuer());
+    let [first, second] = [0, 1].map(|which| request(&keys[&DAY], which));
+    let replicas: Vec<_> = office.cluster.with_role(Role::Ledger).collect();
+    let [harmed, slow, absent] = replicas[..] else { panic!("the ledger has three replicas") };
+    absent.kill();
+    let signature = office.ask("zoe", DAY, &first).await.unwrap();
+    [issuer, harmed, slow].iter().for_each(|node| node.kill());
+    // These two are put back to before the account came, which leaves no trace.
+    for folder in [issuer.data_folder(), harmed.data_folder().join("issuer")] {
+        let files = fs::read_dir(folder).unwrap().flatten();
+        let files = files.filter(|file| file.file_name().to_string_lossy().starts_with("day-"));
+        files.for_each(|file| fs::remove_file(file.path()).unwrap());
+    }
+    [harmed, absent, issuer].iter().for_each(|node| node.start().unwrap());
+    let meanwhile = timeout(Duration::from_secs(5), office.ask("zoe", DAY, &second)).await;
+    assert!(!matches!(meanwhile, Ok(Ok(_))), "a second token, while the last copy was away");
+    slow.start().unwrap();
+    assert_eq!(office.ask("zoe", DAY, &second).await.err(), Some(409), "a second token");
+    assert_eq!(office.ask("zoe", DAY, &first).await, Ok(signature));
+
+    // Replicas that have run on since they were filled are enough, so one that is down holds up no start.
+    office.cluster.wait_until_ready(PATIENCE).await.unwrap();
+    slow.kill();
+    office.ask("ann", DAY, &first).await.unwrap();
+    issuer.kill();
+    fs::remove_dir_all(issuer.data_folder()).unwrap();
+    issuer.start().unwrap();
+    for account in ["zoe", "ann"] {
+        assert_eq!(office.ask(account, DAY, &second).await, Err(409));
+    }
 }
