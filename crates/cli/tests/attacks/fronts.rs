@@ -119,16 +119,50 @@ fn one_front_that_does_not_answer_does_not_stop_the_relays_views() {
 fn a_group_that_is_down_holds_up_only_its_own_phones() {
     let operator =
         Setup { shape: Shape { groups: 2, relays: 1, ..Shape::default() }, ..Setup::default() }.start();
-    let (retry, deployment) = (operator.uploads_to(1, [vec![1]]).remove(0), operator.cluster.deployment());
+    let retry = operator.uploads_to(1, [vec![1]]).remove(0);
     find("the relay", || at_relay(&operator, &view()));
     operator.groups[1].kill();
+    assert_eq!(views_refused_amid(&operator, "/v1/upload", retry), 0, "of 40 views");
+}
 
-    let (is_over, relay) = (AtomicBool::new(false), relay(&operator));
+/// A relay cannot see which group an encapsulated upload is for.
+#[test]
+#[ignore = "known issue X7b"]
+#[should_panic(expected = "the healthy group's phones were refused")]
+fn known_issue_x7b_a_group_that_is_down_holds_up_only_its_own_phones_if_they_encapsulate() {
+    let operator =
+        Setup { shape: Shape { groups: 2, relays: 1, ..Shape::default() }, ..Setup::default() }.start();
+    let retry =
+        oblivious::Request { path: "/v1/upload".into(), body: operator.uploads_to(1, [vec![1]]).pop() };
+    let (retry, _) = oblivious::KeyConfig::of(operator.offer().gateway.unwrap()).encapsulate(&retry).unwrap();
+    find("the relay", || at_relay(&operator, &view()));
+    operator.groups[1].kill();
+    let refused = views_refused_amid(&operator, oblivious::PATH, retry.into());
+    assert_eq!(refused, 0, "the healthy group's phones were refused");
+}
+
+/// One phone reads the offer, and the operator then leaves uploads waiting until the relay sheds load.
+#[test]
+#[ignore = "known issue U4b"]
+#[should_panic(expected = "phones were turned away during the offer's minute")]
+fn known_issue_u4b_the_operator_cannot_thin_the_crowd_that_reads_an_offer() {
+    let operator = with_relay(1).start();
+    let retry = operator.uploads([1]).remove(0);
+    find("the relay", || at_relay(&operator, &view()));
+    operator.group().kill();
+    let refused = views_refused_amid(&operator, "/v1/upload", retry);
+    assert_eq!(refused, 0, "phones were turned away during the offer's minute");
+}
+
+/// How many of 40 views the front and the relay refuse, while 3,750 phones keep posting `retry` to `path` at the relay.
+fn views_refused_amid(operator: &Operator, path: &str, retry: Bytes) -> usize {
+    let (is_over, relay, deployment) =
+        (AtomicBool::new(false), relay(operator), operator.cluster.deployment());
     let retry_at_relay = async |lane: u32| {
         tokio::time::sleep(lane * Duration::from_millis(100)).await;
         let sender = http2(deployment, &relay, 1 << 20).await;
         let send = async |_| {
-            let request = hyper::Request::post("https://relay/v1/upload").body(()).unwrap();
+            let request = hyper::Request::post(format!("https://relay{path}")).body(()).unwrap();
             let (answer, mut body) = sender.clone().ready().await?.send_request(request, false)?;
             body.send_data(retry.clone(), true)?;
             answer.await
@@ -137,7 +171,7 @@ fn a_group_that_is_down_holds_up_only_its_own_phones() {
             futures_util::future::join_all((0..250).map(&send)).await;
         }
     };
-    let refused = scope(|threads| {
+    scope(|threads| {
         threads.spawn(|| wait(futures_util::future::join_all((0..15).map(&retry_at_relay))));
         sleep(Duration::from_secs(4));
         let statuses = (0..20).flat_map(|_| {
@@ -150,8 +184,7 @@ fn a_group_that_is_down_holds_up_only_its_own_phones() {
         let refused = statuses.flatten().filter(|status| !status.is_success()).count();
         is_over.store(true, Relaxed);
         refused
-    });
-    assert_eq!(refused, 0, "of 40 views");
+    })
 }
 
 /// The value of one of the first front's or the first relay's metrics.
@@ -199,6 +232,19 @@ fn an_upload_that_came_too_late_is_not_counted_as_saved() {
     let count =
         |outcome| metric(&operator, Role::Front, &format!("tally_uploads_total{{outcome={outcome:?}}}"));
     assert_eq!((count("receipt"), count("closed")), (0, 1));
+}
+
+/// TallyUploadsLate pages on the share of `closed`, and a front cannot tell whose upload it is, or whether it is a copy.
+#[test]
+#[should_panic(expected = "one late upload counts as many")]
+fn known_issue_n5b_a_stranger_cannot_raise_the_count_of_late_uploads_at_will() {
+    let operator = Operator::start();
+    let late = Request { path: "/v1/upload".into(), body: operator.uploads([1]).pop(), ..view() };
+    operator.end_first_hour();
+    operator.census().unwrap();
+    (0..20).for_each(|_| drop(find("a receipt", || operator.front(&late))));
+    let closed = metric(&operator, Role::Front, r#"tally_uploads_total{outcome="closed"}"#);
+    assert!(closed <= 1, "one late upload counts as many");
 }
 
 /// A phone seals its upload, and the only relay is then down for three hours. A stranger polls as it did, and uploads.

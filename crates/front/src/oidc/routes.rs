@@ -84,4 +84,23 @@ mod tests {
         assert!(REDEEMING.try_acquire().is_err(), "a stranger went first");
         assert!(person.await.is_ok());
     }
+
+    /// The flood slows the provider, which takes three seconds to refuse each made-up code.
+    #[tokio::test]
+    #[ignore = "known issue X15b"]
+    #[should_panic(expected = "the strangers kept a person out")]
+    async fn known_issue_x15b_thousands_of_strangers_keep_nobody_out() {
+        let stranger = async |_| {
+            if let Ok(_turn) = turn().await {
+                tokio::time::sleep(Duration::from_secs(3)).await;
+            }
+        };
+        let strangers = futures_util::future::join_all((0..2000).map(stranger));
+        let mut strangers = Box::pin(tokio::task::unconstrained(strangers));
+        while REDEEMING.available_permits() > 0 {
+            _ = (&mut strangers).now_or_never();
+        }
+        let (_, person) = tokio::join!(strangers, turn());
+        assert!(person.is_ok(), "the strangers kept a person out");
+    }
 }
