@@ -9,3 +9,6 @@
 **Test.** `fronts::junk_for_a_removed_group_is_not_counted_as_an_outage` in `attacks`.
 
 **Cost.** `tally_relay_forwarded_total` has one more outcome.
+
+## The attempt to break it
+By reading only. Single and bundled uploads for a group with no route get the same outcome, and the relay still counts every other 503 as refused. Nothing was found.

@@ -13,3 +13,9 @@ If an unanswered request is lost and turns up later beside another of the same a
 
 **Cost.** The issuer signs nothing while most of the ledger's replicas are down; phones hold tokens for at least two days. Each signature waits for a second sync, which was not measured.
 Each ledger replica needs 1.3 GB more disk for 40 million accounts. The register's files have new names, and the ledger has three new routes. Accounts are still forgotten if the issuer's disk and most of the ledger's are lost together.
+
+## The attempt to break it
+It broke: the loss of the issuer's disk and only one of the ledger's gave a second token. See [K8b](bug-k8b-an-empty-copy-made-a-majority.md). Torn files, repeated and late pages, and the dropping of old runs were examined by reading, and nothing was found.
+
+The copies also hid three planted bugs from `issuing::a_power_cut_`, which cut the issuer's power alone. It now cuts the ledger's too, and hangs the ledger's syncs, and it failed with each of the three switched on.
+The simulator's round `issuer-power-cuts` still strikes the issuer alone. By reading it cannot catch them, so their headers no longer name it. Both judges are stricter than they were.

@@ -9,3 +9,6 @@
 **Test.** `fronts::an_upload_that_came_too_late_is_not_counted_as_saved` in `attacks`, and `deploy/alerts.test.yml`.
 
 **Cost.** One more outcome and two more alerts. A stranger who sends many uploads for a closed hour can make TallyUploadsLate page.
+
+## The attempt to break it
+One late upload that is sent twenty times counts as twenty, so a stranger can make TallyUploadsLate page. A test shows that, and it is the known issue N5b.

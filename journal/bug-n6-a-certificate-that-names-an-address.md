@@ -9,3 +9,6 @@
 **Test.** `a_client_that_dials_an_address_gets_the_deployments_certificate_whatever_the_companys_names` in `serving`.
 
 **Cost.** Certificates have one more setting. A configuration with no mark behaves as before.
+
+## The attempt to break it
+By reading only. A company's certificate that names the topology's own address is still shown to the relay and the command. That is how a company has its certificate used at that address, and `docs/company.md` now says that they must trust it first.

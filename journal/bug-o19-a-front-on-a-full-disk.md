@@ -9,3 +9,6 @@
 **Test.** `a_front_starts_on_an_empty_disk_that_is_full_and_uses_it_once_there_is_room` in `front`.
 
 **Cost.** None.
+
+## The attempt to break it
+By reading only. Only a full disk is excused at the start, and every use of the folder claims it first. Nothing was found.

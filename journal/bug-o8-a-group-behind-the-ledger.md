@@ -9,3 +9,6 @@
 **Test.** `slots::status_fails_while_a_group_is_cut_off_from_the_ledger_although_no_release_is_overdue` in `accidents`, and `deploy/alerts.test.yml`.
 
 **Cost.** One more alert. `tally status` sees one moment, so it can be up to twelve minutes later than the page.
+
+## The attempt to break it
+By reading only. The check needs no overdue release, and the alert goes by entries and not by time. Nothing was found.

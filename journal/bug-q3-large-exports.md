@@ -9,3 +9,6 @@
 **Test.** `a_short_release_with_long_labels_is_measured_before_it_is_labelled` in `front`.
 
 **Cost.** Such a release can no longer be read labelled from a front, or in the console. A read of a small release can wait behind two large ones.
+
+## The attempt to break it
+By reading only. Each of the three routes that label rows measures them first, and an export keeps its turn until its file is made. Two very large answers at once can pass the bound on a server's memory, and one of their connections is then closed.

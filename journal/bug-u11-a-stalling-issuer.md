@@ -9,3 +9,6 @@
 **Test.** `a_check_in_does_not_wait_for_a_fetch_of_tokens` in `sdk`.
 
 **Cost.** Such a check-in is put off until its next try.
+
+## The attempt to break it
+By reading only. A check-in that is already waiting gives up as soon as the fetch turns to the issuer, and `do_daily_work` moves a check-in that is near a fetch. Nothing was found.

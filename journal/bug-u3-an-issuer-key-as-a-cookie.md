@@ -9,3 +9,6 @@
 **Test.** `tagging::an_issuer_key_that_one_offer_names_cannot_be_kept_from_later_phones` in `attacks`, and `an_issuer_key_may_come_late_but_may_not_be_left_out_again` in `audit`.
 
 **Cost.** Once an offer has needed tokens, one for the same run that needs none is refused by relays, and fails the audit. The operator can still stop a relay's service just after the marked offer, in plain sight.
+
+## The attempt to break it
+By reading only: offers that begin later, a key that is left out of tomorrow's offer, and a ledger that loses its directory. Nothing was found. The planner's test only gained a case.

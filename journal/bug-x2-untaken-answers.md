@@ -15,3 +15,8 @@ The test of the old budget expected a refusal after 65 long answers. It now expe
 
 **Cost.** A few uncontended locks for each read and each answer, and one more copy of a request's body over HTTP/2. Neither was measured. Under attack, an honest caller who is slow to take a long answer can be cut off.
 Outside the account are each connection's first buffers, which the cap of 32,768 connections bounds, and the kernel's buffers, which `net.ipv4.tcp_mem` bounds.
+
+## The attempt to break it
+Six strangers opened 2,203 connections to a front in 25 s, each with 256 untaken answers of three kinds, and closed them early or late. The front grew by 474 MB. All 128 honest views were served, and the relay kept its one link.
+That is slow churn, on a busy machine; a faster one was not tried. By reading, a superseded bundle of entries stays outside the account while a slow caller holds it, but only the log's growth makes more of those.
+The replaced test allows up to 81 answers where the old one allowed 65, which is the quarter by which the limit may be passed. It demands a close, and the new tests bound all connections together.

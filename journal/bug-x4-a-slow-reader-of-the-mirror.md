@@ -9,3 +9,6 @@
 **Test.** `a_slow_reader_holds_up_neither_the_log_nor_other_readers` in `front`.
 
 **Cost.** A checkpoint that comes during a slow read costs a copy of the catalog, though not of its entries' bytes. The list itself is as slow as it was.
+
+## The attempt to break it
+By reading only. No reader holds the lock while it reads, only the follower writes, and it holds up readers for a millisecond and one advance at most. Nothing was found.

@@ -12,3 +12,7 @@ A stale front refuses views and the relay's poll, fails `/readyz`, and does not 
 
 **Cost.** `ReminderAnswer` has one more field. If witnessed time has stood still for 36 minutes and one group on offer is down as well, the other groups' phones are refused too, and keep their warnings.
 The same holds at a front whose clock is 36 minutes fast.
+
+## The attempt to break it
+By reading only: a front that is paused and resumed, one that restarts, a relay with one stale front of two, views through the gateway, and the relay's hold on an offer. None shows a closed hour for longer than that hold's minute.
+A host that reports a false time can stop views. Hosts take that time from a witnessed log, so it needs the operator, who can stop the service anyway.

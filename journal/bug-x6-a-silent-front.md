@@ -9,3 +9,6 @@
 **Test.** `fronts::one_front_that_does_not_answer_does_not_stop_the_relays_views` in `attacks`.
 
 **Cost.** A slow download can be made from several fronts at once.
+
+## The attempt to break it
+By reading only. The checkpoint, entries and blobs are all hedged, and a stale front's refusal passes the poll on to the next. Nothing was found.

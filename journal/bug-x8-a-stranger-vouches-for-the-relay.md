@@ -9,3 +9,6 @@
 **Test.** `fronts::a_stranger_cannot_make_an_outage_of_the_relay_count_as_service` in `attacks`.
 
 **Cost.** The relay's configuration has a `token`, and the front's its hash. Other parties' relays no longer vouch, so while the topology's own is down, releases wait for up to a day even if phones get in elsewhere.
+
+## The attempt to break it
+By reading only. Neither a poll without the token nor a stranger's upload counts as service. The tests' proxy forwards the token only for `/log/`, and still records every header, so the test of what a front can see is as strict as it was.

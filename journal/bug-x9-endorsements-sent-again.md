@@ -9,3 +9,6 @@
 **Test.** `amplification::an_endorsement_that_is_sent_again_does_not_reach_the_ledger` in `attacks`.
 
 **Cost.** None.
+
+## The attempt to break it
+By reading only. A logged endorsement takes no turn, and strangers' turns are apart from those of publishers. Nothing was found.
