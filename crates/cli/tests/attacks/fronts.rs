@@ -132,10 +132,15 @@ fn a_group_that_is_down_holds_up_only_its_own_phones() {
 fn known_issue_x7b_a_group_that_is_down_holds_up_only_its_own_phones_if_they_encapsulate() {
     let operator =
         Setup { shape: Shape { groups: 2, relays: 1, ..Shape::default() }, ..Setup::default() }.start();
-    let retry =
-        oblivious::Request { path: "/v1/upload".into(), body: operator.uploads_to(1, [vec![1]]).pop() };
-    let (retry, _) = oblivious::KeyConfig::of(operator.offer().gateway.unwrap()).encapsulate(&retry).unwrap();
+    let key = oblivious::KeyConfig::of(operator.offer().gateway.unwrap());
+    let [healthy, retry] = [0, 1].map(|group| {
+        let body = operator.uploads_to(group, [vec![1]]).pop();
+        key.encapsulate(&oblivious::Request { path: "/v1/upload".into(), body }).unwrap().0
+    });
     find("the relay", || at_relay(&operator, &view()));
+    // The relay learns from this how quick an answer can be.
+    let healthy = Request { path: oblivious::PATH.into(), body: Some(healthy.into()), ..view() };
+    find("an answer", || at_relay(&operator, &healthy));
     operator.groups[1].kill();
     let refused = views_refused_amid(&operator, oblivious::PATH, retry.into());
     assert_eq!(refused, 0, "the healthy group's phones were refused");
