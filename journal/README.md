@@ -140,3 +140,160 @@ Where a later decision replaced part of a page, this index says so.
 - [The fault check before the split](the-fault-check-before-the-split.md). Replaced by [the page on reliability](../docs/reliability.md).
 - [A keyring that is older than its log](a-keyring-older-than-its-log.md)
 - [Earlier fault runs](earlier-fault-runs.md)
+
+## Bugs
+Each page says how one bug showed, what caused it, how it was fixed and what that cost. Those that are still open are in [the README](../README.md#known-issues).
+
+- [E1: in a long job, nearly all phones held back on the same day](bug-e1-worst-case-noise-and-the-pace.md)
+- [E3: a guest that allows debugging unsealed the keyring](bug-e3-debugged-guest-unsealed-the-keyring.md)
+- [E4, K16: a slightly larger fleet made an admitted job release nothing](bug-e4-a-larger-fleet-released-nothing.md)
+- [E5: raising the firmware floor rewrote the log's past](bug-e5-firmware-floor-rewrote-the-past.md)
+- [E7: an unendorsed build could dictate numbers that carry a genuine quote](bug-e7-partials-from-unendorsed-builds.md)
+- [G1: a stranger's short burst deadlocked a witness](bug-g1-a-burst-deadlocks-a-witness.md)
+- [G2: two fast clocks carried witnessed time ahead without limit](bug-g2-fast-witnesses-carried-time-ahead.md)
+- [G2b: fast witnesses gained 20 minutes at each election](bug-g2b-fast-witnesses-gained-at-each-election.md)
+- [G4: a job's validity depended on the machine's logarithm](bug-g4-validity-depended-on-the-logarithm.md)
+- [G5, K21: one endorser could fill the log, and past 1 GiB no front could start](bug-g5-one-endorser-could-fill-the-log.md)
+- [G6, K19: a restored ledger signed a second checkpoint of the same size](bug-g6-a-restored-ledger-signed-twice.md)
+- [G6b: a refilled ledger could not go on with three witnesses](bug-g6b-a-refilled-ledger-needed-all-four-witnesses.md)
+- [G7: the audit passed a log with withheld entries if no witness answered](bug-g7-silent-witnesses-passed-an-audit.md)
+- [G8: replacing an endorser made an honest log fail every audit](bug-g8-a-replaced-endorser-failed-the-past.md)
+- [G9: a later job crowded out a renewal](bug-g9-a-later-job-crowded-out-a-renewal.md)
+- [G10: a key that an unendorsed chip quoted first was never offered](bug-g10-a-key-from-an-unendorsed-chip.md)
+- [G11: a large blob that was stored could never be read](bug-g11-a-stored-blob-was-unreadable.md)
+- [G13: the planner logged an entry so long that every witness refused the log](bug-g13-an-entry-too-long-for-witnesses.md)
+- [G14: a 404 for a tile could be cached, and then failed honest audits](bug-g14-a-cached-404.md)
+- [G15: the auditor called a hidden offer a failed attempt](bug-g15-a-hidden-offer-called-an-attempt.md)
+- [G16: with about 480,000 blobs, an empty ledger replica could never catch up](bug-g16-a-list-of-parts-too-long-to-send.md)
+- [G17: retiring a job's successor ended the job's own renewals](bug-g17-a-retired-successor-ended-renewals.md)
+- [H1: an outage was released as a wave of scams](bug-h1-an-outage-looked-like-a-wave.md)
+- [H2: most quotients were biased](bug-h2-quotients-of-different-rows.md)
+- [H4: a model that did not fit filled the disk, and the phone could then neither upload nor opt out](bug-h4-a-model-filled-the-disk.md)
+- [H5, K20: an offer, or a slow phone, made the time of an upload show its warnings](bug-h5-an-offer-stretches-the-fixed-time.md)
+- [H6: a weekly rate's interval was too narrow](bug-h6-weekly-intervals-too-narrow.md)
+- [H8: a new model's warnings were counted under the old model's version](bug-h8-a-new-model-under-the-old-version.md)
+- [H9, K12: a stale view fitted two budgets into 26 days](bug-h9-a-stale-view-ages-charges-early.md)
+- [H10: a damaged file stopped the SDK, and a missing one reset its protection](bug-h10-a-damaged-or-missing-file.md)
+- [H11: a slow server held a check-in without end](bug-h11-a-slow-server-held-a-check-in.md)
+- [H12: changes that the schema allows made rates and averages wrong](bug-h12-schema-changes-biased-rates.md)
+- [H13: rows whose group was NULL vanished](bug-h13-null-groups-vanished.md)
+- [H14: selecting a rate lowered a count beside it](bug-h14-a-rate-lowered-a-count.md)
+- [H15: a domain was still sent after the user had turned domains off](bug-h15-a-domain-in-a-pending-upload.md)
+- [H16: `hours_ago` mixed the phone's clock with witnessed time](bug-h16-ages-mixed-two-clocks.md)
+- [H17: lists that admission allows took a phone to 530 MB](bug-h17-long-lists-took-too-much-memory.md)
+- [H18: some arguments in SQL were accepted and ignored](bug-h18-ignored-arguments.md)
+- [H20: a full disk or an unreadable file stopped the SDK from opening or uploading](bug-h20-files-that-nothing-depends-on.md)
+- [J1: a replacement that the ledger could not dial made releases that nobody may read](bug-j1-release-from-an-unlogged-chip.md)
+- [J2: a phone whose key was gone could upload nothing for up to 25 hours](bug-j2-an-upload-to-a-key-that-is-gone.md)
+- [J3: a group that was added while an upgrade waited went on serving the old build](bug-j3-group-added-during-an-upgrade.md)
+- [J4: commands waited for ever for a group that had been drained](bug-j4-waiting-for-a-drained-group.md)
+- [J5: a group that was added during a rotation accepted only one set of role tokens](bug-j5-group-added-during-a-rotation.md)
+- [J6: junk for a removed group could page the operator](bug-j6-junk-for-a-removed-group.md)
+- [K1, T2: any watermark was believed](bug-k1-any-watermark-was-believed.md)
+- [K2: a rollback could go unseen, and the release was short](bug-k2-a-rollback-went-unseen.md)
+- [K3, E2: a chip whose endorsements ended a year ago was given today's keys](bug-k3-a-retired-chip-got-todays-keys.md)
+- [K4, E6: installing the app again gave a running job a second budget](bug-k4-a-reinstall-gave-a-second-budget.md)
+- [K5, R7: a good disk that proved a loss was set aside, and the release was short](bug-k5-a-good-disk-was-set-aside.md)
+- [K6, V9, X14: a release was called lost although its group was healthy](bug-k6-a-release-was-called-lost.md)
+- [K7: one start with clocks a year ahead stopped a deployment for a year, and one early view a phone](bug-k7-a-start-with-wrong-clocks.md)
+- [K8, V7, X13: the issuer forgot whom it had served](bug-k8-the-issuer-forgets.md)
+- [K8b: an empty copy of the register counted towards the issuer's majority](bug-k8b-an-empty-copy-made-a-majority.md)
+- [K10: after a few seconds of failed writes, a replica crashed at every start](bug-k10-a-block-that-could-not-be-read.md)
+- [K13: one enclave that ran on with an old time made old disks open expired uploads](bug-k13-an-old-time-vouched-for-old-disks.md)
+- [K14: checks and promises had been made more lenient](bug-k14-checks-were-made-lenient.md)
+- [K15: a sealing key that was proposed two days late held up a follower](bug-k15-a-late-sealing-key.md)
+- [K17: a job that was created in an hour's last minute was short in its first hour](bug-k17-a-short-first-hour.md)
+- [K18: a loss of the ledger's disks undid drains, retirements and revocations](bug-k18-withdrawals-were-not-logged.md)
+- [M2: a machine that was declared lost came back on its old disk, and counted](bug-m2-a-lost-machine-came-back.md)
+- [M4: five machines reported a loss with only two bad disks](bug-m4-a-replacement-still-counted-as-lost.md)
+- [N1: the measured share of answers held back was wrong in both directions](bug-n1-held-back-mismeasured.md)
+- [N2: the console showed equal models as different](bug-n2-equal-models-looked-different.md)
+- [N3: the plan said that bounds cut nothing when they cut a third](bug-n3-plan-missed-what-bounds-cut.md)
+- [N4: `tally job retire ID` said that a renewing job was retired, and it went on](bug-n4-retiring-one-term.md)
+- [N5: uploads that came too late counted as saved in the alerts](bug-n5-late-uploads-counted-as-saved.md)
+- [N6: a company's certificate that named any IP address stopped uploads](bug-n6-a-certificate-that-names-an-address.md)
+- [N7: the console did not say which releases were partial](bug-n7-partial-releases-unmarked.md)
+- [N8: the console showed an old job's numbers under a new job's question](bug-n8-old-numbers-under-a-new-question.md)
+- [N9: the example script added subtotals to cohorts](bug-n9-subtotals-added-to-cohorts.md)
+- [N10: the demo's estimates for each hour missed their intervals](bug-n10-demo-hourly-estimates.md)
+- [N11: an export's `--from` dropped a time's offset](bug-n11-export-dropped-an-offset.md)
+- [N12: a short last week was charted among whole ones](bug-n12-a-short-last-week.md)
+- [N15: the audit's worst case left out coming renewals](bug-n15-the-worst-case-left-out-renewals.md)
+- [O1, M3: the old process of a replaced machine still spoke for it](bug-o1-a-replaced-machine-woke-up.md)
+- [O2: replacing an endorser after an upgrade left a release with no coordinator](bug-o2-release-with-no-coordinator.md)
+- [O3: phones went on sending to a retired build](bug-o3-a-retired-build-stayed-on-offer.md)
+- [O3b: a silent front was taken to know of a retirement](bug-o3b-a-silent-front-was-taken-to-know-of-a-retirement.md)
+- [O4: two drains at once drained every group, for good](bug-o4-two-drains-at-once.md)
+- [O5: a running chip's endorsements lapsed unseen](bug-o5-a-chips-endorsements-lapsed-unseen.md)
+- [O6: installing a new aggregator stopped the deployment at its next start](bug-o6-installed-build-stops-the-start.md)
+- [O7: rotating the roles' tokens undid a machine's settings](bug-o7-rotation-undoes-settings.md)
+- [O8: `tally status` passed while a group refused all its uploads](bug-o8-a-group-behind-the-ledger.md)
+- [O9: an interrupted `tally group add` made a second group](bug-o9-interrupted-group-add.md)
+- [O10: while an endorser was being replaced, an upgrade drained the old groups too soon](bug-o10-upgrade-drains-too-soon.md)
+- [O11: a small deployment kept uploads and their keys for months](bug-o11-old-log-stayed-for-months.md)
+- [O12: two changes of the gateway's key in two days failed every later audit](bug-o12-a-third-gateway-key.md)
+- [O14: an ordinary upgrade paged for two days](bug-o14-an-upgrade-paged-for-two-days.md)
+- [O14b: groups that waited for their first day were taken for drained](bug-o14b-waiting-groups-were-taken-for-drained.md)
+- [O15: a live node with a full disk was taken for a lost one](bug-o15-full-disk-taken-for-lost.md)
+- [O16: a ledger that had lost its directory could not be told that a first group was removed](bug-o16-removed-first-group.md)
+- [O17: `tally upgrade` ignored `TALLY_TOKEN`](bug-o17-upgrade-ignores-the-token.md)
+- [O18: `tally upgrade` logged any file, and waited without end](bug-o18-upgrade-to-any-file.md)
+- [O19: a front with an empty, full disk did not start](bug-o19-a-front-on-a-full-disk.md)
+- [O20: `tally status` passed while a witness or the only front could not write](bug-o20-a-disk-that-fails-unseen.md)
+- [Q1: a group whose disks were sized by its weight filled them with a sort, again and again](bug-q1-a-sort-filled-the-disk.md)
+- [Q2: a flipped bit waited unseen, and replacing another machine then lost the day](bug-q2-a-flipped-bit-waited-unseen.md)
+- [Q3: a few exports of one large release ended a front](bug-q3-large-exports.md)
+- [Q5: many large jobs took over a gigabyte that admission did not count](bug-q5-large-jobs-memory-was-not-counted.md)
+- [R1, V1, M1: one lost disk lost acknowledged uploads, after a cut had moved](bug-r1-a-moving-cut-and-one-lost-disk.md)
+- [R2, O13: a cold start looped, and the group then gave up whole slots](bug-r2-a-cold-start-that-looped.md)
+- [R3: a replacement that waited for its endorsers got a vote, and a rolling restart stopped the group](bug-r3-a-voter-that-took-no-entries.md)
+- [R4, V2, G3: one replica whose disk hung stopped its group](bug-r4-a-disk-that-hangs.md)
+- [R5, Q4: a replica whose checkpoint was slow to restore never caught up, and held up cold starts](bug-r5-a-slow-restore.md)
+- [R6: each cold start put off the watermark](bug-r6-cold-starts-put-off-the-watermark.md)
+- [R8: after a wipe and a slow clock, one disk of an abandoned history beat two good ones](bug-r8-an-abandoned-history-won.md)
+- [R10: a refilled replica said that it served before its disk had the entries](bug-r10-caught-up-before-the-sync.md)
+- [R11: a crash left a copy of the keyring for good](bug-r11-a-crash-left-a-copy-of-the-keyring.md)
+- [T1: after a long stall the keyring was too large to pass on](bug-t1-keyring-grew-during-a-stall.md)
+- [T3: one closed port on the leader stopped the whole group at midnight](bug-t3-one-closed-port-stopped-the-group.md)
+- [T4: a group that waited for its chips' endorsers filled its leader's disk](bug-t4-a-waiting-group-filled-its-disk.md)
+- [T5, R9: the simulator did not always repeat](bug-t5-the-simulator-did-not-repeat.md)
+- [U1: an endorser built and signed another commit than the one that it reviewed](bug-u1-another-commit-endorsed.md)
+- [U3: the issuer's next key tied uploads to accounts](bug-u3-an-issuer-key-as-a-cookie.md)
+- [U4: a front could cut short the relay's hold on an offer](bug-u4-the-hold-on-an-offer.md)
+- [U5: another job's numbers passed for those of the job that was asked for](bug-u5-another-jobs-numbers.md)
+- [U6: one lying witness kept an auditor on an old log for ever](bug-u6-an-old-log-kept-fresh.md)
+- [U7: what an endorser vouched for in one deployment was signed for every other](bug-u7-one-list-for-every-deployment.md)
+- [U8, X17: a front's errors and jobs' names could redraw the terminal](bug-u8-drawing-on-the-terminal.md)
+- [U9: cargo's settings could swap a library under an endorser's build](bug-u9-cargo-settings.md)
+- [U10: a withdrawn build could forge past releases for ever](bug-u10-a-withdrawn-build-forged-past-releases.md)
+- [U11: a stalling issuer chose the moment of an account's upload](bug-u11-a-stalling-issuer.md)
+- [V3: with two of five replicas gone, every restart stopped the group](bug-v3-two-of-five-gone.md)
+- [V4, K9: a leader that could not do its work kept leading](bug-v4-a-leader-that-could-not-work.md)
+- [V5: one slow clock on the ledger's leader stopped witnessed time](bug-v5-a-slow-leader-stopped-time.md)
+- [V6: a slot's grace ran while its group refused every upload](bug-v6-grace-ran-while-uploads-were-refused.md)
+- [V8: after a power cut from which one replica never returns, the group waits for an operator](bug-v8-one-replica-does-not-return.md)
+- [X1, H3: a reader's 1.4 kB of SQL ended a front](bug-x1-sql-that-ended-a-front.md)
+- [X2: a stranger could use up a relay's or a front's memory](bug-x2-untaken-answers.md)
+- [X3, U2: a lying front showed invented numbers through `tally console`](bug-x3-invented-numbers-in-the-local-console.md)
+- [X4: listing a job's releases froze the front for phones](bug-x4-a-slow-reader-of-the-mirror.md)
+- [X5, H7: a front that was cut off from the ledger made phones destroy their warnings](bug-x5-a-front-cut-off-from-the-ledger.md)
+- [X6: one front that did not answer stopped a relay's views](bug-x6-a-silent-front.md)
+- [X7: while one group was down, the other groups' phones were refused too](bug-x7-one-group-down.md)
+- [X8: a stranger made an outage of the relay count as service](bug-x8-a-stranger-vouches-for-the-relay.md)
+- [X9: strangers could flood the ledger with a logged endorsement](bug-x9-endorsements-sent-again.md)
+- [X10: two models could be logged under one version](bug-x10-two-models-of-one-version.md)
+- [X11, G12: creating a retired job or model again succeeded, and did nothing](bug-x11-creating-what-was-retired.md)
+- [X12: one job's notes stopped the engineers' API](bug-x12-notes-that-stopped-the-api.md)
+- [X15: eight requests from strangers blocked all sign-ins](bug-x15-strangers-block-sign-in.md)
+- [X16: `tally console` did not try the next front](bug-x16-console-stays-with-one-front.md)
+- [Y1: through `tally console`, a front got the user's tokens for another application](bug-y1-tokens-for-another-application.md)
+- [Y2: the console's link held a lasting token](bug-y2-lasting-token-in-the-link.md)
+- [Y3: `tally console` let the front read and set other local programs' cookies](bug-y3-cookies-through-the-console.md)
+- [Y4: a phone that was suspended before it sealed destroyed its warnings](bug-y4-suspended-before-sealing.md)
+- [Y5: an upload left after the user had opted out](bug-y5-an-upload-left-after-an-opt-out.md)
+- [Y6: Python's client reported a cut connection as cheating](bug-y6-a-cut-connection-was-reported.md)
+- [Y7: another site could swap the console's token for its own](bug-y7-token-swapped-by-another-site.md)
+- [Z1: `make planted-bugs` stopped after 14 of its 54 bugs](bug-z1-planted-bugs-stopped-early.md)
+- [Z2: the simulator could not find R1 to R5](bug-z2-what-the-simulator-missed.md)
+- [Z3: four sentences in the documents were false](bug-z3-four-false-sentences.md)
+- [Z4: words that were false](bug-z4-words-that-were-false.md)

@@ -11,3 +11,13 @@
 
 Each sentence was written for the first job that needed it. `a_plan_names_the_guesses_that_it_uses_and_says_that_each_term_costs_again` tests the plan's, and
 `tools/browser/large.test.js` and `demo.test.js` the console's. A plan has three more fields: `share_with_rows`, `rows_each` and `phone.renews`.
+
+## V10, E8 and O21: the README, the threat model and the runbook
+
+| Id | It said | In fact, and as it now says |
+|---|---|---|
+| V10 | An upload is acknowledged by "the receipt" | `closed` and `refused` are receipts too. Only `saved` acknowledges |
+| E8 | Every chip is in the ledger, so a bad one acts "in public view" | Peers demand signed endorsements, but not that they are logged |
+| O21 | An aggregator with the wrong build sets its data aside | It refuses to start |
+
+The code was right, so only the words changed. They have no test.

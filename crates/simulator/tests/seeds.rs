@@ -38,6 +38,12 @@ fn a_replica_whose_restores_are_slow_catches_up_while_writes_go_on() {
 }
 
 #[test]
+#[should_panic(expected = "invalid value 'replaced-machine'")]
+fn known_issue_z2_the_simulator_replaces_machines() {
+    passes("1 20 --scenario replicas --round replaced-machine");
+}
+
+#[test]
 fn a_cold_start_does_not_wait_for_a_machine_that_lost_power_in_it() {
     passes("1 40 --scenario replicas --round interrupted-cold-start");
 }
