@@ -8,6 +8,11 @@
 A device that is away for a moment must not make a log look short, so a block is given up only if it fails again between two small writes that are synced and read back.
 For the same reason, `EIO` in any other file still stops the replica, and sets nothing aside. No other file is named before its write has succeeded.
 
-**Test.** The unit test `a_block_whose_write_failed_reads_as_zeros_but_a_device_that_is_away_loses_nothing`. A real failing device needs root, so `make test` has none. Run once by hand on ext4, the original case recovered by itself and saved all 3,028 check-ins.
+**Test.** The unit test `a_block_whose_write_failed_reads_as_zeros_but_a_device_that_is_away_loses_nothing`. A real failing device needs root, so `make test` only imitates one. Run once by hand on ext4, the original case recovered by itself and saved all 3,028 check-ins.
 
 **Cost.** None for a disk that works.
+
+## The attempt to break it
+
+The unit test calls only the helper, so it did not depend on the log's using it. `f11_a_replica_starts_although_the_block_of_a_failed_write_cannot_be_read`, in `replica`'s `group`, now has the kernel fail the reads of one block, which needs no root.
+It starts a replica twice on that log, and fails without the fix. By reading, if the blocks that cannot be read held the last acknowledged writes, the disk passes for an old copy, which counts as one bad disk.

@@ -1,4 +1,4 @@
-//! Having the kernel hand us a program's syncs, with a seccomp filter (see `man 2 seccomp_unotify`).
+//! Having the kernel hand us a program's syncs or reads, with a seccomp filter (see `man 2 seccomp_unotify`).
 //!
 //! A filter needs no privilege, and outlives `exec`. So it also reaches an aggregator, whose chip starts it with an
 //! empty environment precisely so that no library can be preloaded into it.
@@ -9,44 +9,71 @@ use std::{
     io,
     mem::{offset_of, zeroed},
     os::fd::{AsRawFd, FromRawFd, OwnedFd},
+    path::Path,
     sync::mpsc,
     thread,
 };
 
 use libc::{seccomp_data, seccomp_notif, seccomp_notif_resp, sock_filter, sock_fprog};
 
-/// What the program that asked for a sync is told.
+/// What the program that made the call is told.
 pub enum Reply {
     Success,
     Failure,
     Never,
+    /// The kernel makes the call after all.
+    AsUsual,
 }
 
 /// From now on `sync` is called in place of each `fsync` and `fdatasync` of this thread and of all that it starts.
 pub fn syncs_of_this_thread(sync: impl Fn(File) -> io::Result<Reply> + Send + 'static) -> io::Result<()> {
+    calls_of_this_thread([libc::SYS_fsync, libc::SYS_fdatasync], move |descriptor, _| {
+        // This fails if the program has just been killed, and then nobody reads the reply.
+        File::open(descriptor).and_then(&sync).unwrap_or(Reply::Failure)
+    })
+}
+
+/// From now on, in this thread and all that it starts, the byte of `file` at `offset` cannot be read. A `pread` that covers it gives
+/// `EIO`, and so does any `read` of the file. That is what ext4 does with a block whose write has failed.
+pub fn fail_reads_of_this_thread(file: &Path, offset: u64) -> io::Result<()> {
+    let file = file.canonicalize()?;
+    calls_of_this_thread([libc::SYS_read, libc::SYS_pread64], move |descriptor, call| {
+        let [_, _, count, at, ..] = call.args;
+        let covers = i64::from(call.nr) == libc::SYS_read || (at..at + count).contains(&offset);
+        if covers && descriptor.read_link().is_ok_and(|it| it == file) {
+            Reply::Failure
+        } else {
+            Reply::AsUsual
+        }
+    })
+}
+
+/// `answer` is given a link to the call's file, and the call.
+fn calls_of_this_thread(
+    calls: [i64; 2],
+    answer: impl Fn(&Path, &seccomp_data) -> Reply + Send + 'static,
+) -> io::Result<()> {
     // The server is started first. If it inherited the filter, the filter would never be out of use.
     let (hand_over, listener) = mpsc::channel();
     thread::Builder::new().name("disk".into()).spawn(move || {
         let Ok(listener) = listener.recv() else { return };
         while let Some(request) = next_request(&listener) {
-            let [descriptor, ..] = request.data.args;
-            // This fails if the program has just been killed, and then nobody reads the reply.
-            let file = File::open(format!("/proc/{}/fd/{descriptor}", request.pid));
-            reply(&listener, &request, file.and_then(&sync).unwrap_or(Reply::Failure));
+            let descriptor = format!("/proc/{}/fd/{}", request.pid, request.data.args[0]);
+            reply(&listener, &request, answer(descriptor.as_ref(), &request.data));
         }
     })?;
-    hand_over.send(install_filter()?).map_err(io::Error::other)
+    hand_over.send(install_filter(calls)?).map_err(io::Error::other)
 }
 
-fn install_filter() -> io::Result<OwnedFd> {
+fn install_filter([first, second]: [i64; 2]) -> io::Result<OwnedFd> {
     let step = |code: u32, k: u32, jt: u8, jf: u8| sock_filter { code: code as u16, jt, jf, k };
     let load = |offset: usize| step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, offset as u32, 0, 0);
     let skip = |k: i64, if_equal, if_not| step(libc::BPF_JMP | libc::BPF_JEQ, k as u32, if_equal, if_not);
     let decide = |action: u32| step(libc::BPF_RET, action, 0, 0);
     let mut steps = [
         load(offset_of!(seccomp_data, nr)),
-        skip(libc::SYS_fsync, 1, 0),
-        skip(libc::SYS_fdatasync, 0, 1),
+        skip(first, 1, 0),
+        skip(second, 0, 1),
         decide(libc::SECCOMP_RET_USER_NOTIF),
         // An aggregator makes itself undumpable, which would hide its files from any user but root. Skip that call.
         skip(libc::SYS_prctl, 0, 3),
@@ -70,7 +97,7 @@ fn install_filter() -> io::Result<OwnedFd> {
     Err(io::Error::new(cause.kind(), format!("cannot intercept syncs, which takes Linux 5.11: {cause}")))
 }
 
-/// Waits for a sync. `None` means that every thread which had the filter has ended.
+/// Waits for a call. `None` means that every thread which had the filter has ended.
 fn next_request(listener: &OwnedFd) -> Option<seccomp_notif> {
     loop {
         let mut waiting = libc::pollfd { fd: listener.as_raw_fd(), events: libc::POLLIN, revents: 0 };
@@ -90,12 +117,13 @@ fn next_request(listener: &OwnedFd) -> Option<seccomp_notif> {
 }
 
 fn reply(listener: &OwnedFd, request: &seccomp_notif, reply: Reply) {
-    let error = match reply {
-        Reply::Success => 0,
-        Reply::Failure => -libc::EIO,
+    let (error, flags) = match reply {
+        Reply::Success => (0, 0),
+        Reply::Failure => (-libc::EIO, 0),
+        Reply::AsUsual => (0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32),
         Reply::Never => return,
     };
-    let response = seccomp_notif_resp { id: request.id, val: 0, error, flags: 0 };
+    let response = seccomp_notif_resp { id: request.id, val: 0, error, flags };
     // SAFETY: the call only reads `response`. It fails if a signal interrupted the sync, which is then asked again.
     unsafe { libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &response) };
 }

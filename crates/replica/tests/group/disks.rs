@@ -5,6 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use replica::{Config, StartError, Unavailable};
+use tokio::runtime::Runtime;
 
 use crate::harness::{Group, OFTEN, RARELY, SECRET, files};
 
@@ -138,6 +139,36 @@ async fn f11_a_replica_whose_disk_fills_stops_and_acknowledges_nothing() {
     fs::write(log(&group.folder(0)).join("1"), []).unwrap();
     group.start_all().await;
     group.check_nothing_lost().await;
+}
+
+/// The machine is alone, so nothing could refill a disk that it set aside.
+#[test]
+fn f11_a_replica_starts_although_the_block_of_a_failed_write_cannot_be_read() {
+    let runtime = Runtime::new().unwrap();
+    let group = runtime.block_on(Group::running(1, RARELY));
+    runtime.block_on(group.kill_all());
+    let newest = segments(&group.folder(0)).pop().unwrap();
+    let end = fs::metadata(&newest).unwrap().len();
+    edit(&newest, |bytes| bytes.extend([1; 4096]));
+    // The second start finds the block in a segment that is no longer the newest.
+    for _ in 0..2 {
+        let start = || {
+            power_cut::fail_reads_of_this_thread(&newest, end).unwrap();
+            assert!(fs::read(&newest).is_err());
+            Runtime::new().unwrap().block_on(group.start(0));
+        };
+        std::thread::scope(|scope| _ = scope.spawn(start));
+        runtime.block_on(async {
+            let replica = group.replica(0);
+            tokio::select! {
+                () = group.check_nothing_lost() => {}
+                failure = replica.failed() => panic!("{failure}"),
+            }
+            drop(replica);
+            group.kill_all().await;
+        });
+    }
+    assert_eq!(group.set_aside(0), 0);
 }
 
 #[tokio::test]
