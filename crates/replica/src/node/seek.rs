@@ -37,8 +37,9 @@ const STILL_THERE_EVERY: Duration = Duration::from_millis(100);
 /// For a poll on a connection that has just been in use, and so needs no handshake.
 const STILL_THERE_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// A step of a cold start takes several fsyncs, perhaps on a slow disk.
-const STEP_TIMEOUT: Duration = Duration::from_secs(10);
+/// A step of a cold start takes several syncs, and each may last until the watchdog withdraws its machine. With a shorter limit,
+/// one slow disk would make every attempt fail. A machine that withdraws, or falls silent, ends the step at once.
+const STEP_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// How long Raft may try to elect, with everyone up and enough voters running, before a cold start.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(4);

@@ -14,7 +14,7 @@ use crate::StateMachine;
 
 const TICK: Duration = Duration::from_millis(100);
 
-/// No step of a cold start would wait longer for a write.
+/// A step of a cold start waits for several writes of this length.
 const HANGS_AFTER: Duration = Duration::from_secs(10);
 
 /// It goes sooner if the group has committed without it for this long, during one write. The others then lose nothing by its going,

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use power_cut::{Disk, Syncs};
+use power_cut::{Disk, SlowDisk, Speed, Syncs};
 use replica::Unavailable;
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::harness::{Group, OFTEN, RARELY, files};
 
@@ -209,6 +209,64 @@ fn a_cold_start_does_not_wait_for_a_machine_that_lost_its_vote_and_whose_disk_ha
         group.start(2).await;
         group.write(1, 1).await;
     });
+}
+
+/// No one sync is long enough for the machine to withdraw, but a promise takes two.
+#[test]
+fn a_cold_start_finishes_although_one_disk_takes_six_seconds_for_each_sync() {
+    let (runtime, disk) = (Runtime::new().unwrap(), SlowDisk::default());
+    let group = runtime.block_on(Group::new(3, RARELY));
+    let start = || {
+        disk.attach_this_thread().unwrap();
+        Runtime::new().unwrap().block_on(group.start(2));
+    };
+    std::thread::scope(|scope| _ = scope.spawn(start));
+    runtime.block_on(async {
+        group.start_all().await;
+        group.write(0, 5).await;
+        group.check_nothing_lost().await;
+        group.kill(&[0, 1]).await;
+        disk.set_speed(Some(Speed { latency: Duration::from_secs(6), bytes_per_second: f64::INFINITY }));
+        group.start_all().await;
+        group.write(0, 5).await;
+        disk.set_speed(None);
+        group.check_nothing_lost().await;
+    });
+}
+
+#[test]
+#[ignore = "known issue R4b"]
+#[should_panic(expected = "two healthy replicas saved nothing")]
+fn known_issue_r4b_a_replica_may_restart_just_as_the_disk_of_another_hangs() {
+    on_a_disk_that_can_hang(async |group, disk| {
+        disk.set_syncs(Syncs::Hang);
+        group.kill(&[2]).await;
+        group.start(2).await;
+        demand_service(group, 1).await;
+    });
+}
+
+#[tokio::test]
+#[ignore = "known issue R2b"]
+#[should_panic(expected = "two healthy replicas saved nothing")]
+async fn known_issue_r2b_a_cold_start_goes_on_although_the_machine_with_the_best_log_cannot_dial() {
+    let group = Group::running(3, RARELY).await;
+    let [a, b, c] = group.by_role().await;
+    let set_sick = |is| _ = [b, c].map(|it| group.ailments[it].takes_no_command.store(is, Ordering::Relaxed));
+    // The power fails while only the leader has its last entry.
+    set_sick(true);
+    _ = group.try_write(a, 100).await;
+    group.kill_all().await;
+    set_sick(false);
+    group.network.wall(a, b);
+    group.network.wall(a, c);
+    group.start_all().await;
+    demand_service(&group, b).await;
+}
+
+async fn demand_service(group: &Group, machine: usize) {
+    let written = timeout(Duration::from_secs(45), group.write(machine, 1)).await;
+    written.expect("two healthy replicas saved nothing");
 }
 
 async fn give_the_lead_to(group: &Group, machine: usize) {
