@@ -9,3 +9,7 @@
 **Test.** `an_empty_disk_is_refilled_although_the_list_of_parts_fits_in_no_message`, in `replica`'s `group`. It was not run with half a million real blobs.
 
 **Cost.** The peers' protocol has changed.
+
+## The attempt to break it
+
+By reading only. The list of wanted parts fits in a message up to some 35 million parts, and no other message lists them. Nothing was found.

@@ -23,3 +23,8 @@ disk aside. Hour 1 was released with 20 of 30 acknowledged uploads.
 `f8_two_wiped_disks_lose_nothing_if_one_machine_had_been_dropped_and_is_still_away` now demands the wait too, and still that nothing is lost.
 
 **Cost.** With one machine of three dead, replacing another's disk needs `tally machine lost`. If the third disk is old as well, only the watermark shows that.
+
+### The attempt to break R7's fix
+
+By reading, a machine that is no member and is declared lost can hide a loss only if a disk that answers is an old copy. The changed test of F8 is as strict: it adds a demand for the wait, and ends as before.
+The seeds of `lost-majority` that were played are in [R8's page](bug-r8-an-abandoned-history-won.md).

@@ -13,3 +13,8 @@ In the walks of `model`, lost machines return with their disks, and `a_walk_fail
 
 **Cost.** `moves.txt` has a new kind of line, and a `Report` a new field. On separate machines the operator must copy that file after both commands, and the mark protects only those that have it.
 Until `tally machine replace`, a cold start with the marked machine waits even for one that was removed.
+
+## The attempt to break it
+
+By reading only. The mark is written before any replica is told, and it can only make a cold start wait for more. It protects nothing after `tally machine replace` without a new address, if the old disk is then started after all,
+nor on a machine whose `moves.txt` cannot be read. An empty disk is still covered then by R7's rule, and an old one only by the watermark.

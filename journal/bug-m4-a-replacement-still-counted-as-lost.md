@@ -9,3 +9,7 @@
 **Tests.** `a_machine_that_was_replaced_and_has_caught_up_no_longer_counts_as_lost` in `replica`'s `group`, and `walks_of_five_machines_lose_nothing` in `model`.
 
 **Cost.** A declaration that is made while an earlier admission of that machine is still being applied may have to be repeated.
+
+## The attempt to break it
+
+By reading only. A machine withdraws the declaration when it applies the admission, and one that is restoring a checkpoint applies it late. But a declaration counts only if every machine that answers still holds it. Nothing was found.

@@ -16,3 +16,8 @@ The walks in `model` keep old processes alive, with old connections to them, and
 
 **Cost.** One more handshake for a join, and three in turn for a cold start. If only two of three machines are up, each must be able to dial the other before they can cold-start.
 The peers' protocol has new messages. A machine that has not yet been given the new `moves.txt` still takes the old process for the real one.
+
+## The attempt to break it
+
+By reading, a replaced process can neither join nor coordinate, nor have its promise count, once a majority has the new `moves.txt`. The fix has one more cost. After a power cut, a member that can dial but cannot be dialled
+used to coordinate the cold start itself. Now the group waits for it, or for `tally machine lost`, since nothing tells it from a replaced process.

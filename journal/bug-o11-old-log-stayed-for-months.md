@@ -10,3 +10,7 @@ and deletes the spare files, which still held what had been purged. So an upload
 **Test.** `old_commands_leave_the_disk_however_little_is_written`, in `replica`'s `group`.
 
 **Cost.** Three more syncs a day, after which a few segments must grow their files anew. A follower that is over a day behind is sent a checkpoint.
+
+## The attempt to break it
+
+By reading only. The purge never passes the checkpoint, a new file is synced before the head names it, and a sealing key is dropped only once its log has left the disk. A replica that is sent a checkpoint across midnight misses that change of era, and so keeps its log a day longer.

@@ -12,3 +12,8 @@ It logs a warning for a damaged part, and fetches a frozen one from a peer by it
 
 **Cost.** Reads of up to 32 MiB a second, for at most a fifth of the time. The peers' protocol has a new message. Damage that a transfer or a sort meets before the next
 pass still makes the replica rebuild, and the log, which every checkpoint replaces, is still verified only at a start.
+
+## The attempt to break it
+
+With the scrub taken out, the test fails. By reading, a part is replaced only under the shelf's lock and only if the newest checkpoint still has it, a peer verifies its copy before it sends it, and every frozen part of an aggregator's chunks
+or the ledger's blobs fits in one message. The manifest and the log's head are not read again, any more than the log is. Damage shows only as a warning in the log. Nothing else was found.

@@ -21,3 +21,8 @@ In the simulator, `long-chain` is a default round of both scenarios, and some of
 - If the leader dies while a restarted machine has caught up but does not vote yet, the other two now wait for it.
 
 A `Report` has two fields fewer.
+
+## The attempt to break it
+
+An independent review played 60 new seeds of `long-chain`, and 60 more with slow restores, and none failed. By reading, `awaited` is now the only way to go on without a machine, apart from a declaration.
+The unit test that took the place of the shortcut's is stricter about safety, and the old one's check that five machines keep four voters is still made by another.

@@ -9,3 +9,7 @@
 **Test.** `a_refilled_replica_has_not_caught_up_until_its_disk_has_the_entries`, in `replica`'s `group`.
 
 **Cost.** A start takes up to one sync longer.
+
+## The attempt to break it
+
+By reading only. The flush comes before the flag on both ways to an admission, by entries and by a checkpoint, and a checkpoint is durable before Raft hears of it. Nothing was found.

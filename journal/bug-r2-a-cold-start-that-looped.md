@@ -13,3 +13,8 @@ The aggregator no longer forgets any generation, so an honest watermark is recog
 and `a_cold_start_waits_and_adds_nothing_while_the_machine_with_the_best_log_cannot_dial`. `make long-accidents` runs `a_machine_that_cannot_dial_for_twenty_minutes_loses_no_slot` on real processes.
 
 **Cost.** One more round trip, when the winner is not the coordinator. The peers' protocol has a new message. A group's state grows by 41 bytes with each cold start after the 256th.
+
+## The attempt to break it
+
+40 new seeds of `sick-minority` passed, which bounds the cold starts that one restart may cause. The loop is gone, but the wait has no end: if the machine that cannot dial has just one entry more than the others,
+two healthy replicas save nothing. That was reproduced, and is open as R2b in the README. To go on, they would have to fetch its log over their own connections.

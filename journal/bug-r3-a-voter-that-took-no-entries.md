@@ -12,3 +12,7 @@ the entries that any stall can leave uncommitted (part of T4). A voter that answ
 In `accidents`: `a_rolling_restart_works_while_a_replacement_waits_for_its_endorsers`. The walks in `model` demote voters at random.
 
 **Cost.** A second restart that comes within 15 s of the first stops receipts for about 20 s.
+
+## The attempt to break it
+
+By reading only. A demoted voter stays a member, so cold starts still await it, and a leader that is stuck only refuses commands and stops saying that it leads. Safety rests on neither. Nothing was found.

@@ -1,4 +1,4 @@
-# R4, V2, G3: one replica whose disk hung stopped its group
+# R4, V2: one replica whose disk hung stopped its group
 
 **How it showed.** One machine's syncs never return. As leader it stopped releases at midnight, in the keyring's write. As follower it stayed ready, and one restart of another stopped uploads.
 Once removed, it was still invited to every cold start, and none finished. In the ledger it served its old checkpoint for ever to whoever followed it. `tally status` passed, or blamed others.
@@ -17,3 +17,11 @@ In `accidents`: `releases_go_on_past_midnight_while_the_leaders_disk_hangs`, `up
 
 **Cost.** One disk that stalls for over 3 s while the others work now costs its machine its place, and an election if it led. If another replica restarts in the four seconds before the hung one is removed, or the hang begins inside a cold start,
 the group waits for that disk or for `tally machine lost`, since it may hold the only good log. The peers' protocol has a new message and a new refusal.
+
+## The attempt to break it
+
+40 new seeds of `sick-minority` passed. A disk that is just too quick to be withdrawn stopped every cold start, which is [R4c](bug-r4c-a-slow-disk-stopped-every-cold-start.md), and is fixed.
+A restart that comes before the hung machine has been removed stops the group until an operator acts. That was reproduced, and is open as R4b in the README.
+
+By reading, the limit of 3 s cannot withdraw a majority, since those who lack a committed entry are always a minority of the voters. `workloads/slow-disks.toml` was played on an overloaded machine. At its full rate the machine could not keep up, and the bar was missed, though with no election and no broken promise.
+At a twentieth of the rate it met its bar, and nobody withdrew. One disk with syncs of 2.5 s stayed, and one with 4.5 s withdrew and returned, with no gap in receipts over 0.2 s. With all three at 4 s, one withdrew for a second, receipts paused for 12 s, and nothing was lost.

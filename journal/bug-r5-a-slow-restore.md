@@ -1,4 +1,4 @@
-# R5, Q4: a replica whose checkpoint was slow to restore never caught up, and held up cold starts
+# R5: a replica whose checkpoint was slow to restore never caught up, and held up cold starts
 
 **How it showed.** With a restore of 5 s under load, a refilled replica was still a learner after a minute. If another replica restarted meanwhile, the group saved nothing for twice the time of a restore.
 
@@ -11,3 +11,8 @@ Meanwhile the replica stores and acknowledges entries, votes and promises, and t
 None of them has gigabytes of real chunks.
 
 **Cost.** The entries that arrive during a restore are held in the learner's memory. A replica that had caught up, and is sent a checkpoint, refuses reads until it has restored it, where it used to hold both states and answer from the old.
+
+## The attempt to break it
+
+24 new seeds of `slow-restore` passed. In a private build of the simulator every restore took 2.5 s, so that other faults fell inside restores, and 200 new seeds of random faults and 60 of `long-chain` passed.
+By reading, nothing can read, apply to or checkpoint the empty state that stands in during a restore, and a later checkpoint that arrives meanwhile replaces the earlier. Nothing was found.

@@ -12,3 +12,10 @@ In `model`, `a_group_that_has_lost_every_disk_loses_nothing_more_to_disks_from_b
 Those walks also found that a replaced process could take part in a plan until its last step, and make a good disk be set aside. Every promise is now checked before any machine begins.
 
 **Cost.** The same disks can also mean that a majority was put back to an abandoned history, and that the odd one is right. That one used to win, and is now set aside. Only the watermarks and the witnesses then show the loss, as after any rollback of most disks.
+
+## The attempt to break it
+
+By reading, a majority of whole disks always includes a good one, and a later generation of the true history holds that disk's commits, so only a bad disk is passed over. The next generation is still numbered above the abandoned one.
+
+An independent review played 150 new seeds of `lost-majority`, and one failed, for another reason. It emptied two disks, and then gave one of them an old copy. That is a rollback, which no replica can see and the watermark is there to find.
+The `replicas` scenario has no watermark, and is wrong to demand a report there.

@@ -12,3 +12,7 @@ decides by a timer and random numbers of its own whether an unlock is fair. Linu
 cause. `whole_deployments_keep_their_promises_and_repeat_exactly` looks for the effect.
 
 **Cost.** None is known.
+
+## The attempt to break it
+
+On a busy machine, 40 new seeds of `replicas` were each played twice, and repeated exactly. No whole deployment was replayed in this attempt.

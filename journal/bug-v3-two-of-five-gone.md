@@ -13,3 +13,8 @@ That is the invariant of `cold_start.rs`, exactly as after a removal. Until the 
 and `walks_of_five_machines_lose_nothing` in `model`.
 
 **Cost.** Two more entries. `tally status` still lists the machine of an empty seat among the voters.
+
+## The attempt to break it
+
+By reading, for every size of group: a seat is emptied only while more than a majority are real, a real voter is removed only from a set that a promotion has just enlarged, and no process can draw a seat's id.
+A machine stops being awaited only once the membership without it is known to be committed. The new seeds of `sick-minority` and `long-chain`, 160 in all, which draw groups of three or five, found nothing.

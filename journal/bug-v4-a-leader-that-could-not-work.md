@@ -12,3 +12,7 @@ in which it could not follow the ledger or, in the ledger, reach a quorum of wit
 and `a_group_in_which_all_stand_aside_still_elects_a_leader`. The spacing has the unit test `a_fault_that_lasts_passes_the_lead_on_ever_more_slowly`.
 
 **Cost.** A handshake from each follower every 3 s. While the ledger or the witnesses are really down, the lead goes round, and each turn delays commands for a moment.
+
+## The attempt to break it
+
+40 new seeds of `sick-minority` passed, among whose faults is a machine that nobody can dial. By reading, no machine holds back for more than 1.5 s without a leader. No test covers the two duties, of following the ledger and of reaching the witnesses.

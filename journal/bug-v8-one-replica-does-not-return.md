@@ -10,3 +10,7 @@ The two that answer look exactly the same whether that happened or not. So any r
 **Test.** `f8_machines_that_die_in_a_power_cut_are_declared_lost_and_replaced`, in `accidents`, demands the wait, and that the command ends it.
 
 **Cost.** None.
+
+## The attempt to break it
+
+By reading, the argument holds: the two disks that answer are the same in both stories. A machine that falls silent less than 60 s before another restarts is the same case, and `docs/accidents.md` says so.
