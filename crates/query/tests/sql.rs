@@ -437,7 +437,10 @@ fn the_widest_column_is_planned_without_listing_it() {
     };
     let fits = release(800_000, 1.0);
     assert!((0.05..0.2).contains(&fits.share_released) && fits.cohorts_released < 200.0, "{fits:?}");
-    assert_eq!(release(fits.room.unwrap() + 1, 0.02).share_released, 0.0);
+    // A fleet that outgrows the room raises the threshold, and still gets its largest cohorts.
+    let [full, overfull] = [1, 2].map(|times| release(times * fits.room.unwrap(), 0.02));
+    assert_eq!(full.threshold, fits.threshold);
+    assert!(overfull.threshold > full.threshold && overfull.share_released > 0.0, "{overfull:?}");
 }
 
 #[test]
