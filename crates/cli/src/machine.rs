@@ -32,7 +32,7 @@ pub enum Command {
         #[command(flatten)]
         folder: Folder,
     },
-    /// On a machine: take new role tokens and gateway keys from the operator's copy of its folder, and nothing else
+    /// On a machine: take new role tokens, gateway keys and chip endorsements from the operator's copy of its folder, and nothing else
     Update {
         /// The operator's copy, from machines/
         from: PathBuf,
@@ -90,9 +90,10 @@ async fn admit(deployment: &Deployment, names: &[String]) -> Result<()> {
         let machine = deployment.machine(name);
         match admit_chip(&machine, &catalog) {
             Ok(chip) => say!(
-                "Chip {} of {name} is endorsed. Copy {} to that machine, and restart its aggregator.",
+                "Chip {} of {name} is endorsed. If it runs elsewhere, run `tally machine update` there with a fresh \
+                 copy of {}. Restart its aggregator.",
                 chip.short(),
-                machine.path().join("aggregator-host.json").display()
+                machine.path().display()
             ),
             Err(error) => refusals += &format!("\n  {name}: {error:#}"),
         }
@@ -147,9 +148,7 @@ async fn replace(deployment: &Deployment, name: &str, address: Option<&str>) -> 
             "Copy {} to the new machine, and run `tally up` on it.",
             deployment.machine(name).path().display()
         );
-        say!(
-            "It lacks any setting that was made only on the old machine, such as a new seed. Make those first."
-        );
+        say!("It lacks any setting that was made only on the old machine. Make those first.");
     }
     if machine.aggregator.is_some() && deployment.trial_endorsers()?.is_empty() {
         say!("Its new chip needs endorsing: once it runs, `tally machine admit {name}` says how.");

@@ -15,11 +15,11 @@ use serde_json::{Map, Value};
 
 use crate::{MachineFolder, Node, Role, files::read, read_toml};
 
-/// What `tally role-tokens` and `tally gateway` change.
-const ROTATED: [&str; 4] = ["token", "callers", "gateway", "gateway_seeds"];
+/// What `tally role-tokens`, `tally gateway` and `tally machine admit` change.
+const ROTATED: [&str; 5] = ["token", "callers", "gateway", "gateway_seeds", "chip_endorsements"];
 
-/// Gives `installed` the role tokens and gateway keys of `source`, which is the operator's copy of the same machine's
-/// folder. Returns each file that still differs from that copy, with the names of the settings in which it does.
+/// Gives `installed` the role tokens, gateway keys and chip endorsements of `source`, which is the operator's copy of the
+/// same machine's folder. Returns each file that still differs from that copy, with the names of the settings in which it does.
 pub fn update_machine(
     installed: &MachineFolder,
     source: &MachineFolder,
@@ -38,6 +38,13 @@ pub fn update_machine(
             "{} is the folder of another machine or deployment than {name}'s",
             source.path().display()
         );
+        if *role == Role::Aggregator {
+            ensure!(
+                installed.chip_evidence()?.certificate == source.chip_evidence()?.certificate,
+                "{} has another chip than {name}, so it is the folder of this machine's replacement",
+                source.path().display()
+            );
+        }
         let path = settings_file(installed, *role)?;
         files.push((read_settings(&path)?, read_settings(&settings_file(source, *role)?)?, path));
     }

@@ -6,7 +6,7 @@ use anyhow::Result;
 use futures_util::future::try_join_all;
 use host::Seed;
 use ledger_client::{Directory, Ledger};
-use protocol::{Day, LogPosition, RunLength, Slot, Trust};
+use protocol::{Day, Hash, LogPosition, RunLength, Slot, Trust};
 use tokio::{
     sync::watch,
     task::spawn_blocking,
@@ -18,12 +18,15 @@ use crate::{RunKey, clerk::Clerk};
 /// A ledger that has lost its directory says so in no way.
 const CHECK_EVERY: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const SEED_IS_REPLACED: &str = "the first of its `seeds` has been replaced by another, and makes no more keys; \
+                                put the newest seed first in issuer.toml, or a new one";
 
 /// What the issuer has learnt from the ledger. While that is out of reach, the last of it holds.
 pub struct Calendar {
     pub length: RunLength,
     position: watch::Sender<LogPosition>,
     keys: watch::Sender<BTreeMap<Day, Published>>,
+    seed_is_replaced: watch::Sender<bool>,
 }
 
 /// A run whose key the ledger has.
@@ -41,7 +44,12 @@ pub fn days_published_ahead(length: RunLength) -> u32 {
 
 impl Calendar {
     pub fn new(length: RunLength) -> Self {
-        Self { length, position: watch::Sender::default(), keys: watch::Sender::default() }
+        Self {
+            length,
+            position: watch::Sender::default(),
+            keys: watch::Sender::default(),
+            seed_is_replaced: watch::Sender::default(),
+        }
     }
 
     /// The size and time of the newest witnessed checkpoint, once there is one.
@@ -70,6 +78,11 @@ impl Calendar {
     /// How many runs have a key on the ledger that this issuer cannot sign with.
     pub fn foreign_runs(&self) -> usize {
         self.keys.borrow().values().filter(|key| matches!(key, Published::Foreign)).count()
+    }
+
+    /// Why it publishes no more keys, if an old copy of its configuration has come back.
+    pub fn problem(&self) -> Option<String> {
+        self.seed_is_replaced.borrow().then(|| SEED_IS_REPLACED.to_owned())
     }
 
     /// Whether it can sign for every open run.
@@ -113,9 +126,22 @@ impl Calendar {
     }
 
     async fn publish(&self, ledger: &Ledger, ring: &mut KeyRing<'_>, runs: &[Day]) -> Result<()> {
+        let first = Hash::of(&[b"tally issuer seed\n", &ring.seeds[0].bytes()[..]].concat());
         let own = ring.keys(runs).await?;
-        let mut known = ledger.directory().await?.issuers;
-        let missing = own.iter().filter(|(day, _)| !known.contains_key(day));
+        let mut directory = ledger.directory().await?;
+        let lacks_keys = own.keys().any(|day| !directory.issuers.contains_key(day));
+        if !is_replaced(&directory, first) && (lacks_keys || !directory.issuer_seeds.contains_key(&first)) {
+            // A seed that is known keeps its earlier time. The answer to a change is current, and that to a read may not be.
+            let later = directory.issuer_seeds.values().map(|since| since.saturating_add(1));
+            let issuer_seeds = [(first, later.fold(self.position.borrow().time(), u64::max))].into();
+            directory = ledger.amend(&Directory { issuer_seeds, ..Directory::default() }).await?.directory;
+        }
+        let is_replaced = is_replaced(&directory, first);
+        if !self.seed_is_replaced.send_replace(is_replaced) && is_replaced {
+            tracing::error!("{SEED_IS_REPLACED}");
+        }
+        let mut known = directory.issuers;
+        let missing = own.iter().filter(|(day, _)| !is_replaced && !known.contains_key(day));
         let issuers: BTreeMap<_, _> = missing.map(|(day, keys)| (*day, keys[0].public().clone())).collect();
         if !issuers.is_empty() {
             ledger.amend(&Directory { issuers, ..Directory::default() }).await?;
@@ -135,7 +161,7 @@ impl Calendar {
                 "the ledger has keys that follow from none of `seeds`; put back the seed that made them"
             );
         }
-        anyhow::ensure!(complete, "the ledger does not show them yet");
+        anyhow::ensure!(complete || is_replaced, "the ledger does not show them yet");
         Ok(())
     }
 }
@@ -159,6 +185,12 @@ impl KeyRing<'_> {
         self.derived.extend(new);
         Ok(&self.derived)
     }
+}
+
+/// A seed is replaced because it has leaked. So it must stay out, even if an old copy of the configuration comes back.
+fn is_replaced(directory: &Directory, seed: Hash) -> bool {
+    let seeds = &directory.issuer_seeds;
+    seeds.get(&seed).is_some_and(|own| seeds.values().any(|other| other > own))
 }
 
 fn day_at(time: u64) -> Day {

@@ -30,6 +30,8 @@ pub struct Directory {
     pub revoked: BTreeSet<Hash>,
     /// The issuer's key for each run of days, which it sends well ahead.
     pub issuers: BTreeMap<Day, IssuerKey>,
+    /// A hash of each seed that the issuer has had as its first, and since when. Only the newest may make more keys.
+    pub issuer_seeds: BTreeMap<Hash, u64>,
     /// The newest schema, if it has changed since the fronts were configured. Only fronts read this.
     pub schema: Option<SchemaVersion>,
 }
@@ -139,6 +141,10 @@ impl Directory {
         self.schema = self.schema.take().max(other.schema);
         for (day, key) in other.issuers {
             self.issuers.entry(day).or_insert(key);
+        }
+        for (seed, since) in other.issuer_seeds {
+            let held = self.issuer_seeds.entry(seed).or_insert(since);
+            *held = since.min(*held);
         }
     }
 }

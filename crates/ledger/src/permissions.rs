@@ -31,7 +31,11 @@ pub(crate) fn may_amend(caller: Party, changes: &Directory, catalog: &Catalog) -
     // Each case picks out what is allowed, so a field that is added to the directory is the operator's alone.
     let allowed = match caller {
         Party::Operator => return true,
-        Party::Issuer => Directory { issuers: changes.issuers.clone(), ..Directory::default() },
+        Party::Issuer => Directory {
+            issuers: changes.issuers.clone(),
+            issuer_seeds: changes.issuer_seeds.clone(),
+            ..Directory::default()
+        },
         Party::Front => {
             let jobs = changes.retired.iter().filter(|id| catalog.jobs().contains_key(id));
             Directory { retired: jobs.copied().collect(), ..Directory::default() }

@@ -7,7 +7,7 @@ use fleet::VolatileDisks;
 use futures_util::future::join_all;
 use host::{ClockPlan, Seed};
 use power_cut::{Survivors, Syncs};
-use protocol::{Day, IssuerKey, RSA_BYTES, RunLength, TokenRequest};
+use protocol::{Day, IssuerKey, LogPosition, RSA_BYTES, RunLength, TokenRequest};
 use tokio::time::{sleep, timeout};
 use transport::{BearerToken, Bytes, Client, Method};
 
@@ -308,6 +308,57 @@ async fn keys_outlast_the_disk_and_a_new_seed_never_replaces_them() {
     let mut later = until(async || Some(office.keys().await).filter(|later| *later != keys)).await;
     assert_eq!(later.remove(&ahead(8)).as_ref(), Some(issuer::RunKey::derive(&new, ahead(8)).public()));
     assert_eq!(later, keys);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_seed_that_was_replaced_makes_no_more_keys_when_an_old_configuration_comes_back() {
+    let office = Office::open().await;
+    let (keys, ledger) = (office.keys().await, office.cluster.deployment().ledger().unwrap());
+    let (new, mut leaked) = (Seed::generate(), Vec::new());
+    office.restart_with(|seeds| {
+        leaked = seeds.clone();
+        [vec![new.clone()], seeds].concat()
+    });
+    until(async || (ledger.directory().await.ok()?.issuer_seeds.len() == 2).then_some(())).await;
+
+    // The new seed has made no key yet. The old one comes back on the day that the next key is due.
+    office.issuer().kill();
+    let tomorrow = ahead(1).slots().start.time();
+    ClockPlan::starting_now(tomorrow, 10.0).write(office.site.path("clock.json")).unwrap();
+    let trust = office.cluster.deployment().trust().unwrap();
+    until(async || {
+        let mut position = LogPosition::default();
+        position.pass(&ledger.follow(position.clone(), &trust.ledger).await.ok()?.0);
+        (position.time() >= tomorrow).then_some(())
+    })
+    .await;
+    office.restart_with(|_| leaked.clone());
+    assert!(office.ask("zoe", ahead(4), &request(&keys[&ahead(4)], 0)).await.is_ok(), "old keys still sign");
+    assert!(office.keys().await == keys, "the leaked seed has made another key");
+    until(async || office.site.run("status").err().filter(|said| said.contains("has been replaced"))).await;
+
+    office.restart_with(|seeds| [vec![new.clone()], seeds].concat());
+    let next = until(async || office.keys().await.remove(&ahead(8))).await;
+    assert_eq!(&next, issuer::RunKey::derive(&new, ahead(8)).public());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the old credentials work again")]
+async fn known_issue_o7c_a_replacement_keeps_a_setting_that_was_made_only_on_its_machine() {
+    let office = Office::open().await;
+    let path = office.cluster.deployment().machine("issuer-1").config(Role::Issuer);
+    let (operators_copy, first) = (fs::read(&path).unwrap(), request(&office.keys().await[&DAY], 0));
+    let accounts = issuer::Accounts::Signed { seed: Seed::generate() };
+    fs::write(&path, toml::to_string(&issuer::Config { accounts, ..read_toml(&path).unwrap() }).unwrap())
+        .unwrap();
+    office.issuer().restart().unwrap();
+    assert_eq!(office.ask("zoe", DAY, &first).await, Err(401));
+
+    office.issuer().kill();
+    fs::write(&path, operators_copy).unwrap();
+    office.site.ok("machine replace issuer-1");
+    office.issuer().start().unwrap();
+    assert!(office.ask("zoe", DAY, &first).await.is_err(), "the old credentials work again");
 }
 
 #[tokio::test(flavor = "multi_thread")]

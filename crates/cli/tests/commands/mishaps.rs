@@ -249,6 +249,72 @@ fn rotating_tokens_and_gateway_keys_keeps_what_was_set_on_a_machine() {
 }
 
 #[test]
+fn an_update_brings_a_machine_the_endorsements_of_its_own_chip_and_of_no_other() {
+    let (site, name) = (Site::initialised(), "aggregator-0-1");
+    let source = site.deployment().machine(name);
+    assert!(
+        Command::new("cp").arg("-rT").arg(source.path()).arg(site.path(name)).status().unwrap().success()
+    );
+    let path = site.path(name).join("aggregator-host.json");
+    let read = || serde_json::from_slice::<serde_json::Value>(&fs::read(&path).unwrap()).unwrap();
+    let mut expected = read();
+    expected["outage_after_ms"] = 12_345.into();
+    let mut before_admission = expected.clone();
+    before_admission["chip_endorsements"] = serde_json::json!([]);
+    fs::write(&path, before_admission.to_string()).unwrap();
+    let update = format!("machine update tally-local/machines/{name} --dir {name}");
+    site.ok(&update);
+    assert!(read() == expected, "it lacks the endorsements, or has lost its setting");
+
+    site.ok(&format!("machine replace {name}"));
+    site.fails(&update, "has another chip");
+}
+
+#[test]
+#[should_panic(expected = "it runs another build than its group")]
+fn known_issue_o6b_a_replica_that_loses_its_disk_after_an_installation_runs_its_groups_build() {
+    let site = Site::initialised();
+    fs::write(site.path("installed"), old_build()).unwrap();
+    let mut up = site.start("up --aggregator installed");
+    up.wait_for("Ready at");
+    assert!(up.signal(Signal::INT).success());
+    let data = site.deployment().machine("aggregator-0-1").data(Role::Aggregator);
+    fs::remove_dir_all(data.with_file_name("")).unwrap();
+    fs::write(site.path("installed"), new_build()).unwrap();
+    let _up = site.start("up --aggregator installed");
+    let note = eventually(|| fs::read_to_string(data.with_extension("build")).map_err(|why| why.to_string()));
+    assert!(note.starts_with(&Hash::of(&old_build()).to_string()), "it runs another build than its group");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue O4b"]
+#[should_panic(expected = "every group was drained")]
+async fn known_issue_o4b_of_two_drains_from_two_copies_of_the_folder_the_second_is_refused() {
+    let stage = Stage::serving(2);
+    let copy = stage.site.path("copy");
+    fs::create_dir(&copy).unwrap();
+    let parts = ["tally-local/admin", "tally-local/public"].map(|part| stage.site.path(part));
+    assert!(Command::new("cp").arg("-r").args(parts).arg(&copy).status().unwrap().success());
+    let copy = deployment::Deployment::open(copy).unwrap();
+    let (mut one, mut other) = (stage.survey().await, Survey::of(&copy).await.unwrap());
+    let groups = one.groups().unwrap();
+    let outcomes = tokio::join!(one.drain(&groups[..1]), other.drain(&groups[1..]));
+    assert!(outcomes.0.is_err() || outcomes.1.is_err(), "every group was drained");
+}
+
+#[test]
+#[should_panic(expected = "it was logged as a build")]
+fn known_issue_o18b_an_upgrade_refuses_a_program_that_is_no_aggregator() {
+    let stage = Stage::serving(1);
+    let upgrade = stage.site.start("upgrade /bin/true --commit two");
+    let said = eventually(|| {
+        let said = upgrade.output();
+        if said.contains("logged") { Ok(said) } else { Err(said) }
+    });
+    assert!(said.contains("Nothing was logged"), "it was logged as a build");
+}
+
+#[test]
 fn a_deployment_starts_again_with_its_own_build_after_another_was_installed() {
     let site = Site::initialised();
     for binary in [old_build(), new_build()] {

@@ -1,0 +1,20 @@
+# O7b: an old copy of the issuer's folder brought a leaked seed back
+
+**How it showed.** The operator put a new seed first on the issuer's machine. When that machine was replaced from the copy under `machines/`, or the copy was
+put over its folder, the leaked seed made the next run's key. If the new seed had made no key yet, nothing showed it. Also, `tally machine admit` still said to
+copy a whole file of settings over the machine's own.
+
+**Cause.** Only `issuer.toml` said which seed was the newest. The fix for O7 changed the advice, and nothing enforced it.
+
+**Fix.** The issuer gives the ledger's directory a hash of its first seed as soon as it starts, and the directory keeps when it first heard of each. An issuer whose
+first seed is not the newest makes no keys, and reports a problem. It still signs with the keys that are published. It checks through a write before it publishes,
+since a read may be stale. `tally machine update` now also brings a chip's endorsements, and refuses the folder of another chip.
+
+**Test.** `issuing::a_seed_that_was_replaced_makes_no_more_keys_when_an_old_configuration_comes_back` and
+`mishaps::an_update_brings_a_machine_the_endorsements_of_its_own_chip_and_of_no_other`, in `commands`.
+
+**Cost.** The directory has a new member, and each new key takes one more write. An operator who starts the issuer with a wrong seed cannot go back to the one
+before: he must put a new one first, before the published keys run out. Other settings are still lost with their machine, which is known issue O7c.
+
+## The attempt to break it
+Nobody but its author has tried yet.
