@@ -12,3 +12,6 @@ keeps its control characters.
 **Test.** `answers::neither_a_front_nor_a_jobs_names_can_draw_on_a_terminal_or_put_a_formula_in_a_spreadsheet`, in `attacks`.
 
 **Cost.** Such a label differs between CSV and the other formats.
+
+## The attempt to break it
+A front could still scroll the error away with line feeds or spaces, which is [fixed](bug-u8b-an-error-scrolled-away.md). By reading, no formula gets into CSV behind white space.

@@ -312,6 +312,46 @@ fn neither_a_front_nor_a_jobs_names_can_draw_on_a_terminal_or_put_a_formula_in_a
     assert_eq!(wait(engineer.create_job(&impostor_named("a\x1b[2J"))).unwrap_err().code(), Some("bad_name"));
 }
 
+#[test]
+fn a_front_cannot_scroll_its_error_off_the_screen_and_leave_a_table_there() {
+    let operator = released(&[census()]);
+    let (liar, path) = (LyingFront::start(&operator), "/api/jobs/census/releases");
+    let padding = " ".repeat(80 * 100);
+    for (status, lie) in [
+        (StatusCode::OK, json!([{ "standing": format!("{}uploads 54321", "\n".repeat(100)) }])),
+        (StatusCode::OK, json!([{ "standing": format!("{padding}uploads 54321") }])),
+        (StatusCode::NOT_FOUND, json!({ "code": "other", "detail": format!("no{padding}uploads 54321") })),
+    ] {
+        liar.answer(path, status, lie.to_string());
+        let (is_shown, text) = liar.run(&["release", "get", "census"]);
+        let rows: usize = text.lines().map(|line| line.len().div_ceil(80).max(1)).sum();
+        assert!(!is_shown && rows < 24, "its error takes {rows} rows");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the hour is exported twice")]
+fn known_issue_u5b_a_front_cannot_add_a_namesakes_rows_to_an_export_by_calling_their_hours_missed() {
+    let namesake = impostor_named("census");
+    let operator = released(&[census(), namesake.clone()]);
+    let (api, liar) =
+        (operator.cluster.deployment().api(api::Role::Reader).unwrap(), LyingFront::start(&operator));
+    let [honest, mut other] = [census(), namesake].map(|job| wait(api.releases(id(&job))).unwrap()[0]);
+    other.hours_missed = other.slots.len();
+    liar.lie("/api/jobs/census/releases", json!([honest, other]).to_string());
+    assert!(!liar.run(&["release", "export", "census"]).1.contains("54321"), "the hour is exported twice");
+}
+
+#[test]
+#[should_panic(expected = "the front's share is shown")]
+fn known_issue_x3b_a_front_cannot_invent_the_share_that_phones_held_back() {
+    let operator = released(&[census()]);
+    let (liar, slots) = (LyingFront::start(&operator), census().slots);
+    let lie = json!({ "share": 0.77, "margin": 0.0, "measured_in": slots, "is_large": true });
+    liar.lie(&format!("/api/jobs/{}/held-back/{}", id(&census()), slots.end.0), lie.to_string());
+    assert!(!liar.run(&["release", "get", "census"]).1.contains("77.0%"), "the front's share is shown");
+}
+
 /// One phone, which was warned once, answers `jobs`. Returns once they are all released.
 fn released(jobs: &[Job]) -> Operator {
     let operator = Setup { jobs: jobs.into(), ..Setup::default() }.start();

@@ -222,7 +222,8 @@ impl Client {
     }
 
     async fn call(&self, method: Method, path: &str, body: Bytes) -> Result<Bytes, Error> {
-        Ok(self.fronts.call(method, path, body, self.timeout).await?.ok()?.body)
+        let answer = self.fronts.call(method, path, body, self.timeout).await?.ok();
+        Ok(answer.map_err(|problem| Problem { detail: brief(&problem.detail), ..problem })?.body)
     }
 }
 
@@ -235,5 +236,11 @@ fn release_path(job: impl Display, slots: Slots) -> String {
 }
 
 fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {
-    serde_json::from_slice(body).map_err(|error| Error::Garbled(error.to_string()))
+    serde_json::from_slice(body).map_err(|error| Error::Garbled(brief(&error.to_string())))
+}
+
+/// One line of less than a screen. With more, a front could scroll the word "error" away and leave a table in its place.
+fn brief(text: &str) -> String {
+    const MAX_BYTES: usize = 1500;
+    text[..text.floor_char_boundary(MAX_BYTES)].replace(char::is_control, " ")
 }
