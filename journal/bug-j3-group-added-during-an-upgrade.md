@@ -10,3 +10,6 @@ that too. Only then does it drain, still under the lock.
 **Test.** `mishaps::a_group_that_is_added_while_an_upgrade_waits_is_upgraded_too`, in `commands`.
 
 **Cost.** Such an upgrade asks for more machines to be started.
+
+## The attempt to break it
+By reading: of two upgrades at once, the first to finish drains the other's groups, and the other is called off. Nothing was found.

@@ -9,3 +9,6 @@
 **Test.** `mishaps::a_command_that_waits_for_a_group_ends_when_that_group_is_drained`, in `commands`.
 
 **Cost.** None.
+
+## The attempt to break it
+By reading, nothing was found.

@@ -9,3 +9,6 @@
 **Test.** `mishaps::a_group_that_is_added_while_role_tokens_are_rotated_accepts_both_sets`, in `commands`.
 
 **Cost.** None.
+
+## The attempt to break it
+By reading, nothing was found.

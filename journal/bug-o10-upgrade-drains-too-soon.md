@@ -10,3 +10,6 @@ public file too. A command that waits asks again every ten seconds, and once mor
 **Test.** `mishaps::an_upgrade_waits_for_as_many_endorsers_as_the_ledger_demands`, in `commands`.
 
 **Cost.** The ledger's status has a new member. A frozen replica delays `tally group` by a second each time that it is asked.
+
+## The attempt to break it
+By reading: readiness is judged again under the lock, just before the drain. Nothing was found.

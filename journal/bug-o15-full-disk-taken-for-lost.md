@@ -10,3 +10,6 @@ replaces it atomically, and moves the data last.
 **Test.** `mishaps::a_machine_that_refuses_for_a_full_disk_is_not_taken_for_lost`, in `commands`. No test fills the disk under `replace` itself.
 
 **Cost.** Both commands take four seconds for a frozen machine, in place of one.
+
+## The attempt to break it
+By reading: each step of `replace` can be repeated after a failure. No disk was filled under it.

@@ -11,3 +11,6 @@ group.
 **Test.** `mishaps::a_ledger_that_has_forgotten_that_a_first_group_was_removed_can_be_told_again`, in `commands`.
 
 **Cost.** The ledger's status has a new member.
+
+## The attempt to break it
+By reading, nothing was found. It was not tried after a real loss of the ledger's disks.

@@ -9,3 +9,6 @@
 **Test.** `mishaps::an_upgrade_uses_the_token_that_it_is_given`, in `commands`.
 
 **Cost.** A `TALLY_TOKEN` that is set to a lesser token now makes it fail.
+
+## The attempt to break it
+By reading, nothing was found.

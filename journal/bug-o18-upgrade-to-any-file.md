@@ -11,3 +11,6 @@ says how to call it off.
 **Test.** `mishaps::an_upgrade_logs_only_a_program_and_makes_no_successor_for_one_that_never_served`, in `commands`.
 
 **Cost.** None.
+
+## The attempt to break it
+`/bin/true` was logged as a build. That is known issue O18b.

@@ -13,3 +13,7 @@ the ledger reports a problem, `group add` uses the newest build that has served 
 `mishaps::a_deployment_whose_groups_are_all_drained_says_so_and_can_be_brought_back`, in `commands`.
 
 **Cost.** Each of those commands makes one more write to the ledger's directory.
+
+## The attempt to break it
+Two drains from two copies of `admin/` drained both groups. That is known issue O4b. By reading, commands that share a folder cannot cross, and one that cannot reach
+the ledger gives up the lock in the end.

@@ -12,3 +12,6 @@ after an installation needs its group's build put back by hand.
 `a_rebuilt_aggregator_is_kept_from_the_old_builds_data` now damages the copies before it expects the refusal.
 
 **Cost.** A copy of the binary on each aggregator's disk.
+
+## The attempt to break it
+A replica that lost its disk after an installation started the new build. That is known issue O6b. By reading, a copy that is damaged or of another build is never run.

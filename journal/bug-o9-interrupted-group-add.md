@@ -11,3 +11,6 @@ command.
 **Test.** `mishaps::an_interrupted_group_add_carries_on_with_the_same_group`, in `commands`.
 
 **Cost.** Two identical commands that run at once add one group.
+
+## The attempt to break it
+By reading: a note that is left before its group is made is overwritten or removed by the next command, and one for a drained group is ignored. Nothing was found.

@@ -12,3 +12,8 @@ object, and requires that `HEAD` is that hash. The commit's `.gitattributes` can
 **Test.** `rebuilds::an_endorser_builds_the_commit_that_it_reviewed_whatever_the_repository_calls_by_that_name`, in `attacks`. The planted bug is `endorser-clones-names`.
 
 **Cost.** An endorser cannot abbreviate. The source must let a commit be fetched by its hash, which every server of git's protocol version 2 does.
+
+## The attempt to break it
+The command's sequence of git calls was run by hand against a folder, a `file://` address and a bundle, each with a branch, a tag, a bare ref and a replacement
+named after the hash, and with a `.gitattributes` that changes line ends and expands `$Id$`. Each gave the reviewed bytes. A tag object's hash and an `ext::` source
+were refused. Nothing broke.

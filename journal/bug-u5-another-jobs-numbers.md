@@ -13,3 +13,7 @@ name still proves nothing, since the operator may retire a job and log another u
 **Test.** `answers::another_jobs_numbers_do_not_pass_for_those_of_the_job_that_was_asked_for`, in `attacks`, which also loads the console in Chromium.
 
 **Cost.** A name such as `20270105` is refused. The table of `tally release get` ends with several more lines.
+
+## The attempt to break it
+A lying front got a namesake's rows into an export by name, beside the true ones, by saying that the namesake had missed those hours. That is known issue U5b.
+By reading, nothing gets past a whole id.

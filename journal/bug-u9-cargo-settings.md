@@ -12,3 +12,7 @@ refuses if a folder above that holds such settings of another user's. `docs/endo
 users' settings, which needs a second user. That check is made once, before the build, so it does not make a folder under `/tmp` safe.
 
 **Cost.** The endorser's folder needs room for a build, and the project can never have those four names at its root.
+
+## The attempt to break it
+Another user's settings were refused, even behind a symbolic link: see `rebuilds::a_link_to_an_endorsers_folder_hides_no_strangers_settings_above_it`, which needs root.
+Settings that appear in a shared folder after the check are still obeyed. That is known issue U9b.

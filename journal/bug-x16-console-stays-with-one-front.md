@@ -10,3 +10,6 @@
 See its step "a front that is unavailable is passed over".
 
 **Cost.** None.
+
+## The attempt to break it
+By reading, nothing was found.

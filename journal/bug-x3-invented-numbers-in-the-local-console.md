@@ -11,3 +11,7 @@ its route, with no query. A downloaded blob must have its hash.
 See its steps "a job named .. does not lead the page past the routes that are verified" and "only the listed requests are passed on". The planted bug is `console-passes-all-on`.
 
 **Cost.** Scripts cannot use the local console as a way to the whole API. A page that needs a new route must have it added to the list.
+
+## The attempt to break it
+By reading, every request of the results page was traced to its route. Releases, jobs and exports are verified, and the pages add the front's words only as text. The
+share that phones held back is not verified, and a lying front made `tally release get` print one that it had invented. That is known issue X3b.

@@ -12,3 +12,6 @@ have asked in the words of a refusal.
 See its step "a front can neither send the user to a provider nor have what she pastes". The planted bug is `console-passes-sign-in-on`.
 
 **Cost.** To use a token other than the folder's, start the command with `TALLY_TOKEN`.
+
+## The attempt to break it
+By reading: the local console never names a provider, passes on neither a code nor a pasted token, and serves nothing of a front's as a script. No way round was found.

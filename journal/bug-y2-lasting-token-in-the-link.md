@@ -11,3 +11,7 @@ A tab that is left open still talks to whoever takes the port, and would show wh
 See its step "the browser holds no token that a front or another run accepts".
 
 **Cost.** Each run has a new link, even on a fixed port.
+
+## The attempt to break it
+By reading: the secret is good only at the console that drew it. A tab that is left open, or loaded again, shows whatever takes the port next, as any page at a
+loopback address would. The manual now says to close it.

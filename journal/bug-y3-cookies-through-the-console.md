@@ -10,3 +10,6 @@
 See its step "a front sees and sets no cookie, and sends the browser nowhere".
 
 **Cost.** None.
+
+## The attempt to break it
+By reading: each request is made afresh, and a refusal is written out again from its status, code and words. No header crosses.

@@ -11,3 +11,6 @@ site that opened a tab cannot steer it.
 See its step "another site cannot sign the user in as somebody else at a front's address".
 
 **Cost.** A link to a front's own address signs nobody in. No command made such links.
+
+## The attempt to break it
+By reading: another site can still send a tab of the local console to a link with a wrong secret, which only signs that tab out.

@@ -1,6 +1,11 @@
 //! Getting an honest endorser to build and sign something other than the commit that it reviewed.
 
-use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::Command};
+use std::{
+    fs,
+    os::unix::fs::{PermissionsExt, chown, symlink},
+    path::Path,
+    process::Command,
+};
 
 use protocol::{Build, Entry, Hash, Subject};
 use tempfile::TempDir;
@@ -66,6 +71,33 @@ fn an_endorser_builds_with_no_settings_from_the_commit_or_from_the_shared_tempor
     let commit = scene.commit(&format!("$(cat ../.cargo/config.toml || echo {HONEST})"));
     scene.log(LEAKY, &commit);
     scene.refuses(&commit, "which is not what the log says");
+}
+
+#[test]
+#[ignore = "needs root, to give a folder to another user"]
+fn a_link_to_an_endorsers_folder_hides_no_strangers_settings_above_it() {
+    let scene = Scene::start();
+    let [home, moved, settings] = ["home", "tmp/home", "tmp/.cargo"].map(|it| scene.folder.path().join(it));
+    fs::rename(&home, &moved).unwrap();
+    symlink(moved, home).unwrap();
+    fs::create_dir(&settings).unwrap();
+    chown(settings, Some(54_321), None).unwrap();
+    let commit = scene.commit(LEAKY);
+    scene.log(LEAKY, &commit);
+    scene.refuses(&commit, "belongs to another user");
+}
+
+/// The script plays a stranger who puts his settings there once the command has looked.
+#[test]
+#[should_panic(expected = "it obeyed a stranger's settings")]
+fn known_issue_u9b_a_build_obeys_no_settings_that_appear_in_a_shared_folder_above_it() {
+    let scene = Scene::start();
+    fs::set_permissions(&scene.folder, fs::Permissions::from_mode(0o1777)).unwrap();
+    let commit = scene.commit(&format!(
+        "$(mkdir ../../.cargo; echo {LEAKY} > ../../.cargo/config.toml; cat ../../.cargo/config.toml)"
+    ));
+    scene.log(LEAKY, &commit);
+    assert!(!scene.endorse(&commit).contains("endorses build"), "it obeyed a stranger's settings");
 }
 
 impl Scene {
