@@ -12,3 +12,9 @@ A front says `lost` of a charged release only if the group that drew it has logg
 
 **Cost.** Each release passes through Raft a second time, and stays on each of its group's disks for 30 days. The ledger has a new route, `/v1/unstored`, and snapshots change their format.
 A release that really is nowhere stays `pending` for ever. If a group and the ledger both lose their disks, a front can still say `lost` of a release that another front, which is down, holds. That stays open as K23.
+
+## The attempt to break it
+
+By reading: a change of leader between pieces, a checkpoint in the middle of them, and the removal of a drained group. None loses the numbers or calls a release lost.
+But both judges, `checker` and the one in `outside/`, still excused `lost` after a loss of the ledger's disks alone, so neither would have noticed this bug's return. Now only a group's disks excuse it.
+The tests are `only_a_group_may_lose_numbers_and_only_those_that_were_already_made` and `the_ledgers_lost_disks_are_blamed_for_numbers_that_their_group_still_has`.

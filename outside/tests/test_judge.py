@@ -147,6 +147,12 @@ def the_ledgers_lost_disks_are_blamed_for_an_hour_that_was_still_open(f):
 
 
 @breaks("releases-arrive")
+def the_ledgers_lost_disks_are_blamed_for_numbers_that_their_group_still_has(f):
+    struck = disaster(f, "ledger", "ledgers")
+    lose(f, lambda window: (window.slots.stop + 1) * 3600 <= struck.clock)
+
+
+@breaks("releases-arrive")
 def a_groups_lost_disks_are_blamed_for_an_hour_after_its_recovery(f):
     struck = disaster(f, "aggregator", "group")
     log_as_lost(f, lose(f, lambda window: window.slots.start > struck.slot))

@@ -45,9 +45,7 @@ pub struct Evidence {
     pub faults: Vec<Fault>,
     /// By starting time.
     pub clock: Vec<history::Clock>,
-    /// Each time that the ledger lost a majority of its disks.
-    pub ledger_lost_ms: Vec<u64>,
-    /// Each group of aggregators that lost one, and when.
+    /// Each group of aggregators that lost a majority of its disks, and when.
     pub groups_lost: Vec<(u32, u64)>,
     /// When every server's disk was first lost at once.
     pub all_lost_ms: Option<u64>,
@@ -213,9 +211,6 @@ impl Evidence {
                 self.groups_lost.extend(fault.groups_lost.iter().map(|group| (*group, fault.at_ms)));
                 if fault.every_disk_lost {
                     self.all_lost_ms = Some(fault.at_ms.min(self.all_lost_ms.unwrap_or(u64::MAX)));
-                }
-                if fault.majority_of_disks_lost && (fault.groups_lost.is_empty() || fault.every_disk_lost) {
-                    self.ledger_lost_ms.push(fault.at_ms);
                 }
             }
             Event::Undone(undone) => {

@@ -1,7 +1,7 @@
-//! What the promises no longer cover once most of the disks of a group, or of the ledger, are lost.
+//! What the promises no longer cover once most of the disks of a group are lost.
 //!
 //! Such a loss excuses only what those disks held. A group's disks held the counts of the slots that had begun, and the
-//! numbers of releases that it had drawn. The ledger's disks held the numbers of releases that were already made.
+//! numbers of releases that it had drawn. The ledger's disks held nothing that cannot be given back, so they excuse nothing.
 
 use std::{collections::HashMap, fmt};
 
@@ -23,8 +23,7 @@ pub struct Losses<'a> {
 
 /// One loss of a majority of disks.
 pub struct Loss {
-    /// `None` is the ledger.
-    group: Option<u32>,
+    group: u32,
     at_ms: u64,
     /// The protocol time then.
     time: u64,
@@ -45,11 +44,11 @@ pub struct Close<'a> {
 impl<'a> Losses<'a> {
     pub fn new(evidence: &'a Evidence) -> Self {
         let closes = closes(evidence, &first_seen(evidence));
-        let loss = |group, at_ms, last_slot| Loss { group, at_ms, time: evidence.time_at(at_ms), last_slot };
-        let of_groups = (evidence.groups_lost.iter())
-            .map(|&(group, at_ms)| loss(Some(group), at_ms, last_slot_held(evidence, &closes, group, at_ms)));
-        let of_ledger = evidence.ledger_lost_ms.iter().map(|&at_ms| loss(None, at_ms, 0));
-        Self { evidence, all: of_groups.chain(of_ledger).collect(), closes }
+        let loss = |&(group, at_ms): &(u32, u64)| {
+            let last_slot = last_slot_held(evidence, &closes, group, at_ms);
+            Loss { group, at_ms, time: evidence.time_at(at_ms), last_slot }
+        };
+        Self { evidence, all: evidence.groups_lost.iter().map(loss).collect(), closes }
     }
 
     /// Every close on the ledger.
@@ -75,30 +74,28 @@ impl<'a> Losses<'a> {
         let slots = Slots { start: slot, end: slot + 1 };
         self.all
             .iter()
-            .find(|loss| loss.group == group && loss.at_ms <= at_ms && self.took_counts(loss, slots))
+            .find(|loss| Some(loss.group) == group && loss.at_ms <= at_ms && self.took_counts(loss, slots))
     }
 
     /// A loss after which a group may have forgotten that it had drawn the noise of a release.
     pub fn of_noise(&self, slots: Slots) -> Option<&Loss> {
-        self.all.iter().find(|loss| loss.group.is_some() && loss.came_after_the_end_of(slots))
+        self.all.iter().find(|loss| loss.came_after_the_end_of(slots))
     }
 
     /// A loss of `group`'s disks between two moments.
     pub fn between(&self, group: Option<u32>, from_ms: u64, to_ms: u64) -> Option<&Loss> {
-        group?;
-        self.all.iter().find(|loss| loss.group == group && (from_ms..=to_ms).contains(&loss.at_ms))
+        self.all.iter().find(|loss| Some(loss.group) == group && (from_ms..=to_ms).contains(&loss.at_ms))
     }
 
     /// Whether the group that suffered `loss` afterwards logged as lost one of `slots` that its disks held.
     fn took_counts(&self, loss: &Loss, slots: Slots) -> bool {
         let reports_it = |close: &&Close| {
-            close.closing == "lost" && close.group == loss.group && close.seen_ms >= loss.at_ms
+            close.closing == "lost" && close.group == Some(loss.group) && close.seen_ms >= loss.at_ms
         };
-        loss.group.is_some()
-            && self.closes.iter().filter(reports_it).any(|close| {
-                let first = close.slots.start.max(slots.start);
-                first < close.slots.end.min(slots.end) && first <= loss.last_slot
-            })
+        self.closes.iter().filter(reports_it).any(|close| {
+            let first = close.slots.start.max(slots.start);
+            first < close.slots.end.min(slots.end) && first <= loss.last_slot
+        })
     }
 }
 
@@ -111,10 +108,7 @@ impl Loss {
 
 impl fmt::Display for Loss {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.group {
-            Some(group) => write!(f, "group {group} lost most of its disks at {} ms", self.at_ms),
-            None => write!(f, "the ledger lost most of its disks at {} ms", self.at_ms),
-        }
+        write!(f, "group {} lost most of its disks at {} ms", self.group, self.at_ms)
     }
 }
 

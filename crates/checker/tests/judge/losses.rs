@@ -96,17 +96,22 @@ fn a_second_report_of_the_same_loss_excuses_no_further_slot() {
 }
 
 #[test]
-fn the_ledger_may_lose_only_numbers_that_were_already_made() {
-    let lose = |at_ms, window| {
+fn only_a_group_may_lose_numbers_and_only_those_that_were_already_made() {
+    // With no group, the disks are the ledger's.
+    let lose = |groups_lost: &'static [u32], at_ms, window| {
         move |run: &mut Run| {
             run.fault(at_ms, "wipe-disk", true);
+            find!(run, Fault, |it| it.at_ms == at_ms).groups_lost = groups_lost.into();
             run.answer(EXACT, window, &Reply::Lost);
         }
     };
-    excused("since the ledger lost most of its disks at 990 ms", lose(990, 0));
-    caught(&["releases-arrive"], lose(990, 1));
-    caught(&["releases-arrive"], lose(900, 0));
-    caught(&["releases-arrive"], lose(5000, 0));
+    excused("since group 0 lost most of its disks at 990 ms", lose(&[0], 990, 0));
+    caught(&["releases-arrive"], lose(&[], 990, 0));
+    for groups_lost in [&[][..], &[0]] {
+        caught(&["releases-arrive"], lose(groups_lost, 990, 1));
+        caught(&["releases-arrive"], lose(groups_lost, 900, 0));
+        caught(&["releases-arrive"], lose(groups_lost, 5000, 0));
+    }
 }
 
 #[test]
