@@ -213,3 +213,32 @@ fn f13_a_second_rollback_is_not_taken_for_the_first() {
     world.settle(&mut restored);
     assert!(matches!(world.standing(&job, hour(1)), Standing::Lost));
 }
+
+/// A copy of the group is started while the group itself still runs, and each of the two is sent uploads.
+#[test]
+#[should_panic(expected = "released without an upload that its twin saved")]
+fn known_issue_k2c_a_slot_that_two_running_twins_share_is_not_released_short() {
+    let (mut world, [mut group], job) = World::collecting(job(DENSE));
+    let mut twin = group.copy();
+    twin.cold_start(false);
+    twin.catch_up(&mut world);
+    for hour in 0..3 {
+        world.catalog.witness(slot(hour).time());
+        // Each takes the register back from the other, having judged what it held.
+        twin.hear(vec![group.state.watermark()]);
+        twin.close(&mut world);
+        twin.send(&world.upload(twin.id, hour, &[(0, 1)]));
+        group.hear(vec![twin.state.watermark()]);
+        group.close(&mut world);
+        group.send(&world.upload(group.id, hour, &[(0, 1)]));
+    }
+    let saved = [&mut twin, &mut group].map(|it| it.send(&world.upload(it.id, 2, &[(1, 1)])) == Saved);
+    group.hear(vec![twin.state.watermark()]);
+    world.pass(2);
+    world.settle(&mut [group]);
+    if !matches!(world.standing(&job, hour(2)), Standing::Lost) {
+        let saved = saved.into_iter().filter(|is_saved| *is_saved).count() as u64;
+        let counted = world.released(&job, hour(2)).unwrap().get(&1).map_or(0, |values| values[0] as u64);
+        assert_eq!(counted, saved, "released without an upload that its twin saved");
+    }
+}
