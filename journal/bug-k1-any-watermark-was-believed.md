@@ -15,3 +15,8 @@ which the front logs. That also covers the question of which releases a group st
 
 **Cost.** `/v1/watermarks` became `/v1/reminder`, and a request without the header is refused, so fronts and aggregators must be upgraded together.
 The hosts of all groups still share their secrets, so whoever breaks into one can speak for another group.
+
+## The attempt to break it
+
+T2's first case, a wrong address just after a power cut, was run again and loses nothing. It is now `f13_an_address_that_leads_to_another_group_after_a_power_cut_loses_no_slot`, in `accidents`.
+By reading: a write that is replayed at a witness, and a genuine watermark that a lying witness picks, are both ones that the group accounts for, and a write is bound to its group's number. Nothing broke.

@@ -24,3 +24,17 @@ until the slot closes. That stays open as K22. Waiting for three would close it,
 
 **Cost.** Each round of uploads waits for a round trip and two syncs at the second fastest witness. No receipt is given while three witnesses are down.
 Aggregators must be able to dial the witnesses, of which three must be Tally's own program. `aggregator-host.json` gains `witnesses` and `watermark_key`, and snapshots change their format.
+
+## The attempt to break it
+
+A fleet was run in which all of a group's disks go back by three minutes and the front restarts. It reports that hour lost. With `watermark-replaced-unjudged` planted, which hides
+the rollback as the old code did, the judge fails the same run: 200 of 2,394 acknowledged uploads are missing.
+
+Machines were cut off from some of the witnesses, on real processes. That found two bugs, [K2b](bug-k2b-a-leader-cut-off-from-the-witnesses.md) and [V6b](bug-v6b-grace-ran-before-the-register-was-taken-over.md), which are fixed.
+Two running copies of one group can still release a short hour, which [stays open](bug-k2c-two-running-twins.md).
+
+The rest was by reading: a cold start between judging and replacing, or after a takeover at only some witnesses; rounds through followers; a process of an earlier generation that writes late;
+a witness with an old or empty disk; and groups that are added. None gave a false loss, or a short release beyond K22.
+
+K22 has a narrower remedy than waiting for three witnesses at every receipt. A witness that has lost its disk can know that, because its register is empty although the group has written there. Such a witness would then not count towards a takeover, so the
+group would wait for the fourth. That needs a way to tell a new group's empty register from a lost one, does nothing for a disk that is merely old, and was not tried.

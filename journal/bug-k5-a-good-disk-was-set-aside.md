@@ -28,3 +28,7 @@ disk aside. Hour 1 was released with 20 of 30 acknowledged uploads.
 
 By reading, a machine that is no member and is declared lost can hide a loss only if a disk that answers is an old copy. The changed test of F8 is as strict: it adds a demand for the wait, and ends as before.
 The seeds of `lost-majority` that were played are in [R8's page](bug-r8-an-abandoned-history-won.md).
+
+## The attempt to break it
+
+For K5, its test was run again, and the order in which the good disk and the witnesses' evidence arrive was checked by reading: either reports the loss, and only once. Nothing broke.

@@ -18,3 +18,5 @@ and `a_cold_start_waits_and_adds_nothing_while_the_machine_with_the_best_log_can
 
 40 new seeds of `sick-minority` passed, which bounds the cold starts that one restart may cause. The loop is gone, but the wait has no end: if the machine that cannot dial has just one entry more than the others,
 two healthy replicas save nothing. That was reproduced, and is open as R2b in the README. To go on, they would have to fetch its log over their own connections.
+
+For O13, by reading and by running its state test: only blanks ever leave the list of generations, and the list is in every snapshot, so a witness that returns with a very old watermark causes no doubt. The first case, with 256 cold starts of real processes, was not run again.

@@ -9,3 +9,7 @@
 **Test.** `f13_cold_starts_do_not_put_off_the_watermark_in_the_ledger`, in `aggregator-host`.
 
 **Cost.** None.
+
+## The attempt to break it
+
+By reading, and by running its test. The time of the last real watermark is replicated and survives any number of cold starts, so none of them postpones the next. Nothing broke.

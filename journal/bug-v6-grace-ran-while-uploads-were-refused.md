@@ -11,3 +11,8 @@ commits. As with a silence, a spell of under a minute is ignored. An outage of t
 **Test.** `f5_a_slot_keeps_its_grace_while_its_group_refuses_uploads_for_an_offer_that_it_has_not_seen`, in `accidents`.
 
 **Cost.** A reminder grows by 33 bytes. One front that names an offer which does not exist can delay closes, by 24 hours at most.
+
+## The attempt to break it
+
+Other reasons for which a group with a quorum refuses uploads were tried. One was missed: [the wait for a third witness after a cold start](bug-v6b-grace-ran-before-the-register-was-taken-over.md).
+A leader that no front reaches hears no reminder. By reading, that is covered: a leader that cannot follow the ledger passes the lead on, followers note refusals too, and service resumes only through the ledger.

@@ -85,7 +85,7 @@ async fn hear_front(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>
         (catalog.position().time(), reminder.offer.is_none_or(|offer| catalog.offer(&offer).is_some()))
     });
     let (time, knows_offer) = reading.map_err(unavailable)?;
-    if reminder.serves_phones && (!knows_offer || node.register.is_out_of_reach()) {
+    if reminder.serves_phones && (!knows_offer || node.awaits_witnesses()) {
         node.contact().note_refusal(Instant::now());
     }
     let has_quorum = node.replica.has_quorum();

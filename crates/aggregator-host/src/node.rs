@@ -220,13 +220,18 @@ impl Node {
         if let Some(why) = self.keyring.obstacle() {
             return Some(format!("its group's keys ({why})"));
         }
-        let (is_current, awaits_witnesses) =
-            self.replica.read(|state| (state.is_current(), state.watermark_to_take_over().is_some())).ok()?;
-        if awaits_witnesses || self.register.is_out_of_reach() {
+        let is_current = self.replica.read(State::is_current).ok()?;
+        if self.awaits_witnesses() {
             return Some(format!("the witnesses, to keep its watermark{}", self.register.troubles()));
         }
         (!is_current || !self.keyring.is_fresh())
             .then(|| "the ledger, to check that its disks are not from a backup".into())
+    }
+
+    /// Whether this replica can give no receipt until more witnesses have stored its group's watermark.
+    pub fn awaits_witnesses(&self) -> bool {
+        matches!(self.replica.read(State::watermark_to_take_over), Ok(Some(_)))
+            || self.register.is_out_of_reach()
     }
 
     fn groups(&self) -> MutexGuard<'_, BTreeMap<GroupId, Vec<String>>> {

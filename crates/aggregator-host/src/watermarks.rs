@@ -13,9 +13,16 @@ use crate::{
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
-/// Tells the state when its generation has taken over the register. Runs until dropped.
+/// Tells the state when its generation has taken over the register, and makes way for another replica if this one cannot
+/// reach the witnesses. Runs until dropped.
 pub(crate) async fn take_over(node: &Node) {
+    let mut duty = node.replica.duty("keep its watermark at the witnesses");
     loop {
+        if node.awaits_witnesses() {
+            duty.failed(format_args!("too few have stored it{}", node.register.troubles()));
+        } else {
+            duty.done();
+        }
         if let Ok(Some(watermark)) = node.replica.read(State::watermark_to_take_over) {
             node.register.send(watermark);
             if node.register.is_taken_over_by(watermark.generation) {

@@ -160,7 +160,9 @@ impl State {
         let entries = self.catalog.entries()[inside.summary.log_size as usize..].to_vec();
         let update = LogUpdate { checkpoint, size: self.catalog.position().size(), entries };
         self.tell_enclave(|state| Request::Follow(state, update))?;
-        self.grace.pass(time_before, self.catalog.position().time());
+        // Until it has taken over the register, the group refuses every upload.
+        let time = self.catalog.position().time();
+        self.grace.pass(if self.history.has_register { time_before } else { time }, time);
         self.note_fresh_checkpoint();
         Ok(())
     }

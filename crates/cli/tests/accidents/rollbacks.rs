@@ -2,10 +2,10 @@
 
 use std::{fs, time::Duration};
 
-use anyhow::ensure;
-use deployment::{Process, Role};
+use anyhow::{Context, ensure};
+use deployment::{Process, Role, Service, Survey};
 use phone::Verdict;
-use protocol::{Entry, decode};
+use protocol::{Entry, GroupId, Weight, decode};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -195,6 +195,73 @@ async fn f13_a_power_cut_is_not_taken_for_a_rollback_though_a_witness_holds_an_o
     stage.recover().await;
     stage.save_some().await;
     stage.go_to(3).await;
+    stage.assert_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f13_a_leader_that_cannot_reach_the_witnesses_makes_way_for_one_that_can() {
+    let stage = Stage::start().await;
+    let (aggregators, witnesses) = (stage.all(Role::Aggregator), stage.all(Role::Witness));
+    let addresses = || witnesses.iter().map(|it| it.node().address(Service::Main));
+    stage.save_some().await;
+    cut_power(aggregators.clone());
+    stage.block(&aggregators, addresses().take(2));
+    stage.cluster.start_all().unwrap();
+    stage.until_waiting_for(aggregators, "the witnesses").await;
+
+    // It cannot take over the register.
+    let [_, second, third] = stage.aggregators().await;
+    stage.block(&[second, third], []);
+    stage.save_some().await;
+
+    // The next can keep no watermark, and would take that for an outage of the whole group.
+    let [leader, second, third] = stage.aggregators().await;
+    stage.block(&[second, third], []);
+    stage.block(&[leader], addresses());
+    witnesses.iter().for_each(|witness| witness.restart().unwrap());
+    eventually("another leader", async || {
+        ensure!(stage.aggregators().await[0].node() != leader.node(), "the same machine leads");
+        Ok(())
+    })
+    .await;
+    stage.save_some().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f13_an_address_that_leads_to_another_group_after_a_power_cut_loses_no_slot() {
+    let stage = Stage::start().await;
+    let mut survey = Survey::of(stage.cluster.deployment()).await.unwrap();
+    survey.add_group(&[], Weight::default()).await.unwrap();
+    stage.cluster.follow_topology().unwrap().into_iter().for_each(|process| process.start().unwrap());
+    eventually("an offer of both groups", async || {
+        let log = stage.log().await?;
+        ensure!(log.current_offer(slot(1)).context("there is none")?.keys().len() == 2, "it has one key");
+        Ok(())
+    })
+    .await;
+    stage.recover().await;
+    stage.look_again(1).await;
+    stage.save_some().await;
+    cut_power(stage.all(Role::Aggregator));
+    stage.recover().await;
+    stage.save_some().await;
+
+    let [meant, reached] = [0, 1].map(|group| {
+        stage.all(Role::Aggregator).into_iter().find(|it| it.node().group == Some(GroupId(group))).unwrap()
+    });
+    let (front, main) = (stage.all(Role::Front)[0], |it: &Process| it.node().address(Service::Main));
+    let moves = stage.cluster.deployment().machine(&front.node().machine).path().join(transport::MOVES_FILE);
+    fs::write(&moves, format!("{} {}\n", main(meant), main(reached))).unwrap();
+    meant.kill();
+    eventually("the front to reach the wrong group", async || {
+        ensure!(fs::read_to_string(front.log_path())?.contains("a replica of group 1, not of group 0"));
+        Ok(())
+    })
+    .await;
+    fs::write(&moves, "").unwrap();
+    reached.kill();
+    stage.recover().await;
+    stage.go_to(4).await;
     stage.assert_whole(1).await;
 }
 

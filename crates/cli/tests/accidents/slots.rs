@@ -3,13 +3,13 @@
 use std::{fs, time::Duration};
 
 use anyhow::ensure;
-use deployment::{Process, Role};
+use deployment::{Process, Role, Service};
 use futures_util::future::join_all;
 use phone::Verdict;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    stage::{PATIENCE, Stage, cut_power, eventually, hours, job},
+    stage::{PATIENCE, Stage, cut_power, eventually, hours, job, slot},
     tap::Link,
 };
 
@@ -77,6 +77,32 @@ async fn f5_a_slot_keeps_its_grace_while_its_group_refuses_uploads_for_an_offer_
 
     // The phone tries again only some time after the group has caught up.
     stage.tap.set(Link::Open);
+    assert_eq!(stage.deliver(&stage.seal().await).await, Verdict::Saved);
+    sleep(OUTAGE).await;
+    assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
+}
+
+/// The ledger reaches every witness, so time passes. The group reaches two, which would be enough for receipts.
+#[tokio::test(flavor = "multi_thread")]
+async fn f13_a_slot_keeps_its_grace_while_its_group_waits_for_a_third_witness_after_a_cold_start() {
+    let stage = Stage::start().await;
+    let (upload, aggregators) = (stage.seal().await, stage.all(Role::Aggregator));
+    cut_power(aggregators.clone());
+    stage
+        .block(&aggregators, stage.all(Role::Witness)[..2].iter().map(|it| it.node().address(Service::Main)));
+    stage.cluster.start_all().unwrap();
+    stage.until_waiting_for(aggregators.clone(), "the witnesses").await;
+    stage.go_to(4).await;
+    eventually("the group to learn the time", async || {
+        let status = stage.cluster.status(stage.aggregators().await[0]).await?;
+        ensure!(status.witnessed_time >= Some(slot(4).time()), "it is behind");
+        Ok(())
+    })
+    .await;
+    assert_eq!(stage.send(&upload).await, None);
+
+    // The phone tries again only some time after the group has taken over its register.
+    stage.block(&aggregators, []);
     assert_eq!(stage.deliver(&stage.seal().await).await, Verdict::Saved);
     sleep(OUTAGE).await;
     assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
