@@ -6,9 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use phone::{HOURS_AGO, MAX_HOURS_AGO};
-use protocol::{Catalog, Entry, Hash, Slot, Slots};
-use question::{Formula, Notes, Question};
+use phone::HOURS_AGO;
+use protocol::{Catalog, Entry, Hash, Job, Slot, Slots};
+use question::{CHECK_INS, Formula, Notes, Question};
 
 /// An hour is even if its uploads are within this share of the usual number, apart from chance.
 pub const EVEN_WITHIN: f64 = 0.05;
@@ -23,60 +23,86 @@ const DAYS_COMPARED: u32 = 3;
 /// How many of the hours that the release of `job` over `slots` rests on were uneven. It is 0 until the release is
 /// charged, and then never changes.
 ///
-/// A release rests on its own hours. An estimate for each hour also rests on those of the day before in which its events
-/// happened, because uploads in them took away some of the events.
+/// A release rests on its own hours. One that counts events also rests on the day before, because an upload holds what
+/// its phone has seen since its upload of that day. An estimate for each hour rests only on those hours of the day before
+/// in which its events happened.
 ///
-/// Unless the job asks when events happened, it does not matter how uploads fall within a release. So none of its hours
-/// counts if together they had their usual uploads.
+/// Unless the job asks when events happened, its hours need not be like each other. So none of them counts if they were
+/// like the same hours of earlier days. The same goes for the day before.
 pub fn hours_uneven(catalog: &Catalog, job: &Hash, slots: Slots) -> u32 {
     let Some(logged) = catalog.jobs().get(job) else { return 0 };
     let charged = logged.releases.get(&slots).and_then(|it| catalog.index_of(&Entry::Release(*it).id()));
-    let Some(size) = charged else { return 0 };
-    let question = logged.job.question.parse::<Question>();
-    let reads_ages = question.is_ok_and(|question| question.columns(&logged.job).contains(HOURS_AGO));
-    if !reads_ages && is_usual(slots, catalog.uploads_until(slots.end, size)) {
-        return 0;
-    }
-    let ages = Notes::of(&logged.job).measures.into_iter().flat_map(|measure| match measure.formula {
+    charged.map_or(0, |size| count_uneven(&logged.job, slots, |last| catalog.uploads_until(last, size)))
+}
+
+/// `until` gives the uploads of the slots up to its argument that had any, latest first.
+fn count_uneven<I: Iterator<Item = (Slot, u64)>>(job: &Job, slots: Slots, until: impl Fn(Slot) -> I) -> u32 {
+    let Ok(question) = job.question.parse::<Question>() else { return 0 };
+    let columns = question.columns(job);
+    let is_uneven = |slot: &Slot| !is_even(*slot, until(*slot));
+    let were_usual = |slots: Slots| is_usual(slots, until(slots.end));
+    let own = match !columns.contains(HOURS_AGO) && were_usual(slots) {
+        true => 0,
+        false => slots.iter().filter(is_uneven).count(),
+    };
+
+    let midnight = slots.start.day().slots().start;
+    let day_before = Slots { start: Slot(midnight.0.saturating_sub(24)), end: midnight };
+    let ages = Notes::of(job).measures.into_iter().flat_map(|measure| match measure.formula {
         Formula::Hourly { hours_ago, .. } => hours_ago,
         _ => Vec::new(),
     });
-    let oldest = ages.max().unwrap_or(0).min(MAX_HOURS_AGO);
-    let midnight = slots.start.day().slots().start.0;
-    let earlier = (slots.start.0.saturating_sub(oldest).max(midnight.saturating_sub(24))..midnight).map(Slot);
-    earlier.chain(slots.iter()).filter(|slot| !is_even(*slot, catalog.uploads_until(*slot, size))).count()
-        as u32
+    let counts_events = question.from != CHECK_INS || columns.iter().any(|column| column.ends_with("_seen"));
+    let earlier = match ages.max() {
+        Some(oldest) => {
+            day_before.iter().filter(|slot| slots.start.0 - slot.0 <= oldest).filter(is_uneven).count()
+        }
+        None if counts_events && !were_usual(day_before) => {
+            // The time before a deployment's first uploads was no outage.
+            let had_begun = |slot: &Slot| until(*slot).any(|(earlier, _)| earlier < *slot);
+            day_before.iter().filter(had_begun).filter(is_uneven).count()
+        }
+        None => 0,
+    };
+    (own + earlier) as u32
 }
 
 /// `uploads` are those of the slots up to `slot` that had any, latest first. An hour with none is uneven, and so is the
 /// first with any, since there is nothing to compare it with.
 fn is_even(slot: Slot, mut uploads: impl Iterator<Item = (Slot, u64)>) -> bool {
     let Some((_, own)) = uploads.next().filter(|(latest, _)| *latest == slot) else { return false };
-    is_near_median(own, uploads.take(HOURS_COMPARED).map(|(_, count)| count).collect(), EVEN_WITHIN)
+    let earlier = uploads.take(HOURS_COMPARED).map(|(_, count)| count).collect();
+    beyond_median(own, earlier, EVEN_WITHIN) == 0.0
 }
 
-/// Whether `slots` had as many `uploads` as the same hours of the day had on the days before them.
+/// Whether `slots` had the `uploads` that the same hours had on the days before them. They are compared hour by hour: each
+/// phone uploads once a day however late, so an outage can leave a day's number as it was, and still move its events.
 fn is_usual(slots: Slots, uploads: impl Iterator<Item = (Slot, u64)>) -> bool {
     let first = slots.start.0.saturating_sub(24 * DAYS_COMPARED);
     let uploads: BTreeMap<_, _> = uploads.take_while(|(slot, _)| slot.0 >= first).collect();
-    let sum = |at: &dyn Fn(u32) -> Option<u32>| {
-        let counts = (0..slots.len()).filter_map(|hour| uploads.get(&Slot(at(hour)?)));
-        counts.copied().fold(0, u64::saturating_add)
-    };
-    let earlier =
-        (1..=DAYS_COMPARED).map(|days| sum(&|hour| (slots.start.0 + hour % 24).checked_sub(24 * days)));
-    let own = sum(&|hour| Some(slots.start.0 + hour));
-    own > 0 && is_near_median(own, earlier.filter(|sum| *sum > 0).collect(), USUAL_WITHIN)
+    let at = |slot: u32| uploads.get(&Slot(slot)).copied().unwrap_or(0);
+    let earlier = |days: u32, hour: u32| (slots.start.0 + hour % 24).checked_sub(24 * days).map_or(0, at);
+    let days: Vec<_> = (1..=DAYS_COMPARED)
+        .filter(|days| (0..slots.len().min(24)).any(|hour| earlier(*days, hour) > 0))
+        .collect();
+    let (mut all, mut moved) = (0.0, 0.0);
+    for hour in 0..slots.len() {
+        let own = at(slots.start.0 + hour);
+        all += own as f64;
+        moved += beyond_median(own, days.iter().map(|days| earlier(*days, hour)).collect(), 0.0);
+    }
+    all > 0.0 && moved <= USUAL_WITHIN * all
 }
 
-fn is_near_median(own: u64, mut others: Vec<u64>, share: f64) -> bool {
+/// How much further `own` is from the median of `others` than chance and this `share` of it allow. Infinite if there are none.
+fn beyond_median(own: u64, mut others: Vec<u64>, share: f64) -> f64 {
     others.sort_unstable();
     // An even number of them has two in the middle, and it must be near both.
     let middle = &others[others.len().saturating_sub(1) / 2..(others.len() / 2 + 1).min(others.len())];
-    let is_near = |usual: &u64| {
-        own.abs_diff(*usual) as f64 <= share * *usual as f64 + BY_CHANCE * (*usual as f64).sqrt()
+    let beyond = |usual: &u64| {
+        (own.abs_diff(*usual) as f64 - share * *usual as f64 - BY_CHANCE * (*usual as f64).sqrt()).max(0.0)
     };
-    !middle.is_empty() && middle.iter().all(is_near)
+    middle.iter().map(beyond).reduce(f64::max).unwrap_or(f64::INFINITY)
 }
 
 #[cfg(test)]
@@ -104,13 +130,89 @@ mod tests {
     }
 
     #[test]
-    fn a_day_has_its_usual_uploads_unless_an_outage_moves_some_across_midnight() {
+    fn a_day_has_its_usual_uploads_unless_an_outage_moves_some() {
         let is_usual_with = |moved_to: usize| {
             // This fleet is busier by day than by night.
             let mut uploads: Vec<u64> = (0..120).map(|hour| 1_000_000 * (1 + hour % 24 / 12)).collect();
-            uploads[moved_to] += std::mem::take(&mut uploads[94]);
+            let moved = std::mem::take(&mut uploads[94]);
+            uploads[moved_to] += moved;
             is_usual(Slots::starting(Slot(72), 24), (0..120).rev().map(|at| (Slot(at), uploads[at as usize])))
         };
-        assert!(is_usual_with(95) && !is_usual_with(96));
+        assert!(is_usual_with(94) && !is_usual_with(95) && !is_usual_with(96));
+    }
+
+    const DAYS: u32 = 10;
+
+    /// Each hour's uploads and the events in them, if every phone sees one event an hour and keeps the SDK's schedule: it
+    /// uploads at its moment of each day, or else as soon as the `outage` ends.
+    fn fleet(outage: std::ops::Range<u32>) -> Vec<(u64, u64)> {
+        const EACH: u64 = 70_000;
+        let mut hours = vec![(0, 0); 24 * DAYS as usize];
+        for (on_even_days, on_odd_days) in (0..24).flat_map(|even| (0..24).map(move |odd| (even, odd))) {
+            let (mut last, mut day) = (0, 0);
+            while day < DAYS {
+                let due = 24 * day + if day % 2 == 0 { on_even_days } else { on_odd_days };
+                let now = if outage.contains(&due) { outage.end } else { due };
+                let (uploads, events) = &mut hours[now as usize];
+                (*uploads, *events) = (*uploads + EACH, *events + EACH * u64::from(now - last));
+                (last, day) = (now, now / 24 + 1);
+            }
+        }
+        hours
+    }
+
+    #[test]
+    fn a_count_that_an_outage_moves_is_marked_also_on_the_day_after() {
+        let job = |table| Job {
+            name: "a".into(),
+            question: Question::of(table).text(),
+            notes: String::new(),
+            slots: Slots::starting(Slot(0), 24 * DAYS),
+            releases: Vec::new(),
+            budget: None,
+            k: 50,
+            max_cohorts: 1,
+            counters: Vec::new(),
+            dimensions: Vec::new(),
+        };
+        let marks = |table, hours: &[(u64, u64)], slots| {
+            let until =
+                |last: Slot| (0..=last.0).rev().filter_map(|at| Some((Slot(at), hours.get(at as usize)?.0)));
+            count_uneven(&job(table), slots, |last| until(last).filter(|(_, count)| *count > 0))
+        };
+        let events =
+            |hours: &[(u64, u64)], slots: Slots| slots.iter().map(|it| hours[it.0 as usize].1).sum::<u64>();
+        let steady = fleet(0..0);
+        // A whole day, a night, most of a day, and three days.
+        for outage in [120..144, 140..146, 122..142, 100..172] {
+            let hours = fleet(outage.clone());
+            for length in [1, 6, 24] {
+                for slots in
+                    (96..24 * DAYS).step_by(length as usize).map(|at| Slots::starting(Slot(at), length))
+                {
+                    let (found, usual) = (events(&hours, slots), events(&steady, slots));
+                    assert!(
+                        found.abs_diff(usual) <= usual / 20 || marks("warnings", &hours, slots) > 0,
+                        "after an outage of {outage:?}, {slots:?} has {found} events for the usual {usual}, and no mark"
+                    );
+                    assert_eq!(marks("warnings", &steady, slots), 0);
+                }
+            }
+            assert_eq!(marks("warnings", &hours, Slots::starting(Slot(24 * (DAYS - 1)), 24)), 0);
+        }
+        // The number of phones that check in does not rest on the day before.
+        let (hours, noon) = (fleet(122..142), Slots::starting(Slot(156), 1));
+        assert_eq!([marks("warnings", &hours, noon), marks(CHECK_INS, &hours, noon)], [21, 0]);
+    }
+
+    #[test]
+    #[should_panic(expected = "half of the fleet is still shut out")]
+    fn known_issue_h1c_an_outage_of_half_the_fleet_stays_marked_while_it_lasts() {
+        let marked = uneven(&[[1_666_667; 72], [833_333; 72]].concat());
+        assert!(
+            marked.contains(&143),
+            "half of the fleet is still shut out, and the last mark is {:?}",
+            marked.last()
+        );
     }
 }

@@ -64,13 +64,13 @@ async fn a_successor_hides_nothing_and_one_export_covers_both() {
     check_in(&stage, second, START.plus(24)).await;
     stage.advance_to(START.plus(37)).await;
     site.ok("release get sites 3 --wait");
-    // A column that only one of the jobs has is empty in the other's rows.
+    // A column that only one of the jobs has is empty in the other's rows. The second rests on a day with 23 empty hours.
     assert_eq!(
         site.ok("release export sites"),
         format!(
             "job_id,subtotal,release_start,release_end,hours_missed,hours_uneven,site,uploads,uploads_low,uploads_high,\
              warnings,warnings_low,warnings_high,shown,shown_low,shown_high\n\
-             {first},0,{row},,,\n{second},0,2030-01-02T00:00:00Z,2030-01-02T12:00:00Z,0,0,a,1,1,1,,,,2,2,2\n"
+             {first},0,{row},,,\n{second},0,2030-01-02T00:00:00Z,2030-01-02T12:00:00Z,0,23,a,1,1,1,,,,2,2,2\n"
         )
     );
     assert_eq!(site.ok(&format!("release export {}", second.short())).lines().count(), 2, "an id is one job");
