@@ -10,3 +10,7 @@ offer that was in force when it began lacked the job. The log cannot show that f
 **Test.** `a_job_has_its_first_hour_whole_or_that_hour_is_missed`.
 
 **Cost.** A job that is created in an hour's last ten minutes starts an hour later, and a daily one that is created after 23:50 starts a day later.
+
+## The attempt to break it
+
+An independent review logged a job after midnight, which is K17b. The changed step of `outages/faults.rs` only waits for the job's real start, and its demands are the same.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use protocol::{Catalog, CheckedJob, Hash, Slot, Slots};
+use protocol::{Catalog, CheckedJob, GRACE_SECONDS, Hash, Slot, Slots};
 use question::Question;
 
 use crate::{expected_limits, size::check_offer};
@@ -17,14 +17,25 @@ pub fn earliest_start(now: u64) -> Slot {
 }
 
 /// Whether `job` was put on offer only after `slot` had begun. An offer for the rest of a day starts with the hour in
-/// which it was made. One that starts at midnight may have been made the day before, so it shows nothing.
+/// which it was made. One that starts at midnight may have been made the day before, unless it follows the close of an
+/// hour whose grace lasted until then.
 fn came_late(catalog: &Catalog, job: &Hash, slot: Slot) -> bool {
     // A test deployment's phones wait for their jobs.
     if catalog.trust().no_noise_jobs {
         return false;
     }
-    let at_the_start =
-        catalog.offers_during(Slots::starting(slot, 1)).rfind(|offer| offer.slots().start < slot);
+    let closed_at_its_start = Slot(slot.0.saturating_sub(1 + Slot::at(GRACE_SECONDS).0));
+    let precedes_that_close = |index| {
+        catalog
+            .uploads_until(closed_at_its_start, index)
+            .next()
+            .is_none_or(|(it, _)| it < closed_at_its_start)
+    };
+    let at_the_start = catalog.offers_during(Slots::starting(slot, 1)).rfind(|offer| {
+        offer.slots().start < slot
+            || slot == slot.day().slots().start
+                && catalog.index_of(&offer.id()).is_some_and(precedes_that_close)
+    });
     at_the_start.is_some_and(|offer| !offer.offer().jobs.contains(job))
 }
 

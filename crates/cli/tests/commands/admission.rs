@@ -7,13 +7,14 @@ use front::api::{self, Client};
 use futures_util::future::join_all;
 use host::ClockPlan;
 use phone::{Config, Limits, MemoryStorage, Phone};
-use protocol::{Day, Dimension, Domain, Entry, Job, Offer, Slot, View, decode};
+use protocol::{Day, Dimension, Domain, Entry, Job, Offer, Slot, Slots, View, decode};
 use query::Schema;
 use tokio::time::Instant;
+use transport::Method;
 
 use crate::{
-    running::{fetch, log, open, persist, wait_until_offered},
-    site::{Site, TALLY, eventually},
+    running::{fetch, log, open, persist, to_front, wait_until_offered},
+    site::{PATIENCE, Site, TALLY, eventually},
 };
 
 /// 2030-01-01, at midnight.
@@ -174,6 +175,49 @@ async fn a_job_has_its_first_hour_whole_or_that_hour_is_missed() {
         stage.api.releases(id(job)).await.unwrap()[..2].iter().map(|it| it.hours_missed).collect::<Vec<_>>()
     };
     assert_eq!([missed(&hasty).await, missed(&timely).await], [[1, 0], [0, 0]]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_that_comes_late_in_the_hour_after_midnight_has_missed_it() {
+    let stage = Stage::start(Options::default()).await;
+    let hourly = |name: &str, start: Slot| {
+        let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 0.1, days = 2, releases = '1h', start = 'next hour') \
+                   COUNT(*) AS uploads FROM check_ins";
+        query::compile(name, sql, &query::Schema::EXAMPLE.parse().unwrap(), start).unwrap()
+    };
+    let (evening, midnight) = (START.plus(22), START.plus(24));
+    let (timely, hasty) = (hourly("timely", evening), hourly("hasty", midnight));
+    persist(async || stage.api.create_job(&timely).await).await;
+    stage.advance_to(evening).await;
+    wait_until_offered(&stage.site, id(&timely)).await;
+    let (deployment, (https, front)) = (stage.site.deployment(), to_front(&stage.site));
+    let config = Config::new(deployment.trust().unwrap(), deployment.endorsers().unwrap(), Limits::default());
+    persist(async || {
+        let mut phone = Phone::open(config.clone(), MemoryStorage::default()).unwrap();
+        let mut step = phone.check_in(evening.time());
+        while let Ok(phone::Step::Send(requests)) = step {
+            let mut answers = Vec::new();
+            for phone::Request { path, body, .. } in requests {
+                let method = if body.is_some() { Method::POST } else { Method::GET };
+                let answer = https.call(method, &front, &path, body.unwrap_or_default(), PATIENCE).await;
+                answers.push(answer.ok().and_then(|it| it.ok().ok()).map(|it| it.body));
+            }
+            step = phone.resume(answers);
+        }
+        step.map(drop)
+    })
+    .await;
+
+    stage.advance_to(midnight).await;
+    persist(async || stage.api.release(id(&timely), Slots::starting(evening, 1)).await).await;
+    log(&stage.site, &[Entry::Job(hasty.clone())]).await;
+    wait_until_offered(&stage.site, id(&hasty)).await;
+    stage.advance_to(midnight.plus(1)).await;
+    let missed = async |job, first: usize| {
+        let releases = stage.api.releases(id(job)).await.unwrap();
+        releases[first..first + 2].iter().map(|it| it.hours_missed).collect::<Vec<_>>()
+    };
+    assert_eq!([missed(&hasty, 0).await, missed(&timely, 2).await], [[1, 0], [0, 0]]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
