@@ -13,3 +13,8 @@ and its work ends if the caller hangs up.
 **Test.** `short_sql_that_stands_for_a_huge_job_is_refused_before_it_is_written_out`. The planted bug is `compiling-has-no-budget`.
 
 **Cost.** A question of over 4 KiB whose tests tie very many values together gets a rougher forecast.
+
+## The attempt to break it
+
+An independent review ran some 120 hostile texts through the compiler: forms that make a parser backtrack, around 15,000 values; chains of 570 operators; deep types; the ends of the integers; and the widest
+`ROLLUP`s. Those that compiled were planned for the largest fleet. None panicked, and none took half a second. Many plans at once still held up all other work, which is X1b.

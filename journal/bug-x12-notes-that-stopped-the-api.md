@@ -10,3 +10,7 @@ them out, and its counts are still shown. An estimate for each hour now costs th
 **Test.** `measures_that_would_take_a_front_too_long_are_refused_and_never_worked_out`.
 
 **Cost.** SQL can no longer select more than 48 rates, averages, percentiles and hourly estimates, or give one a name of over 128 bytes.
+
+## The attempt to break it
+
+By reading only. With the limits, no formula indexes outside a row or costs more than a few hundred steps, whatever its columns, edges and ages.

@@ -52,6 +52,8 @@ const MAX_DOCUMENT_BYTES: usize = 1 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 /// How many threads engineers' requests may keep busy. Phones need the processor more.
 static COMPUTING: Semaphore = Semaphore::const_new(2);
+/// How many of those may compile and plan. That takes seconds, and any reader can ask for it without end.
+static PLANNING: Semaphore = Semaphore::const_new(1);
 
 /// What the handlers share.
 #[derive(Clone)]
@@ -174,6 +176,18 @@ async fn compute<T: Send + 'static>(
     working.await.map_err(|error| Problem::unavailable("interrupted", error))?
 }
 
+/// [`compute`], for compiling and planning, which always leave a turn to other work.
+async fn compute_plan<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Problem> + Send + 'static,
+) -> Result<T, Problem> {
+    let turn = PLANNING.acquire().await;
+    compute(move || {
+        let _turn = turn;
+        work()
+    })
+    .await
+}
+
 async fn read_document<T: DeserializeOwned>(body: Body) -> Result<T, Problem> {
     parse_document(&read_body(body, MAX_DOCUMENT_BYTES, BODY_TIMEOUT).await?)
 }
@@ -194,5 +208,23 @@ fn ledger_down(error: LedgerError) -> Problem {
     match error {
         LedgerError::Refused(problem) if matches!(problem.status.as_u16(), 409 | 429) => problem,
         _ => Problem::unavailable("ledger_unavailable", format!("{error}; it is safe to try again")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::{FutureExt, future::join_all};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn plans_that_queue_up_leave_a_turn_to_other_work() {
+        let (releases, held): (Vec<_>, Vec<_>) = (0..8).map(|_| std::sync::mpsc::channel::<()>()).unzip();
+        let mut plans = join_all(held.into_iter().map(|held| compute_plan(move || Ok(held.recv()))));
+        assert!((&mut plans).now_or_never().is_none());
+        let other = tokio::time::timeout(Duration::from_secs(30), compute(|| Ok(()))).await;
+        drop(releases);
+        plans.await;
+        assert!(other.is_ok(), "other work waited for the plans");
     }
 }

@@ -12,7 +12,7 @@ use query::{Fleet, HeldBack, Total, Turnout};
 use question::Question;
 use transport::{Problem, StatusCode};
 
-use super::{Shared, compute, releases::unfit};
+use super::{Shared, compute, compute_plan, releases::unfit};
 
 /// How many periods back to look for one whose releases are all out.
 const PERIODS_TRIED: usize = 3;
@@ -54,7 +54,7 @@ pub(super) async fn estimate(
         return Ok(Json(measured));
     }
     let schema = shared.schema().await?;
-    let plan = compute(move || {
+    let plan = compute_plan(move || {
         let unplannable = |why| Problem::new(StatusCode::CONFLICT, "no_estimate", why);
         query::plan(&job, &schema, &Fleet::default()).map_err(unplannable)
     });

@@ -11,7 +11,7 @@ use transport::{Problem, StatusCode};
 use super::{
     Shared,
     auth::Caller,
-    compute,
+    compute_plan,
     create::{self, Neighbours, check_name, prepare},
     read_document,
 };
@@ -65,7 +65,7 @@ impl Shared {
         // Each job takes a turn of its own, so that other requests get theirs, and the work ends if the caller hangs up.
         for NamedSql { name, sql } in std::mem::take(&mut query.after) {
             let (schema, token) = (schema.clone(), token.clone());
-            neighbours = compute(move || {
+            neighbours = compute_plan(move || {
                 let earlier = Query { name, sql, fleet: Fleet::default(), after: Vec::new() };
                 let named =
                     |it: Problem| Problem { detail: format!("{}: {}", earlier.name, it.detail), ..it };
@@ -76,7 +76,7 @@ impl Shared {
             })
             .await?;
         }
-        compute(move || prospect(&query, &schema, &neighbours, &token)).await
+        compute_plan(move || prospect(&query, &schema, &neighbours, &token)).await
     }
 }
 
