@@ -10,3 +10,7 @@ a phone now counts a row in every subtotal that rolls up the dimensions in which
 **Tests.** `a_group_that_can_be_null_is_refused` and `a_grand_total_includes_rows_that_have_no_cohort`.
 
 **Cost.** Some SQL that was accepted now needs an `ELSE` or a `WHERE`. The rule for subtotals in `docs/protocol.md` changed, and with it one of the question vectors and the phone in `outside/`.
+
+## The attempt to break it
+
+By reading, an independent review found no group that can be NULL and passes the compiler. The console's sums over a job without `ROLLUP` did leave out newer values with no mark, which is H13b.

@@ -45,7 +45,8 @@ function report(start) {
 }
 
 /** Has the API answer with the made-up `job`, and with its `report` for each release. */
-async function serve(page, job, report) {
+async function serve(page, job, report, columns = []) {
+  await page.route("**/api/schema", (route) => route.fulfill({ json: { columns } }));
   const summary = { id: "large", name: "large" };
   await page.route("**/api/jobs", (route) => route.fulfill({ json: [summary] }));
   await page.route("**/api/jobs/large", (route) => route.fulfill({ json: { summary, job } }));
@@ -150,6 +151,26 @@ browse("a partial release is marked, and one that missed every hour was not coll
   assert.equal(await page.locator("details .chip.marked").count(), 1);
   await page.getByLabel("Release", { exact: true }).selectOption(String(START + 6 * 110));
   await see(page, "This release is not collected");
+});
+
+browse("a sum of cohorts is marked once the schema has values that the job lacks", async (page) => {
+  const platform = (names, optional = false) => ({ name: "platform", values: { names }, optional });
+  const filtered = { ...job, question: '{"from":"warnings","where":{"not":{"in":[{"column":"platform"},[{"name":"web"}]]}}}' };
+  const isMarked = async (job, column, address = "") => {
+    await serve(page, job, report, [column]);
+    await page.goto("about:blank");
+    await page.goto(link);
+    await page.locator(".chart svg").waitFor();
+    if (address) await page.getByLabel("platform", { exact: true }).selectOption(address);
+    await page.locator("[aria-busy=true]").waitFor({ state: "detached" });
+    return (await page.locator(".legend").textContent()).includes("outgrown");
+  };
+  assert.equal(await isMarked(job, platform(["android", "ios"])), false);
+  assert.equal(await isMarked(filtered, platform(["android", "ios", "web"], true)), false);
+  assert.equal(await isMarked(job, platform(["android", "ios", "web"]), "ios"), false);
+  assert.equal(await isMarked(job, platform(["android", "ios"], true)), true);
+  assert.equal(await isMarked(filtered, platform(["android", "ios", "web", "watch"])), true);
+  await inspect(page, "outgrown");
 });
 
 browse("a term's last week is marked if it is short", async (page) => {

@@ -39,6 +39,7 @@ const FILES: &[(&str, &[u8])] = files![
     "pages/transparency.js",
     "results/chart.js",
     "results/measures.js",
+    "results/outgrown.js",
     "results/states.js",
     "results/style.css",
     "results/tables.js",

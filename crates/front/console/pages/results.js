@@ -4,6 +4,7 @@ import { get, getFile } from "../api.js";
 import { aside, complaint, field, h, heading, notice, page, redraw, select } from "../dom.js";
 import { about, due } from "../job.js";
 import { chart } from "../results/chart.js";
+import { isRate } from "../results/measures.js";
 import { chip, describe, markChip, marksOf } from "../results/states.js";
 import { breakdown, byRelease } from "../results/tables.js";
 import { size, total } from "../results/totals.js";
@@ -251,7 +252,10 @@ function bounds(job, { column, measure }) {
   if (!counter) return `${opening}.`;
   if (!measure || measure.hourly) return `${opening}, and at most ${counter.cap} to this count. What it saw beyond that is left out.`;
   const rows = select?.[counter.name]?.first?.[0] ?? counter.cap;
-  return from === "check_ins" ? `${opening}.` : `${opening}. This is of its first ${count(rows, "row")} in each.`;
+  const { ratio, percentile } = measure;
+  const [least, most] = percentile ? [percentile.edges[0], percentile.edges.at(-1) - 1] : [ratio.offset, ratio.offset + ratio.most_per_row];
+  const ends = (percentile || ratio.most_per_row) && !isRate(measure) ? ` It is for values from ${number(least)} to ${number(most)}, and cuts any that lie beyond.` : "";
+  return (from === "check_ins" ? `${opening}.` : `${opening}. This is of its first ${count(rows, "row")} in each.`) + ends;
 }
 
 function whyNot({ release: { job, standing, slots }, now }) {

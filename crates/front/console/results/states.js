@@ -34,8 +34,15 @@ const MARKS = {
   ],
   uneven: [
     ({ report }) => report.hours_uneven,
-    "Far more or fewer phones uploaded than usual, as happens around an outage. Counts then follow the uploads, not what the fleet saw.",
+    "Far more or fewer phones uploaded than usual, in its hours or on the day before, as happens around an outage. Counts then follow the uploads, not what the fleet saw.",
   ],
+};
+
+/** The mark of a sum over a dimension that lacks some of the schema's values. */
+export const OUTGROWN = {
+  name: "outgrown",
+  words: "outgrown",
+  meaning: "The schema has values that this job does not list. Rows that have them are in none of its cohorts, nor in a sum of cohorts.",
 };
 
 /** The marks of a release that is out. Each has a `name`, `words` that add its number of hours, and a `meaning`. */

@@ -2,7 +2,7 @@
 
 import { label, parsed } from "../words.js";
 import { Z_95, estimate, isRate } from "./measures.js";
-import { marksOf } from "./states.js";
+import { OUTGROWN, marksOf } from "./states.js";
 
 /** A dimension with more values than this is known only by those that were released. */
 const MAX_SPELLED_OUT = 300;
@@ -64,15 +64,17 @@ const matches = (labels, wanted) => wanted.every((value, at) => value === null |
  */
 export function total(job, release, metric, wanted) {
   if (!release.report) return { state: release.standing, marks: [] };
-  return { ...inReport(job, release, metric, wanted), marks: marksOf(release) };
+  const isPartOfIt = !subtotalIn(release.report, wanted) && wanted.some((value, at) => value === null && release.outgrown[at]);
+  return { ...inReport(job, release, metric, wanted), marks: [...marksOf(release), ...(isPartOfIt ? [OUTGROWN] : [])] };
 }
+
+/** A subtotal that phones counted themselves is better than a sum, since it includes the withheld cohorts. */
+const subtotalIn = ({ totals }, wanted) =>
+  totals.find(({ labels }) => wanted.every((value, at) => value === (at < labels.length ? label(labels[at]) : null)));
 
 function inReport(job, { slots, report }, metric, wanted) {
   if (metric.measure?.hourly && report.hours_missed + report.hours_uneven > 0) return { state: "no_estimate" };
-  // A subtotal that phones counted themselves is better than a sum, since it includes the withheld cohorts.
-  const subtotal = report.totals.find(({ labels }) =>
-    wanted.every((value, at) => value === (at < labels.length ? label(labels[at]) : null)),
-  );
+  const subtotal = subtotalIn(report, wanted);
   const rows = subtotal ? [subtotal] : report.rows.filter((row) => matches(row.labels.map(label), wanted));
   if (rows.length === 0) return { state: "withheld" };
   const cohorts = wanted.reduce((product, value, at) => product * (value === null && !subtotal ? size(job, at) : 1), 1);

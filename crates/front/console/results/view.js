@@ -2,6 +2,7 @@
 
 import { get } from "../api.js";
 import { HOUR } from "../words.js";
+import { outgrown } from "./outgrown.js";
 import { isComparable, isOfLength, metrics, releasedValues, total, valuesOf } from "./totals.js";
 
 const RELEASES_ON_A_PAGE = 48;
@@ -10,7 +11,9 @@ const COLOURS = ["var(--newer)", "var(--older)"];
 /** `series` is a name or an id, as in a path. Jobs and releases never change, so `fetched` keeps them. */
 export async function load(series, { summary, job }, query, fetched) {
   const once = async (path) => fetched.get(path) ?? fetched.set(path, await get(path)).get(path);
-  const [{ witnessed_time: now }, schedule] = await Promise.all([get("time"), get(`jobs/${series}/releases`)]);
+  const paths = ["time", `jobs/${series}/releases`, "schema"];
+  const [{ witnessed_time: now }, schedule, schema] = await Promise.all(paths.map((path) => get(path)));
+  const lacks = outgrown(job, schema);
   const jobs = new Map([[summary.id, job]]);
   for (const id of new Set(schedule.map((release) => release.job))) {
     if (!jobs.has(id)) jobs.set(id, (await once(`jobs/${id}`)).job);
@@ -30,7 +33,7 @@ export async function load(series, { summary, job }, query, fetched) {
     const report = await once(`jobs/${release.job}/releases/${start}/${end}`);
     // It has no rows because nobody was asked, and not because too few answered.
     const isEmpty = report.hours_missed >= end - start && report.rows.length + report.totals.length === 0;
-    return isEmpty ? { ...release, standing: "not_collected" } : { ...release, report, length };
+    return isEmpty ? { ...release, standing: "not_collected" } : { ...release, report, length, outgrown: lacks };
   };
   const releases = await Promise.all(begun.slice(Math.max(0, end - RELEASES_ON_A_PAGE), end).map(withReport));
   const chosen = choices(job, releases, query);

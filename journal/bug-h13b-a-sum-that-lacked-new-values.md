@@ -1,0 +1,15 @@
+# H13b: the console's totals left out new values
+
+**How it showed.** By reading. After the schema gained a value, or made a column optional, such rows were in no cohort of a running job. Without a `ROLLUP`, the console added up the cohorts and called that the total.
+
+**Cause.** The console took a job's dimensions to list every value that a row can have.
+
+**Fix.** It compares each dimension with the current schema, allowing for the job's filter, and marks a sum over one that lacks values as *outgrown*. A dimension that is a `CASE` is not compared.
+
+**Test.** "a sum of cohorts is marked once the schema has values that the job lacks", in `tools/browser/large.test.js`.
+
+**Cost.** Releases from before the schema grew get the mark too.
+
+## The attempt to break it
+
+Nobody but its author has tried yet.
