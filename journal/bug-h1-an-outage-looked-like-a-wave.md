@@ -19,3 +19,11 @@ those two figures are now checked by `only_a_release_whose_hours_were_all_answer
 
 **Cost.** The `close` entry, reports and exports each have one more field. The size of the fleet is now public. Estimates for each hour are about 5 points wider.
 A fleet whose uploads are not even around the clock gets none, and nor does one that grows by more than 5% in a day and a half.
+
+## The attempt to break it
+
+An independent review modelled the SDK's schedule, and found the day after an outage unmarked, which is H1b. Two faults stay open. A partial outage of over 36 hours becomes the usual number (H1c): a longer
+memory would only move that limit, since uploads alone cannot tell it from a smaller fleet. A dishonest front can hide the mark (H1d): to check it, a reader would have to replay the log, as `tally audit release` does.
+
+By reading, the number in a `close` breaks neither P2 nor P7. It does not depend on what any phone counted, and `docs/privacy.md` never promised to hide that a phone uploaded. The threat model now says what it shows.
+The two figures that moved to another test are still demanded exactly, and `uneven_hours.rs` checks an estimate on real processes.

@@ -12,3 +12,8 @@ The compiler writes a range that lies outside the *current* schema in another wa
 `no_job_names_a_range_that_lies_outside_its_own_schema`.
 
 **Cost.** An `AVG` no longer shares its denominator with a selected `COUNT(*)`, which takes one more counter.
+
+## The attempt to break it
+
+An independent review found two cases that stay open, each with a test. After a range is widened, a running `AVG` reads 9.000 for a true 15 (H12b). The console now gives the bounds on values beside the result.
+An old app still answers `kind NOT IN ('download', 'other')`, which means `kind = 'qr_code'` (H12c). Both need a job to say which schema it was made for.

@@ -10,3 +10,7 @@ quotient made a counter with an empty name.
 **Test.** `no_argument_is_accepted_and_then_ignored`.
 
 **Cost.** None.
+
+## The attempt to break it
+
+By reading only. `max_rows_contributed` is accepted on `check_ins`, where a phone has one row and it can change nothing. No other argument is dropped.

@@ -11,3 +11,8 @@ even one row, the quotient is refused, with a hint to use `AVG`. Phones need no 
 The planted bug is `quotient-sides-capped-alone`.
 
 **Cost.** A quotient of two rare things now sees only those among a phone's first rows. Its bounds can be raised, or a `WHERE` can leave the other rows out.
+
+## The attempt to break it
+
+By reading, an independent review found no quotient whose sides count different rows, whether of `COUNT(*)`, of sums with their own bounds, or on `check_ins`. A rate in `tally job try`, grouped by a column of events,
+held its truth in all four cohorts. A range that is widened later can cut a sum again, which is H12b.

@@ -9,3 +9,7 @@
 **Test.** `the_interval_of_a_rate_covers_the_truth_in_a_release_of_several_days`.
 
 **Cost.** Weekly intervals are up to 2.6 times as wide, which is more than rare events need.
+
+## The attempt to break it
+
+By reading only. Reports and the console scale every cap alike, for subtotals and hourly estimates too, and the console also allows for one phone in several of the cohorts that it adds up.

@@ -11,3 +11,7 @@ the rest. Nor is it measured once fewer phones are warned and fewer cohorts appe
 **Tests.** `a_share_held_back_that_is_called_measured_is_right_in_a_wave_and_after_one` and `cohorts_that_fall_below_the_threshold_are_not_taken_for_answers_held_back`.
 
 **Cost.** Most of the example jobs, `warnings-by-region` among them, now have only the forecast. They get no warning of their own when a wave makes phones hold back.
+
+## The attempt to break it
+
+An independent review ran the filtered job's wave again. It holds back 31% of its answers, and is told only that this is not measured. That stays open as N1b: phones never say that they held back, and no other job counts those that pass its filter.

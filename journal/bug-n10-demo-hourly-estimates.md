@@ -9,3 +9,7 @@
 **Test.** `a_day_of_the_demos_uploads_estimates_the_same_fleet_at_every_age`.
 
 **Cost.** A phone of the demo sees four links a day in place of six, and more of them are scams.
+
+## The attempt to break it
+
+Only its test's name and description were read. The demo was run for the console's tests, but its estimates were not examined again.

@@ -9,3 +9,7 @@
 **Test.** `exports_have_stable_columns_and_load_in_pandas_and_duckdb`.
 
 **Cost.** None.
+
+## The attempt to break it
+
+By reading only. `--from` and `--to` share one parser, an offset of half an hour rounds up to the next slot, and a named zone without an offset is refused.

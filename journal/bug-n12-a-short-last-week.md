@@ -9,3 +9,7 @@
 **Test.** "a term's last week is marked if it is short", in `tools/browser/large.test.js`.
 
 **Cost.** None.
+
+## The attempt to break it
+
+By reading only. Outside the console a short release has its own dates, and in Prometheus its own `hours`, so it joins no series of whole ones.

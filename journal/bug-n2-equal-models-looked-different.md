@@ -10,3 +10,7 @@ cohort is scaled down to its smaller side, so that both sides have the same mix.
 **Test.** "equal models are not shown as different because one has more cohorts, or another mix of them", in `tools/browser/large.test.js`.
 
 **Cost.** Such a difference is not the difference of the two figures beside it, and its interval is wider.
+
+## The attempt to break it
+
+By reading only. The weights are the same on both sides, a negative size counts as none, and subtotals are compared whole. `--compare` goes cohort by cohort, so it has no such fault.

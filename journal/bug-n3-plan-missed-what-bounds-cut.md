@@ -9,3 +9,7 @@
 **Test.** `a_plan_says_what_the_bounds_cut_from_the_count_that_loses_most`.
 
 **Cost.** A plan has one more field, `most_cut`, and takes a little longer. The share is now from a sample, with a fixed seed, so it is rough for a rare count.
+
+## The attempt to break it
+
+An independent review compared the plan with `tally job try` for two jobs that group by a column of events. The plan said 3% and 19%, and the trials lost 2.8% and 18.6%. The share is of the whole count, and one cohort lost 32%.

@@ -9,3 +9,7 @@
 **Test.** "a partial release is marked, and one that missed every hour was not collected", in `tools/browser/large.test.js`.
 
 **Cost.** None.
+
+## The attempt to break it
+
+By reading only. The mark is on every total of the release, and so reaches the chart, the table and the breakdown.

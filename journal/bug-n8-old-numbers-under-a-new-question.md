@@ -9,3 +9,7 @@
 **Tests.** "an earlier job's numbers are not shown under a later job's question", in `tools/browser/large.test.js`, and `a_successor_hides_nothing_and_one_export_covers_both`.
 
 **Cost.** Exports have one more column.
+
+## The attempt to break it
+
+By reading only. Jobs that differ in their filter, dimensions, caps, cohorts for each phone or measures never share a chart.

@@ -9,3 +9,7 @@
 **Test.** `an_engineer_reads_rates_subtotals_percentiles_and_domains` runs the script on a `ROLLUP`, in all three formats.
 
 **Cost.** Exports have one more column.
+
+## The attempt to break it
+
+By reading only. Both the pandas and the DuckDB sums leave subtotals out.

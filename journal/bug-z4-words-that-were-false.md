@@ -21,3 +21,7 @@ Each sentence was written for the first job that needed it. `a_plan_names_the_gu
 | O21 | An aggregator with the wrong build sets its data aside | It refuses to start |
 
 The code was right, so only the words changed. They have no test.
+
+## The attempt to break it
+
+By reading only, the console's new words for H19 and the plan's fields for N13 and N14 match what the code does.

@@ -113,3 +113,17 @@ fn cohorts_that_fall_below_the_threshold_are_not_taken_for_answers_held_back() {
     assert_eq!(measured(turnout(9000.0, 9000.0, 40), turnout(2000.0, 4000.0, 10)), None);
     assert_eq!(measured(turnout(5000.0, 9000.0, 10), turnout(20_000.0, 36_000.0, 40)), None);
 }
+
+#[test]
+#[should_panic(expected = "and nothing warns of it")]
+fn known_issue_n1b_a_filtered_job_is_warned_when_a_wave_makes_phones_hold_back() {
+    let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) \
+               platform, COUNT(*) AS n FROM warnings WHERE link_category = 'lookalike' GROUP BY platform";
+    let (measured, truth) = estimate_and_truth(sql, &[[(0.5, 1.5)].as_slice(), &[(0.5, 4.0); 6]].concat());
+    let (job, _, schema) = job(sql);
+    let forecast = HeldBack::forecast(plan(&job, &schema, &Fleet::default()).unwrap().phone.share_held_back);
+    assert!(
+        truth < 0.05 || measured.unwrap_or(forecast).is_large,
+        "{truth} was held back, and nothing warns of it"
+    );
+}

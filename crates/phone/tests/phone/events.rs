@@ -128,6 +128,23 @@ fn a_job_that_asks_about_values_that_the_app_cannot_record_is_skipped() {
 }
 
 #[test]
+#[should_panic(expected = "the old app adds to the denominator alone")]
+fn known_issue_h12c_a_job_that_asks_about_new_values_without_naming_them_is_skipped() {
+    // In the deployment's schema, this is `kind = 'qr_code'`.
+    let test = Expr::column("kind").is_one_of(&["download", "other"]).negated();
+    let mut world = World::new([job_with("rate", |job| {
+        job.question = Question::of(WARNINGS).selecting(&job.counters[0].name, test).text();
+        job.counters.push(protocol::Counter { name: "all".into(), cap: 1 });
+        job.dimensions.clear();
+    })]);
+    let old = "column = [{ name = 'kind', of = 'warnings', values = ['download', 'other'] }]";
+    let mut phone =
+        Phone::open(world.config().with_schema(old.parse().unwrap()), MemoryStorage::default()).unwrap();
+    phone.record(phone::Warning::new(Columns::default().name("kind", "other"))).unwrap();
+    assert!(world.collect(&mut phone)[0].is_empty(), "the old app adds to the denominator alone");
+}
+
+#[test]
 fn a_domain_is_neither_kept_nor_named_until_the_app_turns_that_on() {
     let listed =
         Question::of(WARNINGS).filtered(Expr::column("link").is_one_of(&["parcel-fee.com"]).negated());
