@@ -26,3 +26,4 @@ A `Report` has two fields fewer.
 
 An independent review played 60 new seeds of `long-chain`, and 60 more with slow restores, and none failed. By reading, `awaited` is now the only way to go on without a machine, apart from a declaration.
 The unit test that took the place of the shortcut's is stricter about safety, and the old one's check that five machines keep four voters is still made by another.
+The planted bug `moving-cut-stops-the-group` fails 12 of its 20 seeds, all of which pass without it.
