@@ -7,6 +7,8 @@ and `partial-left-out` broke other checks than the one that it named.
 which the code had long since left. `make test` checked only that the patches applied, which such patches nearly always do.
 
 **Fix.** Every patch has context, and `planted-bugs/run` puts back copies of the files rather than reversing the patch.
+`token-before-fsync` is planted in the issuer's new code. `partial-left-out` changes only small jobs, whereas `acknowledged-counted` reads the list of a large one.
+It now names `noisy-totals`, which it broke in 72 of 93 cases.
 
 **Test.** `every_planted_bug_still_applies_and_names_what_catches_it` refuses a patch without context.
 

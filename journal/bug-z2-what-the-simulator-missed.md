@@ -15,6 +15,7 @@ Before the fixes of R4, V3 and R5, `sick-minority` failed 18 of its first 24 see
 
 **What is left.** The last two rounds play only in the replicas scenario. No machine is replaced or declared lost, no chip is unendorsed, and no deployment lasts over 30 hours.
 The default rounds have not been played with each of the fixes of R1 to R5 taken out in turn.
+And in the replicas scenario, about one `lost-majority` seed in 150 fails wrongly: it gives a wiped machine an old disk as well, which is a rollback that only witnesses could reveal.
 
 **Tests.** `a_long_chain_of_absences_…`, `a_group_serves_and_restarts_while_a_minority_stays_sick` and `a_replica_whose_restores_are_slow_catches_up_while_writes_go_on`.
 `known_issue_z2_the_simulator_replaces_machines` stands for what is left.
