@@ -16,3 +16,9 @@ most one blocking thread. These siblings were closed too:
 `pages_of_entries_are_only_for_the_log_and_its_token_for_this_witness`. The planted bug is `probes-wait-for-the-cosigner`.
 
 **Cost.** One more signature check for each of the ledger's requests. A proxy before a witness must pass on the `Authorization` header.
+
+## The attempt to break it
+
+An independent review read every route of a witness again for a lock, a thread or memory that a stranger can hold, and found none. It then opened 15,000
+connections to each of the four witnesses in 20 s, 1,500 at a time, with nothing, half a request, replayed checkpoints or unread probes on them. Six models were
+published meanwhile, each in 0.1 s.

@@ -9,3 +9,7 @@
 **Tests.** `the_largest_blob_can_be_read_over_a_link_that_takes_longer_than_a_small_one_may` in `ledger`.
 
 **Cost.** One more round trip to the ledger for each blob that is read.
+
+## The attempt to break it
+
+By reading: the size is rounded up and capped, and a missing one allows the longest time. Nothing was found.

@@ -9,3 +9,7 @@
 **Tests.** `no_entry_is_planned_or_logged_that_witnesses_would_refuse_to_keep` in `ledger`.
 
 **Cost.** None.
+
+## The attempt to break it
+
+By reading: every command that appends goes through the one check of length. Nothing was found.

@@ -9,3 +9,7 @@
 **Tests.** `no_cache_may_keep_that_a_tile_or_a_blob_is_not_there_yet` in `commands`.
 
 **Cost.** Requests for what is missing always reach a front.
+
+## The attempt to break it
+
+By reading: the header is set on every answer of 400 or above that passes the front's router. Nothing was found.

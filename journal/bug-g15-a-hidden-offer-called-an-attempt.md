@@ -10,3 +10,7 @@
 **Tests.** `an_offer_of_a_key_that_was_logged_before_its_chip_and_again_after_it_is_audited_as_hidden` in `ledger`.
 
 **Cost.** None.
+
+## The attempt to break it
+
+By reading: a copy of the key that follows the offer is not counted, as no phone could be shown it in time. Nothing was found.

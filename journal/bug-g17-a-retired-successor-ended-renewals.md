@@ -10,3 +10,7 @@ taken its room, the command fails and says so.
 **Tests.** `a_job_goes_on_renewing_when_only_its_successor_is_retired` in `commands`.
 
 **Cost.** If the command is cut off between its two steps, it must be given again.
+
+## The attempt to break it
+
+By reading: a repeat after an interruption logs the missing term, and a repeat after success logs nothing. Nothing was found beyond the cost above.

@@ -12,4 +12,9 @@ three are over a minute ahead, so two right ones keep the time exact.
 `witnesses_that_gain_a_little_in_every_round_never_get_far_ahead`. `witnessed_time_never_goes_back_though_clocks_differ` had demanded a time 33 minutes ahead of
 the ledger, from witnesses that disagreed, which is this bug. Its ledger now has a clock within their range.
 
-**Cost.** A new leader reckons from the time last witnessed, so three fast witnesses that agree can gain up to 20 minutes at each election.
+**Cost.** A new leader reckoned from the time last witnessed, so three fast witnesses that agreed could gain up to 20 minutes at each election.
+
+## The attempt to break it
+
+An independent review ran the gain at each election that the cost above admits. It broke the promise of `docs/operations.md`, and is mended as
+[G2b](bug-g2b-fast-witnesses-gained-at-each-election.md).

@@ -16,3 +16,8 @@ free. A follower now reads as many entries as a witnessed checkpoint has, and no
 
 **Cost.** A bad endorser can still add 48 MB a year. Engineers share one quota, so one can use up the others' day. The ledger's commands and snapshots have new
 formats.
+
+## The attempt to break it
+
+By reading: sending a logged endorsement again takes nothing from its endorser's quota, a refused command charges nothing, and the quotas are in the snapshot.
+Nothing was found beyond the costs above.

@@ -18,3 +18,15 @@ takes back what it lacks. Where they differ it follows the majority, and on a ti
 **Cost.** A round sends as many requests as before, but no witness cosigns until the third has synced its copy. A witness that keeps no entries, such as another
 implementation's, can cosign but does not count among the three. Neither does a full one, so the limit on a copy rose from 1 GiB to 64 GiB. `/add-entries` and the witness's
 `entries` file have new formats. Two ledgers that run at once with one key can split the witnesses two and two, and then neither signs anything.
+
+## The attempt to break it
+
+An independent review went through orders of restores, absent witnesses and one forgetful witness by reading, and found no way to two checkpoints of one size.
+It found two ways to stall, and ran both. A refilled ledger could need the fourth witness, which is
+[G6b](bug-g6b-a-refilled-ledger-needed-all-four-witnesses.md). Two backups that are restored in turn can split the witnesses two and two, which is the known
+issue G6c. Nothing is signed then, and emptying one witness's copy ends it
+(`p4_nothing_is_signed_while_the_witnesses_are_split_and_one_emptied_copy_ends_that`). The ledger cannot do that by itself, since a split looks the same as a
+signed history of which one witness has lost its copy.
+
+With G6b mended, seeds 1 to 160 of the simulator passed. So did the tour of `outside/`, and its seeds 8 and 44, which empty the ledger's disks and restore old
+ones.

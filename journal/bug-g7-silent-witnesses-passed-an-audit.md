@@ -10,3 +10,7 @@ still fails, with `undecided` beside them. A `witnesses.toml` that names none of
 **Tests.** `witnesses_that_are_kept_from_answering_leave_no_verdict_on_a_log_that_is_withheld` in `commands`.
 
 **Cost.** An honest log gets no verdict while two witnesses are out of reach.
+
+## The attempt to break it
+
+By reading: silent witnesses, a list that names only some, and a liar among those that answer. None gives a pass with fewer than three that are level.

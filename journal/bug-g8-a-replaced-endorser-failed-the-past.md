@@ -11,3 +11,8 @@ strangers ever vouched for still fails.
 **Tests.** `an_honest_log_passes_its_audit_after_one_endorser_is_replaced` in `ledger`.
 
 **Cost.** One more step in the runbook. The console's Transparency page does not read that file, and relies on the old key staying in `front.toml`.
+
+## The attempt to break it
+
+By reading: an offer that only strangers vouched for passes once a quorum of the real endorsers signs for the same build. Phones refused that offer, and the
+build is one that they may use, so this hides no harm. Nothing else was found.

@@ -11,3 +11,7 @@ the first job of its name, so a job that was logged behind the fronts' backs giv
 **Tests.** `a_later_job_does_not_crowd_out_a_renewal_whether_or_not_fronts_admitted_it` in `ledger`.
 
 **Cost.** Admission makes one more check for each day on which a first term ends.
+
+## The attempt to break it
+
+By reading: the days that admission checks, and the planner's ranking of a later term. Nothing was found.

@@ -13,3 +13,7 @@ a cold start it gives out no directory until it has checked its log, and fronts 
 
 **Cost.** A new kind of entry, which makes public the hashes of revoked tokens. While the witnesses are down these changes take effect, but their commands fail
 and must be given again. A ledger that starts while the witnesses are down gives out no directory, so fronts refuse engineers' tokens as if it were down.
+
+## The attempt to break it
+
+By reading: no role but the operator can append a withdrawal, a front can cause one only for a logged job, and a snapshot replays them. Nothing was found.

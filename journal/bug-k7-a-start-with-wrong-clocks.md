@@ -18,3 +18,8 @@ The phone keeps the checkpoint of a view that is too early, for consistency, but
 
 **Cost.** A deployment that was off for over a day needs one command. An error of under a day is still believed, and so is any error at a deployment's very
 first start.
+
+## The attempt to break it
+
+By reading: a start a year ahead leaves the replicas' words about their clocks behind, but the limit goes by the leader's own clock, and they are taken back. A
+ledger that has refilled an empty disk goes by its newest offer. An error of under a day cannot be told from an outage, as `docs/operations.md` says.

@@ -9,3 +9,7 @@
 **Tests.** `the_audit_s_worst_case_is_known_before_the_renewals_that_cause_it_are_logged` in `ledger`.
 
 **Cost.** The log does not say which jobs are retired, so one that is still counts until its last term ends.
+
+## The attempt to break it
+
+By reading only. Nothing was found.

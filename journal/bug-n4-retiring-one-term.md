@@ -9,3 +9,7 @@
 **Tests.** `the_id_of_a_term_that_ended_long_ago_retires_the_whole_job` in `commands`.
 
 **Cost.** One term can no longer be retired by itself.
+
+## The attempt to break it
+
+By reading: a term that is logged while the command runs names a retired one, and so is retired too. Nothing was found.

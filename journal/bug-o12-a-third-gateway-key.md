@@ -10,3 +10,7 @@ ledger is restarted. Fronts keep every key that a recent or coming offer names.
 **Tests.** `a_third_gateway_key_waits_for_a_day_that_has_not_had_two` in `ledger`.
 
 **Cost.** Such a change waits for up to two days.
+
+## The attempt to break it
+
+By reading: a third key, a return to the first, and a gateway that is turned off. No day is given three.

@@ -9,3 +9,7 @@
 **Tests.** `a_build_that_is_retired_after_an_ordinary_upgrade_is_offered_no_more` in `commands`.
 
 **Cost.** None.
+
+## The attempt to break it
+
+Its test failed once the fix of O4 had joined it, which is [O14b](bug-o14b-waiting-groups-were-taken-for-drained.md).

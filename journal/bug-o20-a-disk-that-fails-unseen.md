@@ -10,3 +10,7 @@ a rolling restart waits for it.
 **Tests.** `the_status_fails_while_one_witness_or_a_front_cannot_write` in `commands`.
 
 **Cost.** None.
+
+## The attempt to break it
+
+By reading: a request that writes nothing clears a witness's report, but only until the ledger's next try, which follows at once. Nothing else was found.

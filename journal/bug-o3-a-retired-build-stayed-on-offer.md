@@ -7,7 +7,7 @@ that was not drained yet. An upgrade has drained them all. The planner then had 
 
 **Fix.** The second step is gone. A lineup that names a retired build is no longer settled, so the planner replaces those offers by itself, at once and without waiting for
 a silent group. The retirement is one change to the directory, which no interruption can leave half done. The command refuses unless another group has keys for those days,
-and returns only when no current offer names the build and every front and relay that answers has followed the log that far. It says how long caches may keep the old offer.
+and returns only when no current offer names the build and every front and relay has followed the log that far. It says how long caches may keep the old offer.
 `tally status` fails, and `tally_offer_whole` is 0, while a current offer names a retired build.
 
 An upload that was sealed before then may still be sent again, since a retry is always the same bytes.
@@ -16,3 +16,9 @@ An upload that was sealed before then may still be sent again, since a retry is 
 `a_retired_build_leaves_the_days_that_are_settled_and_they_are_then_settled_again` in `ledger`. The planted bug is `retired-build-keeps-its-lineup`.
 
 **Cost.** A group that is silent at the moment of a retirement is left out of today and tomorrow.
+
+## The attempt to break it
+
+An independent review read the planner and the command. The command took a silent front for one that knew of the retirement, which is
+[O3b](bug-o3b-a-silent-front-was-taken-to-know-of-a-retirement.md). An upload that was sealed earlier still reaches the build, which is the known issue O3c. A
+front could refuse those, but the counts that they hold would then be missing from releases with no mark.

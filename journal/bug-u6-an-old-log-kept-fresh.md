@@ -11,3 +11,7 @@ far back.
 **Tests.** `a_liar_and_a_witness_that_is_kept_in_the_dark_cannot_keep_an_old_checkpoint_fresh` in `commands`.
 
 **Cost.** An honest log is `stale` while two witnesses' clocks are over 36 hours slow.
+
+## The attempt to break it
+
+By reading: repeated cosignatures of one witness count once, and a fourth that is old does no harm. Nothing was found.

@@ -12,3 +12,8 @@ agree.
 
 **Cost.** Two replicas with fast clocks can now bear out two fast witnesses, as the leader alone always could. While time stands still, each replica commits a
 command every five minutes.
+
+## The attempt to break it
+
+By reading: one fast replica, a dead replica's stale word, and a clock that is set back. One word alone moves nothing, and a replica that is set back withdraws
+its own. A ledger whose clocks were all three hours slow was run through a power cut and three elections, and went on.

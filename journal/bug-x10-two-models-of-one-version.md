@@ -10,3 +10,7 @@ the planner offers only the first.
 **Tests.** `of_models_that_claim_one_version_at_once_only_one_is_logged` in `ledger`.
 
 **Cost.** None.
+
+## The attempt to break it
+
+By reading: two models of one version in one request, and a repeat of a logged one. The first is refused, and the second is harmless.

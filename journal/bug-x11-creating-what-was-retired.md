@@ -10,3 +10,7 @@ hint.
 **Tests.** `a_job_or_a_model_that_was_retired_is_not_said_to_be_created_again` in `commands`.
 
 **Cost.** Creating a job a second time now needs the ledger to answer.
+
+## The attempt to break it
+
+By reading: a repeat through another front than the one that did the retiring reads the ledger's directory first. Nothing was found.
