@@ -33,6 +33,8 @@ the rollback as the old code did, the judge fails the same run: 200 of 2,394 ack
 Machines were cut off from some of the witnesses, on real processes. That found two bugs, [K2b](bug-k2b-a-leader-cut-off-from-the-witnesses.md) and [V6b](bug-v6b-grace-ran-before-the-register-was-taken-over.md), which are fixed.
 Two running copies of one group can still release a short hour, which [stays open](bug-k2c-two-running-twins.md).
 
+New seeds of the simulator's deployment found nothing: 23 of `lost-majority`, 24 of `long-chain` and 14 of `interrupted-cold-start`.
+
 The rest was by reading: a cold start between judging and replacing, or after a takeover at only some witnesses; rounds through followers; a process of an earlier generation that writes late;
 a witness with an old or empty disk; and groups that are added. None gave a false loss, or a short release beyond K22.
 
