@@ -32,3 +32,6 @@ The seeds of `lost-majority` that were played are in [R8's page](bug-r8-an-aband
 ## The attempt to break it
 
 For K5, its test was run again, and the order in which the good disk and the witnesses' evidence arrive was checked by reading: either reports the loss, and only once. Nothing broke.
+
+The fix broke the setting-up of `a_stale_or_empty_disk_does_not_bring_back_a_declaration_of_loss`, in `model`, which had a replacement cold-start beside one whole disk. The replacement now joins through the leader.
+The test demands the same at its end, and still fails if a restart keeps a declaration.
