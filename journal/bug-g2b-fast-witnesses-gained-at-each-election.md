@@ -10,3 +10,7 @@
 
 **Cost.** The ledger's commands and snapshots have one more field. Nobody reckons while the whole ledger is down. So if most of its clocks are over 20 minutes slow, it
 stops until they are set right once such outages add up to 20 minutes, where before it took one outage of that length.
+
+## The attempt to break it
+
+A second review attacked it by reading, and ran nothing. It followed the reckoning through an election, a restart, a snapshot and a refill, and found no way for fast witnesses to gain a further lead while the published checkpoint survives. A restart forgets when that checkpoint was published. So the outages that add up under **Cost** each include the idle time before them, which is up to five minutes.

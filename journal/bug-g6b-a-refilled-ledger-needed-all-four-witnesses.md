@@ -10,3 +10,7 @@ witness was down. It took its log back, and signed nothing more, though three wi
 **Tests.** `f10_a_refilled_ledger_goes_on_with_three_witnesses_though_one_keeps_entries_that_lost` in `ledger`.
 
 **Cost.** None.
+
+## The attempt to break it
+
+A second review attacked it by reading, and ran nothing. The size that now counts as settled comes only from a checkpoint that the log signed and still holds, so a witness cannot raise it, and a witness still never drops entries that it has cosigned. It found no fault.

@@ -12,4 +12,4 @@
 
 ## The attempt to break it
 
-Nobody but its author has tried yet.
+A second review attacked it by reading, and ran nothing. It tried negated and nested filters, optional columns, ranges that grew at either end, and subtotals that phones count themselves. It found no fault beyond the `CASE` that is named above.

@@ -13,4 +13,4 @@ An offer that comes between midnight and that close, or after an hour with no up
 
 ## The attempt to break it
 
-Nobody but its author has tried yet.
+A second review attacked it by reading, and ran nothing. It tried an offer that is made again after midnight for a job that was on time, and closes that are logged after the offer. Neither marks a job wrongly. It found no gap but those that are named above.

@@ -10,3 +10,7 @@ By reading, a leader that reached fewer than two would also have held every slot
 **Test.** `f13_a_leader_that_cannot_reach_the_witnesses_makes_way_for_one_that_can`, in `accidents`.
 
 **Cost.** While no replica can reach the witnesses, the lead moves round, ever more slowly.
+
+## The attempt to break it
+
+A second review attacked it by reading, and ran nothing. The duty runs only on a leader, a handover decides nothing about the register, and handovers slow down while every replica is cut off. It found no fault.

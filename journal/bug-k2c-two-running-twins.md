@@ -12,3 +12,7 @@ without the uploads that the other saved. This was shown on the state machine, a
 **A design, not yet tried.** The ledger orders generations, since each logs its first watermark before it does anything else. A generation that reads a later one's, which it does not account for, should count and close nothing more,
 and should never replace a later generation's watermark at a witness. The later one has then judged every receipt of the earlier. Two things need care. A group that has stopped like this must cold-start again if the copy has
 gone, and the attacks on clones need both copies to go on, so that they still reach the enclave's own defences.
+
+## The attempt to break it
+
+There is no fix to attack yet.

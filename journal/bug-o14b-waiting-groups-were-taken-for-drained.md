@@ -9,3 +9,7 @@
 **Tests.** `a_build_that_is_retired_after_an_ordinary_upgrade_is_offered_no_more` in `commands`.
 
 **Cost.** None.
+
+## The attempt to break it
+
+A second review attacked it by reading, and ran nothing. A group is excused only while its key is acceptable, today's groups were settled without it, and a witnessed offer is current. So an empty or missing offer is still reported. It found no fault.

@@ -10,3 +10,7 @@ the operator and the ledger, but not from phones, goes on showing the old offer.
 **Tests.** `a_build_that_is_retired_after_an_ordinary_upgrade_is_offered_no_more` in `commands`.
 
 **Cost.** The command fails for as long as a front or a relay is down.
+
+## The attempt to break it
+
+A second review attacked it by reading, and ran nothing. A front or relay that is silent or behind now fails the command. One that answers with an empty log is passed, and has no offer to show. It found no fault.

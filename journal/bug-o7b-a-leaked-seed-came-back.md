@@ -17,4 +17,7 @@ since a read may be stale. `tally machine update` now also brings a chip's endor
 before: he must put a new one first, before the published keys run out. Other settings are still lost with their machine, which is known issue O7c.
 
 ## The attempt to break it
-Nobody but its author has tried yet.
+
+A second review attacked it by reading, and ran nothing. A stale read of the directory lets no replaced seed make a key, and fronts give the seeds' hashes back to a ledger that has lost its disks.
+
+It found one gap, which is not mended. The issuer reports only its first seed. If the ledger's disks and every front's copy of the directory are lost, the leaked seed is forgotten. An old `issuer.toml` that comes back after that counts as the newest, and makes keys. Reporting the later seeds too, as older ones, would close this while they are still listed.

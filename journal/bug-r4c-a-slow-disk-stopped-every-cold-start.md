@@ -11,4 +11,6 @@ So a disk with syncs of 5 to 10 s never withdrew, and never promised in time. By
 
 **Cost.** A step that never ends, on a machine that still answers, is tried again after 60 s and not 10.
 
-Nobody has yet tried to break this fix.
+## The attempt to break it
+
+A second review attacked it by reading, and ran nothing. Giving up a step is safe at any point, so the limit bears only on waiting, and a machine that stops answering polls still ends the step at once. It found no fault. It did not count the syncs of the longest step against the new limit.

@@ -12,4 +12,5 @@ screen, and the front's own text stayed there in place of a table.
 **Cost.** A longer refusal loses its end.
 
 ## The attempt to break it
-Nobody but its author has tried yet.
+
+A second review attacked it by reading, and ran nothing. It followed each kind of error that the API's client returns. A 503 is cut like any other refusal, a problem's code is not part of its message, and the verifying client's own refusals quote none of the front's text. It found no fault.

@@ -9,3 +9,7 @@
 **Test.** `f13_a_slot_keeps_its_grace_while_its_group_waits_for_a_third_witness_after_a_cold_start`, in `accidents`.
 
 **Cost.** None.
+
+## The attempt to break it
+
+A second review attacked it by reading, and ran nothing. Whether time counts is decided in the replicated state, so a change of leader during the wait does not alter it. The limit of 24 hours still applies, as it should. It found no fault.

@@ -12,4 +12,4 @@
 
 ## The attempt to break it
 
-Nobody but its author has tried yet.
+A second review attacked it by reading, and ran nothing. A plan keeps its turn until its work ends, even if the caller hangs up, and the two queues are always entered in the same order. It found no fault.
