@@ -10,7 +10,7 @@ its last upload. So the day after has its usual uploads, and up to twice the eve
 **Test.** `a_count_that_an_outage_moves_is_marked_also_on_the_day_after` demands a mark on every release of 1, 6 or 24 hours that is more than 5% off, after four outages, and none in a steady fleet.
 The planted bug is `day-after-an-outage-not-marked`.
 
-**Cost.** An outage of about ten minutes now marks its day's daily release, and all of the next day's releases of events.
+**Cost.** An outage of about ten minutes can now mark its day's daily release, and all of the next day's releases of events.
 
 ## The attempt to break it
 

@@ -13,4 +13,4 @@ them out, and its counts are still shown. An estimate for each hour now costs th
 
 ## The attempt to break it
 
-By reading only. With the limits, no formula indexes outside a row or costs more than a few hundred steps, whatever its columns, edges and ages.
+By reading only. With the limits, no formula indexes outside a row or costs more than about a thousand steps, whatever its columns, edges and ages.
