@@ -11,4 +11,14 @@
 **Cost.** `/v1/registers` has one more field and one more method. If the issuer restarts together with most of the ledger, it signs nothing until every replica is back or replaced. So does the first start of a deployment.
 
 ## The attempt to break it
-Nobody but its author has attacked this fix.
+An independent review read the code and ran nothing. It found no way to a second token by crashes and by the loss of the issuer's disk with a minority of the ledger's.
+Any majority of filled replicas includes one of those that synced an answered line, and that one has either run on since or been refilled by an issuer that had the line.
+
+It tried a replica that restarts empty between its last page and the mark (it checks the lengths itself), or between listing its files and giving them (it is then not counted);
+an issuer that crashes while it catches up or fills; a late mark from an earlier issuer; a copy that is damaged under a running replica; failed syncs; the dropping of old runs; and a replaced machine. The number of replicas cannot change.
+
+It noted three limits, none of which was reproduced:
+
+- The mark is in memory, so a replica that is resumed from a snapshot of its machine's *memory* claims to be filled with an old copy. If the issuer's disk is lost before it refills that one, and another replica missed the line, the account is forgotten.
+- If the issuer has lost its disk, the replica that it waits for may hold the last copy. Replacing that machine ends the wait and loses those lines, so bring it back if at all possible.
+- A replica finds damage only when it opens its files. If a starting issuer needs a page that has gone bad since, and has no filled majority without that replica, it waits until the replica is restarted, and its log does not say which.
