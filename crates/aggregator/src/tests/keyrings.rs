@@ -4,6 +4,7 @@ use std::{
     io::{Read, Write},
     os::unix::net::UnixStream,
     thread,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -15,7 +16,7 @@ use super::{
 };
 use crate::{
     Enclave, Host, Request,
-    api::{Ask, Opened, PartName, PartialId, Refusal, Sealed, Setup, Source},
+    api::{Ask, Opened, PartName, PartialId, Refusal, Sealed, Setup, Source, StateId},
     seal::Purpose,
 };
 
@@ -110,6 +111,34 @@ fn a_partial_passes_only_between_chips_that_are_endorsed_for_its_keys_day() {
         let fetch = |host: &mut dyn Host| taker.fetch_partial(STATE, key, id, host);
         assert_eq!(connect(&machine.enclave, Request::GivePartial(STATE, id), fetch).is_ok(), passes);
     }
+}
+
+#[test]
+fn a_state_that_is_swapped_during_a_request_gives_a_retired_chip_no_partial() {
+    const SWAPPED: StateId = 1;
+    let (mut world, machine, job) = Machine::collecting(job(DENSE));
+    machine.save_all(&[world.upload(machine.group, 0, &[(1, 1)])]);
+    machine.close_first_slot(&mut world);
+    let (giver, id) = (&machine.enclave, PartialId { key: machine.key, job: job.id(), slots: hour(0) });
+    let (key, (retired, _)) = (world.catalog.key(&id.key).unwrap().0, start(&world, GroupId(1)));
+    endorse(&retired, &world, YESTERDAY);
+    let mut store = Store(Vec::new(), world.catalog.entries().to_vec(), Vec::new());
+    let manifest = giver.snapshot(STATE, machine.sealing_key, &mut store).unwrap();
+
+    // The request waits for an empty state, which knows of no key's day. Meanwhile the true one takes its id.
+    machine.ask::<()>(Request::NewState(SWAPPED));
+    let fetch = |host: &mut dyn Host| retired.fetch_partial(STATE, key, id, host).is_ok();
+    let is_given = thread::scope(|scope| {
+        let asking = giver.change(SWAPPED, |_| {
+            let asking = scope.spawn(|| connect(giver, Request::GivePartial(SWAPPED, id), fetch));
+            // If this is too short, the request finds the true state, and must be refused just the same.
+            thread::sleep(Duration::from_secs(1));
+            giver.answer(Request::Restore(SWAPPED, manifest), &mut store).unwrap();
+            asking
+        });
+        asking.unwrap().join().unwrap()
+    });
+    assert!(!is_given, "a retired chip was given today's exact counts");
 }
 
 /// A chip that was retired yesterday may know a sealing key of the day before.
