@@ -161,12 +161,16 @@ pub(crate) async fn rotate(node: &Node) {
 /// `drawn` is the last key that this leader drew, which it proposes again rather than draw another.
 async fn rotate_if_due(node: &Node, drawn: &mut Option<SealingKeyId>) -> Result<(), Setback> {
     let (in_use, today) = node.replica.read(|state| (state.sealing_key(), state.today()))?;
-    if in_use.is_some_and(|key| key.day >= today) {
+    // Today's key also seals tomorrow, so it does not pass on a chip's last endorsed day, or later. An earlier one does, and a group
+    // that has been down needs it to take that day's uploads and to make their releases.
+    let latest = node.endorsed_until.borrow().map_or(today, |last| today.min(Day(last.0.saturating_sub(1))));
+    let day = if in_use.is_some_and(|key| key.day < latest) { latest } else { today };
+    if in_use.is_some_and(|key| key.day >= day) {
         return Ok(());
     }
-    let key = match drawn.filter(|key| key.day == today) {
+    let key = match drawn.filter(|key| key.day == day) {
         Some(key) => key,
-        None => *drawn.insert(node.enclave.call(Request::GenerateSealingKey(today)).await?),
+        None => *drawn.insert(node.enclave.call(Request::GenerateSealingKey(day)).await?),
     };
     add_key(node, NewKey::Sealing(key)).await
 }

@@ -48,6 +48,8 @@ pub(crate) struct Node {
     pub chip: ChipEvidence,
     /// For how many days the log vouches for that chip, once the ledger has said.
     pub days_endorsed: tokio::sync::watch::Sender<Option<u32>>,
+    /// The last day for which the enclave can show that to its peers.
+    pub endorsed_until: tokio::sync::watch::Sender<Option<Day>>,
     pub keyring: Arc<Keyring>,
     pub drawn: keyring_upkeep::DrawnKeys,
     pub trust: Arc<Trust>,
@@ -82,6 +84,7 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
     replica::check_folder(&replica_config)?;
     let (enclave, started, keyring) = start_enclave(&config, socket, pass).await?;
     let chip = ChipEvidence { certificate: started.certificate, endorsements: config.chip_endorsements };
+    let chip = endorsements::recall(chip, &config.folder, &trust, &enclave).await?;
     if let Err(why) = chip.require_endorsed(&trust) {
         tracing::warn!(
             "no peer will give this replica its keys until the ledger has endorsements of its chip: {why}; see `tally machine admit {}`",
@@ -109,6 +112,7 @@ pub async fn run(config: HostConfig, trust: Trust, socket: UnixStream) -> anyhow
         groups: Mutex::new(config.groups),
         drawn: Default::default(),
         days_endorsed: Default::default(),
+        endorsed_until: tokio::sync::watch::Sender::new(chip.require_endorsed(&trust).ok()),
         spare_bytes: config.checkpoint_every_bytes.saturating_mul(4),
         lack_of_room: Default::default(),
         news: tokio::sync::Notify::new(),
