@@ -18,7 +18,8 @@ mod uneven;
 use std::{collections::BTreeSet, sync::Arc};
 
 use phone::{Excess, Limits};
-use protocol::{CheckedJob, CostError, Hash, Job, ServerCost, Slot, Slots, Trust};
+use privacy::{Budget, PrivacyError};
+use protocol::{CheckedJob, CostError, Hash, Job, JobError, ServerCost, Slot, Slots, Trust};
 
 pub use crate::{
     missed::{earliest_start, hours_missed},
@@ -42,10 +43,16 @@ pub enum Refusal {
     /// The aggregators would have too much to do on some day.
     #[error("the aggregators have no room for this job: {0}")]
     TooCostly(#[from] CostError),
+    /// It passes its check only by what is forgiven for rounding, so phones with another logarithm may refuse its offer.
+    #[error("some phones might refuse this job's threshold as too low; raise it by one")]
+    OnTheEdge,
 }
 
 /// Whether `job` can be offered from its first hour to its last beside `others`, without harm to any of them.
 pub fn check(trust: &Trust, job: &Arc<CheckedJob>, others: &[Arc<CheckedJob>]) -> Result<(), Refusal> {
+    if is_on_the_edge(job) {
+        return Err(Refusal::OnTheEdge);
+    }
     let mut together: Vec<_> = others.iter().filter(|it| it.slots.overlaps(days_of(job))).cloned().collect();
     together.push(job.clone());
     for day in busiest_days(job, together.iter().map(|it| it.slots)) {
@@ -87,7 +94,8 @@ pub fn select(
     let all_answered = |slot| limits.declined(&jobs, slot).is_empty();
     let is_affordable =
         trust.no_noise_jobs || jobs.iter().map(|job| cost(job)).sum::<ServerCost>().check().is_ok();
-    if is_affordable && size::check_offer(&jobs).is_ok() && starts.into_iter().all(all_answered) {
+    let is_sound = !jobs.iter().any(|job| is_on_the_edge(job));
+    if is_sound && is_affordable && size::check_offer(&jobs).is_ok() && starts.into_iter().all(all_answered) {
         return (jobs, Vec::new());
     }
     let (mut offered, mut left_out) = (Vec::new(), Vec::new());
@@ -98,6 +106,14 @@ pub fn select(
         }
     }
     (offered, left_out)
+}
+
+/// Whether `job` would fail its check with a slightly smaller delta. The step is far more than logarithms differ by,
+/// and far less than the check forgives, so a threshold that was rounded up always passes.
+fn is_on_the_edge(job: &Job) -> bool {
+    let budget = job.budget.map(|budget| Budget { delta: budget.delta * (1.0 - 1e-10), ..budget });
+    let checked = Job { budget, ..job.clone() }.check_for(true);
+    matches!(checked, Err(JobError::Privacy(PrivacyError::LowThreshold)))
 }
 
 /// The limits of the phones that `jobs` are meant for. They are the default ones, with one exception: in a test

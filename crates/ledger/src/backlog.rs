@@ -1,7 +1,7 @@
 //! The releases that should be out and are not, judged from the log and the blob store.
 
 use ledger_client::Shelf;
-use protocol::{GRACE_SECONDS, Hash, Slot, Slots, Standing};
+use protocol::{GRACE_SECONDS, Hash, Slot, Slots, Standing, coordinator};
 use replica::Unavailable;
 use serde::{Deserialize, Serialize};
 
@@ -76,6 +76,7 @@ fn of_job(state: &State, job: &Hash) -> Vec<Missing> {
         let why = match state.catalog.standing(logged, &release) {
             Standing::NotCollected => return None,
             Standing::Open => Why::NotClosed,
+            Standing::Ready(keys) if coordinator(*job, release.slots, &keys).is_none() => Why::Lost,
             Standing::Ready(_) => Why::NotDrafted,
             Standing::Lost | Standing::Unaffordable => Why::Lost,
             Standing::Charged(entry) if entry.is_too_large => Why::TooLarge,

@@ -73,8 +73,9 @@ pub(crate) fn unlogged(catalog: &Catalog, chips: &Chips) -> Vec<Entry> {
 /// How the log vouches for the chip `id` from `today` on. `endorsers` are the ledger's own.
 pub(crate) fn standing(catalog: &Catalog, endorsers: &Endorsers, id: Hash, today: Day) -> ChipStanding {
     let days = |endorsers| endorsing::days_endorsed(catalog, endorsers, Subject::Chip(id), today);
-    ChipStanding {
-        endorsements: endorsing::to_show_peers(catalog, id),
-        days_endorsed: days(endorsers).min(days(&catalog.trust().chip_endorsers)),
-    }
+    let (endorsements, first) = (endorsing::to_show_peers(catalog, id), &catalog.trust().chip_endorsers);
+    // Some that are logged may be too long to show.
+    let last_shown = endorsements.get(first.quorum.max(1) - 1).map(|it| it.terms.last_day);
+    let days_shown = last_shown.map_or(0, |last| last.0.saturating_add(1).saturating_sub(today.0));
+    ChipStanding { endorsements, days_endorsed: days(endorsers).min(days(first)).min(days_shown) }
 }

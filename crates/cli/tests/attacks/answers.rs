@@ -15,8 +15,8 @@ use front::api::{self, ReleaseStanding};
 use ledger_client::Shelf;
 use phone::{Expr, Question, Value, WARNINGS};
 use protocol::{
-    Attestation, AttestationTerms, AttestedRelease, Build, Entry, Hash, Job, Release, ReleaseEntry, Row,
-    encode, keys_digest,
+    Attestation, AttestationTerms, AttestedRelease, Build, Close, Closing, Entry, GroupId, Hash, Job, Key,
+    KeyTerms, PublicKey, Release, ReleaseEntry, Row, encode, keys_digest,
 };
 use rustls::crypto::aws_lc_rs::default_provider;
 use serde_json::json;
@@ -132,6 +132,30 @@ fn a_build_that_was_once_endorsed_forges_no_release_for_a_reader_who_distrusts_i
     liar.lie(&path, quoted(&operator, bad, invented(&census()), terms));
     let output = get();
     assert!(String::from_utf8_lossy(&output.stderr).contains("that you distrust"), "{output:?}");
+}
+
+#[test]
+fn a_release_whose_keys_no_one_build_may_read_is_reported_lost() {
+    let operator = Operator::start();
+    let (own_build, public) = (operator.altered_binary().1, PublicKey([7; 32]));
+    let identity = Identity { measurement: own_build.measurement, trust: operator.trust.digest() };
+    let terms = KeyTerms {
+        public,
+        group: GroupId(9),
+        readers: [identity.measurement].into(),
+        ..operator.key().terms
+    };
+    let quote = operator.group().replicas[0].chip().chip.quote(identity, &terms.digest());
+    let (build, key) = (Entry::Build(own_build), Entry::Key(Key::new(terms, quote)));
+    let mut offer = operator.offer();
+    (offer.slots, offer.builds, offer.keys[0].id) = (census().slots, vec![build.id()], key.id());
+    let closing = Closing::Frozen { mark: Hash::default(), uploads: 0 };
+    let close = Entry::Close(Close { key: public, slots: census().slots, closing });
+
+    operator.group().save(&operator.uploads([1]));
+    operator.append(&[build, key, Entry::Offer(offer), close]);
+    operator.end_first_hour();
+    assert_eq!(operator.census().err(), Some(ReleaseStanding::Lost));
 }
 
 /// The front's own checks are worth nothing against whoever runs the front.

@@ -247,7 +247,9 @@ impl Neighbours {
         }
         admission::check_with_renewals(&self.trust, job, &others, &self.renewing).map_err(|refusal| {
             match refusal {
-                Refusal::Declined(_) => conflict("phones_would_refuse", refusal.to_string()),
+                Refusal::Declined(_) | Refusal::OnTheEdge => {
+                    conflict("phones_would_refuse", refusal.to_string())
+                }
                 Refusal::TooCostly(_) => conflict("too_costly", refusal.to_string()),
                 Refusal::OfferTooLarge(_) => conflict("offer_too_large", refusal.to_string()),
             }

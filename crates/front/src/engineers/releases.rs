@@ -16,7 +16,8 @@ use endorsing::QuotedRelease;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger_client::Shelf;
 use protocol::{
-    AttestedRelease, CheckedJob, Domain, Entry, Hash, ReleaseEntry, Slot, Slots, Standing, decode,
+    AttestedRelease, CheckedJob, Domain, Entry, Hash, ReleaseEntry, Slot, Slots, Standing, coordinator,
+    decode,
 };
 use transport::{Problem, StatusCode};
 
@@ -176,6 +177,10 @@ pub(super) fn charged(standing: Standing) -> Result<ReleaseEntry, ReleaseStandin
     match standing {
         Standing::Charged(entry) => Ok(entry),
         Standing::Open => Err(ReleaseStanding::Open),
+        // Only an offer that was logged by hand leaves no build that may read all the keys. The job only picks among those.
+        Standing::Ready(keys) if coordinator(Hash::default(), keys[0].slots, &keys).is_none() => {
+            Err(ReleaseStanding::Lost)
+        }
         Standing::Ready(_) => Err(ReleaseStanding::Pending),
         Standing::Lost => Err(ReleaseStanding::Lost),
         Standing::NotCollected => Err(ReleaseStanding::NotCollected),

@@ -119,7 +119,8 @@ fn a_release_that_spans_an_upgrade_keeps_its_coordinator_when_an_endorser_is_rep
     let raise_the_quorum = |world: &mut World| world.quorum = 3;
     let drop_an_endorser = |world: &mut World| world.endorsers[1] = Signer::new(&[0xe4; 32]);
     for change in [raise_the_quorum, drop_an_endorser] {
-        for mut world in [World::new(&[OLD]), World::with_tokens(&[OLD])] {
+        for mut world in [World::new(&[OLD]), World::with_tokens(&[OLD]), World::with_first_quorum(&[OLD], 3)]
+        {
             let week = Slots::starting(hour(0), 7 * 24);
             world.log(entry(job("weekly", week, 7 * 24)));
             world.settle();
@@ -196,4 +197,27 @@ fn a_key_is_offered_once_a_replica_on_an_endorsed_chip_has_quoted_it() {
     assert_eq!(world.settle(), 2 + 2, "each day's key again, and its offer");
     assert!(world.has_offer() && world.catalog.current_offer(hour(24)).is_some());
     assert_eq!(world.settle(), 0);
+}
+
+#[test]
+fn a_chip_can_show_its_renewals_however_much_was_endorsed() {
+    let mut world = World { is_trial: true, ..World::new(&[OLD]) };
+    let builds: Vec<_> = (0..1000u32).map(|n| Hash::of(&n.to_le_bytes())).collect();
+    (0..2).for_each(|endorser| _ = world.endorse(endorser, &builds));
+    world.go_to_day(7);
+    let certificate = world.chip.certificate().clone();
+    let endorsements = endorsing::to_show_peers(&world.catalog, protocol::chip_id(&certificate));
+    let evidence = protocol::ChipEvidence { certificate, endorsements };
+    assert_eq!(evidence.require_endorsed(world.catalog.trust()), Ok(Day(TODAY.0 + 7 + 44)));
+}
+
+#[test]
+fn a_chip_counts_as_endorsed_only_for_as_long_as_it_can_show_that_to_its_peers() {
+    let mut world = World::new(&[OLD]);
+    world.go_to_day(30);
+    let builds: Vec<_> = (0..1000u32).map(|n| Hash::of(&n.to_le_bytes())).collect();
+    (0..2).for_each(|endorser| _ = world.endorse(endorser, &builds));
+    let (chip, endorsers) =
+        (protocol::chip_id(world.chip.certificate()), endorsing::policy_of(&world.endorsers));
+    assert_eq!(crate::chips::standing(&world.catalog, &endorsers, chip, world.now.day()).days_endorsed, 15);
 }

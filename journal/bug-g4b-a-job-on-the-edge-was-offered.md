@@ -1,0 +1,11 @@
+# G4b: a job on the edge of its check could still be offered
+
+**How it showed.** A job's delta was lowered until its threshold passed only by the last bit. Admission had no rule against that. By reading, a phone with another logarithm, such as the one in `outside/`, might then refuse the whole offer.
+
+**Cause.** [G4's fix](bug-g4-validity-depended-on-the-logarithm.md) made this project's programs agree with each other. The protocol does not fix a logarithm's last bit for anybody else.
+
+**Fix.** Admission refuses a job that would fail its check with a delta smaller by one part in ten billion. A threshold that was rounded up always passes that.
+
+**Test.** `a_job_on_the_very_edge_of_its_check_is_not_offered` in `ledger`.
+
+**Cost.** Each job is checked once more when it is admitted or offered.
