@@ -10,3 +10,7 @@ a real chip's driver. The enclave does not check its own report, because a debug
 **Test.** `a44_a_guest_that_its_host_can_read_is_given_another_sealing_key` in `chip`. Only the emulator was tested.
 
 **Cost.** An update of firmware costs a replica its disk, which it refills from its peers.
+
+## The attempt to break it
+
+By reading only. Nothing was found in the emulator. Since new firmware gives a new sealing key, updating most of a group's machines at once loses its open hours, as losing their disks would.

@@ -13,3 +13,8 @@ the test that expected the empty release. `the_release_of_a_job_that_was_only_ju
 the planned fleet; 80 million uploads were not really sorted. The planted bug is `overfull-release-given-up`.
 
 **Cost.** A release's quoted terms have one more field. With twice the fleet, a job that was only just admitted has about twice the gate.
+
+## The attempt to break it
+
+By reading, privacy holds. The raise follows from the chunks' lengths, which empty sections do not change, and the gate keeps its distance from the threshold. P8 holds for the same reason; `make oblivious` was not run for this.
+But the test's job had its threshold at its gate, so it could not show that the threshold rises. `a_gate_that_is_raised_for_room_keeps_its_distance_from_the_threshold` in `aggregator` now does, and fails if only the gate rises.

@@ -12,3 +12,7 @@ have released it short, and would have refused every earlier release as unpatche
 The planted bug is `floor-applied-to-old-keys`.
 
 **Cost.** Whoever raises a floor must add the old one to that list. A key on old firmware that is logged by hand now has an effect, like one of an unendorsed build, though phones refuse it.
+
+## The attempt to break it
+
+By reading only. Handshakes and phones still apply the floor, so no secret reaches old firmware through the catalog. Nothing was found.

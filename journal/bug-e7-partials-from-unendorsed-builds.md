@@ -11,3 +11,7 @@ could have any counts summed, and readers checked only the coordinator's build.
 **Test.** The forgery `own-partial` in `a25_a_forged_release_spends_the_budget_and_nobody_is_shown_its_numbers`. It makes the quote that a genuine coordinator would, and runs no dishonest build.
 
 **Cost.** A release's quoted terms have 32 more bytes for each build.
+
+## The attempt to break it
+
+By reading only. The builds in the quote are those from which the enclave demands each partial, and every reader goes through one check of them. Nothing was found.

@@ -9,3 +9,7 @@
 **Test.** `a_key_is_offered_once_a_replica_on_an_endorsed_chip_has_quoted_it` in `ledger`.
 
 **Cost.** A key may have a second entry.
+
+## The attempt to break it
+
+By reading the planner only. It logs a key again only while no entry of it has an endorsed chip, so quotes cannot fill the log. Asking the other replicas was not tried.

@@ -11,3 +11,7 @@ they have an effect, so replicas of two versions append the same entries even if
 **Tests.** `a_jobs_check_computes_the_same_bits_on_every_machine` in `privacy`, and `what_the_ledger_appends_does_not_depend_on_whether_earlier_entries_had_an_effect` in `ledger`.
 
 **Cost.** One more library in the measured binary. A phone of another make, with another logarithm, may still refuse an offer that holds such a job.
+
+## The attempt to break it
+
+A job on the edge could still be offered to phones of another make: see [G4b](bug-g4b-a-job-on-the-edge-was-offered.md). The ledger's state machine was not attacked.

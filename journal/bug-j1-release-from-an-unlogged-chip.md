@@ -13,3 +13,7 @@ If its chip still fails after five seconds, it hands over. The same check covers
 **Test.** `a_leader_whose_chip_is_not_logged_leaves_its_releases_to_another` in `accidents`. The planted bug is `unlogged-chip-drafts`.
 
 **Cost.** One more request to the ledger for each release. A release that no replica may quote waits, and keeps its counts on the disk meanwhile.
+
+## The attempt to break it
+
+By reading: a reader needs no `chip` entry, since the quote carries the certificate. Each step of replacing an endorser keeps the ledger's demand at least as strict as a reader's. A refusal only delays a release. Nothing was found.

@@ -10,3 +10,8 @@ checkpoint that holds that nonce, or from a peer that is using that very key. So
 **Test.** `an_old_disks_key_is_not_made_usable_by_an_enclave_that_was_left_running_without_it` in `aggregator`.
 
 **Cost.** The keyring's message between enclaves lists the stale keys. A replica that no peer can help logs a nonce of its own.
+
+## The attempt to break it
+
+By reading: a stale key's nonce is drawn after the key arrives, a peer vouches only for a key with the same terms, and a restored snapshot brings no nonce that the witnesses did not cosign. Nothing was found there.
+On real processes, an ordinary restart did need the ledger once the deployment was 45 days old: see [K3c](bug-k3c-renewals-did-not-outlast-a-restart.md).

@@ -15,3 +15,11 @@
 
 **Cost.** Every replica's chip must stay endorsed, by the deployment's first endorsers. Each host asks the ledger once a second. A restarted replica whose own file has only expired
 endorsements gets no new key until it reaches the ledger. After a jump of two days or more, uploads wait for the new sealing key. A snapshot's manifest is 2 KiB longer.
+
+## The attempt to break it
+
+It broke in four ways, each now mended: [a host that swaps states](bug-k3b-a-swapped-state-gave-a-partial.md), [a restart without the ledger](bug-k3c-renewals-did-not-outlast-a-restart.md),
+[a long renewal](bug-k3d-a-renewal-too-long-to-show.md), and [the last endorsed day after an outage](bug-k3e-no-sealing-key-on-the-last-day.md).
+
+On real processes, saved uploads were released whole after a jump of 46 days, and after every endorsement had ended. These were tried by reading, and fail: a forged snapshot that names a key which is not logged,
+a key that is logged first under an earlier day's terms, an upload key of many days from a retired chip, and a forged time, which can only erase keys.

@@ -13,3 +13,8 @@ its offer named too few for it, whoever signed them: fewer than the deployment's
 The planted bug is `past-readers-judged-by-todays-endorsers`.
 
 **Cost.** If the old build lacks the new quorum, offers stop until it has it. `docs/endorsing.md` now has the new endorser sign for it first.
+
+## The attempt to break it
+
+The test's deployment had no first endorsers, so it never exercised the first quorum. With a first quorum of three, the bug was still there: see [O2b](bug-o2b-no-coordinator-after-a-lower-quorum.md).
+Retired jobs and retired builds were considered by reading, and strand no release.

@@ -10,3 +10,7 @@ an alert fires. If it lapses anyway, it [drafts no release](bug-j1-release-from-
 **Test.** `status_names_every_running_chip_whose_endorsements_are_running_out` in `commands`.
 
 **Cost.** One more alert.
+
+## The attempt to break it
+
+The days that a chip had left were counted from endorsements that it might be unable to show: see [K3d](bug-k3d-a-renewal-too-long-to-show.md).

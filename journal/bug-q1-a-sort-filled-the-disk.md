@@ -10,3 +10,9 @@
 **Tests.** `a_sort_is_not_begun_without_room_for_it` in `aggregator-host`, whose other tests now fail if a sort writes a tile before it has asked.
 
 **Cost.** One more question from the enclave to its host.
+
+## The attempt to break it
+
+By arithmetic, disks that were sized by the new manual could still be too small. It said that about half of a job's disk is for the sort, but a narrow cell takes 3 bytes when stored and 8 when sorted.
+It also left out the 320 MiB that a leader demands beyond the sort, and the cells that arrive while a release waits. The manual now gives every replica one and a half times the plan's whole figure, and 1 GiB more.
+No sort was run on a disk of that size.

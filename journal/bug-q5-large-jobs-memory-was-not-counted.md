@@ -9,3 +9,7 @@
 **Test.** `large_jobs_are_charged_for_the_cells_that_they_keep_in_memory` in `protocol`. It does not measure memory.
 
 **Cost.** At most 15 large jobs run at once. A snapshot has one more part for each window of a large job.
+
+## The attempt to break it
+
+By reading only. A window keeps cells in memory only until its slots close, and an outage of the ledger opens no new ones. Memory was not measured.

@@ -10,3 +10,7 @@ after which the group may have lost what the key counted. At most 64 can wait.
 **Test.** `asking_again_for_a_key_that_cannot_be_committed_draws_no_other` in `accidents`.
 
 **Cost.** None.
+
+## The attempt to break it
+
+By reading only. A key that waits is never proposed to a later generation. Each restart draws one more for each set of terms. Nothing was found.

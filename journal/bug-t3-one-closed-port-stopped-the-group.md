@@ -10,3 +10,8 @@ Rotation is a duty of its own: while it fails, the group goes on under the old k
 **Tests.** `a_leader_whose_peers_cannot_fetch_its_keys_stops_nothing_at_midnight` and `a_key_that_no_peer_can_be_given_holds_up_no_other_entry` in `accidents`.
 
 **Cost.** Two more kinds of request between hosts, and a handshake and a sync before each new key.
+
+## The attempt to break it
+
+The fix was taken out, so that a key was proposed before any peer had it. `a_key_that_no_peer_can_be_given_holds_up_no_other_entry`, which then made no end in 170 seconds, depends on the fix.
+The other test still passed, presumably because a leader that commits nothing now gives way.

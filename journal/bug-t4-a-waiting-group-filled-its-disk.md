@@ -9,3 +9,7 @@
 **Test.** `a_key_that_no_peer_can_be_given_holds_up_no_other_entry` in `accidents`.
 
 **Cost.** None beyond T3's.
+
+## The attempt to break it
+
+With the fix taken out, the test made no end in 170 seconds. The growth of the disk was not measured again.

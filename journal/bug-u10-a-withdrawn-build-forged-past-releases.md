@@ -10,3 +10,7 @@ A reader who has not been told of the bad build is still exposed, unless he uses
 **Test.** `a_build_that_was_once_endorsed_forges_no_release_for_a_reader_who_distrusts_it` in `attacks`.
 
 **Cost.** One optional file. That build's true releases are refused too.
+
+## The attempt to break it
+
+By reading only. A malformed list stops the command rather than being ignored. The console reads the list when it starts, so restart it after adding a line.

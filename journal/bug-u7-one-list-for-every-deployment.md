@@ -9,3 +9,7 @@
 **Test.** `what_was_endorsed_for_one_deployment_is_not_signed_for_another` in `commands`.
 
 **Cost.** The folder's format changed, and an old `endorsed.toml` is not read. A build must be endorsed once for each deployment.
+
+## The attempt to break it
+
+By reading only. The digest that names a list is the one that is signed. Nothing was found.

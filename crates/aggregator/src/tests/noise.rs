@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use privacy::{Budget, Calibration};
-use protocol::{Cell, CheckedJob, Job, Layout, Release, Scheduled};
+use protocol::{Cell, CheckedJob, Counter, Job, Layout, Release, Scheduled};
 
 use super::{
     drafts::{draft_of, revealed},
@@ -67,6 +67,27 @@ fn a_cohort_that_one_phone_lifts_to_the_gate_stays_hidden() {
     for cohorts in SMALL_AND_LARGE {
         let job = checked(cohorts, 20, 1e-15);
         assert_eq!(draw(&job, &[partial(&job, 20)]).rows.len(), 0);
+    }
+}
+
+/// Otherwise a cohort that one phone lifts to the raised gate would be sure to appear.
+#[test]
+fn a_gate_that_is_raised_for_room_keeps_its_distance_from_the_threshold() {
+    let counters = (0..16).map(|number| Counter { name: format!("counter {number}"), cap: CAP }).collect();
+    let job = World::new().log_job(Job { counters, max_cohorts: 64, ..job(SPARSE) });
+    let mut release = job.scheduled(hour(0)).unwrap();
+    let calibration = Calibration { threshold: release.calibration.gate + 2, ..release.calibration.clone() };
+    release.calibration = &calibration;
+
+    // Cohort `n` is named by `n` uploads. The other uploads are empty.
+    let layout = Layout::new(vec![job.clone()]).unwrap();
+    let record = |cohort: u64| layout.pack(|_| vec![Cell { cohort: cohort.into(), counts: vec![1; 16] }]);
+    let mut cells: Vec<u8> = (1..=5).flat_map(|n| record(n).repeat(n as usize)).collect();
+    let room = job.room_in(&calibration).unwrap() as usize;
+    for (uploads, shown) in [(room, vec![3, 4, 5]), (room + 1, vec![4, 5])] {
+        cells.resize(uploads * job.stored_bytes(), 0);
+        let rows = draw_for(&job, &release, &[cells.clone().into()]).rows;
+        assert_eq!(Vec::from_iter(rows.iter().map(|row| row.values[0])), shown);
     }
 }
 
