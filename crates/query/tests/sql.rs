@@ -440,6 +440,7 @@ fn the_widest_column_is_planned_without_listing_it() {
     // A fleet that outgrows the room raises the threshold, and still gets its largest cohorts.
     let [full, overfull] = [1, 2].map(|times| release(times * fits.room.unwrap(), 0.02));
     assert_eq!(full.threshold, fits.threshold);
+    assert_eq!(release(fits.room.unwrap() + 1, 0.02).threshold, fits.threshold + 1);
     assert!(overfull.threshold > full.threshold && overfull.share_released > 0.0, "{overfull:?}");
 }
 
