@@ -9,3 +9,7 @@
 **Test.** `a_job_on_the_very_edge_of_its_check_is_not_offered` in `ledger`.
 
 **Cost.** Each job is checked once more when it is admitted or offered.
+
+## The attempt to break it
+
+A second review attacked it by reading, and ran nothing. The gate is a whole number that no logarithm enters, and the step in delta moves the margin by far more than a last bit and far less than the check forgives. It found no fault.

@@ -9,3 +9,7 @@
 **Test.** `a_state_that_is_swapped_during_a_request_gives_a_retired_chip_no_partial` in `aggregator`.
 
 **Cost.** None.
+
+## The attempt to break it
+
+A second review attacked it by reading, and ran nothing. It looked for the same double reading in snapshots, intake, drafting and revealing. A snapshot checks and captures in one reading, and the others check each day against the sealing key or take only public facts from the state. It found no fault.

@@ -10,3 +10,7 @@ those in its configuration, which had ended.
 **Test.** `replicas_restart_without_the_ledger_after_their_first_endorsements_have_ended` in `accidents`.
 
 **Cost.** One small file, written once a week.
+
+## The attempt to break it
+
+A second review attacked it by reading, and ran nothing. A damaged file, an old one, or another chip's is passed over for the configured endorsements. A write that fails is only logged, and is not tried again until the next renewal or restart. It found no other fault.

@@ -9,3 +9,7 @@
 **Tests.** `a_chip_can_show_its_renewals_however_much_was_endorsed` and `a_chip_counts_as_endorsed_only_for_as_long_as_it_can_show_that_to_its_peers` in `ledger`.
 
 **Cost.** None.
+
+## The attempt to break it
+
+A second review attacked it by reading, and ran nothing. A list of 512 subjects fits with a quorum of up to three. With a larger quorum it would not, and the days left would then raise the alert. It found no other fault.

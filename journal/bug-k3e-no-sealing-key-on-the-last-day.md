@@ -10,3 +10,7 @@ but this one had drawn none for days.
 **Test.** `the_last_endorsed_day_is_saved_and_released_after_days_without_a_sealing_key` in `accidents`.
 
 **Cost.** None.
+
+## The attempt to break it
+
+A second review attacked it by reading, and ran nothing. The earlier key is never drawn for a day before that of the key in use, and the enclave still refuses to seal a later day under it. A group that has no sealing key at all still draws today's, so it cannot begin on its last endorsed day. It found no other fault.
