@@ -15,4 +15,4 @@ cause. `whole_deployments_keep_their_promises_and_repeat_exactly` looks for the 
 
 ## The attempt to break it
 
-On a busy machine, 40 new seeds of `replicas` were each played twice, and repeated exactly. No whole deployment was replayed in this attempt.
+On a busy machine, 40 new seeds of `replicas` were each played twice, and repeated exactly. So did 200 whole deployments, seeds 20,001 to 20,200, with addresses randomised as usual.

@@ -13,3 +13,8 @@ It now names `noisy-totals`, which it broke in 72 of 93 cases.
 **Test.** `every_planted_bug_still_applies_and_names_what_catches_it` refuses a patch without context.
 
 **Cost.** A patch now goes stale when a line near it changes.
+
+## The attempt to break it
+
+`planted-bugs/run --simulator` planted and removed six bugs in a row, beginning with `inherited-frame-not-synced`, whose removal used to spoil the copy. It caught all six.
+**The whole of `make planted-bugs` has not been run since.** Most of the newer bugs were planted once by hand.

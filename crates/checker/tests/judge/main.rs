@@ -215,7 +215,7 @@ fn numbers_that_follow_lost_are_judged_like_any_others() {
         run.add(Event::Asked(asked(EXACT, 0, 5000, Reply::Released(numbers(EXACT, 0)))));
     };
     excused("later served", |run| comes_back(run, true));
-    caught(&["same-answer"], |run| comes_back(run, false));
+    caught(&["releases-arrive", "same-answer"], |run| comes_back(run, false));
     caught(&["exact-totals"], |run| {
         comes_back(run, true);
         run.rows(EXACT, 0)[50].1[0] -= 2;
