@@ -9,7 +9,7 @@ as in [O2](bug-o2-release-with-no-coordinator.md). And a release with no coordin
 
 **Tests.** `a_release_that_spans_an_upgrade_keeps_its_coordinator_when_an_endorser_is_replaced` in `ledger` has this history too. `a_release_whose_keys_no_one_build_may_read_is_reported_lost` is in `attacks`.
 
-**Cost.** None. Groups still keep the counts of such a release.
+**Cost.** The known issue O2c, which is described below. Groups still keep the counts of such a release.
 
 ## The attempt to break it
 

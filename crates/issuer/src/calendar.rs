@@ -126,14 +126,22 @@ impl Calendar {
     }
 
     async fn publish(&self, ledger: &Ledger, ring: &mut KeyRing<'_>, runs: &[Day]) -> Result<()> {
-        let first = Hash::of(&[b"tally issuer seed\n", &ring.seeds[0].bytes()[..]].concat());
+        let name = |seed: &Seed| Hash::of(&[b"tally issuer seed\n", &seed.bytes()[..]].concat());
+        let (first, replaced) = (name(&ring.seeds[0]), Vec::from_iter(ring.seeds[1..].iter().map(name)));
         let own = ring.keys(runs).await?;
         let mut directory = ledger.directory().await?;
         let lacks_keys = own.keys().any(|day| !directory.issuers.contains_key(day));
         if !is_replaced(&directory, first) && (lacks_keys || !directory.issuer_seeds.contains_key(&first)) {
             // A seed that is known keeps its earlier time. The answer to a change is current, and that to a read may not be.
             let later = directory.issuer_seeds.values().map(|since| since.saturating_add(1));
-            let issuer_seeds = [(first, later.fold(self.position.borrow().time(), u64::max))].into();
+            let mut issuer_seeds =
+                BTreeMap::from([(first, later.fold(self.position.borrow().time(), u64::max))]);
+            if !directory.issuer_seeds.contains_key(&first) {
+                // The directory may have been lost, and with it the seeds that this one replaced.
+                for seed in replaced.into_iter().filter(|seed| !directory.issuer_seeds.contains_key(seed)) {
+                    issuer_seeds.entry(seed).or_insert(0);
+                }
+            }
             directory = ledger.amend(&Directory { issuer_seeds, ..Directory::default() }).await?.directory;
         }
         let is_replaced = is_replaced(&directory, first);

@@ -343,6 +343,24 @@ async fn a_seed_that_was_replaced_makes_no_more_keys_when_an_old_configuration_c
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_directory_that_has_forgotten_a_replaced_seed_learns_of_it_from_the_issuer() {
+    let office = Office::open().await;
+    let ledger = office.cluster.deployment().ledger().unwrap();
+    let known = async || Some(ledger.directory().await.ok()?.issuer_seeds.len());
+    until(async || known().await.filter(|count| *count == 1)).await;
+    let (new, leaked) = (Seed::generate(), Seed::generate());
+    office.restart_with(|seeds| [vec![new.clone(), leaked.clone()], seeds].concat());
+    assert_eq!(
+        until(async || known().await.filter(|count| *count > 1)).await,
+        3,
+        "it names only its first seed"
+    );
+
+    office.restart_with(|seeds| seeds[1..].to_vec());
+    until(async || office.site.run("status").err().filter(|said| said.contains("has been replaced"))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the old credentials work again")]
 async fn known_issue_o7c_a_replacement_keeps_a_setting_that_was_made_only_on_its_machine() {
     let office = Office::open().await;

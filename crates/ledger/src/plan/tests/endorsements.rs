@@ -221,3 +221,23 @@ fn a_chip_counts_as_endorsed_only_for_as_long_as_it_can_show_that_to_its_peers()
         (protocol::chip_id(world.chip.certificate()), endorsing::policy_of(&world.endorsers));
     assert_eq!(crate::chips::standing(&world.catalog, &endorsers, chip, world.now.day()).days_endorsed, 15);
 }
+
+#[test]
+#[should_panic(expected = "offers have stopped")]
+fn known_issue_o2c_an_offer_that_no_phone_accepted_holds_up_no_later_one_under_a_quorum_of_three() {
+    let mut world = World { quorum: 3, ..World::with_first_quorum(&[OLD], 3) };
+    world.endorse(2, &[OLD]);
+    world.log(entry(job("weekly", Slots::starting(hour(0), 7 * 24), 7 * 24)));
+    world.settle();
+    world.go_to_day(1);
+    assert!(world.has_offer());
+
+    // Two endorsements stand for an offer that is logged by hand, which phones refuse.
+    world.add_group(NEW);
+    world.quorum = 2;
+    world.settle();
+    world.quorum = 3;
+    world.directory.drained.insert(GroupId(1));
+    (2..5).for_each(|day| world.go_to_day(day));
+    assert!(world.has_offer(), "offers have stopped");
+}
