@@ -8,7 +8,7 @@
 
 **Test.** `issuing::an_issuer_that_loses_its_disk_with_one_of_the_ledgers_waits_for_the_last_copy` in `commands`. It fails if every replica counts, which is the planted bug `issuer-trusts-restarted-copies`. The scenario that first showed the bug now holds.
 
-**Cost.** `/v1/registers` has one more field and one more method. If the issuer restarts together with most of the ledger, it signs nothing until every replica is back or replaced. So does the first start of a deployment.
+**Cost.** `/v1/registers` has one more field and one more method. If the issuer restarts together with most of the ledger, it signs nothing until every replica is back, replaced or declared lost. So does the first start of a deployment.
 
 ## The attempt to break it
 An independent review read the code and ran nothing. It found no way to a second token by crashes and by the loss of the issuer's disk with a minority of the ledger's.

@@ -5,11 +5,11 @@
 //!
 //! A replica that has restarted may have an old or empty disk, and cannot tell. So it counts towards the majority that an
 //! issuer starts from only once an issuer has *filled* it: given it everything. Without such a majority, any one
-//! replica may be the last to hold a line, and the issuer waits for them all.
+//! replica may be the last to hold a line, and the issuer waits for all that have not been declared lost.
 //!
 //! | Request | Answer |
 //! |---|---|
-//! | `GET /v1/registers` | Whether it has been filled since it started, and each file's length |
+//! | `GET /v1/registers` | Whether it has been filled since it started, which machines it knows to be lost, and each file's length |
 //! | `PUT /v1/registers` | Counts as filled from now on, if its files are at least as long as these |
 //! | `GET /v1/registers/{name}/{at}` | A page of its lines, from byte `at` |
 //! | `PUT /v1/registers/{name}/{at}` | Answers once those lines are on that replica's disk |
@@ -67,21 +67,25 @@ impl Copies {
         majority_holds(&self.theirs.borrow(), 1)
     }
 
-    /// Takes what we lack from every replica that answers, until all have, or a majority that are filled. It fails only
-    /// if our own disk does.
+    /// Takes what we lack from every replica that answers, until all have that are not lost, or a majority that are
+    /// filled. It fails only if our own disk does.
     pub async fn catch_up(&self) -> io::Result<()> {
         loop {
             let (addresses, mut read, mut filled) = (self.replicas.addresses(), 0, 0);
             let lengths = join_all(addresses.iter().map(|address| self.lengths_at(address))).await;
             let answered =
                 addresses.iter().zip(lengths).filter_map(|(at, lengths)| Some((at, lengths.ok()?)));
-            for (address, (is_filled, lengths)) in answered {
+            // As in a cold start, a machine is lost only if all who answer say so. None of them names itself.
+            let mut lost_by_all: Option<Vec<String>> = None;
+            for (address, (is_filled, lost, lengths)) in answered {
                 if self.take(address, lengths).await? {
                     read += 1;
                     filled += usize::from(is_filled);
+                    lost_by_all.get_or_insert_with(|| lost.clone()).retain(|machine| lost.contains(machine));
                 }
             }
-            if read == addresses.len() || 2 * filled > addresses.len() {
+            let has_read_all = read + lost_by_all.map_or(0, |lost| lost.len()) >= addresses.len();
+            if (has_read_all && 2 * read > addresses.len()) || 2 * filled > addresses.len() {
                 return Ok(());
             }
             sleep(RETRY_PAUSE).await;
@@ -120,7 +124,7 @@ impl Copies {
     async fn supply_until_failure(&self, index: usize, address: &str) -> Result<Infallible> {
         let mut commits = self.own.subscribe();
         loop {
-            let (mut is_filled, mut theirs) = self.lengths_at(address).await?;
+            let (mut is_filled, _, mut theirs) = self.lengths_at(address).await?;
             let next_check = Instant::now() + CHECK_EVERY;
             loop {
                 // The number is read before the lengths, so these cover that commit.
@@ -158,8 +162,8 @@ impl Copies {
         Ok(length)
     }
 
-    /// With whether that replica is filled.
-    async fn lengths_at(&self, address: &str) -> Result<(bool, Lengths)> {
+    /// With whether that replica is filled, and the machines that it knows to be lost.
+    async fn lengths_at(&self, address: &str) -> Result<(bool, Vec<String>, Lengths)> {
         Ok(decode(&self.call(Method::GET, address, "/v1/registers", Bytes::new()).await?)?)
     }
 

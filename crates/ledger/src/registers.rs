@@ -20,6 +20,7 @@ use axum::{
 };
 use host::{RegisterName, Registers};
 use protocol::{decode, encode};
+use replica::Replica;
 use tokio::{sync::Mutex, task::spawn_blocking};
 use transport::{Problem, read_body};
 
@@ -32,26 +33,28 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 struct Shared {
+    replica: Replica<crate::state::State>,
     /// They are opened at the first request.
     files: Arc<Mutex<(PathBuf, Option<Registers>)>>,
     /// Whether an issuer has given us all that it had. It is kept only in memory, since a disk can be put back.
     is_filled: Arc<AtomicBool>,
 }
 
-pub(crate) fn router(data_folder: &Folder) -> Router {
+pub(crate) fn router(replica: Replica<crate::state::State>, data_folder: &Folder) -> Router {
     Router::new()
         .route("/v1/registers", get(lengths).put(mark_filled))
         .route("/v1/registers/{name}/{at}", get(read).put(append))
         .route("/v1/registers-before/{day}", delete(forget))
         .with_state(Shared {
+            replica,
             files: Mutex::new((data_folder.join("issuer"), None)).into(),
             is_filled: Arc::default(),
         })
 }
 
 async fn lengths(State(shared): State<Shared>) -> Result<Vec<u8>, Problem> {
-    let is_filled = shared.is_filled.load(Relaxed);
-    shared.on_disk(move |registers| Ok(encode(&(is_filled, registers.lengths())))).await
+    let (is_filled, lost) = (shared.is_filled.load(Relaxed), shared.replica.declared_lost());
+    shared.on_disk(move |registers| Ok(encode(&(is_filled, lost, registers.lengths())))).await
 }
 
 /// The issuer says what it has given us, since we may have restarted meanwhile.
