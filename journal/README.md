@@ -152,7 +152,9 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [G1: a stranger's short burst deadlocked a witness](bug-g1-a-burst-deadlocks-a-witness.md)
 - [G2: two fast clocks carried witnessed time ahead without limit](bug-g2-fast-witnesses-carried-time-ahead.md)
 - [G2b: fast witnesses gained 20 minutes at each election](bug-g2b-fast-witnesses-gained-at-each-election.md)
+- [G3: a ledger replica whose disk hung froze whoever followed it](bug-g3-a-hung-ledger-replica-froze-its-followers.md)
 - [G4: a job's validity depended on the machine's logarithm](bug-g4-validity-depended-on-the-logarithm.md)
+- [G4b: a job on the edge of its check could still be offered](bug-g4b-a-job-on-the-edge-was-offered.md)
 - [G5, K21: one endorser could fill the log, and past 1 GiB no front could start](bug-g5-one-endorser-could-fill-the-log.md)
 - [G6, K19: a restored ledger signed a second checkpoint of the same size](bug-g6-a-restored-ledger-signed-twice.md)
 - [G6b: a refilled ledger could not go on with three witnesses](bug-g6b-a-refilled-ledger-needed-all-four-witnesses.md)
@@ -167,6 +169,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [G16: with about 480,000 blobs, an empty ledger replica could never catch up](bug-g16-a-list-of-parts-too-long-to-send.md)
 - [G17: retiring a job's successor ended the job's own renewals](bug-g17-a-retired-successor-ended-renewals.md)
 - [H1: an outage was released as a wave of scams](bug-h1-an-outage-looked-like-a-wave.md)
+- [H1b: the day after an outage was released as a wave](bug-h1b-the-day-after-an-outage.md)
 - [H2: most quotients were biased](bug-h2-quotients-of-different-rows.md)
 - [H4: a model that did not fit filled the disk, and the phone could then neither upload nor opt out](bug-h4-a-model-filled-the-disk.md)
 - [H5, K20: an offer, or a slow phone, made the time of an upload show its warnings](bug-h5-an-offer-stretches-the-fixed-time.md)
@@ -177,6 +180,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [H11: a slow server held a check-in without end](bug-h11-a-slow-server-held-a-check-in.md)
 - [H12: changes that the schema allows made rates and averages wrong](bug-h12-schema-changes-biased-rates.md)
 - [H13: rows whose group was NULL vanished](bug-h13-null-groups-vanished.md)
+- [H13b: the console's totals left out new values](bug-h13b-a-sum-that-lacked-new-values.md)
 - [H14: selecting a rate lowered a count beside it](bug-h14-a-rate-lowered-a-count.md)
 - [H15: a domain was still sent after the user had turned domains off](bug-h15-a-domain-in-a-pending-upload.md)
 - [H16: `hours_ago` mixed the phone's clock with witnessed time](bug-h16-ages-mixed-two-clocks.md)
@@ -191,18 +195,26 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [J6: junk for a removed group could page the operator](bug-j6-junk-for-a-removed-group.md)
 - [K1, T2: any watermark was believed](bug-k1-any-watermark-was-believed.md)
 - [K2: a rollback could go unseen, and the release was short](bug-k2-a-rollback-went-unseen.md)
+- [K2b: a leader that was cut off from the witnesses stopped its group](bug-k2b-a-leader-cut-off-from-the-witnesses.md)
+- [K2c: two running copies of a group can release a short hour](bug-k2c-two-running-twins.md)
 - [K3, E2: a chip whose endorsements ended a year ago was given today's keys](bug-k3-a-retired-chip-got-todays-keys.md)
+- [K3b: a host that swapped two states had today's counts given to a retired chip](bug-k3b-a-swapped-state-gave-a-partial.md)
+- [K3c: after 45 days, a restart needed the ledger](bug-k3c-renewals-did-not-outlast-a-restart.md)
+- [K3d: a long renewal could not be shown to peers, and nothing said so](bug-k3d-a-renewal-too-long-to-show.md)
+- [K3e: after an outage, a group saved nothing on its last endorsed day](bug-k3e-no-sealing-key-on-the-last-day.md)
 - [K4, E6: installing the app again gave a running job a second budget](bug-k4-a-reinstall-gave-a-second-budget.md)
 - [K5, R7: a good disk that proved a loss was set aside, and the release was short](bug-k5-a-good-disk-was-set-aside.md)
 - [K6, V9, X14: a release was called lost although its group was healthy](bug-k6-a-release-was-called-lost.md)
 - [K7: one start with clocks a year ahead stopped a deployment for a year, and one early view a phone](bug-k7-a-start-with-wrong-clocks.md)
 - [K8, V7, X13: the issuer forgot whom it had served](bug-k8-the-issuer-forgets.md)
 - [K8b: an empty copy of the register counted towards the issuer's majority](bug-k8b-an-empty-copy-made-a-majority.md)
+- [K8c: the issuer waited for a machine that had been declared lost](bug-k8c-the-issuer-waited-for-a-lost-machine.md)
 - [K10: after a few seconds of failed writes, a replica crashed at every start](bug-k10-a-block-that-could-not-be-read.md)
 - [K13: one enclave that ran on with an old time made old disks open expired uploads](bug-k13-an-old-time-vouched-for-old-disks.md)
 - [K14: checks and promises had been made more lenient](bug-k14-checks-were-made-lenient.md)
 - [K15: a sealing key that was proposed two days late held up a follower](bug-k15-a-late-sealing-key.md)
 - [K17: a job that was created in an hour's last minute was short in its first hour](bug-k17-a-short-first-hour.md)
+- [K17b: a job that came late in the hour after midnight was not marked](bug-k17b-late-in-the-hour-after-midnight.md)
 - [K18: a loss of the ledger's disks undid drains, retirements and revocations](bug-k18-withdrawals-were-not-logged.md)
 - [M2: a machine that was declared lost came back on its old disk, and counted](bug-m2-a-lost-machine-came-back.md)
 - [M4: five machines reported a loss with only two bad disks](bug-m4-a-replacement-still-counted-as-lost.md)
@@ -221,12 +233,14 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [N15: the audit's worst case left out coming renewals](bug-n15-the-worst-case-left-out-renewals.md)
 - [O1, M3: the old process of a replaced machine still spoke for it](bug-o1-a-replaced-machine-woke-up.md)
 - [O2: replacing an endorser after an upgrade left a release with no coordinator](bug-o2-release-with-no-coordinator.md)
+- [O2b: a release could still be left with no coordinator, and was then pending for ever](bug-o2b-no-coordinator-after-a-lower-quorum.md)
 - [O3: phones went on sending to a retired build](bug-o3-a-retired-build-stayed-on-offer.md)
 - [O3b: a silent front was taken to know of a retirement](bug-o3b-a-silent-front-was-taken-to-know-of-a-retirement.md)
 - [O4: two drains at once drained every group, for good](bug-o4-two-drains-at-once.md)
 - [O5: a running chip's endorsements lapsed unseen](bug-o5-a-chips-endorsements-lapsed-unseen.md)
 - [O6: installing a new aggregator stopped the deployment at its next start](bug-o6-installed-build-stops-the-start.md)
 - [O7: rotating the roles' tokens undid a machine's settings](bug-o7-rotation-undoes-settings.md)
+- [O7b: an old copy of the issuer's folder brought a leaked seed back](bug-o7b-a-leaked-seed-came-back.md)
 - [O8: `tally status` passed while a group refused all its uploads](bug-o8-a-group-behind-the-ledger.md)
 - [O9: an interrupted `tally group add` made a second group](bug-o9-interrupted-group-add.md)
 - [O10: while an endorser was being replaced, an upgrade drained the old groups too soon](bug-o10-upgrade-drains-too-soon.md)
@@ -243,12 +257,14 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [Q1: a group whose disks were sized by its weight filled them with a sort, again and again](bug-q1-a-sort-filled-the-disk.md)
 - [Q2: a flipped bit waited unseen, and replacing another machine then lost the day](bug-q2-a-flipped-bit-waited-unseen.md)
 - [Q3: a few exports of one large release ended a front](bug-q3-large-exports.md)
+- [Q4: a replica that was restoring held up a cold start for two restores](bug-q4-a-restore-held-up-a-cold-start.md)
 - [Q5: many large jobs took over a gigabyte that admission did not count](bug-q5-large-jobs-memory-was-not-counted.md)
 - [R1, V1, M1: one lost disk lost acknowledged uploads, after a cut had moved](bug-r1-a-moving-cut-and-one-lost-disk.md)
 - [R2, O13: a cold start looped, and the group then gave up whole slots](bug-r2-a-cold-start-that-looped.md)
 - [R3: a replacement that waited for its endorsers got a vote, and a rolling restart stopped the group](bug-r3-a-voter-that-took-no-entries.md)
-- [R4, V2, G3: one replica whose disk hung stopped its group](bug-r4-a-disk-that-hangs.md)
-- [R5, Q4: a replica whose checkpoint was slow to restore never caught up, and held up cold starts](bug-r5-a-slow-restore.md)
+- [R4, V2: one replica whose disk hung stopped its group](bug-r4-a-disk-that-hangs.md)
+- [R4c: one very slow disk made every cold start fail](bug-r4c-a-slow-disk-stopped-every-cold-start.md)
+- [R5: a replica whose checkpoint was slow to restore never caught up, and held up cold starts](bug-r5-a-slow-restore.md)
 - [R6: each cold start put off the watermark](bug-r6-cold-starts-put-off-the-watermark.md)
 - [R8: after a wipe and a slow clock, one disk of an abandoned history beat two good ones](bug-r8-an-abandoned-history-won.md)
 - [R10: a refilled replica said that it served before its disk had the entries](bug-r10-caught-up-before-the-sync.md)
@@ -264,6 +280,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [U6: one lying witness kept an auditor on an old log for ever](bug-u6-an-old-log-kept-fresh.md)
 - [U7: what an endorser vouched for in one deployment was signed for every other](bug-u7-one-list-for-every-deployment.md)
 - [U8, X17: a front's errors and jobs' names could redraw the terminal](bug-u8-drawing-on-the-terminal.md)
+- [U8b: a front could scroll its error off the screen](bug-u8b-an-error-scrolled-away.md)
 - [U9: cargo's settings could swap a library under an endorser's build](bug-u9-cargo-settings.md)
 - [U10: a withdrawn build could forge past releases for ever](bug-u10-a-withdrawn-build-forged-past-releases.md)
 - [U11: a stalling issuer chose the moment of an account's upload](bug-u11-a-stalling-issuer.md)
@@ -271,8 +288,10 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [V4, K9: a leader that could not do its work kept leading](bug-v4-a-leader-that-could-not-work.md)
 - [V5: one slow clock on the ledger's leader stopped witnessed time](bug-v5-a-slow-leader-stopped-time.md)
 - [V6: a slot's grace ran while its group refused every upload](bug-v6-grace-ran-while-uploads-were-refused.md)
+- [V6b: a slot's grace ran while its group waited for a third witness](bug-v6b-grace-ran-before-the-register-was-taken-over.md)
 - [V8: after a power cut from which one replica never returns, the group waits for an operator](bug-v8-one-replica-does-not-return.md)
 - [X1, H3: a reader's 1.4 kB of SQL ended a front](bug-x1-sql-that-ended-a-front.md)
+- [X1b: a reader's plans could take both of a front's turns](bug-x1b-plans-took-both-turns.md)
 - [X2: a stranger could use up a relay's or a front's memory](bug-x2-untaken-answers.md)
 - [X3, U2: a lying front showed invented numbers through `tally console`](bug-x3-invented-numbers-in-the-local-console.md)
 - [X4: listing a job's releases froze the front for phones](bug-x4-a-slow-reader-of-the-mirror.md)

@@ -13,3 +13,7 @@
 `meters_keep_a_job_within_its_budget_while_receipts_are_lost_and_servers_fail` in `fleet`, and `outside/tests/test_strains.py`.
 
 **Cost.** None to the system.
+
+## The attempt to break it
+
+Independent reviews read the judge against `22d04f1`, and the rush against both of its earlier forms. Each is at least as strict. Both judges still excused a release that was called lost after only the ledger's disks were lost, and now do not.

@@ -10,3 +10,7 @@ at once, and a follower that comes to the entry afterwards waits for it without 
 **Test.** `a_sealing_key_that_is_proposed_days_late_holds_up_no_replica`, in `aggregator-host`.
 
 **Cost.** None.
+
+## The attempt to break it
+
+By reading only. Nothing was found.

@@ -9,3 +9,7 @@
 **Test.** `a_copy_that_a_crash_left_is_deleted_at_the_next_start`, in `aggregator-host`.
 
 **Cost.** None.
+
+## The attempt to break it
+
+By reading only. Nothing was found.
