@@ -10,3 +10,7 @@ A lost machine counts as a bad disk, so with a minority of bad disks every answe
 **Test.** `operating::machines_run_from_their_own_folders_and_carry_on_when_one_is_declared_lost` in `commands`, which is unchanged and failed without the fix.
 
 **Cost.** `GET /v1/registers` has one more field. A replica forgets a declaration when it restarts, so the command must be given again if the issuer then restarts with it.
+
+## The attempt to break it
+
+By reading only. No second token was found while bad and lost disks together are a minority. A restart or a readmission withdraws a declaration.

@@ -31,6 +31,7 @@ pub struct Directory {
     /// The issuer's key for each run of days, which it sends well ahead.
     pub issuers: BTreeMap<Day, IssuerKey>,
     /// A hash of each seed that the issuer has had as its first, and since when. Only the newest may make more keys.
+    /// Zero stands for a time that was forgotten, and gives way to a true one.
     pub issuer_seeds: BTreeMap<Hash, u64>,
     /// The newest schema, if it has changed since the fronts were configured. Only fronts read this.
     pub schema: Option<SchemaVersion>,
@@ -144,7 +145,7 @@ impl Directory {
         }
         for (seed, since) in other.issuer_seeds {
             let held = self.issuer_seeds.entry(seed).or_insert(since);
-            *held = since.min(*held);
+            *held = std::cmp::min_by_key(*held, since, |time| (*time == 0, *time));
         }
     }
 }
@@ -152,6 +153,17 @@ impl Directory {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_seeds_first_true_time_holds_in_whatever_order_changes_come() {
+        for times in [[0, 5, 9], [9, 0, 5], [5, 9, 0]] {
+            let (mut directory, seed) = (Directory::default(), Hash::default());
+            for time in times {
+                directory.merge(Directory { issuer_seeds: [(seed, time)].into(), ..Directory::default() });
+            }
+            assert_eq!(directory.issuer_seeds[&seed], 5);
+        }
+    }
 
     #[test]
     fn the_newest_weight_holds_in_whatever_order_changes_come() {
