@@ -76,8 +76,8 @@ async fn give_back(node: &Node, numbers: Hash) -> Result<(), Setback> {
             None => node.replica.read_part(role).await?.ok_or("a piece of it is not on the disk")?,
         });
     }
-    // Otherwise it is another group's, or is still being published.
-    if Hash::of(&blob) == numbers {
+    // If we keep none of it, it is another group's, or forged. If we keep only part, it is still being published.
+    if !blob.is_empty() && Hash::of(&blob) == numbers {
         node.ledger.put_blob(Shelf::Private, blob.into()).await?;
         tracing::warn!("the ledger had lost release {}, and has it back", numbers.short());
     }

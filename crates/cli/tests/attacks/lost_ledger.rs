@@ -5,6 +5,7 @@ use std::fs;
 use deployment::{Process, Role, Shape};
 use front::api::{self, ReleaseStanding};
 use ledger_client::Shelf;
+use protocol::{Entry, Hash, ReleaseEntry};
 
 use crate::toolkit::{jobs::*, *};
 
@@ -44,6 +45,25 @@ fn f10_a_release_that_was_served_is_not_called_lost_and_then_served_again() {
         answers.iter().all(|answer| *answer == Ok(10)),
         "one release had these final answers: {answers:?}"
     );
+}
+
+/// The operator logs a charge of his own, for numbers that are empty.
+#[test]
+fn a_group_gives_back_no_release_that_it_never_kept() {
+    let operator = Operator::start();
+    let (gateway, numbers) = (&operator.group().gateway, Hash::of(b""));
+    operator.group().save(&operator.uploads([1]));
+    gateway.hold(Held::Releases);
+    operator.end_first_hour();
+    let own = ReleaseEntry { numbers, ..gateway.draft() };
+    operator.append(&[Entry::Release(own)]);
+    let ledger = operator.cluster.deployment().ledger().unwrap();
+    until("the charge", || wait(ledger.unstored_releases()).is_ok_and(|it| it == [numbers]));
+
+    // The first of the next two looks finds the charge, and has been acted on when the second begins.
+    let looks = gateway.looks_for_losses();
+    until("two more looks", || gateway.looks_for_losses() >= looks + 2);
+    assert!(gateway.numbers().is_empty());
 }
 
 /// The group loses its disks as well, and the only front with a copy is down.

@@ -34,6 +34,7 @@ struct State {
     held: Held,
     shown: Option<Log>,
     times_shown: usize,
+    looks_for_losses: usize,
     entries: Vec<Entry>,
     numbers: Vec<Release>,
 }
@@ -69,6 +70,11 @@ impl Gateway {
     /// How often the group has fetched what it is being shown.
     pub fn times_shown(&self) -> usize {
         self.state().times_shown
+    }
+
+    /// How often the group has asked which releases the ledger lacks.
+    pub fn looks_for_losses(&self) -> usize {
+        self.state().looks_for_losses
     }
 
     /// Waits for the group to try to log that it has frozen some slots.
@@ -119,6 +125,7 @@ impl Gateway {
 impl State {
     /// Notes what a request carries. Returns whether the ledger is to get it.
     fn inspect(&mut self, path: &str, body: &[u8]) -> bool {
+        self.looks_for_losses += usize::from(path == "/v1/unstored");
         if path.starts_with("/v1/blobs/") {
             add(
                 &mut self.numbers,
