@@ -1,6 +1,6 @@
 # K6b: a group gave the ledger an empty release that it had never kept
 
-**How it showed.** The attack `releases::a19_` failed now and then: in 8 of 42 runs, with fourteen at a time. In it the operator logs a charge of his own, whose numbers have the hash of an empty file.
+**How it showed.** The attack `releases::a19_` failed now and then: in 10 of 42 runs, with fourteen at a time. In it the operator logs a charge of his own, whose numbers have the hash of an empty file.
 The group then stored an empty file in the ledger, and the test's gateway, which demands that only releases leave a group, stopped.
 
 **Cause.** Since [K6](bug-k6-a-release-was-called-lost.md), a leader asks every three seconds which releases the ledger lacks. It joined the pieces that it kept of each, and gave them back if the hash matched.
