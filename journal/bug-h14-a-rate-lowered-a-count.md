@@ -13,4 +13,4 @@
 ## The attempt to break it
 
 An independent review grouped by a column of events. Adding `n / COUNT(*)` took one cohort's `n` from 2,928 to 2,047 in `tally job try`, for a true 3,000. The rate's denominator changes which cohort a phone keeps.
-The plan does say that the bounds then cut 19%. Choosing the cohort by `n` would bias the rate, so this stays open as H14b.
+The plan does say that the bounds then cut 19%. Choosing the cohort by `n` would bias the rate, so such a job is now refused: see [H14b](bug-h14b-a-rate-chose-the-cohorts-of-a-count.md).

@@ -419,6 +419,17 @@ impl Counters {
         Ok(counters)
     }
 
+    /// The name of a selected count, if some part of a measure counts rows that no selected count does. A phone keeps the
+    /// cohorts with most rows that add to any counter, so that part would change which cohorts the count is kept for.
+    pub fn outvoted(&self) -> Option<&str> {
+        let (selected, parts) = self.counts.split_at(self.selected);
+        let adds_no_rows = |(_, part): &(String, Count)| {
+            let adds = if let Expr::First(_, inner) = &part.adds { inner } else { &part.adds };
+            selected.iter().any(|(_, count)| count.is_plain() || count.adds == *adds)
+        };
+        selected.first().filter(|_| !parts.iter().all(adds_no_rows)).map(|(name, _)| name.as_str())
+    }
+
     fn add_measure(&mut self, name: &str, aggregate: &Aggregate, buckets: usize, taken: &[String]) {
         let formula = match *aggregate {
             Aggregate::Count(_) => return,

@@ -9,7 +9,7 @@ use sqlparser::{
 };
 
 use crate::{
-    Schema, Values,
+    Schema, Subject, Values,
     aggregate::{Aggregate, Counters, has_settings, is_aggregate},
     budget::Budget,
     error::{Result, SqlError},
@@ -18,7 +18,7 @@ use crate::{
     narrowing::passing,
     noise::{Noise, calibrate},
     nulls::{may_be_null, needs},
-    options::Options,
+    options::{MAX_GROUPS, Options},
     parse::{self, Item, call, number},
 };
 
@@ -58,6 +58,19 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
     question.rollup = group(&statement.groups, &statement.items, &mut keys, table)?;
     let dimensions = keys.iter().map(|key| dimension(key, &question, keys.len(), table));
     let dimensions = dimensions.collect::<Result<Vec<_>>>()?;
+    let levels = if question.rollup { 1 + keys.len() as u32 } else { 1 };
+    let cohorts = cohorts_of_one_phone(&keys, &dimensions, question.rollup, table);
+    if let Some(count) = counters.outvoted().filter(|_| cohorts > options.max_cohorts.into()) {
+        let at = aggregates.iter().find(|(name, ..)| name == count).map_or(statement.options_at, |it| it.2);
+        let message = format!(
+            "a rate, an average or a percentile beside {count} would lower it, by changing which cohorts a phone keeps"
+        );
+        let mut hint = format!("put {count} in a job of its own");
+        if cohorts.saturating_mul(levels.into()) <= MAX_GROUPS.into() {
+            hint += &format!(", or keep every cohort with max_groups_contributed = {cohorts}");
+        }
+        return Err(SqlError::new(at, message, hint));
+    }
     let computed = keys.iter().filter(|key| key.value.expr != Expr::column(&key.name));
     question.select.extend(computed.map(|key| (key.name.clone(), key.value.expr.clone())));
     let conditional = counters.counts.iter().filter(|(_, count)| !count.is_plain());
@@ -65,7 +78,6 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
 
     let parts = counters.counts[counters.selected..].iter().map(|(name, _)| name.clone()).collect();
     let mut notes = Notes { measures: counters.measures, parts, ..options.notes };
-    let levels = if question.rollup { 1 + keys.len() as u32 } else { 1 };
     let given: Vec<_> =
         [options.noise].into_iter().chain(counters.counts.iter().map(|(_, it)| it.noise)).collect();
     if options.is_worst_case && given.iter().any(Option::is_some) {
@@ -193,6 +205,19 @@ fn group(groups: &[Sql], items: &[Item], keys: &mut [Key<'_>], table: Table<'_>)
         keys.sort_by_key(|key| grouped.iter().position(|name| *name == key.name));
     }
     Ok(rollup)
+}
+
+/// How many cohorts one phone's rows can fall in, subtotals aside, while its own columns stay as they are.
+fn cohorts_of_one_phone(keys: &[Key<'_>], dimensions: &[Dimension], rollup: bool, table: Table<'_>) -> u64 {
+    let is_of_events = |name: &str| {
+        table.schema.columns(table.name).any(|it| it.name == name && matches!(it.of, Subject::Events(_)))
+    };
+    let varying = keys.iter().zip(dimensions).filter(|(key, _)| key.value.expr.columns().any(is_of_events));
+    let size = |domain: &Domain| match domain {
+        Domain::Opaque => u64::MAX,
+        listed => listed.size() - u64::from(rollup),
+    };
+    varying.fold(1, |cohorts, (_, dimension)| cohorts.saturating_mul(size(&dimension.domain)))
 }
 
 fn dimension(key: &Key<'_>, question: &Question, keys: usize, table: Table<'_>) -> Result<Dimension> {

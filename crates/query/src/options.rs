@@ -32,6 +32,7 @@ const NAMES: [&str; 11] = [
 const DAY: u32 = 24;
 /// For 28 days or more. A shorter job gets less, so that fifty jobs fit in what a phone allows.
 const DELTA: f64 = 2e-11;
+pub(crate) const MAX_GROUPS: u32 = 64;
 const MAX_WORDS_BYTES: usize = 300;
 const WORST_CASE: &str = "worst case";
 
@@ -91,7 +92,7 @@ impl Options {
             budget,
             is_worst_case,
             noise: get("noise").filter(|_| !is_worst_case).map(noise).transpose()?,
-            max_cohorts: whole("max_groups_contributed", 1, 1..=64)?,
+            max_cohorts: whole("max_groups_contributed", 1, 1..=MAX_GROUPS)?,
             k: whole("threshold", 100, 1..=u32::MAX)?.into(),
             slots: Slots::starting(start, hours),
             releases,

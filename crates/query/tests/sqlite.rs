@@ -268,3 +268,34 @@ fn every_number_of_a_random_job_is_what_sqlite_finds_within_the_same_bounds() {
     }
     assert!(compared > 5000, "only {compared} numbers were compared");
 }
+
+/// Here no count is of every row, so the counters decide which cohorts a phone keeps.
+#[test]
+fn no_measure_changes_a_count_of_a_random_job_unless_the_job_is_refused() {
+    let (mut dice, schema) = (ChaCha8Rng::seed_from_u64(2), Schema::EXAMPLE.parse().unwrap());
+    let phones: Vec<_> = (0..PHONES).map(|_| phone(&mut dice)).collect();
+    let (mut refused, mut compared) = (0, 0);
+    for _ in 0..JOBS {
+        let mut job = Job::random(&mut dice);
+        job.aggregates.remove(0);
+        job.aggregates.sort_by_key(|it| !it.is_count);
+        let counts = job.aggregates.iter().filter(|it| it.is_count).count();
+        if compile("a", &job.sql(), &schema, Slot(0)).is_err_and(|it| it.message.contains("would lower it")) {
+            refused += 1;
+            continue;
+        }
+        let only_counts = |mut answer: Answer| {
+            answer.values_mut().for_each(|numbers| *numbers = numbers[1..=counts].to_vec());
+            answer.retain(|_, numbers| numbers.iter().any(|it| *it != Some(0.0)));
+            answer
+        };
+        let Some(beside) = job.counted_by(&phones, &schema).filter(|_| (1..3).contains(&counts)) else {
+            continue;
+        };
+        let sql = job.sql();
+        job.aggregates.truncate(counts);
+        assert_eq!(only_counts(beside), only_counts(job.counted_by(&phones, &schema).unwrap()), "{sql}");
+        compared += 1;
+    }
+    assert!(refused > 50 && compared > 50, "{refused} were refused, and {compared} compared");
+}

@@ -229,7 +229,7 @@ function cohorts({ job, release, metric, series, filter, by }) {
   return [
     breakdown(by ? spaced(by.name) : "Cohort", series, rows),
     unnamed > 0 && aside(chip("withheld"), ` ${unnamed === Infinity ? "every other domain" : count(unnamed, "other value")}`),
-    aside(`${bounds(job, metric)} Phones that installed the app after the job began may be left out.`),
+    aside(`${bounds(job, metric)} A phone keeps the cohorts in which most rows add to any of the job’s numbers. Phones that installed the app after the job began may be left out.`),
     aside(
       withheld !== 0 &&
         `A cohort with under about ${number(threshold)} uploads is withheld: its count is unknown, not zero. `,
