@@ -124,10 +124,13 @@ async fn get(Get { job, number, format, compare, wait, target, .. }: Get) -> Res
     let job = job::find(&client, &job).await?;
     let releases =
         if wait { wait::until_out(&client, &job, number).await? } else { client.releases(&job).await? };
-    let &ReleaseSummary { job: id, slots, hours_missed, hours_uneven, .. } = choose(&releases, number)?;
+    let &ReleaseSummary { job: id, slots, standing, hours_missed, hours_uneven, .. } =
+        choose(&releases, number)?;
     let verifying = target.verifying_client().await?;
     let verified = verifying.job(&job, id).await?;
     let (job, title) = (&verified.job, format!("{}, {}", one_line(&verified.job.name), period(slots)));
+    // It may have come out since it was listed, but the list then lacks its marks.
+    ensure!(standing == ReleaseStanding::Released, "no numbers for {title}: {}", standing.explanation());
     let release = verifying.release(&verified, slots, hours_missed, hours_uneven).await;
     let VerifiedRelease { report, raw } = release.with_context(|| format!("no numbers for {title}"))?;
     // The numbers are worth having even if this fails.

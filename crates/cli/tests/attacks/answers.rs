@@ -354,6 +354,24 @@ fn a_front_cannot_scroll_its_error_off_the_screen_and_leave_a_table_there() {
 }
 
 #[test]
+fn a_release_that_comes_out_just_after_it_was_listed_is_not_shown_without_its_marks() {
+    let operator = Operator::start();
+    let (api, front) =
+        (operator.cluster.deployment().api(api::Role::Reader).unwrap(), LyingFront::start(&operator));
+    let listed_before = persist("the list", || wait(api.releases("census")));
+    operator.group().save(&operator.uploads([1]));
+    operator.end_first_hour();
+    operator.raw_census();
+    // A deployment's first hour has nothing to be compared with.
+    let (is_shown, text) = front.run(&["release", "get", "census", "1"]);
+    assert!(is_shown && text.contains("Uneven: in 1 of"), "{text}");
+
+    front.lie("/api/jobs/census/releases", json!(listed_before).to_string());
+    let (is_shown, text) = front.run(&["release", "get", "census", "1"]);
+    assert!(text.contains(if is_shown { "Uneven: in 1 of" } else { "still open" }), "{text}");
+}
+
+#[test]
 #[should_panic(expected = "the hour is exported twice")]
 fn known_issue_u5b_a_front_cannot_add_a_namesakes_rows_to_an_export_by_calling_their_hours_missed() {
     let namesake = impostor_named("census");
