@@ -173,8 +173,8 @@ pub fn bounds(job: &Job) -> String {
     };
     let measures: String = notes.measures.iter().filter_map(first_rows).collect();
     format!(
-        "The intervals are for what phones sent. Each day a phone adds to at most {cohorts} cohort(s){caps}. \
-         It keeps the cohorts in which most rows add to any of the job's numbers.{measures} \
+        "The intervals are for what phones sent. Each day a phone adds to at most {cohorts} cohort(s){caps}.{measures} \
+         A phone keeps the cohorts in which most rows add to any of the job's numbers. \
          Phones that installed the app after the job began may be left out."
     )
 }
