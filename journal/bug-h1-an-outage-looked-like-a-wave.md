@@ -22,7 +22,7 @@ A fleet whose uploads are not even around the clock gets none, and nor does one 
 
 ## The attempt to break it
 
-An independent review modelled the SDK's schedule, and found the day after an outage unmarked, which is H1b. Two faults stay open. A partial outage of over 36 hours becomes the usual number (H1c): a longer
+An independent review modelled the SDK's schedule, and found the day after an outage unmarked, which is H1b. It found two more faults, which have since been fixed. A partial outage of over 36 hours becomes the usual number (H1c): a longer
 memory would only move that limit, since uploads alone cannot tell it from a smaller fleet. A dishonest front can hide the mark (H1d): to check it, a reader would have to replay the log, as `tally audit release` does.
 
 By reading, the number in a `close` breaks neither P2 nor P7. It does not depend on what any phone counted, and `docs/privacy.md` never promised to hide that a phone uploaded. The threat model now says what it shows.

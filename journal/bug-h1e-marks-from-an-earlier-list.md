@@ -5,11 +5,11 @@
 **Cause.** The command took the marks from the list of releases, and then fetched the numbers. `hours_uneven` is 0 until a release is charged. If the release came out between
 the two requests, or the list came from a front that was behind, its numbers were printed with no mark.
 
-**Fix.** The command fetches the numbers only of a release that the list says is out. Such a list has the final marks.
+**Fix.** At first the command fetched the numbers only of a release that the list said was out. The fix for [H1d](bug-h1d-a-front-hid-the-marks.md) replaced that: no mark is taken from a list any more.
 
-By reading, the other readers do not have this race. A front works out a release's standing and its marks from one state of the log, and afterwards only looks for the numbers
+By reading, the other readers did not have this race. A front works out a release's standing and its marks from one state of the log, and afterwards only looks for the numbers
 of those that were charged in that state. The local console took the marks from the labelled release, and an export takes only releases that are listed as out.
 
 **Test.** `answers::a_release_that_comes_out_just_after_it_was_listed_is_not_shown_without_its_marks`, in `attacks`. Its front repeats a list from before the release.
 
-**Cost.** In that moment the command says that the release is not out yet, and must be given again.
+**Cost.** None beyond H1d's.

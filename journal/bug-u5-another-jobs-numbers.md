@@ -15,5 +15,5 @@ name still proves nothing, since the operator may retire a job and log another u
 **Cost.** A name such as `20270105` is refused. The table of `tally release get` ends with several more lines.
 
 ## The attempt to break it
-A lying front got a namesake's rows into an export by name, beside the true ones, by saying that the namesake had missed those hours. That is known issue U5b.
+A lying front got a namesake's rows into an export by name, beside the true ones, by saying that the namesake had missed those hours. That is [U5b](bug-u5b-a-namesakes-hours-called-missed.md).
 By reading, nothing gets past a whole id.

@@ -14,4 +14,4 @@ See its steps "a job named .. does not lead the page past the routes that are ve
 
 ## The attempt to break it
 By reading, every request of the results page was traced to its route. Releases, jobs and exports are verified, and the pages add the front's words only as text. The
-share that phones held back is not verified, and a lying front made `tally release get` print one that it had invented. That is known issue X3b.
+share that phones held back was not verified, and a lying front made `tally release get` print one that it had invented. That is [X3b](bug-x3b-an-invented-share-held-back.md).

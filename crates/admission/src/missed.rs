@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use protocol::{Catalog, CheckedJob, GRACE_SECONDS, Hash, Slot, Slots};
+use protocol::{Catalog, CheckedJob, CheckedOffer, Entry, GRACE_SECONDS, Hash, Slot, Slots};
 use question::Question;
 
 use crate::{expected_limits, size::check_offer};
@@ -16,10 +16,21 @@ pub fn earliest_start(now: u64) -> Slot {
     Slot::at(now.saturating_add(NOTICE_SECONDS)).plus(1)
 }
 
+/// The offers for `slot` among the log's first `size` entries, latest first.
+fn offers(catalog: &Catalog, size: u64, slot: Slot) -> impl Iterator<Item = &Arc<CheckedOffer>> {
+    let all = catalog.offers_during(Slots::starting(slot, 1)).rev();
+    all.filter(move |offer| catalog.index_of(&offer.id()).is_some_and(|index| index < size))
+}
+
+/// The index of the entry that charged the release of `job` over `slots`. Its marks go by the entries before that one.
+pub(crate) fn charged_at(catalog: &Catalog, job: &Hash, slots: Slots) -> Option<u64> {
+    catalog.index_of(&Entry::Release(*catalog.jobs().get(job)?.releases.get(&slots)?).id())
+}
+
 /// Whether `job` was put on offer only after `slot` had begun. An offer for the rest of a day starts with the hour in
 /// which it was made. One that starts at midnight may have been made the day before, unless it follows the close of an
 /// hour whose grace lasted until then.
-fn came_late(catalog: &Catalog, job: &Hash, slot: Slot) -> bool {
+fn came_late(catalog: &Catalog, size: u64, job: &Hash, slot: Slot) -> bool {
     // A test deployment's phones wait for their jobs.
     if catalog.trust().no_noise_jobs {
         return false;
@@ -31,7 +42,7 @@ fn came_late(catalog: &Catalog, job: &Hash, slot: Slot) -> bool {
             .next()
             .is_none_or(|(it, _)| it < closed_at_its_start)
     };
-    let at_the_start = catalog.offers_during(Slots::starting(slot, 1)).rfind(|offer| {
+    let at_the_start = offers(catalog, size, slot).find(|offer| {
         offer.slots().start < slot
             || slot == slot.day().slots().start
                 && catalog.index_of(&offer.id()).is_some_and(precedes_that_close)
@@ -41,13 +52,18 @@ fn came_late(catalog: &Catalog, job: &Hash, slot: Slot) -> bool {
 
 /// How many of `slots` have begun and were missed by `job`. An hour is missed if the job came late, or if its last
 /// offer lacks the job, is too large for phones, or asks so much that phones with the default limits decline the job.
+///
+/// Once the release of `slots` is charged, this never changes, and does not depend on the catalog's time.
 pub fn hours_missed(catalog: &Catalog, job: &Hash, slots: Slots) -> u32 {
-    let now = Slot::at(catalog.position().time());
+    let (size, now) = match charged_at(catalog, job, slots) {
+        Some(index) => (index, slots.end),
+        None => (u64::MAX, Slot::at(catalog.position().time())),
+    };
     let is_readable = catalog.jobs().get(job).is_some_and(|it| it.job.question.parse::<Question>().is_ok());
     let is_answered = |slot: Slot| {
         is_readable
-            && !came_late(catalog, job, slot)
-            && catalog.current_offer(slot).is_some_and(|offer| {
+            && !came_late(catalog, size, job, slot)
+            && offers(catalog, size, slot).next().is_some_and(|offer| {
                 let jobs: Vec<Arc<CheckedJob>> = offer.layout().jobs().cloned().collect();
                 offer.offer().jobs.contains(job)
                     && check_offer(&jobs).is_ok()

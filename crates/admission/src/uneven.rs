@@ -7,8 +7,10 @@
 use std::collections::BTreeMap;
 
 use phone::HOURS_AGO;
-use protocol::{Catalog, Entry, Hash, Job, Slot, Slots};
+use protocol::{Catalog, Hash, Job, Slot, Slots};
 use question::{CHECK_INS, Formula, Notes, Question};
+
+use crate::missed::charged_at;
 
 /// An hour is even if its uploads are within this share of the usual number, apart from chance.
 pub const EVEN_WITHIN: f64 = 0.05;
@@ -31,7 +33,7 @@ const DAYS_COMPARED: u32 = 3;
 /// like the same hours of earlier days. The same goes for the day before.
 pub fn hours_uneven(catalog: &Catalog, job: &Hash, slots: Slots) -> u32 {
     let Some(logged) = catalog.jobs().get(job) else { return 0 };
-    let charged = logged.releases.get(&slots).and_then(|it| catalog.index_of(&Entry::Release(*it).id()));
+    let charged = charged_at(catalog, job, slots);
     charged.map_or(0, |size| count_uneven(&logged.job, slots, |last| catalog.uploads_until(last, size)))
 }
 

@@ -6,7 +6,10 @@ mod words;
 use std::io::{ErrorKind, IsTerminal, Write, stdout};
 
 use anyhow::{Context, Result, ensure};
-use front::api::{self, ReleaseStanding, ReleaseSummary, Role, Selection, Table, VerifiedRelease};
+use front::api::{
+    self, ReleaseStanding, ReleaseSummary, Role, Selection, Table, VerifiedJob, VerifiedRelease,
+    VerifyingClient,
+};
 use jiff::{Timestamp, civil::DateTime, tz::TimeZone};
 use protocol::Slot;
 
@@ -111,7 +114,8 @@ pub async fn run(command: Command) -> Result<()> {
 
 async fn list(List { job, json, target }: List) -> Result<()> {
     let client = target.client(Role::Reader)?;
-    let releases = client.releases(job::find(&client, &job).await?).await?;
+    let series = job::find(&client, &job).await?;
+    let releases = target.verifying_client().await?.releases(&series).await?;
     if json {
         return output::json(&releases);
     }
@@ -124,17 +128,13 @@ async fn get(Get { job, number, format, compare, wait, target, .. }: Get) -> Res
     let job = job::find(&client, &job).await?;
     let releases =
         if wait { wait::until_out(&client, &job, number).await? } else { client.releases(&job).await? };
-    let &ReleaseSummary { job: id, slots, standing, hours_missed, hours_uneven, .. } =
-        choose(&releases, number)?;
+    let &ReleaseSummary { job: id, slots, .. } = choose(&releases, number)?;
     let verifying = target.verifying_client().await?;
     let verified = verifying.job(&job, id).await?;
     let (job, title) = (&verified.job, format!("{}, {}", one_line(&verified.job.name), period(slots)));
-    // It may have come out since it was listed, but the list then lacks its marks.
-    ensure!(standing == ReleaseStanding::Released, "no numbers for {title}: {}", standing.explanation());
-    let release = verifying.release(&verified, slots, hours_missed, hours_uneven).await;
+    let release = verifying.release(&verified, slots).await;
     let VerifiedRelease { report, raw } = release.with_context(|| format!("no numbers for {title}"))?;
-    // The numbers are worth having even if this fails.
-    let held_back = client.held_back(id, slots.end).await.ok();
+    let held_back = held_back(&target, &verifying, &verified, slots.end).await;
     if let Some(large) = held_back.filter(|it| it.is_large && !matches!(format, Format::Table)) {
         eprintln!("{}", words::held_back(large));
     }
@@ -168,12 +168,13 @@ async fn export(Export { job, format, hours, from, to, target }: Export) -> Resu
     let mut job = client.job(&series).await?;
     let hours = hours.or(job.job.releases.first().map(|kind| kind.length));
     let selection = Selection { hours, from, to };
-    print_file(&target.verifying_client().await?.export(&series, selection).await?.write(format), format)?;
+    let verifying = target.verifying_client().await?;
+    print_file(&verifying.export(&series, selection).await?.write(format), format)?;
     let latest =
         client.releases(&series).await?.into_iter().rfind(|it| it.standing == ReleaseStanding::Released);
     if let Some(latest) = latest
-        && let Ok(held_back @ query::HeldBack { is_large: true, .. }) =
-            client.held_back(latest.job, latest.slots.end).await
+        && let Some(held_back @ query::HeldBack { is_large: true, .. }) =
+            held_back(&target, &verifying, &verifying.job(&series, latest.job).await?, latest.slots.end).await
     {
         eprintln!("{}", words::held_back(held_back));
     }
@@ -189,6 +190,23 @@ async fn export(Export { job, format, hours, from, to, target }: Export) -> Resu
         }
     }
     Ok(())
+}
+
+/// The numbers are worth having even if this fails, but a front must not hide a warning by making it fail.
+async fn held_back(
+    target: &Target,
+    verifying: &VerifyingClient,
+    job: &VerifiedJob,
+    end: Slot,
+) -> Option<query::HeldBack> {
+    let schema = target.folder.open().ok().and_then(|deployment| deployment.schema());
+    let held_back = verifying.held_back(job, end, schema.as_ref()).await;
+    if let Err(why) = held_back
+        && !words::is_on_check_ins(&job.job)
+    {
+        eprintln!("These counts may be too low. How many answers phones held back is not known: {why}.");
+    }
+    held_back.ok()
 }
 
 fn first_slot_from(time: &str) -> Result<u32> {

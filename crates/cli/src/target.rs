@@ -59,8 +59,12 @@ impl Target {
     /// A reader that checks releases on this machine, by the folder's `public/trust.toml` and `public/endorsers.toml`.
     pub async fn verifying_client(&self) -> Result<VerifyingClient> {
         let deployment = self.folder.open()?;
-        Ok(VerifyingClient::new(self.client(Role::Reader)?, deployment.trust()?, deployment.endorsers()?)
-            .await?
-            .distrusting(deployment.distrusted()?))
+        Ok(VerifyingClient::new(
+            self.client(Role::Reader)?,
+            deployment.verified_log()?,
+            deployment.endorsers()?,
+        )
+        .await?
+        .distrusting(deployment.distrusted()?))
     }
 }

@@ -29,6 +29,7 @@ pub(crate) const ISSUER: &str = "public/issuer.txt";
 pub(crate) const ACCOUNTS: &str = "admin/accounts.toml";
 pub(crate) const RELAYS: &str = "public/relays.txt";
 const SCHEMA: &str = "public/schema.toml";
+const LOG_CACHE: &str = "log-cache";
 pub(crate) const TOPOLOGY: &str = "admin/topology.toml";
 pub(crate) const CA_KEY: &str = "admin/ca-key.pem";
 pub(crate) const VENDOR: &str = "admin/vendor.toml";
@@ -104,6 +105,16 @@ impl Deployment {
     /// The columns that its jobs may use.
     pub fn schema_path(&self) -> PathBuf {
         self.path.join(SCHEMA)
+    }
+
+    /// The schema in that file, if there is a sound one.
+    pub fn schema(&self) -> Option<query::Schema> {
+        std::fs::read_to_string(self.schema_path()).ok()?.parse().ok()
+    }
+
+    /// Its log, for a reader who does not trust its fronts.
+    pub fn verified_log(&self) -> Result<api::VerifiedLog> {
+        Ok(api::VerifiedLog::new(self.trust()?, self.path.join(LOG_CACHE)))
     }
 
     /// TLS for reaching its fronts, its issuer and its own relays.

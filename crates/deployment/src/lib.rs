@@ -8,6 +8,7 @@
 //! admin/           for the operator: topology.toml, the tokens, the keys of the vendor, the TLS authority
 //!                  and any trial endorsers
 //! machines/NAME/   for that machine alone: its roles' configurations and keys, data/ and logs/
+//! log-cache/       the log's entries, as readers of releases have fetched them. It may be deleted
 //! ```
 //!
 //! A machine's folder names nothing outside itself, so it can be copied to its host. There each [`Node`] runs as

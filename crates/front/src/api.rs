@@ -10,6 +10,7 @@ mod lists;
 mod prometheus;
 mod selection;
 mod tokens;
+mod verified_log;
 mod verifying;
 
 use privacy::Fraction;
@@ -28,7 +29,8 @@ pub(crate) use prometheus::Samples;
 pub use selection::Selection;
 pub use spending::Spending;
 pub use tokens::{Role, TokenGrant};
-pub use verifying::{VerifiedJob, VerifiedRelease, VerifyingClient, looks_like_id};
+pub use verified_log::VerifiedLog;
+pub use verifying::{UnknownShare, VerifiedJob, VerifiedRelease, VerifyingClient, looks_like_id};
 
 /// The deployment's clock, as one front knows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ mod auth;
 mod create;
 mod export;
 mod health;
-mod held_back;
+pub(crate) mod held_back;
 mod jobs;
 mod metrics;
 mod publish;

@@ -1,6 +1,6 @@
 //! The API's routes from which the console shows results, answered on this machine from verified jobs and releases.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use anyhow::Result;
 use axum::{
@@ -12,9 +12,11 @@ use axum::{
 };
 use deployment::Deployment;
 use front::api::{
-    Client, Error, Format, JobReport, ReleaseReport, ReleaseSummary, Selection, VerifyingClient,
+    Client, Error, Format, JobReport, ReleaseReport, ReleaseSummary, Selection, UnknownShare, VerifiedLog,
+    VerifyingClient,
 };
-use protocol::{Endorsers, Slot, Slots, Trust};
+use protocol::{Endorsers, Hash, Slot, Slots, Trust};
+use query::{HeldBack, Schema};
 use transport::{BearerToken, Problem, StatusCode};
 
 use super::TIMEOUT;
@@ -23,14 +25,18 @@ use super::TIMEOUT;
 struct Reader {
     client: Client,
     trust: Trust,
+    log: VerifiedLog,
+    schema: Option<Schema>,
     endorsers: Endorsers,
-    distrusted: std::collections::BTreeSet<protocol::Hash>,
+    distrusted: std::collections::BTreeSet<Hash>,
 }
 
 pub(super) fn router(deployment: &Deployment, token: BearerToken) -> Result<Router> {
     let reader = Reader {
         client: Client::new(deployment.fronts()?, deployment.tls()?, token).with_timeout(TIMEOUT),
         trust: deployment.trust()?,
+        log: deployment.verified_log()?,
+        schema: deployment.schema(),
         endorsers: deployment.endorsers()?,
         distrusted: deployment.distrusted()?,
     };
@@ -38,6 +44,7 @@ pub(super) fn router(deployment: &Deployment, token: BearerToken) -> Result<Rout
         .route("/api/jobs/{job}", get(job))
         .route("/api/jobs/{job}/releases", get(releases))
         .route("/api/jobs/{job}/releases/{start}/{end}", get(release))
+        .route("/api/jobs/{job}/held-back/{end}", get(held_back))
         .route("/api/jobs/{job}/export/{format}", get(export))
         .with_state(Arc::new(reader)))
 }
@@ -56,14 +63,7 @@ async fn releases(
     State(reader): State<Arc<Reader>>,
     Path(series): Path<String>,
 ) -> Result<Json<Vec<ReleaseSummary>>, Problem> {
-    let client = &reader.client;
-    let verify = async {
-        let (listed, verifying) = (client.releases(&series).await?, reader.verifying().await?);
-        for id in listed.iter().map(|release| release.job).collect::<BTreeSet<_>>() {
-            verifying.job(&series, id).await?;
-        }
-        Ok(listed)
-    };
+    let verify = async { reader.verifying().await?.releases(&series).await };
     verify.await.map(Json).map_err(as_problem)
 }
 
@@ -73,12 +73,26 @@ async fn release(
 ) -> Result<Json<ReleaseReport>, Problem> {
     let (client, slots) = (&reader.client, Slots { start: Slot(start), end: Slot(end) });
     let verify = async {
-        let claimed = client.release(&series, slots).await?;
+        let id = match series.parse() {
+            Ok(id) => id,
+            Err(_) => client.release(&series, slots).await?.job,
+        };
         let verifying = reader.verifying().await?;
-        let job = verifying.job(&series, claimed.job).await?;
-        verifying.release(&job, slots, claimed.hours_missed, claimed.hours_uneven).await
+        verifying.release(&verifying.job(&series, id).await?, slots).await
     };
     Ok(Json(verify.await.map_err(as_problem)?.report))
+}
+
+async fn held_back(
+    State(reader): State<Arc<Reader>>,
+    Path((id, end)): Path<(Hash, u32)>,
+) -> Result<Json<HeldBack>, Problem> {
+    let verify = async {
+        let verifying = reader.verifying().await.or(Err(UnknownShare::NotServed))?;
+        let job = verifying.job(&id.to_string(), id).await.or(Err(UnknownShare::NotServed))?;
+        verifying.held_back(&job, Slot(end), reader.schema.as_ref()).await
+    };
+    verify.await.map(Json).map_err(|why| Problem::new(StatusCode::CONFLICT, "no_estimate", why))
 }
 
 async fn export(
@@ -95,7 +109,7 @@ async fn export(
 
 impl Reader {
     async fn verifying(&self) -> Result<VerifyingClient, Error> {
-        let client = VerifyingClient::new(self.client.clone(), self.trust.clone(), self.endorsers.clone());
+        let client = VerifyingClient::new(self.client.clone(), self.log.clone(), self.endorsers.clone());
         Ok(client.await?.distrusting(self.distrusted.clone()))
     }
 }

@@ -41,7 +41,7 @@ pub(super) fn private(deployment: &Deployment, token: BearerToken) -> Result<Rou
         };
         router = router.route(path, post(send));
     }
-    Ok(router.route("/api/jobs/{job}/held-back/{end}", get(held_back)).with_state(fronts))
+    Ok(router.with_state(fronts))
 }
 
 fn reading(paths: impl IntoIterator<Item = (&'static str, &'static str)>) -> Router<Replicas> {
@@ -51,14 +51,6 @@ fn reading(paths: impl IntoIterator<Item = (&'static str, &'static str)>) -> Rou
         };
         router.route(path, get(read))
     })
-}
-
-async fn held_back(
-    State(fronts): State<Replicas>,
-    Path((job, end)): Path<(Hash, u32)>,
-) -> Result<impl IntoResponse, Problem> {
-    let path = format!("/api/jobs/{job}/held-back/{end}");
-    Ok(typed(JSON, call(&fronts, Method::GET, &path, Bytes::new()).await?))
 }
 
 async fn blob(State(fronts): State<Replicas>, Path(hash): Path<Hash>) -> Result<impl IntoResponse, Problem> {

@@ -173,14 +173,7 @@ fn a42_a_front_that_serves_invented_numbers_is_caught_by_the_command_line_and_th
     let door = wait(Door::open(&liar.engineers_folder, 0)).unwrap();
     let slots = census().slots;
     let path = format!("/api/jobs/{}/releases/{}/{}", id(&census()), slots.start.0, slots.end.0);
-    let in_console = |path: &str| {
-        let token = door.link.split_once("#token=").unwrap().1.parse().unwrap();
-        let address = door.link.split('/').nth(2).unwrap();
-        let answer =
-            wait(Client::plain().with_token(token).call(Method::GET, address, path, Bytes::new(), TIMEOUT))
-                .unwrap();
-        (answer.status == StatusCode::OK, String::from_utf8_lossy(&answer.body).into_owned())
-    };
+    let in_console = |path: &str| through(&door, path);
     let on_command_line = |arguments: &[&str]| {
         let output = tally(&liar.engineers_folder, arguments);
         (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
@@ -372,8 +365,7 @@ fn a_release_that_comes_out_just_after_it_was_listed_is_not_shown_without_its_ma
 }
 
 #[test]
-#[should_panic(expected = "the hour is exported twice")]
-fn known_issue_u5b_a_front_cannot_add_a_namesakes_rows_to_an_export_by_calling_their_hours_missed() {
+fn a_front_cannot_add_a_namesakes_rows_to_an_export_by_calling_their_hours_missed() {
     let namesake = impostor_named("census");
     let operator = released(&[census(), namesake.clone()]);
     let (api, liar) =
@@ -381,17 +373,115 @@ fn known_issue_u5b_a_front_cannot_add_a_namesakes_rows_to_an_export_by_calling_t
     let [honest, mut other] = [census(), namesake].map(|job| wait(api.releases(id(&job))).unwrap()[0]);
     other.hours_missed = other.slots.len();
     liar.lie("/api/jobs/census/releases", json!([honest, other]).to_string());
-    assert!(!liar.run(&["release", "export", "census"]).1.contains("54321"), "the hour is exported twice");
+    let (_, text) = liar.run(&["release", "export", "census"]);
+    assert!(!text.contains("54321"), "the hour is exported twice");
+    assert!(text.contains("one name and the same hours"), "{text}");
 }
 
 #[test]
-#[should_panic(expected = "the front's share is shown")]
-fn known_issue_x3b_a_front_cannot_invent_the_share_that_phones_held_back() {
+fn a_front_cannot_invent_the_share_that_phones_held_back() {
     let operator = released(&[census()]);
     let (liar, slots) = (LyingFront::start(&operator), census().slots);
     let lie = json!({ "share": 0.77, "margin": 0.0, "measured_in": slots, "is_large": true });
     liar.lie(&format!("/api/jobs/{}/held-back/{}", id(&census()), slots.end.0), lie.to_string());
     assert!(!liar.run(&["release", "get", "census"]).1.contains("77.0%"), "the front's share is shown");
+    let in_console = |text: &str| {
+        let door = wait(Door::open(&liar.engineers_folder, 0)).unwrap();
+        in_a_browser("marks.test.js", &[("LINK", &door.link), ("SHOWN", text)]);
+    };
+    // This folder has no schema, and the front's guesses are not used in its place.
+    let (is_shown, text) = liar.run(&["release", "get", "census", "--format", "csv"]);
+    assert!(is_shown && text.contains("held back is not known"), "{text}");
+    in_console("held back is not known");
+    let schema = "column = [{ name = 'site', of = 'warning', from = 0, to = 9 }]";
+    fs::write(liar.engineers_folder.schema_path(), schema).unwrap();
+    let (_, text) = liar.run(&["release", "get", "census"]);
+    assert!(text.contains("hold back 0.0%") && !text.contains("77.0%"), "{text}");
+    in_console("The plan expects phones to hold back 0");
+}
+
+#[test]
+fn a_front_cannot_hide_the_marks_of_a_release() {
+    // The job is logged behind the fronts' backs, and so is on offer for only the second of its hours.
+    let late = edited(|job| (job.name, job.slots, job.releases[0].length) = ("late".into(), hours(0, 2), 2));
+    let operator = Operator::start();
+    let (api, liar) =
+        (operator.cluster.deployment().api(api::Role::Reader).unwrap(), LyingFront::start(&operator));
+    operator.advance_to(1);
+    let before = operator.append(&[Entry::Job(late.clone())]).note;
+    until("its offer", || {
+        operator
+            .catalog()
+            .current_offer(late.slots.start.plus(1))
+            .is_some_and(|it| it.offer().jobs.contains(&id(&late)))
+    });
+    operator.advance_to(3);
+    let mut report = persist("the release", || wait(api.release(id(&late), late.slots)));
+    assert_eq!((report.hours_missed, report.hours_uneven), (1, 2));
+
+    let mut listed = wait(api.releases("late")).unwrap();
+    (report.hours_missed, report.hours_uneven, listed[0].hours_missed, listed[0].hours_uneven) = (0, 0, 0, 0);
+    let release = format!("releases/{}/{}", late.slots.start.0, late.slots.end.0);
+    for series in ["late".into(), id(&late).to_string()] {
+        liar.lie(&format!("/api/jobs/{series}/releases"), json!(listed).to_string());
+        liar.lie(&format!("/api/jobs/{series}/{release}"), json!(report).to_string());
+    }
+    let everywhere = || {
+        let door = wait(Door::open(&liar.engineers_folder, 0)).unwrap();
+        [
+            (liar.run(&["release", "get", "late"]), "Partial: for 1 of these 2 hours"),
+            (liar.run(&["release", "get", "late"]), "Uneven: in 2 of the hours"),
+            (liar.run(&["release", "list", "late", "--json"]), "\"hours_uneven\": 2"),
+            (through(&door, "/api/jobs/late/releases"), "\"hours_missed\":1,\"hours_uneven\":2"),
+            (through(&door, &format!("/api/jobs/late/{release}")), "\"hours_missed\":1,\"hours_uneven\":2"),
+        ]
+    };
+    for ((is_shown, text), mark) in everywhere() {
+        assert!(is_shown && text.contains(mark), "a front that hides the mark is believed: {text}");
+    }
+    let (folder, file) = (operator.cluster.deployment(), liar.engineers_folder.path().join("release"));
+    fs::write(&file, wait(api.raw_release(id(&late), late.slots)).unwrap()).unwrap();
+    let audit = tally(folder, &["audit", "release", file.to_str().unwrap()]);
+    assert!(String::from_utf8_lossy(&audit.stdout).contains("Partial: for 1 of these 2 hours"), "{audit:?}");
+
+    // A log from before the release has no marks for it, and neither has one that nobody cosigned.
+    for (note, why) in [(before, "does not have it"), (String::new(), "not witnessed")] {
+        liar.lie("/log/checkpoint", note);
+        let (is_shown, text) = liar.run(&["release", "get", "late"]);
+        assert!(!is_shown && text.contains(why), "{text}");
+    }
+}
+
+#[test]
+fn a_reader_fetches_the_old_part_of_the_log_once_and_checks_it_every_time() {
+    let operator = Operator::start();
+    let nonces: Vec<_> = (0..=u8::MAX).map(|number| Entry::Nonce(Hash::of(&[number]))).collect();
+    operator.append(&nonces);
+    operator.end_first_hour();
+    operator.raw_census();
+    let (liar, first_bundle) = (LyingFront::start(&operator), "/log/tile/entries/000");
+    let (get, kept) =
+        (|| liar.run(&["release", "get", "census"]), liar.engineers_folder.path().join("log-cache/0"));
+    let (honest, forged) = (get(), tlog::encode_bundle(nonces.iter().map(encode)).unwrap());
+    assert!(honest.0, "{honest:?}");
+
+    fs::write(&kept, &forged).unwrap();
+    assert_eq!(get(), honest, "a damaged copy is replaced");
+    liar.lie(first_bundle, forged);
+    assert_eq!(get(), honest, "a sound copy is used");
+    fs::remove_file(kept).unwrap();
+    let (is_shown, text) = get();
+    assert!(!is_shown && text.contains("its log is not the witnessed one"), "{text}");
+}
+
+/// Whether the local console answers a request for `path`, and what it says.
+fn through(door: &Door, path: &str) -> (bool, String) {
+    let token = door.link.split_once("#token=").unwrap().1.parse().unwrap();
+    let address = door.link.split('/').nth(2).unwrap();
+    let answer =
+        wait(Client::plain().with_token(token).call(Method::GET, address, path, Bytes::new(), TIMEOUT))
+            .unwrap();
+    (answer.status == StatusCode::OK, String::from_utf8_lossy(&answer.body).into_owned())
 }
 
 /// One phone, which was warned once, answers `jobs`. Returns once they are all released.

@@ -76,5 +76,9 @@ async fn phones_that_have_spent_a_job_s_budget_are_left_out_and_the_results_warn
     assert!(estimate.is_large && (estimate.share - 0.5).abs() < 0.15, "{estimate:?}");
     let said = stage.site.ok("release get sharp");
     assert!(said.contains("Warning: these counts are too low") && said.contains("held back about"), "{said}");
+    assert!(
+        said.contains(&format!("about {:.1}%", 100.0 * estimate.share)),
+        "the reader's own measure: {said}"
+    );
     assert!(!stage.site.ok("release get rate").contains("held back"));
 }

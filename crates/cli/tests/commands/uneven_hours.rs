@@ -162,8 +162,7 @@ async fn an_outage_of_the_fronts_is_not_released_as_a_wave() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a front that hides the mark is believed")]
-async fn known_issue_h1d_a_reader_sees_an_uneven_hour_that_the_front_denies() {
+async fn a_reader_works_out_for_itself_that_an_hour_was_uneven() {
     let fleet = Fleet::start().await;
     fleet.advance_to(10).await;
     fleet.check_in(10).await;
@@ -173,11 +172,11 @@ async fn known_issue_h1d_a_reader_sees_an_uneven_hour_that_the_front_denies() {
     let deployment = fleet.site.deployment();
     let reader = persist(async || {
         let client = deployment.api(api::Role::Reader).unwrap();
-        api::VerifyingClient::new(client, deployment.trust().unwrap(), deployment.endorsers().unwrap()).await
+        api::VerifyingClient::new(client, deployment.verified_log().unwrap(), deployment.endorsers().unwrap())
+            .await
     })
     .await;
     let job = persist(async || reader.job("waves", fleet.job).await).await;
-    // The two zeros are what such a front lists.
-    let release = persist(async || reader.release(&job, slots, 0, 0).await).await;
-    assert_eq!(release.report.hours_uneven, hours_uneven, "a front that hides the mark is believed");
+    let release = persist(async || reader.release(&job, slots).await).await;
+    assert_eq!(release.report.hours_uneven, hours_uneven);
 }

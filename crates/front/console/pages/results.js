@@ -208,7 +208,11 @@ function inOneRelease(view, choose) {
   );
 }
 
-function heldBack(job, { share, measured_in: measured, is_large: isLarge }) {
+function heldBack(job, { share, measured_in: measured, is_large: isLarge, whyUnknown }) {
+  if (whyUnknown !== undefined) {
+    const unknown = `These counts may be too low. How many answers phones held back is not known. ${whyUnknown}`;
+    return parsed(job.question).from !== "check_ins" && aside(unknown);
+  }
   const estimate = measured
     ? `Phones held back about ${percent(share)} of their answers in ${span(measured)}.`
     : `The plan expects phones to hold back ${percent(share)} of their answers. That is not measured here, and in a wave it can be far more.`;

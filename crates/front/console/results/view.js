@@ -37,9 +37,9 @@ export async function load(series, { summary, job }, query, fetched) {
   };
   const releases = await Promise.all(begun.slice(Math.max(0, end - RELEASES_ON_A_PAGE), end).map(withReport));
   const chosen = choices(job, releases, query);
-  // The numbers are worth showing even if this fails.
+  // The numbers are worth showing even if this fails, but a front must not hide a warning by making it fail.
   const { job: id, slots, report } = chosen.release;
-  const heldBack = report && (await get(`jobs/${id}/held-back/${slots.end}`).catch(() => null));
+  const heldBack = report && (await get(`jobs/${id}/held-back/${slots.end}`).catch(({ message }) => ({ whyUnknown: message })));
   return { job, now, length, back, pages, releases, heldBack, ...chosen };
 }
 

@@ -183,7 +183,7 @@ impl Client {
         self.get(&release_path(job, slots)).await
     }
 
-    /// How much of the job the phones' meters were holding back, as of the slot `end`.
+    /// How much of the job the phones' meters were holding back, as of the slot `end`, on the front's word.
     pub async fn held_back(&self, job: Hash, end: Slot) -> Result<query::HeldBack, Error> {
         self.get(&format!("{}/held-back/{}", job_path(job), end.0)).await
     }
@@ -206,6 +206,10 @@ impl Client {
 
     pub(super) async fn public_blob(&self, hash: &Hash) -> Result<Bytes, Error> {
         self.call(Method::GET, &format!("/v1/blobs/{hash}"), Bytes::new()).await
+    }
+
+    pub(super) async fn log_file(&self, name: impl Display) -> Result<Bytes, Error> {
+        self.call(Method::GET, &format!("/log/{name}"), Bytes::new()).await
     }
 
     async fn store(&self, file: Bytes) -> Result<Hash, Error> {

@@ -1,33 +1,46 @@
 //! Reading releases without trusting the front that serves them.
 //!
 //! The front is the operator's, so its own checks protect nobody from him. This client takes only raw releases from it,
-//! checks that an endorsed build produced each, and adds the names and intervals itself. What stays the front's word is
-//! which releases exist, and their `hours_missed` and `hours_uneven`. `tally audit release` checks those too.
+//! checks that an endorsed build produced each and that the log charged it, and adds the names and intervals itself.
+//! It works out the marks, and the share that phones held back, from its own copy of the log. What stays the front's word
+//! is which releases exist, and why one is not out.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    time::Duration,
+};
 
-use std::collections::{BTreeMap, btree_map::Entry};
-
+use admission::{hours_missed, hours_uneven};
 use bytes::Bytes;
-use endorsing::{QuotedRelease, ReleaseError};
+use endorsing::{CheckedRelease, QuotedRelease, ReleaseError};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use protocol::{CheckedEndorsement, CheckedJob, Domain, Endorsers, Hash, Job, Slots, Trust, decode};
-use question::Notes;
+use protocol::{
+    Catalog, CheckedEndorsement, CheckedJob, Domain, Endorsers, Hash, Job, ReleaseEntry, Slot, Slots, Trust,
+    decode,
+};
+use query::{HeldBack, Schema};
+use question::{Notes, Question};
 use tlog::Ed25519;
+use tokio::sync::MutexGuard;
 
 use super::{
     Client, Error, JobReport, JobSummary, ReleaseReport, ReleaseStanding, ReleaseSummary, Selection, Table,
-    label,
+    VerifiedLog, label,
 };
+use crate::engineers::held_back;
 
 /// How many releases an export fetches at once.
 const PARALLEL_FETCHES: usize = 8;
 const LEAST_ID_DIGITS: usize = 8;
+/// One address may stand for several fronts, of which one is a moment behind. So a log that lacks what a front has served
+/// is read again this many times before that is taken for a lie.
+const SECOND_CHANCES: u32 = 3;
+const SECOND_CHANCE_AFTER: Duration = Duration::from_secs(1);
 
 /// A [`Client`] that shows only numbers which an endorsed build produced.
 pub struct VerifyingClient {
     client: Client,
-    trust: Trust,
+    log: VerifiedLog,
     endorsers: Endorsers,
     endorsements: Vec<CheckedEndorsement>,
     distrusted: BTreeSet<Hash>,
@@ -48,12 +61,23 @@ pub struct VerifiedRelease {
     pub raw: Bytes,
 }
 
+/// Why there is no figure for what phones held back. It is shown beside verified numbers, so it has none of a front's words.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub enum UnknownShare {
+    /// See the message.
+    #[error("the front did not serve the log and the releases that measure it")]
+    NotServed,
+    /// See the message.
+    #[error("it is not measured, and a forecast needs a public/schema.toml with the job's table and columns")]
+    NoSchema,
+}
+
 impl VerifyingClient {
-    /// `trust` and `endorsers` must not come from the front. The endorsements may, since they are signed.
-    pub async fn new(client: Client, trust: Trust, endorsers: Endorsers) -> Result<Self, Error> {
-        let (digest, served) = (trust.digest(), client.endorsements().await?);
+    /// `endorsers` must not come from the front. The endorsements may, since they are signed.
+    pub async fn new(client: Client, log: VerifiedLog, endorsers: Endorsers) -> Result<Self, Error> {
+        let (digest, served) = (log.trust.digest(), client.endorsements().await?);
         let endorsements = served.into_iter().filter_map(|it| it.check(&digest, &Ed25519).ok()).collect();
-        Ok(Self { client, trust, endorsers, endorsements, distrusted: BTreeSet::new() })
+        Ok(Self { client, log, endorsers, endorsements, distrusted: BTreeSet::new() })
     }
 
     /// Also refuses whatever rests on these builds and chips. One that was once endorsed could otherwise forge the releases
@@ -64,7 +88,7 @@ impl VerifyingClient {
 
     /// The job `id`, which the front has said is one of `series`: a name, or that same id.
     pub async fn job(&self, series: &str, id: Hash) -> Result<VerifiedJob, Error> {
-        let job = check_job(self.client.job(id).await?.job, id, series, &self.trust)?;
+        let job = check_job(self.client.job(id).await?.job, id, series, &self.log.trust)?;
         let mut domains = Vec::new();
         for dimension in &job.dimensions {
             domains.push(match &dimension.domain {
@@ -80,27 +104,32 @@ impl VerifyingClient {
         Ok(VerifiedJob { job, domains })
     }
 
-    /// The release of `job` over `slots`. The hours are the front's word, and only go into the report.
+    /// The schedule of `series`. Each release is of a job of that series, and has the log's marks.
+    pub async fn releases(&self, series: &str) -> Result<Vec<ReleaseSummary>, Error> {
+        let mut releases = self.client.releases(series).await?;
+        for id in releases.iter().map(|release| release.job).collect::<BTreeSet<_>>() {
+            check_job(self.client.job(id).await?.job, id, series, &self.log.trust)?;
+        }
+        self.log.catch_up(&self.client).await?;
+        self.mark(&mut releases).await?;
+        Ok(releases)
+    }
+
+    /// The release of `job` over `slots`.
     pub async fn release(
         &self,
         VerifiedJob { job, domains }: &VerifiedJob,
         slots: Slots,
-        hours_missed: u32,
-        hours_uneven: u32,
     ) -> Result<VerifiedRelease, Error> {
-        let raw = self.client.raw_release(job.id(), slots).await?;
-        let checked = QuotedRelease::check(&raw, &self.trust)?;
-        let checked = checked.require_endorsed(&self.endorsers, self.endorsements.iter())?;
-        if checked.rests_on_any(&self.distrusted) {
-            return Err(refused("it rests on a build or a chip that you distrust"));
-        }
-        let report = label(job, domains, checked.release(), checked.hash(), hours_missed, hours_uneven);
-        let report = report.filter(|report| report.slots == slots && !checked.is_too_large());
-        let report = report.map(|report| report.raised_by(checked.raised_by()));
-        Ok(VerifiedRelease {
-            report: report.ok_or_else(|| refused("it is another release than was asked for"))?,
-            raw,
-        })
+        let (checked, raw) = self.checked(job.id(), slots).await?;
+        let catalog = self.log.catalog().await;
+        let (missed, uneven) =
+            (hours_missed(&catalog, &job.id(), slots), hours_uneven(&catalog, &job.id(), slots));
+        drop(catalog);
+        let report = label(job, domains, checked.release(), checked.hash(), missed, uneven);
+        let report =
+            report.filter(|_| !checked.is_too_large()).ok_or_else(|| refused("it does not fit its job"))?;
+        Ok(VerifiedRelease { report: report.raised_by(checked.raised_by()), raw })
     }
 
     /// The selected releases of `series` that are out. One that fails its check fails the whole export.
@@ -131,10 +160,9 @@ impl VerifyingClient {
         // A front that listed a release twice would double its numbers in every sum over the table.
         releases.sort_by_key(|it| (it.slots, it.job));
         releases.dedup_by_key(|it| (it.slots, it.job));
+        self.mark(&mut releases).await?;
         refuse_overlaps(&releases)?;
-        let fetches = releases
-            .into_iter()
-            .map(|it| self.release(&jobs[&it.job], it.slots, it.hours_missed, it.hours_uneven));
+        let fetches = releases.into_iter().map(|it| self.release(&jobs[&it.job], it.slots));
         let mut fetched = stream::iter(fetches.collect::<Vec<_>>()).buffered(PARALLEL_FETCHES);
         while let Some(VerifiedRelease { report, .. }) = fetched.try_next().await? {
             table
@@ -142,6 +170,89 @@ impl VerifyingClient {
                 .ok_or_else(|| refused("it does not fit its job"))?;
         }
         Ok(table)
+    }
+
+    /// How much of `job` the phones' meters were holding back as of the slot `end`. It is measured from verified releases,
+    /// or else forecast by the guesses in `schema`, which must not come from the front.
+    pub async fn held_back(
+        &self,
+        VerifiedJob { job, .. }: &VerifiedJob,
+        end: Slot,
+        schema: Option<&Schema>,
+    ) -> Result<HeldBack, UnknownShare> {
+        let numbers = |entry: ReleaseEntry| async move {
+            match self.checked(entry.job, entry.slots).await {
+                Ok((checked, _)) => Ok((!checked.is_too_large()).then(|| checked.release().clone())),
+                // Only the log can say that numbers will never come. A front could hide a warning by saying so.
+                Err(_) if entry.is_too_large || self.log.catalog().await.draft_is_lost(&entry) => Ok(None),
+                Err(error) => Err(error),
+            }
+        };
+        self.log.catch_up(&self.client).await.or(Err(UnknownShare::NotServed))?;
+        let sources = held_back::sources(&*self.log.catalog().await, job, end);
+        if let Some(measured) = held_back::measure(sources, numbers).await.or(Err(UnknownShare::NotServed))? {
+            return Ok(measured);
+        }
+        let schema = schema.filter(|schema| describes(schema, job));
+        schema.and_then(|schema| held_back::forecast(job, schema).ok()).ok_or(UnknownShare::NoSchema)
+    }
+
+    /// A release that an endorsed build produced and the log charged, and its bytes.
+    async fn checked(&self, job: Hash, slots: Slots) -> Result<(CheckedRelease, Bytes), Error> {
+        let raw = self.client.raw_release(job, slots).await?;
+        let checked = QuotedRelease::check(&raw, &self.log.trust)?;
+        let checked = checked.require_endorsed(&self.endorsers, self.endorsements.iter())?;
+        if checked.rests_on_any(&self.distrusted) {
+            return Err(refused("it rests on a build or a chip that you distrust"));
+        }
+        if (checked.release().job, checked.release().slots) != (job, slots) {
+            return Err(refused("it is another release than was asked for"));
+        }
+        let catalog = self.catalog_with(|catalog| charged(catalog, job, slots).is_some()).await?;
+        if charged(&catalog, job, slots).is_none_or(|entry| entry.numbers != checked.hash()) {
+            return Err(refused("the log charged its job and hours for other numbers"));
+        }
+        Ok((checked, raw))
+    }
+
+    /// Puts the log's marks in place of the front's.
+    async fn mark(&self, releases: &mut [ReleaseSummary]) -> Result<(), Error> {
+        let is_logged = |catalog: &Catalog, it: &ReleaseSummary| match it.standing {
+            ReleaseStanding::Released => charged(catalog, it.job, it.slots).is_some(),
+            _ => catalog.jobs().get(&it.job).is_some_and(|logged| logged.job.slots.covers(it.slots)),
+        };
+        let catalog = self.catalog_with(|catalog| releases.iter().all(|it| is_logged(catalog, it))).await?;
+        for it in releases {
+            it.hours_missed = hours_missed(&catalog, &it.job, it.slots);
+            it.hours_uneven = hours_uneven(&catalog, &it.job, it.slots);
+        }
+        Ok(())
+    }
+
+    /// The catalog, once enough of the log has been read. An older checkpoint would have no marks for a newer release.
+    async fn catalog_with(
+        &self,
+        is_enough: impl Fn(&Catalog) -> bool,
+    ) -> Result<MutexGuard<'_, Catalog>, Error> {
+        let mut readings = 0;
+        loop {
+            let catalog = self.log.catalog().await;
+            if is_enough(&catalog) {
+                return Ok(catalog);
+            }
+            drop(catalog);
+            if readings > SECOND_CHANCES {
+                return Err(refused("the log that comes with it does not have it"));
+            }
+            if readings > 0 {
+                tokio::time::sleep(SECOND_CHANCE_AFTER).await;
+            }
+            readings += 1;
+            match self.log.catch_up(&self.client).await {
+                Err(error) if error.code() == Some("no_such_tile") => {}
+                outcome => outcome?,
+            }
+        }
     }
 }
 
@@ -172,6 +283,18 @@ fn check_job(job: Job, id: Hash, series: &str, trust: &Trust) -> Result<CheckedJ
     job.ok_or_else(|| refused("it comes with another job than was asked for"))
 }
 
+fn charged(catalog: &Catalog, job: Hash, slots: Slots) -> Option<&ReleaseEntry> {
+    catalog.jobs().get(&job)?.releases.get(&slots)
+}
+
+/// A schema from before the job's table or columns were added would forecast that nothing is held back.
+fn describes(schema: &Schema, job: &Job) -> bool {
+    job.question.parse().is_ok_and(|question: Question| {
+        let has = |name: &&str| schema.columns(&question.from).any(|column| column.name == *name);
+        schema.table_names().any(|table| table == question.from) && question.columns(job).iter().all(has)
+    })
+}
+
 /// A name has one job at a time. Two of its releases share hours only if one job was retired and the other took its
 /// place, and then each of those hours is missed by one of them. `releases` are of one length, and in order.
 fn refuse_overlaps(releases: &[ReleaseSummary]) -> Result<(), Error> {
@@ -195,6 +318,6 @@ impl From<ReleaseError> for Error {
     }
 }
 
-fn refused(why: &str) -> Error {
+pub(super) fn refused(why: &str) -> Error {
     Error::Unattested(why.to_owned())
 }

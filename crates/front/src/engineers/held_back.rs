@@ -1,14 +1,12 @@
 //! How much of a job was held back. This is apart from a release's report, which never changes: the estimate improves
 //! as other jobs' releases come out.
 
-use std::sync::Arc;
-
 use axum::{
     Json,
     extract::{Path, State},
 };
-use protocol::{AttestedRelease, Catalog, CheckedJob, ReleaseEntry, Slot, Slots, decode};
-use query::{Fleet, HeldBack, Total, Turnout};
+use protocol::{AttestedRelease, Catalog, CheckedJob, Job, Release, ReleaseEntry, Slot, Slots, decode};
+use query::{Fleet, FleetError, HeldBack, Schema, Total, Turnout};
 use question::Question;
 use transport::{Problem, StatusCode};
 
@@ -25,7 +23,7 @@ struct Tiling {
 }
 
 /// Where a period's [`Turnout`] is to be read.
-struct Sources {
+pub(crate) struct Sources {
     slots: Slots,
     answers: Tiling,
     phones: Tiling,
@@ -46,23 +44,26 @@ pub(super) async fn estimate(
         })
     };
     let (sources, job) = compute(look).await?;
-    if let Some([first, later]) = sources
-        && let Some((first_turnout, turnout)) =
-            shared.turnout(&first).await?.zip(shared.turnout(&later).await?)
-        && let Some(measured) = HeldBack::measured(first_turnout, turnout, later.slots)
-    {
+    let shared = &shared;
+    let numbers = |entry| async move {
+        let Ok(blob) = shared.numbers(&entry).await? else { return Ok(None) };
+        compute(move || decode(&blob).map(|it: AttestedRelease| Some(it.release)).map_err(|_| unfit())).await
+    };
+    if let Some(measured) = measure(sources, numbers).await? {
         return Ok(Json(measured));
     }
     let schema = shared.schema().await?;
-    let plan = compute_plan(move || {
-        let unplannable = |why| Problem::new(StatusCode::CONFLICT, "no_estimate", why);
-        query::plan(&job, &schema, &Fleet::default()).map_err(unplannable)
-    });
-    Ok(Json(HeldBack::forecast(plan.await?.phone.share_held_back)))
+    let unplannable = |why| Problem::new(StatusCode::CONFLICT, "no_estimate", why);
+    compute_plan(move || forecast(&job, &schema).map_err(unplannable)).await.map(Json)
+}
+
+/// For a job whose share is not measured.
+pub(crate) fn forecast(job: &Job, schema: &Schema) -> Result<HeldBack, FleetError> {
+    Ok(HeldBack::forecast(query::plan(job, schema, &Fleet::default())?.phone.share_held_back))
 }
 
 /// Of the job's first period, and of the latest other one that ends by `end`.
-fn sources(catalog: &Catalog, job: &Arc<CheckedJob>, end: Slot) -> Option<[Sources; 2]> {
+pub(crate) fn sources(catalog: &Catalog, job: &CheckedJob, end: Slot) -> Option<[Sources; 2]> {
     let table = job.question.parse::<Question>().ok().filter(|_| HeldBack::can_be_measured(job))?.from;
     let running = catalog.jobs().values().map(|logged| &logged.job).filter(|it| it.slots.overlaps(job.slots));
     let mut references: Vec<_> =
@@ -92,32 +93,34 @@ fn tiling(catalog: &Catalog, job: &CheckedJob, column: usize, slots: Slots) -> O
     Some(Tiling { column, releases })
 }
 
-impl Shared {
-    /// `None` if some of the numbers are not to be had.
-    async fn turnout(&self, sources: &Sources) -> Result<Option<Turnout>, Problem> {
-        let totals = self.total(&sources.answers).await?.zip(self.total(&sources.phones).await?);
-        Ok(totals.map(|((answers, cohorts), (phones, _))| Turnout { answers, phones, cohorts }))
+/// `None` if the releases show too little, or if `numbers` says of one of them that it is not to be had.
+pub(crate) async fn measure<E, F: Future<Output = Result<Option<Release>, E>>>(
+    sources: Option<[Sources; 2]>,
+    numbers: impl Fn(ReleaseEntry) -> F,
+) -> Result<Option<HeldBack>, E> {
+    let Some(sources) = sources else { return Ok(None) };
+    let mut turnouts = Vec::new();
+    for Sources { answers, phones, .. } in &sources {
+        let totals = total(answers, &numbers).await?.zip(total(phones, &numbers).await?);
+        let Some(((answers, cohorts), (phones, _))) = totals else { return Ok(None) };
+        turnouts.push(Turnout { answers, phones, cohorts });
     }
+    Ok(HeldBack::measured(turnouts[0], turnouts[1], sources[1].slots))
+}
 
-    /// With the number of rows that it is the sum of.
-    async fn total(
-        &self,
-        &Tiling { column, ref releases }: &Tiling,
-    ) -> Result<Option<(Total, usize)>, Problem> {
-        let mut total = Total { value: 0.0, variance: 0.0, cap: 1.0 };
-        let mut rows = 0;
-        for (entry, variance) in releases {
-            let Ok(blob) = self.numbers(entry).await? else { return Ok(None) };
-            let AttestedRelease { release, .. } = compute(move || decode(&blob).map_err(|_| unfit())).await?;
-            total.value += release
-                .rows
-                .iter()
-                .filter_map(|row| row.values.get(column))
-                .map(|it| *it as f64)
-                .sum::<f64>();
-            rows += release.rows.len();
-            total.variance += release.rows.len() as f64 * *variance as f64;
-        }
-        Ok(Some((total, rows)))
+/// With the number of rows that it is the sum of.
+async fn total<E, F: Future<Output = Result<Option<Release>, E>>>(
+    &Tiling { column, ref releases }: &Tiling,
+    numbers: &impl Fn(ReleaseEntry) -> F,
+) -> Result<Option<(Total, usize)>, E> {
+    let mut total = Total { value: 0.0, variance: 0.0, cap: 1.0 };
+    let mut rows = 0;
+    for (entry, variance) in releases {
+        let Some(release) = numbers(*entry).await? else { return Ok(None) };
+        total.value +=
+            release.rows.iter().filter_map(|row| row.values.get(column)).map(|it| *it as f64).sum::<f64>();
+        rows += release.rows.len();
+        total.variance += release.rows.len() as f64 * *variance as f64;
     }
+    Ok(Some((total, rows)))
 }

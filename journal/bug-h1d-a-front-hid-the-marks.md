@@ -1,0 +1,22 @@
+# H1d: a lying front could hide a release's marks
+
+**How it showed.** A reader that was told 0 for `hours_uneven` or `hours_missed` showed the release unmarked, and worked out `_per_hour` from it.
+
+**Cause.** The marks follow from the log, and the command line and `tally console` did not read the log. They took both numbers from the front.
+
+**Fix.** They now replay the witnessed log (`front/src/api/verified_log.rs`), and work out the marks with the fronts' own code. A release is shown only if that log charged
+exactly its bytes, so an older checkpoint hides nothing. `tally release list` and the console's list have the log's marks too.
+
+Like `hours_uneven`, the `hours_missed` of a charged release now goes by the entries before its charge, and not by the catalog's time. So it is the same at every later checkpoint.
+That also mends `tally audit release`, whose catalog has no time, and which therefore never counted a missed hour.
+
+Putting the marks under the release's quote would have spared readers the log. But `hours_missed` needs the phones' limits and the language of questions, which would then be measured code.
+
+**Tests.** In `attacks`, `answers::a_front_cannot_hide_the_marks_of_a_release` has a front deny both marks, and then serve an old checkpoint and an unsigned one.
+`answers::a_reader_fetches_the_old_part_of_the_log_once_and_checks_it_every_time` forges entries at the front and in the reader's cache. The test that was expected to fail passed the
+front's marks to the reader as arguments, which no longer exist. It is now `uneven_hours::a_reader_works_out_for_itself_that_an_hour_was_uneven`.
+
+**Cost.** `tally release get`, `list` and `export` replay the whole log each time, and `tally console` once. Entries are fetched only once, and kept in the folder's `log-cache/`.
+`tally release list` now needs `trust.toml` and `endorsers.toml`.
+
+**What it does not show.** Each hour's number of uploads is in `close` entries, which no quote covers. Whoever can write to the ledger can forge it, as he can add phones of his own.

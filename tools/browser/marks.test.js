@@ -1,0 +1,16 @@
+// A front says that phones held back 77% of their answers to the job "census", whose one release is uneven.
+// `crates/cli/tests/attacks/answers.rs` plays it, and says what the page must show in place of that share.
+
+import assert from "node:assert/strict";
+
+import { browse, link, origin, see } from "./browser.js";
+
+browse("what phones held back is not the front's word", async (page) => {
+  await page.goto(link);
+  await page.waitForURL(`${origin}/#/results`);
+  await page.goto(`${origin}/#/results/census`);
+  await page.reload();
+  await see(page, process.env.SHOWN);
+  const text = await page.locator("main").innerText();
+  assert.ok(text.includes("uneven") && !/77(\.0)?%/.test(text), text);
+});
