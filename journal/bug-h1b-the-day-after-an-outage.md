@@ -14,4 +14,4 @@ The planted bug is `day-after-an-outage-not-marked`.
 
 ## The attempt to break it
 
-A second review attacked it by reading, and ran nothing. It tried counts through the `_seen` columns of `check_ins`, a job with both plain counts and estimates for each hour, outages of several days, and closes that are logged after the release. It found no moved count without a mark, apart from known issue H1c.
+A second review attacked it by reading, and ran nothing. It tried counts through the `_seen` columns of `check_ins`, a job with both plain counts and estimates for each hour, outages of several days, and closes that are logged after the release. It found no moved count without a mark, apart from [H1c](bug-h1c-a-long-outage-became-usual.md).

@@ -10,6 +10,7 @@
 //!
 //! Reports also call [`hours_uneven`], so that an outage does not pass for a change in what phones saw.
 
+mod full_days;
 mod missed;
 mod renewal;
 mod size;
@@ -28,7 +29,7 @@ pub use crate::{
         renewing, term_to_resume, terms_of,
     },
     size::{TooLarge, check_size},
-    uneven::{EVEN_WITHIN, hours_uneven},
+    uneven::{EVEN_WITHIN, Evenness, hours_uneven},
 };
 
 /// Why a job cannot join others.

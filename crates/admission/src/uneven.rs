@@ -4,13 +4,16 @@
 //! breaks that. Its own hours get none, and their phones land in the hour before it, where witnessed time stood still,
 //! or in the hour after it. The totals of those hours then follow the outage, and not what the fleet saw.
 
-use std::collections::BTreeMap;
+use std::{cell::RefCell, collections::BTreeMap};
 
 use phone::HOURS_AGO;
-use protocol::{Catalog, Hash, Job, Slot, Slots};
+use protocol::{Catalog, Day, Hash, Job, Slot, Slots};
 use question::{CHECK_INS, Formula, Notes, Question};
 
-use crate::missed::charged_at;
+use crate::{
+    full_days::{FullDays, sum},
+    missed::charged_at,
+};
 
 /// An hour is even if its uploads are within this share of the usual number, apart from chance.
 pub const EVEN_WITHIN: f64 = 0.05;
@@ -21,6 +24,15 @@ const HOURS_COMPARED: usize = 72;
 /// A release has its usual uploads if it is within this share of what the same hours had on the days before it.
 const USUAL_WITHIN: f64 = 0.01;
 const DAYS_COMPARED: u32 = 3;
+/// A job's fleet is the one that uploaded from this many days before the first job of its name began. Uploads alone cannot
+/// tell an outage that lasts from a fleet that has shrunk for good, so only a new name takes a smaller fleet for the whole.
+const DAYS_BEFORE_A_JOB: u32 = 7;
+
+/// Works out [`hours_uneven`] for many releases. What those of one name have in common is worked out once.
+pub struct Evenness<'a> {
+    catalog: &'a Catalog,
+    full_days: RefCell<BTreeMap<&'a str, FullDays>>,
+}
 
 /// How many of the hours that the release of `job` over `slots` rests on were uneven. It is 0 until the release is
 /// charged, and then never changes.
@@ -31,18 +43,55 @@ const DAYS_COMPARED: u32 = 3;
 ///
 /// Unless the job asks when events happened, its hours need not be like each other. So none of them counts if they were
 /// like the same hours of earlier days. The same goes for the day before.
+///
+/// Hours that lack part of the fleet are uneven for as long as that lasts, even once they are like the days before them.
 pub fn hours_uneven(catalog: &Catalog, job: &Hash, slots: Slots) -> u32 {
-    let Some(logged) = catalog.jobs().get(job) else { return 0 };
-    let charged = charged_at(catalog, job, slots);
-    charged.map_or(0, |size| count_uneven(&logged.job, slots, |last| catalog.uploads_until(last, size)))
+    Evenness::of(catalog).hours_uneven(job, slots)
 }
 
-/// `until` gives the uploads of the slots up to its argument that had any, latest first.
-fn count_uneven<I: Iterator<Item = (Slot, u64)>>(job: &Job, slots: Slots, until: impl Fn(Slot) -> I) -> u32 {
+impl<'a> Evenness<'a> {
+    /// For the releases in `catalog`.
+    pub fn of(catalog: &'a Catalog) -> Self {
+        Self { catalog, full_days: RefCell::default() }
+    }
+
+    /// See [`hours_uneven`].
+    pub fn hours_uneven(&self, job: &Hash, slots: Slots) -> u32 {
+        let catalog = self.catalog;
+        let Some((logged, size)) = catalog.jobs().get(job).zip(charged_at(catalog, job, slots)) else {
+            return 0;
+        };
+        let mut full_days = self.full_days.borrow_mut();
+        let full_days = full_days.entry(&logged.job.name).or_insert_with(|| {
+            let namesakes = catalog.jobs().iter().filter(|(_, other)| other.job.name == logged.job.name);
+            let first =
+                namesakes.min_by_key(|(id, _)| catalog.index_of(id)).map_or(logged, |(_, first)| first);
+            let since = Day(first.job.slots.start.day().0.saturating_sub(DAYS_BEFORE_A_JOB));
+            FullDays::of(catalog.first_closes(since.slots().start), |slot, size| {
+                catalog.uploads_until(slot, size).next().filter(|it| it.0 == slot).map_or(0, |it| it.1)
+            })
+        });
+        let lack_phones = |slots, uploads| full_days.lack_phones(slots, uploads, size);
+        count_uneven(&logged.job, slots, |last| catalog.uploads_until(last, size), lack_phones)
+    }
+}
+
+/// `until` gives the uploads of the slots up to its argument that had any, latest first. `lack_phones` says whether so many
+/// uploads in some slots are far fewer than the whole fleet's.
+fn count_uneven<I: Iterator<Item = (Slot, u64)>>(
+    job: &Job,
+    slots: Slots,
+    until: impl Fn(Slot) -> I,
+    lack_phones: impl Fn(Slots, u64) -> bool,
+) -> u32 {
     let Ok(question) = job.question.parse::<Question>() else { return 0 };
     let columns = question.columns(job);
-    let is_uneven = |slot: &Slot| !is_even(*slot, until(*slot));
-    let were_usual = |slots: Slots| is_usual(slots, until(slots.end));
+    let are_short = |slots: Slots| {
+        let uploads = until(slots.end).take_while(|it| it.0 >= slots.start).filter(|it| it.0 < slots.end);
+        lack_phones(slots, sum(uploads.map(|it| it.1)))
+    };
+    let is_uneven = |slot: &Slot| !is_even(*slot, until(*slot)) || are_short(Slots::starting(*slot, 1));
+    let were_usual = |slots: Slots| is_usual(slots, until(slots.end)) && !are_short(slots);
     let own = match !columns.contains(HOURS_AGO) && were_usual(slots) {
         true => 0,
         false => slots.iter().filter(is_uneven).count(),
@@ -101,21 +150,54 @@ fn beyond_median(own: u64, mut others: Vec<u64>, share: f64) -> f64 {
     others.sort_unstable();
     // An even number of them has two in the middle, and it must be near both.
     let middle = &others[others.len().saturating_sub(1) / 2..(others.len() / 2 + 1).min(others.len())];
-    let beyond = |usual: &u64| {
-        (own.abs_diff(*usual) as f64 - share * *usual as f64 - BY_CHANCE * (*usual as f64).sqrt()).max(0.0)
-    };
+    let beyond =
+        |usual: &u64| (own.abs_diff(*usual) as f64 - share * *usual as f64 - by_chance(*usual)).max(0.0);
     middle.iter().map(beyond).reduce(f64::max).unwrap_or(f64::INFINITY)
+}
+
+/// How far chance may move a number of uploads from this `usual` one.
+pub(crate) fn by_chance(usual: u64) -> f64 {
+    BY_CHANCE * (usual as f64).sqrt()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn job(question: Question) -> Job {
+        Job {
+            name: "a".into(),
+            question: question.text(),
+            notes: String::new(),
+            slots: Slots::starting(Slot(0), 24 * DAYS),
+            releases: Vec::new(),
+            budget: None,
+            k: 50,
+            max_cohorts: 1,
+            counters: Vec::new(),
+            dimensions: Vec::new(),
+        }
+    }
+
+    /// The mark of each release of `job`, if these are the uploads of each hour. Each hour is one entry of the log.
+    fn marker(job: Job, uploads: &[u64]) -> impl Fn(Slots) -> u32 {
+        let of = |slot: Slot| uploads.get(slot.0 as usize).copied().unwrap_or(0);
+        let closed = (0..uploads.len() as u32).map(|at| (Slot(at), u64::from(at))).filter(|it| of(it.0) > 0);
+        let full_days = FullDays::of(closed, |slot, _| of(slot));
+        move |slots| {
+            let until =
+                |last: Slot| (0..=last.0).rev().map(move |at| (Slot(at), of(Slot(at)))).filter(|it| it.1 > 0);
+            count_uneven(&job, slots, until, |own, uploads| {
+                full_days.lack_phones(own, uploads, slots.end.0.into())
+            })
+        }
+    }
+
     /// The hours that are uneven, if these are the uploads of each.
     fn uneven(uploads: &[u64]) -> Vec<u32> {
-        let until = |last: u32| (0..=last).rev().map(|at| (Slot(at), uploads[at as usize]));
-        let is_even = |at: &u32| is_even(Slot(*at), until(*at).filter(|(_, count)| *count > 0));
-        (0..uploads.len() as u32).filter(|at| !is_even(at)).collect()
+        let asks_when = Question::of(CHECK_INS).selecting("age", question::Expr::Column(HOURS_AGO.into()));
+        let mark = marker(job(asks_when), uploads);
+        (0..uploads.len() as u32).filter(|at| mark(Slots::starting(Slot(*at), 1)) > 0).collect()
     }
 
     #[test]
@@ -165,22 +247,8 @@ mod tests {
 
     #[test]
     fn a_count_that_an_outage_moves_is_marked_also_on_the_day_after() {
-        let job = |table| Job {
-            name: "a".into(),
-            question: Question::of(table).text(),
-            notes: String::new(),
-            slots: Slots::starting(Slot(0), 24 * DAYS),
-            releases: Vec::new(),
-            budget: None,
-            k: 50,
-            max_cohorts: 1,
-            counters: Vec::new(),
-            dimensions: Vec::new(),
-        };
         let marks = |table, hours: &[(u64, u64)], slots| {
-            let until =
-                |last: Slot| (0..=last.0).rev().filter_map(|at| Some((Slot(at), hours.get(at as usize)?.0)));
-            count_uneven(&job(table), slots, |last| until(last).filter(|(_, count)| *count > 0))
+            marker(job(Question::of(table)), &hours.iter().map(|it| it.0).collect::<Vec<_>>())(slots)
         };
         let events =
             |hours: &[(u64, u64)], slots: Slots| slots.iter().map(|it| hours[it.0 as usize].1).sum::<u64>();
@@ -208,13 +276,44 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "half of the fleet is still shut out")]
-    fn known_issue_h1c_an_outage_of_half_the_fleet_stays_marked_while_it_lasts() {
-        let marked = uneven(&[[1_666_667; 72], [833_333; 72]].concat());
-        assert!(
-            marked.contains(&143),
-            "half of the fleet is still shut out, and the last mark is {:?}",
-            marked.last()
-        );
+    fn an_outage_of_part_of_the_fleet_stays_marked_while_it_lasts() {
+        const USUAL: u64 = 1_666_667;
+        for left in [USUAL / 2, USUAL * 94 / 100, 100] {
+            for (start, length) in [(72, 72), (250, 24 * 400)] {
+                let uploads = [vec![USUAL; start], vec![left; length], vec![USUAL; 96]].concat();
+                let (start, end, marked) = (start as u32, (start + length) as u32, uneven(&uploads));
+                let unmarked = (start..end).find(|hour| marked.binary_search(hour).is_err());
+                assert_eq!(unmarked, None, "only {left} phones get through, from hour {start} to {end}");
+                assert!(marked.last() <= Some(&(end + 36)), "the marks end after the outage");
+            }
+        }
+    }
+
+    /// Each hour's uploads in 60 days of a fleet that is busier by day, if `size` is its size on each day.
+    fn busier_by_day(size: impl Fn(u32) -> f64) -> Vec<u64> {
+        (0..24 * 60).map(|hour| (1e6 * f64::from(1 + hour % 24 / 12) * size(hour / 24)) as u64).collect()
+    }
+
+    /// The days after the first whose release of phones that check in is marked.
+    fn marked_days(uploads: &[u64]) -> Vec<u32> {
+        let mark = marker(job(Question::of(CHECK_INS)), uploads);
+        (1..60).filter(|day| mark(Day(*day).slots()) > 0).collect()
+    }
+
+    #[test]
+    fn a_daily_release_stays_marked_although_it_is_like_the_days_before() {
+        let marked = marked_days(&busier_by_day(|day| if day < 10 { 1.0 } else { 0.9 }));
+        assert_eq!(marked, (10..60).collect::<Vec<_>>());
+    }
+
+    #[test]
+    fn a_fleet_may_shrink_slowly_and_piled_up_uploads_do_not_become_its_size() {
+        assert_eq!(marked_days(&busier_by_day(|day| 0.997_f64.powi(day as i32))), [0; 0]);
+        // Witnessed time stands still for a day, twice.
+        let mut uploads = busier_by_day(|_| 1.0);
+        for day in [10, 12] {
+            uploads[24 * day - 1] += uploads[24 * day..][..24].iter_mut().map(std::mem::take).sum::<u64>();
+        }
+        assert!(marked_days(&uploads).last() < Some(&16));
     }
 }

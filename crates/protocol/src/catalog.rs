@@ -250,6 +250,11 @@ impl Catalog {
         })
     }
 
+    /// Each slot from `first` on that had uploads, in order, with the index of the first close that froze some.
+    pub fn first_closes(&self, first: Slot) -> impl DoubleEndedIterator<Item = (Slot, u64)> {
+        self.uploads.range(first..).map(|(slot, closes)| (*slot, closes[0].0))
+    }
+
     /// The offer `id`.
     pub fn offer(&self, id: &Hash) -> Option<&Arc<CheckedOffer>> {
         self.offers.get(id)

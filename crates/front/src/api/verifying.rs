@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use admission::{hours_missed, hours_uneven};
+use admission::{Evenness, hours_missed, hours_uneven};
 use bytes::Bytes;
 use endorsing::{CheckedRelease, QuotedRelease, ReleaseError};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -116,20 +116,12 @@ impl VerifyingClient {
     }
 
     /// The release of `job` over `slots`.
-    pub async fn release(
-        &self,
-        VerifiedJob { job, domains }: &VerifiedJob,
-        slots: Slots,
-    ) -> Result<VerifiedRelease, Error> {
-        let (checked, raw) = self.checked(job.id(), slots).await?;
-        let catalog = self.log.catalog().await;
-        let (missed, uneven) =
-            (hours_missed(&catalog, &job.id(), slots), hours_uneven(&catalog, &job.id(), slots));
+    pub async fn release(&self, job: &VerifiedJob, slots: Slots) -> Result<VerifiedRelease, Error> {
+        let id = job.job.id();
+        let (checked, catalog) = (self.checked(id, slots).await?, self.log.catalog().await);
+        let (missed, uneven) = (hours_missed(&catalog, &id, slots), hours_uneven(&catalog, &id, slots));
         drop(catalog);
-        let report = label(job, domains, checked.release(), checked.hash(), missed, uneven);
-        let report =
-            report.filter(|_| !checked.is_too_large()).ok_or_else(|| refused("it does not fit its job"))?;
-        Ok(VerifiedRelease { report: report.raised_by(checked.raised_by()), raw })
+        job.label(checked, missed, uneven)
     }
 
     /// The selected releases of `series` that are out. One that fails its check fails the whole export.
@@ -162,7 +154,10 @@ impl VerifyingClient {
         releases.dedup_by_key(|it| (it.slots, it.job));
         self.mark(&mut releases).await?;
         refuse_overlaps(&releases)?;
-        let fetches = releases.into_iter().map(|it| self.release(&jobs[&it.job], it.slots));
+        let fetches = releases.into_iter().map(|it| {
+            let job = &jobs[&it.job];
+            async move { job.label(self.checked(it.job, it.slots).await?, it.hours_missed, it.hours_uneven) }
+        });
         let mut fetched = stream::iter(fetches.collect::<Vec<_>>()).buffered(PARALLEL_FETCHES);
         while let Some(VerifiedRelease { report, .. }) = fetched.try_next().await? {
             table
@@ -222,9 +217,10 @@ impl VerifyingClient {
             _ => catalog.jobs().get(&it.job).is_some_and(|logged| logged.job.slots.covers(it.slots)),
         };
         let catalog = self.catalog_with(|catalog| releases.iter().all(|it| is_logged(catalog, it))).await?;
+        let evenness = Evenness::of(&catalog);
         for it in releases {
             it.hours_missed = hours_missed(&catalog, &it.job, it.slots);
-            it.hours_uneven = hours_uneven(&catalog, &it.job, it.slots);
+            it.hours_uneven = evenness.hours_uneven(&it.job, it.slots);
         }
         Ok(())
     }
@@ -253,6 +249,20 @@ impl VerifyingClient {
                 outcome => outcome?,
             }
         }
+    }
+}
+
+impl VerifiedJob {
+    fn label(
+        &self,
+        (checked, raw): (CheckedRelease, Bytes),
+        missed: u32,
+        uneven: u32,
+    ) -> Result<VerifiedRelease, Error> {
+        let report = label(&self.job, &self.domains, checked.release(), checked.hash(), missed, uneven);
+        let report =
+            report.filter(|_| !checked.is_too_large()).ok_or_else(|| refused("it does not fit its job"))?;
+        Ok(VerifiedRelease { report: report.raised_by(checked.raised_by()), raw })
     }
 }
 

@@ -100,11 +100,15 @@ impl Shared {
         let Path((job, start, end)) = path;
         let slots = start.parse().ok().zip(end.parse().ok());
         let slots = slots.map(|(start, end)| Slots { start: Slot(start), end: Slot(end) });
-        let release = self.read_series(&job, |_, series| {
-            let detail = "the job has no release of those slots; see `tally release list`";
-            let release = slots.and_then(|slots| series.release(slots));
-            release.ok_or_else(|| Problem::not_found("unknown_release", detail))
-        })?;
+        let reader = self.clone();
+        let release = compute(move || {
+            reader.read_series(&job, |_, series| {
+                let detail = "the job has no release of those slots; see `tally release list`";
+                let release = slots.and_then(|slots| series.release(slots));
+                release.ok_or_else(|| Problem::not_found("unknown_release", detail))
+            })
+        })
+        .await?;
         let entry = charged(release.standing.clone()).map_err(not_out)?;
         Ok((release, self.numbers(&entry).await?.map_err(not_out)?))
     }

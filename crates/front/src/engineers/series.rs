@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use admission::{hours_missed, hours_uneven};
+use admission::{Evenness, hours_missed};
 use protocol::{Catalog, CheckedJob, Hash, LoggedJob, Scheduled, Slot, Slots, Standing};
 
 /// One job or more, oldest first.
@@ -11,6 +11,7 @@ pub(super) struct Series<'a> {
     catalog: &'a Catalog,
     pub jobs: Vec<&'a LoggedJob>,
     retired: BTreeSet<Hash>,
+    evenness: Evenness<'a>,
 }
 
 /// One release of a series.
@@ -37,7 +38,7 @@ impl<'a> Series<'a> {
             }
         };
         let retired = jobs.iter().filter(|it| is_retired(&it.job)).map(|it| it.job.id()).collect();
-        (!jobs.is_empty()).then_some(Self { catalog, jobs, retired })
+        (!jobs.is_empty()).then_some(Self { catalog, jobs, retired, evenness: Evenness::of(catalog) })
     }
 
     /// The job that stands for the series: the one that runs now, or else the next to run, or else the newest.
@@ -80,7 +81,7 @@ impl<'a> Series<'a> {
             slots: release.slots,
             share: release.share,
             hours_missed: hours_missed(self.catalog, &logged.job.id(), release.slots),
-            hours_uneven: hours_uneven(self.catalog, &logged.job.id(), release.slots),
+            hours_uneven: self.evenness.hours_uneven(&logged.job.id(), release.slots),
             standing: self.catalog.standing(logged, release),
         }
     }
