@@ -16,4 +16,4 @@ to make each change in both, and `tally machine replace` says so too. An old cop
 
 ## The attempt to break it
 Only advice kept an old copy of the issuer's folder from bringing the leaked seed back, and `tally machine admit` still said to copy a file of settings. Both are
-[fixed](bug-o7b-a-leaked-seed-came-back.md). A replacement still lacks any other setting that was made only on its machine, and old credentials then worked again. That is known issue O7c.
+[fixed](bug-o7b-a-leaked-seed-came-back.md). A replacement still lacks any other setting that was made only on its machine, and old credentials then worked again. That is [O7c](bug-o7c-old-credentials-came-back.md).

@@ -14,7 +14,7 @@ since a read may be stale. `tally machine update` now also brings a chip's endor
 `mishaps::an_update_brings_a_machine_the_endorsements_of_its_own_chip_and_of_no_other`, in `commands`.
 
 **Cost.** The directory has a new member, and each new key takes one more write. An operator who starts the issuer with a wrong seed cannot go back to the one
-before: he must put a new one first, before the published keys run out. Other settings are still lost with their machine, which is known issue O7c.
+before: he must put a new one first, before the published keys run out. For other settings, see [O7c](bug-o7c-old-credentials-came-back.md).
 
 ## The attempt to break it
 

@@ -343,6 +343,7 @@ impl<'a> Writer<'a, '_> {
             token: self.secrets.operator.for_role(Party::Issuer),
             callers: self.secrets.operator.callers_of(Party::Issuer),
             seeds: vec![Seed::generate()],
+            accounts_revision: 0,
             accounts: issuer::Accounts::Signed { seed },
             trust: self.secrets.trust.clone(),
             certificates: self.secrets.authority.issue(node, folder)?,

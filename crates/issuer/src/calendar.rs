@@ -20,6 +20,8 @@ const CHECK_EVERY: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const SEED_IS_REPLACED: &str = "the first of its `seeds` has been replaced by another, and makes no more keys; \
                                 put the newest seed first in issuer.toml, or a new one";
+const ACCOUNTS_ARE_REPLACED: &str = "its `accounts` have been replaced by others, so it gives no tokens; put the newest \
+                                     in issuer.toml, or raise `accounts_revision` there to go back to these";
 
 /// What the issuer has learnt from the ledger. While that is out of reach, the last of it holds.
 pub struct Calendar {
@@ -27,6 +29,8 @@ pub struct Calendar {
     position: watch::Sender<LogPosition>,
     keys: watch::Sender<BTreeMap<Day, Published>>,
     seed_is_replaced: watch::Sender<bool>,
+    /// `None` until the ledger has said. Once they are replaced, no read from a replica that lags can undo that.
+    accounts_are_replaced: watch::Sender<Option<bool>>,
 }
 
 /// A run whose key the ledger has.
@@ -49,6 +53,7 @@ impl Calendar {
             position: watch::Sender::default(),
             keys: watch::Sender::default(),
             seed_is_replaced: watch::Sender::default(),
+            accounts_are_replaced: watch::Sender::default(),
         }
     }
 
@@ -80,9 +85,18 @@ impl Calendar {
         self.keys.borrow().values().filter(|key| matches!(key, Published::Foreign)).count()
     }
 
-    /// Why it publishes no more keys, if an old copy of its configuration has come back.
-    pub fn problem(&self) -> Option<String> {
-        self.seed_is_replaced.borrow().then(|| SEED_IS_REPLACED.to_owned())
+    /// Whether the ledger has said that the issuer's `accounts` are the newest that it has had.
+    pub fn accounts_are_current(&self) -> bool {
+        *self.accounts_are_replaced.borrow() == Some(false)
+    }
+
+    /// Why it gives no tokens or publishes no more keys, if an old copy of its configuration has come back.
+    pub fn problems(&self) -> impl Iterator<Item = String> {
+        let accounts = (*self.accounts_are_replaced.borrow() == Some(true)).then_some(ACCOUNTS_ARE_REPLACED);
+        accounts
+            .into_iter()
+            .chain(self.seed_is_replaced.borrow().then_some(SEED_IS_REPLACED))
+            .map(str::to_owned)
     }
 
     /// Whether it can sign for every open run.
@@ -103,8 +117,14 @@ impl Calendar {
         }
     }
 
-    /// Publishes keys and forgets old runs, whenever a day begins.
-    pub async fn turn_pages(&self, ledger: &Ledger, seeds: &[Seed], clerk: &Clerk) -> Infallible {
+    /// Publishes keys and forgets old runs, whenever a day begins. `accounts` is a hash of that setting.
+    pub async fn turn_pages(
+        &self,
+        ledger: &Ledger,
+        seeds: &[Seed],
+        accounts: Hash,
+        clerk: &Clerk,
+    ) -> Infallible {
         let (mut positions, mut complained) = (self.position.subscribe(), false);
         let mut ring = KeyRing { seeds, derived: BTreeMap::new() };
         loop {
@@ -115,7 +135,7 @@ impl Calendar {
             let runs: Vec<_> =
                 self.length.runs(days_around(today, days_published_ahead(self.length))).collect();
             clerk.forget_before(runs[0]).await;
-            let outcome = self.publish(ledger, &mut ring, &runs).await;
+            let outcome = self.publish(ledger, &mut ring, accounts, &runs).await;
             if let (Err(why), false) = (&outcome, complained) {
                 tracing::warn!("keys cannot be published just now: {why}");
             }
@@ -125,13 +145,46 @@ impl Calendar {
         }
     }
 
-    async fn publish(&self, ledger: &Ledger, ring: &mut KeyRing<'_>, runs: &[Day]) -> Result<()> {
+    /// Tells the ledger of `accounts`, and learns whether others have taken their place. A machine that is replaced is made
+    /// from the operator's copy of its folder, which may still honour the credentials of a trial.
+    async fn check_accounts(&self, ledger: &Ledger, accounts: Hash, read: &Directory) -> Result<()> {
+        let mut known = read.issuer_accounts.clone();
+        if self.accounts_are_replaced.borrow().is_none() || !known.contains_key(&accounts) {
+            // The answer to a change is current, and that to a read may not be.
+            known = ledger.amend(&Directory::default()).await?.directory.issuer_accounts;
+        }
+        if !known.contains_key(&accounts) {
+            let later = known.values().map(|since| since.saturating_add(1));
+            let issuer_accounts = [(accounts, later.fold(self.position.borrow().time(), u64::max))].into();
+            let changes = Directory { issuer_accounts, ..Directory::default() };
+            known = ledger.amend(&changes).await?.directory.issuer_accounts;
+        }
+        if *self.accounts_are_replaced.borrow() != Some(true) {
+            let is_replaced = is_replaced(&known, accounts);
+            self.accounts_are_replaced.send_replace(Some(is_replaced));
+            if is_replaced {
+                tracing::error!("{ACCOUNTS_ARE_REPLACED}");
+            }
+        }
+        Ok(())
+    }
+
+    async fn publish(
+        &self,
+        ledger: &Ledger,
+        ring: &mut KeyRing<'_>,
+        accounts: Hash,
+        runs: &[Day],
+    ) -> Result<()> {
         let name = |seed: &Seed| Hash::of(&[b"tally issuer seed\n", &seed.bytes()[..]].concat());
         let (first, replaced) = (name(&ring.seeds[0]), Vec::from_iter(ring.seeds[1..].iter().map(name)));
         let own = ring.keys(runs).await?;
         let mut directory = ledger.directory().await?;
+        self.check_accounts(ledger, accounts, &directory).await?;
         let lacks_keys = own.keys().any(|day| !directory.issuers.contains_key(day));
-        if !is_replaced(&directory, first) && (lacks_keys || !directory.issuer_seeds.contains_key(&first)) {
+        if !is_replaced(&directory.issuer_seeds, first)
+            && (lacks_keys || !directory.issuer_seeds.contains_key(&first))
+        {
             // A seed that is known keeps its earlier time. The answer to a change is current, and that to a read may not be.
             let later = directory.issuer_seeds.values().map(|since| since.saturating_add(1));
             let mut issuer_seeds =
@@ -144,7 +197,7 @@ impl Calendar {
             }
             directory = ledger.amend(&Directory { issuer_seeds, ..Directory::default() }).await?.directory;
         }
-        let is_replaced = is_replaced(&directory, first);
+        let is_replaced = is_replaced(&directory.issuer_seeds, first);
         if !self.seed_is_replaced.send_replace(is_replaced) && is_replaced {
             tracing::error!("{SEED_IS_REPLACED}");
         }
@@ -195,10 +248,10 @@ impl KeyRing<'_> {
     }
 }
 
-/// A seed is replaced because it has leaked. So it must stay out, even if an old copy of the configuration comes back.
-fn is_replaced(directory: &Directory, seed: Hash) -> bool {
-    let seeds = &directory.issuer_seeds;
-    seeds.get(&seed).is_some_and(|own| seeds.values().any(|other| other > own))
+/// Whether `history` has a later setting than this one. A seed or a source of accounts is replaced because it is no longer
+/// trusted. So it must stay out, even if an old copy of the configuration comes back.
+fn is_replaced(history: &BTreeMap<Hash, u64>, setting: Hash) -> bool {
+    history.get(&setting).is_some_and(|own| history.values().any(|other| other > own))
 }
 
 fn day_at(time: u64) -> Day {

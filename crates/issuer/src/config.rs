@@ -28,6 +28,9 @@ pub struct Config {
     pub callers: Callers,
     /// Each run's key follows from one of these. New runs take the first; the others are for keys already published.
     pub seeds: Vec<Seed>,
+    /// To go back on purpose to `accounts` that were replaced, give this a number that it has not had with them.
+    #[serde(default)]
+    pub accounts_revision: u32,
     /// Who says whose a credential is.
     pub accounts: Accounts,
     /// What the ledger is checked against.

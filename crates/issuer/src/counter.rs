@@ -69,6 +69,10 @@ impl Counter {
         let (run, key) = self.key_for(run, &request)?;
 
         let _waiting = self.waiting.try_acquire().map_err(|_| overloaded())?;
+        if !self.calendar.accounts_are_current() {
+            let detail = "the issuer cannot check credentials just now; send the same request later";
+            return Err(Problem::unavailable("accounts_unavailable", detail));
+        }
         let account = self.doorman.account(&head.headers).await?;
         let entered = self.clerk.enter(run, key.fingerprint(&account, &request.blinded));
         let outcome = match timeout(DISK_TIMEOUT, entered).await.ok().flatten().ok_or_else(overloaded)? {
@@ -147,7 +151,10 @@ impl Site for Counter {
 
 impl Health for Counter {
     fn is_ready(&self) -> bool {
-        !self.drain.has_begun() && self.calendar.is_complete() && self.clerk.can_record()
+        !self.drain.has_begun()
+            && self.calendar.is_complete()
+            && self.calendar.accounts_are_current()
+            && self.clerk.can_record()
     }
 
     fn measure(&self, metrics: &mut Metrics) {

@@ -33,6 +33,8 @@ pub struct Directory {
     /// A hash of each seed that the issuer has had as its first, and since when. Only the newest may make more keys.
     /// Zero stands for a time that was forgotten, and gives way to a true one.
     pub issuer_seeds: BTreeMap<Hash, u64>,
+    /// A hash of each `accounts` setting that the issuer has had, and since when. Only the newest may earn tokens.
+    pub issuer_accounts: BTreeMap<Hash, u64>,
     /// The newest schema, if it has changed since the fronts were configured. Only fronts read this.
     pub schema: Option<SchemaVersion>,
 }
@@ -142,6 +144,10 @@ impl Directory {
         self.schema = self.schema.take().max(other.schema);
         for (day, key) in other.issuers {
             self.issuers.entry(day).or_insert(key);
+        }
+        for (accounts, since) in other.issuer_accounts {
+            let held = self.issuer_accounts.entry(accounts).or_insert(since);
+            *held = since.min(*held);
         }
         for (seed, since) in other.issuer_seeds {
             let held = self.issuer_seeds.entry(seed).or_insert(since);

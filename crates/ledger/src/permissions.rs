@@ -34,6 +34,7 @@ pub(crate) fn may_amend(caller: Party, changes: &Directory, catalog: &Catalog) -
         Party::Issuer => Directory {
             issuers: changes.issuers.clone(),
             issuer_seeds: changes.issuer_seeds.clone(),
+            issuer_accounts: changes.issuer_accounts.clone(),
             ..Directory::default()
         },
         Party::Front => {

@@ -361,8 +361,7 @@ async fn a_directory_that_has_forgotten_a_replaced_seed_learns_of_it_from_the_is
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the old credentials work again")]
-async fn known_issue_o7c_a_replacement_keeps_a_setting_that_was_made_only_on_its_machine() {
+async fn accounts_that_were_replaced_earn_no_token_when_an_old_configuration_comes_back() {
     let office = Office::open().await;
     let path = office.cluster.deployment().machine("issuer-1").config(Role::Issuer);
     let (operators_copy, first) = (fs::read(&path).unwrap(), request(&office.keys().await[&DAY], 0));
@@ -376,7 +375,21 @@ async fn known_issue_o7c_a_replacement_keeps_a_setting_that_was_made_only_on_its
     fs::write(&path, operators_copy).unwrap();
     office.site.ok("machine replace issuer-1");
     office.issuer().start().unwrap();
-    assert!(office.ask("zoe", DAY, &first).await.is_err(), "the old credentials work again");
+    let credential = office.cluster.deployment().credential("zoe").unwrap();
+    until(async || {
+        let said =
+            office.site.run("status").err().filter(|said| said.contains("`accounts` have been replaced"));
+        let answer = office.post(credential.clone(), DAY, first.clone()).await;
+        assert!(matches!(answer, Err(0 | 503)), "the old credentials work again");
+        said
+    })
+    .await;
+
+    // The operator can go back to them on purpose.
+    let config = issuer::Config { accounts_revision: 1, ..read_toml(&path).unwrap() };
+    fs::write(&path, toml::to_string(&config).unwrap()).unwrap();
+    office.issuer().restart().unwrap();
+    assert!(office.ask("zoe", DAY, &first).await.is_ok());
 }
 
 #[tokio::test(flavor = "multi_thread")]

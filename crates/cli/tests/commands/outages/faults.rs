@@ -188,6 +188,10 @@ impl Fault {
             ExpiredCertificate => put_back(stage, RELAYS_CERTIFICATE),
             AccountServiceDown => {
                 put_back(stage, ISSUERS_CONFIG);
+                let file = path(stage, ISSUERS_CONFIG);
+                let mut config: issuer::Config = read_toml(&file).unwrap();
+                config.accounts_revision += 1;
+                fs::write(file, toml::to_string(&config).unwrap()).unwrap();
                 stage.node("issuer-1").restart().unwrap();
             }
             AnotherBuild => {

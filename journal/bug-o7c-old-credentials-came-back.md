@@ -1,0 +1,18 @@
+# O7c: a replaced issuer honoured the trial credentials again
+
+**How it showed.** The operator named his account service in `issuer.toml` on the issuer's machine only. The machine was replaced from the copy under `machines/`,
+and the trial credentials earned tokens again. Nothing showed it.
+
+**Cause.** Only `issuer.toml` said who vouches for accounts, so an old copy of that file could not be told from a current one.
+
+**Fix.** Before it takes any credential, the issuer gives the ledger's directory a hash of its `accounts`, and the directory keeps when it first heard of each. An issuer whose
+`accounts` are not the newest answers 503, fails `/readyz`, and makes `tally status` fail with the reason. It asks through a write, since a read may be stale. This holds
+however the old file came back, by a replacement or by `cp`.
+
+A setting that existed only on a lost machine cannot be brought back, since the directory holds no secrets. So the manual still says to make each change in both copies.
+
+**Test.** `issuing::accounts_that_were_replaced_earn_no_token_when_an_old_configuration_comes_back`, in `commands`.
+
+**Cost.** The directory has a new member, and each start of the issuer makes one or two more writes to it. To go back to earlier `accounts` on purpose, the operator must raise
+the new setting `accounts_revision`. The outage test of the account service now does that when it mends its fault. The record is lost only if the ledger loses all its disks
+and every front its copy, and a running issuer then reports its own `accounts` again.
