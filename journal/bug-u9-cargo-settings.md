@@ -15,4 +15,4 @@ users' settings, which needs a second user. That check is made once, before the 
 
 ## The attempt to break it
 Another user's settings were refused, even behind a symbolic link: see `rebuilds::a_link_to_an_endorsers_folder_hides_no_strangers_settings_above_it`, which needs root.
-Settings that appear in a shared folder after the check are still obeyed. That is known issue U9b.
+Settings that appear in a shared folder after the check were still obeyed. That is [U9b](bug-u9b-settings-that-appeared-later.md).

@@ -1,8 +1,8 @@
 //! Building the aggregator again from a clean checkout, to see that a logged binary is what its source says.
 
 use std::{
-    fs,
-    os::unix::fs::MetadataExt,
+    fs::{self, Permissions},
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::Path,
     process::{Command, Stdio},
 };
@@ -42,7 +42,11 @@ impl Checkout {
             "give all {COMMIT_DIGITS} digits of the commit that you reviewed. Whoever owns the repository can make a \
              name or fewer digits stand for another commit"
         );
-        let folder = TempDir::with_prefix_in("checkout-", home)?;
+        refuse_strangers_settings(home)?;
+        let folder = tempfile::Builder::new()
+            .prefix("checkout-")
+            .permissions(Permissions::from_mode(0o700))
+            .tempdir_in(home)?;
         let checkout = Self { commit: commit.to_ascii_lowercase(), folder };
         checkout.fetch(source)?;
         for name in OVERRIDES {
@@ -51,7 +55,6 @@ impl Checkout {
                 "commit {commit} has `{name}`, which can change a build without changing its source. Nothing is endorsed"
             );
         }
-        checkout.refuse_strangers_settings()?;
         Ok(checkout)
     }
 
@@ -66,19 +69,6 @@ impl Checkout {
             .with_context(|| format!("{source} has no commit {commit} that can be fetched"))?;
         self.git(&["checkout", "--quiet", "--detach", commit])?;
         ensure!(self.git(&["rev-parse", "HEAD"])? == *commit, "{commit} is not the hash of a commit");
-        Ok(())
-    }
-
-    /// For an endorser whose folder lies under one that is shared.
-    fn refuse_strangers_settings(&self) -> Result<()> {
-        let owners = [0, self.folder.path().metadata()?.uid()];
-        for path in self.folder.path().ancestors().flat_map(|above| SETTINGS.map(|name| above.join(name))) {
-            ensure!(
-                path.symlink_metadata().ok().is_none_or(|found| owners.contains(&found.uid())),
-                "{} belongs to another user, and the build would obey it. Keep your folder where only you can write",
-                path.display()
-            );
-        }
         Ok(())
     }
 
@@ -134,6 +124,41 @@ impl Checkout {
             "the commit builds to {measurement}, which is not what the log says. Nothing is endorsed. {cause}"
         )
     }
+}
+
+/// Fails if another user could give a build in `home` any settings, now or while it runs. To look only at those that are
+/// there would not do, since cargo reads them minutes later.
+fn refuse_strangers_settings(home: &Path) -> Result<()> {
+    require_private(home)?;
+    let names = SETTINGS.into_iter().chain([".cargo/config", ".cargo/config.toml"]);
+    for path in names.flat_map(|name| home.ancestors().map(move |above| above.join(name))) {
+        if path.symlink_metadata().is_ok() {
+            require_private(
+                &path.canonicalize().with_context(|| format!("cannot follow {}", path.display()))?,
+            )?;
+        }
+    }
+    Ok(())
+}
+
+/// Fails unless only we and root can change `path` and each folder above it. A sticky folder is not enough, since anyone can
+/// add to it. It goes down from the root, so that nobody can swap a folder once that has passed.
+fn require_private(path: &Path) -> Result<()> {
+    let owners = [0, rustix::process::geteuid().as_raw()];
+    for part in Vec::from_iter(path.ancestors()).into_iter().rev() {
+        let found = part.symlink_metadata().with_context(|| format!("cannot read {}", part.display()))?;
+        let fault = match (owners.contains(&found.uid()), found.mode() & 0o022) {
+            (true, 0) => continue,
+            (true, _) => "can be written by other users",
+            (false, _) => "belongs to another user",
+        };
+        bail!(
+            "{} {fault}, and the build would obey settings for cargo there. Keep your folder where only you can write, \
+             or run `chmod go-w` on what is yours. Nothing is built",
+            part.display()
+        );
+    }
+    Ok(())
 }
 
 /// The operator writes these, and must not be able to redraw the terminal.

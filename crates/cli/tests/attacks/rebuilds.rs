@@ -10,7 +10,7 @@ use std::{
 use protocol::{Build, Entry, Hash, Subject};
 use tempfile::TempDir;
 
-use crate::toolkit::*;
+use crate::{private_folder::private_folder, toolkit::*};
 
 const HONEST: &str = "an honest build";
 const LEAKY: &str = "a build that copies out the counts";
@@ -89,8 +89,7 @@ fn a_link_to_an_endorsers_folder_hides_no_strangers_settings_above_it() {
 
 /// The script plays a stranger who puts his settings there once the command has looked.
 #[test]
-#[should_panic(expected = "it obeyed a stranger's settings")]
-fn known_issue_u9b_a_build_obeys_no_settings_that_appear_in_a_shared_folder_above_it() {
+fn a_build_obeys_no_settings_that_appear_in_a_shared_folder_above_it() {
     let scene = Scene::start();
     fs::set_permissions(&scene.folder, fs::Permissions::from_mode(0o1777)).unwrap();
     let commit = scene.commit(&format!(
@@ -98,11 +97,22 @@ fn known_issue_u9b_a_build_obeys_no_settings_that_appear_in_a_shared_folder_abov
     ));
     scene.log(LEAKY, &commit);
     assert!(!scene.endorse(&commit).contains("endorses build"), "it obeyed a stranger's settings");
+    let settings = scene.folder.path().join(".cargo");
+    assert!(!settings.exists(), "the build ran");
+    fs::set_permissions(&scene.folder, fs::Permissions::from_mode(0o770)).unwrap();
+    scene.refuses(&commit, "can be written by other users");
+
+    // The endorser's own settings must be closed to him too, wherever they lead.
+    fs::set_permissions(&scene.folder, fs::Permissions::from_mode(0o700)).unwrap();
+    let shared = scene.folder.path().join("tmp");
+    fs::set_permissions(&shared, fs::Permissions::from_mode(0o1777)).unwrap();
+    symlink(&shared, &settings).unwrap();
+    scene.refuses(&commit, "can be written by other users");
 }
 
 impl Scene {
     fn start() -> Self {
-        let (operator, folder) = (Operator::start(), TempDir::new().unwrap());
+        let (operator, folder) = (Operator::start(), private_folder());
         let trial = operator.cluster.deployment().path().join("admin/trial-endorsers.toml");
         let trial: toml::Table = fs::read_to_string(trial).unwrap().parse().unwrap();
         let made = Command::new(TALLY).args(["endorse", "keygen", "home"]).current_dir(&folder).output();

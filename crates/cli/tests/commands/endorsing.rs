@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{DirBuilderExt, PermissionsExt},
     process::Command,
     time::{Duration, Instant},
 };
@@ -65,8 +65,10 @@ async fn days_left(site: &Site, days: u32) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn phones_accept_an_offer_only_while_two_other_parties_vouch_for_the_build() {
-    let site = Site::empty();
+    let (site, homes) = (Site::empty(), crate::private_folder::private_folder());
     let keygen = |party: &str| {
+        fs::DirBuilder::new().mode(0o700).create(homes.path().join(party)).unwrap();
+        std::os::unix::fs::symlink(homes.path().join(party), site.path(party)).unwrap();
         let key = site.ok(&format!("endorse keygen {party}")).lines().last().unwrap().parse().unwrap();
         (party.to_owned(), EndorserKey(key))
     };

@@ -24,6 +24,8 @@ mod newcomers;
 mod operating;
 mod outages;
 mod outsiders;
+#[path = "../private_folder/mod.rs"]
+mod private_folder;
 mod prometheus;
 mod questions;
 mod readme;
