@@ -14,4 +14,4 @@ after an installation needs its group's build put back by hand.
 **Cost.** A copy of the binary on each aggregator's disk.
 
 ## The attempt to break it
-A replica that lost its disk after an installation started the new build. That is known issue O6b. By reading, a copy that is damaged or of another build is never run.
+A replica that lost its disk after an installation started the new build. That is [O6b](bug-o6b-an-empty-replica-ran-the-installed-build.md). By reading, a copy that is damaged or of another build is never run.

@@ -2,11 +2,11 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
-use deployment::{Options, Shape, Topology, read_toml};
+use anyhow::{Context, Result};
+use deployment::{Binaries, Options, Shape, Topology, read_toml};
 use protocol::RunLength;
 
-use crate::{job_file::read_schema, output::say, switch::Switch, target::Folder};
+use crate::{files, job_file::read_schema, output::say, switch::Switch, target::Folder};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -40,6 +40,9 @@ pub struct Args {
     /// Where they all listen. A second deployment can use 127.0.0.2
     #[arg(long, default_value = "127.0.0.1")]
     address: String,
+    /// The build that the first groups run [default: the tally-aggregator beside this program]
+    #[arg(long, value_name = "BINARY")]
+    aggregator: Option<PathBuf>,
     /// Make a test deployment for `tally fleet`, which real phones refuse: it allows jobs without noise, and
     /// takes its time from the clock plan at this path on each machine
     #[arg(long, value_name = "FILE")]
@@ -58,6 +61,7 @@ pub fn run(
         tokens,
         days_per_token,
         address,
+        aggregator,
         test_clock,
     }: Args,
 ) -> Result<()> {
@@ -72,7 +76,9 @@ pub fn run(
             (Topology::local(shape, &address), next)
         }
     };
+    let build = files::read(&aggregator.unwrap_or(Binaries::current()?.aggregator));
     let mut options = Options {
+        build: Some(build.context("the first groups need a build; name one with --aggregator")?),
         no_noise_jobs: test_clock.is_some(),
         outage_after_ms: if test_clock.is_some() {
             Options::SHORT_OUTAGE_MS

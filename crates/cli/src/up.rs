@@ -26,7 +26,7 @@ pub struct Args {
     /// Run only this machine's roles. A machine's own folder can be given as --dir instead
     #[arg(long, value_name = "NAME")]
     machine: Option<String>,
-    /// What chips launch [default: the tally-aggregator beside this program]
+    /// What chips launch, if their folder has no tally-aggregator of its own [default: the tally-aggregator beside this program]
     #[arg(long, value_name = "BINARY")]
     aggregator: Option<PathBuf>,
 }

@@ -225,7 +225,7 @@ impl MachineFolder {
         crate::process::read_tail(&self.log(role)).unwrap_or_default()
     }
 
-    /// Where the machine of a group that was added later has the aggregator that it runs.
+    /// Where the machine has the aggregator that its group runs, whichever is installed.
     pub fn own_build(&self) -> PathBuf {
         self.path.join("tally-aggregator")
     }

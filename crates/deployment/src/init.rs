@@ -19,7 +19,7 @@ use crate::{
     authority::Authority,
     chips::ChipMaker,
     endorsers::{ENDORSERS, TRIAL_ENDORSERS, TrialEndorsers},
-    files::{PUBLIC, SECRET, write, write_toml},
+    files::{PROGRAM, PUBLIC, SECRET, write, write_toml},
     folder::{ACCOUNTS, CA, CA_KEY, FRONTS, ISSUER, OPERATOR, RELAYS, TOPOLOGY, TRUST, VENDOR, WITNESSES},
     outside_witness::Witnesses,
     topology::WITNESS_QUORUM,
@@ -40,6 +40,9 @@ pub struct Options<'a> {
     /// How long no front must have been able to commit before a group takes that for an outage. A deployment whose
     /// clock runs fast wants [`Options::SHORT_OUTAGE_MS`].
     pub outage_after_ms: u64,
+    /// The aggregator that the first groups are to run. Each of their folders gets it as its
+    /// [own build](MachineFolder::own_build). Without one they run whichever is installed.
+    pub build: Option<Vec<u8>>,
     /// Redirects links, for instance through proxies that can cut them.
     pub dial: Option<Dial<'a>>,
 }
@@ -73,6 +76,7 @@ impl Default for Options<'_> {
             clock_plan: None,
             checkpoint_every_bytes: 64 << 20,
             outage_after_ms: 60_000,
+            build: None,
             dial: None,
         }
     }
@@ -289,6 +293,9 @@ impl<'a> Writer<'a, '_> {
             checkpoint_every_bytes: self.options.checkpoint_every_bytes,
             outage_after_ms: self.options.outage_after_ms,
         };
+        if let Some(binary) = &self.options.build {
+            write(&folder.own_build(), PROGRAM, binary)?;
+        }
         let Secrets { vendor, trust, trial_endorsers, .. } = self.secrets;
         let maker = ChipMaker {
             vendor: vendor.clone(),

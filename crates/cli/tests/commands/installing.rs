@@ -52,6 +52,7 @@ fn the_packages_install_and_run_the_quick_start() {
         &site,
         "cp -r \"$(dirname \"$(ls tally-local/machines/*/aggregator.toml | head -n 1)\")\" root/var/lib/tally",
     );
+    fs::remove_file(site.path("root/var/lib/tally/tally-aggregator")).unwrap();
     shell(&site, &format!("{dpkg} --install dist/*.deb && {dpkg} --purge tally"));
     assert_same_bytes(&site.path("root/var/lib/tally/tally-aggregator"), &binaries.join("tally-aggregator"));
     assert!(!site.path("root/usr/bin/tally").exists());

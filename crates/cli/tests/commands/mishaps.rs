@@ -271,8 +271,7 @@ fn an_update_brings_a_machine_the_endorsements_of_its_own_chip_and_of_no_other()
 }
 
 #[test]
-#[should_panic(expected = "it runs another build than its group")]
-fn known_issue_o6b_a_replica_that_loses_its_disk_after_an_installation_runs_its_groups_build() {
+fn a_replica_that_loses_its_disk_after_an_installation_runs_its_groups_build() {
     let site = Site::initialised();
     fs::write(site.path("installed"), old_build()).unwrap();
     let mut up = site.start("up --aggregator installed");
@@ -317,6 +316,7 @@ fn known_issue_o18b_an_upgrade_refuses_a_program_that_is_no_aggregator() {
 #[test]
 fn a_deployment_starts_again_with_its_own_build_after_another_was_installed() {
     let site = Site::initialised();
+    site.forget_own_builds();
     for binary in [old_build(), new_build()] {
         fs::write(site.path("installed"), binary).unwrap();
         let mut up = site.start("up --aggregator installed");

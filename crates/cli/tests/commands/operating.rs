@@ -89,9 +89,8 @@ fn a_node_that_dies_is_started_again_and_votes_again() {
     });
     site.ok("build publish --commit abc123");
     for name in ["aggregator-0-1", "ledger-1", "witness-1", "front-1", "issuer-1"] {
-        let [pid] = site.processes(&format!("machines/{name}/"))[..] else {
-            panic!("{name} is not one process")
-        };
+        let config = site.deployment().machine(name).config(site.node(name).role);
+        let [pid] = site.processes(config.to_str().unwrap())[..] else { panic!("{name} is not one process") };
         kill_process(pid, Signal::KILL).unwrap();
         up.wait_for(&format!("Started {name} again"));
         eventually(|| site.run("status"));

@@ -45,6 +45,14 @@ impl Site {
         Deployment::open(self.path("tally-local")).unwrap()
     }
 
+    /// Has every aggregator run the installed build, by taking its own out of its folder.
+    pub fn forget_own_builds(&self) {
+        let deployment = self.deployment();
+        for machine in deployment.topology().unwrap().machines.iter().filter(|it| it.aggregator.is_some()) {
+            fs::remove_file(deployment.machine(&machine.name).own_build()).unwrap();
+        }
+    }
+
     pub fn node(&self, name: &str) -> Node {
         self.deployment().topology().unwrap().nodes().into_iter().find(|node| node.name == name).unwrap()
     }
