@@ -15,5 +15,5 @@ the ledger reports a problem, `group add` uses the newest build that has served 
 **Cost.** Each of those commands makes one more write to the ledger's directory.
 
 ## The attempt to break it
-Two drains from two copies of `admin/` drained both groups. That is known issue O4b. By reading, commands that share a folder cannot cross, and one that cannot reach
+Two drains from two copies of `admin/` drained both groups. That is [O4b](bug-o4b-two-drains-from-two-folders.md). By reading, commands that share a folder cannot cross, and one that cannot reach
 the ledger gives up the lock in the end.

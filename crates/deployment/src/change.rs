@@ -262,34 +262,45 @@ impl Survey {
         let builds = self.catalog.builds().values().map(|build| build.measurement);
         let builds: BTreeSet<_> = builds.filter(|build| build.to_string().starts_with(start)).collect();
         ensure!(builds.len() < 2, "several builds start with {start}; give more digits");
-        let build = builds.first().with_context(|| format!("no logged build starts with {start}"))?;
-        let (groups, others): (Vec<_>, Vec<_>) =
-            self.groups()?.into_iter().partition(|group| group.build == Some(*build));
-        let drained = groups.iter().map(|group| group.id).collect();
-        let changes = Directory { drained, retired: [*build].into(), ..Directory::default() };
-        // An offer ends only when another replaces it, and that needs some other group's key for the day.
-        let is_named =
-            |survey: &Self, slots| ledger::retired_on_offer(&survey.catalog, &changes, slots).is_some();
-        let ahead = |survey: &Self| ledger::slots_ahead(Slot::at(survey.catalog.position().time()));
-        let has_successor = |day| {
-            others
-                .iter()
-                .any(|group| !self.directory.drained.contains(&group.id) && self.has_key(group.id, day))
-        };
-        let is_last = changes.drained.iter().any(|id| !self.directory.drained.contains(id))
-            && !has_successor(ahead(self).start.day());
-        ensure!(
-            !is_last
-                && ahead(self)
-                    .iter()
-                    .all(|slot| !is_named(self, Slots::starting(slot, 1)) || has_successor(slot.day())),
-            NOWHERE_TO_UPLOAD
-        );
-        self.amend(changes.clone()).await?;
-        drop(editing);
-        self.wait_until(|survey| !is_named(survey, ahead(survey))).await?;
+        let build = *builds.first().with_context(|| format!("no logged build starts with {start}"))?;
+        let changes = self.withdraw_checked(editing, |survey| survey.retirement_of(build)).await?;
+        let groups = changes.drained.iter().map(|id| self.group(*id)).collect::<Result<_>>()?;
+        self.wait_until(|survey| {
+            ledger::retired_on_offer(&survey.catalog, &changes, survey.slots_ahead()).is_none()
+        })
+        .await?;
         self.wait_until_shown().await?;
         Ok(groups)
+    }
+
+    /// The changes that retire `build`, unless they would leave phones with no group.
+    fn retirement_of(&self, build: Hash) -> Result<Directory> {
+        let (groups, others): (Vec<_>, Vec<_>) =
+            self.groups()?.into_iter().partition(|group| group.build == Some(build));
+        let drained = groups.iter().map(|group| group.id).collect();
+        let changes = Directory { drained, retired: [build].into(), ..Directory::default() };
+        // An offer ends only when another replaces it, and that needs some other group's key for the day.
+        let is_named =
+            |slot| ledger::retired_on_offer(&self.catalog, &changes, Slots::starting(slot, 1)).is_some();
+        let has_successor =
+            |day| others.iter().any(|group| self.is_in_use(group) && self.has_key(group.id, day));
+        let is_last = changes.drained.iter().any(|id| !self.directory.drained.contains(id))
+            && !has_successor(self.slots_ahead().start.day());
+        ensure!(
+            !is_last && self.slots_ahead().iter().all(|slot| !is_named(slot) || has_successor(slot.day())),
+            NOWHERE_TO_UPLOAD
+        );
+        Ok(changes)
+    }
+
+    fn slots_ahead(&self) -> Slots {
+        ledger::slots_ahead(Slot::at(self.catalog.position().time()))
+    }
+
+    /// A build that was retired from another copy of `admin/` may have groups which that copy did not know, and so did not drain.
+    fn is_in_use(&self, group: &Group) -> bool {
+        !self.directory.drained.contains(&group.id)
+            && group.build.is_none_or(|build| !self.directory.retired.contains(&build))
     }
 
     /// Waits until every front and relay has followed the log as far as we have. One that we cannot reach may be cut off
@@ -338,13 +349,17 @@ impl Survey {
 
     async fn withdraw(&mut self, editing: Editing, groups: &[Group]) -> Result<()> {
         let drained: BTreeSet<_> = groups.iter().map(|group| group.id).collect();
-        let remains = |group: &Group| !drained.contains(&group.id) && self.is_ready(group.id);
-        ensure!(
-            drained.is_subset(&self.directory.drained) || self.undrained_groups()?.iter().any(remains),
-            NOWHERE_TO_UPLOAD
-        );
-        self.amend(Directory { drained, ..Directory::default() }).await?;
-        drop(editing);
+        let check = |survey: &Self| {
+            let remains = |group: &Group| {
+                !drained.contains(&group.id) && survey.is_in_use(group) && survey.is_ready(group.id)
+            };
+            ensure!(
+                drained.is_subset(&survey.directory.drained) || survey.groups()?.iter().any(remains),
+                NOWHERE_TO_UPLOAD
+            );
+            Ok(Directory { drained: drained.clone(), ..Directory::default() })
+        };
+        self.withdraw_checked(editing, check).await?;
         let lags = |survey: &Self, group| survey.is_offered(group) && survey.drained_from(group).is_none();
         self.wait_until(|survey| !groups.iter().any(|group| lags(survey, group.id))).await
     }

@@ -35,6 +35,8 @@ pub struct Survey {
     pub(crate) ledger: Ledger,
     pub(crate) catalog: Catalog,
     pub(crate) directory: Directory,
+    /// How many withdrawals the ledger had when we last [caught up](Self::catch_up).
+    withdrawals: usize,
     /// Releases known to be in the blob store.
     stored: BTreeSet<Hash>,
     /// Whose endorsements phones demand.
@@ -94,6 +96,7 @@ impl Survey {
             first_groups: BTreeSet::new(),
             configuration_read: Instant::now(),
             directory: Directory::default(),
+            withdrawals: 0,
             stored: BTreeSet::new(),
         };
         survey.refresh().await?;
@@ -221,15 +224,38 @@ impl Survey {
         Ok(())
     }
 
-    /// Waits for the right to change the groups, and then learns of every change that was made before. So a check that
-    /// is made while the right is held stays true until it is dropped.
+    /// Waits for the right to change the groups, and then learns of every change that was made before. The right keeps
+    /// out only commands that use the same `admin/` folder.
     pub(crate) async fn begin_change(&mut self) -> Result<Editing> {
         let editing = Editing::when_free(&self.deployment).await?;
+        self.catch_up().await.map(|()| editing)
+    }
+
+    /// Makes the withdrawals that `check` gives, if it passes. The ledger makes them only if nothing else has been withdrawn
+    /// meanwhile, as from another copy of `admin/`. Otherwise they are checked again.
+    pub(crate) async fn withdraw_checked(
+        &mut self,
+        _editing: Editing,
+        check: impl Fn(&Self) -> Result<Directory>,
+    ) -> Result<Directory> {
+        loop {
+            let changes = check(self)?;
+            if persist(|| self.ledger.amend_checked(self.withdrawals, &changes)).await? {
+                self.directory.merge(changes.clone());
+                return Ok(changes);
+            }
+            self.catch_up().await?;
+        }
+    }
+
+    async fn catch_up(&mut self) -> Result<()> {
         // A replica may answer a read from behind the others, but not once it has made a change.
         let nothing = Directory::default();
-        self.directory.merge(persist(|| self.ledger.amend(&nothing)).await?.directory);
+        let current = persist(|| self.ledger.amend(&nothing)).await?.directory;
+        self.withdrawals = current.withdrawals().count();
+        self.directory.merge(current);
         self.read_configuration().await?;
-        self.refresh().await.map(|()| editing)
+        self.refresh().await
     }
 
     pub(crate) async fn wait_until(&mut self, mut done: impl FnMut(&Self) -> bool) -> Result<()> {

@@ -13,6 +13,7 @@
 //! | `GET` or `HEAD /v1/blobs/{public or private}/{hash}` | The blob, or 404 |
 //! | `GET /v1/unstored` | The hashes of the charged releases whose numbers the blob store lacks |
 //! | `GET /v1/endorsers` | The [`Endorsers`] that this replica heeds |
+//! | `POST /v1/withdrawals/{count}` | The operator's changes to the directory, to be made only if it still has so many withdrawals |
 //! | `POST /v1/time/{time}` | The operator's word that this time has come, so that witnessed time may leap to it or a day beyond |
 //! | `GET /v1/chips/{id}` | A [`ChipStanding`] |
 //! | `GET /v1/directory` | A [`DirectoryCopy`], perhaps a moment old |
@@ -220,6 +221,12 @@ impl Ledger {
     /// Adds `changes` to the directory, for good, and returns a copy that includes them.
     pub async fn amend(&self, changes: &Directory) -> Result<DirectoryCopy, LedgerError> {
         Ok(decode(&self.post("/v1/directory", encode(changes)).await?)?)
+    }
+
+    /// Adds `changes` that were checked against a directory with so many [`withdrawals`](Directory::withdrawals). False,
+    /// and nothing is changed, if it has gained another since. Only the operator may.
+    pub async fn amend_checked(&self, withdrawals: usize, changes: &Directory) -> Result<bool, LedgerError> {
+        Ok(decode(&self.post(&format!("/v1/withdrawals/{withdrawals}"), encode(changes)).await?)?)
     }
 
     /// Adds to the directory whatever it has lost since `copy` was made.

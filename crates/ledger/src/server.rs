@@ -63,6 +63,7 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
         .route(STATUS_PATH, get(status));
     let for_the_operator = Router::new()
         .route("/v1/machines/{name}/lost", post(declare_lost))
+        .route("/v1/withdrawals/{count}", post(amend_checked))
         .route("/v1/time/{time}", post(confirm_time))
         .route("/v1/backlog", get(missing_releases));
     callers
@@ -260,8 +261,7 @@ fn directory_copy(node: &Node) -> Result<Vec<u8>, Problem> {
 }
 
 async fn amend(node: Shared, Extension(caller): Caller, body: Body) -> Result<Vec<u8>, Problem> {
-    let changes: Directory = decode(&read_body(body, MAX_AMENDMENT_BYTES, APPEND_BODY_TIMEOUT).await?)
-        .map_err(|_| Problem::bad_request("malformed", "the body must be an encoded directory"))?;
+    let changes = read_changes(body).await?;
     require_in_touch(&node)?;
     let is_allowed =
         || node.replica.read(|state| may_amend(caller, &changes, &state.catalog)).map_err(unavailable);
@@ -272,15 +272,36 @@ async fn amend(node: Shared, Extension(caller): Caller, body: Body) -> Result<Ve
     if !is_allowed()? {
         return Err(caller.may_not("make that change to the directory"));
     }
+    // First, so that a withdrawal takes effect even while the witnesses are down.
+    merge(&node, changes.clone()).await?;
+    log_withdrawals(&node, &changes).await?;
+    directory_copy(&node)
+}
+
+/// A compare-and-set, so that of two drains that each rely on the other's group, only the first is made.
+async fn amend_checked(node: Shared, Path(withdrawals): Path<u64>, body: Body) -> Result<Vec<u8>, Problem> {
+    let changes = read_changes(body).await?;
+    require_in_touch(&node)?;
+    let command = Command::AmendChecked { withdrawals, changes: changes.clone() };
+    let is_made = node.replica.propose(command).await.map_err(unavailable)?;
+    if is_made {
+        log_withdrawals(&node, &changes).await?;
+    }
+    Ok(encode(&is_made))
+}
+
+async fn read_changes(body: Body) -> Result<Directory, Problem> {
+    decode(&read_body(body, MAX_AMENDMENT_BYTES, APPEND_BODY_TIMEOUT).await?)
+        .map_err(|_| Problem::bad_request("malformed", "the body must be an encoded directory"))
+}
+
+async fn log_withdrawals(node: &Node, changes: &Directory) -> Result<(), Problem> {
     let entries: Vec<Bytes> =
         changes.withdrawals().map(|it| encode(&protocol::Entry::Withdrawal(it)).into()).collect();
-    // First, so that a withdrawal takes effect even while the witnesses are down.
-    merge(&node, changes).await?;
-    if !entries.is_empty() {
-        commit(&node, entries.iter().map(|entry| Hash::leaf(entry)).collect(), Command::Append(entries))
-            .await?;
+    if entries.is_empty() {
+        return Ok(());
     }
-    directory_copy(&node)
+    commit(node, entries.iter().map(|entry| Hash::leaf(entry)).collect(), Command::Append(entries)).await
 }
 
 async fn take_back(node: Shared, Extension(caller): Caller, body: Body) -> Result<(), Problem> {

@@ -105,6 +105,11 @@ pub(crate) enum Command {
     /// Frees these pieces, unless a blob has come to need them.
     Free(BTreeSet<Hash>),
     Amend(Directory),
+    /// The same for changes that were checked against a directory with so many withdrawals, unless it has gained another.
+    AmendChecked {
+        withdrawals: u64,
+        changes: Directory,
+    },
 }
 
 /// The checkpoint's first part. The blobs' pieces follow it.
@@ -223,7 +228,7 @@ impl State {
 }
 
 impl State {
-    /// Applies `command`. Returns false if its entries or its blob are refused.
+    /// Applies `command`. Returns false if it is refused.
     pub(crate) fn accept(&mut self, command: Command) -> bool {
         let Ok(quotas) = self.admit(&command) else { return false };
         match command {
@@ -255,7 +260,13 @@ impl State {
             Command::ConfirmTime(time) => self.confirmed = time,
             Command::Store(command) => return self.blobs.apply(command),
             Command::Free(pieces) => self.blobs.free(&pieces),
-            Command::Amend(changes) => self.directory.merge(changes),
+            Command::AmendChecked { withdrawals, changes }
+                if withdrawals != self.directory.withdrawals().count() as u64
+                    && !self.directory.includes(&changes) =>
+            {
+                return false;
+            }
+            Command::Amend(changes) | Command::AmendChecked { changes, .. } => self.directory.merge(changes),
         }
         self.quotas = quotas;
         self.changes.send_replace(());
@@ -266,7 +277,7 @@ impl State {
 impl StateMachine for State {
     type Context = Context;
     type Command = Command;
-    /// False if entries or a blob were refused.
+    /// False if the command was refused.
     type Reply = bool;
 
     fn new(context: &Context) -> Self {

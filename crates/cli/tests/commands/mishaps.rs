@@ -286,19 +286,22 @@ fn a_replica_that_loses_its_disk_after_an_installation_runs_its_groups_build() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue O4b"]
-#[should_panic(expected = "every group was drained")]
-async fn known_issue_o4b_of_two_drains_from_two_copies_of_the_folder_the_second_is_refused() {
+async fn of_two_drains_from_two_copies_of_the_folder_the_second_is_refused() {
     let stage = Stage::serving(2);
-    let copy = stage.site.path("copy");
-    fs::create_dir(&copy).unwrap();
-    let parts = ["tally-local/admin", "tally-local/public"].map(|part| stage.site.path(part));
-    assert!(Command::new("cp").arg("-r").args(parts).arg(&copy).status().unwrap().success());
-    let copy = deployment::Deployment::open(copy).unwrap();
-    let (mut one, mut other) = (stage.survey().await, Survey::of(&copy).await.unwrap());
+    let (mut one, mut other) = (stage.survey().await, stage.survey_from_a_copy().await);
     let groups = one.groups().unwrap();
     let outcomes = tokio::join!(one.drain(&groups[..1]), other.drain(&groups[1..]));
     assert!(outcomes.0.is_err() || outcomes.1.is_err(), "every group was drained");
+    let refusals: Vec<_> = [outcomes.0, outcomes.1].into_iter().filter_map(Result::err).collect();
+    assert!(matches!(&refusals[..], [why] if why.to_string().contains("nowhere to upload")), "{refusals:?}");
+
+    // However the two were timed, the ledger refuses the other drain from one who has not seen this, and takes a repeat.
+    let ledger = stage.site.deployment().ledger().unwrap();
+    let drained = persist(async || ledger.amend(&Directory::default()).await).await.directory.drained;
+    for id in [0, 1].map(GroupId) {
+        let drain = Directory { drained: [id].into(), ..Directory::default() };
+        assert_eq!(persist(async || ledger.amend_checked(0, &drain).await).await, drained.contains(&id));
+    }
 }
 
 #[test]
@@ -372,6 +375,18 @@ impl Stage {
 
     async fn survey(&self) -> Survey {
         Survey::of(&self.site.deployment()).await.unwrap()
+    }
+
+    /// As from a second operator's copy of the deployment's folder.
+    async fn survey_from_a_copy(&self) -> Survey {
+        let mut copy = Command::new("tar");
+        copy.args(["--create", "--file=copy.tar", "--exclude=data", "--exclude=logs", "tally-local"]);
+        let mut unpack = Command::new("tar");
+        unpack.args(["--extract", "--file=copy.tar", "--one-top-level=copy"]);
+        for mut command in [copy, unpack] {
+            assert!(command.current_dir(&self.site.folder).status().unwrap().success());
+        }
+        Survey::of(&deployment::Deployment::open(self.site.path("copy/tally-local")).unwrap()).await.unwrap()
     }
 
     fn groups(&self) -> Vec<u64> {
