@@ -13,4 +13,4 @@ says how to call it off.
 **Cost.** None.
 
 ## The attempt to break it
-`/bin/true` was logged as a build. That is known issue O18b.
+`/bin/true` was logged as a build. That is [O18b](bug-o18b-upgrade-to-any-program.md).

@@ -1,6 +1,6 @@
 //! `tally upgrade`.
 
-use std::{env, fs, path::PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use deployment::{Group, Survey, Upgrade};
@@ -26,9 +26,8 @@ pub struct Args {
 pub async fn run(Args { build, commit, when, target }: Args) -> Result<()> {
     let (binary, folder) = (Bytes::from(files::read(&build)?), &target.folder);
     let measurement = Hash::of(&binary);
-    let is_this_program = || env::current_exe().and_then(fs::read).is_ok_and(|own| own == binary);
     ensure!(
-        is_whole_program(&binary) && !is_this_program(),
+        is_whole_program(&binary) && has_aggregators_marker(&binary),
         "{} is not a tally-aggregator, or is cut short. Nothing was logged",
         build.display()
     );
@@ -61,6 +60,12 @@ pub async fn run(Args { build, commit, when, target }: Args) -> Result<()> {
         false => say!("New uploads go to build {}.", measurement.short()),
     }
     Ok(())
+}
+
+/// Whether `file` has the marker from the aggregator's `main.rs`. It is spelt otherwise here, so that `tally` does not have it.
+fn has_aggregators_marker(file: &[u8]) -> bool {
+    let marker = "this program is a tally aggregator".replace(' ', "_");
+    file.windows(marker.len()).any(|bytes| bytes == marker.as_bytes())
 }
 
 /// Whether `file` is a little-endian 64-bit ELF file that reaches the end of its table of sections, which comes last.

@@ -104,7 +104,7 @@ fn an_upgrade_logs_only_a_program_and_makes_no_successor_for_one_that_never_serv
         let mut upgrade = stage.site.start("upgrade wrong --commit two");
         assert!(!upgrade.ended().success() && upgrade.output().contains("Nothing was logged"));
     }
-    fs::copy("/bin/true", stage.site.path("wrong")).unwrap();
+    fs::write(stage.site.path("wrong"), [&new[..], b"?"].concat()).unwrap();
     drop(stage.begin("upgrade wrong --commit two"));
     let _never_started = stage.cluster.follow_topology().unwrap();
     let upgrade = stage.begin("upgrade new --commit two");
@@ -305,8 +305,7 @@ async fn of_two_drains_from_two_copies_of_the_folder_the_second_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "it was logged as a build")]
-fn known_issue_o18b_an_upgrade_refuses_a_program_that_is_no_aggregator() {
+fn an_upgrade_refuses_a_program_that_is_no_aggregator() {
     let stage = Stage::serving(1);
     let upgrade = stage.site.start("upgrade /bin/true --commit two");
     let said = eventually(|| {
