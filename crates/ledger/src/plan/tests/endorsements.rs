@@ -222,22 +222,56 @@ fn a_chip_counts_as_endorsed_only_for_as_long_as_it_can_show_that_to_its_peers()
     assert_eq!(crate::chips::standing(&world.catalog, &endorsers, chip, world.now.day()).days_endorsed, 15);
 }
 
-#[test]
-#[should_panic(expected = "offers have stopped")]
-fn known_issue_o2c_an_offer_that_no_phone_accepted_holds_up_no_later_one_under_a_quorum_of_three() {
+/// The quorum is three, and a weekly job runs. Its first days are offered with a key of the old build.
+fn a_week_under_a_quorum_of_three() -> World {
     let mut world = World { quorum: 3, ..World::with_first_quorum(&[OLD], 3) };
     world.endorse(2, &[OLD]);
     world.log(entry(job("weekly", Slots::starting(hour(0), 7 * 24), 7 * 24)));
     world.settle();
     world.go_to_day(1);
     assert!(world.has_offer());
+    world
+}
 
-    // Two endorsements stand for an offer that is logged by hand, which phones refuse.
+/// Two endorsements stand for an offer of the new build that is logged by hand, which phones refuse.
+fn offer_the_new_build_by_hand(world: &mut World) {
     world.add_group(NEW);
     world.quorum = 2;
     world.settle();
     world.quorum = 3;
     world.directory.drained.insert(GroupId(1));
+}
+
+#[test]
+fn an_offer_that_no_phone_accepted_holds_up_no_later_one_under_a_quorum_of_three() {
+    let mut world = a_week_under_a_quorum_of_three();
+    let (key, closing) = (world.keys(hour(5))[0].public, Closing::Frozen { mark: Hash([9; 32]), uploads: 1 });
+    world.log(Entry::Close(protocol::Close { key, slots: Slots::starting(hour(5), 1), closing }));
+    offer_the_new_build_by_hand(&mut world);
     (2..5).for_each(|day| world.go_to_day(day));
+    assert!(world.has_offer(), "offers have stopped");
+    assert!(world.has_coordinator(Slots::starting(hour(0), 7 * 24)));
+}
+
+#[test]
+fn a_build_stays_a_reader_while_the_keys_that_it_may_not_read_could_all_turn_out_unused() {
+    let mut world = a_week_under_a_quorum_of_three();
+    let key = world.keys(hour(5))[0].clone();
+    world.log(Entry::Close(protocol::Close { key: key.public, slots: key.slots, closing: Closing::Unused }));
+    offer_the_new_build_by_hand(&mut world);
+    world.go_to_day(2);
+    assert!(world.plan().requests.iter().all(|(_, request)| request.readers.contains(&NEW)));
+}
+
+#[test]
+#[should_panic(expected = "offers have stopped")]
+fn known_issue_o2d_an_offer_that_no_phone_accepted_holds_up_no_later_one_though_a_release_begins_with_it() {
+    let mut world = World { quorum: 3, ..World::with_first_quorum(&[OLD], 3) };
+    world.endorse(2, &[OLD]);
+    world.log(entry(job("weekly", Slots::starting(hour(0), 7 * 24), 7 * 24)));
+    world.groups[0].silent = true;
+    offer_the_new_build_by_hand(&mut world);
+    world.groups[0].silent = false;
+    (1..5).for_each(|day| world.go_to_day(day));
     assert!(world.has_offer(), "offers have stopped");
 }
