@@ -23,8 +23,8 @@ implementation's, can cosign but does not count among the three. Neither does a 
 
 An independent review went through orders of restores, absent witnesses and one forgetful witness by reading, and found no way to two checkpoints of one size.
 It found two ways to stall, and ran both. A refilled ledger could need the fourth witness, which is
-[G6b](bug-g6b-a-refilled-ledger-needed-all-four-witnesses.md). Two backups that are restored in turn can split the witnesses two and two, which is the known
-issue G6c. Nothing is signed then, and emptying one witness's copy ends it
+[G6b](bug-g6b-a-refilled-ledger-needed-all-four-witnesses.md). Two backups that are restored in turn can split the witnesses two and two, which is
+[G6c](bug-g6c-two-backups-split-the-witnesses.md). Nothing is signed then, and emptying one witness's copy ends it
 (`p4_nothing_is_signed_while_the_witnesses_are_split_and_one_emptied_copy_ends_that`). The ledger cannot do that by itself, since a split looks the same as a
 signed history of which one witness has lost its copy.
 

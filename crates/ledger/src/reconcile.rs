@@ -45,7 +45,7 @@ pub(crate) async fn reconcile(
             // One witness cannot shut the gate. But if we went on without what it cosigned, it would refuse us for good.
             if was != Gate::Open
                 && (copies.refill(node, witnesses, &lacking).await?
-                    || take_back_deposits(node, witnesses, quorum).await?)
+                    || take_back_deposits(node, witnesses, quorum, signed).await?)
             {
                 continue;
             }

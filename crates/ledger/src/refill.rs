@@ -61,29 +61,46 @@ impl Copies {
     }
 }
 
-/// Extends the log with entries that were left with the witnesses and that it lacks. False if there are none.
+/// Brings the log's end in line with what was left with the witnesses. False if it is already. A checkpoint of the first
+/// `signed` entries has been seen, and those stay.
 ///
-/// If a checkpoint of them was signed, a quorum holds them, and so do most of any other quorum. If not, they are taken
-/// all the same: two witnesses that hold them would keep any others from a quorum.
+/// If a checkpoint of more was signed, a quorum holds them, and so do most of any other quorum. If not, they are taken all
+/// the same, even in place of an end that came from a backup: two witnesses that hold them would keep any others from a
+/// quorum. The choice cannot fork the log, since nothing is signed before a quorum keeps it.
 pub(crate) async fn take_back_deposits(
     node: &Node,
     witnesses: &[Witness],
     quorum: usize,
+    signed: u64,
 ) -> Result<bool, Unavailable> {
-    let tree = node.replica.read(|state| state.tree.clone())?;
+    let (settled, ours, root) = node.replica.read(|state| {
+        let size = state.published_size().max(signed);
+        let settled: Tree = (0..size).filter_map(|index| state.tree.leaf(index)).collect();
+        let ours = state.catalog.entries()[settled.size() as usize..].to_vec();
+        (settled, ours, state.head().root)
+    })?;
     let mut asking: FuturesUnordered<_> =
-        witnesses.iter().map(|witness| deposit_at(witness, &tree)).collect();
+        witnesses.iter().map(|witness| deposit_at(witness, &settled)).collect();
     let (mut deposits, mut best) = (Vec::new(), Vec::new());
     while let Some(deposit) = asking.next().await {
         deposits.push(deposit);
         let is_clear;
-        (best, is_clear) = most_held(&deposits);
+        (best, is_clear) = most_held(&deposits, &ours);
         if deposits.len() >= quorum && is_clear {
             break;
         }
     }
     drop(asking);
-    put_back(node, tree.size(), &best).await
+    let shared = ours.iter().zip(&best).take_while(|(ours, theirs)| ours == theirs).count();
+    let from = settled.size() + shared as u64;
+    if shared < ours.len().min(best.len()) {
+        let count = ours.len() - shared;
+        tracing::warn!(
+            "the log's last {count} entries were never witnessed, and give way to those that witnesses keep"
+        );
+        node.replica.propose(Command::DropEnd { from, root }).await?;
+    }
+    put_back(node, from, &best[shared..]).await
 }
 
 /// What `witness` holds beyond `tree`. Nothing, if its entries are of another history.
@@ -102,14 +119,19 @@ async fn deposit_at(witness: &Witness, tree: &Tree) -> Vec<Bytes> {
     }
 }
 
-/// Where `deposits` differ, it follows the entry that most of them have. Also says whether that was never a tie.
-fn most_held(deposits: &[Vec<Bytes>]) -> (Vec<Bytes>, bool) {
+/// Where `deposits` differ, it follows the entry that most of them have, and in a tie that of `ours`. Also says whether that
+/// was never a tie, and never went against an entry of ours that some witness keeps.
+fn most_held(deposits: &[Vec<Bytes>], ours: &[Bytes]) -> (Vec<Bytes>, bool) {
     let (mut left, mut best, mut is_clear): (Vec<_>, _, _) = (deposits.iter().collect(), Vec::new(), true);
     loop {
         let next: Vec<_> = left.iter().filter_map(|deposit| deposit.get(best.len())).collect();
         let votes = |entry: &Bytes| next.iter().filter(|other| **other == entry).count();
-        let Some(&winner) = next.iter().max_by_key(|entry| votes(entry)) else { return (best, is_clear) };
-        is_clear &= next.iter().all(|entry| *entry == winner || votes(entry) < votes(winner));
+        let is_ours = |entry: &Bytes| ours.get(best.len()) == Some(entry);
+        let Some(&winner) = next.iter().max_by_key(|entry| (votes(entry), is_ours(entry))) else {
+            return (best, is_clear);
+        };
+        is_clear &=
+            next.iter().all(|entry| *entry == winner || votes(entry) < votes(winner) && !is_ours(entry));
         left.retain(|deposit| deposit.get(best.len()) == Some(winner));
         best.push(winner.clone());
     }
@@ -169,7 +191,7 @@ mod tests {
     fn the_history_that_most_witnesses_keep_is_taken_back_and_not_the_longest() {
         let choose = |deposits: [&str; 3]| {
             let letters = |deposit: &str| deposit.bytes().map(|letter| vec![letter].into()).collect();
-            let (best, is_clear) = most_held(&deposits.map(letters));
+            let (best, is_clear) = most_held(&deposits.map(letters), &[]);
             is_clear.then(|| String::from_utf8(best.concat()).unwrap())
         };
         assert_eq!(choose(["ab", "axyz", "abc"]).unwrap(), "abc");

@@ -91,6 +91,12 @@ pub(crate) enum Command {
         from: u64,
         entries: Vec<Bytes>,
     },
+    /// After a cold start, drops the entries from number `from` on, if the log still has this `root`. No checkpoint of them
+    /// was published, so nobody has been told of them.
+    DropEnd {
+        from: u64,
+        root: Hash,
+    },
     /// Makes this the checkpoint that is served, unless that would be a step back or outrun an offer.
     Publish(Published),
     SetGate(Gate),
@@ -139,8 +145,12 @@ impl State {
 
     /// Whether the published checkpoint covers the entry `id`.
     pub fn is_witnessed(&self, id: &Hash) -> bool {
-        let size = self.published.as_ref().map_or(0, |published| published.size);
-        self.catalog.index_of(id).is_some_and(|index| index < size)
+        self.catalog.index_of(id).is_some_and(|index| index < self.published_size())
+    }
+
+    /// How many entries the published checkpoint covers.
+    pub fn published_size(&self) -> u64 {
+        self.published.as_ref().map_or(0, |published| published.size)
     }
 
     /// The slot of witnessed time, once there is one.
@@ -200,6 +210,14 @@ impl State {
         }
     }
 
+    fn drop_end(&mut self, from: u64) {
+        let kept = self.catalog.entries().iter().take(from as usize).cloned().collect();
+        let time = self.catalog.position().time();
+        (self.catalog, self.tree) = (Catalog::new(self.catalog.trust().clone()), Tree::default());
+        self.append(kept);
+        self.catalog.witness(time);
+    }
+
     /// Whether any of `entries` is an offer that was planned without knowing of the newest. That one may have settled
     /// its day's weights.
     fn is_overtaken(&self, entries: &[Bytes]) -> bool {
@@ -254,6 +272,12 @@ impl State {
                 // Its time is from before the rollback, and offers must not be planned by it.
                 self.published = None;
             }
+            Command::DropEnd { from, root }
+                if self.gate == Gate::Open || root != self.head().root || from < self.published_size() =>
+            {
+                return false;
+            }
+            Command::DropEnd { from, .. } => self.drop_end(from),
             Command::Publish(published) => self.publish(published),
             Command::SetGate(gate) => self.gate = gate,
             Command::Clock { machine, time } => drop(self.clocks.insert(machine, time)),

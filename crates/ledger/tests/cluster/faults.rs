@@ -331,8 +331,9 @@ async fn f10_a_refilled_ledger_goes_on_with_three_witnesses_though_one_keeps_ent
     cluster.assert_serves(0, &entries([0, 2, 3])).await;
 }
 
-/// Leaves one second entry with two witnesses, and restores a backup that has another. Returns whether that was witnessed.
-async fn split_the_witnesses() -> (Cluster, bool) {
+/// Leaves one second entry with the first two witnesses, and restores a backup that has another, which the last one keeps. The
+/// last two are not running.
+async fn restore_two_backups_in_turn() -> Cluster {
     let (mut cluster, older) = backed_up().await;
     let newer = cluster.path("newer");
     cluster.witnesses[..3].fill_with(|| None);
@@ -350,8 +351,21 @@ async fn split_the_witnesses() -> (Cluster, bool) {
     eventually("another deposit", async || cluster.kept_by(1).await.filter(|size| *size == 2)).await;
 
     cluster.power_cut(|disks| copy_folder(&newer, disks));
+    cluster
+}
+
+/// The third witness keeps the backup's entry too, as if a second ledger with the same key had left it there.
+async fn split_the_witnesses() -> (Cluster, bool) {
+    let mut cluster = restore_two_backups_in_turn().await;
+    fs::copy(cluster.path("witness-3/entries"), cluster.path("witness-2/entries")).unwrap();
     (2..4).for_each(|n| cluster.start_witness(n));
-    let went_on = eventually("an outcome", async || {
+    let went_on = goes_on(&cluster).await;
+    (cluster, went_on)
+}
+
+/// Whether a second entry is witnessed, or else two witnesses refuse it.
+async fn goes_on(cluster: &Cluster) -> bool {
+    eventually("an outcome", async || {
         for n in 0..3 {
             let status = cluster.status(n).await?;
             if status.stalled.is_some_and(|why| why.matches("it will not keep our entries").count() == 2) {
@@ -360,13 +374,26 @@ async fn split_the_witnesses() -> (Cluster, bool) {
         }
         (cluster.status(0).await?.log_size > Some(1)).then_some(true)
     })
-    .await;
-    (cluster, went_on)
+    .await
+}
+
+#[tokio::test]
+async fn f10_the_unsigned_end_of_a_backup_gives_way_to_the_entries_that_more_witnesses_keep() {
+    let mut cluster = restore_two_backups_in_turn().await;
+    (2..4).for_each(|n| cluster.start_witness(n));
+    assert!(goes_on(&cluster).await, "the ledger is stuck");
+    cluster.append(&entries([3])).await;
+    cluster.power_cut(|_| {});
+    cluster.append(&entries([1])).await;
+    for n in 0..3 {
+        cluster.assert_serves(n, &entries([0, 2, 3, 1])).await;
+    }
+    eventually("the last witness", async || cluster.witnessed_by(3).await.filter(|size| *size == 4)).await;
 }
 
 #[tokio::test]
 #[should_panic(expected = "the ledger is stuck")]
-async fn known_issue_g6c_the_ledger_goes_on_by_itself_when_the_witnesses_are_split_two_and_two() {
+async fn known_issue_g6d_the_ledger_goes_on_by_itself_when_the_witnesses_are_split_two_and_two() {
     assert!(split_the_witnesses().await.1, "the ledger is stuck");
 }
 
