@@ -57,12 +57,11 @@ impl Survey {
             Some(interrupted) => interrupted.id,
             None => {
                 let (like, binary) = self.newest_serving_group().await?;
-                let id = self.unused_id(&editing)?;
+                let (at, beside) =
+                    if at.is_empty() { (like.addresses(), Some(like.id)) } else { (at.to_vec(), None) };
+                let id = self.claim_id(&editing, &at).await?;
                 host::replace_file(self.unfinished_note(id), request.as_bytes())?;
-                match at {
-                    [] => editing.add_group(id, weight, &like.addresses(), &binary, Some(like.id))?,
-                    _ => editing.add_group(id, weight, at, &binary, None)?,
-                }
+                editing.add_group(id, weight, &at, &binary, beside)?;
                 id
             }
         };
@@ -410,7 +409,7 @@ impl Survey {
             places.extend(self.groups()?.pop());
         }
         for group in places.iter().skip(new.len()) {
-            let id = self.unused_id(editing)?;
+            let id = self.claim_id(editing, &group.addresses()).await?;
             self.finish_adding(id)?;
             editing.add_group(id, group.weight, &group.addresses(), binary, Some(group.id))?;
         }
@@ -423,11 +422,32 @@ impl Survey {
         offers.any(|offer| offer.keys().iter().any(|key| key.group == group))
     }
 
+    /// Takes a number for a group that is to run `at` those addresses, before anything can run under it. The ledger gives each
+    /// number once, so a command from another copy of `admin/` cannot make a second group that speaks for the first.
+    async fn claim_id(&mut self, editing: &Editing, at: &[String]) -> Result<GroupId> {
+        let mark = Hash(rand::random());
+        loop {
+            let id = self.unused_id(editing)?;
+            // A request that is refused uses up no number.
+            editing.with_group(id, Weight::default(), at, Hash::default())?;
+            let claim = Directory { claimed: [(id, mark)].into(), ..Directory::default() };
+            let current = persist(|| self.ledger.amend(&claim)).await?.directory;
+            let is_ours = current.claimed.get(&id) == Some(&mark) && !current.added.contains_key(&id);
+            self.directory.merge(current);
+            if is_ours {
+                return Ok(id);
+            }
+        }
+    }
+
     /// A number that no group has ever had.
     fn unused_id(&self, editing: &Editing) -> Result<GroupId> {
         let listed =
             self.directory.added.keys().chain(&self.directory.drained).chain(&self.first_groups).copied();
-        let used = addresses(&editing.topology).into_keys().chain(listed);
+        let used = addresses(&editing.topology)
+            .into_keys()
+            .chain(listed)
+            .chain(self.directory.claimed.keys().copied());
         let last = used.chain(self.catalog.keys().map(|key| key.group)).max().map_or(0, |last| last.0);
         Ok(GroupId(last.checked_add(1).context("no number is left for another group")?))
     }

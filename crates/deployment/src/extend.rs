@@ -57,28 +57,8 @@ impl Editing {
             .filter(is_host)
             .map(|it| self.deployment.machine(&it.name))
             .collect();
-        let (before, build) = (self.topology.machines.len(), Some(Hash::of(binary)));
-        let moves = Moves::read(&self.deployment)?;
-        for (number, address) in (1..).zip(addresses) {
-            let here = || self.topology.machines.iter().filter(|machine| machine.address == *address);
-            let after = |node: Node| node.port.saturating_add(node.role.services().len() as u16);
-            let usual = self.topology.machines.iter().find_map(|machine| Some(machine.aggregator?.port));
-            let port = here().flat_map(Machine::nodes).map(after).max().or(usual).unwrap_or_default();
-            let mut machine = Machine {
-                name: format!("aggregator-{group}-{number}"),
-                address: address.clone(),
-                listen: here().find_map(|machine| machine.listen.clone()),
-                aggregator: Some(AggregatorPort { group, port }),
-                build,
-                ..Machine::default()
-            };
-            while moves.diverts(&machine.nodes()[0]) {
-                machine.aggregator.iter_mut().for_each(|at| at.port = at.port.wrapping_add(1));
-            }
-            self.topology.machines.push(machine);
-        }
-        self.topology.weights.insert(group, weight);
-        self.topology.check()?;
+        let before = self.topology.machines.len();
+        self.topology = self.with_group(group, weight, addresses, Hash::of(binary))?;
         let maker = ChipMaker::of(&self.deployment)?;
         for (place, machine) in self.topology.machines[before..].iter().enumerate() {
             let chip = hosts.get(place).map_or_else(|| Ok(maker.make()), MachineFolder::chip)?;
@@ -86,6 +66,39 @@ impl Editing {
         }
         // Commit point. Folders that the topology does not name have never run, and are made again.
         self.save()
+    }
+
+    /// The topology as it would be with that group, or why it cannot be.
+    pub fn with_group(
+        &self,
+        group: GroupId,
+        weight: Weight,
+        addresses: &[String],
+        build: Hash,
+    ) -> Result<Topology> {
+        let mut topology = self.topology.clone();
+        let moves = Moves::read(&self.deployment)?;
+        for (number, address) in (1..).zip(addresses) {
+            let here = || topology.machines.iter().filter(|machine| machine.address == *address);
+            let after = |node: Node| node.port.saturating_add(node.role.services().len() as u16);
+            let usual = topology.machines.iter().find_map(|machine| Some(machine.aggregator?.port));
+            let port = here().flat_map(Machine::nodes).map(after).max().or(usual).unwrap_or_default();
+            let mut machine = Machine {
+                name: format!("aggregator-{group}-{number}"),
+                address: address.clone(),
+                listen: here().find_map(|machine| machine.listen.clone()),
+                aggregator: Some(AggregatorPort { group, port }),
+                build: Some(build),
+                ..Machine::default()
+            };
+            while moves.diverts(&machine.nodes()[0]) {
+                machine.aggregator.iter_mut().for_each(|at| at.port = at.port.wrapping_add(1));
+            }
+            topology.machines.push(machine);
+        }
+        topology.weights.insert(group, weight);
+        topology.check()?;
+        Ok(topology)
     }
 
     /// Takes the aggregator off each of the group's machines, and returns them. Their data is left where it is.

@@ -14,6 +14,8 @@ use tlog::Hash;
 pub struct Directory {
     /// The groups that came after the first ones, which configurations name.
     pub added: BTreeMap<GroupId, Addresses>,
+    /// For each number that was taken for a later group, a random mark of the command that took it first.
+    pub claimed: BTreeMap<GroupId, Hash>,
     /// The newest weight of each group that came later, or has been weighed again.
     pub weights: BTreeMap<GroupId, Weighing>,
     /// For days that were on offer already when the operator had his changes applied to them: their newest lineup.
@@ -126,6 +128,9 @@ impl Directory {
     pub fn merge(&mut self, other: Self) {
         for (group, addresses) in other.added {
             self.added.entry(group).or_insert(addresses);
+        }
+        for (group, mark) in other.claimed {
+            self.claimed.entry(group).or_insert(mark);
         }
         for (group, weighing) in other.weights {
             let held = self.weights.entry(group).or_insert(weighing);

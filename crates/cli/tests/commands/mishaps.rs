@@ -304,6 +304,21 @@ async fn of_two_drains_from_two_copies_of_the_folder_the_second_is_refused() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn groups_that_are_added_from_two_copies_of_the_folder_get_different_numbers() {
+    let stage = Stage::serving(1);
+    let (mut one, mut other) = (stage.survey().await, stage.survey_from_a_copy().await);
+    assert!(
+        one.add_group(&["127.0.0.1".into()], Default::default()).await.is_err(),
+        "one replica is too few"
+    );
+    let added =
+        tokio::join!(one.add_group(&[], Default::default()), other.add_group(&[], Default::default()));
+    let mut ids = [added.0, added.1].map(|group| group.unwrap().id.0);
+    ids.sort();
+    assert_eq!(ids, [1, 2]);
+}
+
 #[test]
 fn an_upgrade_refuses_a_program_that_is_no_aggregator() {
     let stage = Stage::serving(1);
