@@ -123,6 +123,12 @@ fn machines_run_from_their_own_folders_and_carry_on_when_one_is_declared_lost() 
     // All three servers go down at once, and the third never returns.
     ups[..3].iter_mut().for_each(|up| kill_process(up.pid(), Signal::KILL).unwrap());
     eventually(|| site.processes("/server-").is_empty().then_some(()).ok_or("servers still run".to_owned()));
+    // A process that is dying loses its command line before it gives up its ports.
+    for node in topology.nodes().iter().filter(|node| names[..3].contains(&node.machine.as_str())) {
+        for address in node.role.services().iter().map(|service| node.address(*service)) {
+            eventually(|| TcpStream::connect(&address).err().ok_or(format!("{address} still listens")));
+        }
+    }
     let _survivors: Vec<_> = names[..2].iter().map(start).collect();
     eventually(|| site.run("machine lost server-c"));
     assert_eq!(eventually(|| site.run("model publish --version 1 @models/1")), model);
