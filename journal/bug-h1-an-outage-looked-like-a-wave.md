@@ -13,7 +13,7 @@ The test goes by the entries before the release's own, so the mark never changes
 Prometheus and the console. A marked release has no `_per_hour` estimates, and the shipped alerts on results say that an outage may be the cause. The interval of an unmarked estimate is wider
 by the 5% that may go unmarked.
 
-**Tests.** `an_outage_of_two_witnesses_is_not_released_as_a_wave` and `an_outage_of_the_fronts_is_not_released_as_a_wave`, on real processes, and
+**Tests.** `an_outage_of_the_ledger_is_not_released_as_a_wave` and `an_outage_of_the_fronts_is_not_released_as_a_wave`, on real processes, and
 `the_hours_of_an_outage_are_uneven_and_so_is_the_one_that_takes_their_phones`. `an_engineer_reads_rates_subtotals_percentiles_and_domains` expected estimates from a deployment's first hour;
 those two figures are now checked by `only_a_release_whose_hours_were_all_answered_and_even_estimates_the_fleet`. The planted bug is `uneven-hours-not-marked`.
 

@@ -16,7 +16,7 @@ The wait for fronts, the mark `unconfirmed` and the judge's excuse are gone. The
 
 **Why two and three.** Uploads must go on while two witnesses are down (F9), and a cold start while one is. Every watermark is sent to all four, and the fourth is asked
 until it answers, so one witness that forgets does no harm by itself. A rollback can still go unseen if two witnesses missed the watermark, the third then loses it, and the fourth stays silent
-until the slot closes. That stays open as K22. Waiting for three would close it, and would stop uploads whenever two are down.
+until the slot closes. That was [K22](bug-k22-one-forgetful-witness-hid-a-rollback.md), whose fix makes receipts wait for three.
 
 **Tests.** Those of `accidents/rollbacks.rs`, above all `f13_a_short_rollback_is_reported_though_every_process_has_restarted`;
 `f13_nothing_is_counted_or_closed_until_this_very_generation_has_taken_over_the_register`; `watermarks::` in `witness`; and

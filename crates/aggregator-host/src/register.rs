@@ -1,13 +1,14 @@
 //! The group's register at the witnesses: the record, outside the group, of how far its receipts have got.
 //!
-//! A group whose disks were restored from a backup cannot tell that from a power cut. So no receipt leaves until two of the
-//! four witnesses have synced a watermark that covers it, and a new generation counts and closes nothing until it has taken
-//! over the register at three. To do so it must first judge what each held. Any two and any three share a witness, so:
+//! A group whose disks were restored from a backup cannot tell that from a power cut. So no receipt leaves until a quorum of
+//! the witnesses, three of the four, have synced a watermark that covers it, and a new generation counts and closes nothing until
+//! it has taken over the register at a quorum. To do so it must first judge what each held. Any two quorums share two witnesses,
+//! so they share one that remembers even if the other has an old or empty disk. At that one:
 //!
 //! - if a receipt's watermark got there first, the new generation has seen it, and knows whether it lacks that upload;
 //! - if the new generation got there first, the watermark is refused, and the receipt never leaves.
 //!
-//! Every replica keeps all four up to date as far as it can, so that usually any of them may lose its disk.
+//! Every replica keeps all four up to date as far as it can, which refills one that has lost its disk.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -36,7 +37,8 @@ const FAILURE_PAUSE: Duration = Duration::from_millis(200);
 pub(crate) struct Register {
     writer: WatermarkWriter,
     witnesses: Vec<Witness>,
-    /// At how many witnesses a generation must take over.
+    /// How many witnesses must store a watermark, and at how many a generation must take over. It is the quorum that cosigns
+    /// the log, so the register survives as many forgetful witnesses as the log does.
     quorum: usize,
     /// The furthest committed watermark that this replica has been asked to store.
     wanted: watch::Sender<Option<Watermark>>,
@@ -80,7 +82,7 @@ impl Register {
         self.send(watermark);
         let is_stored = |heard: &Vec<Heard>| {
             let holders = heard.iter().filter(|it| it.held.is_some_and(|held| held.covers(watermark)));
-            holders.count() >= self.needed_for_receipts()
+            holders.count() >= self.quorum
         };
         timeout(PATIENCE, self.heard.subscribe().wait_for(is_stored)).await.is_ok_and(|it| it.is_ok())
     }
@@ -104,7 +106,7 @@ impl Register {
 
     /// Whether too few witnesses answer for any receipt to be given.
     pub fn is_out_of_reach(&self) -> bool {
-        self.heard.borrow().iter().filter(|it| it.trouble.is_none()).count() < self.needed_for_receipts()
+        self.heard.borrow().iter().filter(|it| it.trouble.is_none()).count() < self.quorum
     }
 
     /// What is wrong with each witness that does not answer, in words.
@@ -114,11 +116,6 @@ impl Register {
             Some(format!("; {}: {}", witness.key().name(), heard.trouble.as_ref()?))
         };
         self.witnesses.iter().zip(&*heard).filter_map(trouble).collect()
-    }
-
-    /// One more than can be outside a quorum.
-    fn needed_for_receipts(&self) -> usize {
-        self.witnesses.len() - self.quorum + 1
     }
 }
 

@@ -39,6 +39,7 @@ impl<'a> Findings<'a> {
             self.no_leaders(),
             Vec::from_iter(self.too_few_witnesses()),
             Vec::from_iter(self.ledger_stalled()),
+            self.groups_without_witnesses(),
             self.roles_down(),
             self.reported_by(&[Role::Issuer, Role::Front]),
             self.fronts_cut_off(),
@@ -101,14 +102,27 @@ impl<'a> Findings<'a> {
         let (count, need) = (self.up(Role::Witness).count(), self.witness_quorum);
         let down = self.down(|node| node.role == Role::Witness).filter(|_| count < need)?;
         Some(see(
-            "TallyTimeStopped",
-            format!("{need} witnesses must cosign, but there is no answer from {down}"),
+            "TallyTooFewWitnesses",
+            format!("uploads and releases need {need} witnesses, but there is no answer from {down}"),
         ))
     }
 
     fn ledger_stalled(&self) -> Option<String> {
         let why = self.leader(None)?.stalled.as_ref()?;
         Some(see("TallyTimeStopped", format!("the ledger can publish nothing: {why}")))
+    }
+
+    /// The witnesses may all be well, and only out of a group's reach.
+    fn groups_without_witnesses(&self) -> Vec<String> {
+        let describe = |group: GroupId| {
+            let what =
+                self.leader(Some(group))?.waiting_for().filter(|it| it.starts_with("the witnesses"))?;
+            Some(see(
+                "TallyTooFewWitnesses",
+                format!("group {group} gives no receipts, and waits for {what}"),
+            ))
+        };
+        self.groups().into_iter().filter_map(describe).collect()
     }
 
     fn roles_down(&self) -> Vec<String> {

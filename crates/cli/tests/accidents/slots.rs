@@ -82,7 +82,7 @@ async fn f5_a_slot_keeps_its_grace_while_its_group_refuses_uploads_for_an_offer_
     assert_eq!(stage.deliver(&upload).await, Verdict::Saved);
 }
 
-/// The ledger reaches every witness, so time passes. The group reaches two, which would be enough for receipts.
+/// The ledger reaches every witness, so time passes. The group reaches only two.
 #[tokio::test(flavor = "multi_thread")]
 async fn f13_a_slot_keeps_its_grace_while_its_group_waits_for_a_third_witness_after_a_cold_start() {
     let stage = Stage::start().await;
@@ -100,6 +100,12 @@ async fn f13_a_slot_keeps_its_grace_while_its_group_waits_for_a_third_witness_af
     })
     .await;
     assert_eq!(stage.send(&upload).await, None);
+    eventually("the cause", async || {
+        let said = stage.tally("status").err().unwrap_or_default();
+        let first = said.lines().next().unwrap_or_default();
+        if first.contains("TallyTooFewWitnesses") && first.contains("witness-2") { Ok(()) } else { Err(said) }
+    })
+    .await;
 
     // The phone tries again only some time after the group has taken over its register.
     stage.block(&aggregators, []);
@@ -109,25 +115,52 @@ async fn f13_a_slot_keeps_its_grace_while_its_group_waits_for_a_third_witness_af
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn f9_without_the_ledger_or_two_witnesses_slots_stay_open_and_releases_wait() {
+async fn f9_without_the_ledger_slots_stay_open_and_releases_wait() {
     let stage = Stage::start().await;
-    for (hour, role, count) in [(1, Role::Ledger, 3), (4, Role::Witness, 2)] {
+    stage.save_some().await;
+    cut_power(stage.all(Role::Ledger));
+    stage.set_clock(4);
+    let began = Instant::now();
+    while began.elapsed() < OUTAGE {
         stage.save_some().await;
-        cut_power(stage.all(role)[..count].to_vec());
-        stage.set_clock(hour + 3);
-        let began = Instant::now();
-        while began.elapsed() < OUTAGE {
-            stage.save_some().await;
-            let refusal = stage.api.raw_release(stage.hourly, hours(hour, 1)).await.unwrap_err();
-            assert!(refusal.code() == Some("open") || refusal.is_transient(), "{refusal}");
-            sleep(Duration::from_millis(200)).await;
-        }
-        stage.save_some().await;
-
-        stage.recover().await;
-        stage.assert_whole(hour).await;
-        stage.go_to(hour + 3).await;
+        assert_not_out(&stage, 1).await;
+        sleep(Duration::from_millis(200)).await;
     }
+    stage.save_some().await;
+
+    stage.recover().await;
+    stage.assert_whole(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f9_without_two_witnesses_uploads_are_refused_and_their_slot_waits_for_them() {
+    let stage = Stage::with_short_outages().await;
+    stage.save_some().await;
+    let uploads = join_all((0..10).map(|_| stage.seal())).await;
+    cut_power(stage.all(Role::Witness)[..2].to_vec());
+    stage.set_clock(4);
+    let began = Instant::now();
+    while began.elapsed() < 2 * OUTAGE {
+        assert_eq!(join_all(uploads[..5].iter().map(|upload| stage.send(upload))).await, [None; 5]);
+        assert_not_out(&stage, 1).await;
+    }
+
+    // Half of the phones retry, and the others come for the first time.
+    stage.recover().await;
+    stage.look_again(4).await;
+    for upload in &uploads {
+        assert_eq!(stage.deliver(upload).await, Verdict::Saved);
+    }
+    stage.save_some().await;
+    // No grace lasts as long as this.
+    stage.set_clock(30);
+    stage.assert_whole(1).await;
+    stage.assert_whole(4).await;
+}
+
+async fn assert_not_out(stage: &Stage, hour: u32) {
+    let refusal = stage.api.raw_release(stage.hourly, hours(hour, 1)).await.unwrap_err();
+    assert!(refusal.code() == Some("open") || refusal.is_transient(), "{refusal}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

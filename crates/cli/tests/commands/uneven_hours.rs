@@ -119,19 +119,20 @@ fn half_past(hour: u32) -> u64 {
     START.plus(hour).time() + 1800
 }
 
+/// Witnessed time stands still, while uploads are still saved.
 #[tokio::test(flavor = "multi_thread")]
-async fn an_outage_of_two_witnesses_is_not_released_as_a_wave() {
+async fn an_outage_of_the_ledger_is_not_released_as_a_wave() {
     let fleet = Fleet::start().await;
     for hour in 8..12 {
         fleet.advance_to(hour).await;
         fleet.check_in(hour).await;
     }
-    fleet.cluster.with_role(Role::Witness).take(2).for_each(|witness| witness.pause());
+    fleet.cluster.with_role(Role::Ledger).for_each(|replica| replica.pause());
     for hour in 12..16 {
         fleet.set_clocks(hour);
         fleet.check_in(hour).await;
     }
-    fleet.cluster.with_role(Role::Witness).take(2).for_each(|witness| witness.resume());
+    fleet.cluster.with_role(Role::Ledger).for_each(|replica| replica.resume());
     fleet.advance_to(16).await;
     fleet.check_in(16).await;
     assert_eq!(fleet.marked(9..17).await, [11, 12, 13, 14, 15]);

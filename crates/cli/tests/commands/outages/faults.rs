@@ -72,9 +72,9 @@ impl Fault {
                 ("TallyReleaseOverdue", "group 0 has a leader, but it cannot reach the ledger", false)
             }
             LedgerMajorityDown => ("TallyNoLeader", "no answer from ledger-1, ledger-2", false),
-            WitnessesDown => ("TallyTimeStopped", "no answer from witness-1, witness-2", false),
+            WitnessesDown => ("TallyTooFewWitnesses", "no answer from witness-1, witness-2", true),
             WitnessesCutOff => ("TallyTimeStopped", "the ledger can publish nothing", false),
-            WitnessDisksFull => ("TallyTimeStopped", "its disk", false),
+            WitnessDisksFull => ("TallyTimeStopped", "its disk", true),
             WrongClocks => {
                 ("TallyClockWrong", "the clock is wrong on witness-1, witness-2, witness-3", false)
             }
@@ -155,7 +155,7 @@ impl Fault {
             }
             WitnessDisksFull => {
                 TWO_WITNESSES.iter().for_each(|name| fill_disk(stage, name));
-                // A witness writes only when the log grows, and until then nothing is held up.
+                // A witness writes its copy only when the log grows, and until then time is not held up.
                 let entry = Entry::Model(Model { version: 1, files: [].into() });
                 stage.site.deployment().ledger().unwrap().append(&[entry]).await.ok();
             }

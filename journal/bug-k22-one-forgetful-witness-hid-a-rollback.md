@@ -1,0 +1,29 @@
+# K22: one witness that lost its disk could hide a rollback
+
+**How it showed.** Two witnesses were down while ten uploads were saved. The third then lost its disk, the fourth froze, and the group's disks were restored. The hour was released with none of the ten, and no mark.
+
+**Cause.** A receipt waited for two witnesses, and a cold start for three. Those two sets may share only one witness, so [the register](bug-k2-a-rollback-went-unseen.md) survived no loss of a disk.
+
+**Fix.** A receipt waits for the same quorum as a cold start, which is the one in the deployment's policy: three of four. Any two quorums share two witnesses, so one may have an old or empty disk. P4 rests on the same assumption.
+
+Receipts cannot go on with two witnesses down. A cold start must work while one witness is down. If that is one of the two that hold a watermark, and the other has an old disk,
+the group sees exactly what it would see after a power cut. Nothing tells a witness that its own disk is old.
+
+`tally status` now says that uploads need three witnesses, and names those that a group cannot reach. The new alert TallyTooFewWitnesses pages for the same.
+
+**Tests.** In `accidents`: `f13_no_release_is_short_though_all_four_witnesses_fail_in_turn`, `f13_no_receipt_is_given_while_two_witnesses_are_down_and_no_upload_is_lost`
+and `f9_without_two_witnesses_uploads_are_refused_and_their_slot_waits_for_them`. The planted bug is `two-witnesses-suffice`.
+
+These checks expected receipts from two witnesses, and were replaced:
+
+| Check | Now |
+|---|---|
+| `f9_without_the_ledger_or_two_witnesses_…` | Two tests. The ledger's half is unchanged. In the other, uploads are refused, their retries are saved, and the release is whole |
+| `f13_no_receipt_is_given_while_three_witnesses_…` | The same with two |
+| `f13_a_rollback_is_reported_though_only_one_witness_that_answers_knows_of_it` | One witness is down, not two, and another loses its disk |
+| `an_outage_of_two_witnesses_is_not_released_as_a_wave` | The ledger is frozen, which also stops time while uploads are saved. It demands the same marks |
+| `WitnessesDown` and `WitnessDisksFull` in `outages` | Uploads must stop. The first must page as TallyTooFewWitnesses |
+| `registers` and `witnesses-and-receipts` in `promises/` | Nothing may be saved with two witnesses out, and uploads must be saved with one out |
+
+**Cost.** The witnesses' half of F9 is given up: no receipt is given while two witnesses are down. Phones retry, and slots keep their grace for up to 24 hours. Uploads still go on while the ledger is down.
+Each round of receipts waits for the third fastest witness, where it waited for the second. That was not timed. A witness that is not Tally's own program keeps no register, so beside one of those no other may be down.
