@@ -34,7 +34,7 @@ A fleet was run in which all of a group's disks go back by three minutes and the
 the rollback as the old code did, the judge fails the same run: 200 of 2,394 acknowledged uploads are missing.
 
 Machines were cut off from some of the witnesses, on real processes. That found two bugs, [K2b](bug-k2b-a-leader-cut-off-from-the-witnesses.md) and [V6b](bug-v6b-grace-ran-before-the-register-was-taken-over.md), which are fixed.
-Two running copies of one group can still release a short hour, which [stays open](bug-k2c-two-running-twins.md).
+Two running copies of one group could still release a short hour, which was [K2c](bug-k2c-two-running-twins.md).
 
 New seeds of the simulator's deployment found nothing: 23 of `lost-majority`, 24 of `long-chain` and 14 of `interrupted-cold-start`.
 

@@ -84,7 +84,7 @@ async fn step(node: &Node, steadiness: &mut Steadiness, last_look: &mut LastLook
     if !node.replica.status().in_touch {
         return Err(replica::Unavailable::NoQuorum.into());
     }
-    if node.replica.read(|state| state.awaits_ledger())? {
+    if !node.replica.read(|state| state.has_taken_over())? {
         return Ok(());
     }
     if node.replica.read(|state| state.is_in_doubt())? {
@@ -97,13 +97,23 @@ async fn step(node: &Node, steadiness: &mut Steadiness, last_look: &mut LastLook
     if let Some(before) = steadiness.note(Instant::now(), first_not_due)
         && node.replica.read(|state| state.has_open_slot_before(before))?
     {
-        node.replica.propose(Command::Close { before, mark: Hash(*host::Seed::generate().bytes()) }).await?;
+        let mark = Hash(*host::Seed::generate().bytes());
+        node.replica.propose(Command::Close { before, mark }).await?;
+        // That moved the watermark by one, which is no sign that a front could commit.
+        last_look.watermark.iter_mut().for_each(|watermark| watermark.batches += 1);
     }
     while node.replica.read(|state| state.has_leftovers())? {
         node.replica.propose(Command::CountLeftovers).await?;
     }
-    let closes = node.replica.read(|state| state.unlogged_closes(node.group))?;
+    let (closes, watermark) =
+        node.replica.read(|state| (state.unlogged_closes(node.group), state.watermark()))?;
     if !closes.is_empty() {
+        // Commit point. Another copy of the group may have taken over the register, and saved uploads in these slots.
+        if !node.register.store(watermark).await {
+            return Err(
+                format!("too few witnesses have stored its watermark{}", node.register.troubles()).into()
+            );
+        }
         node.ledger.append(&closes.into_iter().map(Entry::Close).collect::<Vec<_>>()).await?;
     }
     Ok(())

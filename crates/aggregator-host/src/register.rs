@@ -8,6 +8,9 @@
 //! - if a receipt's watermark got there first, the new generation has seen it, and knows whether it lacks that upload;
 //! - if the new generation got there first, the watermark is refused, and the receipt never leaves.
 //!
+//! A close waits for the witnesses as a receipt does. If two copies of a group run at once, only the one that started later may
+//! take the register from the other, which can then neither give a receipt nor log a close.
+//!
 //! Every replica keeps all four up to date as far as it can, which refills one that has lost its disk.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -33,6 +36,7 @@ const PATIENCE: Duration = Duration::from_secs(4);
 const REFRESH_EVERY: Duration = Duration::from_secs(1);
 const TAKE_OVER_PAUSE: Duration = Duration::from_millis(20);
 const FAILURE_PAUSE: Duration = Duration::from_millis(200);
+const TAKEN_OVER: &str = "a copy of this group that started later has taken over";
 
 pub(crate) struct Register {
     writer: WatermarkWriter,
@@ -50,7 +54,7 @@ pub(crate) struct Register {
 struct Heard {
     /// What it held when it last answered.
     held: Option<Watermark>,
-    /// Why the last call failed, if it did.
+    /// Why the last call failed, or why the witness will store nothing of ours.
     trouble: Option<String>,
 }
 
@@ -104,12 +108,12 @@ impl Register {
         self.heard.borrow().iter().filter(is_ours).count() >= self.quorum
     }
 
-    /// Whether too few witnesses answer for any receipt to be given.
+    /// Whether too few witnesses serve us for any receipt to be given.
     pub fn is_out_of_reach(&self) -> bool {
         self.heard.borrow().iter().filter(|it| it.trouble.is_none()).count() < self.quorum
     }
 
-    /// What is wrong with each witness that does not answer, in words.
+    /// What is wrong with each witness that does not serve us, in words.
     pub fn troubles(&self) -> String {
         let heard = self.heard.borrow();
         let trouble = |(witness, heard): (&Witness, &Heard)| {
@@ -147,21 +151,32 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
         _ => {
             // In one reading, so that it is the history which `ours` names that accounts for what it replaces.
             let reading = node.replica.read(|state| {
-                (state.awaits_ledger(), state.watermark(), held.filter(|held| state.accounts_for(*held)))
+                (state.awaits_ledger(), state.watermark(), held.filter(|held| state.may_replace(*held)))
             });
             // A generation writes only once the ledger has its first watermark, which says what it came after.
-            let Ok((false, ours, replaces)) = reading else { return Ok(false) };
+            let Ok((false, ours, replaces)) = reading else {
+                // What an earlier state of this replica heard is no longer what it waits for.
+                register.heard.send_if_modified(|heard| heard[witness].trouble.take().is_some());
+                return Ok(false);
+            };
             (wanted.filter(|wanted| wanted.covers(ours)).unwrap_or(ours), replaces)
         }
     };
     let write = register.witnesses[witness].write_watermark(&register.writer, sent(ours), replaces.map(sent));
     let answer = write.await.map(received);
+    let foreign = answer.as_ref().ok().copied().filter(|held| held.generation != ours.generation);
+    let is_later =
+        foreign.is_some_and(|held| node.replica.read(|state| state.comes_after(held)) == Ok(false));
     register.heard.send_modify(|heard| {
         let heard = &mut heard[witness];
-        heard.trouble = answer.as_ref().err().map(ToString::to_string);
+        heard.trouble =
+            answer.as_ref().err().map(ToString::to_string).or(is_later.then(|| TAKEN_OVER.into()));
         heard.held = answer.as_ref().ok().copied().or(heard.held);
     });
     let held = answer?;
+    if is_later {
+        return Err(TAKEN_OVER.into());
+    }
     if held.generation != ours.generation && !node.replica.read(|state| state.accounts_for(held))? {
         // This replica may only be behind, so the decision is made in the log's order.
         node.replica.propose(Command::CheckWatermark(held)).await?;

@@ -28,7 +28,12 @@ impl State {
     /// Whether the state is known to hold all that the group ever acknowledged, or to have marked what it lacks.
     /// Only then may it count uploads and close slots.
     pub fn is_current(&self) -> bool {
-        !self.awaits_ledger() && self.history.has_register && !self.is_in_doubt()
+        self.has_taken_over() && !self.is_in_doubt()
+    }
+
+    /// Whether this generation has read the ledger and ended all earlier ones, so that it knows which slots they can have counted for.
+    pub fn has_taken_over(&self) -> bool {
+        !self.awaits_ledger() && self.history.has_ended_earlier_generations()
     }
 
     pub fn has_open_slot_before(&self, before: Slot) -> bool {
@@ -65,6 +70,11 @@ impl State {
     }
 
     pub(super) fn close(&mut self, before: Slot, mark: Hash) {
+        if self.has_open_slot_before(before) {
+            // A close is logged only once the witnesses hold this new watermark. So another copy of the group has either shut us
+            // out by then, or will see that it lacks something, and take no more uploads for these slots.
+            self.history.step();
+        }
         for key in self.keys.values_mut() {
             for slot in key.open_slots().filter(|slot| *slot < before).collect::<Vec<_>>() {
                 let uploads = key.uploads.get(&slot).map_or(0, |count| *count as u64);
@@ -117,7 +127,7 @@ impl State {
 
     /// Only slots whose close the ledger confirms are known to be whole.
     pub(super) fn give_up_doubtful_slots(&mut self) {
-        if self.awaits_ledger() {
+        if !self.has_taken_over() {
             return;
         }
         let last = match std::mem::replace(&mut self.doubt, Doubt::None) {

@@ -7,12 +7,16 @@
 //! A generation's first watermark is also its nonce. The generation is named at random, so a witnessed checkpoint
 //! that holds this watermark is newer than the cold start, and holds all that was closed or released before it.
 //!
-//! That checkpoint's time also bounds what a rollback can have cost. A generation that was abandoned had ended by the
-//! time the next of ours started, so it cannot have counted for any slot that began later.
+//! The order of those entries is the order of generations, which matters if two copies of a group run at once. Only a later
+//! generation may replace an earlier one's watermark at a witness, so once it has taken over the register, the earlier one can
+//! give no receipt and log no close, ever again.
+//!
+//! That bounds what a rollback can have cost. A generation that was abandoned cannot have counted for any slot that began after
+//! the next of ours took over the register.
 
 use std::collections::VecDeque;
 
-use protocol::{Entry, Generation, Watermark, WatermarkEntry};
+use protocol::{Entry, Generation, Watermark, WatermarkEntry, decode};
 use serde::{Deserialize, Serialize};
 
 use super::{Service, State};
@@ -32,7 +36,8 @@ pub(super) struct History {
     pub started_at: Option<u64>,
     /// Whether this generation has taken over the register at the witnesses. Until then a receipt of an earlier one may be
     /// unknown to it, or still on its way out.
-    pub has_register: bool,
+    has_register: bool,
+    overlap: Overlap,
     /// When each generation that got as far as `started_at` started, oldest first.
     starts: VecDeque<Start>,
     /// This generation began with no keys, so whatever came before it is reported lost through the ledger.
@@ -41,13 +46,23 @@ pub(super) struct History {
     logged: (Watermark, u64),
 }
 
+/// Whether another copy of the group may have gone on giving receipts after this generation started.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Overlap {
+    None,
+    /// We have seen a watermark that we lack, and have yet to take over the register.
+    Possible,
+    /// We have taken it over. A checkpoint that holds this watermark has a time that is later than the other copy's last receipt.
+    EndedBefore(Watermark),
+}
+
 /// When a generation started.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 struct Start {
     /// Every generation with a lower number than this had ended by then. At first it is the generation's own number.
     #[serde(with = "postcard::fixint::le")]
     after_all_below: u64,
-    /// A witnessed time that is no earlier than its cold start.
+    /// A witnessed time that is no earlier than its cold start, or than the last receipt of those generations.
     #[serde(with = "postcard::fixint::le")]
     time: u64,
     /// Whether the slots that had begun by then have been given up already.
@@ -70,8 +85,8 @@ impl State {
     pub fn watermark_to_log(&self) -> Option<WatermarkEntry> {
         let (logged, logged_at) = self.history.logged;
         let is_time = self.catalog.position().time() >= logged_at.saturating_add(LOG_EVERY_SECONDS);
-        let watermark = match self.service() {
-            Service::Resuming(awaited) => awaited,
+        let watermark = match (self.service(), self.history.overlap) {
+            (Service::Resuming(awaited), _) | (_, Overlap::EndedBefore(awaited)) => awaited,
             _ if self.awaits_ledger() => self.history.first(),
             _ if is_time && logged != self.history.now => self.history.now,
             _ => return None,
@@ -90,15 +105,39 @@ impl State {
             || self.history.past.iter().any(|end| end.covers(shown))
     }
 
-    /// A generation causes doubt once, however many of its watermarks are shown. Only the aggregators' hosts can
+    /// Whether the ledger shows that the generation of `shown` started before ours. One that we have not read of did not, since
+    /// each logs its first watermark before it stores any.
+    pub fn comes_after(&self, shown: Watermark) -> bool {
+        let place = |watermark: Watermark| self.index_of_watermark(Watermark { batches: 0, ..watermark });
+        // The history that a state has before any cold start is in no ledger, and comes before all that are.
+        let is_original = |watermark: Watermark| watermark.generation == Generation::default();
+        !is_original(self.history.now)
+            && (is_original(shown)
+                || place(shown)
+                    .is_some_and(|theirs| place(self.history.now).is_none_or(|ours| theirs < ours)))
+    }
+
+    /// Whether a witness that holds `held` may be told to hold our watermark instead.
+    pub fn may_replace(&self, held: Watermark) -> bool {
+        self.accounts_for(held) && self.comes_after(held)
+    }
+
+    /// An earlier generation causes doubt once, however many of its watermarks are shown. Only the aggregators' hosts can
     /// write one, and they can already log that any slot is lost.
     pub(super) fn check_watermark(&mut self, shown: Watermark) {
-        if !self.accounts_for(shown) {
+        if self.accounts_for(shown) {
+            return;
+        }
+        // A later one may go on giving receipts, so it is left for our next generation to judge afresh.
+        if self.comes_after(shown) {
             self.history.remember(Watermark { batches: u64::MAX, ..shown });
             // So that a rollback to before this doubt is noticed in its turn.
             self.history.step();
-            self.doubt_generations_up_to(shown.generation.number);
+            if !self.history.has_register {
+                self.history.overlap = Overlap::Possible;
+            }
         }
+        self.doubt_generations_up_to(shown.generation.number);
     }
 
     /// Takes in one of this group's watermarks from the ledger.
@@ -112,24 +151,38 @@ impl State {
         } else {
             // A first watermark is only a nonce, and acknowledges nothing. But it shows that its generation started after all
             // those that we have noted, whatever its number says. Numbers come from hosts' clocks, which can be wrong.
-            for start in &mut self.history.starts {
-                start.after_all_below = start.after_all_below.min(logged.generation.number);
-            }
+            self.history.note_later_start(logged.generation);
         }
     }
 
     /// To be called when the catalog has reached a witnessed checkpoint, and holds that checkpoint's time.
     pub(super) fn note_fresh_checkpoint(&mut self) {
-        let is_logged = |state: &Self, watermark| {
-            let entry = Entry::Watermark(WatermarkEntry { group: state.group, watermark });
-            state.catalog.index_of(&entry.id()).is_some()
-        };
-        if self.awaits_ledger() && is_logged(self, self.history.first()) {
-            self.history.note_start(self.catalog.position().time());
+        let time = self.catalog.position().time();
+        if let Some(index) = self.index_of_watermark(self.history.first()).filter(|_| self.awaits_ledger()) {
+            self.history.note_start(time);
+            // Another copy may have started since, before this start was noted.
+            for entry in self.catalog.entries().iter().skip(index as usize + 1) {
+                if let Ok(Entry::Watermark(WatermarkEntry { group, watermark })) = decode(entry)
+                    && (group, watermark.batches) == (self.group, 0)
+                    && watermark.generation != self.history.now.generation
+                {
+                    self.history.note_later_start(watermark.generation);
+                }
+            }
         }
-        if matches!(self.service(), Service::Resuming(awaited) if is_logged(self, awaited)) {
+        if matches!(self.history.overlap, Overlap::EndedBefore(awaited) if self.index_of_watermark(awaited).is_some())
+        {
+            self.history.overlap = Overlap::None;
+            self.history.latest_start().time = time;
+        }
+        if matches!(self.service(), Service::Resuming(awaited) if self.index_of_watermark(awaited).is_some())
+        {
             self.grace.service = Service::Running;
         }
+    }
+
+    fn index_of_watermark(&self, watermark: Watermark) -> Option<u64> {
+        self.catalog.index_of(&Entry::Watermark(WatermarkEntry { group: self.group, watermark }).id())
     }
 }
 
@@ -141,6 +194,7 @@ impl Default for History {
             past: [none; BLANKS].into(),
             started_at: Some(0),
             has_register: true,
+            overlap: Overlap::None,
             starts: [Start::default(); BLANKS].into(),
             began_empty: false,
             logged: (none, 0),
@@ -154,6 +208,13 @@ impl History {
     }
 
     pub fn begin(&mut self, generation: Generation) {
+        if self.started_at.is_some() && !self.has_ended_earlier_generations() {
+            // That start shut nobody out, so it bounds no loss.
+            self.latest_start().after_all_below = 0;
+        }
+        if self.overlap != Overlap::None {
+            self.overlap = Overlap::Possible;
+        }
         let ended = std::mem::replace(&mut self.now, Watermark { generation, batches: 0 });
         self.remember(ended);
         (self.started_at, self.has_register, self.began_empty) = (None, false, false);
@@ -161,6 +222,16 @@ impl History {
 
     pub fn note_take_over(&mut self, generation: Generation) {
         self.has_register |= generation == self.now.generation;
+        if self.has_register && self.overlap == Overlap::Possible {
+            // So that the watermark is one which the ledger cannot hold yet.
+            self.step();
+            self.overlap = Overlap::EndedBefore(self.now);
+        }
+    }
+
+    /// Whether no earlier generation can give another receipt, and we know a witnessed time by which each gave its last.
+    pub fn has_ended_earlier_generations(&self) -> bool {
+        self.has_register && self.overlap == Overlap::None
     }
 
     /// Whether all that generations up to `number` can have counted has been given up already.
@@ -186,6 +257,16 @@ impl History {
         self.started_at = Some(time);
         let is_reported = std::mem::take(&mut self.began_empty);
         append(&mut self.starts, Start { after_all_below: self.now.generation.number, time, is_reported });
+    }
+
+    fn note_later_start(&mut self, generation: Generation) {
+        for start in &mut self.starts {
+            start.after_all_below = start.after_all_below.min(generation.number);
+        }
+    }
+
+    fn latest_start(&mut self) -> &mut Start {
+        self.starts.back_mut().expect("the list begins with blanks, and never shrinks")
     }
 
     fn first(&self) -> Watermark {

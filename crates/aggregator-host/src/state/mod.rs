@@ -162,7 +162,7 @@ impl State {
         self.tell_enclave(|state| Request::Follow(state, update))?;
         // Until it has taken over the register, the group refuses every upload.
         let time = self.catalog.position().time();
-        self.grace.pass(if self.history.has_register { time_before } else { time }, time);
+        self.grace.pass(if self.history.has_ended_earlier_generations() { time_before } else { time }, time);
         self.note_fresh_checkpoint();
         Ok(())
     }

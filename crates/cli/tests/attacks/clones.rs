@@ -126,6 +126,39 @@ fn a22_a_cold_start_from_the_disks_of_two_clones_counts_nothing_twice() {
     assert!(group.gateway.numbers().is_empty());
 }
 
+/// This is an accident: the copy uses the group's own register at the witnesses, and lacks none of its uploads.
+#[test]
+fn f13_a_group_that_a_running_copy_has_shut_out_gives_no_receipt_and_closes_nothing() {
+    let operator = Operator::start();
+    let (group, sealed) = (operator.group(), operator.uploads([1, 2, 3]));
+    group.save(&sealed[..1]);
+    group.holds(1);
+    group.replicas.iter().for_each(|replica| replica.process.pause());
+    let (copy, key) = (group.duplicate(), group.replicas[0].host().watermark_key);
+    copy.replicas.iter().for_each(|replica| replica.edit_host(|host| host.watermark_key = key.clone()));
+    copy.start();
+    copy.save(&sealed[1..2]);
+    copy.kill();
+
+    group.replicas.iter().for_each(|replica| replica.process.resume());
+    for replica in &group.replicas {
+        replica.wait_for("it to find that it is shut out", |status| {
+            status["lacks"]
+                .as_str()
+                .is_some_and(|lacks| lacks.contains("a copy of this group that started later"))
+        });
+    }
+    assert!(group.replicas[0].try_deliver(&sealed[2..]).is_err());
+    // No grace lasts as long as this.
+    operator.advance_to(26);
+    group.says("too few witnesses have stored its watermark");
+    assert!(group.gateway.drafts().is_empty());
+
+    group.kill();
+    group.start();
+    assert_eq!(operator.census().err(), Some(ReleaseStanding::Lost));
+}
+
 /// Clones `group`, and starts both. Nothing that the clone logs gets through.
 fn split(group: &Group) -> Group {
     group.kill();

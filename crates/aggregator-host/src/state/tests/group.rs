@@ -216,6 +216,9 @@ impl Group {
         self.read_ledger(world);
         if let Some(watermark) = self.state.watermark_to_take_over() {
             self.apply(Command::TookOverRegister(watermark.generation));
+            if !self.state.has_taken_over() {
+                self.read_ledger(world);
+            }
         }
     }
 

@@ -1,10 +1,13 @@
 //! Every disk goes back, and the ledger or a witness shows it.
 
-use protocol::{Entry, Standing};
+use protocol::{Entry, Standing, Watermark};
 use replica::{Loss, StateMachine};
 
 use super::{
-    group::Answer::{Closed, Retry, Saved},
+    group::{
+        Answer::{Closed, Retry, Saved},
+        Group,
+    },
     world::*,
 };
 use crate::state::Command;
@@ -214,31 +217,112 @@ fn f13_a_second_rollback_is_not_taken_for_the_first() {
     assert!(matches!(world.standing(&job, hour(1)), Standing::Lost));
 }
 
+/// The witnesses' register, as one witness. Returns whether it now holds the watermark of `group`, as a receipt demands.
+fn store(register: &mut Watermark, group: &mut Group) -> bool {
+    if register.generation != group.state.watermark().generation {
+        group.hear(vec![*register]);
+        if !group.state.may_replace(*register) {
+            return false;
+        }
+    }
+    *register = group.state.watermark();
+    true
+}
+
 /// A copy of the group is started while the group itself still runs, and each of the two is sent uploads.
 #[test]
-#[should_panic(expected = "released without an upload that its twin saved")]
-fn known_issue_k2c_a_slot_that_two_running_twins_share_is_not_released_short() {
+fn f13_of_two_copies_that_run_at_once_only_the_later_gives_receipts() {
     let (mut world, [mut group], job) = World::collecting(job(DENSE));
+    group.cold_start(false);
+    group.catch_up(&mut world);
     let mut twin = group.copy();
+    group.save(&world, 0, &[(0, 1)]);
+    let mut register = group.state.watermark();
     twin.cold_start(false);
-    twin.catch_up(&mut world);
+    twin.read_ledger(&mut world);
     for hour in 0..3 {
         world.catalog.witness(slot(hour).time());
-        // Each takes the register back from the other, having judged what it held.
-        twin.hear(vec![group.state.watermark()]);
+        assert!(store(&mut register, &mut twin));
         twin.close(&mut world);
-        twin.send(&world.upload(twin.id, hour, &[(0, 1)]));
-        group.hear(vec![twin.state.watermark()]);
-        group.close(&mut world);
-        group.send(&world.upload(group.id, hour, &[(0, 1)]));
+        twin.send(&world.upload(twin.id, hour, &[(1, 1)]));
+        assert!(store(&mut register, &mut twin));
+        group.follow(&world);
+        assert!(!store(&mut register, &mut group), "the earlier copy took the register back");
     }
-    let saved = [&mut twin, &mut group].map(|it| it.send(&world.upload(it.id, 2, &[(1, 1)])) == Saved);
-    group.hear(vec![twin.state.watermark()]);
     world.pass(2);
-    world.settle(&mut [group]);
-    if !matches!(world.standing(&job, hour(2)), Standing::Lost) {
-        let saved = saved.into_iter().filter(|is_saved| *is_saved).count() as u64;
-        let counted = world.released(&job, hour(2)).unwrap().get(&1).map_or(0, |values| values[0] as u64);
-        assert_eq!(counted, saved, "released without an upload that its twin saved");
+    world.settle(&mut [twin]);
+    assert!(matches!(world.standing(&job, hour(0)), Standing::Lost));
+    assert_eq!(world.released(&job, hour(2)).unwrap(), [(1, [1, 1])].into());
+}
+
+#[test]
+fn f13_a_copy_that_was_shut_out_and_starts_again_reports_all_that_the_other_saved_meanwhile() {
+    let (mut world, [mut group], job) = World::collecting(job(DENSE));
+    let (mut twin, mut register) = (group.copy(), group.state.watermark());
+    twin.cold_start(false);
+    twin.catch_up(&mut world);
+    for hour in 0..2 {
+        world.catalog.witness(slot(hour).time());
+        twin.follow(&world);
+        twin.save(&world, hour, &[(0, 1)]);
+        assert!(store(&mut register, &mut twin));
+        twin.catch_up(&mut world);
+        group.follow(&world);
+        assert!(!store(&mut register, &mut group));
+        group.apply(Command::GiveUpDoubtfulSlots);
     }
+    group.cold_start(false);
+    group.read_ledger(&mut world);
+    assert!(store(&mut register, &mut group));
+    group.close(&mut world);
+    world.pass(1);
+    world.settle(&mut [group]);
+    assert!((0..2).all(|it| matches!(world.standing(&job, hour(it)), Standing::Lost)));
+}
+
+/// The later copy reaches only one witness at first. The earlier one cannot reach the ledger, and goes on giving receipts.
+#[test]
+fn f13_a_rollback_costs_the_slots_that_began_before_the_register_was_taken_over() {
+    for restarts in [false, true] {
+        let (mut world, [mut group], job) = World::collecting(job(DENSE));
+        let mut twin = group.copy();
+        group.save(&world, 0, &[(0, 1)]);
+        twin.cold_start(false);
+        twin.read_ledger(&mut world);
+        twin.hear(vec![group.state.watermark()]);
+        twin.apply(Command::GiveUpDoubtfulSlots);
+
+        world.catalog.witness(slot(1).time());
+        group.save(&world, 1, &[(0, 1)]);
+        if restarts {
+            twin.cold_start(false);
+            twin.read_ledger(&mut world);
+        }
+        twin.hear(vec![group.state.watermark()]);
+        twin.apply(Command::TookOverRegister(twin.state.watermark().generation));
+        twin.apply(Command::GiveUpDoubtfulSlots);
+        twin.close(&mut world);
+        world.pass(2);
+        world.settle(&mut [twin]);
+        assert!(matches!(world.standing(&job, hour(1)), Standing::Lost));
+        assert!(world.released(&job, hour(2)).is_some());
+    }
+}
+
+/// The copy holds every upload, and starts when the group has stored a close at the witnesses, but has not logged it yet.
+#[test]
+fn f13_a_later_copy_saves_nothing_in_a_slot_that_the_earlier_is_closing() {
+    let (mut world, [mut group], _) = World::collecting(job(DENSE));
+    group.save(&world, 0, &[(0, 1)]);
+    let (mut twin, late) = (group.copy(), world.upload(&group, 0, &[(0, 1)]));
+    world.pass(0);
+    group.follow(&world);
+    group.apply(group.closing());
+
+    twin.cold_start(false);
+    twin.read_ledger(&mut world);
+    assert!(store(&mut group.state.watermark(), &mut twin));
+    twin.catch_up(&mut world);
+    twin.apply(Command::GiveUpDoubtfulSlots);
+    assert_eq!(twin.send(&late), Closed);
 }
