@@ -11,7 +11,7 @@ A front says `lost` of a charged release only if the group that drew it has logg
 **Tests.** `lost_ledger::` in `attacks`, and `f10_a_restored_ledger_is_refilled_and_a_release_that_no_front_kept_comes_back_from_its_group` in `accidents`.
 
 **Cost.** Each release passes through Raft a second time, and stays on each of its group's disks for 30 days. The ledger has a new route, `/v1/unstored`, and snapshots change their format.
-A release that really is nowhere stays `pending` for ever. If a group and the ledger both lose their disks, a front can still say `lost` of a release that another front, which is down, holds. That stays open as K23.
+A release that really is nowhere stays `pending` for ever. If a group and the ledger both lose their disks, a front could still say `lost` of a release that another front, which was down, held. That was [K23](bug-k23-lost-and-then-served.md).
 
 ## The attempt to break it
 

@@ -169,11 +169,19 @@ class Run:
         last = now + 1 + (first - now - 1) % 24
         self.site.clock.set((last + 1) * 3600 + 600)
         asker, wait_until = engineer.Engineer(self.site), self.cluster.wait_until
+        has_waited = False
         for front in asker.fronts:
             wait_until("the jobs are listed", lambda front=front: asker.learn_schedule(front))
             for release in asker.releases(ending_by=last):
                 for form in ["raw", "report"]:
-                    wait_until(f"the release {release}", lambda ask=(front, release, form): asker.ask(*ask))
+                    is_final = lambda ask=(front, release, form): asker.ask(*ask) or has_waited and ask[1] not in asker.settled
+                    try:
+                        wait_until(f"the release {release}", is_final)
+                    except Stuck:
+                        # If no front has had it, the judge decides whether lost disks excuse that.
+                        if release in asker.settled:
+                            raise
+                        has_waited = True
         self.site.clock.set(self.site.clock.now() + 1, speed=0)
         for front in asker.fronts:
             reader = auditor.Auditor(self.site, front)

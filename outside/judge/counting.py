@@ -126,6 +126,8 @@ def releases_arrive(record):
                 outcomes = {"served" if asked.status == 200 else asked.answer for asked in answers}
                 if outcomes == {"lost"}:
                     is_right = losses.took_release(record, window, answers[0].at) and EXCUSED
+                elif not outcomes:
+                    is_right = losses.took_numbers(record, window) and EXCUSED
                 elif outcomes == {"not_collected"}:
                     is_right = not any(told(record, window))
                 else:

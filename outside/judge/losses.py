@@ -14,13 +14,15 @@ def took_slot(record, group, slot, by):
 
 
 def took_release(record, window, by):
-    """Whether a group's disaster took the counts of one of its slots, or its numbers after they had been charged."""
-    earlier = [disaster for disaster in record.disasters if disaster.group is not None and disaster.began < by]
-    charged = {(entry.value.job.hex(), entry.value.slots) for entry in record.entries("release")}
-    if window in charged and any(due(window.slots.stop) <= disaster.clock for disaster in earlier):
-        return True
-    groups = {disaster.group for disaster in earlier}
+    """Whether a group's disaster took the counts of one of its slots."""
+    groups = {disaster.group for disaster in record.disasters if disaster.group is not None and disaster.began < by}
     return any(took_slot(record, group, slot, by) for group in groups for slot in window.slots)
+
+
+def took_numbers(record, window):
+    """Whether a group's disaster may have taken its numbers after they had been charged. It then stays pending."""
+    charged = {(entry.value.job.hex(), entry.value.slots) for entry in record.entries("release")}
+    return window in charged and took_noise(record, window)
 
 
 def took_noise(record, window):

@@ -57,8 +57,11 @@ pub fn judge(
     let has_jobs = |upload: &Upload| !evidence.offers[&upload.offer].jobs.is_empty();
     let lists = evidence.jobs.values().filter(|job| is_serial(job));
     let lists = lists.flat_map(|job| job.releases.iter().map(move |terms| (job, terms.slots)));
-    let lost: Vec<_> =
-        lists.filter(|(job, slots)| losses.of_release(job, *slots, u64::MAX).is_some()).collect();
+    let lost: Vec<_> = lists
+        .filter(|(job, slots)| {
+            losses.of_release(*slots, u64::MAX).or(losses.of_numbers(job, *slots, u64::MAX)).is_some()
+        })
+        .collect();
     let is_excused = |upload: &Upload| lost.iter().any(|(_, slots)| slots.contains(upload.slot));
     let open = (evidence.uploads.iter().zip(&fates))
         .filter(|(upload, fate)| **fate == Fate::Open && has_jobs(upload) && !is_excused(upload))

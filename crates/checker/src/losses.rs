@@ -57,16 +57,18 @@ impl<'a> Losses<'a> {
     }
 
     /// The loss that allows a release to be reported lost at `reported_ms`, if there is one.
-    pub fn of_release(&self, job: &Job, slots: Slots, reported_ms: u64) -> Option<&Loss> {
+    pub fn of_release(&self, slots: Slots, reported_ms: u64) -> Option<&Loss> {
+        self.all.iter().find(|loss| loss.at_ms <= reported_ms && self.took_counts(loss, slots))
+    }
+
+    /// The loss that allows a charged release to be still pending at `asked_ms`, and for good, if there is one.
+    pub fn of_numbers(&self, job: &Job, slots: Slots, asked_ms: u64) -> Option<&Loss> {
         let is_its_charge = |logged: &Logged| match logged {
             Logged::Release { job: id, slots: charged, .. } => *id == job.id && *charged == slots,
             _ => false,
         };
-        let is_charged = || self.evidence.entries.iter().any(|entry| is_its_charge(&entry.logged));
-        self.all.iter().filter(|loss| loss.at_ms <= reported_ms).find(|loss| {
-            let held_the_numbers = loss.came_after_the_end_of(slots) && is_charged();
-            held_the_numbers || self.took_counts(loss, slots)
-        })
+        let loss = self.all.iter().find(|loss| loss.at_ms <= asked_ms && loss.came_after_the_end_of(slots));
+        loss.filter(|_| self.evidence.entries.iter().any(|entry| is_its_charge(&entry.logged)))
     }
 
     /// The loss that allows `group` to stop taking uploads for `slot` by `at_ms`, before the slot is due.

@@ -116,6 +116,7 @@ fn show_missing(missing: &[Missing]) {
             Why::NotClosed => "overdue: a group has not closed its slots",
             Why::NotDrafted => "overdue: its coordinator has not logged it",
             Why::NotStored => "overdue: its numbers have not reached the ledger",
+            Why::Stranded => "pending: its group no longer has its numbers, but a front that is down may",
             Why::Lost => "lost",
             Why::TooLarge => "too large",
         };

@@ -145,7 +145,7 @@ pub enum ReleaseStanding {
     Pending,
     /// It can be read, now and for good.
     Released,
-    /// An aggregator group lost its numbers or some of its uploads, so it will never be released.
+    /// An aggregator group lost some of its uploads, so it will never be released.
     Lost,
     /// Phones were never offered the job in its slots.
     NotCollected,
@@ -178,9 +178,11 @@ impl ReleaseStanding {
             Self::Open => {
                 "its window is still open; it comes out by itself about an hour after the window ends"
             }
-            Self::Pending => "its window has closed and the release is being made; try again shortly",
+            Self::Pending => {
+                "its window has closed and the release is being made; try again shortly, and if this lasts, see `tally status`"
+            }
             Self::Released => "it is out",
-            Self::Lost => "its numbers or some of its uploads were lost, so it will never be released",
+            Self::Lost => "some of its uploads were lost, so it will never be released",
             Self::NotCollected => {
                 "phones were never offered the job in those hours, so there is nothing to release"
             }

@@ -37,16 +37,18 @@ pub enum Why {
     NotDrafted,
     /// It is charged, but its numbers are not in the blob store.
     NotStored,
-    /// It will never come: uploads or numbers were lost, or its share was spent on something else.
+    /// It is charged, its numbers are not in the blob store, and its group has lost them. Only a disk that is away can have them.
+    Stranded,
+    /// It will never come: uploads were lost, or its share was spent on something else.
     Lost,
     /// It will never come: it had more uploads than its job has room for.
     TooLarge,
 }
 
 impl Why {
-    /// Whether the release may still come.
+    /// Whether the release is late, and should come once the servers are well.
     pub fn is_overdue(self) -> bool {
-        !matches!(self, Self::Lost | Self::TooLarge)
+        !matches!(self, Self::Stranded | Self::Lost | Self::TooLarge)
     }
 }
 
@@ -83,7 +85,7 @@ fn of_job(state: &State, job: &Hash) -> Vec<Missing> {
             Standing::Charged(entry) if state.blobs.has(Shelf::Private, entry.numbers) => {
                 return None;
             }
-            Standing::Charged(entry) if state.catalog.draft_is_lost(&entry) => Why::Lost,
+            Standing::Charged(entry) if state.catalog.draft_is_lost(&entry) => Why::Stranded,
             Standing::Charged(_) => Why::NotStored,
         };
         let is_news = why.is_overdue() || release.slots.end.plus(MENTIONED_FOR_SLOTS) > end;

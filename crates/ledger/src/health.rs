@@ -57,8 +57,8 @@ impl Health for Node {
         );
         metrics.gauge(
             "releases_lost",
-            "Releases of the last two days that are lost.",
-            count(|why| why == Why::Lost),
+            "Releases of the last two days that are lost, or whose group has lost their numbers.",
+            count(|why| matches!(why, Why::Lost | Why::Stranded)),
         );
         let too_large = count(|why| why == Why::TooLarge);
         metrics.gauge("releases_too_large", "Releases of the last two days that were too large.", too_large);

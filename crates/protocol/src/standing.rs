@@ -68,7 +68,7 @@ impl Catalog {
     }
 
     /// Whether the only group that knew the numbers of the charged `entry` has said that it lost them. If they
-    /// are not in the blob store by then, they never will be.
+    /// are not in the blob store, they can come only from a disk that is away, such as that of a front which copied them.
     pub fn draft_is_lost(&self, entry: &ReleaseEntry) -> bool {
         self.drafter(entry).is_some_and(|key| {
             let mut slots = key.slots.within(entry.slots).iter();

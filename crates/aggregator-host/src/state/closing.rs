@@ -117,7 +117,7 @@ impl State {
     }
 
     /// If the ledger has just charged a release of ours for numbers that we do not hold, we were rolled back.
-    /// Saying that its slots are lost is how engineers learn that it will never come.
+    /// Saying that its slots are lost is how operators learn that this group will never store them.
     pub(super) fn compare_charge_with_drafts(&mut self, entry: &ReleaseEntry) {
         let drafter = self.catalog.drafter(entry).filter(|_| !self.holds_draft(entry));
         let Some(key) = drafter.and_then(|drafter| self.keys.get_mut(&drafter.public)) else { return };

@@ -98,19 +98,22 @@ fn a_second_report_of_the_same_loss_excuses_no_further_slot() {
 #[test]
 fn only_a_group_may_lose_numbers_and_only_those_that_were_already_made() {
     // With no group, the disks are the ledger's.
-    let lose = |groups_lost: &'static [u32], at_ms, window| {
+    let lose = |groups_lost: &'static [u32], at_ms, window, reply| {
         move |run: &mut Run| {
             run.fault(at_ms, "wipe-disk", true);
             find!(run, Fault, |it| it.at_ms == at_ms).groups_lost = groups_lost.into();
-            run.answer(EXACT, window, &Reply::Lost);
+            run.answer(EXACT, window, &reply);
         }
     };
-    excused("since group 0 lost most of its disks at 990 ms", lose(&[0], 990, 0));
-    caught(&["releases-arrive"], lose(&[], 990, 0));
-    for groups_lost in [&[][..], &[0]] {
-        caught(&["releases-arrive"], lose(groups_lost, 990, 1));
-        caught(&["releases-arrive"], lose(groups_lost, 900, 0));
-        caught(&["releases-arrive"], lose(groups_lost, 5000, 0));
+    excused("since group 0 lost most of its disks at 990 ms", lose(&[0], 990, 0, Reply::Pending));
+    caught(&["releases-arrive"], lose(&[0], 990, 0, Reply::Lost));
+    for reply in [Reply::Pending, Reply::Lost] {
+        caught(&["releases-arrive"], lose(&[], 990, 0, reply.clone()));
+        for groups_lost in [&[][..], &[0]] {
+            caught(&["releases-arrive"], lose(groups_lost, 990, 1, reply.clone()));
+            caught(&["releases-arrive"], lose(groups_lost, 900, 0, reply.clone()));
+            caught(&["releases-arrive"], lose(groups_lost, 5000, 0, reply.clone()));
+        }
     }
 }
 

@@ -60,8 +60,8 @@ fn a12_of_clones_that_race_a_release_only_one_lets_numbers_out() {
     let drafts = [group, &twin].map(|clone| clone.gateway.draft());
     assert_ne!(drafts[0], drafts[1]);
     [group, &twin].iter().for_each(|clone| clone.gateway.hold(Held::Nothing));
-    // The loser reports the numbers lost, and may do so just before the winner stores them.
-    let released = persist("the release", || operator.census().map_err(ReleaseStanding::code));
+    // The loser reports the hour lost, and may do so just before the winner stores the numbers. They are never called lost.
+    let released = operator.census().unwrap();
     // The loser's entry too, in case the winner's got there before it was even sent.
     let log = operator.append(&drafts.map(Entry::Release));
     let won = |draft: usize| drafts[draft].numbers == Hash::of(&encode(&operator.raw_census()));

@@ -68,8 +68,7 @@ fn a_group_gives_back_no_release_that_it_never_kept() {
 
 /// The group loses its disks as well, and the only front with a copy is down.
 #[test]
-#[should_panic(expected = "a release that was served is called lost")]
-fn known_issue_k23_a_release_that_was_served_is_not_called_lost_after_its_group_is_wiped_too() {
+fn f10_a_release_that_was_served_is_not_called_lost_after_its_group_is_wiped_too() {
     let operator = Setup { shape: Shape { fronts: 2, ..Shape::default() }, ..Setup::default() }.start();
     let [first, second] = operator.cluster.with_role(Role::Front).collect::<Vec<_>>()[..] else { panic!() };
     operator.group().save(&operator.uploads(0..10));
@@ -79,16 +78,27 @@ fn known_issue_k23_a_release_that_was_served_is_not_called_lost_after_its_group_
     second.kill();
     operator.roll_back(&[(); 3].map(|()| files::Files::new()));
     operator.group().start();
-    operator.group().gateway.lost_close();
+    let loss = protocol::Entry::Close(operator.group().gateway.lost_close());
+    let size_with_the_loss = operator.append(&[loss]).checkpoint.size;
     wipe_the_ledger(&operator);
     first.start().unwrap();
     let (api, job) = (operator.cluster.deployment().api(api::Role::Reader).unwrap(), census());
     // It may say "not yet" for as long as it likes.
-    let is_called_lost = (0..600).any(|_| {
-        std::thread::sleep(std::time::Duration::from_millis(100));
-        wait(api.raw_release(id(&job), job.slots)).is_err_and(|error| error.code() == Some("lost"))
+    let answer = || {
+        let code = wait(api.raw_release(id(&job), job.slots)).err()?.code()?.to_owned();
+        assert_ne!(code, "lost", "a release that was served is called lost");
+        Some(code)
+    };
+    // Once it has read the whole log it knows all that it ever will.
+    until("the front to read that the hour is lost", || {
+        answer();
+        let status = wait(operator.cluster.status(first));
+        status.is_ok_and(|status| status.log_size >= Some(size_with_the_loss))
     });
-    assert!(!is_called_lost, "a release that was served is called lost");
+    until("the ledger to say that it lacks the numbers", || answer().as_deref() == Some("pending"));
+
+    second.start().unwrap();
+    assert_eq!(operator.census().map(|release| uploads(&release)), Ok(once_each(0..10)));
 }
 
 /// Has the census released while `front` is down, and waits until the group has handed it over.

@@ -13,7 +13,7 @@ const STATES = {
   lost: [
     "lost",
     "lost",
-    "Some of its uploads, or its numbers, were lost. It will never be released, rather than released short.",
+    "Some of its uploads were lost. It will never be released, rather than released short.",
   ],
   not_collected: ["absent", "not collected", "Phones were not offered the job in these hours."],
   other_job: ["absent", "another job’s", "Another job had this name then, with another question or other bounds. The CSV has it."],

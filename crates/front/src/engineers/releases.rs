@@ -129,17 +129,9 @@ impl Shared {
         &self,
         entry: &ReleaseEntry,
     ) -> Result<Result<Bytes, ReleaseStanding>, Problem> {
-        let fetch = async || self.blobs.get(Shelf::Private, &entry.numbers).await.map_err(ledger_down);
-        let mut blob = fetch().await?;
-        if blob.is_none() {
-            if !self.nobody_will_store(entry) {
-                return Ok(Err(ReleaseStanding::Pending));
-            }
-            // They may have been stored since the first look.
-            blob = fetch().await?;
-        }
-        Ok(match blob {
-            None => Err(ReleaseStanding::Lost),
+        Ok(match self.blobs.get(Shelf::Private, &entry.numbers).await.map_err(ledger_down)? {
+            // Never `lost`, whatever its group has logged. The numbers may be on the disk of a front or a replica that is down.
+            None => Err(ReleaseStanding::Pending),
             Some(blob) if !self.is_attested(entry, blob.clone()).await? => Err(ReleaseStanding::Unattested),
             Some(_) if entry.is_too_large => Err(ReleaseStanding::TooLarge),
             Some(blob) => Ok(blob),
@@ -163,12 +155,6 @@ impl Shared {
             self.known_releases().insert(id);
         }
         Ok(is_attested)
-    }
-
-    /// Whether the only group that knew the numbers has said that it lost them. Otherwise they may yet come, from that
-    /// group or from the disk of a front that is down, even if the ledger has lost them.
-    fn nobody_will_store(&self, entry: &ReleaseEntry) -> bool {
-        self.mirror.read(|catalog| catalog.draft_is_lost(entry)).unwrap_or(false)
     }
 
     fn known_releases(&self) -> MutexGuard<'_, HashSet<Hash>> {

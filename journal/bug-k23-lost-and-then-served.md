@@ -1,0 +1,16 @@
+# K23: a release was called lost, and then came
+
+**How it showed.** A release was served. Then its group and the ledger both lost their disks, while the only front with a copy was down. Another front answered 410 `lost`, although the copy would bring the release back.
+The same could happen for a moment when two clones raced a release: the loser logged the hour as lost just before the winner stored its numbers.
+
+**Cause.** A front took a group's word that it had lost an hour as proof that nobody had the numbers. The log records that a release was charged, and not whether its numbers ever left the group.
+
+**Fix.** A charged release is never called lost. Without its numbers it is `pending`. `lost` is left for releases that the log itself will refuse to charge, and for those whose keys no one build may read.
+`tally status` lists such a release as pending because its group no longer has the numbers, and TallyReleaseLost still pages for it.
+
+The three judges excused `lost` for a release that was charged before its group lost its disks. They now excuse `pending` in that case instead. `lost` needs the loss of the slots' counts.
+
+**Tests.** `f10_a_release_that_was_served_is_not_called_lost_after_its_group_is_wiped_too` in `attacks`, which also demands that the release comes back. `a12_of_clones_that_race_a_release_only_one_lets_numbers_out` no longer tolerates a passing `lost`.
+
+**Cost.** If a group loses most of its disks in the moment between a release's charge and the storing of its numbers, that release stays `pending` for ever, where it was rightly called lost before.
+To tell the two cases apart, the log would need a second entry for each release, to say that its numbers were stored, and no front could serve them before it.
