@@ -1,18 +1,25 @@
-# K2c: two running copies of a group can release a short hour
+# K2c: two running copies of a group could release a short hour
 
-This bug is open.
+**How it showed.** A copy of a group cold-started while the group itself still had a quorum, and both were sent uploads. The first hours were reported lost. A later one was released by whichever copy closed it first,
+without the uploads that the other had saved. This was shown on the state machine.
 
-**How it shows.** A copy of a group cold-starts while the group itself still has a quorum, and both are sent uploads. The first hours are reported lost. A later one is released by whichever copy closes it first,
-without the uploads that the other saved. This was shown on the state machine, and not on real processes.
+**Cause.** A generation that had been doubted once was taken to have ended, so each copy took [the register](bug-k2-a-rollback-went-unseen.md) back from the other without further doubt.
+Two more faults came to light by reading. A close did not wait for the register, so a copy that was shut out could still close a slot in which the other had saved uploads.
+And a rollback was taken to cost only the slots that had begun at the cold start, although the old copy can give receipts until the register is taken from it.
 
-**Cause.** A generation that has been doubted once is taken to have ended, so each copy takes [the register](bug-k2-a-rollback-went-unseen.md) back from the other without further doubt.
+**Fix.**
 
-**Test.** `known_issue_k2c_a_slot_that_two_running_twins_share_is_not_released_short`, in `aggregator-host`.
+- The ledger orders generations, since each logs its first watermark before it stores any. A generation replaces only an earlier one's watermark at a witness (`State::may_replace`). So once the later copy holds three
+  witnesses, the earlier can never reach three again. It does not note the later one as judged, so if it cold-starts, it judges all that the other has done.
+- A close moves the watermark, and is logged only once three witnesses hold that. Either the other copy has shut this one out by then, or it will find a watermark that it lacks, and give the slot up.
+- A generation that has seen a watermark which it lacks gives up slots only after it has taken over the register, logged one more watermark and read that back. That checkpoint's time bounds the loss. A start that never got so far bounds nothing.
+- A start also takes account of any later one that it read in the same update, since the hosts' clocks may have numbered the two the other way round.
 
-**A design, not yet tried.** The ledger orders generations, since each logs its first watermark before it does anything else. A generation that reads a later one's, which it does not account for, should count and close nothing more,
-and should never replace a later generation's watermark at a witness. The later one has then judged every receipt of the earlier. Two things need care. A group that has stopped like this must cold-start again if the copy has
-gone, and the attacks on clones need both copies to go on, so that they still reach the enclave's own defences.
+The attacks on clones give each clone a register of its own, so they still reach the enclave's defences.
 
-## The attempt to break it
+**Tests.** On real processes, `f13_a_group_that_a_running_copy_has_shut_out_gives_no_receipt_and_closes_nothing` in `attacks`. In `aggregator-host`, `f13_of_two_copies_that_run_at_once_only_the_later_gives_receipts`
+and the three tests after it. The first takes the place of the test that was expected to fail, which let both copies give receipts without asking a register.
+The planted bugs are `earlier-copy-takes-the-register-back` and `close-before-the-watermark`.
 
-There is no fix to attack yet.
+**Cost.** The earlier copy refuses uploads until all its replicas are restarted, even if the later one has gone. `tally status` says so, and TallyTooFewWitnesses pages. It does not restart by itself, since two live copies would then take turns to lose hours.
+Each close waits for one round of syncs at the witnesses, and an idle group logs one watermark an hour. Recovery from a rollback takes one more entry in the ledger. Snapshots change their format.
