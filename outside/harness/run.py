@@ -8,6 +8,7 @@ import random
 import resource
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from phone.messages import TRUST
@@ -174,9 +175,10 @@ class Run:
             wait_until("the jobs are listed", lambda front=front: asker.learn_schedule(front))
             for release in asker.releases(ending_by=last):
                 for form in ["raw", "report"]:
-                    is_final = lambda ask=(front, release, form): asker.ask(*ask) or has_waited and ask[1] not in asker.settled
+                    ask = partial(asker.ask, front, release, form)
                     try:
-                        wait_until(f"the release {release}", is_final)
+                        if not has_waited or ask() or release in asker.settled:
+                            wait_until(f"the release {release}", ask)
                     except Stuck:
                         # If no front has had it, the judge decides whether lost disks excuse that.
                         if release in asker.settled:
