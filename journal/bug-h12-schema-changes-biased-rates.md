@@ -15,5 +15,5 @@ The compiler writes a range that lies outside the *current* schema in another wa
 
 ## The attempt to break it
 
-An independent review found two cases that stay open, each with a test. After a range is widened, a running `AVG` reads 9.000 for a true 15 (H12b). The console now gives the bounds on values beside the result.
-An old app still answers `kind NOT IN ('download', 'other')`, which means `kind = 'qr_code'` (H12c). Both need a job to say which schema it was made for.
+An independent review found two cases that stayed open, each with a test. After a range is widened, a running `AVG` reads 9.000 for a true 15 (H12b). The console now gives the bounds on values beside the result.
+An old app still answers `kind NOT IN ('download', 'other')`, which means `kind = 'qr_code'` (H12c). Both needed a job to say which schema it was made for, and have since been fixed: see [H12b](bug-h12b-a-widened-range-was-cut.md) and [H12c](bug-h12c-old-apps-answered-about-new-values.md).

@@ -340,7 +340,7 @@ paths:
       operationId: exportReleases
       summary: A job's releases of one length, as one table
       description: |
-        The columns are `job_id`, `subtotal`, `release_start`, `release_end`, `hours_missed` and `hours_uneven`; each dimension;
+        The columns are `job_id`, `subtotal`, `release_start`, `release_end`, `hours_missed`, `hours_uneven` and `caveats`; each dimension;
         then `uploads` and each
         counter, then each measure, all followed by their `_low` and `_high`. Withheld cohorts and releases that are not out have no rows.
         A name's table has the columns of all its jobs, and a row is empty in those that its own job lacks.
@@ -730,12 +730,23 @@ components:
         hours_uneven: { $ref: "#/components/schemas/U32", description: In which far more or fewer phones uploaded than usual }
     ReleaseReport:
       type: object
-      required: [job, slots, hours_missed, hours_uneven, numbers, dimensions, columns, measures, threshold, withheld, rows, totals]
+      required: [job, slots, hours_missed, hours_uneven, caveats, numbers, dimensions, columns, measures, threshold, withheld, rows, totals]
       properties:
         job: { $ref: "#/components/schemas/Hash" }
         slots: { $ref: "#/components/schemas/Slots" }
         hours_missed: { $ref: "#/components/schemas/U32", description: In which phones were not offered the job or declined it }
         hours_uneven: { $ref: "#/components/schemas/U32", description: In which far more or fewer phones uploaded than usual }
+        caveats:
+          type: array
+          description: What else the numbers may lack. See `docs/api.md`. A change of the schema can add to these
+          items:
+            type: object
+            required: [kind]
+            properties:
+              kind: { enum: [outgrown] }
+              column: { type: string, description: The column that is outgrown }
+              from: { type: integer, description: Its least value when the job was made }
+              to: { type: integer, description: Its greatest value then }
         numbers: { $ref: "#/components/schemas/Hash", description: Of the raw release }
         dimensions: { type: array, items: { type: string } }
         columns:

@@ -173,6 +173,15 @@ browse("a sum of cohorts is marked once the schema has values that the job lacks
   await inspect(page, "outgrown");
 });
 
+browse("a release is marked once the schema has widened a column that its job measures", async (page) => {
+  await serve(page, job, (start) => ({ ...report(start), caveats: [{ kind: "outgrown", column: "score", from: 5, to: 9 }] }));
+  await page.goto(link);
+  await page.locator(".chart svg").waitFor();
+  await see(page.locator(".legend"), "score outgrown");
+  await see(page, "made when score ran from 5 to 9");
+  await inspect(page, "widened");
+});
+
 browse("a term's last week is marked if it is short", async (page) => {
   const weekly = { ...job, slots: { start: START, end: START + 8 * 24 }, releases: [{ length: 168 }] };
   await serve(page, weekly, report);

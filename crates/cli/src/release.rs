@@ -13,8 +13,8 @@ use front::api::{
 use jiff::{Timestamp, civil::DateTime, tz::TimeZone};
 use protocol::Slot;
 
-pub use self::words::as_table;
 use self::words::{Comparison, notes};
+pub use self::words::{as_table, bounds};
 use crate::{
     job,
     output::{self, date, harmless, length, one_line, period, say, table},
@@ -146,7 +146,7 @@ async fn get(Get { job, number, format, compare, wait, target, .. }: Get) -> Res
                 .map(|it| words::held_back(it) + "\n");
             // A name proves nothing: the operator can log another question under it.
             let (note, asked) = (note.unwrap_or_default(), job::definition(job));
-            let bounds = one_line(&words::bounds(job));
+            let bounds = one_line(&bounds(job));
             let text = format!("{title}\n\n{table}\n{bounds}\n{note}\njob        {id}\n{asked}\n");
             return print(harmless(&text).as_bytes());
         }

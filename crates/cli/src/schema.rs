@@ -64,6 +64,9 @@ async fn apply((text, schema): (String, Schema), target: &Target) -> Result<()> 
     } else {
         say!("Added {}.", additions.join(", "));
         say!("Jobs can use them now. Ship {} in the app: older apps skip such jobs.", path.display());
+        say!(
+            "If a running job sums, averages or ranks a column that is now wider, its results are marked as outgrown."
+        );
     }
     Ok(())
 }

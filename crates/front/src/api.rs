@@ -15,7 +15,7 @@ mod verifying;
 
 use privacy::Fraction;
 use protocol::{Hash, Job, Slots};
-use query::Interval;
+use query::{Caveat, Interval};
 use question::{Measure, Value};
 use serde::{Deserialize, Serialize};
 
@@ -215,6 +215,8 @@ pub struct ReleaseReport {
     /// In how many of the hours that it rests on far more or fewer phones uploaded than usual, as in and around an
     /// outage. The totals are of the uploads that were made, so they follow the outage and not what the fleet saw.
     pub hours_uneven: u32,
+    /// What else the numbers may lack, which their intervals do not cover. A change of the schema can add to these.
+    pub caveats: Vec<Caveat>,
     /// The hash that the ledger's entry gives for the raw release.
     pub numbers: Hash,
     /// What each row's labels are.

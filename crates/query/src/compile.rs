@@ -1,5 +1,7 @@
 //! From clauses to a job.
 
+use std::collections::BTreeSet;
+
 use phone::UPLOADS;
 use protocol::{Counter, Dimension, Domain, Job, MAX_ENTRY_BYTES, Slot};
 use question::{Expr, Notes, Question};
@@ -77,7 +79,10 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
     question.select.extend(conditional.map(|(name, count)| (name.clone(), count.adds.clone())));
 
     let parts = counters.counts[counters.selected..].iter().map(|(name, _)| name.clone()).collect();
-    let mut notes = Notes { measures: counters.measures, parts, ..options.notes };
+    let measured: BTreeSet<_> = aggregates.iter().flat_map(|(_, it, _)| it.measured_columns()).collect();
+    let ranges = schema.columns(table.name).filter(|it| !it.is_built_in() && measured.contains(&*it.name));
+    let ranges = ranges.map(|column| (column.name.clone(), column.values.ends())).collect();
+    let mut notes = Notes { measures: counters.measures, parts, ranges, ..options.notes };
     let given: Vec<_> =
         [options.noise].into_iter().chain(counters.counts.iter().map(|(_, it)| it.noise)).collect();
     if options.is_worst_case && given.iter().any(Option::is_some) {

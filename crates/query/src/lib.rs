@@ -18,6 +18,7 @@
 
 mod aggregate;
 mod budget;
+mod caveats;
 mod chances;
 mod compile;
 mod crowd;
@@ -38,6 +39,7 @@ mod plan;
 mod set;
 mod words;
 
+pub use caveats::Caveat;
 pub use compile::compile;
 pub use crowd::{Crowd, DrawnRow, PhoneDay};
 pub use error::SqlError;

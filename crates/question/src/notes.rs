@@ -1,6 +1,9 @@
 //! What a job's entry says for engineers. Phones and aggregators never read it.
 
-use std::{collections::BTreeSet, ops::Not};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Not,
+};
 
 use protocol::{Hash, Job};
 use serde::{Deserialize, Serialize};
@@ -35,6 +38,10 @@ pub struct Notes {
     /// The counters that nobody selected, and that are there only for a measure.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub parts: BTreeSet<String>,
+    /// The least and the greatest value, when the job was made, of each column that it sums, averages or takes a
+    /// percentile of. Its bounds were chosen for those.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub ranges: BTreeMap<String, (i64, i64)>,
 }
 
 /// A rate, an average, a percentile, or an estimate of the whole fleet's count in an hour.

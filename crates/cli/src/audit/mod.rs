@@ -181,10 +181,11 @@ async fn check_release(args: &Args, file: &Path, printer: &Printer) -> Result<Ve
         ));
     };
     let text = format!(
-        "{}, {}\n\n{}\n\nPassed: the ledger's entry names these numbers, and the endorsed build {} produced them.",
+        "{}, {}\n\n{}\n{}\n\nPassed: the ledger's entry names these numbers, and the endorsed build {} produced them.",
         job.name,
         period(release.slots),
         release::as_table(&report),
+        crate::output::one_line(&release::bounds(&job)),
         build.short(),
     );
     Ok(printer.conclude(Verdict::Passed, &text, json!({ "release": report, "build": build })))

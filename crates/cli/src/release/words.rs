@@ -147,7 +147,8 @@ pub fn notes(report: &ReleaseReport) -> impl Iterator<Item = String> {
             report.hours_uneven
         )
     });
-    withheld(report).into_iter().chain((missed > 0).then_some(partial)).chain(uneven)
+    let caveats: Vec<_> = report.caveats.iter().map(|it| output::one_line(&it.explanation())).collect();
+    withheld(report).into_iter().chain((missed > 0).then_some(partial)).chain(uneven).chain(caveats)
 }
 
 /// Which truth the intervals are about.
@@ -171,7 +172,11 @@ pub fn bounds(job: &Job) -> String {
         };
         Some(format!(" {name} is of each phone's first {rows} rows in a cohort."))
     };
-    let measures: String = notes.measures.iter().filter_map(first_rows).collect();
+    let range = |(column, (from, to)): (_, &(_, _))| {
+        format!(" The bounds were set for {column} from {from} to {to}.")
+    };
+    let measures: String =
+        notes.measures.iter().filter_map(first_rows).chain(notes.ranges.iter().map(range)).collect();
     format!(
         "The intervals are for what phones sent. Each day a phone adds to at most {cohorts} cohort(s){caps}.{measures} \
          A phone keeps the cohorts in which most rows add to any of the job's numbers. \

@@ -3,13 +3,14 @@
 use deployment::Options;
 use phone::{Action, Columns, Config, Event, Limits, MemoryStorage, Phone, Schema, Warning};
 use protocol::{Hash, Job};
+use transport::{Bytes, Method};
 
 use crate::{
     admission::{START, Stage},
     outsiders::{install, python_program, run},
     releases::Phones,
     running::{persist, to_front, wait_until_offered},
-    site::{has_row, repository},
+    site::{PATIENCE, has_row, repository},
 };
 
 /// Without noise, so that every number can be checked. Cohorts of fewer than two phones are withheld.
@@ -122,4 +123,37 @@ async fn an_engineer_reads_rates_subtotals_percentiles_and_domains() {
     let rows: Vec<_> =
         domains.lines().filter(|line| line.ends_with("± 0")).flat_map(str::split_whitespace).collect();
     assert_eq!(rows, ["parcel-fee.co.uk", "40", "±", "0", "prize.top", "4", "±", "0"], "{domains}");
+
+    // Once the schema allows scores above 9, every form of a release says that this job would cut them.
+    let deployment = stage.site.deployment();
+    let (https, front) = to_front(&stage.site);
+    let reader = https.with_token(deployment.token(front::api::Role::Reader).unwrap());
+    let served = async |path: &str| {
+        let answer =
+            persist(async || reader.call(Method::GET, &front, path, Bytes::new(), PATIENCE).await).await;
+        String::from_utf8(answer.ok().unwrap().body.into()).unwrap()
+    };
+    let marked = async |job: &str| {
+        let in_metrics =
+            format!("tally_result_caveat{{name=\"{job}\",hours=\"1\",caveat=\"outgrown:score\"}} 1");
+        [
+            get(job).contains("Outgrown: this job was made when score ran from 5 to 9"),
+            get(&format!("{job} --json")).contains("\"outgrown\""),
+            stage.site.ok(&format!("release export {job}")).contains("outgrown:score"),
+            served(&format!("/api/jobs/{job}/releases/{}/{}", START.0, START.0 + 1))
+                .await
+                .contains("\"outgrown\""),
+            served(&format!("/api/jobs/{job}/export/csv")).await.contains("outgrown:score"),
+            served("/api/metrics").await.contains(&in_metrics),
+        ]
+    };
+    assert_eq!(marked("scores").await, [false; 6]);
+    let wider = Schema::EXAMPLE.replace("from = 5\nto = 9", "from = 5\nto = 15");
+    std::fs::write(stage.site.path("wider.toml"), wider).unwrap();
+    stage.site.ok("schema apply wider.toml");
+    persist(async || {
+        Some(marked("scores").await).filter(|it| *it == [true; 6]).ok_or("a form lacks the mark")
+    })
+    .await;
+    assert_eq!(marked("rates").await, [false; 6]);
 }

@@ -45,12 +45,24 @@ export const OUTGROWN = {
   meaning: "The schema has values that this job does not list. Rows that have them are in none of its cohorts, nor in a sum of cohorts.",
 };
 
-/** The marks of a release that is out. Each has a `name`, `words` that add its number of hours, and a `meaning`. */
-export const marksOf = (release) =>
-  Object.entries(MARKS)
+/** The mark of a job whose bounds were set for a narrower column than the schema now has. See `caveats.rs`. */
+const widened = ({ column, from, to }) => ({
+  name: `${column} outgrown`,
+  words: `${column} outgrown`,
+  meaning: `This job was made when ${column} ran from ${number(from)} to ${number(to)}, and the schema has since widened it. Its sums, averages and percentiles of ${column} may cut the newer values. Replace the job.`,
+});
+
+/** The marks of a release that is out. Each has a `name`, `words` that add any number of hours, and a `meaning`. */
+export const marksOf = (release) => [
+  ...Object.entries(MARKS)
     .map(([name, [hours, meaning]]) => ({ name, hours: hours(release), meaning }))
     .filter(({ hours }) => hours > 0)
-    .map((mark) => ({ ...mark, words: `${mark.name}, ${mark.hours}\u00a0h` }));
+    .map((mark) => ({ ...mark, words: `${mark.name}, ${mark.hours}\u00a0h` })),
+  ...caveats(release, "outgrown").map(widened),
+];
+
+/** The release's caveats of one kind. */
+export const caveats = ({ report }, kind) => (report.caveats ?? []).filter((it) => it.kind === kind);
 
 export const markChip = ({ meaning }, words) => h("span", { class: "chip marked", title: meaning }, words);
 

@@ -1,7 +1,7 @@
 //! Releases as one flat table, in CSV, JSON lines or Parquet. No I/O.
 //!
 //! The columns depend on the job alone, and are the same in every format: `job_id`, `subtotal`, `release_start`, `release_end`,
-//! `hours_missed` and `hours_uneven`; each dimension; then `uploads` and each counter, each with `_low` and `_high`;
+//! `hours_missed`, `hours_uneven` and `caveats`; each dimension; then `uploads` and each counter, each with `_low` and `_high`;
 //! and then each rate, average and percentile likewise. A subtotal is empty in the dimensions that it rolls up.
 //! A name that is taken gains underscores until it is not. A table of several jobs has the columns of them all, and
 //! a row is empty in those that its own job lacks.
@@ -17,6 +17,7 @@ use parquet::{
     schema::types::Type,
 };
 use protocol::{Domain, Job};
+use query::Caveat;
 use question::{Notes, Value};
 
 use super::ReleaseReport;
@@ -64,6 +65,8 @@ enum Source {
     End,
     HoursMissed,
     HoursUneven,
+    /// Their names, with spaces between.
+    Caveats,
     Dimension {
         name: String,
         kind: Kind,
@@ -145,6 +148,7 @@ impl Table {
             release.hours_missed.into(),
             release.hours_uneven.into(),
         ];
+        let caveats = release.caveats.iter().map(Caveat::to_string).collect::<Vec<_>>().join(" ");
         let label = |value: &Value| match value {
             Value::Name(name) => Cell::Text(name.clone()),
             Value::Integer(integer) => Cell::Integer(*integer),
@@ -154,6 +158,7 @@ impl Table {
             let mut cells =
                 vec![Some(Cell::Text(release.job.to_string())), Some(Cell::Integer(is_subtotal.into()))];
             cells.extend(when.iter().map(|number| Some(Cell::Integer(*number as i64))));
+            cells.push(Some(Cell::Text(caveats.clone())));
             cells.extend((0..job.dimensions.len()).map(|at| row.labels.get(at).map(label)));
             let counts = row.estimates.iter().flat_map(|it| [it.value, it.low, it.high]);
             cells.extend(counts.map(|count| Some(Cell::Integer(count))));
@@ -274,6 +279,7 @@ fn sources(job: &Job) -> Vec<Source> {
         Source::End,
         Source::HoursMissed,
         Source::HoursUneven,
+        Source::Caveats,
     ];
     sources.extend(job.dimensions.iter().map(|dimension| {
         let kind = if matches!(dimension.domain, Domain::Range { .. }) { Kind::Integer } else { Kind::Text };
@@ -311,6 +317,7 @@ impl Source {
             Self::End => "release_end".into(),
             Self::HoursMissed => "hours_missed".into(),
             Self::HoursUneven => "hours_uneven".into(),
+            Self::Caveats => "caveats".into(),
             Self::Dimension { name, .. } => name.clone(),
             Self::Count { name, part, .. } | Self::Measure { name, part } => match part {
                 Part::Value => name.clone(),
@@ -322,7 +329,7 @@ impl Source {
 
     fn kind(&self) -> Kind {
         match self {
-            Self::JobId => Kind::Text,
+            Self::JobId | Self::Caveats => Kind::Text,
             Self::Subtotal => Kind::Integer,
             Self::Start | Self::End => Kind::Time,
             Self::HoursMissed | Self::HoursUneven | Self::Count { .. } => Kind::Integer,

@@ -14,7 +14,7 @@ const MAX_COHORTS: usize = 1000;
 const TAKEN_LABELS: [&str; 9] =
     ["name", "hours", "column", "subtotal", "job", "instance", "node", "alertname", "severity"];
 /// Each metric's name and help. The first three are for each number, and the rest for the release as a whole.
-const METRICS: [(&str, &str); 8] = [
+const METRICS: [(&str, &str); 9] = [
     ("result", "A number of the job's newest release of that many hours."),
     ("result_low", "The lower end of its 95% interval."),
     ("result_high", "The upper end of its 95% interval."),
@@ -26,6 +26,7 @@ const METRICS: [(&str, &str); 8] = [
         "Hours in which far more or fewer phones uploaded than usual, as around an outage.",
     ),
     ("result_cohorts_omitted", "Released cohorts that are left off this page, which has only the largest."),
+    ("result_caveat", "Is 1 for each thing that the numbers may lack, and their intervals do not cover."),
 ];
 
 /// One release's lines for each metric. The format wants all of a metric's lines together, whichever release they are of.
@@ -64,6 +65,13 @@ impl Samples {
             (dropped + rows.len().saturating_sub(MAX_COHORTS)) as u64,
         ];
         samples.add(3, &release, &about_the_release.map(|number| number as f64));
+        for caveat in &report.caveats {
+            samples.add(
+                METRICS.len() - 1,
+                &format!("{release},caveat={}", quoted(&caveat.to_string())),
+                &[1.0],
+            );
+        }
         samples
     }
 

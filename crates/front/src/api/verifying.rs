@@ -18,7 +18,7 @@ use protocol::{
     Catalog, CheckedEndorsement, CheckedJob, Domain, Endorsers, Hash, Job, ReleaseEntry, Slot, Slots, Trust,
     decode,
 };
-use query::{HeldBack, Schema};
+use query::{Caveat, HeldBack, Schema};
 use question::{Notes, Question};
 use tlog::Ed25519;
 use tokio::sync::MutexGuard;
@@ -51,6 +51,7 @@ pub struct VerifiedJob {
     /// The job.
     pub job: CheckedJob,
     domains: Vec<Domain>,
+    outgrown: Vec<Caveat>,
 }
 
 /// A release that an endorsed build produced.
@@ -101,7 +102,14 @@ impl VerifyingClient {
                 domain => domain.clone(),
             });
         }
-        Ok(VerifiedJob { job, domains })
+        // The schema is the operator's word in any case, as is the app that ships it.
+        let outgrown = if Caveat::can_be_outgrown(&job) {
+            let schema = self.client.schema().await?.parse();
+            Caveat::outgrown(&job, &schema.map_err(|_| Error::Garbled("the schema cannot be read".into()))?)
+        } else {
+            Vec::new()
+        };
+        Ok(VerifiedJob { job, domains, outgrown })
     }
 
     /// The schedule of `series`. Each release is of a job of that series, and has the log's marks.
@@ -262,7 +270,7 @@ impl VerifiedJob {
         let report = label(&self.job, &self.domains, checked.release(), checked.hash(), missed, uneven);
         let report =
             report.filter(|_| !checked.is_too_large()).ok_or_else(|| refused("it does not fit its job"))?;
-        Ok(VerifiedRelease { report: report.raised_by(checked.raised_by()), raw })
+        Ok(VerifiedRelease { report: report.raised_by(checked.raised_by()).outgrown(&self.outgrown), raw })
     }
 }
 

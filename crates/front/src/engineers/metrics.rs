@@ -8,6 +8,7 @@ use std::{
 use axum::{extract::State, response::IntoResponse};
 use http::header::CONTENT_TYPE;
 use protocol::{Catalog, Entry, Hash, Slot, Slots};
+use query::Caveat;
 use transport::Problem;
 
 use super::{
@@ -21,8 +22,10 @@ use crate::api::Samples;
 /// A release stays on the page until a newer one of its length is out, or until that one is this many hours late.
 const KEPT_HOURS: u32 = 24;
 
-/// The releases of the last page, by the ids of their entries. They never change, and a page is asked for every minute.
-pub(super) type Rendered = HashMap<Hash, Arc<Samples>>;
+/// The releases of the last page, since a page is asked for every minute.
+pub(super) type Rendered = HashMap<Key, Arc<Samples>>;
+/// The id of a release's entry, and its caveats from the schema. Nothing else of it can change.
+type Key = (Hash, Vec<Caveat>);
 
 pub(super) async fn results(State(shared): State<Shared>) -> Result<impl IntoResponse, Problem> {
     let reader = shared.clone();
@@ -64,11 +67,12 @@ impl Shared {
         &self,
         release: Listed,
         rendered: &Rendered,
-    ) -> Result<Option<(Hash, Arc<Samples>)>, Problem> {
+    ) -> Result<Option<(Key, Arc<Samples>)>, Problem> {
         let Ok(entry) = charged(release.standing.clone()) else { return Ok(None) };
-        let id = Entry::Release(entry).id();
-        if let Some(samples) = rendered.get(&id) {
-            return Ok(Some((id, samples.clone())));
+        let outgrown = self.outgrown(&release.job).await?;
+        let key = (Entry::Release(entry).id(), outgrown.clone());
+        if let Some(samples) = rendered.get(&key) {
+            return Ok(Some((key, samples.clone())));
         }
         let Ok(blob) = self.numbers(&entry).await? else { return Ok(None) };
         let domains = self.domains(&release.job).await?;
@@ -80,8 +84,8 @@ impl Shared {
                 Ok(())
             };
             let report = report(&release, &domains, &blob, keep).ok();
-            Ok(report.map(|report| Samples::of(&release.job.name, &report, dropped)))
+            Ok(report.map(|report| Samples::of(&release.job.name, &report.outgrown(&outgrown), dropped)))
         };
-        Ok(compute(render).await?.map(|samples| (id, samples.into())))
+        Ok(compute(render).await?.map(|samples| (key, samples.into())))
     }
 }

@@ -54,10 +54,10 @@ pub(super) async fn raw(State(shared): State<Shared>, path: ReleasePath) -> Resu
 pub(super) async fn labelled(State(shared): State<Shared>, path: ReleasePath) -> Result<Response, Problem> {
     let mut room = Room::wait().await?;
     let (release, blob) = shared.release(path).await?;
-    let domains = shared.domains(&release.job).await?;
+    let (domains, outgrown) = (shared.domains(&release.job).await?, shared.outgrown(&release.job).await?);
     compute(move || {
         let report = report(&release, &domains, &blob, |rows| room.take(&release.job, &domains, rows))?;
-        Ok(Json(report).into_response())
+        Ok(Json(report.outgrown(&outgrown)).into_response())
     })
     .await
 }

@@ -1,7 +1,7 @@
 //! From what the ledger holds to what a person wants to read. No I/O.
 
 use protocol::{CheckedJob, CohortKey, Domain, Hash, Job, Release};
-use query::{Total, Z_95};
+use query::{Caveat, Total, Z_95};
 use question::{Formula, Measure, Notes, Question, Value, domain_name};
 
 use crate::api::{Column, Estimate, LabelledRow, ReleaseReport};
@@ -71,6 +71,7 @@ pub fn label(
         slots: release.slots,
         hours_missed,
         hours_uneven,
+        caveats: Vec::new(),
         numbers,
         dimensions: job.dimensions.iter().map(|dimension| dimension.column.clone()).collect(),
         columns,
@@ -86,6 +87,12 @@ impl ReleaseReport {
     /// The report of a release whose quote says that its threshold was so much above its job's.
     pub fn raised_by(self, excess: u64) -> Self {
         Self { threshold: self.threshold.saturating_add(excess), ..self }
+    }
+
+    /// With the caveats that follow from the deployment's schema, which [`label`] does not know.
+    pub fn outgrown(mut self, caveats: &[Caveat]) -> Self {
+        self.caveats.extend_from_slice(caveats);
+        self
     }
 }
 

@@ -1,0 +1,64 @@
+//! What a job's numbers may lack that their intervals do not cover. Every form of a release carries these.
+
+use std::fmt;
+
+use protocol::Job;
+use question::{Notes, Question};
+use serde::{Deserialize, Serialize};
+
+use crate::{Schema, Values};
+
+/// An export repeats them in each row.
+const MAX_OUTGROWN: usize = 16;
+
+/// One such thing. `Display` gives its name in exports.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Caveat {
+    /// The schema has widened a column that the job sums, averages or takes a percentile of.
+    Outgrown {
+        /// Its name.
+        column: String,
+        /// Its least value when the job was made.
+        from: i64,
+        /// Its greatest value then.
+        to: i64,
+    },
+}
+
+impl Caveat {
+    /// Whether any schema could [outgrow](Self::outgrown) `job`.
+    pub fn can_be_outgrown(job: &Job) -> bool {
+        !Notes::of(job).ranges.is_empty()
+    }
+
+    /// One for each column whose range in `schema` is wider than the bounds of `job` were made for.
+    pub fn outgrown(job: &Job, schema: &Schema) -> Vec<Self> {
+        let Ok(question) = job.question.parse::<Question>() else { return Vec::new() };
+        let ranges = Notes::of(job).ranges;
+        let outgrown = schema.columns(&question.from).filter_map(|column| {
+            let &(from, to) = ranges.get(&column.name)?;
+            matches!(column.values, Values::Range { from: least, to: most } if least < from || to < most)
+                .then(|| Self::Outgrown { column: column.name.clone(), from, to })
+        });
+        outgrown.take(MAX_OUTGROWN).collect()
+    }
+
+    /// What it means, for people.
+    pub fn explanation(&self) -> String {
+        match self {
+            Self::Outgrown { column, from, to } => format!(
+                "Outgrown: this job was made when {column} ran from {from} to {to}, and the schema has since widened it. \
+                 Its sums, averages and percentiles of {column} may cut the newer values. Replace the job."
+            ),
+        }
+    }
+}
+
+impl fmt::Display for Caveat {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Outgrown { column, .. } => write!(f, "outgrown:{column}"),
+        }
+    }
+}
