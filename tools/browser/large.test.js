@@ -174,11 +174,12 @@ browse("a sum of cohorts is marked once the schema has values that the job lacks
 });
 
 browse("a release is marked once the schema has widened a column that its job measures", async (page) => {
-  await serve(page, job, (start) => ({ ...report(start), caveats: [{ kind: "outgrown", column: "score", from: 5, to: 9 }] }));
+  await serve(page, job, (start) => ({ ...report(start), caveats: [{ kind: "older_apps" }, { kind: "outgrown", column: "score", from: 5, to: 9 }] }));
   await page.goto(link);
   await page.locator(".chart svg").waitFor();
   await see(page.locator(".legend"), "score outgrown");
   await see(page, "made when score ran from 5 to 9");
+  await see(page, "phones whose app lacks them are left out");
   await inspect(page, "widened");
 });
 

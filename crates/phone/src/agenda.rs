@@ -113,7 +113,13 @@ fn check_needs(
         }
         // An app that cannot record a value would add to the denominator of its rate, and never to the numerator.
         let mut tests = question.filter.iter().chain(question.select.values()).flat_map(Expr::nodes);
-        if tests.any(|test| asks_for_newer_values(test, schema, table)) {
+        let has_values = |(name, &(low, high)): (&String, &(i64, i64))| {
+            let column = schema.columns(table).find(|column| column.name == *name);
+            column.map(|it| it.values.ends()).is_some_and(|(least, most)| least <= low && high <= most)
+        };
+        if tests.any(|test| asks_for_newer_values(test, schema, table))
+            || !question.needs.iter().all(has_values)
+        {
             return Err(Skip::Newer);
         }
         reads_domains |= columns.iter().any(|column| schema.holds_domains(column));

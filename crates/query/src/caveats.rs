@@ -15,6 +15,8 @@ const MAX_OUTGROWN: usize = 16;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Caveat {
+    /// The job's counters cover values that they do not name, so apps from before the schema had them skip it.
+    OlderApps,
     /// The schema has widened a column that the job sums, averages or takes a percentile of.
     Outgrown {
         /// Its name.
@@ -27,6 +29,12 @@ pub enum Caveat {
 }
 
 impl Caveat {
+    /// Those that follow from `job` alone.
+    pub fn of(job: &Job) -> Vec<Self> {
+        let has_needs = job.question.parse().is_ok_and(|question: Question| !question.needs.is_empty());
+        has_needs.then_some(Self::OlderApps).into_iter().collect()
+    }
+
     /// Whether any schema could [outgrow](Self::outgrown) `job`.
     pub fn can_be_outgrown(job: &Job) -> bool {
         !Notes::of(job).ranges.is_empty()
@@ -47,6 +55,11 @@ impl Caveat {
     /// What it means, for people.
     pub fn explanation(&self) -> String {
         match self {
+            Self::OlderApps => {
+                "If the schema gained values that this job counts, phones whose app lacks them are left \
+                                out, until it is updated."
+                    .into()
+            }
             Self::Outgrown { column, from, to } => format!(
                 "Outgrown: this job was made when {column} ran from {from} to {to}, and the schema has since widened it. \
                  Its sums, averages and percentiles of {column} may cut the newer values. Replace the job."
@@ -58,6 +71,7 @@ impl Caveat {
 impl fmt::Display for Caveat {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::OlderApps => f.write_str("older_apps"),
             Self::Outgrown { column, .. } => write!(f, "outgrown:{column}"),
         }
     }

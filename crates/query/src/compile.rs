@@ -18,8 +18,9 @@ use crate::{
     expression::{Table, Typed},
     hourly,
     narrowing::passing,
+    needs::needs,
     noise::{Noise, calibrate},
-    nulls::{may_be_null, needs},
+    nulls::{self, may_be_null},
     options::{MAX_GROUPS, Options},
     parse::{self, Item, call, number},
 };
@@ -77,6 +78,7 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
     question.select.extend(computed.map(|key| (key.name.clone(), key.value.expr.clone())));
     let conditional = counters.counts.iter().filter(|(_, count)| !count.is_plain());
     question.select.extend(conditional.map(|(name, count)| (name.clone(), count.adds.clone())));
+    question.needs = needs(&counters.counts, table);
 
     let parts = counters.counts[counters.selected..].iter().map(|(name, _)| name.clone()).collect();
     let measured: BTreeSet<_> = aggregates.iter().flat_map(|(_, it, _)| it.measured_columns()).collect();
@@ -229,7 +231,8 @@ fn dimension(key: &Key<'_>, question: &Question, keys: usize, table: Table<'_>) 
     let column = table.schema.columns(table.name).find(|it| key.value.expr == Expr::column(&it.name));
     // A release has no cohort for NULL, so such rows would be missing from every sum over it. Nobody adds up domains.
     let may_lack = |name: &str| {
-        table.is_optional(name) && !question.filter.as_ref().is_some_and(|filter| needs(true, filter, name))
+        table.is_optional(name)
+            && !question.filter.as_ref().is_some_and(|filter| nulls::needs(true, filter, name))
     };
     if key.value.values != Values::Domains && may_be_null(&key.value.expr, &may_lack) {
         return Err(SqlError::new(

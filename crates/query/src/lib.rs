@@ -31,6 +31,7 @@ mod held_back;
 mod hourly;
 mod lives;
 mod narrowing;
+mod needs;
 mod noise;
 mod nulls;
 mod options;

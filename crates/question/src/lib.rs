@@ -56,12 +56,22 @@ pub struct Question {
     /// all the others.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub rollup: bool,
+    /// For some columns, the least and the greatest value that an app must be able to record, or else it skips the job.
+    /// Names are numbered from 0. A schema never loses one, so an app that lists fewer is older than the job.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub needs: BTreeMap<String, (i64, i64)>,
 }
 
 impl Question {
     /// Counts every row of `table`, by the columns that the job's dimensions name.
     pub fn of(table: &str) -> Self {
-        Self { from: table.into(), filter: None, select: BTreeMap::new(), rollup: false }
+        Self {
+            from: table.into(),
+            filter: None,
+            select: BTreeMap::new(),
+            rollup: false,
+            needs: BTreeMap::new(),
+        }
     }
 
     /// Only of the rows that pass `filter`.

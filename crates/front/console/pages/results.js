@@ -5,7 +5,7 @@ import { aside, complaint, field, h, heading, notice, page, redraw, select } fro
 import { about, due } from "../job.js";
 import { chart } from "../results/chart.js";
 import { isRate } from "../results/measures.js";
-import { chip, describe, markChip, marksOf } from "../results/states.js";
+import { caveats, chip, describe, markChip, marksOf } from "../results/states.js";
 import { breakdown, byRelease } from "../results/tables.js";
 import { size, total } from "../results/totals.js";
 import { load } from "../results/view.js";
@@ -234,6 +234,8 @@ function cohorts({ job, release, metric, series, filter, by }) {
     breakdown(by ? spaced(by.name) : "Cohort", series, rows),
     unnamed > 0 && aside(chip("withheld"), ` ${unnamed === Infinity ? "every other domain" : count(unnamed, "other value")}`),
     aside(`${bounds(job, metric)} A phone keeps the cohorts in which most rows add to any of the job’s numbers. Phones that installed the app after the job began may be left out.`),
+    caveats(release, "older_apps").length > 0 &&
+      aside("If the schema gained values that this job counts, phones whose app lacks them are left out, until it is updated."),
     aside(
       withheld !== 0 &&
         `A cohort with under about ${number(threshold)} uploads is withheld: its count is unknown, not zero. `,

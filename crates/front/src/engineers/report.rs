@@ -71,7 +71,7 @@ pub fn label(
         slots: release.slots,
         hours_missed,
         hours_uneven,
-        caveats: Vec::new(),
+        caveats: Caveat::of(job),
         numbers,
         dimensions: job.dimensions.iter().map(|dimension| dimension.column.clone()).collect(),
         columns,

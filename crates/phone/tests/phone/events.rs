@@ -128,20 +128,45 @@ fn a_job_that_asks_about_values_that_the_app_cannot_record_is_skipped() {
 }
 
 #[test]
-#[should_panic(expected = "the old app adds to the denominator alone")]
-fn known_issue_h12c_a_job_that_asks_about_new_values_without_naming_them_is_skipped() {
-    // In the deployment's schema, this is `kind = 'qr_code'`.
-    let test = Expr::column("kind").is_one_of(&["download", "other"]).negated();
-    let mut world = World::new([job_with("rate", |job| {
-        job.question = Question::of(WARNINGS).selecting(&job.counters[0].name, test).text();
-        job.counters.push(protocol::Counter { name: "all".into(), cap: 1 });
-        job.dimensions.clear();
-    })]);
-    let old = "column = [{ name = 'kind', of = 'warnings', values = ['download', 'other'] }]";
-    let mut phone =
-        Phone::open(world.config().with_schema(old.parse().unwrap()), MemoryStorage::default()).unwrap();
-    phone.record(phone::Warning::new(Columns::default().name("kind", "other"))).unwrap();
-    assert!(world.collect(&mut phone)[0].is_empty(), "the old app adds to the denominator alone");
+fn a_rate_that_covers_new_values_without_naming_them_is_skipped_by_an_old_app() {
+    let schema = |kinds: &str, most: i64| -> Schema {
+        let columns = format!(
+            "column = [{{ name = 'kind', of = 'warnings', values = ['download', 'other'{kinds}] }}, \
+             {{ name = 'size', of = 'warnings', from = 1, to = {most} }}]"
+        );
+        columns.parse().unwrap()
+    };
+    let (old, new) = (schema("", 9), schema(", 'qr_code'", 20));
+    for (what, is_answered_by_old_apps) in [
+        ("COUNTIF(kind NOT IN ('download', 'other')) / COUNT(*)", false),
+        ("COUNTIF(kind <> 'download') / COUNT(*)", false),
+        ("SUM(IF(kind = 'download', 0, 1)) / COUNT(*)", false),
+        ("COUNTIF(CASE kind WHEN 'other' THEN 'a' ELSE 'b' END = 'b') / COUNT(*)", false),
+        ("COUNT(*) AS n, COUNTIF(kind <> 'download')", false),
+        ("COUNTIF(size >= 9) / COUNT(*)", false),
+        ("COUNTIF(NOT size <= 8) / COUNT(*)", false),
+        ("AVG(size)", false),
+        ("PERCENTILE_CONT(size, 0.5, contribution_bounds_per_row => (8, 9))", false),
+        ("COUNTIF(kind = 'other') / COUNT(*)", true),
+        ("SUM(IF(kind = 'other', 1, 0)) / COUNT(*)", true),
+        ("COUNTIF(size <= 9) / COUNT(*)", true),
+        ("COUNTIF(kind <> 'download')", true),
+    ] {
+        let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) {what} AS a FROM warnings");
+        let asked = query::compile("rate", &sql, &new, protocol::Slot(0)).unwrap();
+        let mut world = World::new([job_with("rate", |job| {
+            (job.question, job.counters) = (asked.question, asked.counters);
+            job.dimensions.clear();
+        })]);
+        for (app, is_answered) in [(&old, is_answered_by_old_apps), (&new, true)] {
+            let config = world.config().with_schema(app.clone());
+            let mut phone = Phone::open(config, MemoryStorage::default()).unwrap();
+            phone
+                .record(phone::Warning::new(Columns::default().name("kind", "other").integer("size", 9)))
+                .unwrap();
+            assert_eq!(!world.collect(&mut phone)[0].is_empty(), is_answered, "{what}");
+        }
+    }
 }
 
 #[test]
