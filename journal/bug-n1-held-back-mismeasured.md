@@ -14,4 +14,4 @@ the rest. Nor is it measured once fewer phones are warned and fewer cohorts appe
 
 ## The attempt to break it
 
-An independent review ran the filtered job's wave again. It holds back 31% of its answers, and is told only that this is not measured. That stays open as N1b: phones never say that they held back, and no other job counts those that pass its filter.
+An independent review ran the filtered job's wave again. It holds back 31% of its answers, and is told only that this is not measured. That became [N1b](bug-n1b-a-wave-was-held-back-unmarked.md): phones never say that they held back, and no other job counts those that pass its filter.

@@ -1,5 +1,5 @@
 -- Is a wave of scams under way? With few cohorts, even an hour has enough phones.
--- It has more noise than the plan would choose, so that phones in a long wave do not run out of budget.
+-- It has more than typical noise, so that phones in a long wave do not run out of budget.
 SELECT WITH DIFFERENTIAL_PRIVACY
   OPTIONS (epsilon = 0.6, noise = 100, releases = '1h')
   model_version,

@@ -173,13 +173,14 @@ browse("a sum of cohorts is marked once the schema has values that the job lacks
   await inspect(page, "outgrown");
 });
 
-browse("a release is marked once the schema has widened a column that its job measures", async (page) => {
-  await serve(page, job, (start) => ({ ...report(start), caveats: [{ kind: "older_apps" }, { kind: "outgrown", column: "score", from: 5, to: 9 }] }));
+browse("each of a release's caveats is shown", async (page) => {
+  await serve(page, job, (start) => ({ ...report(start), caveats: [{ kind: "may_hold_back" }, { kind: "older_apps" }, { kind: "outgrown", column: "score", from: 5, to: 9 }] }));
   await page.goto(link);
   await page.locator(".chart svg").waitFor();
   await see(page.locator(".legend"), "score outgrown");
   await see(page, "made when score ran from 5 to 9");
   await see(page, "phones whose app lacks them are left out");
+  await see(page, "may be too low");
   await inspect(page, "widened");
 });
 

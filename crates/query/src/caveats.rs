@@ -6,7 +6,7 @@ use protocol::Job;
 use question::{Notes, Question};
 use serde::{Deserialize, Serialize};
 
-use crate::{Schema, Values};
+use crate::{Schema, Values, noise::can_run_out};
 
 /// An export repeats them in each row.
 const MAX_OUTGROWN: usize = 16;
@@ -15,6 +15,8 @@ const MAX_OUTGROWN: usize = 16;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Caveat {
+    /// The job has less noise than the worst case needs, so phones with many events can run out of its budget.
+    MayHoldBack,
     /// The job's counters cover values that they do not name, so apps from before the schema had them skip it.
     OlderApps,
     /// The schema has widened a column that the job sums, averages or takes a percentile of.
@@ -32,7 +34,11 @@ impl Caveat {
     /// Those that follow from `job` alone.
     pub fn of(job: &Job) -> Vec<Self> {
         let has_needs = job.question.parse().is_ok_and(|question: Question| !question.needs.is_empty());
-        has_needs.then_some(Self::OlderApps).into_iter().collect()
+        can_run_out(job)
+            .then_some(Self::MayHoldBack)
+            .into_iter()
+            .chain(has_needs.then_some(Self::OlderApps))
+            .collect()
     }
 
     /// Whether any schema could [outgrow](Self::outgrown) `job`.
@@ -55,9 +61,13 @@ impl Caveat {
     /// What it means, for people.
     pub fn explanation(&self) -> String {
         match self {
+            Self::MayHoldBack => "May be too low: this job asked for less noise than the worst case needs, so phones \
+                                  that have used up its budget hold their answers back. In a wave that can be a third \
+                                  of them or more, and no interval covers it."
+                .into(),
             Self::OlderApps => {
                 "If the schema gained values that this job counts, phones whose app lacks them are left \
-                                out, until it is updated."
+                 out, until it is updated."
                     .into()
             }
             Self::Outgrown { column, from, to } => format!(
@@ -71,6 +81,7 @@ impl Caveat {
 impl fmt::Display for Caveat {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::MayHoldBack => f.write_str("may_hold_back"),
             Self::OlderApps => f.write_str("older_apps"),
             Self::Outgrown { column, .. } => write!(f, "outgrown:{column}"),
         }

@@ -91,7 +91,9 @@ pub fn compile(name: &str, sql: &str, schema: &Schema, earliest: Slot) -> Result
         let message = "a count has its own noise, in a job whose noise is for the worst case";
         return Err(SqlError::new(statement.options_at, message, "remove one or the other"));
     }
-    let noise = if options.is_worst_case { Noise::WorstCase } else { Noise::Given(given) };
+    // Releases cannot show how much phones held back, so a job runs that risk only if its SQL asks for less noise.
+    let asks_for_less = options.is_typical || given.iter().any(Option::is_some);
+    let noise = if asks_for_less { Noise::Given(given) } else { Noise::WorstCase };
     let mut job = Job {
         name: name.into(),
         question: question.text(),

@@ -7,7 +7,7 @@ use spending::daily_rho_at_bounds;
 
 use crate::{Fleet, Schema, lives::Lives};
 
-/// The share of a job's answers that the default noise lets an uneven fleet hold back.
+/// The share of a job's answers that typical noise lets an uneven fleet hold back.
 const HELD_BACK: f64 = 0.005;
 /// The same for a job with a rate or an average. An answer that adds to a numerator costs more, and so is held back sooner.
 /// That lowers the rate, by more than its interval allows for if much is held back.
@@ -19,7 +19,7 @@ const CAPS_AFFORDED: f64 = 4.0;
 pub(crate) enum Noise {
     /// Enough that no phone ever holds back.
     WorstCase,
-    /// The standard deviation of each column, `uploads` first, where one is given.
+    /// The standard deviation of each column, `uploads` first, where one is given. The others get typical noise.
     Given(Vec<Option<f64>>),
 }
 
@@ -48,11 +48,17 @@ pub(crate) fn calibrate(job: Job, table: &str, noise: Noise, schema: &Schema) ->
     };
     let noise: Vec<_> = given.iter().zip(defaults).map(|(given, default)| given.unwrap_or(default)).collect();
     let job = job.with_noise(&noise)?;
-    let at_bounds = daily_rho_at_bounds(&job) * f64::from(job.slots.days_touched());
-    if table == CHECK_INS && at_bounds * job.pace_margin() > rho(&job) {
+    if table == CHECK_INS && can_run_out(&job) {
         return Err(NoiseError::CheckIns);
     }
     Ok(job)
+}
+
+/// Whether a phone that reached every bound on every day would come to the end of the job's budget, or of its pace.
+pub(crate) fn can_run_out(job: &Job) -> bool {
+    job.budget.is_some_and(|budget| {
+        daily_rho_at_bounds(job) * f64::from(job.slots.days_touched()) * job.pace_margin() > budget.rho()
+    })
 }
 
 /// The least noise at which little is held back. Counters get noise in step with what a phone typically adds to them.

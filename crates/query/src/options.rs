@@ -35,12 +35,15 @@ const DELTA: f64 = 2e-11;
 pub(crate) const MAX_GROUPS: u32 = 64;
 const MAX_WORDS_BYTES: usize = 300;
 const WORST_CASE: &str = "worst case";
+const TYPICAL: &str = "typical";
 
 /// The options, with defaults for those left out.
 pub(crate) struct Options {
     pub budget: Budget,
     /// Whether the job asks for noise at which no phone ever holds back.
     pub is_worst_case: bool,
+    /// Whether it asks for the least noise at which a typical fleet holds little back.
+    pub is_typical: bool,
     /// The noise on `uploads`, if it is given.
     pub noise: Option<f64>,
     pub max_cohorts: u32,
@@ -67,7 +70,8 @@ impl Options {
         })?;
         let hours = whole("days", 28, 1..=399)? * DAY;
         let delta = DELTA * (f64::from(hours / DAY) / f64::from(METER_DAYS)).min(1.0);
-        let is_worst_case = get("noise").and_then(text).is_some_and(|it| it.eq_ignore_ascii_case(WORST_CASE));
+        let noise_is = |word| get("noise").and_then(text).is_some_and(|it| it.eq_ignore_ascii_case(word));
+        let (is_worst_case, is_typical) = (noise_is(WORST_CASE), noise_is(TYPICAL));
         let budget = Budget {
             epsilon: positive("epsilon", epsilon, 1000.0, "4")?,
             delta: get("delta").map_or(Ok(delta), |value| positive("delta", value, 1.0, "2e-11"))?,
@@ -91,7 +95,8 @@ impl Options {
         Ok(Self {
             budget,
             is_worst_case,
-            noise: get("noise").filter(|_| !is_worst_case).map(noise).transpose()?,
+            is_typical,
+            noise: get("noise").filter(|_| !is_worst_case && !is_typical).map(noise).transpose()?,
             max_cohorts: whole("max_groups_contributed", 1, 1..=MAX_GROUPS)?,
             k: whole("threshold", 100, 1..=u32::MAX)?.into(),
             slots: Slots::starting(start, hours),
@@ -153,7 +158,7 @@ fn next_midnight(earliest: Slot) -> Slot {
 
 /// A standard deviation, as an option or as an argument of a count.
 pub(crate) fn noise(value: &Expr) -> Result<f64> {
-    positive("noise", value, 1e6, "25; or give the option noise = 'worst case'")
+    positive("noise", value, 1e6, "25; or give the option noise = 'typical' or 'worst case'")
 }
 
 fn positive(name: &str, value: &Expr, limit: f64, example: &str) -> Result<f64> {

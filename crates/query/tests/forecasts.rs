@@ -2,7 +2,7 @@
 
 use phone::{Limits, Meter, Squares, Tariff};
 use protocol::{CheckedJob, Slot, Slots};
-use query::{Crowd, Fleet, HeldBack, Schema, Total, Turnout, compile, plan};
+use query::{Caveat, Crowd, Fleet, HeldBack, Schema, Total, Turnout, compile, plan};
 use question::{Question, WARNINGS};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -91,7 +91,8 @@ fn a_share_held_back_that_is_called_measured_is_right_in_a_wave_and_after_one() 
         ("platform, COUNTIF(score < 9) AS n FROM warnings GROUP BY platform", false),
     ] {
         for days in [&wave, &calm] {
-            let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) {rest}");
+            let sql =
+                format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, noise = 'typical') {rest}");
             let (estimate, truth) = estimate_and_truth(&sql, days);
             let is_right =
                 |it: HeldBack| (it.share - truth).abs() <= it.margin && it.is_large == (truth > 0.1);
@@ -115,15 +116,66 @@ fn cohorts_that_fall_below_the_threshold_are_not_taken_for_answers_held_back() {
 }
 
 #[test]
-#[should_panic(expected = "and nothing warns of it")]
-fn known_issue_n1b_a_filtered_job_is_warned_when_a_wave_makes_phones_hold_back() {
-    let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) \
-               platform, COUNT(*) AS n FROM warnings WHERE link_category = 'lookalike' GROUP BY platform";
-    let (measured, truth) = estimate_and_truth(sql, &[[(0.5, 1.5)].as_slice(), &[(0.5, 4.0); 6]].concat());
-    let (job, _, schema) = job(sql);
-    let forecast = HeldBack::forecast(plan(&job, &schema, &Fleet::default()).unwrap().phone.share_held_back);
-    assert!(
-        truth < 0.05 || measured.unwrap_or(forecast).is_large,
-        "{truth} was held back, and nothing warns of it"
-    );
+fn a_wave_makes_phones_hold_back_only_from_a_job_that_asked_for_less_noise_and_is_marked() {
+    let wave = [[(0.5, 1.5)].as_slice(), &[(0.5, 4.0); 6]].concat();
+    for rest in [
+        "platform, COUNT(*) AS n FROM warnings WHERE link_category = 'lookalike' GROUP BY platform",
+        "platform, COUNT(*) AS n FROM warnings GROUP BY ROLLUP (platform)",
+        "sender, COUNT(*) AS n FROM warnings GROUP BY sender",
+    ] {
+        for (noise, is_marked) in [("", false), (", noise = 'typical'", true)] {
+            let sql = format!(
+                "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1, max_groups_contributed = {}{noise}) {rest}",
+                if rest.starts_with("sender") { 3 } else { 1 }
+            );
+            let (_, truth) = estimate_and_truth(&sql, &wave);
+            assert_eq!(truth > 0.0, is_marked, "{truth} was held back: {sql}");
+            assert_eq!(Caveat::of(&job(&sql).0) == [Caveat::MayHoldBack], is_marked, "{sql}");
+        }
+    }
+}
+
+/// What one phone sends to `job` on a day when it reaches every bound.
+fn at_every_bound(job: &CheckedJob) -> Squares {
+    let (mut squares, caps) = (Squares::default(), job.counters.iter().map(|it| it.cap.into()));
+    let caps: Vec<u64> = caps.collect();
+    (0..job.max_cohorts).for_each(|_| squares.add(&caps));
+    squares
+}
+
+#[test]
+fn a_job_is_marked_unless_its_budget_pays_for_every_bound_on_every_day() {
+    for shape in ["days = 1", "releases = '6h, 1d'", "releases = '1w'", "days = 84, releases = '1d, 4w'"] {
+        for noise in ["", ", noise = 'typical'", ", noise = 30", ", noise = 100"] {
+            let sql = format!(
+                "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 0.5, {shape}{noise}) COUNT(*) AS n FROM warnings"
+            );
+            let (job, mut meter) = (job(&sql).0, Meter::default());
+            let mut tariffs = (0..job.slots.len() / 24).map(|day| Tariff::of(&job, Slot(24 * day)).unwrap());
+            let is_paid = tariffs.all(|it| meter.pay(&it, &at_every_bound(&job), &Limits::default()).is_ok());
+            let is_marked = Caveat::of(&job) == [Caveat::MayHoldBack];
+            assert!(is_paid || is_marked, "{sql}");
+            assert!(!(noise.is_empty() && is_marked), "{sql}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "and it has no mark")]
+fn known_issue_n1c_a_job_with_noise_for_the_worst_case_is_not_held_back_for_what_other_jobs_spent() {
+    let counting = |options: &str| {
+        job(&format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS ({options}) COUNT(*) AS n FROM warnings")).0
+    };
+    // Two terms of one job, and a wave that spans the end of the first.
+    let terms = ["1970-01-01", "1970-01-29"]
+        .map(|start| counting(&format!("epsilon = 3.2, noise = 'typical', start = '{start}'")));
+    let (safe, mut meter, limits) = (counting("epsilon = 2, days = 56"), Meter::default(), Limits::default());
+    terms.iter().for_each(|term| limits.would_accept(term, [&*safe]).unwrap());
+    for day in 20..48 {
+        let mut pay =
+            |job| meter.pay(&Tariff::of(job, Slot(24 * day)).unwrap(), &at_every_bound(job), &limits);
+        let paid = pay(&safe);
+        assert!(paid.is_ok() || !Caveat::of(&safe).is_empty(), "{paid:?} on day {day}, and it has no mark");
+        _ = pay(&terms[day as usize / 28]);
+    }
 }

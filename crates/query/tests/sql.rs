@@ -69,9 +69,10 @@ fn the_example_means_what_it_says() {
 }
 
 #[test]
-fn epsilon_alone_gives_less_noise_than_the_worst_case_and_holds_little_back() {
+fn typical_noise_is_less_than_the_worst_case_and_holds_little_back() {
     let with = |options: &str| planned(&PLAIN.replace("days = 28", options), Fleet::default());
-    let (chosen, worst, sharp) = (with("days = 28"), with("noise = 'worst case'"), with("noise = 3"));
+    let (chosen, worst, sharp) = (with("noise = 'typical'"), with("noise = 'worst case'"), with("noise = 3"));
+    assert_eq!(with("days = 28"), worst);
     let noise = |plan: &Plan, column: usize| plan.releases[1].noise[column].sd;
     assert!((0..3).all(|column| noise(&chosen, column) < noise(&worst, column) / 2.5), "{chosen}\n{worst}");
     assert!((0.0001..=0.005).contains(&chosen.phone.share_held_back), "{chosen}");
@@ -87,11 +88,12 @@ fn epsilon_alone_gives_less_noise_than_the_worst_case_and_holds_little_back() {
 }
 
 #[test]
-fn the_default_noise_allows_for_how_common_a_table_s_events_are() {
+fn typical_noise_allows_for_how_common_a_table_s_events_are() {
     let noise = |share: f64| {
         let table = format!("[[table]]\nname = 'taps'\nexpect = {{ share = {share}, each = 2.0 }}\n");
         let schema = (table + Schema::EXAMPLE).parse().unwrap();
-        let job = compile("a", &select("", "count(*) as taps from taps"), &schema, EARLIEST).unwrap();
+        let job = compile("a", &select("noise = 'typical'", "count(*) as taps from taps"), &schema, EARLIEST)
+            .unwrap();
         let plan = plan(&job, &schema, &Fleet::default()).unwrap();
         assert!(plan.phone.share_held_back <= 0.005, "{plan}");
         plan.releases[0].noise[1].sd

@@ -80,5 +80,12 @@ async fn phones_that_have_spent_a_job_s_budget_are_left_out_and_the_results_warn
         said.contains(&format!("about {:.1}%", 100.0 * estimate.share)),
         "the reader's own measure: {said}"
     );
+    // The mark follows from the job, so it needs no measurement.
+    assert!(said.contains("May be too low"), "{said}");
+    for command in ["export sharp", "get sharp --json", "get sharp --format jsonl"] {
+        assert!(stage.site.ok(&format!("release {command}")).contains("may_hold_back"), "{command}");
+    }
+    assert_eq!(stage.api.release(sharp, days[1]).await.unwrap().caveats, [query::Caveat::MayHoldBack]);
+    assert!(!stage.site.ok("release export rate").contains("may_hold_back"));
     assert!(!stage.site.ok("release get rate").contains("held back"));
 }

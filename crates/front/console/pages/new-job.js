@@ -128,7 +128,7 @@ function example(columns) {
   const known = ["model_version", "region"].filter((wanted) => columns.some(({ name }) => name === wanted));
   const by = (known.length > 0 ? known : ["action"]).join(", ");
   const sql = `SELECT WITH DIFFERENTIAL_PRIVACY
-  OPTIONS (epsilon = 3, threshold = 100,
+  OPTIONS (epsilon = 3, noise = 'typical', threshold = 100,
            days = 28, releases = '6h, 1d')
   ${by},
   COUNT(*,

@@ -45,6 +45,12 @@ export const OUTGROWN = {
   meaning: "The schema has values that this job does not list. Rows that have them are in none of its cohorts, nor in a sum of cohorts.",
 };
 
+/** It holds for all of a job's releases alike, so it is said once, and the chart has no stripes for it. */
+export const MAY_HOLD_BACK = {
+  name: "may be too low",
+  meaning: "This job asked for less noise than the worst case needs, so phones that have used up its budget hold their answers back. In a wave that can be a third of them or more, and no interval covers it.",
+};
+
 /** The mark of a job whose bounds were set for a narrower column than the schema now has. See `caveats.rs`. */
 const widened = ({ column, from, to }) => ({
   name: `${column} outgrown`,
