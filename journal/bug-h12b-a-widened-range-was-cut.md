@@ -8,7 +8,7 @@
 If the deployment's schema has a wider one, each release has the caveat `outgrown`. A release's `caveats` are in the API, in a column of every export, on the page for Prometheus, under the command line's table and in the console.
 The command line's table and `tally audit release` also say, from the job alone, which range the bounds were set for.
 
-**Tests.** `a_job_that_would_cut_the_values_of_a_widened_range_is_marked` replaces the test that expected 15, which no job with those caps can give. `an_engineer_reads_rates_subtotals_percentiles_and_domains` now applies a wider
+**Tests.** `a_job_that_would_cut_the_values_of_a_widened_range_is_marked` replaces the test that expected 15, which no job with those caps can give. It fails if the ranges are not recorded. `an_engineer_reads_rates_subtotals_percentiles_and_domains` now applies a wider
 schema to a real cluster, and looks for the mark in six forms of a release. "each of a release's caveats is shown" is in `tools/browser/large.test.js`.
 
 **Cost.** Exports have one more column, `caveats`. The mark is on the whole release, also on one from before the schema grew, and also if the job's own bounds were wide enough. The schema comes from a front, so the mark is the operator's word,

@@ -10,6 +10,6 @@ draws on the limits, so the privacy bounds and the fixed time are as they were. 
 
 Three things need nothing, because skipping would make a right number short: a job with one counter, a `WHERE` or a `GROUP BY`, which treat all counters alike, and a number that describes the phone, such as `app_version`.
 
-**Test.** `a_rate_that_covers_new_values_without_naming_them_is_skipped_by_an_old_app` compiles thirteen questions against a grown schema, and gives each to an old app and a new one. The first is the case that showed the bug.
+**Test.** `a_rate_that_covers_new_values_without_naming_them_is_skipped_by_an_old_app` compiles thirteen questions against a grown schema, and gives each to an old app and a new one. The first is the case that showed the bug, and fails if the compiler leaves `needs` out.
 
 **Cost.** The protocol has the new member, which `docs/protocol.md`, its vectors and `outside/` follow. The counts beside such a rate leave out old apps too. The caveat is there even if the schema has never grown, since it follows from the job alone.

@@ -9,7 +9,7 @@ the same empty section as one whose rows all failed the filter. A phone could sa
 on every release: in the API, in exports, on the page for Prometheus, under the command line's table and in the console. The caveat follows from the job alone, so a lying front cannot hide it from the command line. It does not say how much was held back.
 Phones compute what they did before.
 
-**Tests.** `a_wave_makes_phones_hold_back_only_from_a_job_that_asked_for_less_noise_and_is_marked` runs the first case, a `ROLLUP` and a job with several cohorts through the real meter. `a_job_is_marked_unless_its_budget_pays_for_every_bound_on_every_day`
+**Tests.** `a_wave_makes_phones_hold_back_only_from_a_job_that_asked_for_less_noise_and_is_marked` runs the first case, a `ROLLUP` and a job with several cohorts through the real meter. With the old default it fails, with 31% held back. `a_job_is_marked_unless_its_budget_pays_for_every_bound_on_every_day`
 checks the caveat against the meter, for several lengths of job and release. `phones_that_have_spent_a_job_s_budget_are_left_out_and_the_results_warn_of_it` looks for it in a real cluster.
 
 **Cost.** A job on events that gives no `noise` has more of it, over 2.5 times as much for a job like `warnings-by-region`, and so a higher threshold. With that, `waves-by-category` would release 14% of its warnings. It now asks for typical noise, and carries the caveat.
