@@ -10,13 +10,13 @@ If the most advanced log is only on a machine that cannot, the group waits, appe
 The aggregator no longer forgets any generation, so an honest watermark is recognised however old it is.
 
 **Tests.** `an_honest_watermark_causes_no_doubt_however_many_cold_starts_have_followed`, in `aggregator-host`. In `replica`'s `group`: `a_cold_start_does_not_choose_among_equal_logs_one_whose_machine_cannot_dial`, `four_machines_that_reach_each_other_start_although_the_fifth_reaches_only_one`
-and `a_cold_start_waits_and_adds_nothing_while_the_machine_with_the_best_log_cannot_dial`. `make long-accidents` runs `a_machine_that_cannot_dial_for_twenty_minutes_loses_no_slot` on real processes.
+and `a_cold_start_waits_and_adds_nothing_while_nobody_can_copy_the_best_log`. `make long-accidents` runs `a_machine_that_cannot_dial_for_twenty_minutes_loses_no_slot` on real processes.
 
 **Cost.** One more round trip, when the winner is not the coordinator. The peers' protocol has a new message. A group's state grows by 41 bytes with each cold start after the 256th.
 
 ## The attempt to break it
 
 40 new seeds of `sick-minority` passed, which bounds the cold starts that one restart may cause. The loop is gone, but the wait has no end: if the machine that cannot dial has just one entry more than the others,
-two healthy replicas save nothing. That was reproduced, and is open as R2b in the README. To go on, they would have to fetch its log over their own connections.
+two healthy replicas save nothing. That was reproduced, and is fixed as [R2b](bug-r2b-the-best-log-could-not-dial.md), which also replaced the test that demanded the wait.
 
 For O13, by reading and by running its state test: only blanks ever leave the list of generations, and the list is in every snapshot, so a witness that returns with a very old watermark causes no doubt. The first case, with 256 cold starts of real processes, was not run again.

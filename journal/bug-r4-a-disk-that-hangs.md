@@ -21,7 +21,7 @@ the group waits for that disk or for `tally machine lost`, since it may hold the
 ## The attempt to break it
 
 40 new seeds of `sick-minority` passed. A disk that is just too quick to be withdrawn stopped every cold start, which is [R4c](bug-r4c-a-slow-disk-stopped-every-cold-start.md), and is fixed.
-A restart that comes before the hung machine has been removed stops the group until an operator acts. That was reproduced, and is open as R4b in the README.
+A restart that comes before the hung machine has been removed stops the group until an operator acts. That was reproduced, and is [R4b](bug-r4b-a-restart-beside-a-hung-disk.md), whose fix also ends the wait that is listed under the costs above.
 
 By reading, the limit of 3 s cannot withdraw a majority, since those who lack a committed entry are always a minority of the voters. `workloads/slow-disks.toml` was played in a debug build on an overloaded machine. At its full rate, twice, check-ins queued before any disk was slow, and the bar was missed, though with no election and no broken promise.
 At a twentieth of the rate it met its bar, and nobody withdrew. One disk with syncs of 2.5 s stayed, and one with 4.5 s withdrew and returned, with no gap in receipts over 0.2 s. With all three at 4 s, one withdrew for a second, receipts paused for 12 s, and nothing was lost.

@@ -17,27 +17,53 @@ use replica::roster::{Health, Roster};
 
 #[test]
 fn walks_of_three_machines_lose_nothing() {
-    assert_eq!(walk(Rules { size: 3, without: None, starts_afresh: false }), BTreeSet::new());
+    assert_eq!(walk(Rules::of(3)), BTreeSet::new());
 }
 
 #[test]
 fn walks_of_five_machines_lose_nothing() {
-    assert_eq!(walk(Rules { size: 5, without: None, starts_afresh: false }), BTreeSet::new());
+    assert_eq!(walk(Rules::of(5)), BTreeSet::new());
 }
 
 #[test]
 fn a_group_that_has_lost_every_disk_loses_nothing_more_to_disks_from_before() {
     for size in [3, 5] {
-        assert_eq!(walk(Rules { size, without: None, starts_afresh: true }), BTreeSet::new());
+        assert_eq!(walk(Rules { starts_afresh: true, ..Rules::of(size) }), BTreeSet::new());
     }
 }
 
 #[test]
 fn a_walk_fails_once_any_defence_is_taken_out() {
     for without in DEFENCES {
-        let rules = Rules { size: 3, without: Some(*without), starts_afresh: false };
+        let rules = Rules { without: Some(*without), ..Rules::of(3) };
         let fails = |seed| World::walked(&rules, seed, false).fault.is_some();
         assert!((0..30_000).any(fails), "no walk needs {without:?}");
+    }
+}
+
+#[test]
+fn hung_disks_and_copied_logs_lose_nothing() {
+    for size in [3, 5] {
+        assert_eq!(walk(Rules { has_sickness: true, ..Rules::of(size) }), BTreeSet::new());
+    }
+}
+
+#[test]
+fn hung_disks_and_copied_logs_lose_nothing_more_to_disks_from_before() {
+    for size in [3, 5] {
+        assert_eq!(
+            walk(Rules { has_sickness: true, starts_afresh: true, ..Rules::of(size) }),
+            BTreeSet::new()
+        );
+    }
+}
+
+#[test]
+fn a_walk_with_hung_disks_fails_once_either_defence_is_taken_out() {
+    for without in [Defence::Keepers, Defence::WithdrawnIdsStop] {
+        let rules = Rules { has_sickness: true, without: Some(without), ..Rules::of(3) };
+        let seed = (0..30_000).find(|seed| World::walked(&rules, *seed, false).fault.is_some());
+        println!("seed {} needs {without:?}", seed.unwrap_or_else(|| panic!("no walk needs {without:?}")));
     }
 }
 
@@ -51,6 +77,10 @@ enum Defence {
     OneProcess,
     /// A machine that was declared lost, and returns with its disk, excuses no other.
     WrittenOff,
+    /// Only members count towards the majority that goes on without a hung disk.
+    Keepers,
+    /// A machine whose disk hangs stops its id before it reports.
+    WithdrawnIdsStop,
 }
 
 const DEFENCES: &[Defence] = &[Defence::Invited, Defence::Pending, Defence::OneProcess, Defence::WrittenOff];
@@ -60,16 +90,26 @@ struct Rules {
     without: Option<Defence>,
     /// Whether every disk is wiped early in the walk. The backups are kept, and the clocks are as wrong as ever.
     starts_afresh: bool,
+    /// Whether disks hang, and coordinators copy the logs of winners.
+    has_sickness: bool,
 }
 
 impl Rules {
+    fn of(size: usize) -> Self {
+        Self { size, without: None, starts_afresh: false, has_sickness: false }
+    }
+
     fn lacks(&self, defence: Defence) -> bool {
         self.without == Some(defence)
     }
 
     fn decide(&self, reports: &Reports) -> Decision {
         let mut reports = reports.clone();
+        let most_can_write = reports.values().filter(|it| !it.withdrawn).count() >= majority(self.size);
         for report in reports.values_mut() {
+            if self.lacks(Defence::Keepers) && most_can_write {
+                report.withdrawn = false;
+            }
             if self.lacks(Defence::Invited) {
                 report.standing.invited.clear();
             }
@@ -144,6 +184,8 @@ struct Process {
     life: u64,
     now: Disk,
     durable: Disk,
+    /// Whether no sync ends. It goes on with all that needs none, which is more than a process that has withdrawn does.
+    hangs: bool,
     /// Answers that wait for the next sync.
     unsynced: Vec<Message>,
     target: Option<Target>,
@@ -193,6 +235,8 @@ enum Body {
     Joined(Target, Rc<Lineage>),
     Promise(Generation, Machines, Rc<Report>),
     Promised(Generation, Rc<Report>),
+    Copy(Target),
+    Copied { generation: Generation, log: Log, committed: Log },
     Begin(Target, Rc<(Plan, BTreeSet<NodeId>)>),
     Begun(Generation),
     DeclareLost(MachineId),
@@ -264,6 +308,9 @@ impl<'a> World<'a> {
         let calm = world.pick(&[10, 20, 40]) * rules.size;
         let mut faults = vec![1, 1, 1, 3, 9];
         (0..10).for_each(|kind| faults.extend(vec![kind; world.pick(&[0, 0, 1, 2])]));
+        if rules.has_sickness {
+            faults.extend(vec![10; world.pick(&[2, 4, 8])]);
+        }
         let mut chores = vec![0, 0, 0, 0, 0, 0, 1, 1, 1, 1, 1, 2, 3, 3, 4, 6, 6];
         (0..7).for_each(|kind| chores.extend(vec![kind; world.pick(&[0, 1, 3])]));
         (0..rules.size).for_each(|at| world.start(at));
@@ -278,6 +325,12 @@ impl<'a> World<'a> {
             let is_stuck = world.acknowledged == acknowledged_before;
             if is_stuck && world.one_in(calm) {
                 world.cuts.clear();
+            }
+            if rules.has_sickness && world.one_in(calm * 2) {
+                let at = world.below(rules.size + 1);
+                if std::mem::take(&mut world.places[at].hangs) {
+                    tell!(world, "the disk of {at} works again");
+                }
             }
             if world.has_settled
                 && (world.one_in(if is_stuck { calm * 4 } else { calm }) || world.step == world.aim)
@@ -364,6 +417,13 @@ impl<'a> World<'a> {
                 let kinds = [self.pick(&[0, 4]), self.pick(&[5, 6])];
                 kinds.into_iter().chain([kinds[1]; 4]).chain([1]).for_each(|kind| _ = self.strike(kind));
             }
+            10 => {
+                tell!(self, "the disk of {at} hangs");
+                self.places[at].hangs = true;
+                if other != at && self.one_in(2) {
+                    self.stop(other);
+                }
+            }
             _ => {}
         }
         None
@@ -415,6 +475,9 @@ impl<'a> World<'a> {
 
     fn sync(&mut self, at: usize) {
         let process = &mut self.places[at];
+        if process.hangs {
+            return;
+        }
         let is_written = process.durable.log != process.now.log;
         let mark = process.durable.committed;
         process.durable = process.now.clone();
@@ -600,7 +663,10 @@ impl<'a> World<'a> {
             }
             self.hear(place, (at, self.places[at].life));
             self.places[at].now.standing.lost.remove(&machine);
-            search.polled.entry(machine).or_insert_with(|| self.report(place));
+            // A machine may have been taken as withdrawn just before its disk returned, or just before it began to hang.
+            let withdrawn =
+                place != at && self.rules.has_sickness && self.places[place].hangs != self.one_in(12);
+            search.polled.entry(machine).or_insert_with(|| Report { withdrawn, ..self.report(place) });
         }
         if self.one_in(4) {
             self.places[at].search = Some(search);
@@ -739,11 +805,20 @@ impl<'a> World<'a> {
                 tell!(self, "{at} promises generation {} to {from}, for {invited:?}", generation.number);
                 let target = self.new_target(at, generation);
                 let process = &mut self.places[at];
-                (process.member, process.target) = (None, Some(target));
+                if !(polled.withdrawn
+                    && process.target.is_some()
+                    && self.rules.lacks(Defence::WithdrawnIdsStop))
+                {
+                    (process.member, process.target) = (None, Some(target));
+                }
                 process.now.standing.promised = generation;
                 process.now.standing.invited.extend(invited);
-                self.sync(at);
-                self.send(at, back, Body::Promised(generation, Rc::new(self.report(at))));
+                if !polled.withdrawn {
+                    (!process.hangs).then_some(())?;
+                    self.sync(at);
+                }
+                let report = Report { withdrawn: polled.withdrawn, ..self.report(at) };
+                self.send(at, back, Body::Promised(generation, Rc::new(report)));
             }
             Body::Promised(generation, report) => {
                 let (machine, me) = (self.places[from].machine, self.places[at].machine);
@@ -755,8 +830,10 @@ impl<'a> World<'a> {
                 let plan = plan.preferring(me, &search.promised);
                 let id = |machine: &MachineId| {
                     let empty = NodeId::empty_seat(*machine);
-                    search.promised.get(machine).and_then(|report| report.id).unwrap_or(empty)
+                    let able = search.promised.get(machine).filter(|report| !report.withdrawn);
+                    able.and_then(|report| report.id).unwrap_or(empty)
                 };
+                let (mine, best) = (search.promised[&me].clone(), search.promised[&plan.winner].clone());
                 let voters = plan.voters.iter().map(id).collect();
                 search.plan = Some((plan, voters));
                 let promised: Vec<_> = search.promised.values().filter_map(|report| report.id).collect();
@@ -765,6 +842,45 @@ impl<'a> World<'a> {
                 (promised.iter().all(answers_a_new_call) || self.rules.lacks(Defence::OneProcess))
                     .then_some(())?;
                 self.passes_a_dial_back(at).then_some(())?;
+                let winner = best.id?;
+                if best.withdrawn || self.rules.has_sickness && winner.machine != me && self.one_in(2) {
+                    mine.may_copy(&best).then_some(())?;
+                    self.send(
+                        at,
+                        (winner.machine.into(), None),
+                        Body::Copy(Target { generation, id: winner }),
+                    );
+                } else {
+                    self.ask_to_begin(at, false);
+                }
+            }
+            Body::Copy(target) => {
+                (seat == Some(target) && self.places[at].member.is_none()).then_some(())?;
+                let Disk { log, committed, .. } = self.places[at].now;
+                self.send(at, back, Body::Copied { generation: target.generation, log, committed });
+            }
+            Body::Copied { generation, log, committed } => {
+                let me = self.places[at].machine;
+                let search =
+                    self.places[at].search.as_ref().filter(|it| it.generation == Some(generation))?;
+                let promise = Target { generation, id: search.promised[&me].id? };
+                (seat == Some(promise) && self.places[at].member.is_none()).then_some(())?;
+                // The copy may break off anywhere, and may begin with a checkpoint.
+                let lacking = if self.one_in(3) { self.below(6) } else { 0 };
+                let part = self.cut(log, self.entries[log].length.saturating_sub(lacking));
+                if !self.extends(self.places[at].now.log, part) {
+                    if !self.extends(part, self.places[at].now.committed) {
+                        self.fault = Some("a committed entry was overwritten by a copy");
+                    }
+                    self.write(at, part);
+                }
+                if self.one_in(3) {
+                    self.learn(at, self.cut(committed, self.entries[part].length));
+                }
+                tell!(self, "{at} copies {} entries from {from}", self.entries[part].length);
+                (part == log).then_some(())?;
+                self.count("copied logs");
+                self.places[at].search.as_mut()?.plan.as_mut()?.0.winner = me;
                 self.ask_to_begin(at, false);
             }
             Body::Begin(target, plan) => {
@@ -786,7 +902,7 @@ impl<'a> World<'a> {
                         None,
                     );
                 }
-                self.take_seat(at, target, lineage);
+                self.take_seat(at, target, lineage)?;
                 if *winner == target.id.machine {
                     self.stand(at, voters.clone());
                 }
@@ -797,7 +913,11 @@ impl<'a> World<'a> {
                 let search =
                     self.places[at].search.as_mut().filter(|it| it.generation == Some(generation))?;
                 search.begun.insert(machine);
-                if search.begun.len() + 1 == search.promised.len() {
+                let able = search.promised.values().filter(|report| !report.withdrawn).count();
+                if search.begun.len() + 1 == able {
+                    if able < search.promised.len() {
+                        self.count("cold starts without a hung disk");
+                    }
                     self.ask_to_begin(at, true);
                 }
             }
@@ -813,7 +933,8 @@ impl<'a> World<'a> {
     fn ask_to_begin(&mut self, at: usize, of_the_winner: bool) -> Option<()> {
         let (search, me) = (self.places[at].search.as_ref()?, self.places[at].machine);
         let (plan, generation) = (Rc::new(search.plan.clone()?), search.generation?);
-        for id in search.promised.values().filter_map(|report| report.id).collect::<Vec<_>>() {
+        let able = search.promised.values().filter(|report| !report.withdrawn);
+        for id in able.filter_map(|report| report.id).collect::<Vec<_>>() {
             if (id.machine == plan.0.winner) == of_the_winner {
                 let to = if id.machine == me { at } else { id.machine.into() };
                 self.send(at, (to, None), Body::Begin(Target { generation, id }, plan.clone()));
@@ -822,7 +943,12 @@ impl<'a> World<'a> {
         None
     }
 
-    fn take_seat(&mut self, at: usize, target: Target, lineage: &Lineage) {
+    fn take_seat(&mut self, at: usize, target: Target, lineage: &Lineage) -> Option<()> {
+        if self.places[at].hangs {
+            let unknown = self.new_target(at, target.generation);
+            (self.places[at].member, self.places[at].target) = (None, Some(unknown));
+            return None;
+        }
         let Report { mut last, committed, .. } = self.report(at);
         if last.is_some_and(|last| last.generation > target.generation)
             || committed.is_some_and(|it| it.generation != target.generation && !lineage.holds(it))
@@ -837,6 +963,7 @@ impl<'a> World<'a> {
         self.sync(at);
         self.places[at].target = Some(target);
         self.places[at].member = Some(Member { vote: (last.term, last.leader), ..Member::default() });
+        Some(())
     }
 
     fn append(&mut self, at: usize, roster: Option<Roster>, lineage: Option<Lineage>) {

@@ -33,6 +33,11 @@ fn a_group_serves_and_restarts_while_a_minority_stays_sick() {
 }
 
 #[test]
+fn a_cold_start_goes_on_although_a_member_cannot_dial_or_its_disk_hangs() {
+    passes("1 16 --scenario replicas --round sick-at-a-restart");
+}
+
+#[test]
 fn a_replica_whose_restores_are_slow_catches_up_while_writes_go_on() {
     passes("1 8 --scenario replicas --round slow-restore");
 }

@@ -47,7 +47,17 @@ pub struct ColdStart {
     /// Those invited that have yet to promise, as they were polled.
     polled: BTreeMap<MachineId, Report>,
     promised: BTreeMap<MachineId, Report>,
+    /// The coordinator, if it has copied the winner's log.
+    copier: Option<MachineId>,
     begun: Machines,
+}
+
+fn decide_without(without: Option<Defence>, reports: &BTreeMap<MachineId, Report>) -> Decision {
+    let mut reports = reports.clone();
+    if without == Some(Defence::Keepers) {
+        reports.values_mut().for_each(|report| report.withdrawn = false);
+    }
+    decide(SIZE, &reports)
 }
 
 impl Group {
@@ -163,11 +173,23 @@ impl Group {
 
     /// Step 1 of a cold start, for which only `answering` answer.
     pub fn poll(&mut self, answering: Machines, tag: u64) -> Option<()> {
-        let report = |at: MachineId| (!self.machine(at).dead).then(|| (at, self.machine(at).report()));
+        self.poll_with(answering, None, tag, None)
+    }
+
+    pub fn poll_with(
+        &mut self,
+        answering: Machines,
+        hung: Option<MachineId>,
+        tag: u64,
+        without: Option<Defence>,
+    ) -> Option<()> {
+        let report = |at: MachineId| Report { withdrawn: hung == Some(at), ..self.machine(at).report() };
+        let report = |at: MachineId| (!self.machine(at).dead).then(|| (at, report(at)));
         let polled = answering.into_iter().map(report).collect::<Option<_>>()?;
-        let Decision::Start(_) = decide(SIZE, &polled) else { return None };
+        let Decision::Start(_) = decide_without(without, &polled) else { return None };
         let generation = next_generation(&polled, 0, tag);
-        let start = ColdStart { generation, polled, promised: BTreeMap::new(), begun: Machines::new() };
+        let start =
+            ColdStart { generation, polled, promised: BTreeMap::new(), copier: None, begun: Machines::new() };
         self.cold_starts.push(Arc::new(start));
         Some(())
     }
@@ -180,20 +202,55 @@ impl Group {
         }
         let target = self.new_target(at, *generation);
         let machine = self.machine_mut(at);
-        machine.disk.standing.promised = *generation;
-        machine.disk.standing.invited.extend(polled.keys().chain(promised.keys()));
+        // At worst, a disk that hangs never learns of the promise, and its process forgets it at once.
+        if !before.withdrawn {
+            machine.disk.standing.promised = *generation;
+            machine.disk.standing.invited.extend(polled.keys().chain(promised.keys()));
+        }
         if without != Some(Defence::IdsStopBeforeReporting) {
             (machine.seat, machine.joining) = (Seat::Promised(target), None);
         }
-        let report = Report { id: Some(target.id), ..machine.report() };
+        let report = Report { id: Some(target.id), withdrawn: before.withdrawn, ..machine.report() };
         let start = Arc::make_mut(&mut self.cold_starts[start]);
         start.polled.remove(&at);
         start.promised.insert(at, report);
         Some(())
     }
 
+    /// The coordinator on `at` copies the winner's log, but for its last `lacking` entries.
+    pub fn copy(
+        &mut self,
+        start: usize,
+        at: MachineId,
+        lacking: usize,
+        without: Option<Defence>,
+    ) -> Option<()> {
+        let ColdStart { generation, polled, promised, copier, begun } = &*self.cold_starts[start].clone();
+        let holds_promise = |(machine, report): (&MachineId, &Report)| {
+            report.id.is_some_and(|id| {
+                self.machine(*machine).seat == Seat::Promised(Target { generation: *generation, id })
+            })
+        };
+        if !polled.is_empty() || copier.is_some() || !begun.is_empty() || !promised.iter().all(holds_promise)
+        {
+            return None;
+        }
+        let Decision::Start(Plan { winner, .. }) = decide_without(without, promised) else { return None };
+        let mine = promised.get(&at).filter(|mine| !mine.withdrawn && mine.may_copy(&promised[&winner]))?;
+        let mut log = self.machine(winner).disk.log.clone();
+        log.truncate(log.len().checked_sub(lacking)?);
+        self.machine_mut(at).write(mine.id?, log);
+        if lacking == 0 {
+            Arc::make_mut(&mut self.cold_starts[start]).copier = Some(at);
+        } else {
+            self.cold_starts.remove(start);
+        }
+        Some(())
+    }
+
+    /// A machine whose disk hangs only confirms its promise.
     pub fn begin(&mut self, start: usize, at: MachineId, without: Option<Defence>) -> Option<()> {
-        let ColdStart { generation, polled, promised, begun } = &*self.cold_starts[start].clone();
+        let ColdStart { generation, polled, promised, copier, begun } = &*self.cold_starts[start].clone();
         let id = |machine| promised.get(&machine).and_then(|report| report.id);
         let target = Target { generation: *generation, id: id(at)? };
         let holds_promise = match without {
@@ -203,14 +260,21 @@ impl Group {
         if !polled.is_empty() || !holds_promise {
             return None;
         }
-        let Decision::Start(Plan { winner, voters, lineage, loss }) = decide(SIZE, promised) else {
+        let Decision::Start(Plan { winner, voters, lineage, loss }) = decide_without(without, promised)
+        else {
             return None;
         };
+        let winner = Some(copier.unwrap_or(winner)).filter(|winner| !promised[winner].withdrawn)?;
         if at != winner {
             Arc::make_mut(&mut self.cold_starts[start]).begun.insert(at);
+            if promised[&at].withdrawn {
+                return Some(());
+            }
         } else if begun.len() + 1 == promised.len() {
             self.cold_starts.remove(start);
-            let seat = |machine| id(machine).unwrap_or(NodeId { machine, incarnation: 0 });
+            let seat = |machine| {
+                id(machine).filter(|_| !promised[&machine].withdrawn).unwrap_or(NodeId::empty_seat(machine))
+            };
             let voters: BTreeSet<_> = voters.into_iter().map(seat).collect();
             let roster = Roster { members: voters.clone(), voters: vec![voters] };
             let founder = Member { target, vote: (0, target.id), leads: false };

@@ -100,6 +100,7 @@ impl Machine {
         Report {
             id: self.target().map(|target| target.id),
             leads: None,
+            withdrawn: false,
             written_off: Default::default(),
             last: self.last(),
             committed: committed.last().map(|entry| entry.at),

@@ -39,6 +39,10 @@ enum Event {
     /// A request to join, a promotion or a removal.
     RosterChange,
     ColdStart,
+    /// A cold start in which one machine's disk hangs.
+    HungColdStart,
+    /// A coordinator copies some or all of the winner's log.
+    Copy,
     Restart,
     Wipe,
     Backup,
@@ -52,6 +56,8 @@ enum Defence {
     NewIds,
     /// A machine stops its id for good before it reports to a cold start.
     IdsStopBeforeReporting,
+    /// Only members count towards the majority that goes on without a hung disk.
+    Keepers,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -77,6 +83,16 @@ enum Action {
     Poll {
         absent: Option<MachineId>,
         tag: u64,
+    },
+    PollWithHungDisk {
+        hung: MachineId,
+        tag: u64,
+    },
+    Copy {
+        start: usize,
+        machine: MachineId,
+        /// How many entries are missing when it breaks off.
+        lacking: usize,
     },
     Promise {
         start: usize,
@@ -104,11 +120,19 @@ impl Model for Restarts {
     }
 
     fn actions(&self, (group, budget): &Self::State, actions: &mut Vec<Action>) {
-        let polls = u64::from(budget.get(&Event::ColdStart).copied().unwrap_or(0));
+        let polls_in = |budget: &Budget| -> u64 {
+            [Event::ColdStart, Event::HungColdStart]
+                .iter()
+                .flat_map(|it| budget.get(it))
+                .map(|it| u64::from(*it))
+                .sum()
+        };
+        let polls = polls_in(budget);
         // Tags are random, so a later one may be lower or higher than an earlier one.
-        let is_first = Some(&(polls as u8)) == self.budget.get(&Event::ColdStart);
+        let is_first = polls == polls_in(&self.budget);
         for tag in if is_first { vec![100] } else { vec![polls, 200 - polls] } {
             actions.extend([None, Some(0), Some(1), Some(2)].map(|absent| Action::Poll { absent, tag }));
+            actions.extend(MACHINES.map(|hung| Action::PollWithHungDisk { hung, tag }));
         }
         for machine in MACHINES {
             if group.machine(machine).dead {
@@ -121,6 +145,7 @@ impl Model for Restarts {
             }
             for start in 0..group.cold_starts.len() {
                 actions.extend([Action::Promise { start, machine }, Action::Begin { start, machine }]);
+                actions.extend([0, 1].map(|lacking| Action::Copy { start, machine, lacking }));
             }
             actions.extend(group.machine(machine).joining.is_some().then_some(Action::Join(machine)));
             let Some(member) = group.machine(machine).member() else { continue };
@@ -159,6 +184,10 @@ impl Model for Restarts {
                     tag,
                 )?;
             }
+            Action::PollWithHungDisk { hung, tag } => {
+                group.poll_with(MACHINES.into(), Some(hung), tag, self.without)?
+            }
+            Action::Copy { start, machine, lacking } => group.copy(start, machine, lacking, self.without)?,
             Action::Promise { start, machine } => group.promise(start, machine, self.without)?,
             Action::Begin { start, machine } => group.begin(start, machine, self.without)?,
             Action::Restart(machine) => {
@@ -193,11 +222,12 @@ impl Model for Restarts {
                 model.bad_disks > 1 || later.all(|entry| !matches!(entry.cold_start, Some((_, true))))
             }),
             Property::sometimes(
-                "every event happens, and then all three catch up",
+                "every event happens, and then all catch up whose disks do not hang",
                 |_, state: &Self::State| {
                     let (group, budget) = state;
                     budget.values().all(|left| *left == 0)
-                        && group.machines.iter().all(|machine| machine.is_caught_up())
+                        && group.machines.iter().filter(|machine| machine.is_caught_up()).count()
+                            >= MACHINES.len() - usize::from(budget.contains_key(&Event::HungColdStart))
                 },
             ),
         ]
@@ -212,6 +242,8 @@ impl Action {
             Self::Elect { candidate, .. } if group.machine(*candidate).last()?.term > 0 => Event::Election,
             Self::Ask { .. } | Self::ChangeRoster { .. } => Event::RosterChange,
             Self::Poll { .. } => Event::ColdStart,
+            Self::PollWithHungDisk { .. } => Event::HungColdStart,
+            Self::Copy { .. } => Event::Copy,
             Self::Restart(_) => Event::Restart,
             Self::Wipe(_) => Event::Wipe,
             Self::Backup(_) => Event::Backup,

@@ -38,7 +38,7 @@ pub(crate) enum Request {
     DialBack(Process),
     /// To the machine that would win a cold start: can you dial enough of these to be elected?
     Reach(Machines),
-    /// To a machine that a cold start could do without: answer once you have written to your disk.
+    /// To a machine that the group is about to depend on: answer once you have written to your disk.
     TryDisk,
     /// The three steps of a cold start.
     Poll,
@@ -82,6 +82,7 @@ type Call = (Request, oneshot::Sender<Answer>);
 pub(crate) struct Caller {
     peers: Arc<Peers>,
     to: MachineId,
+    purpose: Purpose,
     runtime: Handle,
     line: Mutex<Option<Arc<Line>>>,
     pub redial: Arc<Redial>,
@@ -94,8 +95,8 @@ struct Line {
 }
 
 impl Caller {
-    pub fn new(peers: Arc<Peers>, to: MachineId, runtime: Handle) -> Self {
-        Self { peers, to, runtime, line: Mutex::new(None), redial: Arc::default() }
+    pub fn new(peers: Arc<Peers>, to: MachineId, purpose: Purpose, runtime: Handle) -> Self {
+        Self { peers, to, purpose, runtime, line: Mutex::new(None), redial: Arc::default() }
     }
 
     pub async fn call(&self, request: Request, timeout: Duration) -> io::Result<Answer> {
@@ -123,7 +124,10 @@ impl Caller {
         let dial = || {
             let (calls, queue) = mpsc::channel(MAX_CALLS);
             let mut task = JoinSet::new();
-            task.spawn_on(carry(self.peers.clone(), self.redial.clone(), self.to, queue), &self.runtime);
+            task.spawn_on(
+                carry(self.peers.clone(), self.redial.clone(), self.to, self.purpose, queue),
+                &self.runtime,
+            );
             Arc::new(Line { calls, _task: task })
         };
         line.get_or_insert_with(dial).clone()
@@ -134,9 +138,10 @@ async fn carry(
     peers: Arc<Peers>,
     redial: Arc<Redial>,
     to: MachineId,
+    purpose: Purpose,
     mut queue: mpsc::Receiver<Call>,
 ) -> io::Result<()> {
-    let Wire { mut reader, mut writer } = redial.dial(&peers, to, Purpose::Calls).await?;
+    let Wire { mut reader, mut writer } = redial.dial(&peers, to, purpose).await?;
     let waiting = Mutex::new(HashMap::new());
     let send = async {
         let mut number = 0u64;

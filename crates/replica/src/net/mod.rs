@@ -4,6 +4,7 @@
 //! forwarded commands and small calls each have their own, so that bulk never delays an election.
 
 pub(crate) mod calls;
+pub(crate) mod copy;
 pub(crate) mod replication;
 pub(crate) mod serve;
 pub(crate) mod transfer;

@@ -27,15 +27,14 @@ pub(crate) struct Member<S: StateMachine> {
 }
 
 impl<S: StateMachine> Member<S> {
-    /// Starts a new id on the machine's whole old log. It is in no membership, so it neither votes
-    /// in a quorum nor campaigns until a leader admits it.
+    /// Starts a new id on the machine's whole old log, which must have been handed to it and be durable. It is in no
+    /// membership, so it neither votes in a quorum nor campaigns until a leader admits it.
     pub async fn start(
         target: Target,
         network: Network<S>,
         on_vote: impl Fn(&Vote) + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let store = network.store.clone();
-        store.hand_to(Some(target.id)).await?;
         // Refuse any leader older than our last entry, which could truncate what we acknowledged (F3).
         let floor = Vote::new(Term { generation: target.generation, number: 0 }, Default::default());
         let last = store.log.entries().last().map(|id| id.leader_id).filter(|last| *last > floor.leader_id);
@@ -153,14 +152,16 @@ impl<S: StateMachine> Member<S> {
     pub async fn change_roster(&self, roster: Roster, since: Option<LogId>) -> Option<()> {
         let membership = Membership::new_with_defaults(roster.voters, roster.members);
         let unchanged = Precondition::LastMembershipLogId { last_membership_log_id: since };
-        let quorum_lost = async {
-            while self.leads_within(LEASE) {
-                tokio::time::sleep(LEASE / 10).await;
-            }
-        };
         tokio::select! {
             changed = self.raft.append_membership(membership, EntryPayload::Blank, [unchanged]) => changed.ok().map(drop),
-            () = quorum_lost => None,
+            () = self.loss_of_quorum() => None,
+        }
+    }
+
+    /// Resolves once this id does not lead a quorum.
+    pub async fn loss_of_quorum(&self) {
+        while self.leads_within(LEASE) {
+            tokio::time::sleep(LEASE / 10).await;
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -14,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Node;
 use crate::StateMachine;
-use crate::cold_start::{Decision, Report, decide, next_generation, quorum_is_gone};
+use crate::cold_start::{Decision, Plan, Report, decide, next_generation, quorum_is_gone};
 use crate::disk::seal::random;
 use crate::ids::{Generation, MachineId, Machines, NodeId, majority};
 use crate::net::calls::{Answer, Caller, Request};
@@ -30,6 +31,9 @@ pub(super) const DIAL_BACK_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The pause after meeting an obstacle that an operator may have to remove.
 const OBSTACLE_PAUSE: Duration = Duration::from_millis(300);
+
+/// The pause after failing to copy the winner's log. It gives every other machine its turn, since one may lack less.
+const FAILED_COPY_PAUSE: Duration = Duration::from_secs(2);
 
 /// How often the machine of a slow step is polled.
 const STILL_THERE_EVERY: Duration = Duration::from_millis(100);
@@ -65,6 +69,12 @@ pub(super) async fn seek<S: StateMachine>(node: &Arc<Node<S>>) -> Infallible {
     }
 }
 
+/// What an attempt has to wait for, and how long it pauses before the next.
+struct Obstacle {
+    what: String,
+    pause: Duration,
+}
+
 /// One spell without a leader.
 struct Search<'a, S: StateMachine> {
     node: &'a Arc<Node<S>>,
@@ -92,6 +102,7 @@ impl<'a, S: StateMachine> Search<'a, S> {
     async fn round(&mut self) {
         let node = self.node;
         let Poll { reports, failures, under_way } = poll(node).await;
+        let reports = with_the_withdrawn(node, reports, &failures).await;
         let startable_since = self.startable_since.take();
         match decide(node.peers.machines.len(), &reports) {
             Decision::Join(leader, generation) => {
@@ -128,11 +139,11 @@ impl<'a, S: StateMachine> Search<'a, S> {
         self.wait_for(self.obstacle.clone().unwrap_or(what));
     }
 
-    async fn has_tried(&mut self, outcome: Result<(), String>) {
-        self.obstacle = outcome.err();
-        if let Some(obstacle) = self.obstacle.clone() {
-            self.wait_for(obstacle);
-            sleep(OBSTACLE_PAUSE).await;
+    async fn has_tried(&mut self, outcome: Result<(), Obstacle>) {
+        self.obstacle = outcome.as_ref().err().map(|obstacle| obstacle.what.clone());
+        if let Err(Obstacle { what, pause }) = outcome {
+            self.wait_for(what);
+            sleep(pause).await;
         }
     }
 
@@ -183,6 +194,27 @@ async fn poll<S: StateMachine>(node: &Arc<Node<S>>) -> Poll {
     }
 }
 
+/// Adds the reports of machines whose disks hang, if a cold start is possible with them and not without.
+async fn with_the_withdrawn<S: StateMachine>(
+    node: &Arc<Node<S>>,
+    reports: Reports,
+    failures: &BTreeMap<MachineId, io::Error>,
+) -> Reports {
+    let size = node.peers.machines.len();
+    let Decision::Wait(missing) = decide(size, &reports) else { return reports };
+    let has_withdrawn =
+        |it: &MachineId| failures.get(it).is_some_and(|it| it.kind() == io::ErrorKind::ResourceBusy);
+    let mut all = reports.clone();
+    for machine in missing.into_iter().filter(has_withdrawn) {
+        if let Ok(Answer::Report { report, .. }) =
+            node.call_as(true, machine, Request::Poll, POLL_TIMEOUT).await
+        {
+            all.insert(machine, Report { withdrawn: true, ..*report });
+        }
+    }
+    if matches!(decide(size, &all), Decision::Start(_)) { all } else { reports }
+}
+
 /// Says whom this replica is waiting for, why they have not answered, and what the operator can do.
 fn describe_wait(peers: &Peers, machines: &Machines, failures: &BTreeMap<MachineId, io::Error>) -> String {
     let describe = |machine: &MachineId| match failures.get(machine) {
@@ -213,15 +245,16 @@ async fn call_while_it_answers<S: StateMachine>(
     request: Request,
     limit: Duration,
 ) -> Option<Answer> {
+    let withdrawn = matches!(&request, Request::Promise { polled, .. } if polled.withdrawn);
     let falls_silent = async {
         sleep(STILL_THERE_EVERY).await;
-        while node.call(machine, Request::Poll, STILL_THERE_TIMEOUT).await.is_ok() {
+        while node.call_as(withdrawn, machine, Request::Poll, STILL_THERE_TIMEOUT).await.is_ok() {
             sleep(STILL_THERE_EVERY).await;
         }
     };
     tokio::select! {
         biased;
-        answer = node.call(machine, request, limit) => answer.ok(),
+        answer = node.call_as(withdrawn, machine, request, limit) => answer.ok(),
         () = falls_silent => None,
     }
 }
@@ -230,7 +263,7 @@ async fn join<S: StateMachine>(
     node: &Arc<Node<S>>,
     leader: MachineId,
     generation: Generation,
-) -> Result<(), String> {
+) -> Result<(), Obstacle> {
     // An id that is still running has kept its vote, so it may return as itself.
     let running = node.member().map(|member| member.target).filter(|target| target.generation == generation);
     let (asked_from, target) = (node.target(), running.unwrap_or_else(|| node.new_target(generation)));
@@ -246,8 +279,8 @@ async fn join<S: StateMachine>(
     Ok(())
 }
 
-fn not_at_address(why: &str) -> String {
-    format!("its peers to reach it at its machine's address: {why}")
+fn not_at_address(why: &str) -> Obstacle {
+    Obstacle { what: format!("its peers to reach it at its machine's address: {why}"), pause: OBSTACLE_PAUSE }
 }
 
 /// Succeeds once so many of `machines` have found this process at its address that with it they are a majority.
@@ -257,7 +290,7 @@ fn not_at_address(why: &str) -> String {
 async fn confirm_address<S: StateMachine>(
     node: &Arc<Node<S>>,
     machines: &Machines,
-) -> Result<(), Option<String>> {
+) -> Result<(), Option<Obstacle>> {
     let request = || Request::DialBack(node.peers.this_process());
     let others = machines.iter().filter(|machine| **machine != node.peers.me);
     let mut answers: FuturesUnordered<_> =
@@ -291,44 +324,68 @@ async fn cold_start<S: StateMachine>(
     node: &Arc<Node<S>>,
     polled: Reports,
     winner: MachineId,
-) -> Result<(), String> {
+) -> Result<(), Obstacle> {
     let invited = polled.keys().copied().collect();
     if let Err(refusal) = confirm_address(node, &invited).await {
         return refusal.map_or(Ok(()), Err);
     }
-    // The winner adds to its log before it is elected, and so would win every later attempt too. It is never passed over,
-    // since nobody can know that its last entries are uncommitted.
-    if winner != node.peers.me {
+    // The winner adds to its log before it is elected, and so would win every later attempt too. So one that could not be
+    // elected has its log copied. It is never passed over, since nobody can know that its last entries are uncommitted.
+    let mut must_copy = polled[&winner].withdrawn;
+    if winner != node.peers.me && !must_copy {
         match call_while_it_answers(node, winner, Request::Reach(invited), DIAL_BACK_TIMEOUT).await {
-            Some(Answer::Done) => {}
-            Some(_) => {
-                let winner = node.peers.name(winner);
-                return Err(format!(
-                    "{winner}, which has the most advanced log, to be able to dial a majority"
-                ));
-            }
+            Some(answer) => must_copy = !matches!(answer, Answer::Done),
             None => return Ok(()),
         }
+    }
+    if must_copy && !polled.get(&node.peers.me).is_some_and(|mine| mine.may_copy(&polled[&winner])) {
+        return Err(copy_failed(node, winner, "this disk holds another history"));
     }
     // Whoever is invited is awaited from then on. So one that is not needed must show that it could promise. If its disk hangs, it
     // soon withdraws, and a later poll is judged without it.
     let is_spare = |machine: &&MachineId| {
         let mut others = polled.clone();
         others.remove(machine);
-        matches!(decide(node.peers.machines.len(), &others), Decision::Start(_))
+        !polled[machine].withdrawn && matches!(decide(node.peers.machines.len(), &others), Decision::Start(_))
     };
     let try_disk =
         |machine: &MachineId| call_while_it_answers(node, *machine, Request::TryDisk, STEP_TIMEOUT);
     let answers = join_all(polled.keys().filter(is_spare).map(try_disk)).await;
-    if answers.iter().all(|answer| matches!(answer, Some(Answer::Done))) {
-        coordinate(node, polled).await;
+    if !answers.iter().all(|answer| matches!(answer, Some(Answer::Done))) {
+        return Ok(());
     }
+
+    // Giving up at any point is safe: each machine that has promised goes back to polling, and joins or starts whatever it then finds.
+    let Some((generation, reports, mut plan)) = gather_promises(node, polled).await else { return Ok(()) };
+    let (me, best) = (node.peers.me, &reports[&plan.winner]);
+    if plan.winner != me && (must_copy || best.withdrawn) {
+        let mine = reports.get(&me).filter(|mine| mine.may_copy(best));
+        let Some((id, source)) = mine.and_then(|mine| mine.id).zip(best.id) else { return Ok(()) };
+        tracing::info!("this replica copies the log of {}, which cannot lead", node.peers.name(plan.winner));
+        let copied = node.copy_log(Target { generation, id }, source).await;
+        copied.map_err(|why| copy_failed(node, plan.winner, why))?;
+        if node.report().is_none_or(|now| now.last != best.last) {
+            return Ok(());
+        }
+        plan.winner = me;
+    }
+    begin(node, generation, &reports, plan).await;
     Ok(())
 }
 
-/// Steps 2 and 3 of [`crate::cold_start`]. Giving up at any point is safe: each machine that has
-/// promised goes back to polling, and joins or starts whatever it then finds.
-async fn coordinate<S: StateMachine>(node: &Arc<Node<S>>, polled: Reports) -> Option<()> {
+fn copy_failed<S: StateMachine>(node: &Node<S>, winner: MachineId, why: impl Display) -> Obstacle {
+    let winner = node.peers.name(winner);
+    let what = format!(
+        "a copy of the most advanced log from {winner}, which cannot dial or whose disk hangs ({why})"
+    );
+    Obstacle { what, pause: FAILED_COPY_PAUSE }
+}
+
+/// Step 2 of [`crate::cold_start`].
+async fn gather_promises<S: StateMachine>(
+    node: &Arc<Node<S>>,
+    polled: Reports,
+) -> Option<(Generation, Reports, Plan)> {
     let unix_ms = std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
     let generation = next_generation(&polled, unix_ms, u64::from_le_bytes(random()));
     let invited: Machines = polled.keys().copied().collect();
@@ -347,17 +404,26 @@ async fn coordinate<S: StateMachine>(node: &Arc<Node<S>>, polled: Reports) -> Op
 
     // Each who promised must prove, with every id stopped, to be the process that speaks for its machine. A connection may
     // date from before a replacement. On a new one, only the process that made a promise can report the id that goes with it.
-    node.callers.iter().for_each(Caller::hang_up);
+    node.callers.iter().chain(&*node.callers_to_withdrawn).for_each(Caller::hang_up);
     let is_the_same = async |machine: MachineId| {
-        let answer = node.call(machine, Request::Poll, POLL_TIMEOUT).await;
+        let answer = node.call_as(reports[&machine].withdrawn, machine, Request::Poll, POLL_TIMEOUT).await;
         matches!(answer, Ok(Answer::Report { report, .. }) if report.id == reports[&machine].id)
     };
     join_all(invited.iter().copied().map(is_the_same)).await.into_iter().all(|is| is).then_some(())?;
     confirm_address(node, &invited).await.ok()?;
+    Some((generation, reports, plan))
+}
 
-    // An absent voter's seat goes to an id that nobody runs.
-    let id =
-        |machine| reports.get(&machine).and_then(|report| report.id).unwrap_or(NodeId::empty_seat(machine));
+/// Step 3 of [`crate::cold_start`]. A machine that has withdrawn begins nothing, and has just confirmed its promise.
+async fn begin<S: StateMachine>(
+    node: &Arc<Node<S>>,
+    generation: Generation,
+    reports: &Reports,
+    plan: Plan,
+) -> Option<()> {
+    let able = |machine| reports.get(&machine).filter(|report| !report.withdrawn);
+    // The seat of any other voter goes to an id that nobody runs.
+    let id = |machine| able(machine).and_then(|report| report.id).unwrap_or(NodeId::empty_seat(machine));
     let voters: Vec<_> = plan.voters.iter().copied().map(id).collect();
     let begin = |machine| {
         let target = Target { generation, id: id(machine) };
@@ -367,7 +433,8 @@ async fn coordinate<S: StateMachine>(node: &Arc<Node<S>>, polled: Reports) -> Op
                 .then_some(())
         }
     };
-    let losers = invited.iter().copied().filter(|machine| *machine != plan.winner);
+    let losers =
+        reports.keys().copied().filter(|machine| *machine != plan.winner && able(*machine).is_some());
     join_all(losers.map(begin)).await.into_iter().collect::<Option<()>>()?;
     begin(plan.winner).await?;
 

@@ -3,6 +3,7 @@
 //! Heartbeats and polls need no disk, so such a machine would keep its lead and its vote, and be invited to cold starts that it
 //! can never finish. Exiting would not do, since a process that is stuck in a sync may not end. So it cuts itself off, which the
 //! protocol allows of any machine at any time, and tells whoever calls why. When the write ends it returns, as from any cut.
+//! Meanwhile it serves only a cold start that cannot do without it, for which it stops its id and reports from its memory.
 
 use std::convert::Infallible;
 use std::time::{Duration, Instant};

@@ -1,12 +1,13 @@
 //! Cold starts that must not leave out the machine with the only good copy.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use replica::{Config, Loss, Machine, Replica};
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{Group, RARELY};
+use crate::harness::{Group, OFTEN, RARELY};
 use crate::network::Network;
 use crate::notebook::Notebook;
 
@@ -198,26 +199,59 @@ async fn starts_without_a_loop(group: &Group) {
 }
 
 #[tokio::test]
-async fn a_cold_start_waits_and_adds_nothing_while_the_machine_with_the_best_log_cannot_dial() {
-    let group = Group::running(3, RARELY).await;
+async fn the_only_good_log_is_copied_from_a_machine_that_cannot_dial() {
+    let (group, [best, b, _], cold_starts) = stopped_with_one_good_log(RARELY).await;
+    group.start_all().await;
+    group.write(b, 5).await;
+    group.network.heal();
+    group.check_nothing_lost().await;
+    assert!(group.read(best, |it| it.cold_starts.len()).await <= cold_starts + 2);
+}
+
+#[tokio::test]
+async fn the_only_good_checkpoint_is_copied_from_a_machine_that_cannot_dial() {
+    let (group, [_, b, _], _) = stopped_with_one_good_log(OFTEN).await;
+    group.start_all().await;
+    group.write(b, 5).await;
+    group.kill_all().await;
+    group.network.heal();
+    group.start_all().await;
+    group.check_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn a_cold_start_waits_and_adds_nothing_while_nobody_can_copy_the_best_log() {
+    let (group, [best, b, c], cold_starts) = stopped_with_one_good_log(RARELY).await;
+    let set_sick = |is| _ = [b, c].map(|it| group.ailments[it].takes_no_command.store(is, Ordering::Relaxed));
+    set_sick(true);
+    group.start_all().await;
+    let says_why = |machine| {
+        let what = group.status(machine).waiting_for.unwrap_or_default();
+        what.contains(&format!("log from {}, which cannot dial", group.name(best)))
+    };
+    group.until("one says why it waits", || says_why(b) || says_why(c)).await;
+    sleep(PATIENCE).await;
+    set_sick(false);
+    group.network.heal();
+    group.check_nothing_lost().await;
+    assert!(group.read(best, |it| it.cold_starts.len()).await <= cold_starts + 2);
+}
+
+/// Only the first machine has every note, and it cannot dial. Also returns how many cold starts there have been.
+async fn stopped_with_one_good_log(checkpoint_every_bytes: u64) -> (Group, [usize; 3], usize) {
+    let group = Group::running(3, checkpoint_every_bytes).await;
     let [best, b, c] = group.by_role().await;
     group.kill(&[c]).await;
     group.write(best, 5).await;
+    if checkpoint_every_bytes == OFTEN {
+        group.write_past_a_purge(best).await;
+    }
     let cold_starts = group.read(best, |it| it.cold_starts.len()).await;
     group.kill_all().await;
     group.wipe(b);
     group.network.wall(best, b);
     group.network.wall(best, c);
-    group.start_all().await;
-    let says_why = |machine| {
-        let what = group.status(machine).waiting_for.unwrap_or_default();
-        what.starts_with(&group.name(best)) && what.contains("to be able to dial")
-    };
-    group.until("one says why it waits", || says_why(b) || says_why(c)).await;
-    sleep(PATIENCE).await;
-    group.network.heal();
-    group.check_nothing_lost().await;
-    assert!(group.read(best, |it| it.cold_starts.len()).await <= cold_starts + 2);
+    (group, [best, b, c], cold_starts)
 }
 
 /// E's replacement has caught up before C is lost, so at most two disks of five are bad at any time.

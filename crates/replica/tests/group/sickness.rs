@@ -235,9 +235,7 @@ fn a_cold_start_finishes_although_one_disk_takes_six_seconds_for_each_sync() {
 }
 
 #[test]
-#[ignore = "known issue R4b"]
-#[should_panic(expected = "two healthy replicas saved nothing")]
-fn known_issue_r4b_a_replica_may_restart_just_as_the_disk_of_another_hangs() {
+fn a_replica_may_restart_just_as_the_disk_of_another_hangs() {
     on_a_disk_that_can_hang(async |group, disk| {
         disk.set_syncs(Syncs::Hang);
         group.kill(&[2]).await;
@@ -246,10 +244,67 @@ fn known_issue_r4b_a_replica_may_restart_just_as_the_disk_of_another_hangs() {
     });
 }
 
-#[tokio::test]
-#[ignore = "known issue R2b"]
+/// The others lack acknowledged entries, and have to copy them from its memory.
+#[test]
+fn a_cold_start_goes_on_although_the_disk_with_the_best_log_hangs() {
+    on_a_disk_that_can_hang(async |group, disk| {
+        give_the_lead_to(group, 0).await;
+        // Machine 1 never gets these notes, and machine 2 loses them.
+        group.ailments[1].takes_no_command.store(true, Ordering::Relaxed);
+        group.write(0, 5).await;
+        disk.set_syncs(Syncs::Hang);
+        group.kill(&[1, 2]).await;
+        group.wipe(2);
+        group.ailments[1].takes_no_command.store(false, Ordering::Relaxed);
+        group.start_all().await;
+        demand_service(group, 1).await;
+        let acknowledged = group.acknowledged.lock().unwrap().clone();
+        assert_eq!(group.read(1, |it| it.lacks(&acknowledged)).await, BTreeSet::new());
+    });
+}
+
+/// The disk is idle until it is asked to promise.
+#[test]
+fn a_cold_start_goes_on_although_a_disk_begins_to_hang_in_it() {
+    on_a_disk_that_can_hang(async |group, disk| {
+        give_the_lead_to(group, 1).await;
+        group.kill(&[1, 2]).await;
+        sleep(Duration::from_secs(1)).await;
+        disk.set_syncs(Syncs::Hang);
+        group.start_all().await;
+        demand_service(group, 1).await;
+    });
+}
+
+/// It stays away for longer than it takes to be removed.
+#[test]
+fn a_leader_does_not_try_to_remove_one_machine_while_the_disk_of_the_other_hangs() {
+    on_a_disk_that_can_hang(async |group, disk| {
+        give_the_lead_to(group, 1).await;
+        disk.set_syncs(Syncs::Hang);
+        group.kill(&[2]).await;
+        let hangs = || group.status(0).waiting_for.is_some_and(|what| what.contains("its disk, which hangs"));
+        group.until("it withdraws", hangs).await;
+        group.start(2).await;
+        demand_service(group, 1).await;
+    });
+}
+
+#[test]
+#[ignore = "known issue R4b"]
 #[should_panic(expected = "two healthy replicas saved nothing")]
-async fn known_issue_r2b_a_cold_start_goes_on_although_the_machine_with_the_best_log_cannot_dial() {
+fn known_issue_r4b_a_machine_that_was_removed_returns_while_the_disk_of_another_hangs() {
+    on_a_disk_that_can_hang(async |group, disk| {
+        group.kill(&[2]).await;
+        group.until_voters(&[0, 1]).await;
+        disk.set_syncs(Syncs::Hang);
+        group.start(2).await;
+        demand_service(group, 1).await;
+    });
+}
+
+#[tokio::test]
+async fn a_cold_start_goes_on_although_the_machine_with_the_best_log_cannot_dial() {
     let group = Group::running(3, RARELY).await;
     let [a, b, c] = group.by_role().await;
     let set_sick = |is| _ = [b, c].map(|it| group.ailments[it].takes_no_command.store(is, Ordering::Relaxed));
@@ -262,6 +317,8 @@ async fn known_issue_r2b_a_cold_start_goes_on_although_the_machine_with_the_best
     group.network.wall(a, c);
     group.start_all().await;
     demand_service(&group, b).await;
+    group.network.heal();
+    group.check_nothing_lost().await;
 }
 
 async fn demand_service(group: &Group, machine: usize) {

@@ -7,7 +7,7 @@ use rand::{RngExt, seq::SliceRandom};
 
 use super::Faults;
 use crate::{
-    kernel::{DiskHealth, Random, Stop, kernel},
+    kernel::{DiskHealth, Random, Stop, kernel, wait_for_line},
     pick, pick_ms,
 };
 
@@ -55,14 +55,12 @@ impl Faults<'_> {
         self.restart(&healthy[..1], pick(random, &[Stop::Kill, Stop::PowerCut]))?;
         self.demand_service(&format!("a healthy replica restarted beside {count} that are {sickness:?}"))?;
 
-        // A sick replica that kept its vote may now have the best log. The group must then wait for it, but not loop.
+        // A sick replica that kept its vote may now have the best log. The group must then copy it, and not loop.
         let before = self.cold_starts(&replicas);
         self.restart(&replicas[count..], pick(random, &[Stop::Kill, Stop::PowerCut]))?;
-        if sickness != Sickness::CannotDial {
-            self.demand_service(&format!(
-                "every healthy replica restarted beside {count} that are {sickness:?}"
-            ))?;
-        }
+        self.demand_service(&format!(
+            "every healthy replica restarted beside {count} that are {sickness:?}"
+        ))?;
         sleep(pick_ms(random, &[5_000, 30_000]));
         let cold_starts = self.cold_starts(&replicas) - before;
         ensure!(cold_starts <= MOST_COLD_STARTS, "one restart led to {cold_starts} cold starts");
@@ -86,6 +84,52 @@ impl Faults<'_> {
         }
         self.system.slow_down_restores(&server, Duration::ZERO);
         Ok(())
+    }
+
+    /// A minority falls sick while it still votes, and may have the best log. A cold start needs it, and must go on all the same.
+    pub(super) fn restart_as_a_minority_falls_sick(
+        &mut self,
+        replicas: &[usize],
+        random: &mut Random,
+    ) -> Result<()> {
+        // Only a member can help to go on without a hung disk, so every disk must know that all are members.
+        sleep(Duration::from_secs(2));
+        self.back_up();
+        let mut replicas = replicas.to_vec();
+        if random.random() {
+            let leader = self.system.leader(self.hosts[replicas[0]].server.peers);
+            replicas.sort_by_key(|replica| Some(&self.hosts[*replica].server.name) != leader.as_ref());
+        }
+        let (sick, healthy) = replicas.split_at(random.random_range(1..=(replicas.len() - 1) / 2));
+        let (sickness, how) = (
+            pick(random, &[Sickness::HungDisk, Sickness::CannotDial]),
+            pick(random, &[Stop::Kill, Stop::PowerCut]),
+        );
+        let restarted = &healthy[random.random_range(0..healthy.len())..];
+        let is_in_the_cold_start = sickness == Sickness::HungDisk && random.random_ratio(1, 3);
+        if !is_in_the_cold_start {
+            sick.iter().for_each(|replica| self.make_sick(*replica, sickness));
+            sleep(pick_ms(random, &[0, 20, 1000, 5000]).mul_f64(random.random()));
+        }
+
+        // A process that cannot dial keeps its old connections until it restarts. One whose disk hangs could not start again.
+        self.stop(if sickness == Sickness::CannotDial { &replicas } else { restarted }, how);
+        let spare = self.spare_disk(restarted[0], random);
+        if restarted.contains(&spare) && random.random() {
+            self.replace_disk(pick(random, &[super::Fault::EmptyDisk, super::Fault::OldDisk]), spare, random);
+        }
+        self.supervise()?;
+        if is_in_the_cold_start {
+            wait_for_line("promised a new generation", Duration::from_millis(500));
+            sleep(pick_ms(random, &[0, 2, 10, 40]).mul_f64(random.random()));
+            sick.iter().for_each(|replica| self.make_sick(*replica, sickness));
+        }
+        // A copy may break off.
+        if random.random() && wait_for_line("copies the log", Duration::from_secs(15)).is_some() {
+            sleep(pick_ms(random, &[0, 2, 10, 40]).mul_f64(random.random()));
+            self.restart(healthy, how)?;
+        }
+        self.demand_service(&format!("replicas restarted as {} fell sick as {sickness:?}", sick.len()))
     }
 
     fn make_sick(&mut self, replica: usize, sickness: Sickness) {

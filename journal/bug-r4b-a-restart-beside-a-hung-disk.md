@@ -1,0 +1,44 @@
+# R4b: a restart just as another machine's disk began to hang stopped the group
+
+**How it showed.** One machine's syncs stop returning, and another replica restarts before the first has been removed. Or the hang begins inside a cold start. The two healthy replicas saved nothing until an operator acted.
+
+**Cause.** The hung machine was still a member, so the cold start had to wait for it. It had withdrawn and answered nobody, and it could not have synced a promise.
+
+**Fix.** It is still awaited, and no timeout excuses it. But its process runs, and its memory holds every entry that it ever acknowledged.
+- A machine that has withdrawn now answers a cold start that cannot do without it. It stops its Raft id for good, and reports its log without waiting for the disk. It gets no vote in the new generation, and joins when its disk returns.
+- If its log is the best, the coordinator [copies it](bug-r2b-the-best-log-could-not-dial.md).
+- A promise, a join or a beginning that is waiting for the disk is given up when the machine withdraws. Its new id never runs.
+- Before a leader drops a voter, a majority of those that stay must write to their disks. Otherwise a restart that took over 3 s would put a removal in the log that the hung disk could never commit, and the rule below would make the group wait.
+
+## Why it is safe
+A cold start hears from the same machines as before. It waits for fewer *durable* promises, and that is what needs a proof. A promise does three things.
+
+1. **It stops the old id.** No id is ever resumed, so this needs no disk. The coordinator checks on a new connection, after every promise, that the hung machine still holds its own.
+2. **It reports every entry that the id acknowledged.** An entry is in memory before it is synced, so the report from memory has them all. The best log therefore holds every commit, as before.
+3. **It tells later cold starts** that this generation may have begun, and with whom. The hung disk may never learn this. So the cold start goes on only if a majority of all the group's machines have promised durably,
+   and each of them is in the newest membership that is known to be committed and in every later one that any report holds (`keepers`, in `cold_start.rs`). All who may be members have reported, so the true last committed membership is one of those.
+   The generation was thus promised by a majority of all machines, every one of which is in the last committed membership. That is the invariant, word for word.
+
+## What is left, and why it has no safe fix
+C is dropped, so the members are A and B. A's disk hangs, and C returns. B and C are healthy, and must still wait. Compare two stories, in each of which at most one disk is bad.
+
+- B and C go on, and acknowledge an upload. A's disk takes no write, so it cannot learn of this. The power fails, B's disk is put back to a copy from before C returned, and A and B start while C is slow to.
+- C never returned. The power fails, and A and B start.
+
+A and B have the same disks in both. In the second story they start without an operator, which is what dropping a dead machine is for (F8). So they start in the first too, and lose the upload.
+A rule that lets B and C go on must therefore make A and B wait for a dead C after every restart, which is the same stop in a far commoner case. This part stays in the README as R4b, with the test
+`known_issue_r4b_a_machine_that_was_removed_returns_while_the_disk_of_another_hangs`. In `model`, `an_entry_is_lost_if_a_machine_that_was_removed_stands_in_for_a_hung_disk` plays the first story.
+
+If the hung machine's process has itself restarted, or what only it holds cannot be read, then nobody can know what it acknowledged. That is [V8](bug-v8-one-replica-does-not-return.md).
+
+**Tests.** In `replica`'s `group`, these four failed without the fix: `a_replica_may_restart_just_as_the_disk_of_another_hangs`, which was the known issue's test, `a_cold_start_goes_on_although_the_disk_with_the_best_log_hangs`,
+`a_cold_start_goes_on_although_a_disk_begins_to_hang_in_it` and `a_leader_does_not_try_to_remove_one_machine_while_the_disk_of_the_other_hangs`.
+In `model`, `going_on_without_a_hung_disk_loses_nothing` searches three machines exhaustively, and the two `hung_disks_and_copied_logs_` tests walk three and five.
+`a_walk_with_hung_disks_fails_once_either_defence_is_taken_out` shows that the walks need both the stopped id and the rule about members. The simulator's round `sick-at-a-restart` demands service in these cases.
+
+Longer runs of this fix and R2b's together lost nothing. 80,000 walks with new seeds, half of three machines and half of five, had 310,000 cold starts without a hung disk and 220,000 copied logs.
+One exhaustive search, with a removal, a rollback and two cold starts, had 1.8 million states. The simulator passed 100 seeds of `sick-at-a-restart`, and new seeds of the `replicas` scenario: 250 with the default rounds, 40 of `sick-minority` and 60 of `long-chain`.
+The models have no checkpoints. Neither fix has been played with aggregators or the ledger as the state machine.
+
+**Cost.** The group still stops until the machine withdraws, which takes 10 s when nothing can be committed without it. Dropping a voter takes two more syncs on each of the others.
+A `Report` has a new field, and the peers' protocol a new kind of connection.
