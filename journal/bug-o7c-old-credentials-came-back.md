@@ -16,3 +16,8 @@ A setting that existed only on a lost machine cannot be brought back, since the 
 **Cost.** The directory has a new member, and each start of the issuer makes one or two more writes to it. To go back to earlier `accounts` on purpose, the operator must raise
 the new setting `accounts_revision`. The outage test of the account service now does that when it mends its fault. The record is lost only if the ledger loses all its disks
 and every front its copy, and a running issuer then reports its own `accounts` again.
+
+## What is left: O7d
+
+A front's and a ledger replica's own settings still go back unnoticed, such as a grant or an endorser that was taken out only on the machine. The same fix was not tried for them. A front must serve
+while the ledger is down, and fronts share one token, so whoever broke into one could declare the others' settings replaced. A ledger replica must start before there is a directory to ask.

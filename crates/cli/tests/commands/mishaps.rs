@@ -249,6 +249,40 @@ fn rotating_tokens_and_gateway_keys_keeps_what_was_set_on_a_machine() {
 }
 
 #[test]
+#[should_panic(expected = "the token works again")]
+fn known_issue_o7d_a_grant_that_was_taken_out_only_on_a_fronts_machine_stays_out_when_that_is_replaced() {
+    let stage = Stage::serving(1);
+    let (site, front) = (&stage.site, stage.cluster.process("front-1").unwrap());
+    let (path, token) = (
+        site.deployment().machine("front-1").config(Role::Front),
+        site.deployment().token(api::Role::Reader),
+    );
+    let (operators_copy, line) =
+        (fs::read(&path).unwrap(), format!("job list --token {}", token.unwrap().reveal()));
+    let is_accepted = || {
+        eventually(|| match site.run(&line) {
+            Ok(_) => Ok(true),
+            Err(said) => {
+                if said.contains("HTTP 401") {
+                    Ok(false)
+                } else {
+                    Err(said)
+                }
+            }
+        })
+    };
+    edit(&path, |config| config["grants"].as_array_mut().unwrap().clear());
+    front.restart().unwrap();
+    assert!(!is_accepted());
+
+    front.kill();
+    fs::write(&path, operators_copy).unwrap();
+    site.ok("machine replace front-1");
+    front.start().unwrap();
+    assert!(!is_accepted(), "the token works again");
+}
+
+#[test]
 fn an_update_brings_a_machine_the_endorsements_of_its_own_chip_and_of_no_other() {
     let (site, name) = (Site::initialised(), "aggregator-0-1");
     let source = site.deployment().machine(name);
