@@ -10,7 +10,7 @@ rhythm and the uploads that an outage piles up do not raise it. Each day is judg
 
 **Tests.** In `admission`, `an_outage_of_part_of_the_fleet_stays_marked_while_it_lasts` shuts out 6%, half and nearly all of the fleet, for 3 days and for 400.
 `a_daily_release_stays_marked_although_it_is_like_the_days_before` does so for daily releases of a fleet that is busier by day. Both fail if full days are ignored.
-`a_fleet_may_shrink_slowly_and_piled_up_uploads_do_not_become_its_size` checks that marks end.
+`a_fleet_may_shrink_slowly_and_piled_up_uploads_do_not_become_its_size` checks that marks end. `tests/lasting_outage.rs` replays a real log, with late closes and with jobs that begin during the outage.
 
 **Cost.** A fleet that really loses over 5% of its phones at once, or over about 1% a day, is marked until it grows back, and gets no estimates for each hour. The remedy is a job with a new name.
 

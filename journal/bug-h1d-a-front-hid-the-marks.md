@@ -17,6 +17,7 @@ Putting the marks under the release's quote would have spared readers the log. B
 front's marks to the reader as arguments, which no longer exist. It is now `uneven_hours::a_reader_works_out_for_itself_that_an_hour_was_uneven`.
 
 **Cost.** `tally release get`, `list` and `export` replay the whole log each time, and `tally console` once. Entries are fetched only once, and kept in the folder's `log-cache/`.
-`tally release list` now needs `trust.toml` and `endorsers.toml`.
+We replayed made-up logs of three years, in the tests' build on a busy machine. One group and 5 jobs made 235,000 entries and 12 MB, and took 1.2 s. Four groups and 20 jobs made 937,000 entries
+and 49 MB, and took 6.3 s. `tally release list` now needs `trust.toml` and `endorsers.toml`.
 
 **What it does not show.** Each hour's number of uploads is in `close` entries, which no quote covers. Whoever can write to the ledger can forge it, as he can add phones of his own.

@@ -8,7 +8,8 @@
 `public/schema.toml`, since a schema's guesses decide it. If the front does not serve a release that the log has not declared lost, or that schema lacks the job's columns, every format and the console
 say that the share is not known and that the counts may be too low.
 
-**Tests.** `answers::a_front_cannot_invent_the_share_that_phones_held_back`, in `attacks`, which also loads the console in Chromium. `metering::phones_that_have_spent_a_job_s_budget_…`
+**Tests.** `answers::a_front_cannot_invent_the_share_that_phones_held_back`, in `attacks`, which also loads the console in Chromium, and `answers::a_front_cannot_pass_a_measured_share_off_as_unmeasured_by_withholding_a_release`.
+`metering::phones_that_have_spent_a_job_s_budget_…`
 now demands that the reader's measurement equals an honest front's.
 
 **Cost.** To measure the share, a reader fetches two days' releases of the job and of the one that counts the warned phones. A reader with an old `public/schema.toml` gets no forecast for jobs on newer columns.

@@ -401,6 +401,45 @@ fn a_front_cannot_invent_the_share_that_phones_held_back() {
 }
 
 #[test]
+fn a_front_cannot_pass_a_measured_share_off_as_unmeasured_by_withholding_a_release() {
+    let daily = |job: &mut Job| (job.slots, job.releases[0].length, job.max_cohorts) = (hours(0, 48), 24, 1);
+    let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) COUNTIF(warnings_seen > 0) AS warned FROM check_ins";
+    let schema = query::Schema::EXAMPLE.parse().unwrap();
+    let rate = query::compile("rate", sql, &schema, DAY.slots().start).unwrap();
+    let [measured, warned] = [
+        edited(daily),
+        edited(|job| {
+            daily(job);
+            (job.name, job.question, job.counters) = (rate.name, rate.question, rate.counters);
+            job.dimensions.clear();
+        }),
+    ];
+    let operator = Setup { jobs: vec![measured.clone(), warned.clone()], ..Setup::default() }.start();
+    let liar = LyingFront::start(&operator);
+    for end in [24, 48] {
+        operator.advance_to(end + 1);
+        for job in [&measured, &warned] {
+            operator.release(job, hours(end - 24, end)).ok().unwrap();
+        }
+    }
+    let get = || liar.run(&["release", "get", "census", "--format", "csv"]);
+    assert!(!get().1.contains("did not serve"));
+
+    let path =
+        format!("/api/jobs/{}/releases/{}/{}/raw", id(&warned), DAY.slots().start.0, DAY.slots().end.0);
+    liar.answer(
+        &path,
+        StatusCode::GONE,
+        json!({ "code": "lost", "detail": "0.1% was held back" }).to_string(),
+    );
+    let (is_shown, text) = get();
+    assert!(
+        is_shown && text.contains("not known: the front did not serve") && !text.contains("0.1%"),
+        "{text}"
+    );
+}
+
+#[test]
 fn a_front_cannot_hide_the_marks_of_a_release() {
     // The job is logged behind the fronts' backs, and so is on offer for only the second of its hours.
     let late = edited(|job| (job.name, job.slots, job.releases[0].length) = ("late".into(), hours(0, 2), 2));
