@@ -7,6 +7,7 @@
 **Fix.** They run the same calculation themselves. They choose the releases by the [verified log](bug-h1d-a-front-hid-the-marks.md), and check each one. A forecast goes by the reader's own
 `public/schema.toml`, since a schema's guesses decide it. If the front does not serve a release that the log has not declared lost, or that schema lacks the job's columns, every format and the console
 say that the share is not known and that the counts may be too low.
+An export's warning is about the last release in it. It used to go by a second list from the front, which could deny them all.
 
 **Tests.** `answers::a_front_cannot_invent_the_share_that_phones_held_back`, in `attacks`, which also loads the console in Chromium, and `answers::a_front_cannot_pass_a_measured_share_off_as_unmeasured_by_withholding_a_release`.
 `metering::phones_that_have_spent_a_job_s_budget_…`

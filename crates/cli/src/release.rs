@@ -169,9 +169,8 @@ async fn export(Export { job, format, hours, from, to, target }: Export) -> Resu
     let hours = hours.or(job.job.releases.first().map(|kind| kind.length));
     let selection = Selection { hours, from, to };
     let verifying = target.verifying_client().await?;
-    print_file(&verifying.export(&series, selection).await?.write(format), format)?;
-    let latest =
-        client.releases(&series).await?.into_iter().rfind(|it| it.standing == ReleaseStanding::Released);
+    let (table, latest) = verifying.export(&series, selection).await?;
+    print_file(&table.write(format), format)?;
     if let Some(latest) = latest
         && let Some(held_back @ query::HeldBack { is_large: true, .. }) =
             held_back(&target, &verifying, &verifying.job(&series, latest.job).await?, latest.slots.end).await

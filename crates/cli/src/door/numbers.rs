@@ -103,7 +103,7 @@ async fn export(
     let format: Format = format.parse().map_err(|why| Problem::not_found("unknown_format", why))?;
     let selection = Selection::parse(&query.unwrap_or_default())?;
     let verifying = reader.verifying().await.map_err(as_problem)?;
-    let table = verifying.export(&series, selection).await.map_err(as_problem)?;
+    let (table, _) = verifying.export(&series, selection).await.map_err(as_problem)?;
     Ok(([(CONTENT_TYPE, format.media_type())], table.write(format)))
 }
 

@@ -393,6 +393,12 @@ fn a_front_cannot_invent_the_share_that_phones_held_back() {
     let (is_shown, text) = liar.run(&["release", "get", "census", "--format", "csv"]);
     assert!(is_shown && text.contains("held back is not known"), "{text}");
     in_console("held back is not known");
+    // Nor does an export lose that note if the front then denies the releases in it.
+    let list = "/api/jobs/census/releases";
+    liar.later_lies.lock().unwrap().push((list.into(), StatusCode::OK, "[]".into()));
+    let (is_shown, text) = liar.run(&["release", "export", "census"]);
+    assert!(is_shown && text.contains("held back is not known"), "{text}");
+    liar.lies.lock().unwrap().retain(|(path, ..)| path != list);
     let schema = "column = [{ name = 'site', of = 'warning', from = 0, to = 9 }]";
     fs::write(liar.engineers_folder.schema_path(), schema).unwrap();
     let (_, text) = liar.run(&["release", "get", "census"]);
@@ -416,6 +422,9 @@ fn a_front_cannot_pass_a_measured_share_off_as_unmeasured_by_withholding_a_relea
     ];
     let operator = Setup { jobs: vec![measured.clone(), warned.clone()], ..Setup::default() }.start();
     let liar = LyingFront::start(&operator);
+    until("the second day's offer", || {
+        operator.catalog().current_offer(DAY.slots().end).is_some_and(|offer| offer.offer().jobs.len() == 2)
+    });
     for end in [24, 48] {
         operator.advance_to(end + 1);
         for job in [&measured, &warned] {
@@ -577,6 +586,8 @@ struct LyingFront {
     /// The deployment's `public/` and a reader's token, with this as its only front.
     engineers_folder: Deployment,
     lies: Lies,
+    /// Each begins once its path has been asked for.
+    later_lies: Lies,
     _server: tokio::task::JoinSet<std::convert::Infallible>,
     _folder: TempDir,
 }
@@ -587,9 +598,13 @@ impl LyingFront {
         let (front, lies) = (deployment.fronts().unwrap().remove(0), Lies::default());
         let client =
             Client::tls(deployment.tls().unwrap()).with_token(deployment.token(api::Role::Reader).unwrap());
-        let (told, upstream) = (lies.clone(), front.clone());
+        let later_lies = Lies::default();
+        let (told, waiting, upstream) = (lies.clone(), later_lies.clone(), front.clone());
         let answer = async move |request: Request| {
             let lie = told.lock().unwrap().iter().rfind(|(path, ..)| path == request.uri().path()).cloned();
+            told.lock()
+                .unwrap()
+                .extend(waiting.lock().unwrap().extract_if(.., |(path, ..)| path == request.uri().path()));
             let path = request.uri().path_and_query().unwrap().as_str();
             let truth = client.call(Method::GET, &upstream, path, Bytes::new(), TIMEOUT).await.unwrap();
             lie.map_or((truth.status, truth.body), |(_, status, lie)| (status, lie)).into_response()
@@ -617,6 +632,7 @@ impl LyingFront {
         Self {
             engineers_folder: Deployment::open(folder.path()).unwrap(),
             lies,
+            later_lies,
             _server: server,
             _folder: folder,
         }

@@ -132,8 +132,12 @@ impl VerifyingClient {
         job.label(checked, missed, uneven)
     }
 
-    /// The selected releases of `series` that are out. One that fails its check fails the whole export.
-    pub async fn export(&self, series: &str, selection: Selection) -> Result<Table, Error> {
+    /// The selected releases of `series` that are out, and the last of those. One that fails its check fails the whole export.
+    pub async fn export(
+        &self,
+        series: &str,
+        selection: Selection,
+    ) -> Result<(Table, Option<ReleaseSummary>), Error> {
         let current = self.client.job(series).await?.job;
         let hours = selection.hours.or(current.releases.first().map(|kind| kind.length));
         let (selection, mut releases) =
@@ -162,6 +166,7 @@ impl VerifyingClient {
         releases.dedup_by_key(|it| (it.slots, it.job));
         self.mark(&mut releases).await?;
         refuse_overlaps(&releases)?;
+        let latest = releases.last().copied();
         let fetches = releases.into_iter().map(|it| {
             let job = &jobs[&it.job];
             async move { job.label(self.checked(it.job, it.slots).await?, it.hours_missed, it.hours_uneven) }
@@ -172,7 +177,7 @@ impl VerifyingClient {
                 .add_rows(&jobs[&report.job].job, &report)
                 .ok_or_else(|| refused("it does not fit its job"))?;
         }
-        Ok(table)
+        Ok((table, latest))
     }
 
     /// How much of `job` the phones' meters were holding back as of the slot `end`. It is measured from verified releases,
