@@ -7,7 +7,7 @@ folders for the same new number. The ledger dialled only the first group, but th
 
 **Fix.** A command first claims the number in the ledger's directory, with a random mark. The first claim holds, and a command that finds another's mark tries the next number.
 
-**Test.** `mishaps::groups_that_are_added_from_two_copies_of_the_folder_get_different_numbers`, in `commands`.
+**Test.** `mishaps::groups_that_are_added_from_two_copies_of_the_folder_get_different_numbers`, in `commands`. The planted bug is `group-number-claimed-twice`.
 
 **Cost.** The directory has a new member, and each new group takes one more write. A command that is killed between its claim and its folders leaves a number unused.
 Each copy of `admin/` still lists only the groups that were added from it.
