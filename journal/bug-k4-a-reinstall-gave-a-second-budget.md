@@ -21,9 +21,9 @@ chooses its own noise. A workload's job can now choose its noise too, so that me
 **Cost.** Counts leave out the phones that were installed during the job, and the plan says so. One real phone was installed on each of a job's 28 days. They
 missed 406 uploads to a metered job, and 28 to one with noise for the worst case. So if 0.1% of the fleet installs the app each day, the first job is 1.5% short on average and
 2.8% on its last day, and the second 0.1%. The loss grows with a job's length.
-The limit on all jobs together is still for one installation. A folder that the app lets be restored from a backup is not detected.
+The limit on all jobs together is still for one installation.
 
 ## The attempt to break it
 
 By reading, neither a stale view nor the loss of the state file backdates an installation whose clock is right. Two faults were found. A copy of the phone's folder, restored later, paid
-a running job's budget again in a test. That is the known issue K4b. And only the plan said that late installations are left out, so `tally release get` and the console now say it beside each result.
+a running job's budget again in a test. That is [K4b](bug-k4b-a-restored-folder-gave-a-second-budget.md). And only the plan said that late installations are left out, so `tally release get` and the console now say it beside each result.

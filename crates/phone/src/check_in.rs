@@ -253,9 +253,15 @@ impl<S: Storage> Phone<S> {
         if behind > self.config.limits().max_staleness_seconds {
             return Err(Refusal::Stale { hours: behind / 3600 });
         }
+        // The view may be stale, and the clock may be slow.
+        let present = Slot::at(now.max(head.time));
         if self.state.installed.is_none() && !self.config.is_first_installation() {
-            // The view may be stale, and the clock may be slow.
-            self.commit(|state| state.installed = Some(Slot::at(now.max(head.time))))?;
+            self.commit(|state| state.installed = Some(present))?;
+        }
+        if self.state.is_meter_in_doubt {
+            self.commit(|state| {
+                (state.meter, state.is_meter_in_doubt) = (state.meter.wiped(Some(present.day())), false)
+            })?;
         }
         // Only for an upload: which key a phone reads while it fetches tokens must say nothing of the ones it holds.
         let lot = |offer: &Offer| match goal {

@@ -36,7 +36,7 @@ pub enum HeldBack {
     Pace,
     /// What the phone allows all jobs together in 28 days.
     Phone,
-    /// An opt-out wiped the meter, so the phone cannot tell what is left.
+    /// An opt-out, damage or a restore from a backup wiped the meter, so the phone cannot tell what is left.
     Wiped,
 }
 

@@ -39,8 +39,11 @@ impl<S: Storage> Phone<S> {
     pub fn open(config: Config, mut storage: S) -> Result<Self, StorageError> {
         let state = File::State.read(&mut storage)?.and_then(|file| State::from_file(&file, &config).ok());
         let head = Head::open(&mut storage, &config)?;
-        let (state, free_blocks) =
+        let (mut state, free_blocks) =
             state.unwrap_or_else(|| (State::after_loss(head.as_deref()), FreeBlocks::default()));
+        // The file stays a copy until it is replaced, and what replaces it holds this.
+        state.is_meter_in_doubt |=
+            storage.holds_a_copy().map_err(|why| StorageError::Failed(File::State, why))?;
         if head.is_none() && (state.last_day.is_some() || state.installed > Some(Slot(0))) {
             return Err(StorageError::Damaged(File::Checkpoint));
         }
@@ -163,8 +166,9 @@ impl<S: Storage> Phone<S> {
     /// [`refresh`](Self::refresh) before they load again.
     pub fn opt_out(&mut self) -> Result<(), StorageError> {
         let (last_day, meter) = (self.state.last_day, self.state.meter.wiped(self.state.last_day));
+        let State { installed, is_meter_in_doubt, .. } = self.state;
         self.state =
-            State { opted_out: true, last_day, installed: self.state.installed, meter, ..State::default() };
+            State { opted_out: true, last_day, installed, meter, is_meter_in_doubt, ..State::default() };
         (self.known, self.waiting) = (Arc::default(), None);
         // Commit point. Empty files need no room, so this works on a full disk.
         let marked = File::OptOut.write(&mut self.storage, Bytes::new());
@@ -184,10 +188,10 @@ impl<S: Storage> Phone<S> {
         self.commit(|state| state.opted_out = false)
     }
 
-    /// For tests: has the phone answer jobs that began before it was installed. **A phone on which the app was installed
-    /// before then gives those jobs a second budget.**
+    /// For tests: has the phone answer jobs that began before it was installed, or before its files were copied. **A phone
+    /// on which the app was installed before then gives those jobs a second budget.**
     pub fn backdate_installation(&mut self) -> Result<(), StorageError> {
-        self.commit(|state| state.installed = Some(Slot(0)))
+        self.commit(|state| (state.installed, state.is_meter_in_doubt) = (Some(Slot(0)), false))
     }
 
     /// Whether the user has opted out.

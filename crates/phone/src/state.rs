@@ -39,16 +39,19 @@ pub(crate) struct State {
     pub names_domains: bool,
     pub tokens: Tokens,
     pub meter: Meter,
+    /// Whether the files may have been put back, so that the phone may have spent anything up to the present. The next timely
+    /// view says when that is, and wipes the meter as of then.
+    pub is_meter_in_doubt: bool,
 }
 
 impl State {
     /// The state of a phone whose file is missing or damaged. One that has no checkpoint has never sealed. Any other may have
-    /// sealed under that checkpoint, and spent every budget.
+    /// sealed under that checkpoint, and spent every budget. Or under a later one, if that checkpoint is from a backup.
     pub fn after_loss(head: Option<&Head>) -> Self {
         let last_day = head.map(|head| Slot::at(head.time).day());
         // Its clock may have dated that upload up to 36 hours later.
         let meter = Meter::default().wiped(last_day.map(|day| Day(day.0.saturating_add(2))));
-        Self { last_day, meter, ..Self::default() }
+        Self { last_day, meter, is_meter_in_doubt: head.is_some(), ..Self::default() }
     }
 
     /// The state with the file's change log replayed, and the blocks of that log which are still free.

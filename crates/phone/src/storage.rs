@@ -9,8 +9,7 @@ use zeroize::Zeroizing;
 
 const FORMAT: u8 = 1;
 
-/// Storage that is private to the app and left out of backups: restoring an old [`File::State`] would let the
-/// phone send the same counts again. Only one [`Phone`](crate::Phone) may have it open at a time.
+/// Storage that is private to the app. Only one [`Phone`](crate::Phone) may have it open at a time.
 pub trait Storage {
     /// The bytes last written, or `None` if there never were any.
     fn read(&mut self, file: File) -> io::Result<Option<Bytes>>;
@@ -22,6 +21,12 @@ pub trait Storage {
     /// Replaces some bytes inside a file that exists, and leaves its length as it is. After `Ok` the file survives a power
     /// cut as it can now be read. After an error or a crash, those bytes may hold anything, but the others are unharmed.
     fn overwrite(&mut self, file: File, offset: usize, bytes: Bytes) -> io::Result<()>;
+
+    /// Whether [`File::State`] is a copy of what was written, as after a restore from a backup. Its meter may then lack
+    /// later charges. **Any storage that outlasts the process must implement this**, by something that no copy keeps (P2).
+    fn holds_a_copy(&mut self) -> io::Result<bool> {
+        Ok(false)
+    }
 }
 
 /// One of a phone's files.

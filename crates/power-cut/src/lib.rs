@@ -77,7 +77,9 @@ impl Disk {
     /// Leaves the folder as a power cut would. The programs that use it must be dead.
     pub fn lose_unsynced(&self, survivors: Survivors) -> io::Result<()> {
         let image = self.state().platter.image(survivors)?;
-        self.restore(&image)
+        // If nothing is lost, the files stay the same files, as they would. A phone can tell them from copies.
+        let is_whole = image == self.state().platter.present()?;
+        if is_whole { self.sync_everything() } else { self.restore(&image) }
     }
 
     /// Replaces the folder with `image`, all of it synced.

@@ -103,7 +103,7 @@ impl Tally {
     }
 
     /// For the app's tests: has this phone answer the jobs that are already running. **Never call it in a released app**,
-    /// where it would give those jobs a second privacy budget after each reinstall.
+    /// where it would give those jobs a second privacy budget after each reinstall or restore.
     pub fn test_backdate_installation(&self) -> Result<(), TallyError> {
         Ok(self.store.phone().backdate_installation()?)
     }

@@ -6,6 +6,7 @@ Arguments: the deployment's public folder, and the size of the crowd.
 import contextlib
 import http.client
 import os
+import shutil
 import signal
 import socket
 import sys
@@ -284,6 +285,16 @@ class Phones(unittest.TestCase):
         other = Deployment(FILES | {"trust.toml": trust})
         result = check_in(Tally(self.folder, other, SCHEMA, front))
         self.assertEqual((result.outcome, result.code, front.uploads), (Outcome.REPORT, "bad-key", []))
+
+    def test_a_folder_that_is_restored_from_a_backup_tells_the_running_jobs_nothing(self):
+        tally = Tally(self.folder, DEPLOYMENT, SCHEMA, Meddler())
+        warn(tally, "BR", 1)
+        del tally
+        restored = shutil.copytree(self.folder, tempfile.mkdtemp(), dirs_exist_ok=True)
+        for folder, tells in (self.folder, True), (restored, False):
+            tally = Tally(folder, DEPLOYMENT, SCHEMA, Meddler())
+            self.assertEqual(check_in(tally).code, "saved")
+            self.assertEqual(any(job.counts for job in tally.history()[0].jobs), tells)
 
     def test_a_folder_that_cannot_be_trusted_is_refused(self):
         self.assertRaises(TallyError.Deployment, Deployment, FILES | {"trust.toml": "nonsense"})

@@ -98,6 +98,8 @@ def live_a_day(template, is_warned, credential):
         issuer = Watched(tally_sdk.issuer(DEPLOYMENT, lambda: credential), watch)
         events = watch.run("open", lambda: Events(folder, DEPLOYMENT, relay))
         tally = events.tally
+        # Otherwise a copied folder would tell the jobs nothing.
+        tally.test_backdate_installation()
         if is_warned:
             warn(events)
         assert until_done(lambda: watch.run("tokens", lambda: tally.fetch_tokens(issuer))) == "stocked"

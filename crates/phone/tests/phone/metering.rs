@@ -2,7 +2,8 @@
 
 use std::{env, fs};
 
-use phone::{Config, Limits, MemoryStorage, Meter, Phone, Squares, Tariff, Verdict};
+use bytes::Bytes;
+use phone::{Config, File, Limits, MemoryStorage, Meter, Phone, Squares, Storage, Tariff, Verdict};
 use privacy::{Budget, Fraction};
 use protocol::{Entry, Job, ReleaseKind, Slot, Slots};
 use serde_json::{Value, json};
@@ -284,9 +285,58 @@ fn installing_the_app_again_gives_a_running_job_no_second_budget() {
     assert_eq!(told, [2, 2], "each job is paid for by the last installation that came before it");
 }
 
+/// Files that came back from a backup. They are copies until the state is next replaced.
+struct Restored(MemoryStorage, bool);
+
+impl Storage for Restored {
+    fn read(&mut self, file: File) -> std::io::Result<Option<Bytes>> {
+        self.0.read(file)
+    }
+
+    fn write(&mut self, file: File, bytes: Bytes) -> std::io::Result<()> {
+        self.1 &= file != File::State;
+        self.0.write(file, bytes)
+    }
+
+    fn overwrite(&mut self, file: File, offset: usize, bytes: Bytes) -> std::io::Result<()> {
+        self.0.overwrite(file, offset, bytes)
+    }
+
+    fn holds_a_copy(&mut self) -> std::io::Result<bool> {
+        Ok(self.1)
+    }
+}
+
+#[test]
+fn a_folder_that_is_restored_from_a_backup_gives_no_job_a_second_budget() {
+    for case in ["restarts", "opts out", "lacks its state"] {
+        // The second job begins after the backup, and within 28 days of the first one's uploads.
+        let mut world = World::new([one_upload(4), one_upload(12)]);
+        let (mut phone, config) = (install(&world), world.config());
+        assert_eq!(a_day(&mut world, &mut phone), [false; 2]);
+        let mut backup = phone.clone().into_storage();
+        let told = (0..6).filter(|_| a_day(&mut world, &mut phone)[0]).count();
+        assert_eq!(told, 1);
+
+        if case == "lacks its state" {
+            backup.write(File::State, Bytes::new()).unwrap();
+        }
+        let mut restored = Phone::open(config.clone(), Restored(backup, case != "lacks its state")).unwrap();
+        if case == "opts out" {
+            restored.opt_out().unwrap();
+        }
+        restored.opt_in().unwrap();
+        let mut restored = Phone::open(config, restored.into_storage().0).unwrap();
+        let days: Vec<_> = (7..38).map(|_| a_day(&mut world, &mut restored)).collect();
+        assert!(days.iter().all(|told| !told[0]), "the restored phone that {case} paid again");
+        assert_eq!(days.iter().position(|told| told[1]), Some(28), "if it {case}");
+    }
+}
+
+/// As when a virtual machine goes back to a snapshot. Nothing on the phone differs from a week in which it was switched off.
 #[test]
 #[should_panic(expected = "the restored phone paid again")]
-fn known_issue_k4b_a_folder_that_is_restored_from_a_backup_gives_no_job_a_second_budget() {
+fn known_issue_k4c_a_phone_whose_whole_disk_is_rolled_back_gives_no_job_a_second_budget() {
     let mut world = World::new([two_uploads(1, 28)]);
     let mut phone = install(&world);
     assert_eq!(a_day(&mut world, &mut phone), [false]);

@@ -1,0 +1,30 @@
+# K4b: a folder that was restored from a backup gave a running job a second budget
+
+**How it showed.** A phone paid a job's whole budget. An earlier copy of its folder was then put back, and it paid again.
+
+**Cause.** The meter is in the state file, and nothing told an old copy of that file from the present one.
+
+**Fix.** The SDK ends the state file with that file's own inode number and time of creation. Every change to the meter makes a new file, so an earlier
+state that is put back, as a new file or over the present one, names another file. The file that was replaced is also emptied, since a backup may be a hard link to it.
+`Storage::holds_a_copy` tells the phone, which then marks its meter as in doubt. The mark outlasts restarts and opt-outs. At the next timely view the meter is wiped
+as of that day, as by an opt-out. The checkpoint cannot give the day, since it may be from the backup too. For the same reason a lost state now sets the mark as well.
+
+A file's time of last change was not used. A change of owner, mode or security label alters it, and would have silenced healthy phones.
+
+**Tests.** `a_folder_that_is_restored_from_a_backup_gives_no_job_a_second_budget` in the phone's `metering` fails if the mark is ignored.
+`a_state_that_is_put_back_is_not_believed_and_one_that_is_only_moved_or_relabelled_is` in `sdk` uses `cp`, `tar`, `ln`, `mv` and `chmod` on real files.
+`test_a_folder_that_is_restored_from_a_backup_tells_the_running_jobs_nothing` does it from Python, against a cluster.
+
+Two tests made copies by the way. The staged power cut wrote the whole folder anew, and now leaves it alone if nothing was lost. The stopwatch's phones are copies
+of two templates, so each now calls `test_backdate_installation`, which clears the mark.
+
+**Cost.** A restored phone, or one whose folder is moved to another disk, sends empty uploads for 28 days and never again answers a job that had begun. It keeps its tokens,
+its description and its pending upload. The state file is 24 bytes longer. Where the system tells no time of creation, only the inode number is compared, and a copy
+that happens to get the same number is missed. That has to be checked on Android, where nothing has been run.
+
+## What is left: K4c
+If the whole disk goes back to a snapshot, the old file itself returns. So it does if the folder is moved aside, and moved back after another has been used.
+Compare such a phone with one that was switched off since the snapshot. Their disks and clocks are the same. The servers cannot be asked, since by design they cannot link a phone's
+uploads, and the operator is the adversary. So any rule treats the two alike. To keep the first within its budget, every phone that has missed a day would have to give up
+every running metered job. Even that fails for a snapshot that is restored on the same day, unless tokens are honestly enforced. A cure needs a counter in hardware that cannot go back.
+The test that first showed K4b copies a phone exactly, so it is this case, and it stays as `known_issue_k4c_a_phone_whose_whole_disk_is_rolled_back_gives_no_job_a_second_budget`.
