@@ -25,4 +25,4 @@ The formats of the state file and the history changed. A stall that begins in th
 ## The attempt to break it
 
 By reading, no work whose size the operator chooses is left inside a fixed time, and a rollup cannot be spelt so that `work` misses it. Stalls of every length up to 6.4 s were then
-injected into a step. One that nearly fills the step still shows whether the work took 1 ms or 20. That is the known issue K20b.
+injected into a step. One that nearly fills the step still shows whether the work took 1 ms or 20. That is [K20b](bug-k20b-a-stall-showed-the-work.md).

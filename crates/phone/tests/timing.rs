@@ -16,7 +16,8 @@ use std::{
     alloc::{GlobalAlloc, Layout, System},
     cell::{Cell, RefCell},
     io,
-    sync::Arc,
+    ops::Range,
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
@@ -27,6 +28,7 @@ use phone::{
 };
 use privacy::Budget;
 use protocol::{Dimension, Domain, Job, Verdict};
+use rustix::time::{ClockId, clock_gettime};
 use world::{Sections, World, drop_receipts, drop_tokens, job_with};
 
 thread_local! {
@@ -282,20 +284,75 @@ fn a_slow_disk_does_not_show_whether_there_were_warnings_to_write() {
     }
 }
 
+/// The clock of a thread that the system stalls once.
+struct Stalling {
+    stall: Range<Duration>,
+    /// The time by the clock, and that for which the thread has run.
+    times: Mutex<(Duration, Duration)>,
+}
+
+impl Stalling {
+    fn run_for(&self, length: Duration) {
+        let (now, ran) = &mut *self.times.lock().unwrap();
+        let is_stalled = (*now..*now + length).contains(&self.stall.start);
+        *now += length + if is_stalled { self.stall.end - self.stall.start } else { Duration::ZERO };
+        *ran += length;
+    }
+}
+
+impl Clock for Stalling {
+    fn now(&self) -> Duration {
+        self.times.lock().unwrap().0
+    }
+
+    fn sleep_until(&self, time: Duration) {
+        let time = time.max(self.now());
+        self.times.lock().unwrap().0 = if self.stall.contains(&time) { self.stall.end } else { time };
+    }
+
+    fn processor_time(&self) -> Duration {
+        self.times.lock().unwrap().1
+    }
+
+    fn spin_until(&self, time: Duration) {
+        self.run_for(time.saturating_sub(self.processor_time()));
+    }
+}
+
+/// Demands that `step` ends at the same time with 1 ms of work and with 20, whenever a stall begins and however long it lasts.
+fn assert_stalls_show_nothing(step: impl Fn(&Config, &dyn Fn())) {
+    let (config, ms) = (World::new([]).config(), Duration::from_millis);
+    for (begins, lasts) in
+        [0, 10, 50, 150].into_iter().flat_map(|at| (0..6400).step_by(10).map(move |it| (at, it)))
+    {
+        let [short, long] = [1, 20].map(|work| {
+            let clock = Arc::new(Stalling { stall: ms(begins)..ms(begins + lasts), times: Mutex::default() });
+            step(&config.clone().with_clock(clock.clone()), &|| clock.run_for(ms(work)));
+            clock.now()
+        });
+        assert_eq!(short, long, "the stall showed the work: {lasts} ms, from {begins} ms on");
+    }
+}
+
+#[test]
+fn a_stall_in_the_middle_of_a_step_does_not_show_how_long_its_work_took() {
+    assert_stalls_show_nothing(|config, work| config.in_fixed_time(Duration::from_millis(100), |_| work()));
+}
+
+#[test]
+fn a_real_phone_keeps_its_thread_running_for_the_whole_of_a_fixed_time() {
+    let (world, time) = (World::new([]), Duration::from_millis(20));
+    let ran = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let (config, before) = (Config::new(world.trust, world.endorsers, Limits::default()), ran());
+    config.in_fixed_time(time, |_| ());
+    assert!(ran() - before >= time);
+}
+
+/// Here the work is another thread's write of a warning, for which the step waits.
 #[test]
 #[should_panic(expected = "the stall showed the work")]
-fn known_issue_k20b_a_stall_in_the_middle_of_a_step_does_not_show_how_long_its_work_took() {
-    let config = World::new([]).config().with_clock(Arc::new(Ticking));
-    let end = |stall_ms: u64, work_ms: u64| {
-        NOW.set(Duration::ZERO);
-        let stalled_work = Duration::from_millis(stall_ms + work_ms);
-        config.in_fixed_time(Duration::from_millis(100), |_| NOW.set(NOW.get() + stalled_work));
-        NOW.get()
-    };
-    assert_eq!(end(0, 1), end(0, 20));
-    (0..6400)
-        .step_by(10)
-        .for_each(|stall| assert_eq!(end(stall, 1), end(stall, 20), "the stall showed the work"));
+fn known_issue_k20c_a_stall_does_not_show_whether_a_step_waited_for_a_write() {
+    assert_stalls_show_nothing(|config, write| config.after_fixed_wait(Duration::from_millis(150), write));
 }
 
 #[test]

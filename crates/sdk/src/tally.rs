@@ -134,7 +134,7 @@ impl Tally {
     /// The phone, for a caller whose timing the operator can see. He can also send the user a link, so a pause for the
     /// lock must not tell him whether that link was recorded as a warning.
     pub(crate) fn phone_in_fixed_time(&self) -> MutexGuard<'_, Phone<Folder>> {
-        self.config.in_fixed_time(HANDOVER_TIME, |_| self.store.phone())
+        self.config.after_fixed_wait(HANDOVER_TIME, || self.store.phone())
     }
 
     /// The same, with everything that has been recorded written to it. The time allows for two writes: one that is under
