@@ -8,8 +8,8 @@
 
 **Test.** `tagging::an_offer_that_a_phone_has_read_is_shown_for_a_minute_whatever_the_front_withholds` in `attacks`.
 
-**Cost.** The relay's configuration has an optional `clock_plan`. Its view can be up to a minute older than before. A front can still thin a minute's crowd by answering so slowly that the relay sheds load.
+**Cost.** The relay's configuration has an optional `clock_plan`. Its view can be up to a minute older than before.
 
 ## The attempt to break it
-By reading, no checkpoint or silence ends the hold early. But the operator can still have the relay refuse views during it, by leaving uploads waiting. A test shows that, and it is the known issue U4b.
+By reading, no checkpoint or silence ends the hold early. But the operator can still have the relay refuse views during it, by leaving uploads waiting. A test shows that, and it is [U4b](bug-u4b-shedding-thinned-an-offers-crowd.md).
 Two cures were considered and not built. Not shedding load during the hold leaves the relay unprotected after each new offer. Lengthening the hold by the time shed would show phones an hour that has closed.

@@ -187,7 +187,8 @@ impl Shown {
         Moment { ours: now, simulated: self.simulation.as_ref().map_or(0, Clock::now) }
     }
 
-    fn is_on_hold(&self, now: Instant) -> bool {
+    /// Whether the offer has been read, and has not yet had its minute.
+    pub fn is_on_hold(&self, now: Instant) -> bool {
         self.first_read.get().is_some_and(|read| !self.has_held(*read, now))
     }
 

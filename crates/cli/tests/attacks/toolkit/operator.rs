@@ -165,6 +165,13 @@ impl Operator {
         ClockPlan::starting_now(time, 1.0).write(self.folder.path().join("clock.json")).unwrap();
     }
 
+    /// Sets every server's clock forward.
+    pub fn skip_minutes(&self, minutes: u64) {
+        let plan = self.folder.path().join("clock.json");
+        let now = host::Clock::follow(&plan).unwrap().now();
+        ClockPlan::starting_now(now + 60 * minutes, 1.0).write(plan).unwrap();
+    }
+
     /// Has every server's clock run on from witnessed time at `speed`, and waits for fronts to notice.
     pub fn run_clocks(&self, speed: f64) {
         let time = self.log().time;
