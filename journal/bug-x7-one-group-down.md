@@ -8,7 +8,7 @@
 
 **Test.** `fronts::a_group_that_is_down_holds_up_only_its_own_phones` in `attacks`.
 
-**Cost.** If only some groups are overloaded, their excess is refused as uploads and not as views. A relay cannot see the group of an encapsulated upload, so those still share one backlog.
+**Cost.** If only some groups are overloaded, their excess is refused as uploads and not as views.
 
 ## The attempt to break it
-With encapsulated retries for a group that is down, the relay still refuses the healthy group's phones, since it cannot see their groups. A test shows that, and it is the known issue X7b.
+With encapsulated retries for a group that is down, the relay still refuses the healthy group's phones, since it cannot see their groups. A test shows that, and it is [X7b](bug-x7b-encapsulated-retries-stopped-every-group.md).

@@ -128,9 +128,7 @@ fn a_group_that_is_down_holds_up_only_its_own_phones() {
 
 /// A relay cannot see which group an encapsulated upload is for.
 #[test]
-#[ignore = "known issue X7b"]
-#[should_panic(expected = "the healthy group's phones were refused")]
-fn known_issue_x7b_a_group_that_is_down_holds_up_only_its_own_phones_if_they_encapsulate() {
+fn a_group_that_is_down_holds_up_only_its_own_phones_if_they_encapsulate() {
     let operator =
         Setup { shape: Shape { groups: 2, relays: 1, ..Shape::default() }, ..Setup::default() }.start();
     let key = oblivious::KeyConfig::of(operator.offer().gateway.unwrap());
@@ -166,6 +164,14 @@ fn a_relay_sheds_load_once_the_offer_has_had_its_minute() {
     let operator = with_relay(1).start();
     let retry = operator.uploads([1]).remove(0);
     assert_sheds_load(&operator, "/v1/upload", retry);
+}
+
+#[test]
+fn a_relay_sheds_load_if_encapsulated_uploads_wait_for_every_group() {
+    let operator = with_relay(1).start();
+    let key = oblivious::KeyConfig::of(operator.offer().gateway.unwrap());
+    let retry = oblivious::Request { path: "/v1/upload".into(), body: operator.uploads([1]).pop() };
+    assert_sheds_load(&operator, oblivious::PATH, key.encapsulate(&retry).unwrap().0.into());
 }
 
 fn assert_sheds_load(operator: &Operator, path: &str, retry: Bytes) {
