@@ -11,4 +11,4 @@
 **Cost.** The provider may get 32 calls at once from a front. A flood of more than it can answer in 20 s still keeps people out, since a stranger's code cannot be told from a real one without asking it.
 
 ## The attempt to break it
-Two thousand strangers at a slow provider outlast a person's 20 s in the queue. A test shows that, and it is the known issue X15b.
+Two thousand strangers at a slow provider outlast a person's 20 s in the queue. A test shows that, and it is [X15b](bug-x15b-one-stranger-filled-the-queue-for-sign-in.md).

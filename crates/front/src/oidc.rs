@@ -6,6 +6,7 @@
 mod claims;
 mod provider;
 mod routes;
+mod turns;
 
 use std::{collections::BTreeMap, path::PathBuf};
 

@@ -39,6 +39,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
         Groups::follow(config.groups, client, batcher, ledger.clone(), mirror.clone(), spares.clone()).await;
     let blobs = Blobs::start(ledger.clone(), spares.clone(), &mirror);
     let provider = config.oidc.map(Provider::follow).transpose()?;
+    let signs_people_in = provider.is_some();
     let freshness = Freshness { mirror: mirror.clone(), groups: groups.clone(), clock };
     tokio::spawn(entrance.clone().shut_while_stale(freshness.clone()));
     let others = public::router(freshness.clone(), blobs.clone(), entrance).merge(console::router()).merge(
@@ -52,7 +53,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
             config.endorsers,
         ),
     );
-    let phones = Arc::new(Phones::new(freshness, gateway, others));
+    let phones = Arc::new(Phones::new(freshness, gateway, others, signs_people_in));
     let vitals = phones.vitals.clone();
 
     let health = health_routes(certificates.monitored_with(vitals.clone()), Some(&config.callers));

@@ -26,7 +26,7 @@ use crate::Threads;
 const HANDFUL: usize = 32;
 
 /// Calls `start` for each connection, on the thread that is to serve it, and ends those that outstay `limits`.
-/// The kernel is never asked for a caller's address.
+/// It does not ask the kernel for a caller's address.
 pub(crate) async fn accept(
     listener: TcpListener,
     limits: Limits,
