@@ -8,7 +8,7 @@
 
 **Test.** `fronts::an_upload_that_came_too_late_is_not_counted_as_saved` in `attacks`, and `deploy/alerts.test.yml`.
 
-**Cost.** One more outcome and two more alerts. A stranger who sends many uploads for a closed hour can make TallyUploadsLate page.
+**Cost.** One more outcome and two more alerts.
 
 ## The attempt to break it
-One late upload that is sent twenty times counts as twenty, so a stranger can make TallyUploadsLate page. A test shows that, and it is the known issue N5b.
+One late upload that is sent twenty times counts as twenty, so a stranger can make TallyUploadsLate page. A test shows that, and it is [N5b](bug-n5b-a-stranger-could-page-for-late-uploads.md).

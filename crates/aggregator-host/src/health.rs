@@ -36,6 +36,12 @@ impl Health for Node {
                 "Uploads whose ids are kept, at 15 bytes of memory each, until their day is closed.",
                 state.remembered_ids() as u64,
             );
+            metrics.describe(
+                "late_uploads_total",
+                "counter",
+                "Uploads for a closed hour, once for each token.",
+            );
+            metrics.sample("late_uploads_total", state.late_uploads());
             metrics.gauge(
                 "keys_made_today",
                 "Keys that the group has made today.",

@@ -200,6 +200,8 @@ pub struct StateSummary {
     pub log_size: u64,
     /// How many uploads it remembers, of the days that are not over.
     pub remembered_ids: usize,
+    /// How many it has found too late since it was made or restored. Those that share a token count as one.
+    pub late_uploads: u64,
     /// Whether some closed slot has records that are not counted yet. Its releases wait for them.
     pub has_leftovers: bool,
     /// Whether the request made it drop chunks, whose files only the next snapshot will delete.

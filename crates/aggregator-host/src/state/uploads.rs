@@ -34,6 +34,11 @@ impl State {
         self.inside.as_ref().map_or(0, |inside| inside.summary.remembered_ids)
     }
 
+    /// How many uploads this replica has seen come too late. Copies, and those that share a token, count as one.
+    pub fn late_uploads(&self) -> u64 {
+        self.inside.as_ref().map_or(0, |inside| inside.summary.late_uploads)
+    }
+
     /// Whether some closed slot has records that are not counted yet. Its releases wait for them.
     pub fn has_leftovers(&self) -> bool {
         self.inside.as_ref().is_some_and(|inside| inside.summary.has_leftovers)

@@ -5,6 +5,7 @@ mod budget;
 mod chunks;
 mod counts;
 mod ids;
+mod late;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -28,6 +29,7 @@ pub(crate) use self::{
 use self::{
     counts::{Counts, Partial},
     ids::Ids,
+    late::Late,
 };
 use crate::{
     api::{PartialId, Refusal, StateSummary},
@@ -45,6 +47,7 @@ pub(crate) struct State {
     keys: BTreeMap<PublicKey, Counts>,
     /// The slots that take no more uploads, of the days whose ids are not forgotten.
     closed: BTreeSet<(Slot, PublicKey)>,
+    late: Late,
 }
 
 /// Opened uploads that share a header, with what a replica needs to count them without the upload key.
@@ -67,6 +70,7 @@ impl State {
             ids: Ids::default(),
             keys: BTreeMap::new(),
             closed: BTreeSet::new(),
+            late: Late::default(),
         }
     }
 
@@ -77,6 +81,7 @@ impl State {
         StateSummary {
             log_size: self.catalog.position().size(),
             remembered_ids: self.ids.len(),
+            late_uploads: self.late.total,
             has_leftovers: self.keys.iter().any(has_leftovers),
             dropped_chunks,
         }
@@ -122,6 +127,9 @@ impl State {
         let uploads: Vec<_> =
             bytes.chunks_exact_mut(Records::stride(offer)).map(|it| Records::split(offer, it)).collect();
         if is_closed(&self.closed, &self.ids, &header.key, header.slot) {
+            for (id, nullifier, _) in &uploads {
+                self.late.note(nullifier.map_or(&id[..], |nullifier| &nullifier[..]));
+            }
             return Ok(vec![Verdict::Closed; uploads.len()]);
         }
         let ids = self.ids.on(header.slot.day(), &storage_secret)?;

@@ -241,7 +241,7 @@ fn amid_retries<T>(operator: &Operator, path: &str, retry: Bytes, watch: impl Fn
     })
 }
 
-/// The value of one of the first front's or the first relay's metrics.
+/// The value of one of the metrics of the first node in `role`.
 fn metric(operator: &Operator, role: Role, name: &str) -> u64 {
     let client =
         Client::plain().with_token(operator.cluster.deployment().operator_token().unwrap().for_metrics());
@@ -288,17 +288,18 @@ fn an_upload_that_came_too_late_is_not_counted_as_saved() {
     assert_eq!((count("receipt"), count("closed")), (0, 1));
 }
 
-/// TallyUploadsLate pages on the share of `closed`, and a front cannot tell whose upload it is, or whether it is a copy.
+/// TallyUploadsLate pages on the groups' count, since a front cannot tell whose upload it is, or whether it is a copy.
 #[test]
-#[should_panic(expected = "one late upload counts as many")]
-fn known_issue_n5b_a_stranger_cannot_raise_the_count_of_late_uploads_at_will() {
+fn a_stranger_cannot_raise_the_count_of_late_uploads_at_will() {
     let operator = Operator::start();
     let late = Request { path: "/v1/upload".into(), body: operator.uploads([1]).pop(), ..view() };
     operator.end_first_hour();
     operator.census().unwrap();
     (0..20).for_each(|_| drop(find("a receipt", || operator.front(&late))));
-    let closed = metric(&operator, Role::Front, r#"tally_uploads_total{outcome="closed"}"#);
-    assert!(closed <= 1, "one late upload counts as many");
+    let late = find("a replica's count", || {
+        Some(metric(&operator, Role::Aggregator, "tally_late_uploads_total")).filter(|late| *late > 0)
+    });
+    assert_eq!(late, 1, "one late upload counts as many");
 }
 
 /// A phone seals its upload, and the only relay is then down for three hours. A stranger polls as it did, and uploads.

@@ -74,6 +74,22 @@ fn only_the_first_upload_with_a_token_counts_in_any_batch_slot_or_restart() {
 }
 
 #[test]
+fn late_uploads_are_reported_once_for_each_good_token() {
+    let (mut world, mut groups, _) = World::collecting::<1>(job(DENSE));
+    let issuer = Issuer::guarding(&mut world, &mut groups);
+    let [first, second] = [0, 0].map(|place| issuer.token(&world, TODAY, place));
+    let [group] = &mut groups;
+    let tokens = [&first[..], &first, &first, &[], &second];
+    let batch = tokens.map(|token| spend(&world, group, 0, 1, token));
+    world.pass(0);
+    group.close(&mut world);
+    for _ in 0..2 {
+        assert_eq!(group.send_all(&batch), [Closed, Closed, Closed, Refused, Closed]);
+        assert_eq!(group.state.late_uploads(), 2);
+    }
+}
+
+#[test]
 fn a_bad_token_is_refused_and_spends_nothing() {
     let (mut world, mut groups, _) = World::collecting::<2>(job(DENSE));
     let issuer = Issuer::guarding(&mut world, &mut groups);
