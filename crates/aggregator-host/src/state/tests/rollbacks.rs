@@ -258,6 +258,8 @@ fn f13_of_two_copies_that_run_at_once_only_the_later_gives_receipts() {
 #[test]
 fn f13_a_copy_that_was_shut_out_and_starts_again_reports_all_that_the_other_saved_meanwhile() {
     let (mut world, [mut group], job) = World::collecting(job(DENSE));
+    group.cold_start(false);
+    group.catch_up(&mut world);
     let (mut twin, mut register) = (group.copy(), group.state.watermark());
     twin.cold_start(false);
     twin.catch_up(&mut world);
@@ -325,4 +327,27 @@ fn f13_a_later_copy_saves_nothing_in_a_slot_that_the_earlier_is_closing() {
     twin.catch_up(&mut world);
     twin.apply(Command::GiveUpDoubtfulSlots);
     assert_eq!(twin.send(&late), Closed);
+}
+
+/// Two copies start together. The one with the lower number reaches the ledger second, so it is the later.
+#[test]
+fn f13_copies_that_start_together_are_ordered_by_the_ledger_and_not_by_their_numbers() {
+    let (mut world, [mut earlier], job) = World::collecting(job(DENSE));
+    let mut later = earlier.copy();
+    later.cold_start(false);
+    earlier.cold_start(false);
+    world.log(Entry::Watermark(earlier.state.watermark_to_log().unwrap()));
+    later.catch_up(&mut world);
+    earlier.catch_up(&mut world);
+
+    world.catalog.witness(slot(1).time());
+    later.follow(&world);
+    later.save(&world, 1, &[(0, 1)]);
+    earlier.cold_start(false);
+    earlier.read_ledger(&mut world);
+    assert!(store(&mut later.state.watermark(), &mut earlier));
+    earlier.close(&mut world);
+    world.pass(1);
+    world.settle(&mut [earlier]);
+    assert!(matches!(world.standing(&job, hour(1)), Standing::Lost));
 }
