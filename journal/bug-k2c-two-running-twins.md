@@ -19,7 +19,7 @@ The attacks on clones give each clone a register of its own, so they still reach
 
 **Tests.** On real processes, `f13_a_group_that_a_running_copy_has_shut_out_gives_no_receipt_and_closes_nothing` in `attacks`. In `aggregator-host`, `f13_of_two_copies_that_run_at_once_only_the_later_gives_receipts`
 and the four tests after it. The first takes the place of the test that was expected to fail, which let both copies give receipts without asking a register.
-The planted bugs are `earlier-copy-takes-the-register-back` and `close-before-the-watermark`.
+The planted bugs are `earlier-copy-takes-the-register-back` and `close-before-the-watermark`. Each of the six tests failed when a part of the fix was taken out.
 
 **Cost.** The earlier copy refuses uploads until all its replicas are restarted, even if the later one has gone. `tally status` says so, and TallyTooFewWitnesses pages. It does not restart by itself, since two live copies would then take turns to lose hours.
 Each close waits for one round of syncs at the witnesses, and an idle group logs one watermark an hour. Recovery from a rollback takes one more entry in the ledger. Snapshots change their format.
