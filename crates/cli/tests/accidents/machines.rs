@@ -212,6 +212,39 @@ async fn uploads_are_saved_after_a_restart_while_one_followers_disk_hangs() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn uploads_are_saved_after_a_restart_just_as_the_leaders_disk_hangs() {
+    let stage = Stage::on_volatile_disks().await;
+    stage.save_some().await;
+    stage.recover().await;
+    let [hung, restarted, _] = stage.aggregators().await;
+    stage.disks.of_node(hung).unwrap().set_syncs(Syncs::Hang);
+    restarted.restart().unwrap();
+    stage.save_some().await;
+    stage.go_to(4).await;
+    assert_eq!(stage.counted(stage.hourly, hours(1, 1)).await, stage.acknowledged(hours(1, 1)));
+}
+
+/// The disk of B is empty, and C lacks uploads.
+#[tokio::test(flavor = "multi_thread")]
+async fn uploads_are_saved_although_the_machine_with_the_only_good_log_cannot_dial() {
+    let stage = Stage::start().await;
+    stage.recover().await;
+    let [a, b, c] = stage.aggregators().await;
+    c.kill();
+    stage.save_some().await;
+    cut_power([a, b]);
+    fs::remove_dir_all(b.data_folder()).unwrap();
+
+    let moves = stage.cluster.deployment().machine(&a.node().machine).path().join("moves.txt");
+    let nowhere = |peer: &Process| format!("{} 127.0.0.1:1\n", peer.node().address(Service::Peers));
+    fs::write(&moves, [b, c].map(nowhere).concat()).unwrap();
+    stage.cluster.start_all().unwrap();
+    stage.save_some().await;
+    stage.go_to(4).await;
+    assert_eq!(stage.counted(stage.hourly, hours(1, 1)).await, stage.acknowledged(hours(1, 1)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_ledger_replica_whose_disk_hangs_sends_its_callers_elsewhere() {
     let stage = Stage::on_volatile_disks().await;
     stage.recover().await;
