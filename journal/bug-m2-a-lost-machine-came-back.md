@@ -18,3 +18,5 @@ Until `tally machine replace`, a cold start with the marked machine waits even f
 
 By reading only. The mark is written before any replica is told, and it can only make a cold start wait for more. It protects nothing after `tally machine replace` without a new address, if the old disk is then started after all,
 nor on a machine whose `moves.txt` cannot be read. An empty disk is still covered then by R7's rule, and an old one only by the watermark.
+
+The walks that were run for [R4b](bug-r4b-a-restart-beside-a-hung-disk.md) also lose machines, declare them lost, and bring them back or replace them. None lost an entry.

@@ -21,3 +21,5 @@ The peers' protocol has new messages. A machine that has not yet been given the 
 
 By reading, a replaced process can neither join nor coordinate, nor have its promise count, once a majority has the new `moves.txt`. The fix has one more cost. After a power cut, a member that can dial but cannot be dialled
 used to coordinate the cold start itself. Now the group waits for it, or for `tally machine lost`, since nothing tells it from a replaced process.
+
+A later review reasoned that a machine whose disk hangs must stop its id before a cold start goes on, since the old process of a replaced leader could otherwise still commit with it. [R4b](bug-r4b-a-restart-beside-a-hung-disk.md)'s fix does so.

@@ -27,3 +27,7 @@ A `Report` has two fields fewer.
 An independent review played 60 new seeds of `long-chain`, and 60 more with slow restores, and none failed. By reading, `awaited` is now the only way to go on without a machine, apart from a declaration.
 The unit test that took the place of the shortcut's is stricter about safety, and the old one's check that five machines keep four voters is still made by another.
 The planted bug `moving-cut-stops-the-group` fails 12 of its 20 seeds, all of which pass without it.
+
+A later review read the whole crate for an order of faults that loses a commit while most disks survive, and found none. It followed a crash at each point of installing a checkpoint over a log that conflicts,
+the order in which `whole` and `invited` reach the disk beside the entries that justify them, and a change of membership by a leader that has not yet committed in its term, which openraft refuses.
+It walked groups of four and of seven, 8,000 walks of each with hung disks, and played 60 new seeds each of `long-chain`, `last-good-copy` and `unsynced-writes`. None failed.

@@ -16,3 +16,5 @@ In `accidents`: `a_rolling_restart_works_while_a_replacement_waits_for_its_endor
 ## The attempt to break it
 
 By reading only. A demoted voter stays a member, so cold starts still await it, and a leader that is stuck only refuses commands and stops saying that it leads. Safety rests on neither. Nothing was found.
+
+A later review checked by reading that a demoted voter still counts when a cold start [goes on without a hung disk](bug-r4b-a-restart-beside-a-hung-disk.md). That is safe, since every later cold start awaits it.

@@ -37,8 +37,9 @@ In `model`, `going_on_without_a_hung_disk_loses_nothing` searches three machines
 `a_walk_with_hung_disks_fails_once_either_defence_is_taken_out` shows that the walks need both the stopped id and the rule about members. The simulator's round `sick-at-a-restart` demands service in these cases.
 
 Longer runs of this fix and R2b's together lost nothing. 80,000 walks with new seeds, half of three machines and half of five, had 310,000 cold starts without a hung disk and 220,000 copied logs.
-One exhaustive search, with a removal, a rollback and two cold starts, had 1.8 million states. The simulator passed 100 seeds of `sick-at-a-restart`, and new seeds of the `replicas` scenario: 250 with the default rounds, 40 of `sick-minority` and 60 of `long-chain`.
-The models have no checkpoints. Neither fix has been played with aggregators or the ledger as the state machine.
+One exhaustive search, with a removal, a rollback and two cold starts, had 1.8 million states. The simulator passed 250 seeds of `sick-at-a-restart`, and new seeds of the `replicas` scenario: 250 with the default rounds, 40 of `sick-minority` and 60 of `long-chain`.
+The models have no checkpoints. On real aggregators, `uploads_are_saved_after_a_restart_just_as_the_leaders_disk_hangs` and `uploads_are_saved_although_the_machine_with_the_only_good_log_cannot_dial`, in `accidents`, pass.
+They were not run without the fixes, and neither fix has been played on the ledger. The planted bugs `best-log-passed-over` and `removed-machine-stands-in` were applied by hand, and both were caught.
 
 **Cost.** The group still stops until the machine withdraws, which takes 10 s when nothing can be committed without it. Dropping a voter takes two more syncs on each of the others.
 A `Report` has a new field, and the peers' protocol a new kind of connection.

@@ -16,3 +16,5 @@ None of them has gigabytes of real chunks.
 
 24 new seeds of `slow-restore` passed. In a private build of the simulator every restore took 2.5 s, so that other faults fell inside restores, and 200 new seeds of random faults and 60 of `long-chain` passed.
 By reading, nothing can read, apply to or checkpoint the empty state that stands in during a restore, and a later checkpoint that arrives meanwhile replaces the earlier. Nothing was found.
+
+A later review checked by reading that a replica which is restoring reports the checkpoint's position and every later membership in its log, so that it can excuse nobody wrongly. It found no fault.

@@ -19,3 +19,5 @@ By reading, a majority of whole disks always includes a good one, and a later ge
 
 An independent review played 150 new seeds of `lost-majority`, and one failed, for another reason. It emptied two disks, and then gave one of them an old copy. That is a rollback, which no replica can see and the watermark is there to find.
 The `replicas` scenario has no watermark, and is wrong to demand a report there.
+
+A later review added hung disks and copied logs to the walks that wipe every disk. 20,000 new walks each of three and five machines, and 4,000 each of four and seven, lost nothing.
