@@ -29,13 +29,18 @@ pub type RestoreTime = Arc<Mutex<Duration>>;
 pub struct Receipt {
     pub note: u64,
     pub position: usize,
+    pub given_at: Duration,
 }
 
 impl Notebook {
+    /// Whether the note is where its client was told that it is.
+    pub fn honours(&self, receipt: &Receipt) -> bool {
+        self.notes.get(receipt.position) == Some(&receipt.note)
+    }
+
     /// Fails unless each note is where its client was told that it is.
     pub fn check(&self, receipts: &[Receipt]) -> Result<()> {
-        let mut broken =
-            receipts.iter().filter(|receipt| self.notes.get(receipt.position) != Some(&receipt.note));
+        let mut broken = receipts.iter().filter(|receipt| !self.honours(receipt));
         let first = broken.next();
         ensure!(first.is_none(), "{} acknowledged notes are missing, first {first:?}", 1 + broken.count());
         Ok(())

@@ -37,19 +37,29 @@ struct Seen {
     notes_sent: u64,
     /// Every receipt that must still be honoured.
     receipts: Vec<Receipt>,
-    /// How often the group has reported a loss, and so voided its receipts.
+    /// How often receipts have been voided, by a loss that was reported or by a rollback.
     losses: u32,
     /// When each receipt came.
     receipt_times: Vec<Duration>,
     writes_are_held: bool,
     /// While this is set, most disks are gone, and receipts need not be honoured.
-    majority_is_lost: bool,
+    lost_majority: Option<LostMajority>,
     /// The report of a loss that the group had made by the end of the last round.
     reported_loss: Option<Generation>,
     /// By machine: its latest status.
     statuses: Vec<Option<Status>>,
     /// By machine: its state after a barrier. A process fills in its own whenever it is missing.
     states: Vec<Option<Notebook>>,
+}
+
+/// The loss of most disks, in the round that is being played. The group must report it, or else honour every receipt.
+struct LostMajority {
+    /// The last note that had been sent by then.
+    last_note: u64,
+    /// Set if old copies took the place of the emptied disks before the group had acknowledged another note. The disks then
+    /// look just as if the notes since this time had never been acknowledged, and only a minority had been emptied. No replica
+    /// can see such a rollback, and this scenario has no witnesses. So those notes may go unreported, but no others.
+    rolled_back_to: Option<Duration>,
 }
 
 /// The receipts that had been given by some moment. They are void if a loss is reported later.
@@ -135,7 +145,7 @@ impl Group {
             let ballast = vec![7; if note.is_multiple_of(16) { 3000 } else { 100 }];
             if let Ok(position) = replica.propose((note, ballast.into())).await {
                 let mut seen = self.seen.borrow_mut();
-                seen.receipts.push(Receipt { note, position });
+                seen.receipts.push(Receipt { note, position, given_at: kernel().now });
                 seen.receipt_times.push(kernel().now);
             }
             tokio::time::sleep(self.pause.mul_f64(rand::rng().random())).await;
@@ -146,7 +156,7 @@ impl Group {
         let mut receipts_at_start = Some(receipts_at_start);
         let demand = |notebook: &Notebook, owed: Owed, when: &str| {
             let seen = self.seen.borrow();
-            let is_void = seen.majority_is_lost || seen.losses != owed.losses;
+            let is_void = seen.lost_majority.is_some() || seen.losses != owed.losses;
             if let (Err(error), false) = (notebook.check(&owed.receipts), is_void) {
                 conclude(Err(error.context(format!("{}, {when}", name(me)))));
             }
@@ -216,7 +226,15 @@ impl System for Rc<Group> {
     }
 
     fn expect_loss(&self) {
-        self.seen.borrow_mut().majority_is_lost = true;
+        let seen = &mut *self.seen.borrow_mut();
+        seen.lost_majority = Some(LostMajority { last_note: seen.notes_sent, rolled_back_to: None });
+    }
+
+    fn expect_rollback(&self, to: Duration) {
+        let Seen { lost_majority: Some(lost), receipts, .. } = &mut *self.seen.borrow_mut() else { return };
+        if receipts.iter().all(|receipt| receipt.note <= lost.last_note) {
+            lost.rolled_back_to = Some(to);
+        }
     }
 
     fn begin_recovery(&self) {
@@ -239,11 +257,18 @@ impl System for Rc<Group> {
         );
         let reports_a_loss = seen.reported_loss.is_some() && longest.reported_loss != seen.reported_loss;
         seen.reported_loss = longest.reported_loss;
-        if !std::mem::take(&mut seen.majority_is_lost) {
-            ensure!(!reports_a_loss, "a loss was reported, although most disks were intact");
-        } else if reports_a_loss {
-            seen.receipts.clear();
-            seen.losses += 1;
+        match seen.lost_majority.take() {
+            None => ensure!(!reports_a_loss, "a loss was reported, although most disks were intact"),
+            Some(_) if reports_a_loss => {
+                seen.receipts.clear();
+                seen.losses += 1;
+            }
+            Some(LostMajority { last_note, rolled_back_to: Some(to) }) => {
+                let is_rolled_back = |receipt: &Receipt| receipt.given_at > to && receipt.note <= last_note;
+                seen.receipts.retain(|receipt| longest.honours(receipt) || !is_rolled_back(receipt));
+                seen.losses += 1;
+            }
+            Some(_) => {}
         }
         Ok(())
     }

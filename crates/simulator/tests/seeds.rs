@@ -27,6 +27,12 @@ fn a_long_chain_of_absences_and_one_minority_of_bad_disks_lose_nothing() {
     passes("1 4 --scenario deployment --round long-chain");
 }
 
+/// Seed 730040 empties two disks, and then gives one of them an old copy.
+#[test]
+fn a_loss_of_most_disks_is_reported_unless_old_copies_hide_it() {
+    passes("730031 730050 --scenario replicas --round lost-majority");
+}
+
 #[test]
 fn a_group_serves_and_restarts_while_a_minority_stays_sick() {
     passes("1 16 --scenario replicas --round sick-minority");

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 
-use super::{Faults, Peers, Record};
+use super::{Disk, Faults, Peers, Record};
 use crate::{
     kernel::{DiskHealth, Image, Random, Stop, kernel},
     pick, pick_ms,
@@ -218,18 +218,23 @@ impl Faults<'_> {
     pub(super) fn replace_disk(&mut self, fault: Fault, victim: usize, random: &mut Random) {
         let host = &self.hosts[victim];
         let (machine, data) = (host.machine, host.server.data.clone());
-        let (action, what, image) = match fault {
+        let (action, what, image, disk) = match fault {
             Fault::OldDisk if !host.backups.is_empty() => {
                 let age = random.random_range(0..host.backups.len()).min(pick(random, &[1, 3, 100]));
-                let image = host.backups[host.backups.len() - 1 - age].clone();
-                ("restore-old-disk", format!("gets its disk of {age} faults ago"), image)
+                let (time, image) = host.backups[host.backups.len() - 1 - age].clone();
+                (
+                    "restore-old-disk",
+                    format!("gets its disk of {age} faults ago"),
+                    image,
+                    Disk::CopyFrom(time),
+                )
             }
             Fault::DamagedDisk => {
                 let mut image = kernel().back_up(&data);
                 let file = image.flip_a_bit(random).unwrap_or_default();
-                ("wipe-disk", format!("has a bit flipped in {file}"), image)
+                ("wipe-disk", format!("has a bit flipped in {file}"), image, host.disk)
             }
-            _ => ("wipe-disk", "gets an empty disk".to_owned(), Image::empty()),
+            _ => ("wipe-disk", "gets an empty disk".to_owned(), Image::empty(), Disk::Empty),
         };
         // Until the round is over, we cannot tell whether a majority that was lost in it has caught up again.
         let peers = Some(host.server.peers);
@@ -241,6 +246,15 @@ impl Faults<'_> {
         self.hosts[victim].may_find_damage |= fault == Fault::DamagedDisk;
         kernel().stop(machine, Stop::Kill);
         kernel().restore(machine, &data, &image);
+
+        self.hosts[victim].disk = disk;
+        let disks: Vec<_> =
+            self.hosts.iter().filter(|it| Some(it.server.peers) == peers).map(|it| it.disk).collect();
+        let most_are_empty = 2 * disks.iter().filter(|disk| **disk == Disk::Empty).count() > disks.len();
+        let oldest = disks.iter().filter_map(|disk| disk.rolled_back_to()).min();
+        if let Some(oldest) = oldest.filter(|_| adds_to_a_loss && !most_are_empty) {
+            self.system.expect_rollback(oldest);
+        }
     }
 
     fn lose_majority(&mut self, mut victims: Vec<usize>, random: &mut Random) -> Result<()> {
