@@ -138,6 +138,7 @@ impl Analysts {
             {
                 if matches!(reply, Reply::Released(_)) {
                     self.world.meter().release_delay.add(due.elapsed());
+                    self.world.served.release_came();
                 }
                 return self.settled.lock().unwrap().push((release, reply));
             }

@@ -22,7 +22,7 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
-    ClusterOptions, Report, Share, TestCluster, Workload,
+    ClusterOptions, Report, Served, Share, TestCluster, Workload,
     accounts::Accounts,
     columns,
     handset::Handsets,
@@ -58,6 +58,8 @@ pub struct Options {
     pub history: Option<PathBuf>,
     /// An empty folder in which to leave the cluster and the history. Any other goes once the run has passed.
     pub keep: Option<PathBuf>,
+    /// Where receipts and releases are counted as they come.
+    pub served: Served,
 }
 
 /// What a workload is run on.
@@ -206,6 +208,7 @@ async fn run_in(
         overheard: Mutex::default(),
         serials: 0.into(),
         meter: Mutex::new(Meter::new(workload.phase.len())),
+        served: options.served.clone(),
         senders: TaskTracker::new(),
         drained: CancellationToken::new(),
         timeline: start_clock(&workload, first, &options.target, cluster)?,

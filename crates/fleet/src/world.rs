@@ -25,6 +25,7 @@ use crate::{
     mirror::Mirror,
     population::Population,
     recorder::Recorder,
+    served::Served,
     share::Share,
     stock::Stock,
     timeline::{Timeline, seconds},
@@ -84,6 +85,8 @@ pub struct World {
     pub recorder: Recorder,
     /// The figures.
     pub meter: Mutex<Meter>,
+    /// What clients have been given so far.
+    pub served: Served,
     /// Every task that sends uploads.
     pub senders: TaskTracker,
     /// Cancelled when the drain is over.
@@ -120,7 +123,10 @@ impl World {
         let group = self.mirror.borrow().catalog.key(&key).map(|(key, _)| key.group);
         let mut meter = self.meter();
         meter.receipt_came();
-        group.into_iter().for_each(|group| meter.receipts.came(group, self.timeline.now_s()));
+        if let Some(group) = group {
+            meter.receipts.came(group, self.timeline.now_s());
+            self.served.receipt_came(group);
+        }
     }
 
     /// A serial number that no upload has.

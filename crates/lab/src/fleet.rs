@@ -132,9 +132,11 @@ pub async fn run(args: Args) -> Result<()> {
     let write_report = |json: &[u8]| args.report.iter().try_for_each(|path| files::write(path, json));
     // A bad path should not cost a whole run, nor a run that fails leave an earlier one's report.
     write_report(b"{\"ok\": false}\n")?;
-    let report =
-        fleet::run(workload, Options { target, relay, binaries: Binaries::current()?, history, keep })
-            .await?;
+    let report = fleet::run(
+        workload,
+        Options { target, relay, binaries: Binaries::current()?, history, keep, served: Default::default() },
+    )
+    .await?;
     say!("{report}");
     write_report(&serde_json::to_vec_pretty(&report)?)?;
     ensure!(report.ok != Some(false), "the run did not pass; docs/promises.md explains each check");

@@ -52,7 +52,7 @@ struct Replay {
 /// What would otherwise follow from the seed.
 #[derive(Clone, Copy, clap::Args)]
 struct Choices {
-    /// What to run [default: a deployment for odd seeds, and replicas for even ones]
+    /// What to run [default: replicas for even seeds, a long deployment for those that end in 25, and else a deployment]
     #[arg(long)]
     scenario: Option<Scenario>,
     /// Play only rounds of this kind
@@ -65,6 +65,8 @@ struct Choices {
 enum Scenario {
     /// Every role, with phones and analysts, judged by `checker`
     Deployment,
+    /// The same for several days, in which it must serve while a minority is sick, lost or replaced
+    LongDeployment,
     /// One group of replicas, which costs a tenth as much
     Replicas,
     /// A deployment in which one aggregator runs the wrong build. It has no faults
@@ -89,9 +91,14 @@ fn play(Replay { seed, choices, quiet, log }: Replay) {
 
     // The schedule has a generator of its own, so that a seed keeps its faults when the code under test changes.
     let mut random = Random::seed_from_u64(!seed);
-    let usual = if seed.is_multiple_of(2) { Scenario::Replicas } else { Scenario::Deployment };
+    let usual = match seed % 100 {
+        25 => Scenario::LongDeployment,
+        _ if seed.is_multiple_of(2) => Scenario::Replicas,
+        _ => Scenario::Deployment,
+    };
     conclude(match choices.scenario.unwrap_or(usual) {
-        Scenario::Deployment => deployment::play(choices.round, &mut random),
+        Scenario::Deployment => deployment::play(false, choices.round, &mut random),
+        Scenario::LongDeployment => deployment::play(true, choices.round, &mut random),
         Scenario::Replicas => replicas::play(choices.round, &mut random),
         Scenario::AnotherBuild => deployment::play_with_another_build(&mut random),
     })

@@ -1,8 +1,11 @@
 //! A state machine that remembers every command, and what its clients were told.
 
 use std::{
-    sync::{Arc, Mutex},
-    thread::sleep,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -21,8 +24,25 @@ pub struct Notebook {
     pub reported_loss: Option<Generation>,
 }
 
-/// How long one machine takes to restore a snapshot.
-pub type RestoreTime = Arc<Mutex<Duration>>;
+/// Stands for one machine's chip. While it is not endorsed the machine takes no command, as an aggregator that lacks the keys.
+#[derive(Clone, Default)]
+pub struct Chip {
+    is_unendorsed: Arc<AtomicBool>,
+}
+
+impl Chip {
+    pub fn set_endorsed(&self, is_endorsed: bool) {
+        self.is_unendorsed.store(!is_endorsed, Relaxed);
+    }
+
+    fn fetch_key(&self) -> io::Result<()> {
+        if self.is_unendorsed.load(Relaxed) {
+            Err(io::Error::other("its chip is not endorsed"))
+        } else {
+            Ok(())
+        }
+    }
+}
 
 /// A note that a client was told is saved.
 #[derive(Clone, Copy, Debug)]
@@ -48,19 +68,27 @@ impl Notebook {
 }
 
 impl StateMachine for Notebook {
-    type Context = RestoreTime;
+    type Context = Chip;
     /// A note, and some ballast.
     type Command = (u64, Bytes);
     /// The note's position.
     type Reply = usize;
 
-    fn new(_: &RestoreTime) -> Self {
+    fn new(_: &Chip) -> Self {
         Self::default()
     }
 
-    fn apply(&mut self, (note, _): (u64, Bytes)) -> std::io::Result<usize> {
+    fn apply(&mut self, (note, _): (u64, Bytes)) -> io::Result<usize> {
         self.notes.push(note);
         Ok(self.notes.len() - 1)
+    }
+
+    async fn prepare_for_command(chip: &Chip, _: &[u8]) -> io::Result<()> {
+        chip.fetch_key()
+    }
+
+    async fn prepare_for_part(chip: &Chip, _: &str) -> io::Result<()> {
+        chip.fetch_key()
     }
 
     fn cold_started(&mut self, generation: Generation, loss: Option<Loss>) {
@@ -85,13 +113,11 @@ impl StateMachine for Notebook {
         frozen.chain([rest]).collect()
     }
 
-    fn restore(time: &RestoreTime, parts: Vec<(String, Bytes)>) -> std::io::Result<Self> {
-        let time = *time.lock().expect("a panic ends the simulation");
-        sleep(time);
+    fn restore(_: &Chip, parts: Vec<(String, Bytes)>) -> io::Result<Self> {
         let mut notebook = Self::default();
         for (_, bytes) in parts {
             let (notes, reported_loss): (Vec<u64>, _) =
-                postcard::from_bytes(&bytes).map_err(std::io::Error::other)?;
+                postcard::from_bytes(&bytes).map_err(io::Error::other)?;
             notebook.notes.extend(notes);
             notebook.reported_loss = reported_loss;
         }

@@ -3,7 +3,9 @@
 //! It demands what the `replica` crate promises: an acknowledged command stays where it was put, a read is never
 //! older than its process or its barrier, a loss is reported only after most disks were lost, and the group recovers.
 
-use std::{cell::RefCell, fs, path::PathBuf, rc::Rc, time::Duration};
+use std::{
+    cell::RefCell, collections::BTreeSet, env, fs, path::PathBuf, rc::Rc, thread::sleep, time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use rand::RngExt;
@@ -11,15 +13,16 @@ use replica::{Config, Generation, Machine, Replica, Status};
 
 use crate::{
     conclude,
-    faults::{Faults, Peers, Round, Server, System},
+    faults::{Faults, Peers, Round, Server, Service, System},
     kernel::{MachineId, Random, kernel},
-    notebook::{Notebook, Receipt, RestoreTime},
+    notebook::{Chip, Notebook, Receipt},
     pick, pick_ms,
 };
 
 const ROUNDS: usize = 4;
 const FIRST_PORT: usize = 7000;
 const LOOK_EVERY: Duration = Duration::from_millis(25);
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The group's settings, and all that its processes have seen.
 struct Group {
@@ -28,7 +31,9 @@ struct Group {
     /// The longest that a client pauses between two commands.
     pause: Duration,
     /// By machine.
-    restore_times: Vec<RestoreTime>,
+    chips: Vec<Chip>,
+    /// The machines that were declared lost, and have not been replaced.
+    written_off: RefCell<BTreeSet<usize>>,
     seen: RefCell<Seen>,
 }
 
@@ -42,6 +47,8 @@ struct Seen {
     /// When each receipt came.
     receipt_times: Vec<Duration>,
     writes_are_held: bool,
+    /// The first machine of each pair has yet to be told that the second is lost.
+    declarations: BTreeSet<(usize, usize)>,
     /// While this is set, most disks are gone, and receipts need not be honoured.
     lost_majority: Option<LostMajority>,
     /// The report of a loss that the group had made by the end of the last round.
@@ -91,14 +98,16 @@ impl Group {
             size,
             checkpoint_every_bytes,
             pause: pick_ms(random, &[40, 120, 400]),
-            restore_times: (0..size).map(|_| RestoreTime::default()).collect(),
+            chips: (0..size).map(|_| Chip::default()).collect(),
+            written_off: RefCell::default(),
             seen: seen.into(),
         })
     }
 
     /// The main function of one machine's process.
     async fn run(&self, me: usize) -> Result<()> {
-        let address = |machine| format!("127.0.0.1:{}", FIRST_PORT + machine);
+        env::set_current_dir(folder(me))?;
+        transport::heed_moves();
         let (tls_client, tls_server) = host::pinned_tls(&[7; 32]);
         let config = Config {
             deployment: "simulated".into(),
@@ -117,8 +126,7 @@ impl Group {
         let (receipts_at_start, stop) = (self.owed(), host::shutdown_signal());
         self.seen.borrow_mut().statuses[me] = None;
         let replica =
-            Replica::start(config, transport::listen(&address(me)).await?, self.restore_times[me].clone())
-                .await?;
+            Replica::start(config, transport::listen(&address(me)).await?, self.chips[me].clone()).await?;
         tokio::select! {
             () = self.write(&replica) => {}
             () = self.read(&replica, me, receipts_at_start) => {}
@@ -127,6 +135,20 @@ impl Group {
         }
         replica.hand_over().await;
         Ok(())
+    }
+
+    fn machine_of(&self, server: &Server) -> usize {
+        (0..self.size).find(|machine| name(*machine) == server.name).expect("it is one of ours")
+    }
+
+    /// Changes which machines stand declared lost, and writes that into every machine's folder.
+    fn write_off(&self, change: impl FnOnce(&mut BTreeSet<usize>)) -> Result<()> {
+        change(&mut self.written_off.borrow_mut());
+        let line = |machine: &usize| format!("{} {}\n", address(*machine), transport::WRITTEN_OFF);
+        let text: String = self.written_off.borrow().iter().map(line).collect();
+        let write =
+            |machine| host::replace_file(folder(machine).join(transport::MOVES_FILE), text.as_bytes());
+        (0..self.size).try_for_each(write)
     }
 
     fn owed(&self) -> Owed {
@@ -163,6 +185,12 @@ impl Group {
         };
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
+            let declaration = self.seen.borrow().declarations.iter().copied().find(|(told, _)| *told == me);
+            if let Some((_, lost)) = declaration
+                && replica.declare_lost(&name(lost)).await.is_ok()
+            {
+                self.seen.borrow_mut().declarations.remove(&(me, lost));
+            }
             let status = replica.status();
             let is_asked = self.seen.borrow().states[me].is_none() && status.is_serving();
             self.seen.borrow_mut().statuses[me] = Some(status);
@@ -202,6 +230,25 @@ impl System for Rc<Group> {
         (0..self.size).map(server).collect()
     }
 
+    fn rounds(&self) -> &'static [Round] {
+        use Round::*;
+        &[
+            Random,
+            MovingCut,
+            InterruptedColdStart,
+            LastGoodCopy,
+            UnsyncedWrites,
+            DroppedWrites,
+            LostMajority,
+            ReplacedMachine,
+            UnendorsedChip,
+            LongChain,
+            SickMinority,
+            SickAtARestart,
+            SlowRestore,
+        ]
+    }
+
     fn leader(&self, _: Peers) -> Option<String> {
         self.seen.borrow().statuses.iter().flatten().find(|status| status.in_touch)?.leader.clone()
     }
@@ -215,14 +262,37 @@ impl System for Rc<Group> {
         self.seen.borrow_mut().writes_are_held = held;
     }
 
-    fn receipts(&self) -> Option<usize> {
-        Some(self.seen.borrow().receipt_times.len())
+    fn service(&self) -> Service {
+        Service { receipts: vec![self.seen.borrow().receipt_times.len()], releases: None }
     }
 
-    fn slow_down_restores(&self, server: &Server, takes: Duration) {
-        let machine =
-            (0..self.size).find(|machine| name(*machine) == server.name).expect("it is one of ours");
-        *self.restore_times[machine].lock().expect("a panic ends the simulation") = takes;
+    fn declare_lost(&self, lost: &[Server]) -> Result<()> {
+        let lost: Vec<_> = lost.iter().map(|server| self.machine_of(server)).collect();
+        self.write_off(|written_off| written_off.extend(&lost))?;
+        let survivors = (0..self.size).filter(|machine| !lost.contains(machine));
+        self.seen.borrow_mut().declarations =
+            survivors.flat_map(|survivor| lost.iter().map(move |lost| (survivor, *lost))).collect();
+        let deadline = kernel().now + COMMAND_TIMEOUT;
+        while !self.seen.borrow().declarations.is_empty() {
+            ensure!(
+                kernel().now < deadline,
+                "some survivors were not told: {:?}",
+                self.seen.borrow().declarations
+            );
+            sleep(LOOK_EVERY);
+        }
+        Ok(())
+    }
+
+    fn replace(&self, server: &Server, is_endorsed: bool) -> Result<()> {
+        let machine = self.machine_of(server);
+        self.chips[machine].set_endorsed(is_endorsed);
+        self.write_off(|written_off| _ = written_off.remove(&machine))
+    }
+
+    fn endorse(&self, server: &Server) -> Result<()> {
+        self.chips[self.machine_of(server)].set_endorsed(true);
+        Ok(())
     }
 
     fn expect_loss(&self) {
@@ -276,6 +346,10 @@ impl System for Rc<Group> {
 
 fn name(machine: usize) -> String {
     format!("replica-{machine}")
+}
+
+fn address(machine: usize) -> String {
+    format!("127.0.0.1:{}", FIRST_PORT + machine)
 }
 
 fn folder(machine: usize) -> PathBuf {

@@ -4,6 +4,7 @@
 //! added to that history, and `checker` judges it as it would a run of real processes.
 
 mod history;
+mod machines;
 mod roles;
 mod workload;
 
@@ -11,12 +12,14 @@ use std::{cell::RefCell, fs, rc::Rc, thread::sleep, time::Duration};
 
 use ::deployment::{Binaries, Deployment, Node, Operator, Options, Role, Topology, init};
 use anyhow::{Context, Result, bail, ensure};
+use fleet::Served;
 use host::ClockPlan;
+use protocol::GroupId;
 use tokio::runtime::{Builder, Runtime};
 
 use self::workload::Setting;
 use crate::{
-    faults::{Faults, Peers, Round, Server, System},
+    faults::{Faults, Peers, Round, Server, Service, System},
     kernel::{Image, MachineId, Random, kernel, wait_for_line},
 };
 
@@ -35,6 +38,9 @@ const WARM_UP: Duration = Duration::from_secs(1);
 /// No fault begins this close to the end of the load, so that receipts can be seen to resume.
 const CALM: Duration = Duration::from_secs(8);
 
+/// A long deployment begins with this much of an ordinary round, so that its lasting faults do not always meet a new one.
+const PRELUDE: Duration = Duration::from_secs(10);
+
 const SUPERVISE_EVERY: Duration = Duration::from_millis(250);
 
 struct Cluster {
@@ -42,25 +48,36 @@ struct Cluster {
     plan: ClockPlan,
     operator: Operator,
     runtime: Runtime,
+    groups: u8,
+    served: Served,
+    /// When the last phone checks in.
+    load_ends: Duration,
 }
 
 /// Plays rounds of faults for as long as phones check in, waits for the last releases, and judges the history.
-pub fn play(only_round: Option<Round>, random: &mut Random) -> Result<String> {
-    let setting = Setting::draw(only_round, random)?;
+///
+/// A long deployment lasts several days, and spends most of them in rounds that demand service while a fault lasts.
+pub fn play(is_long: bool, only_round: Option<Round>, random: &mut Random) -> Result<String> {
+    let setting = Setting::draw(is_long, only_round, random)?;
     eprintln!("{setting}");
     let start_s = host::real_ms() / 1000 + SET_UP_S;
     let until_start = Duration::from_millis(start_s * 1000 - host::real_ms());
     let began = kernel().now + until_start;
-    let cluster = Cluster::new(&setting, start_s)?;
-    let calm = began + Duration::from_secs_f64(setting.workload.duration_s()) - CALM;
-    let report = start_fleet(&setting, &cluster.deployment, start_s);
+    let load_ends = began + Duration::from_secs_f64(setting.workload.duration_s());
+    let (cluster, calm) = (Cluster::new(&setting, start_s, load_ends)?, load_ends - CALM);
+    let report = start_fleet(&setting, &cluster, start_s);
 
     let mut faults = Faults::start(&cluster, only_round, random)?;
     let until_start = began.saturating_sub(kernel().now);
     sleep(until_start + WARM_UP);
     faults.demand_that_files_get_synced()?;
+    if is_long {
+        faults.play_round(began + PRELUDE)?;
+    }
     while kernel().now < calm && report.borrow().is_none() {
-        faults.play_round(calm)?;
+        if !(is_long && faults.play_lasting_round()?) {
+            faults.play_round(calm)?;
+        }
     }
     let report = loop {
         match report.take() {
@@ -86,7 +103,7 @@ pub fn play(only_round: Option<Round>, random: &mut Random) -> Result<String> {
 
 /// Starts a group in which one replica runs another build. It cannot begin, and the others must say why.
 pub fn play_with_another_build(random: &mut Random) -> Result<String> {
-    let cluster = Cluster::new(&Setting::draw(None, random)?, host::real_ms() / 1000)?;
+    let cluster = Cluster::new(&Setting::draw(false, None, random)?, host::real_ms() / 1000, Duration::ZERO)?;
     fs::write(cluster.deployment.machine("aggregator-0-1").own_build(), "another aggregator")?;
     for server in cluster.servers()? {
         let machine = kernel().add_machine(&server.name);
@@ -103,12 +120,12 @@ pub fn play_with_another_build(random: &mut Random) -> Result<String> {
 /// Starts the phones and analysts, on a machine that no fault strikes. Their report appears when they are done.
 fn start_fleet(
     setting: &Setting,
-    deployment: &Deployment,
+    cluster: &Cluster,
     start_s: u64,
 ) -> Rc<RefCell<Option<Result<fleet::Report>>>> {
     let options = fleet::Options {
         target: fleet::Target::Running {
-            deployment: deployment.clone(),
+            deployment: cluster.deployment.clone(),
             start_s,
             share: fleet::Share::WHOLE,
         },
@@ -116,6 +133,7 @@ fn start_fleet(
         binaries: Binaries { tally: "/tally".into(), aggregator: roles::FIRST_BUILD.into() },
         history: Some(HISTORY.into()),
         keep: Some("/fleet".into()),
+        served: cluster.served.clone(),
     };
     let (workload, report) = (setting.workload.clone(), Rc::new(RefCell::new(None)));
     let (machine, reported) = (kernel().add_machine("fleet"), report.clone());
@@ -129,7 +147,7 @@ fn start_fleet(
 
 impl Cluster {
     /// Makes the deployment's keys and folders, as `tally init` does.
-    fn new(setting: &Setting, start_s: u64) -> Result<Self> {
+    fn new(setting: &Setting, start_s: u64, load_ends: Duration) -> Result<Self> {
         let options = Options {
             no_noise_jobs: true,
             clock_plan: Some(CLOCK.into()),
@@ -146,12 +164,27 @@ impl Cluster {
                 serde_json::to_vec(&plan)?,
             )?;
         }
+        // The operator's, by which trial endorsers date their word for a new chip.
+        fs::write(CLOCK, serde_json::to_vec(&plan)?)?;
+        let (groups, served) = (setting.shape.groups, Served::default());
         let runtime = Builder::new_current_thread().enable_all().build()?;
-        Ok(Self { operator: Operator::new(&deployment)?, deployment, plan, runtime })
+        Ok(Self {
+            operator: Operator::new(&deployment)?,
+            deployment,
+            plan,
+            runtime,
+            groups,
+            served,
+            load_ends,
+        })
     }
 
     fn nodes(&self) -> Vec<Node> {
         self.deployment.topology().expect("the topology can be read").nodes()
+    }
+
+    fn node_of(&self, server: &Server) -> Node {
+        self.nodes().into_iter().find(|node| node.name == server.name).expect("it is one of ours")
     }
 }
 
@@ -164,6 +197,22 @@ impl System for Cluster {
             Server { name: node.name, peers, folder, data, main: Rc::new(move || roles::run(role, &machine)) }
         };
         Ok(self.nodes().into_iter().map(server).collect())
+    }
+
+    fn rounds(&self) -> &'static [Round] {
+        use Round::*;
+        &[
+            Random,
+            MovingCut,
+            InterruptedColdStart,
+            LastGoodCopy,
+            UnsyncedWrites,
+            DroppedWrites,
+            LostMajority,
+            StalledRelease,
+            IssuerPowerCuts,
+            LongChain,
+        ]
     }
 
     fn leader(&self, peers: Peers) -> Option<String> {
@@ -194,6 +243,28 @@ impl System for Cluster {
 
     fn detects_rollbacks(&self) -> bool {
         true
+    }
+
+    fn service(&self) -> Service {
+        let receipts = (0..self.groups).map(|group| self.served.receipts(GroupId(group.into()))).collect();
+        Service { receipts, releases: Some(self.served.releases()) }
+    }
+
+    fn load_left(&self) -> Duration {
+        self.load_ends.saturating_sub(kernel().now)
+    }
+
+    fn declare_lost(&self, lost: &[Server]) -> Result<()> {
+        let lost: Vec<_> = lost.iter().map(|server| self.node_of(server)).collect();
+        self.runtime.block_on(machines::declare_lost(&self.deployment, &self.operator, &lost))
+    }
+
+    fn replace(&self, server: &Server, is_endorsed: bool) -> Result<()> {
+        machines::replace(&self.deployment, &self.node_of(server), is_endorsed)
+    }
+
+    fn endorse(&self, server: &Server) -> Result<()> {
+        self.runtime.block_on(machines::endorse(&self.deployment, &self.operator, &self.node_of(server)))
     }
 
     fn complaint(&self) -> Option<String> {

@@ -12,6 +12,9 @@ use crate::{faults::Round, kernel::Random, pick};
 /// How long phones check in, in simulated seconds.
 const LOAD_S: u32 = 32;
 
+/// The same in a long deployment, which has time to keep a minority sick.
+const LONG_LOAD_S: u32 = 200;
+
 /// What one run deploys and plays.
 pub struct Setting {
     pub shape: Shape,
@@ -22,7 +25,7 @@ pub struct Setting {
 }
 
 impl Setting {
-    pub fn draw(only_round: Option<Round>, random: &mut Random) -> Result<Self> {
+    pub fn draw(is_long: bool, only_round: Option<Round>, random: &mut Random) -> Result<Self> {
         let shape = Shape {
             groups: pick(random, &[1, 1, 2]),
             replicas: pick(random, &[3, 3, 3, 5]),
@@ -32,17 +35,26 @@ impl Setting {
         };
         // From a checkpoint every few commands, so that whoever returns is sent one, to none in the whole run.
         let checkpoint_every_bytes = pick(random, &[2 << 10, 16 << 10, 64 << 20]);
-        // From slots that outlast a restart, to runs that cross midnight.
-        let days = pick(random, &[0.1, 0.25, 0.5, 1.25]);
-        let window_h = if days < 1.0 { 1 } else { 3 };
-        let upgrades = shape.groups == 1 && random.random_ratio(1, 6);
+        // From slots that outlast a restart, to runs that cross midnight. A long run sees keys erased and logs purged.
+        let days = pick(random, if is_long { &[3.0, 4.0, 6.0][..] } else { &[0.1, 0.25, 0.5, 1.25] });
+        let window_h = match days {
+            ..1.0 => 1,
+            _ if is_long => pick(random, &[3, 24, 48]),
+            _ => 3,
+        };
+        // So many for each group that two seconds never pass without one by chance.
+        let (load_s, rate) = (if is_long { LONG_LOAD_S } else { LOAD_S }, 10 * u32::from(shape.groups));
+        // In a long run, each phone comes back on most days.
+        let phones = if is_long { (1.25 * f64::from(rate * load_s) / days) as u32 } else { 2000 };
+        // A long run demands receipts of every group, so it drains none.
+        let upgrades = !is_long && shape.groups == 1 && random.random_ratio(1, 6);
         let upgrade = format!("{{ at_s = {}, kind = 'aggregator' }}", random.random_range(1..LOAD_S / 2));
         let workload = Workload::parse(&format!(
             "seed = {seed}
-             phones = 2000
+             phones = {phones}
              days = {days}
              drain_s = 4
-             phase = [{{ duration_s = {LOAD_S}, rate = {rate} }}]
+             phase = [{{ duration_s = {load_s}, rate = {rate} }}]
              network = {{ lost_ack = 0.05, duplicate = 0.1, late = 0.3, late_h = {late_h} }}
              ledger = {{ history = 4 }}
              analysts = {{ rate = 1, racers = 2 }}
@@ -52,14 +64,12 @@ impl Setting {
              publish = [{publish}]
              fault = [{{ at_s = {lie_at_s}, action = '{lie}', role = 'front', age_s = {lie_age_s} }}]",
             seed = random.random::<u32>(),
-            // So many for each group that two seconds never pass without one by chance.
-            rate = 10 * shape.groups,
             late_h = pick(random, &[0.25, 1.0, 4.0]),
             // With tokens, some of these ask the issuer twice, or spend a token twice.
             attacks = if shape.tokens { 6 } else { 1 },
             // An impostor shows some phones an old log, or a forked one.
             lie = pick(random, &["stale-view", "fork-view"]),
-            lie_at_s = random.random_range(1..LOAD_S - 8),
+            lie_at_s = random.random_range(1..load_s - 8),
             lie_age_s = random.random_range(1..20),
             publish = if upgrades { &upgrade } else { "" },
         ))?;

@@ -5,14 +5,14 @@ use std::{thread::sleep, time::Duration};
 use anyhow::{Result, ensure};
 use rand::{RngExt, seq::SliceRandom};
 
-use super::Faults;
+use super::{Faults, Host, Service};
 use crate::{
-    kernel::{DiskHealth, Random, Stop, kernel, wait_for_line},
+    kernel::{DiskHealth, Random, SlowReads, Stop, kernel, wait_for_line},
     pick, pick_ms,
 };
 
 /// How soon a group must serve again without its sick members.
-const GOES_ON_WITHIN: Duration = Duration::from_secs(60);
+pub(super) const GOES_ON_WITHIN: Duration = Duration::from_secs(60);
 
 /// Longer than any sick member keeps its place in the group.
 const UNTIL_IT_IS_REMOVED: Duration = Duration::from_secs(75);
@@ -25,6 +25,9 @@ const MOST_COLD_STARTS: usize = 3;
 
 /// A replica logs this when a cold start has made it the first leader of a generation.
 const COLD_START: &str = "starts from the log";
+
+/// The paths of a replica's snapshots hold this.
+const SNAPSHOT_FILES: &str = "/checkpoint/";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Sickness {
@@ -42,15 +45,16 @@ impl Faults<'_> {
             let leader = self.system.leader(self.hosts[replicas[0]].server.peers);
             replicas.sort_by_key(|replica| Some(&self.hosts[*replica].server.name) != leader.as_ref());
         }
-        let count = random.random_range(1..=replicas.len() / 2);
+        let count = random.random_range(1..=(replicas.len() - 1) / 2);
         let (sick, healthy) = replicas.split_at_mut(count);
         let all = [Sickness::Dead, Sickness::HungDisk, Sickness::CannotBeDialled, Sickness::CannotDial];
         let (sickness, began) = (pick(random, &all), kernel().now);
         sick.iter().for_each(|replica| self.make_sick(*replica, sickness));
-        self.demand_service(&format!("{count} fell sick as {sickness:?}"))?;
+        while kernel().now < began + UNTIL_IT_IS_REMOVED && !self.system.load_left().is_zero() {
+            let since = kernel().now - began;
+            self.demand_service(&format!("{count} had been sick as {sickness:?} for {since:.0?}"))?;
+        }
 
-        let until_removed = (began + UNTIL_IT_IS_REMOVED).saturating_sub(kernel().now);
-        sleep(until_removed);
         healthy.shuffle(random);
         self.restart(&healthy[..1], pick(random, &[Stop::Kill, Stop::PowerCut]))?;
         self.demand_service(&format!("a healthy replica restarted beside {count} that are {sickness:?}"))?;
@@ -67,22 +71,33 @@ impl Faults<'_> {
         Ok(())
     }
 
-    /// A replica returns with an empty disk, and takes long over each snapshot. It must catch up although writes go on.
-    pub(super) fn restore_slowly(&mut self, replica: usize, random: &mut Random) -> Result<()> {
-        let (victim, restore) =
-            (self.spare_disk(replica, random), pick_ms(random, &[5_000, 20_000, 130_000]));
-        let server = self.hosts[victim].server.clone();
+    /// A replica returns with an empty disk, and takes long over each snapshot. It must catch up although writes go on, and the
+    /// group must serve meanwhile, even if another replica restarts.
+    pub(super) fn restore_slowly(&mut self, replicas: &[usize], random: &mut Random) -> Result<()> {
+        let victim = self.spare_disk(replicas[0], random);
+        // A restore that is repeated for ever ends with the load.
+        let limit = |restore: Duration| 2 * restore + super::RECOVERS_WITHIN;
+        let mut restores = [5, 20, 70, 130].map(Duration::from_secs).to_vec();
+        restores.retain(|restore| limit(*restore) < self.system.load_left());
+        let (restore, Host { server, machine, .. }) = (pick(random, &restores), &self.hosts[victim]);
         eprintln!("FAULT {} will take {restore:?} to restore a snapshot", server.name);
-        self.system.slow_down_restores(&server, restore);
+        let machine = *machine;
+        kernel().machines[machine].slow_reads = Some(SlowReads::new(SNAPSHOT_FILES, restore));
         self.replace_disk(super::Fault::EmptyDisk, victim, random);
         self.start_server(victim)?;
+        let deadline = kernel().now + limit(restore);
+        self.demand_service("a replica began to restore slowly")?;
+        let is_restoring = kernel().machines[machine].slow_reads.as_ref().is_some_and(SlowReads::has_struck);
+        if is_restoring && restore > STEADY_S * Duration::from_secs(2) && random.random() {
+            let others: Vec<_> = replicas.iter().copied().filter(|replica| *replica != victim).collect();
+            self.restart(&others[..1], pick(random, &[Stop::Kill, Stop::PowerCut]))?;
+            self.demand_service("a replica restarted beside one that is restoring")?;
+        }
         self.system.begin_recovery();
-        let deadline = kernel().now + 2 * restore + super::RECOVERS_WITHIN;
         while let Some(complaint) = self.system.complaint() {
             ensure!(kernel().now < deadline, "restores of {restore:?} never end: {complaint}");
             sleep(super::ASK_EVERY);
         }
-        self.system.slow_down_restores(&server, Duration::ZERO);
         Ok(())
     }
 
@@ -144,13 +159,23 @@ impl Faults<'_> {
         self.record("isolate", &[replica], &format!("is behind a firewall: {sickness:?}"));
     }
 
-    fn demand_service(&self, event: &str) -> Result<()> {
-        let (deadline, mut steady_s) = (kernel().now + GOES_ON_WITHIN, 0);
-        while steady_s < STEADY_S {
-            let receipts = self.system.receipts();
+    /// Waits until every group has given receipts steadily, and a release has come if the system makes any.
+    pub(super) fn demand_service(&self, event: &str) -> Result<()> {
+        let (deadline, mut steady_s, first) = (kernel().now + GOES_ON_WITHIN, 0, self.system.service());
+        while !self.system.load_left().is_zero() {
+            let before = self.system.service().receipts;
             sleep(Duration::from_secs(1));
-            steady_s = if self.system.receipts() > receipts { steady_s + 1 } else { 0 };
-            ensure!(steady_s > 0 || kernel().now < deadline, "no service {GOES_ON_WITHIN:?} after {event}");
+            let Service { receipts, releases } = self.system.service();
+            steady_s =
+                if receipts.iter().zip(&before).all(|(now, before)| now > before) { steady_s + 1 } else { 0 };
+            let has_released = releases.is_none() || releases > first.releases;
+            if steady_s >= STEADY_S && has_released {
+                break;
+            }
+            if kernel().now >= deadline {
+                ensure!(steady_s > 0, "no service {GOES_ON_WITHIN:?} after {event}");
+                ensure!(has_released, "no release {GOES_ON_WITHIN:?} after {event}");
+            }
         }
         Ok(())
     }

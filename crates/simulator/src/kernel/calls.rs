@@ -178,8 +178,8 @@ fn about_files(number: c_long, call: Arguments) -> Result<Option<usize>, i32> {
     let give_space =
         |(from, path)| kernel().statfs(from, path).map(|status| call.write(1, status)).map(|()| 0);
     Ok(Some(match number {
-        SYS_open => kernel().open(AT_FDCWD, call.text(0), call.int(1), call.int(2) as u32)?,
-        SYS_openat => kernel().open(descriptor, call.text(1), call.int(2), call.int(3) as u32)?,
+        SYS_open => files::open(AT_FDCWD, call.text(0), call.int(1), call.int(2) as u32)?,
+        SYS_openat => files::open(descriptor, call.text(1), call.int(2), call.int(3) as u32)?,
         SYS_pread64 => {
             blocking(descriptor, |kernel, id| kernel.read_file(id, call.buffer(1), Some(call.word(3))))?
         }

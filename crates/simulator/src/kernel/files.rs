@@ -24,6 +24,36 @@ const WORKING_FOLDER: &str = "/proc/self/cwd/";
 const FASTEST_SYNC: Duration = Duration::from_micros(100);
 const HUNG_SYNC_RETRIES_EVERY: Duration = Duration::from_millis(250);
 
+/// Reads that follow each other as closely as this belong to one pass over a folder.
+const ONE_PASS: Duration = Duration::from_secs(1);
+
+/// Makes each pass over the files of a folder take a long time, as if they held gigabytes.
+pub struct SlowReads {
+    in_paths_with: &'static str,
+    pass_takes: Duration,
+    /// When the latest pass ended, or will.
+    pass_ends: Option<Duration>,
+}
+
+impl SlowReads {
+    /// For the files whose paths hold that text.
+    pub fn new(in_paths_with: &'static str, pass_takes: Duration) -> Self {
+        Self { in_paths_with, pass_takes, pass_ends: None }
+    }
+
+    /// Whether any pass has been slowed.
+    pub fn has_struck(&self) -> bool {
+        self.pass_ends.is_some()
+    }
+
+    fn delay(&mut self, path: &str, now: Duration) -> Option<Duration> {
+        path.contains(self.in_paths_with).then(|| {
+            let under_way = self.pass_ends.filter(|ends| now < *ends + ONE_PASS);
+            *self.pass_ends.insert(under_way.map_or(now + self.pass_takes, |ends| ends.max(now))) - now
+        })
+    }
+}
+
 pub(super) struct OpenFile {
     inode: InodeId,
     position: usize,
@@ -54,6 +84,17 @@ pub(super) fn crash_point() {
         }
     }
     never_run_again()
+}
+
+pub(super) fn open(from: i32, path: &str, flags: i32, mode: u32) -> Outcome {
+    let delay = {
+        let mut kernel = kernel();
+        let (machine, now) = (kernel.current_machine(), kernel.now);
+        let reads = flags & libc::O_ACCMODE == libc::O_RDONLY && kernel.find(from, path).is_ok();
+        kernel.machines[machine].slow_reads.as_mut().filter(|_| reads).and_then(|slow| slow.delay(path, now))
+    };
+    delay.into_iter().for_each(threads::sleep);
+    kernel().open(from, path, flags, mode)
 }
 
 /// Writes at `offset`, or else at the descriptor's position.
@@ -139,7 +180,7 @@ impl Kernel {
         }
     }
 
-    pub(super) fn open(&mut self, from: i32, path: &str, flags: i32, mode: u32) -> Outcome {
+    fn open(&mut self, from: i32, path: &str, flags: i32, mode: u32) -> Outcome {
         let has = |flag| flags & flag == flag;
         let place = self.place(from, path)?;
         let inode = match place.inode {

@@ -38,6 +38,7 @@ use rand::{RngExt, SeedableRng};
 
 pub use self::{
     disk::{DiskHealth, Image},
+    files::SlowReads,
     processes::{Ending, Stop, wait_for_line},
     trap::{exit, print},
 };
@@ -94,6 +95,8 @@ pub struct Machine {
     pub clock_error_ms: i64,
     /// The longest that a sync takes.
     pub slowest_sync: Duration,
+    /// If set, reading some of its files is slow.
+    pub slow_reads: Option<SlowReads>,
     /// Whether its disk works.
     pub disk_health: DiskHealth,
     /// If set, the machine stops in this way just before it makes that many more changes to its disk.
