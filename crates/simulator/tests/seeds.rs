@@ -27,7 +27,7 @@ fn a_long_chain_of_absences_and_one_minority_of_bad_disks_lose_nothing() {
     passes("1 4 --scenario deployment --round long-chain");
 }
 
-/// Seed 730040 empties two disks, and then gives one of them an old copy.
+/// Among these, seed 730040 empties two disks and then gives one of them an old copy.
 #[test]
 fn a_loss_of_most_disks_is_reported_unless_old_copies_hide_it() {
     passes("730031 730050 --scenario replicas --round lost-majority");
@@ -49,9 +49,18 @@ fn a_replica_whose_restores_are_slow_catches_up_while_writes_go_on() {
 }
 
 #[test]
-#[should_panic(expected = "invalid value 'replaced-machine'")]
-fn known_issue_z2_the_simulator_replaces_machines() {
+fn a_group_goes_on_once_its_dead_machines_are_declared_lost_or_replaced() {
     passes("1 20 --scenario replicas --round replaced-machine");
+}
+
+#[test]
+fn a_group_serves_and_restarts_while_a_replacement_waits_for_its_endorsers() {
+    passes("1 6 --scenario replicas --round unendorsed-chip");
+}
+
+#[test]
+fn a_deployment_of_several_days_serves_while_its_faults_last() {
+    passes("1 3 --scenario long-deployment");
 }
 
 #[test]
