@@ -26,7 +26,7 @@ const MOST_COLD_STARTS: usize = 3;
 /// A replica logs this when a cold start has made it the first leader of a generation.
 const COLD_START: &str = "starts from the log";
 
-/// The paths of a replica's snapshots hold this.
+/// The paths of a replica's snapshots hold this. A restore reads every file there but the manifest.
 const SNAPSHOT_FILES: &str = "/checkpoint/";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,8 +60,12 @@ impl Faults<'_> {
         self.demand_service(&format!("a healthy replica restarted beside {count} that are {sickness:?}"))?;
 
         // A sick replica that kept its vote may now have the best log. The group must then copy it, and not loop.
-        let before = self.cold_starts(&replicas);
-        self.restart(&replicas[count..], pick(random, &[Stop::Kill, Stop::PowerCut]))?;
+        let (before, healthy) = (self.cold_starts(&replicas), &replicas[count..]);
+        if sickness == Sickness::CannotDial && random.random() {
+            self.lose_the_last_writes(healthy)?;
+        } else {
+            self.restart(healthy, pick(random, &[Stop::Kill, Stop::PowerCut]))?;
+        }
         self.demand_service(&format!(
             "every healthy replica restarted beside {count} that are {sickness:?}"
         ))?;
@@ -145,6 +149,16 @@ impl Faults<'_> {
             self.restart(healthy, how)?;
         }
         self.demand_service(&format!("replicas restarted as {} fell sick as {sickness:?}", sick.len()))
+    }
+
+    /// Cuts their power while their last entries are still on the way to their disks, so that another replica has more.
+    fn lose_the_last_writes(&mut self, replicas: &[usize]) -> Result<()> {
+        replicas.iter().for_each(|replica| self.spoil_disk(*replica, DiskHealth::Hung));
+        sleep(Duration::from_secs(1));
+        for replica in replicas {
+            kernel().machines[self.hosts[*replica].machine].disk_health = DiskHealth::Good;
+        }
+        self.restart(replicas, Stop::PowerCut)
     }
 
     fn make_sick(&mut self, replica: usize, sickness: Sickness) {

@@ -24,33 +24,23 @@ const WORKING_FOLDER: &str = "/proc/self/cwd/";
 const FASTEST_SYNC: Duration = Duration::from_micros(100);
 const HUNG_SYNC_RETRIES_EVERY: Duration = Duration::from_millis(250);
 
-/// Reads that follow each other as closely as this belong to one pass over a folder.
-const ONE_PASS: Duration = Duration::from_secs(1);
-
-/// Makes each pass over the files of a folder take a long time, as if they held gigabytes.
+/// Makes the files of a folder slow to read, as if they held gigabytes.
 pub struct SlowReads {
     in_paths_with: &'static str,
-    pass_takes: Duration,
-    /// When the latest pass ended, or will.
-    pass_ends: Option<Duration>,
+    all_take: Duration,
+    /// Fixed when the first is read, by how many there are then.
+    each_takes: Option<Duration>,
 }
 
 impl SlowReads {
-    /// For the files whose paths hold that text.
-    pub fn new(in_paths_with: &'static str, pass_takes: Duration) -> Self {
-        Self { in_paths_with, pass_takes, pass_ends: None }
+    /// For the files whose paths hold that text. To read all but one of a folder's files takes `all_take`.
+    pub fn new(in_paths_with: &'static str, all_take: Duration) -> Self {
+        Self { in_paths_with, all_take, each_takes: None }
     }
 
-    /// Whether any pass has been slowed.
+    /// Whether any read has been slowed.
     pub fn has_struck(&self) -> bool {
-        self.pass_ends.is_some()
-    }
-
-    fn delay(&mut self, path: &str, now: Duration) -> Option<Duration> {
-        path.contains(self.in_paths_with).then(|| {
-            let under_way = self.pass_ends.filter(|ends| now < *ends + ONE_PASS);
-            *self.pass_ends.insert(under_way.map_or(now + self.pass_takes, |ends| ends.max(now))) - now
-        })
+        self.each_takes.is_some()
     }
 }
 
@@ -87,13 +77,10 @@ pub(super) fn crash_point() {
 }
 
 pub(super) fn open(from: i32, path: &str, flags: i32, mode: u32) -> Outcome {
-    let delay = {
-        let mut kernel = kernel();
-        let (machine, now) = (kernel.current_machine(), kernel.now);
-        let reads = flags & libc::O_ACCMODE == libc::O_RDONLY && kernel.find(from, path).is_ok();
-        kernel.machines[machine].slow_reads.as_mut().filter(|_| reads).and_then(|slow| slow.delay(path, now))
-    };
-    delay.into_iter().for_each(threads::sleep);
+    if flags & libc::O_ACCMODE == libc::O_RDONLY {
+        let delay = kernel().delay_of_reading(from, path);
+        delay.into_iter().for_each(threads::sleep);
+    }
     kernel().open(from, path, flags, mode)
 }
 
@@ -178,6 +165,17 @@ impl Kernel {
             Object::File(file) => Ok(file),
             _ => Err(libc::EINVAL),
         }
+    }
+
+    fn delay_of_reading(&mut self, from: i32, path: &str) -> Option<Duration> {
+        let machine = self.current_machine();
+        self.machines[machine].slow_reads.as_ref().filter(|slow| path.contains(slow.in_paths_with))?;
+        let place = self.place(from, path).ok()?;
+        // A file that has just been written is in the cache, and is opened only to be synced.
+        self.inodes.file(place.inode?).ok().filter(|file| file.is_synced())?;
+        let files = self.inodes.folder(place.folder).ok()?.entries.len() as u32;
+        let slow = self.machines[machine].slow_reads.as_mut()?;
+        Some(*slow.each_takes.get_or_insert(slow.all_take / (files - 1).max(1)))
     }
 
     fn open(&mut self, from: i32, path: &str, flags: i32, mode: u32) -> Outcome {
