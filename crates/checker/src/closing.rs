@@ -54,7 +54,7 @@ pub fn judge(evidence: &Evidence, losses: &Losses, findings: &mut Findings) {
     }
 }
 
-/// A slot takes uploads until its grace is over, unless its group lost it.
+/// A slot takes uploads until its grace is over, unless its group lost it, or lost its key before it began.
 fn is_too_early(
     evidence: &Evidence,
     losses: &Losses,
@@ -66,7 +66,9 @@ fn is_too_early(
     if due <= evidence.time_at(told_ms + ROUNDING_MS) {
         return false;
     }
-    let loss = losses.of_slot(evidence.keys[&upload.key].group, upload.slot, told_ms);
+    let key = &evidence.keys[&upload.key];
+    let loss = (losses.of_slot(key.group, upload.slot, told_ms))
+        .or_else(|| losses.of_key(&key.public, upload.slot, told_ms));
     if let Some(loss) = loss {
         findings.excuse(format!("slot {} closed before it was due, since {loss}", upload.slot));
     }

@@ -39,6 +39,8 @@ pub struct Close<'a> {
     group: Option<u32>,
     /// When a client first saw a checkpoint that holds it. It was logged no later.
     seen_ms: u64,
+    /// The same for its key's entry.
+    key_seen_ms: u64,
 }
 
 impl<'a> Losses<'a> {
@@ -77,6 +79,20 @@ impl<'a> Losses<'a> {
         self.all
             .iter()
             .find(|loss| Some(loss.group) == group && loss.at_ms <= at_ms && self.took_counts(loss, slots))
+    }
+
+    /// The loss by `at_ms` that took the key `public` before `slot` began, after which its group logged that slot as unused.
+    /// Old disks may bring the key back, but nothing that is sealed for that slot can count any more.
+    pub fn of_key(&self, public: &str, slot: u32, at_ms: u64) -> Option<&Loss> {
+        let gives_it_up = |close: &&Close| {
+            close.public == public && close.closing == "unused" && close.slots.contains(slot)
+        };
+        let close = self.closes.iter().find(gives_it_up)?;
+        self.all.iter().find(|loss| {
+            Some(loss.group) == close.group
+                && (close.key_seen_ms..=close.seen_ms.min(at_ms)).contains(&loss.at_ms)
+                && loss.time < u64::from(slot) * SLOT_SECONDS
+        })
     }
 
     /// A loss after which a group may have forgotten that it had drawn the noise of a release.
@@ -152,15 +168,16 @@ fn first_seen(evidence: &Evidence) -> Vec<u64> {
 }
 
 fn closes<'a>(evidence: &'a Evidence, first_seen: &[u64]) -> Vec<Close<'a>> {
-    let (mut groups, mut closes) = (HashMap::new(), Vec::new());
+    let (mut keys, mut closes) = (HashMap::new(), Vec::new());
     for (entry, &seen_ms) in evidence.entries.iter().zip(first_seen) {
         match &entry.logged {
             Logged::Key { public, group, .. } => {
-                groups.entry(public).or_insert(*group);
+                keys.entry(public).or_insert((*group, seen_ms));
             }
             Logged::Close { public, slots, closing } if slots.start < slots.end => {
-                let group = groups.get(public).copied();
-                closes.push(Close { public, slots: *slots, closing, group, seen_ms });
+                let (group, key_seen_ms) = keys.get(public).copied().unzip();
+                let key_seen_ms = key_seen_ms.unwrap_or(u64::MAX);
+                closes.push(Close { public, slots: *slots, closing, group, seen_ms, key_seen_ms });
             }
             _ => {}
         }

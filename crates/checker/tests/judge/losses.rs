@@ -185,6 +185,29 @@ fn closed_is_said_only_once_the_grace_is_over_or_the_slot_is_lost() {
 }
 
 #[test]
+fn a_key_that_was_lost_and_came_back_may_call_closed_the_slots_that_were_logged_as_unused() {
+    let give_up = |groups_lost: Vec<u32>, lost_ms, unused: u32| {
+        move |run: &mut Run| {
+            run.fault(lost_ms, "wipe-disk", true);
+            find!(run, Fault, |it| it.at_ms == lost_ms).groups_lost = groups_lost.clone();
+            let slots = Slots { start: unused, end: unused + 1 };
+            log_early(run, Logged::Close { public: "key".into(), slots, closing: "unused".into() }, 110);
+            let serial = find!(run, Attempt, |it| it.answer == Answer::Closed).serial;
+            find!(run, Sealed, |it| it.serial == serial).slot = 1;
+            told_closed_at(run, 100);
+        }
+    };
+    excused("slot 1 closed before it was due", give_up(vec![0], 20, 1));
+    // Another group's loss, no group's, and another slot.
+    caught(&["closed-was-true"], give_up(vec![1], 20, 1));
+    caught(&["closed-was-true"], give_up(vec![], 20, 1));
+    caught(&["closed-was-true"], give_up(vec![0], 20, 2));
+    // The key was logged after the loss, and the slot had begun before it.
+    caught(&["closed-was-true"], give_up(vec![0], 2, 1));
+    caught(&["closed-was-true"], give_up(vec![0], HOUR_MS + 1, 1));
+}
+
+#[test]
 fn a_slot_that_was_called_closed_is_closed_on_the_ledger_and_takes_nothing_new() {
     caught(&["closed-was-true", "closed-before-release"], |run| {
         find!(run, Entry, |it| matches!(it.logged, Logged::Close { .. })).logged = Logged::Malformed;
