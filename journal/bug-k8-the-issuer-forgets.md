@@ -18,4 +18,4 @@ Each ledger replica needs 1.3 GB more disk for 40 million accounts. The register
 It broke: the loss of the issuer's disk and only one of the ledger's gave a second token. See [K8b](bug-k8b-an-empty-copy-made-a-majority.md). Torn files, repeated and late pages, and the dropping of old runs were examined by reading, and nothing was found.
 
 The copies also hid three planted bugs from `issuing::a_power_cut_`, which cut the issuer's power alone. It now cuts the ledger's too, and hangs the ledger's syncs, and it failed with each of the three switched on.
-The simulator's round `issuer-power-cuts` still strikes the issuer alone. By reading it cannot catch them, so their headers no longer name it. Both judges are stricter than they were.
+The simulator's round `issuer-power-cuts` [now does the same](bug-z2-what-the-simulator-missed.md), and catches all three. Both judges are stricter than they were.

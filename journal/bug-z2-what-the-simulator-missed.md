@@ -1,23 +1,34 @@
 # Z2: the simulator could not find R1 to R5
 
-This is mended only in part, and is still a known issue.
-
 **How it showed.** All but three of 10,000 seeds passed, while one lost disk could lose uploads and one hung disk could stop a group.
 
 **Cause.** A round had at most nine faults, and service was demanded only after all had been repaired. No disk hung, no restore took time, and a cut always stopped dials both ways.
+No machine was replaced or declared lost, no chip was unendorsed, and no deployment lasted over 30 hours.
 
-**What is done.** Three kinds of round are among the defaults.
+**Fix.** Five more kinds of round are among the defaults.
 - `long-chain` has up to sixty absences without a repair.
-- `sick-minority` leaves a minority dead, with hung disks, unable to dial or unable to be dialled. It demands service meanwhile, through restarts of the others, and bounds the number of cold starts.
-- `slow-restore` has restores of up to 130 s.
+- `sick-minority` leaves a minority dead, with hung disks, unable to dial or unable to be dialled. It demands service throughout, and through restarts of the others, and bounds the number of cold starts.
+- `slow-restore` has restores of up to 130 s, during which another replica may restart. The simulated kernel slows the reads of a snapshot's files, so this works for aggregators and the ledger too.
+- `replaced-machine` has a minority die as the others restart. It is declared lost, may return on its old disks, and is replaced.
+- `unendorsed-chip` restarts the others in turn beside a replacement that waits for its endorsers.
 
-Before the fixes of R4, V3 and R5, `sick-minority` failed 18 of its first 24 seeds, and `slow-restore` 5 of 12. With them, all pass.
+One seed in a hundred plays a *long deployment*, of three to six days. It plays the last four of those rounds, where service means receipts from every group, and releases. An ordinary deployment is too short to show a stall of a minute.
 
-**What is left.** The last two rounds play only in the replicas scenario. No machine is replaced or declared lost, no chip is unendorsed, and no deployment lasts over 30 hours.
-The default rounds have not been played with each of the fixes of R1 to R5 taken out in turn.
-And in the replicas scenario, about one `lost-majority` seed in 150 fails wrongly: it gives a wiped machine an old disk as well, which is a rollback that only witnesses could reveal.
+## The check that was wrong
+About one seed in 150 of `lost-majority` failed in the replicas scenario. Seed 730040 empties two disks of three, and gives one of them an old copy before any cold start. The third lacks one note that the other two had acknowledged.
+The three disks are then exactly what they would be if that note had never been acknowledged and only one disk had been emptied, in which case the scenario forbids a report. So no replica could pass both. In a deployment the witnesses reveal it.
 
-**Tests.** `a_long_chain_of_absences_…`, `a_group_serves_and_restarts_while_a_minority_stays_sick` and `a_replica_whose_restores_are_slow_catches_up_while_writes_go_on`.
-`known_issue_z2_the_simulator_replaces_machines` stands for what is left.
+The faults are unchanged. The check now excuses a missing note only if all of these hold, and demands everything else as before.
+- Old copies left fewer than a majority of the disks empty, before the group had acknowledged any note that was sent after the loss.
+- The note was sent before the loss, and acknowledged after the oldest of those copies was taken.
 
-**Cost.** A seed that draws one of these rounds plays some minutes more of simulated time.
+Seeds 730001 to 730600 of that round then passed.
+
+## The issuer's round
+Since [K8](bug-k8-the-issuer-forgets.md) the ledger keeps copies of the register, and `issuer-power-cuts` struck the issuer alone. In six seeds it never caught `token-before-fsync`. It caught `register-not-synced` and `register-name-not-synced`
+only by the demand that files get synced, which comes before any round. It now also cuts the power of the issuer and the whole ledger, sometimes while the ledger's syncs hang and with the loss of the issuer's disk.
+With each of the three bugs switched on, the judge then found an account with two tokens.
+
+**Tests.** In `tests/seeds.rs`, one for each of the five rounds, `a_deployment_of_several_days_serves_while_its_faults_last` and `a_loss_of_most_disks_is_reported_unless_old_copies_hide_it`.
+
+**Cost.** A long deployment costs about six ordinary ones. `fleet` counts receipts and releases for whoever watches a run.
