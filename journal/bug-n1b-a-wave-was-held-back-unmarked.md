@@ -15,5 +15,4 @@ checks the caveat against the meter, for several lengths of job and release. `ph
 **Cost.** A job on events that gives no `noise` has more of it, over 2.5 times as much for a job like `warnings-by-region`, and so a higher threshold. With that, `waves-by-category` would release 14% of its warnings. It now asks for typical noise, and carries the caveat.
 So do the three example jobs with rates or percentiles of events, two of the demo's jobs, and the console's first example. In return, new installations answer a job with the default noise.
 
-**What stays open.** A phone also has a limit for all jobs together. A job with less noise can spend two terms' budgets within 28 days, and the phone then holds back from jobs that have no caveat. That is N1c.
-Reserving those jobs' share in the meter would close most of it, but changes the protocol's metering, and has not been tried.
+Phones can also hold back from a job for what other jobs spent. That is [N1c](bug-n1c-other-jobs-used-up-the-limit.md).

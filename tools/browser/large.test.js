@@ -174,13 +174,14 @@ browse("a sum of cohorts is marked once the schema has values that the job lacks
 });
 
 browse("each of a release's caveats is shown", async (page) => {
-  await serve(page, job, (start) => ({ ...report(start), caveats: [{ kind: "may_hold_back" }, { kind: "older_apps" }, { kind: "outgrown", column: "score", from: 5, to: 9 }] }));
+  await serve(page, job, (start) => ({ ...report(start), caveats: [{ kind: "may_hold_back" }, { kind: "shared_limit" }, { kind: "older_apps" }, { kind: "outgrown", column: "score", from: 5, to: 9 }] }));
   await page.goto(link);
   await page.locator(".chart svg").waitFor();
   await see(page.locator(".legend"), "score outgrown");
   await see(page, "made when score ran from 5 to 9");
   await see(page, "phones whose app lacks them are left out");
-  await see(page, "may be too low");
+  await see(page, "may be too low This job asked for less noise");
+  await see(page, "may be too low Other jobs");
   await inspect(page, "widened");
 });
 

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use protocol::Job;
+use protocol::{CheckedJob, Job, Slots};
 use question::{Notes, Question};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,8 @@ const MAX_OUTGROWN: usize = 16;
 pub enum Caveat {
     /// The job has less noise than the worst case needs, so phones with many events can run out of its budget.
     MayHoldBack,
+    /// Other jobs can bring a phone to its limit for all jobs together, and it then holds back from this one too.
+    SharedLimit,
     /// The job's counters cover values that they do not name, so apps from before the schema had them skip it.
     OlderApps,
     /// The schema has widened a column that the job sums, averages or takes a percentile of.
@@ -39,6 +41,18 @@ impl Caveat {
             .into_iter()
             .chain(has_needs.then_some(Self::OlderApps))
             .collect()
+    }
+
+    /// For the release of `job` over `slots`, given all the jobs that are `logged`, itself among them. A job that
+    /// [may hold back](Self::MayHoldBack) by itself needs no second mark.
+    pub fn shared_limit<'a>(
+        job: &Job,
+        slots: Slots,
+        logged: impl Iterator<Item = &'a CheckedJob>,
+    ) -> Option<Self> {
+        let is_unmarked = job.budget.is_some() && !can_run_out(job);
+        (is_unmarked && spending::can_pass_the_limit(&logged.collect::<Vec<_>>(), slots))
+            .then_some(Self::SharedLimit)
     }
 
     /// Whether any schema could [outgrow](Self::outgrown) `job`.
@@ -65,6 +79,9 @@ impl Caveat {
                                   that have used up its budget hold their answers back. In a wave that can be a third \
                                   of them or more, and no interval covers it."
                 .into(),
+            Self::SharedLimit => "May be too low: other jobs, which asked for less noise, could have brought the phones \
+                                  with most events to their limit for all jobs together. Those hold back from this job too."
+                .into(),
             Self::OlderApps => {
                 "If the schema gained values that this job counts, phones whose app lacks them are left \
                  out, until it is updated."
@@ -82,6 +99,7 @@ impl fmt::Display for Caveat {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::MayHoldBack => f.write_str("may_hold_back"),
+            Self::SharedLimit => f.write_str("shared_limit"),
             Self::OlderApps => f.write_str("older_apps"),
             Self::Outgrown { column, .. } => write!(f, "outgrown:{column}"),
         }

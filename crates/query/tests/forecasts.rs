@@ -161,8 +161,7 @@ fn a_job_is_marked_unless_its_budget_pays_for_every_bound_on_every_day() {
 }
 
 #[test]
-#[should_panic(expected = "and it has no mark")]
-fn known_issue_n1c_a_job_with_noise_for_the_worst_case_is_not_held_back_for_what_other_jobs_spent() {
+fn a_job_is_marked_on_the_days_when_what_other_jobs_spent_can_make_phones_hold_back_from_it() {
     let counting = |options: &str| {
         job(&format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS ({options}) COUNT(*) AS n FROM warnings")).0
     };
@@ -171,11 +170,17 @@ fn known_issue_n1c_a_job_with_noise_for_the_worst_case_is_not_held_back_for_what
         .map(|start| counting(&format!("epsilon = 3.2, noise = 'typical', start = '{start}'")));
     let (safe, mut meter, limits) = (counting("epsilon = 2, days = 56"), Meter::default(), Limits::default());
     terms.iter().for_each(|term| limits.would_accept(term, [&*safe]).unwrap());
+    let mut held = 0;
     for day in 20..48 {
+        let slots = Slots::starting(Slot(24 * day), 24);
+        let caveat = Caveat::shared_limit(&safe, slots, terms.iter().chain([&safe]));
+        assert!(day >= 28 || caveat.is_none(), "one term leaves room for it");
         let mut pay =
             |job| meter.pay(&Tariff::of(job, Slot(24 * day)).unwrap(), &at_every_bound(job), &limits);
         let paid = pay(&safe);
-        assert!(paid.is_ok() || !Caveat::of(&safe).is_empty(), "{paid:?} on day {day}, and it has no mark");
+        assert!(paid.is_ok() || caveat.is_some(), "{paid:?} on day {day}, and it has no mark");
+        held += u32::from(paid.is_err());
         _ = pay(&terms[day as usize / 28]);
     }
+    assert!(held > 0);
 }

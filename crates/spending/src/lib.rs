@@ -104,6 +104,12 @@ pub fn loss_until(jobs: &[&CheckedJob], last: Day) -> Loss {
     sums_until(jobs, last).loss()
 }
 
+/// Whether `jobs` can cost a phone more than it allows all jobs together, in 28 days that end on a day of `slots`.
+pub fn can_pass_the_limit(jobs: &[&CheckedJob], slots: Slots) -> bool {
+    let mut days = (0..slots.days_touched()).map(|number| Day(slots.start.day().0 + number));
+    days.any(|day| sums_until(jobs, day).metered > Limits::default().max_rho())
+}
+
 /// The loss in the costliest 28 days, past or to come. Each figure is at its own worst.
 pub fn worst_loss(jobs: &[&CheckedJob]) -> Loss {
     let days = |job: &&CheckedJob| job.slots.start.day().0..job.slots.end.day().0 + METER_DAYS;

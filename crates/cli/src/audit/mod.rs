@@ -173,7 +173,8 @@ async fn check_release(args: &Args, file: &Path, printer: &Printer) -> Result<Ve
     let missed = api::hours_missed(auditor.catalog(), &job.id(), release.slots);
     let uneven = api::hours_uneven(auditor.catalog(), &job.id(), release.slots);
     let report = api::label(&job, &domains, release, checked.hash(), missed, uneven);
-    let Some(report) = report.map(|report| report.raised_by(checked.raised_by())) else {
+    let caveat = api::shared_limit(auditor.catalog(), &job, release.slots);
+    let Some(report) = report.map(|report| report.raised_by(checked.raised_by()).with_caveats(caveat)) else {
         return Ok(printer.conclude(
             Verdict::Failed,
             "The release is logged, but does not fit its job.",

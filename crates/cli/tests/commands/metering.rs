@@ -89,3 +89,31 @@ async fn phones_that_have_spent_a_job_s_budget_are_left_out_and_the_results_warn
     assert!(!stage.site.ok("release export rate").contains("may_hold_back"));
     assert!(!stage.site.ok("release get rate").contains("held back"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_release_is_marked_once_other_jobs_could_have_used_up_a_phone_s_limit() {
+    let stage = Stage::start(Options::default()).await;
+    let create = |name: &str, options: &str| {
+        let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS ({options}) COUNT(*) AS n FROM warnings");
+        fs::write(stage.site.path(&format!("{name}.sql")), sql).unwrap();
+        eventually(|| stage.site.run(&format!("job create {name}.sql")));
+    };
+    // One job follows another. The first can spend its whole budget in a day, and the second in two.
+    // Together they then pass the limit.
+    create("first", "epsilon = 0.78, noise = 12, days = 1, start = '2030-01-01'");
+    create("second", "epsilon = 4.33, noise = 2, start = '2030-01-02'");
+    create("safe", "epsilon = 0.05, days = 3, start = '2030-01-01'");
+    let safe = stage.api.job("safe").await.unwrap().summary.id;
+    for day in 0..3 {
+        stage.advance_to(START.plus(24 * day)).await;
+        wait_until_offered(&stage.site, safe).await;
+    }
+    stage.advance_to(START.plus(74)).await;
+    for (day, is_marked) in [(0, false), (1, false), (2, true)] {
+        let slots = Slots::starting(START.plus(24 * day), 24);
+        let served = persist(async || stage.api.release(safe, slots).await).await.caveats;
+        let said = stage.site.ok(&format!("release get safe {} --wait", day + 1));
+        let marks = (served == [query::Caveat::SharedLimit], said.contains("May be too low: other jobs"));
+        assert_eq!(marks, (is_marked, is_marked), "{said}");
+    }
+}

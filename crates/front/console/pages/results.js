@@ -5,7 +5,7 @@ import { aside, complaint, field, h, heading, notice, page, redraw, select } fro
 import { about, due } from "../job.js";
 import { chart } from "../results/chart.js";
 import { isRate } from "../results/measures.js";
-import { MAY_HOLD_BACK, caveats, chip, describe, markChip, marksOf } from "../results/states.js";
+import { HOLDING_BACK, caveats, chip, describe, markChip, marksOf } from "../results/states.js";
 import { breakdown, byRelease } from "../results/tables.js";
 import { size, total } from "../results/totals.js";
 import { load } from "../results/view.js";
@@ -203,7 +203,9 @@ function inOneRelease(view, choose) {
       ),
     ),
     release.report && marksOf(release).map((mark) => h("p", {}, markChip(mark, mark.words), ` ${mark.meaning}`)),
-    release.report && caveats(release, "may_hold_back").map(() => h("p", {}, markChip(MAY_HOLD_BACK, MAY_HOLD_BACK.name), ` ${MAY_HOLD_BACK.meaning}`)),
+    Object.entries(HOLDING_BACK)
+      .filter(([kind]) => release.report && caveats(release, kind).length > 0)
+      .map(([, meaning]) => h("p", {}, markChip({ meaning }, "may be too low"), ` ${meaning}`)),
     release.report ? cohorts(view) : whyNot(view),
     view.heldBack && heldBack(view.job, view.heldBack),
   );

@@ -45,10 +45,12 @@ export const OUTGROWN = {
   meaning: "The schema has values that this job does not list. Rows that have them are in none of its cohorts, nor in a sum of cohorts.",
 };
 
-/** It holds for all of a job's releases alike, so it is said once, and the chart has no stripes for it. */
-export const MAY_HOLD_BACK = {
-  name: "may be too low",
-  meaning: "This job asked for less noise than the worst case needs, so phones that have used up its budget hold their answers back. In a wave that can be a third of them or more, and no interval covers it.",
+/** Why phones may have held answers back, by the kind of caveat. These hold for weeks on end, so the chart has no stripes for them. */
+export const HOLDING_BACK = {
+  may_hold_back:
+    "This job asked for less noise than the worst case needs, so phones that have used up its budget hold their answers back. In a wave that can be a third of them or more, and no interval covers it.",
+  shared_limit:
+    "Other jobs, which asked for less noise, could have brought the phones with most events to their limit for all jobs together. Those hold back from this job too.",
 };
 
 /** The mark of a job whose bounds were set for a narrower column than the schema now has. See `caveats.rs`. */

@@ -25,7 +25,7 @@ use tokio::sync::MutexGuard;
 
 use super::{
     Client, Error, JobReport, JobSummary, ReleaseReport, ReleaseStanding, ReleaseSummary, Selection, Table,
-    VerifiedLog, label,
+    VerifiedLog, label, shared_limit,
 };
 use crate::engineers::held_back;
 
@@ -128,8 +128,7 @@ impl VerifyingClient {
         let id = job.job.id();
         let (checked, catalog) = (self.checked(id, slots).await?, self.log.catalog().await);
         let (missed, uneven) = (hours_missed(&catalog, &id, slots), hours_uneven(&catalog, &id, slots));
-        drop(catalog);
-        job.label(checked, missed, uneven)
+        job.label(checked, missed, uneven, catalog)
     }
 
     /// The selected releases of `series` that are out, and the last of those. One that fails its check fails the whole export.
@@ -169,7 +168,10 @@ impl VerifyingClient {
         let latest = releases.last().copied();
         let fetches = releases.into_iter().map(|it| {
             let job = &jobs[&it.job];
-            async move { job.label(self.checked(it.job, it.slots).await?, it.hours_missed, it.hours_uneven) }
+            async move {
+                let checked = self.checked(it.job, it.slots).await?;
+                job.label(checked, it.hours_missed, it.hours_uneven, self.log.catalog().await)
+            }
         });
         let mut fetched = stream::iter(fetches.collect::<Vec<_>>()).buffered(PARALLEL_FETCHES);
         while let Some(VerifiedRelease { report, .. }) = fetched.try_next().await? {
@@ -271,11 +273,16 @@ impl VerifiedJob {
         (checked, raw): (CheckedRelease, Bytes),
         missed: u32,
         uneven: u32,
+        catalog: MutexGuard<'_, Catalog>,
     ) -> Result<VerifiedRelease, Error> {
+        let caveats = shared_limit(&catalog, &self.job, checked.release().slots)
+            .into_iter()
+            .chain(self.outgrown.clone());
+        drop(catalog);
         let report = label(&self.job, &self.domains, checked.release(), checked.hash(), missed, uneven);
         let report =
             report.filter(|_| !checked.is_too_large()).ok_or_else(|| refused("it does not fit its job"))?;
-        Ok(VerifiedRelease { report: report.raised_by(checked.raised_by()).outgrown(&self.outgrown), raw })
+        Ok(VerifiedRelease { report: report.raised_by(checked.raised_by()).with_caveats(caveats), raw })
     }
 }
 

@@ -31,20 +31,20 @@ pub(super) async fn export(
     let mut room = Room::wait().await?;
     let (jobs, releases) =
         compute(move || reader.read_series(&job, |_, series| select(series, selection))).await?;
-    let (mut table, mut labels_of) = (Table::default(), HashMap::new());
+    let (mut table, mut domains_of) = (Table::default(), HashMap::new());
     jobs.iter().for_each(|job| table.add_columns(job));
     for release in releases {
         let Ok(entry) = charged(release.standing.clone()) else { continue };
         let Ok(blob) = shared.numbers(&entry).await? else { continue };
-        let labels = match labels_of.get(&entry.job) {
-            Some(labels) => Arc::clone(labels),
-            None => Arc::new((shared.domains(&release.job).await?, shared.outgrown(&release.job).await?)),
+        let domains = match domains_of.get(&entry.job) {
+            Some(domains) => Arc::clone(domains),
+            None => Arc::new(shared.domains(&release.job).await?),
         };
-        labels_of = HashMap::from([(entry.job, labels.clone())]);
+        domains_of = HashMap::from([(entry.job, domains.clone())]);
+        let caveats = shared.caveats(&release).await?;
         (table, room) = compute(move || {
-            let (domains, outgrown) = &*labels;
-            let report = report(&release, domains, &blob, |rows| room.take(&release.job, domains, rows))?;
-            let report = report.outgrown(outgrown);
+            let report = report(&release, &domains, &blob, |rows| room.take(&release.job, &domains, rows))?;
+            let report = report.with_caveats(caveats);
             if table.rows() > 0 && table.rows() + report.rows.len() > MAX_ROWS {
                 let detail =
                     format!("that is over {MAX_ROWS} rows; ask for fewer releases, with `from` and `to`");

@@ -24,7 +24,7 @@ const KEPT_HOURS: u32 = 24;
 
 /// The releases of the last page, since a page is asked for every minute.
 pub(super) type Rendered = HashMap<Key, Arc<Samples>>;
-/// The id of a release's entry, and its caveats from the schema. Nothing else of it can change.
+/// The id of a release's entry, and the caveats that do not follow from its job. Nothing else of it can change.
 type Key = (Hash, Vec<Caveat>);
 
 pub(super) async fn results(State(shared): State<Shared>) -> Result<impl IntoResponse, Problem> {
@@ -69,8 +69,8 @@ impl Shared {
         rendered: &Rendered,
     ) -> Result<Option<(Key, Arc<Samples>)>, Problem> {
         let Ok(entry) = charged(release.standing.clone()) else { return Ok(None) };
-        let outgrown = self.outgrown(&release.job).await?;
-        let key = (Entry::Release(entry).id(), outgrown.clone());
+        let caveats = self.caveats(&release).await?;
+        let key = (Entry::Release(entry).id(), caveats.clone());
         if let Some(samples) = rendered.get(&key) {
             return Ok(Some((key, samples.clone())));
         }
@@ -84,7 +84,7 @@ impl Shared {
                 Ok(())
             };
             let report = report(&release, &domains, &blob, keep).ok();
-            Ok(report.map(|report| Samples::of(&release.job.name, &report.outgrown(&outgrown), dropped)))
+            Ok(report.map(|report| Samples::of(&release.job.name, &report.with_caveats(caveats), dropped)))
         };
         Ok(compute(render).await?.map(|samples| (key, samples.into())))
     }

@@ -19,9 +19,15 @@ use protocol::{
     AttestedRelease, CheckedJob, Domain, Entry, Hash, ReleaseEntry, Slot, Slots, Standing, coordinator,
     decode,
 };
+use query::Caveat;
 use transport::{Problem, StatusCode};
 
-use super::{Shared, compute, ledger_down, report::label, room::Room, series::Listed};
+use super::{
+    Shared, compute, ledger_down,
+    report::{label, shared_limit},
+    room::Room,
+    series::Listed,
+};
 use crate::api::{ReleaseReport, ReleaseStanding, ReleaseSummary};
 
 /// How many releases one listing looks for in the blob store at once.
@@ -54,10 +60,10 @@ pub(super) async fn raw(State(shared): State<Shared>, path: ReleasePath) -> Resu
 pub(super) async fn labelled(State(shared): State<Shared>, path: ReleasePath) -> Result<Response, Problem> {
     let mut room = Room::wait().await?;
     let (release, blob) = shared.release(path).await?;
-    let (domains, outgrown) = (shared.domains(&release.job).await?, shared.outgrown(&release.job).await?);
+    let (domains, caveats) = (shared.domains(&release.job).await?, shared.caveats(&release).await?);
     compute(move || {
         let report = report(&release, &domains, &blob, |rows| room.take(&release.job, &domains, rows))?;
-        Ok(Json(report.outgrown(&outgrown)).into_response())
+        Ok(Json(report.with_caveats(caveats)).into_response())
     })
     .await
 }
@@ -81,6 +87,15 @@ pub(super) fn report(
 }
 
 impl Shared {
+    /// Those that the other jobs and the newest schema add to a release.
+    pub(super) async fn caveats(&self, Listed { job, slots, .. }: &Listed) -> Result<Vec<Caveat>, Problem> {
+        let mut caveats = Vec::from_iter(self.read(|catalog| Ok(shared_limit(catalog, job, *slots)))?);
+        if Caveat::can_be_outgrown(job) {
+            caveats.extend(Caveat::outgrown(job, &self.schema().await?));
+        }
+        Ok(caveats)
+    }
+
     /// The job's domains, with any lists fetched.
     pub(super) async fn domains(&self, job: &CheckedJob) -> Result<Vec<Domain>, Problem> {
         let mut domains = Vec::new();

@@ -1,6 +1,6 @@
 //! From what the ledger holds to what a person wants to read. No I/O.
 
-use protocol::{CheckedJob, CohortKey, Domain, Hash, Job, Release};
+use protocol::{Catalog, CheckedJob, CohortKey, Domain, Hash, Job, Release, Slots};
 use query::{Caveat, Total, Z_95};
 use question::{Formula, Measure, Notes, Question, Value, domain_name};
 
@@ -83,15 +83,20 @@ pub fn label(
     })
 }
 
+/// The caveat that the other jobs in the log add to the release of `job` over `slots`, if any.
+pub fn shared_limit(catalog: &Catalog, job: &Job, slots: Slots) -> Option<Caveat> {
+    Caveat::shared_limit(job, slots, catalog.jobs().values().map(|logged| &*logged.job))
+}
+
 impl ReleaseReport {
     /// The report of a release whose quote says that its threshold was so much above its job's.
     pub fn raised_by(self, excess: u64) -> Self {
         Self { threshold: self.threshold.saturating_add(excess), ..self }
     }
 
-    /// With the caveats that follow from the deployment's schema, which [`label`] does not know.
-    pub fn outgrown(mut self, caveats: &[Caveat]) -> Self {
-        self.caveats.extend_from_slice(caveats);
+    /// With the caveats that follow from the schema and the other jobs, which [`label`] does not know.
+    pub fn with_caveats(mut self, caveats: impl IntoIterator<Item = Caveat>) -> Self {
+        self.caveats.extend(caveats);
         self
     }
 }
@@ -130,7 +135,7 @@ fn estimate(value: i64, column: &Column) -> Estimate {
 #[cfg(test)]
 mod tests {
     use privacy::{Budget, Fraction};
-    use protocol::{ReleaseKind, Row, Slot, Slots};
+    use protocol::{ReleaseKind, Row, Slot};
 
     use super::*;
 

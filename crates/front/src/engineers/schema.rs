@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use axum::{Json, extract::State, response::IntoResponse};
 use http::header::CONTENT_TYPE;
-use protocol::Job;
-use query::{Caveat, Schema};
+use query::Schema;
 use tokio::time::timeout;
 use transport::Problem;
 
@@ -28,15 +27,6 @@ impl Shared {
         let (text, unusable) =
             (self.schema_text(), |why| format!("the deployment's schema is unusable: {why}"));
         compute(move || text.parse().map_err(|why| Problem::unavailable("bad_schema", unusable(why)))).await
-    }
-
-    /// The caveats that the newest schema adds to the releases of `job`.
-    pub(super) async fn outgrown(&self, job: &Job) -> Result<Vec<Caveat>, Problem> {
-        Ok(if Caveat::can_be_outgrown(job) {
-            Caveat::outgrown(job, &self.schema().await?)
-        } else {
-            Vec::new()
-        })
     }
 
     pub(super) fn schema_text(&self) -> String {
