@@ -10,8 +10,6 @@ a silent group. The retirement is one change to the directory, which no interrup
 and returns only when no current offer names the build and every front and relay has followed the log that far. It says how long caches may keep the old offer.
 `tally status` fails, and `tally_offer_whole` is 0, while a current offer names a retired build.
 
-An upload that was sealed before then may still be sent again, since a retry is always the same bytes.
-
 **Tests.** `a_build_that_is_retired_after_an_ordinary_upgrade_is_offered_no_more` in `commands`, and
 `a_retired_build_leaves_the_days_that_are_settled_and_they_are_then_settled_again` in `ledger`. The planted bug is `retired-build-keeps-its-lineup`.
 
@@ -20,5 +18,5 @@ An upload that was sealed before then may still be sent again, since a retry is 
 ## The attempt to break it
 
 An independent review read the planner and the command. The command took a silent front for one that knew of the retirement, which is
-[O3b](bug-o3b-a-silent-front-was-taken-to-know-of-a-retirement.md). An upload that was sealed earlier still reaches the build, which is the known issue O3c. A
-front could refuse those, but the counts that they hold would then be missing from releases with no mark.
+[O3b](bug-o3b-a-silent-front-was-taken-to-know-of-a-retirement.md). An upload that was sealed earlier still reached the build, which is
+[O3c](bug-o3c-a-retry-reached-a-retired-build.md).

@@ -39,6 +39,10 @@ impl Intake {
     /// After an error, the batch may still have been counted; sending it again does no harm.
     pub async fn take(self, uploads: Batch) -> Answer {
         let core = self.cores.acquire().await.expect("the semaphore is never closed");
+        // Fronts send a retired build nothing, but one of them may be behind the log.
+        if self.replica.read(State::is_retired)? {
+            return Ok((vec![Outcome::Unknown; uploads.len()], false));
+        }
         let request =
             self.replica.read(|state| state.request_to_open(uploads))?.ok_or(Unavailable::CatchingUp)?;
         let Opened { mut outcomes, commands, keys, receipt_keys } =

@@ -42,8 +42,8 @@ pub async fn run(command: Command) -> Result<()> {
             let groups = survey.retire_build(&build).await?;
             say!("Build {build} is retired, and no offer names its keys any more.");
             say!(
-                "Caches and relays keep an offer for two minutes at most. After that no phone seals an upload to it, \
-                 though one that has sealed already may send the same bytes again."
+                "Within two minutes no upload reaches it any more, not even one that was sealed earlier. Those that it \
+                 has not saved by then are never counted."
             );
             say!("It can still read uploads until the releases that it began are out.");
             group::tell_drained(survey, &groups, &folder).await

@@ -264,8 +264,10 @@ impl Survey {
         let build = *builds.first().with_context(|| format!("no logged build starts with {start}"))?;
         let changes = self.withdraw_checked(editing, |survey| survey.retirement_of(build)).await?;
         let groups = changes.drained.iter().map(|id| self.group(*id)).collect::<Result<_>>()?;
+        // It is by the entry in the log that fronts refuse what was sealed to the build earlier.
         self.wait_until(|survey| {
-            ledger::retired_on_offer(&survey.catalog, &changes, survey.slots_ahead()).is_none()
+            survey.catalog.is_retired(&build)
+                && ledger::retired_on_offer(&survey.catalog, &changes, survey.slots_ahead()).is_none()
         })
         .await?;
         self.wait_until_shown().await?;

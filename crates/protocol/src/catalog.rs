@@ -1,7 +1,7 @@
 //! What the ledger's entries add up to. Everyone who replays the same log gets the same catalog.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
 };
 
@@ -13,7 +13,8 @@ use tlog::{Ed25519, Hash};
 use crate::{
     Advance, Build, CheckedEndorsement, CheckedJob, CheckedKey, CheckedOffer, Close, Closing, Day,
     EndorsementError, Entry, JobError, Key, KeyError, LogPosition, Malformed, Model, Offer, OfferError,
-    PublicKey, ReleaseEntry, Slot, Slots, Standing, Trust, coordinator, decode, keys_digest, offer::find_all,
+    PublicKey, ReleaseEntry, Slot, Slots, Standing, Trust, Withdrawal, coordinator, decode, keys_digest,
+    offer::find_all,
 };
 
 /// The log, replayed. An entry that fails its check stays in the log and has no effect.
@@ -36,6 +37,8 @@ pub struct Catalog {
     offers_by_day: BTreeMap<Day, Vec<Arc<CheckedOffer>>>,
     /// For each slot that had uploads: the index of each close that froze some, and their number.
     uploads: BTreeMap<Slot, Vec<(u64, u64)>>,
+    /// Builds by their measurements, and jobs and models by their ids.
+    retired: BTreeSet<Hash>,
     job_entries: u64,
     offer_entries: u64,
 }
@@ -105,6 +108,7 @@ impl Catalog {
             offers: HashMap::new(),
             offers_by_day: BTreeMap::new(),
             uploads: BTreeMap::new(),
+            retired: BTreeSet::new(),
             job_entries: 0,
             offer_entries: 0,
         }
@@ -144,6 +148,7 @@ impl Catalog {
             Entry::Offer(offer) => self.add_offer(offer)?,
             Entry::Close(close) => self.add_close(index, close)?,
             Entry::Release(release) => self.add_release(release)?,
+            Entry::Withdrawal(Withdrawal::Retired(id)) => drop(self.retired.insert(id)),
             Entry::Watermark(_) | Entry::Nonce(_) | Entry::Withdrawal(_) => {}
             Entry::Chip(certificate) => {
                 certificate.verify(&self.trust.vendor)?;
@@ -204,6 +209,11 @@ impl Catalog {
     /// Builds, by id.
     pub fn builds(&self) -> &BTreeMap<Hash, Build> {
         &self.builds
+    }
+
+    /// Whether the build with this measurement has been retired. It is then given no upload, whenever that was sealed.
+    pub fn is_retired(&self, build: &Hash) -> bool {
+        self.retired.contains(build)
     }
 
     /// Endorsements by anyone at all, by id. Which of them count is a question for [`Endorsers`](crate::Endorsers).

@@ -59,7 +59,7 @@ pub fn decode_batch(body: &Bytes) -> Result<Batch, Malformed> {
 pub enum Outcome {
     /// For the phone.
     Receipt(Receipt),
-    /// The group has not seen this offer, or does not hold this key. It may yet.
+    /// The group has not seen this offer, or does not hold this key. It may yet. It is also the answer for a retired build.
     Unknown,
     /// It is malformed, does not fit its offer or does not open, and never will.
     Invalid,

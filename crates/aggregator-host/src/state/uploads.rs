@@ -24,6 +24,12 @@ impl State {
         })
     }
 
+    /// Whether the log says that the build which holds our keys is retired.
+    pub fn is_retired(&self) -> bool {
+        let mut logged = self.keys.keys().filter_map(|public| self.catalog.key(public));
+        logged.any(|(key, _)| self.catalog.is_retired(&key.build()))
+    }
+
     /// How many uploads the open slots hold.
     pub fn open_ids(&self) -> usize {
         self.keys.values().flat_map(|key| key.uploads.values()).sum()

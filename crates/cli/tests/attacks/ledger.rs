@@ -227,23 +227,34 @@ fn a20_racing_the_witnesses_clocks_does_not_get_a_day_s_answers_over_and_over() 
 }
 
 #[test]
-#[should_panic(expected = "the retired build was given an upload")]
-fn known_issue_o3c_an_upload_that_was_sealed_earlier_does_not_reach_a_retired_build() {
+fn an_upload_that_was_sealed_earlier_does_not_reach_a_retired_build() {
     let operator = Operator::start();
-    let mut phone = operator.phone(&[1]);
+    let (mut phone, mut saved) = (operator.phone(&[1]), operator.phone(&[2]));
     let (log, offer) = (operator.log(), operator.catalog().current_offer(DAY.slots().start).unwrap().clone());
-    operator.show(&mut phone, &log, offer.id()).unwrap();
+    let upload = operator.show(&mut phone, &log, offer.id()).unwrap();
+    // This one is saved in time, but its receipt is lost.
+    operator.group().save(&[operator.show(&mut saved, &log, offer.id()).unwrap()]);
     let changes =
         ledger_client::Directory { retired: [offer.keys()[0].build()].into(), ..Default::default() };
     let ledger = operator.cluster.deployment().ledger().unwrap();
     persist("the retirement", || wait(ledger.amend(&changes)));
-    let size = operator.log().checkpoint.size;
+    let log = operator.log();
     until("the front to know of it", || {
         _ = phone.refresh_with(operator.now(), |request| operator.front(request));
-        phone.checkpoint().is_some_and(|(checkpoint, _)| checkpoint.size >= size)
+        phone.checkpoint().is_some_and(|(checkpoint, _)| checkpoint.size >= log.checkpoint.size)
     });
-    let retry = phone.check_in_with(operator.now(), |request| operator.front(request));
-    assert!(retry.is_err(), "the retired build was given an upload");
+    for phone in [&mut phone, &mut saved] {
+        let retry = phone.check_in_with(operator.now(), |request| operator.front(request));
+        assert!(retry.is_err(), "the retired build was given an upload");
+    }
+
+    // As from a front that is behind the log.
+    operator.group().follow(&log);
+    for replica in &operator.group().replicas {
+        assert_eq!(replica.deliver(std::slice::from_ref(&upload)), [Outcome::Unknown]);
+    }
+    operator.end_first_hour();
+    assert_eq!(uploads(&operator.census().unwrap()), once_each([2]));
 }
 
 /// Counts the phones that answer it.
