@@ -11,9 +11,9 @@ and returns only when no current offer names the build and every front and relay
 `tally status` fails, and `tally_offer_whole` is 0, while a current offer names a retired build.
 
 **Tests.** `a_build_that_is_retired_after_an_ordinary_upgrade_is_offered_no_more` in `commands`, and
-`a_retired_build_leaves_the_days_that_are_settled_and_they_are_then_settled_again` in `ledger`. The planted bug is `retired-build-keeps-its-lineup`.
+`a_retired_build_leaves_its_places_vacant_on_the_days_that_are_settled` in `ledger`. The planted bug is `retired-build-keeps-its-lineup`.
 
-**Cost.** A group that is silent at the moment of a retirement is left out of today and tomorrow.
+**Cost.** A group that is silent at the moment of a retirement is left out of today and tomorrow. Since [K11](bug-k11-a-token-counted-in-two-groups.md), no other group takes a retired one's place on those days.
 
 ## The attempt to break it
 

@@ -1,5 +1,7 @@
 # One lineup a day
 
+`--now` no longer replaces a lineup: see [K11](bug-k11-a-token-counted-in-two-groups.md).
+
 ## The problem
 A token picks its group from the day's lineup: the groups that an offer names, with their weights. Groups do not share the tokens that they have
 seen, and a replaced offer still takes uploads, so a token can count once for each lineup. We had documented this for days on which the operator changes

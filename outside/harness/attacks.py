@@ -24,7 +24,9 @@ def refreshed(phone, new_route, token, place=0):
 
     with new_route() as route:
         now = phone.site.clock.now()
-        return phone.verify(phone.advance(route, now), route, now, pick_key)
+        verified = phone.verify(phone.advance(route, now), route, now, pick_key)
+    require(verified.key, "no-group")
+    return verified
 
 
 def fresh_token(phone, new_route):

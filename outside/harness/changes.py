@@ -34,7 +34,7 @@ def retire(cluster):
 
 
 def timing(cluster):
-    """At once, so that the change meets the faults. But `--now` would also hurry a weighing, which is meant to wait."""
+    """At once, as far as that is possible, so that the change meets the faults. After a weighing, changes wait."""
     return [] if cluster.weights else ["--now"]
 
 

@@ -17,6 +17,7 @@ from .routes import Route
 THREADS = 16
 ATTACKS = 0.15
 MOST_WAITING = 40
+DONE_FOR_TODAY = ("saved", "closed", "refused", "day-used", "no-group")
 
 
 class Progress:
@@ -68,13 +69,13 @@ class Street:
         is_retry = bool(phone.pending)
         with self.new_route(phone.is_relayed) as route:
             outcome = phone.wake(route)
-        (self.done if outcome in ("saved", "closed", "refused", "day-used") else self.waiting).append(phone)
+        (self.done if outcome in DONE_FOR_TODAY else self.waiting).append(phone)
         if outcome == "saved":
             phone.saved = phone.sealed
             self.saved.append(phone)
         with self.progress.streak.get_lock():
             self.progress.tried.value += 1
-            if not is_retry:
+            if not is_retry and outcome != "no-group":
                 self.progress.streak.value = self.progress.streak.value + 1 if route.was_answered else 0
 
     def attack(self):

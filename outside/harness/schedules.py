@@ -21,7 +21,8 @@ def every_role(action):
 
 TOUR = Schedule(
     seed=0,
-    shape={"groups": 1, "replicas": 3, "fronts": 2, "tokens": "on", "relay": "on"},
+    # Two groups, so that the drain can take one out of the day at once.
+    shape={"groups": 2, "replicas": 3, "fronts": 2, "tokens": "on", "relay": "on"},
     start_hour=14,
     episodes=[
         Episode(["kill aggregator-leader", "pause witness"], hours=0, change="job"),

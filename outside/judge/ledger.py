@@ -88,6 +88,8 @@ def no_honest_view_is_refused(record):
     """Two fronts may hold one tree with different times, but one whose tree is behind the phone's must answer 503."""
     for refusal in record.events["refusal"]:
         is_blameless = refusal.code in BLAMELESS or (refusal.code, refusal.why) == ("older", "time")
+        # Only a drain with `--now` leaves phones without a group here.
+        is_blameless |= refusal.code == "no-group" and bool(record.events["hurried"])
         yield is_blameless, f"a phone refused {refusal.by}: {refusal.code} {refusal.why}"
 
 

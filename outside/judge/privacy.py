@@ -6,6 +6,7 @@ from collections import Counter
 from itertools import pairwise
 
 from phone import domains, jobs
+from phone.messages import vacated_by
 from phone.refusal import Refusal
 
 from . import losses, truth
@@ -104,7 +105,8 @@ def slots_close_before_release(record):
         closed.update({(close.value.key, slot): close.index for slot in close.value.slots})
     for window in record.releases.keys() & charged.keys():
         naming = [offer for offer in offers if bytes.fromhex(window.job) in offer.jobs]
-        for key, slot in {(key, s) for offer in naming for key in offer.keys for s in window.slots if s in offer.slots}:
+        keys = [(offer, key) for offer in naming for key in offer.keys if vacated_by(key) is None]
+        for key, slot in {(key, s) for offer, key in keys for s in window.slots if s in offer.slots}:
             at = closed.get((record.logged[key.hex()].value.terms.public, slot), math.inf)
             yield at < charged[window][0].index, f"{window} was charged before the key {key.hex()} closed {slot}"
 

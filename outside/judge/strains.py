@@ -1,5 +1,7 @@
 """The count is right while followers relieve a leader and while fronts shed load, and weights do as they were told."""
 
+from phone.messages import vacated_by
+
 from .accidents import sent_during
 from .counting import counted_once
 from .record import grouped
@@ -25,7 +27,12 @@ def overloaded_never_counts(record):
 
 
 def weights(record, offer):
-    return {record.logged[key.hex()].value.terms.group: weight for key, weight in offer.keys.items()}
+    """By group, with those whose places are vacant."""
+
+    def group(key):
+        return record.logged[key.hex()].value.terms.group if vacated_by(key) is None else vacated_by(key)
+
+    return {group(key): weight for key, weight in offer.keys.items()}
 
 
 @rule("changes")
@@ -59,10 +66,8 @@ def a_weight_holds_all_day(record):
 
 @rule("tokens")
 def a_lineup_holds_all_day(record):
-    """Each command with `--now` may give its own day and the next one more lineup. Nothing else may."""
+    """A group that leaves a day leaves its place vacant, so no token moves."""
     offers = [entry.value for entry in record.entries("offer") if entry.value.issuers]
     for day, its_offers in grouped(offers, lambda offer: offer.slots.start // 24).items():
         lineups = {tuple(weights(record, offer).items()) for offer in its_offers}
-        # Witnessed time may still be in the slot before the harness's.
-        forced = sum((it.began_slot - 1) // 24 <= day <= it.slot // 24 + 1 for it in record.events["hurried"])
-        yield len(lineups) <= 1 + forced, f"day {day} had the lineups {lineups}"
+        yield len(lineups) == 1, f"day {day} had the lineups {lineups}"

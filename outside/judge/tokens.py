@@ -8,24 +8,19 @@ from .rules import EXCUSED, rule
 
 @rule("tokens")
 def a_token_counts_once(record):
-    """The threat model allows once for each list of groups, never twice in a group, and once more for a disaster."""
+    """The threat model allows once a day, and once more for a disaster."""
     spending = (upload for upload in record.uploads.values() if upload.token and upload.offer in record.logged)
     for (token, _), uploads in grouped(spending, token_and_day).items():
         if len(uploads) > 1:
             taken = [u for u in uploads if any(record.counts[u.upload]) or "saved" in record.receipts[u.upload]]
             groups = {record.group(upload) for upload in taken}
-            lists = {tuple(groups_offered(record, upload)) for upload in taken}
             forgotten = sum(disaster.group in groups and disaster.began > taken[0].at for disaster in record.disasters)
-            extra = len(taken) - min(len(groups), len(lists))
+            extra = len(taken) - 1
             yield extra <= 0 or extra <= forgotten and EXCUSED, f"the token {token} counted {len(taken)} times"
 
 
 def token_and_day(upload):
     return upload.token, upload.slot // 24
-
-
-def groups_offered(record, upload):
-    return (record.logged[key.hex()].value.terms.group for key in record.logged[upload.offer].value.keys)
 
 
 @rule("tokens")

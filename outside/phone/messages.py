@@ -124,3 +124,8 @@ def decode_entry(entry):
     if len(entry) > 65_535:
         raise postcard.Malformed("an entry has at most 65,535 bytes")
     return postcard.decode(ENTRY, entry)
+
+
+def vacated_by(key_id):
+    """The group that has left this place of an offer, or None if the id names a key."""
+    return int.from_bytes(key_id[28:]) if key_id[:28] == bytes(28) else None

@@ -4,7 +4,7 @@ from collections import namedtuple
 from functools import lru_cache
 
 from . import attestation, counting, endorsements, jobs, merkle, postcard, tokens
-from .messages import KEY_TERMS, NAMES, PROVEN_ENTRY, TRUST, days_touched, decode_entry, entry_id, sha256
+from .messages import KEY_TERMS, NAMES, PROVEN_ENTRY, TRUST, days_touched, decode_entry, entry_id, sha256, vacated_by
 from .refusal import Refusal, require
 
 Verified = namedtuple("Verified", "id offer slot key_id key jobs lists")
@@ -26,13 +26,15 @@ class Shelf:
         key_id = pick_key(offer)
 
         at_hand = {entry_id(proven.entry): proven for proven in view.entries}
-        named = [key_id, *offer.builds, *offer.endorsements, *offer.jobs, *offer.models]
+        is_vacant = vacated_by(key_id) is not None
+        named = [*[key_id] * (not is_vacant), *offer.builds, *offer.endorsements, *offer.jobs, *offer.models]
         for wanted in named:
             self.obtain(wanted, at_hand, checkpoint, front)
         in_order = all(self.indexes[wanted] < view.offer.index for wanted in named)
         require(in_order, "bad-offer", "it names a later entry")
-        key = self.read(key_id, "key")
-        self.obtain(key.chip, at_hand, checkpoint, front)
+        key = None if is_vacant else self.read(key_id, "key")
+        if key:
+            self.obtain(key.chip, at_hand, checkpoint, front)
         builds = [self.read(build, "build") for build in offer.builds]
         for model in offer.models:
             self.read(model, "model")
@@ -40,14 +42,15 @@ class Shelf:
         listed = [d.domain.value for job in its_jobs for d in job.dimensions if d.domain.kind == "listed"]
         lists = {domain.blob: self.names(domain, front) for domain in listed}
 
-        require(self.indexes[key.chip] < self.indexes[key_id], "bad-key", "its chip is logged later")
-        check_key(key, self.read(key.chip, "chip", "bad-key"), self.trust)
+        if key:
+            require(self.indexes[key.chip] < self.indexes[key_id], "bad-key", "its chip is logged later")
+            check_key(key, self.read(key.chip, "chip", "bad-key"), self.trust)
         size = sum(len(self.entries[entry]) for entry in named) + sum(len(self.blobs[blob]) for blob in lists)
         require(size <= 32 << 20 and counting.record_length(its_jobs) <= 16_384, "bad-offer", "too large")
-        check_offer(offer, key.terms, builds)
+        check_offer(offer, key and key.terms, builds)
         its_endorsements = [self.endorsement(each) for each in offer.endorsements]
-        require(endorsements.vouch_for(key, its_endorsements, self.endorsers), "unendorsed")
-        return Verified(offer_id, offer, slot, key_id, key.terms, its_jobs, lists)
+        require(not key or endorsements.vouch_for(key, its_endorsements, self.endorsers), "unendorsed")
+        return Verified(offer_id, offer, slot, key_id, key and key.terms, its_jobs, lists)
 
     def obtain(self, wanted, at_hand, checkpoint, front):
         if wanted not in self.entries:
@@ -121,9 +124,10 @@ def check_key(key, certificate, trust):
 
 
 def check_offer(offer, key, builds):
-    within = days_touched(offer.slots) == 1 and offer.slots[0] in key.slots and offer.slots[-1] in key.slots
-    require(within, "bad-offer", "its slots")
+    """`key` is None for a vacant place."""
+    require(days_touched(offer.slots) == 1, "bad-offer", "its slots")
+    require(not key or offer.slots[0] in key.slots and offer.slots[-1] in key.slots, "bad-offer", "its slots")
     named = [*offer.builds, *offer.endorsements, *offer.keys, *offer.jobs, *offer.models]
     require(jobs.distinct(named), "bad-offer", "an id is repeated")
     require(len(offer.issuers) <= 3 and all(map(tokens.is_modulus, offer.issuers)), "bad-offer", "its issuers")
-    require(key.readers <= {build.measurement for build in builds}, "unlogged-build")
+    require(not key or key.readers <= {build.measurement for build in builds}, "unlogged-build")

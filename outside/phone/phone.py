@@ -64,6 +64,7 @@ class Phone:
         if verified.offer.issuers:
             require(not blinding or blinding.modulus == verified.offer.issuers[0], "issuer-key-changed")
             require(token, "no-token")
+        require(verified.key, "no-group")
         if self.is_relayed:
             require(verified.offer.gateway and not oblivious.has_low_order(verified.offer.gateway), "no-gateway")
             self.gateway = verified.offer.gateway

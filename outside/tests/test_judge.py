@@ -10,6 +10,7 @@ from test_strains import DOCTORS as STRAINS
 from judge import accidents, truth
 from judge.record import Record, window_of
 from judge.rules import RULES, judge
+from phone.messages import vacated_by
 from phone.postcard import Chosen
 
 DOCTORS = []
@@ -133,8 +134,14 @@ def lose(f, wanted):
     return window
 
 
+def is_to(f, upload, group):
+    return upload.kind == "honest" and f.good.group(upload) == group
+
+
 def log_as_lost(f, window):
-    upload = next(upload for upload in f.good.uploads.values() if upload.slot in window.slots)
+    """In the name of the group whose disk was old."""
+    group = f.one("fault", action="old", role="aggregator").group
+    upload = next(it for it in f.good.uploads.values() if it.slot in window.slots and is_to(f, it, group))
     close = copy.copy(f.good.entries("close")[0].value)
     close.key, close.slots, close.closing = f.good.logged[upload.key].value.terms.public, window.slots, LOST
     f.append_entry(Chosen("close", close))
@@ -225,12 +232,17 @@ def an_upload_goes_with_the_power(f):
 def a_wiped_group_releases_short(f):
     f.one("fault", action="empty", role="aggregator", victim="aggregator-leader").victim = "group"
     f.one("fault", victim="group").group = 0
-    f.recount(f.saved(f.good.uploads), 0)
+    f.recount(f.saved(name for name, upload in f.good.uploads.items() if is_to(f, upload, 0)), 0)
 
 
 @breaks("right-through-a-change-of-groups")
-def an_upload_to_the_new_group_is_dropped(f):
-    f.recount(f.saved(name for name, upload in f.good.uploads.items() if f.good.group(upload) == 1), 0)
+def an_upload_to_the_group_that_stays_is_dropped(f):
+    def has_vacancy(upload):
+        return any(vacated_by(key) is not None for key in f.good.logged[upload.offer].value.keys)
+
+    f.recount(
+        f.saved(name for name, upload in f.good.uploads.items() if is_to(f, upload, 1) and has_vacancy(upload)), 0
+    )
 
 
 @breaks("relayed-uploads-count-once")

@@ -51,7 +51,8 @@ fn came_late(catalog: &Catalog, size: u64, job: &Hash, slot: Slot) -> bool {
 }
 
 /// How many of `slots` have begun and were missed by `job`. An hour is missed if the job came late, or if its last
-/// offer lacks the job, is too large for phones, or asks so much that phones with the default limits decline the job.
+/// offer lacks the job, has no key for some phones, is too large for phones, or asks so much that phones with the default
+/// limits decline the job.
 ///
 /// Once the release of `slots` is charged, this never changes, and does not depend on the catalog's time.
 pub fn hours_missed(catalog: &Catalog, job: &Hash, slots: Slots) -> u32 {
@@ -66,6 +67,7 @@ pub fn hours_missed(catalog: &Catalog, job: &Hash, slots: Slots) -> u32 {
             && offers(catalog, size, slot).next().is_some_and(|offer| {
                 let jobs: Vec<Arc<CheckedJob>> = offer.layout().jobs().cloned().collect();
                 offer.offer().jobs.contains(job)
+                    && !offer.offer().has_vacancy()
                     && check_offer(&jobs).is_ok()
                     && !expected_limits(catalog.trust(), &jobs).declined(&jobs, slot).contains(job)
             })

@@ -35,7 +35,7 @@ impl Admission {
             offers.filter_map(|offer| Some((catalog.index_of(&offer.id())?, offer))).collect();
         let mut admission = Self::default();
         for (index, offer) in offers {
-            admission.add(index, offer.offer(), offer.weights().collect(), catalog.trust().days_per_token);
+            admission.add(index, offer.offer(), offer.lineup().collect(), catalog.trust().days_per_token);
         }
         admission
     }
@@ -71,7 +71,7 @@ impl Admission {
         seen.lists.extend((!offer.issuers.is_empty()).then_some(groups));
         if seen.lists.len() > 1 {
             self.notes.insert(format!(
-                "the groups changed, or their weights did, on {}: a token could count once for each list of them",
+                "the groups changed, or their weights did, on {}: tokens that this moved to another group were refused",
                 date(day)
             ));
         }
@@ -143,7 +143,7 @@ mod tests {
     }
 
     #[test]
-    fn a_day_on_which_a_token_bought_more_than_one_upload_is_noted() {
+    fn a_day_with_a_second_lineup_or_an_offer_that_needs_no_token_is_noted() {
         assert!(
             review(&[(1, 0, &[1], &[0]), (1, 0, &[1], &[0, 1])]).1[0]
                 .contains("groups changed, or their weights did, on 1970-01-02")

@@ -14,7 +14,7 @@ use crate::{
 /// When a change of the groups takes effect.
 #[derive(clap::Args)]
 pub struct When {
-    /// With tokens: do not wait for the day after tomorrow, though a token can then count twice today and tomorrow
+    /// With tokens: have groups that this drains leave today and tomorrow too, so that their phones wait. Nothing else can be hurried
     #[arg(long)]
     now: bool,
 }
@@ -92,7 +92,7 @@ pub async fn run(command: Command) -> Result<()> {
         Add { at, weight, when, .. } => {
             let groups = [survey.add_group(at, *weight).await?];
             see_started(survey, &groups, folder).await?;
-            when.apply(survey).await?;
+            when.apply(survey, &[]).await?;
             tell_added(survey, &groups).await?;
             survey.finish_adding(groups[0].id)
         }
@@ -100,7 +100,7 @@ pub async fn run(command: Command) -> Result<()> {
             let by_group = BTreeMap::from_iter(weights.iter().copied());
             ensure!(by_group.len() == weights.len(), "a group is named twice; give each one weight");
             let groups = survey.weigh(&by_group).await?;
-            when.apply(survey).await?;
+            when.apply(survey, &[]).await?;
             for group in groups {
                 let now = || format!("weighs {}", group.weight);
                 say!("Group {} {}.", group.id, coming_weight(survey, &group).unwrap_or_else(now));
@@ -110,7 +110,7 @@ pub async fn run(command: Command) -> Result<()> {
         &Drain { group, wait, ref when, .. } => {
             let groups = [survey.group(GroupId(group))?];
             survey.drain(&groups).await?;
-            when.apply(survey).await?;
+            when.apply(survey, &groups).await?;
             tell_drained(survey, &groups, folder).await?;
             if wait && survey.phase(GroupId(group)).await? != Phase::Finished {
                 survey.wait_until_finished(GroupId(group)).await?;
@@ -123,11 +123,12 @@ pub async fn run(command: Command) -> Result<()> {
 }
 
 impl When {
-    /// With `--now`, applies every change that waits for a later day.
-    pub async fn apply(&self, survey: &mut Survey) -> Result<()> {
-        if self.now && survey.apply_now().await? {
+    /// With `--now`, takes the groups that the command has `drained` off offer, and says what must still wait.
+    pub async fn apply(&self, survey: &mut Survey, drained: &[Group]) -> Result<()> {
+        if self.now && survey.needs_tokens() {
+            survey.hurry(drained).await?;
             say!(
-                "The groups on offer have changed, so until the end of tomorrow a token can count once more."
+                "Even with --now, no share moves before the day after tomorrow, since a token could count twice."
             );
         }
         Ok(())
@@ -172,6 +173,9 @@ pub async fn tell_drained(survey: &mut Survey, groups: &[Group], folder: &Folder
         let until = survey.drained_from(id).map(|day| format!("offered until {}", midnight(day)));
         let state = until.unwrap_or_else(|| "no longer offered".to_owned());
         say!("Group {id} is {state}, and {advice}: tally group remove{} {id}", folder.option());
+    }
+    if let Some(day) = survey.vacant_until() {
+        say!("Until {}, phones whose group has left keep their warnings and send nothing.", midnight(day));
     }
     Ok(())
 }

@@ -46,7 +46,7 @@ pub async fn run(Args { build, commit, when, target }: Args) -> Result<()> {
         is_finished = survey.finish_upgrade(&mut upgrade, &binary).await?;
     }
     let Upgrade { new, old } = upgrade;
-    when.apply(survey).await?;
+    when.apply(survey, &old).await?;
     if has_work {
         group::tell_added(survey, &new).await?;
         group::tell_drained(survey, &old, folder).await?;
@@ -55,7 +55,7 @@ pub async fn run(Args { build, commit, when, target }: Args) -> Result<()> {
         |group: &Group| group.build != Some(measurement) && survey.drained_from(group.id).is_some();
     match survey.groups()?.iter().any(is_still_offered) {
         true => {
-            say!("Uploads go to build {} once its groups serve, or at once with --now.", measurement.short())
+            say!("Uploads go to build {} once its groups serve.", measurement.short())
         }
         false => say!("New uploads go to build {}.", measurement.short()),
     }

@@ -11,8 +11,8 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use front::api;
-use ledger_client::{Directory, Lineup, Replacement, Shelf, Weighing};
-use protocol::{GroupId, Hash, Slot, Slots, Weight};
+use ledger_client::{Directory, Lineup, Shelf, Weighing};
+use protocol::{Day, GroupId, Hash, Slot, Slots, Weight};
 use tokio::time::timeout;
 use transport::Bytes;
 
@@ -169,33 +169,30 @@ impl Survey {
         }
     }
 
-    /// Applies the changes of groups and weights that wait for a later day to the days that are on offer already, and
-    /// waits until phones see them. On each day that this changes, a token can count in one more group. Returns whether
-    /// any did. Without tokens no change waits, and this does nothing.
-    pub async fn apply_now(&mut self) -> Result<bool> {
-        let mut has_changed = false;
-        loop {
-            let groups = self.undrained_groups()?;
-            let next = self.directory.lineups.values().map(|earlier| earlier.serial.saturating_add(1));
-            let (serial, mut lineups) = (next.fold(host::real_ms(), u64::max), BTreeMap::new());
-            let mut is_offered = true;
-            for (day, settled) in self.settled_days() {
-                let ready = groups.iter().filter(|group| self.has_key(group.id, day));
-                let lineup: Lineup = ready.map(|group| (group.id, group.weight)).collect();
-                let offer = self.catalog.offers_during(day.slots()).next_back();
-                is_offered &= offer.is_some_and(|offer| offer.weights().eq(lineup.iter().copied()));
-                if !lineup.is_empty() && lineup != settled {
-                    lineups.insert(day, Replacement { serial, lineup });
-                }
-            }
-            if !lineups.is_empty() {
-                has_changed = true;
-                self.amend(Directory { lineups, ..Directory::default() }).await?;
-            } else if is_offered {
-                return Ok(has_changed);
-            }
-            self.look_again().await?;
-        }
+    /// Takes the drained `groups` out of the days that are on offer already, except a day that would have no other, and
+    /// waits for those offers. Their places stay vacant. Without tokens no drain waits, and this changes nothing.
+    pub async fn hurry(&mut self, groups: &[Group]) -> Result<()> {
+        let hurried: BTreeSet<_> = groups.iter().map(|group| group.id).collect();
+        self.amend(Directory { hurried: hurried.clone(), ..Directory::default() }).await?;
+        let lags = |survey: &Self, (day, staying): (Day, Lineup)| {
+            let offer = survey.catalog.offers_during(day.slots()).next_back();
+            let mut offered = offer.into_iter().flat_map(|offer| offer.weights());
+            offered.any(|place| hurried.contains(&place.0) && !staying.contains(&place))
+        };
+        self.wait_until(|survey| !survey.settled_days().any(|settled| lags(survey, settled))).await
+    }
+
+    /// Whether today's uploads need tokens, so that a change of the groups waits for a later day.
+    pub fn needs_tokens(&self) -> bool {
+        self.settled_days().next().is_some()
+    }
+
+    /// The day from which every phone has a group again, if some have none today or tomorrow.
+    pub fn vacant_until(&self) -> Option<Day> {
+        let has_vacancy = |day: &Day| {
+            self.catalog.offers_during(day.slots()).next_back().is_some_and(|it| it.offer().has_vacancy())
+        };
+        self.settled_days().map(|(day, _)| day).filter(has_vacancy).last().map(|day| Day(day.0 + 1))
     }
 
     /// Gives groups new weights. Waits for an offer that has them, except those that are

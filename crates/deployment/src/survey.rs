@@ -167,12 +167,11 @@ impl Survey {
     /// The day for which `group` waits, if it has given its keys and today's groups were settled without it.
     pub(crate) fn ready_from(&self, group: GroupId) -> Option<Day> {
         let without = self.settled_days().take_while(|(_, lineup)| !names(lineup, group));
-        // Every day's key, or applying the change now could give one of those days two more lineups.
         let has_keys = self.settled_days().all(|(day, _)| self.has_key(group, day));
         without.last().map(|(day, _)| Day(day.0 + 1)).filter(|_| has_keys)
     }
 
-    /// From today on, each day that tokens have been offered for, with the lineup that it keeps.
+    /// From today on, each day that tokens have been offered for, with the groups that it keeps.
     pub(crate) fn settled_days(&self) -> impl Iterator<Item = (Day, Lineup)> {
         let days = (self.today().0..).map(Day);
         days.map_while(|day| Some((day, ledger::settled_lineup(&self.catalog, &self.directory, day)?)))

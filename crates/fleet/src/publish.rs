@@ -85,9 +85,7 @@ async fn upgrade(world: &World, binary: &mut Option<Bytes>) -> Result<()> {
     };
     let Upgrade { new, old } = survey.begin_upgrade(binary.clone(), TEST_COMMIT).await?;
     survey.wait_until_ready(&new).await?;
-    survey.drain(&old).await?;
-    // A run may be over before the day after tomorrow.
-    survey.apply_now().await.map(drop)
+    survey.drain(&old).await
 }
 
 /// From `at_s`, has a build that nobody has endorsed answer some attempts.

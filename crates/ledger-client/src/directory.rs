@@ -18,10 +18,10 @@ pub struct Directory {
     pub claimed: BTreeMap<GroupId, Hash>,
     /// The newest weight of each group that came later, or has been weighed again.
     pub weights: BTreeMap<GroupId, Weighing>,
-    /// For days that were on offer already when the operator had his changes applied to them: their newest lineup.
-    pub lineups: BTreeMap<Day, Replacement>,
     /// Groups that join no further day's lineup.
     pub drained: BTreeSet<GroupId>,
+    /// Drained groups that are to leave the days that are on offer already, too.
+    pub hurried: BTreeSet<GroupId>,
     /// Drained groups that have been stopped, and are not to be dialled.
     pub removed: BTreeSet<GroupId>,
     /// What is no longer offered: jobs and models by their entries' ids, and builds by their measurements.
@@ -72,15 +72,6 @@ pub struct Weighing {
 
 /// The groups that an offer names, in its order, each with its weight.
 pub type Lineup = Vec<(GroupId, Weight)>;
-
-/// A lineup that takes the place of a day's first. Of two, the greater holds.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Replacement {
-    /// Above that of every earlier one.
-    pub serial: u64,
-    /// The lineup.
-    pub lineup: Lineup,
-}
 
 /// Whose a token is, and what it allows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,11 +127,7 @@ impl Directory {
             let held = self.weights.entry(group).or_insert(weighing);
             *held = weighing.max(*held);
         }
-        for (day, replacement) in other.lineups {
-            if self.lineups.get(&day) < Some(&replacement) {
-                self.lineups.insert(day, replacement);
-            }
-        }
+        self.hurried.extend(other.hurried);
         self.drained.extend(other.drained);
         self.removed.extend(other.removed);
         self.retired.extend(other.retired);

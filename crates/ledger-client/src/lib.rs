@@ -34,9 +34,7 @@ use serde::{Deserialize, Serialize};
 use tlog::{Ed25519, Hash, MAX_ENTRY_BYTES, Policy, Witnessed};
 use transport::{CallError, Client, Party, Problem, Replicas, RoleToken};
 
-pub use crate::directory::{
-    Addresses, Directory, DirectoryCopy, Grant, Lineup, Replacement, SchemaVersion, Weighing,
-};
+pub use crate::directory::{Addresses, Directory, DirectoryCopy, Grant, Lineup, SchemaVersion, Weighing};
 
 /// How long a replica holds a follower's request when it has nothing new.
 pub const FOLLOW_WAIT: Duration = Duration::from_millis(500);

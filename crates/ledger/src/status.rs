@@ -68,7 +68,8 @@ impl Status {
         let is_all_drained = node.replica.read(|state| node.groups(state).is_empty()).unwrap_or(false);
         let drained = is_all_drained.then(|| ALL_DRAINED.to_owned());
         let expiring = first_to_expire(node).and_then(expiry_warning);
-        let problems = retired.into_iter().chain(drained).chain(expiring).collect();
+        let paused = node.replica.read(pause_warning).ok().flatten();
+        let problems = retired.into_iter().chain(paused).chain(drained).chain(expiring).collect();
         let stalled = stalled.filter(|_| replica.role == Role::Leader);
         Self {
             clock: node.clock.read(),
@@ -101,6 +102,14 @@ fn retired_warning(state: &State) -> Option<String> {
     ))
 }
 
+fn pause_warning(state: &State) -> Option<String> {
+    state.catalog.current_offer(state.slot()?)?.keys().is_empty().then(|| {
+        "every group of today's lineup has left it, so phones keep their warnings until another group serves: \
+         see `tally group list`"
+            .to_owned()
+    })
+}
+
 fn expiry_warning((subject, days): (Subject, u32)) -> Option<String> {
     let when = match days {
         0 => "have run out, so phones send nothing".to_owned(),
@@ -122,7 +131,7 @@ fn lacking(
     if state.catalog.builds().is_empty() {
         return Some("no build is logged: run `tally build publish`".to_owned());
     }
-    if let Some(warning) = retired_warning(state) {
+    if let Some(warning) = retired_warning(state).or_else(|| pause_warning(state)) {
         return Some(warning);
     }
     if groups.is_empty() {

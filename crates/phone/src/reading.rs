@@ -32,7 +32,8 @@ pub(crate) struct Reading {
     offer: Offer,
     /// Where the offer is in the log.
     index: u64,
-    key: Hash,
+    /// `None` if the lot fell on a vacant place. The rest of the offer is then still checked, for its models and issuer keys.
+    key: Option<Hash>,
     /// The chip that quoted the key, once the key is here.
     chip: Option<Hash>,
     known: Arc<Known>,
@@ -71,7 +72,8 @@ impl Reading {
         }
         // Before looking at what the view holds, so that a front cannot steer the phone by what it leaves out.
         let lot = lot(&offer).unwrap_or_else(|| u64::from_le_bytes(*random()));
-        let key = offer.keys[pick(&offer.keys, lot).ok_or(OfferError::Keys)?].id;
+        let place = offer.keys[pick(&offer.keys, lot).ok_or(OfferError::Keys)?];
+        let key = place.vacated_by().is_none().then_some(place.id);
         let index = view.offer.index;
         let mut reading =
             Self { head, offer, index, key, chip: None, known, new: Sources::default(), fetched_bytes: 0 };
@@ -80,7 +82,7 @@ impl Reading {
             let id = Hash::leaf(&inlined.entry);
             if lacking.remove(&id) {
                 reading.keep(reading.head.includes(&inlined)?, inlined);
-                lacking.extend(reading.chip.filter(|chip| id == key && reading.entry(chip).is_none()));
+                lacking.extend(reading.chip.filter(|chip| Some(id) == key && reading.entry(chip).is_none()));
             }
         }
         Ok(reading)
@@ -111,7 +113,7 @@ impl Reading {
                     return Err(Refusal::NotLogged(id));
                 }
                 self.fetched_bytes +=
-                    if id == self.key || Some(id) == self.chip { 0 } else { proven.entry.len() };
+                    if [self.key, self.chip].contains(&Some(id)) { 0 } else { proven.entry.len() };
                 self.keep(id, proven);
             }
             Want::List(blob) if Hash::of(&body) == blob => {
@@ -131,7 +133,7 @@ impl Reading {
     /// Checks the offer, once the reading wants nothing more.
     pub fn finish(self, config: &Config) -> Result<Verified, Refusal> {
         self.check_order()?;
-        let key = self.check_key(config)?;
+        let key = self.key.map(|id| self.check_key(id, config)).transpose()?;
         self.new.entries.values().try_for_each(|entry| endorsements::check_if_endorsement(entry, config))?;
         let known = self.known_now(config)?;
         known.index_lists()?;
@@ -139,18 +141,18 @@ impl Reading {
             return Err(OfferError::Missing(*id).into());
         }
         let job = |id: &Hash| known.jobs.get(id).map(|(job, _)| job.clone());
-        let offer = self.offer.check(vec![key.clone()], |id| known.builds.get(id).cloned(), job)?;
-        endorsements::require(offer.offer(), &key, &known, config)?;
+        let offer = self.offer.check(Vec::from_iter(key.clone()), |id| known.builds.get(id).cloned(), job)?;
+        key.iter().try_for_each(|key| endorsements::require(offer.offer(), key, &known, config))?;
         Ok(Verified { slot: Slot::at(self.head.time), offer, known })
     }
 
-    fn check_key(&self, config: &Config) -> Result<Arc<CheckedKey>, Refusal> {
-        let missing = OfferError::Missing(self.key);
-        let key = self.entry(&self.key).ok_or(missing)?;
+    fn check_key(&self, id: Hash, config: &Config) -> Result<Arc<CheckedKey>, Refusal> {
+        let missing = OfferError::Missing(id);
+        let key = self.entry(&id).ok_or(missing)?;
         // Whoever replays the log ignores a key that comes before its chip.
-        let chip = self.chip.filter(|chip| self.index_of(chip) < self.index_of(&self.key));
+        let chip = self.chip.filter(|chip| self.index_of(chip) < self.index_of(&id));
         let chip = chip.and_then(|chip| self.entry(&chip)).map_or(&[][..], |entry| entry);
-        config.cache().keys.try_get(&[&self.key.0, chip], || {
+        config.cache().keys.try_get(&[&id.0, chip], || {
             let Ok(Entry::Key(key)) = decode(key) else { return Err(missing.into()) };
             let certificate =
                 if let Ok(Entry::Chip(certificate)) = decode(chip) { Some(certificate) } else { None };
@@ -161,14 +163,14 @@ impl Reading {
     /// Whoever replays the log ignores an offer that names an entry logged after it, so a phone must refuse it too.
     fn check_order(&self) -> Result<(), OfferError> {
         let is_earlier = |id: &Hash| self.index_of(id).is_some_and(|index| index < self.index);
-        match self.lasting().chain([self.key]).find(|id| !is_earlier(id)) {
+        match self.lasting().chain(self.key).find(|id| !is_earlier(id)) {
             Some(id) => Err(OfferError::Missing(id)),
             None => Ok(()),
         }
     }
 
     fn keep(&mut self, id: Hash, proven: ProvenEntry) {
-        if id == self.key
+        if Some(id) == self.key
             && let Ok(Entry::Key(key)) = decode(&proven.entry)
         {
             self.chip = Some(key.chip);
@@ -209,7 +211,7 @@ impl Reading {
     }
 
     fn lacking_entries(&self) -> impl Iterator<Item = Hash> {
-        self.lasting().chain([self.key]).chain(self.chip).filter(|id| self.entry(id).is_none())
+        self.lasting().chain(self.key).chain(self.chip).filter(|id| self.entry(id).is_none())
     }
 
     fn lists(&self, config: &Config) -> Result<BTreeSet<Hash>, Refusal> {

@@ -52,6 +52,8 @@ pub enum Refusal {
     BadJob(#[from] JobError),
     #[error("the phone has no token for today; fetch tokens, and check in at another time")]
     NoToken,
+    #[error("the group that takes this phone's token today has been taken out of service")]
+    NoGroup,
     #[error("the issuer did not give every token that was asked for")]
     Unissued,
     #[error("the issuer's answer is no signature under the key that the ledger names")]
@@ -92,6 +94,7 @@ impl Refusal {
         match self {
             Self::OptedOut => ("opted-out", Wait),
             Self::DayUsed => ("day-used", Wait),
+            Self::NoGroup => ("no-group", Wait),
             Self::Unreachable => ("unreachable", Retry),
             Self::Unanswered => ("unanswered", Retry),
             Self::ForgedReceipt => ("forged-receipt", Retry),

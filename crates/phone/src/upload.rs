@@ -52,7 +52,7 @@ impl<S: Storage> Phone<S> {
         }
         let token = self.token_for(verified.offer.offer())?.map_or(&[][..], |(token, _)| token.bytes());
         let gateway = verified.offer.offer().gateway;
-        let key = &verified.offer.keys()[0];
+        let key = verified.offer.keys().first().ok_or(Refusal::NoGroup)?;
         let header = Header { offer: verified.offer.id(), key: key.public, slot };
         let agenda = Agenda::of(verified, &self.config, &self.state);
         let mut disclosure = self.config.discloses().then(|| Disclosure::blank(verified, &agenda));

@@ -291,6 +291,11 @@ impl Catalog {
         self.offers_during(Slots::starting(slot, 1)).next_back()
     }
 
+    /// The first offer for `day` that needs tokens. It gives each token its group for the whole day.
+    pub fn first_token_offer(&self, day: Day) -> Option<&Arc<CheckedOffer>> {
+        self.offers_by_day.get(&day)?.iter().find(|offer| offer.needs_token())
+    }
+
     /// Every offer that applies to any of `slots`, current or not.
     pub fn offers_during(&self, slots: Slots) -> impl DoubleEndedIterator<Item = &Arc<CheckedOffer>> {
         let days = self.offers_by_day.range(slots.start.day()..=slots.end.max(slots.start).day());
@@ -318,7 +323,9 @@ impl Catalog {
         find_all(&offer.models, |id| self.models.get(id))?;
         find_all(&offer.endorsements, |id| self.endorsements.get(id))?;
         let job = |id: &Hash| self.jobs.get(id).map(|logged| logged.job.clone());
-        let offer = Arc::new(offer.check(keys, |id| self.builds.get(id).cloned(), job)?);
+        let mut offer = offer.check(keys, |id| self.builds.get(id).cloned(), job)?;
+        offer.first = self.first_token_offer(offer.slots().start.day()).cloned();
+        let offer = Arc::new(offer);
         self.offers_by_day.entry(offer.slots().start.day()).or_default().push(offer.clone());
         self.offers.insert(offer.id(), offer);
         Ok(())

@@ -5,11 +5,13 @@ use std::{fmt, num::NonZeroU8, str::FromStr};
 use serde::{Deserialize, Serialize};
 use tlog::Hash;
 
+use crate::GroupId;
+
 /// From 1 to 255, in one byte. A key gets the share of uploads that its weight is of its offer's total.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Weight(NonZeroU8);
 
-/// One of an offer's keys.
+/// One place in an offer's lineup: a key, or a [vacancy](Self::vacant).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OfferedKey {
     /// The id of its entry.
@@ -29,6 +31,22 @@ pub fn pick(keys: &[OfferedKey], lot: u64) -> Option<usize> {
         taken += weight;
         lot < taken
     })
+}
+
+impl OfferedKey {
+    /// The place of a `group` that has left a day. No token may move within a day, so the place keeps its share of the
+    /// lots, and those get no key. Its id is 28 zero bytes and then the group's number, which is no entry's hash.
+    pub fn vacant(group: GroupId, weight: Weight) -> Self {
+        let mut id = Hash::default();
+        id.0[28..].copy_from_slice(&group.0.to_be_bytes());
+        Self { id, weight }
+    }
+
+    /// The group that has left this place, if it is vacant.
+    pub fn vacated_by(&self) -> Option<GroupId> {
+        let (zeros, group) = self.id.0.split_last_chunk()?;
+        (zeros == [0; 28]).then(|| GroupId(u32::from_be_bytes(*group)))
+    }
 }
 
 impl Weight {

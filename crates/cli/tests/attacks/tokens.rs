@@ -225,7 +225,7 @@ fn a28_no_token_a_forged_one_or_another_run_s_changes_no_total() {
 }
 
 #[test]
-fn a29_when_the_groups_change_a_token_counts_once_for_each_list_of_them() {
+fn a29_a_token_counts_once_whatever_lists_of_groups_are_logged_by_hand() {
     let operator = start(3);
     let all = Stuffer::new(&operator);
     let keys = all.offer.offer().keys.clone();
@@ -242,44 +242,87 @@ fn a29_when_the_groups_change_a_token_counts_once_for_each_list_of_them() {
             }
         }
     }
-    assert_eq!(counted(&operator), [(1, 1), (2, 2)].into());
+    assert_eq!(counted(&operator), once_each([1, 2]));
     until("the auditor's note", || audit(&operator)["notes"].to_string().contains("the groups changed"));
 }
 
 #[test]
-fn a29_other_weights_logged_by_hand_are_another_list_and_the_auditor_says_so() {
+fn a29_other_weights_logged_by_hand_move_no_token_and_the_auditor_notes_them() {
     let operator = start(2);
     let (even, mut offer) = (Stuffer::new(&operator), operator.offer());
     offer.keys[0].weight = protocol::Weight::new(5).unwrap();
     let uneven = even.under(offer);
     let mut tokens = (0..).map(|account| even.buy(&format!("account {account}"), 0, DAY));
     let token = tokens.find(|token| even.home(token) != uneven.home(token)).unwrap();
-    for stuffer in [&even, &uneven] {
-        let home = stuffer.home(&token);
-        operator.groups[1 - home].expect(&[stuffer.seal(1 - home, 0, 666, &token)], Refused);
-        operator.groups[home].save(&[stuffer.seal(home, 0, 1, &token)]);
+    // The second list is refused even to a token that is not spent yet.
+    for group in 0..2 {
+        operator.groups[group].expect(&[uneven.seal(group, 0, 666, &token)], Refused);
     }
-    assert_eq!(counted(&operator), [(1, 2)].into());
+    let home = even.home(&token);
+    operator.groups[1 - home].expect(&[even.seal(1 - home, 0, 666, &token)], Refused);
+    operator.groups[home].save(&[even.seal(home, 0, 1, &token)]);
+    assert_eq!(counted(&operator), once_each([1]));
     until("the auditor's note", || audit(&operator)["notes"].to_string().contains("their weights"));
 }
 
 #[test]
-#[should_panic(expected = "one token paid for two uploads")]
-fn known_issue_k11_a_token_counts_once_on_a_day_whose_weights_were_changed_with_now() {
-    let operator = start(2);
+fn a29_a_token_counts_once_on_a_day_that_is_changed_with_now() {
+    let operator = start(3);
     let before = Stuffer::new(&operator);
+    let mut tokens = (0..).map(|account| before.buy(&format!("account {account}"), 0, DAY));
+    let tokens = [0, 1, 2].map(|group| tokens.find(|token| before.home(token) == group).unwrap());
+    let spend_everywhere = || {
+        operator.groups.iter().for_each(|group| group.follow(&operator.log()));
+        for offer in operator.catalog().offers_during(hours(0, 1)) {
+            let stuffer = Stuffer { offer: offer.clone(), ..before };
+            for group in offer.keys().iter().map(|key| key.group.0 as usize) {
+                let batch =
+                    Vec::from_iter((0..).zip(&tokens).map(|(site, it)| stuffer.seal(group, 0, site, it)));
+                operator.groups[group].deliver(&batch);
+            }
+        }
+    };
+    spend_everywhere();
     tally(&operator, &["group", "weigh", "0=5", "--now"]);
-    let after = find("the new weights", || {
-        Some(Stuffer::new(&operator)).filter(|it| it.offer.id() != before.offer.id())
-    });
-    operator.groups.iter().for_each(|group| group.follow(&operator.log()));
-    let mut tokens = (0..60).map(|account| before.buy(&format!("account {account}"), 0, DAY));
-    let Some(token) = tokens.find(|token| before.home(token) != after.home(token)) else { return };
-    for stuffer in [&before, &after] {
-        let home = stuffer.home(&token);
-        operator.groups[home].deliver(&[stuffer.seal(home, 0, 1, &token)]);
+    spend_everywhere();
+    tally(&operator, &["group", "drain", "1", "--now"]);
+    assert!(operator.offer().has_vacancy());
+    spend_everywhere();
+    assert_eq!(counted(&operator), once_each([0, 1, 2]), "one token paid for two uploads");
+    assert!(!audit(&operator)["notes"].to_string().contains("the groups changed"));
+}
+
+#[test]
+fn a_phone_whose_group_has_left_the_day_keeps_its_warnings_for_a_later_one() {
+    let job = edited(|job| (job.slots, job.releases[0].length) = (hours(0, 72), 72));
+    let shape = Shape { groups: 2, tokens: true, ..Shape::default() };
+    let operator = Setup { shape, jobs: vec![job.clone()], ..Setup::default() }.start();
+    tally(&operator, &["group", "drain", "0", "--now"]);
+    let (log, offer) = (operator.log(), Stuffer::new(&operator).offer.id());
+    operator.groups[1].follow(&log);
+    let (mut saved, mut waiting, mut site) = (Vec::new(), None, 0);
+    while saved.is_empty() || waiting.is_none() {
+        site += 1;
+        let mut phone = operator.phone(&[site]);
+        stock(&operator, &mut phone, &format!("account {site}"));
+        match operator.show(&mut phone, &log, offer) {
+            Ok(upload) => {
+                operator.groups[1].save(&[upload]);
+                saved.push(site);
+            }
+            Err(refusal) => {
+                assert_eq!(refusal.code(), "no-group");
+                waiting = Some((phone, site));
+            }
+        }
     }
-    assert_eq!(counted(&operator), [(1, 1)].into(), "one token paid for two uploads");
+    let ((mut phone, site), later) = (waiting.unwrap(), hours(48, 49).start);
+    operator.advance_to(48);
+    assert!(is_saved(persist("a receipt", || phone.check_in_with(later.time(), |it| operator.front(it)))));
+    saved.push(site);
+    operator.advance_to(74);
+    assert_eq!(uploads(&operator.release(&job, job.slots).unwrap()), once_each(saved));
+    assert_eq!(admission::hours_missed(&operator.catalog(), &Entry::Job(job).id(), hours(0, 72)), 48);
 }
 
 /// The lists of groups and weights that the offers of `day` name.

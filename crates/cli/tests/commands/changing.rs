@@ -55,8 +55,10 @@ fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
     assert!(said.contains("Group 1 is ready, and will serve from 2030-01-03 00:00"), "{said}");
     assert!(said.contains("Group 0 is offered until 2030-01-03 00:00"), "{said}");
     wait_for_row(&site, "group list", "1 ready");
-    assert!(site.ok("upgrade new --commit two --now").contains("New uploads go to"));
+    assert!(site.ok("upgrade new --commit two --now").contains("once its groups serve"));
+    set_day(&site, 2);
     wait_for_row(&site, "group list", "1 serving");
+    assert!(site.ok("upgrade new --commit two").contains("New uploads go to"));
     assert!(!site.ok("upgrade new --commit two").contains("Group"), "nothing is left to do");
     site.fails("group weigh 0=1", "drained");
     wait_for_row(&site, "status --json", r#""1": 80"#);
@@ -98,7 +100,9 @@ fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
     (1..=3).for_each(|number| up.wait_for(&format!("Stopped aggregator-0-{number} for good")));
     eventually(|| site.processes("aggregator-0-").is_empty().then_some(()).ok_or("it still runs".to_owned()));
     // The ledger has lost the serving build's binary, so the new group gets it from the serving group's folders.
-    assert!(site.ok("group add --weight 120 --now").contains("Group 2 is serving"));
+    assert!(site.ok("group add --weight 120 --now").contains("Group 2 is ready"));
+    set_day(&site, 10);
+    wait_for_row(&site, "group list", "2 serving");
     assert!(up.signal(Signal::INT).success());
     let _up = site.up();
     wait_for_row(&site, "group list", "2 serving");
@@ -113,7 +117,7 @@ fn an_upgrade_ends_with_the_old_group_stopped_once_its_releases_are_out() {
     }
     site.fails("group add", "publish it again");
     site.ok("build publish new --commit two");
-    assert!(site.ok("group add --now").contains("Group 3 is serving"));
+    assert!(site.ok("group add --now").contains("Group 3 is ready"));
 }
 
 #[test]
@@ -153,7 +157,8 @@ fn a_build_that_is_retired_after_an_ordinary_upgrade_is_offered_no_more() {
         said.as_ref().is_err_and(|said| said.contains("retired, but front-1 does not answer")),
         "{said:?}"
     );
-    site.ok(&format!("build retire {old}"));
+    let said = site.ok(&format!("build retire {old}"));
+    assert!(said.contains("Until 2030-01-03 00:00 UTC, phones whose group has left keep"), "{said}");
 
     let (ledger, trust) = (deployment.ledger().unwrap(), deployment.trust().unwrap());
     let mut log = Catalog::new(trust.clone().into());
@@ -164,9 +169,26 @@ fn a_build_that_is_retired_after_an_ordinary_upgrade_is_offered_no_more() {
         assert!(keys.iter().all(|key| key.build() != Hash::of(&binary)), "it is offered in {slot:?}");
     }
 
+    eventually(|| match site.run("status") {
+        Err(said) if said.contains("every group of today's lineup has left it") => Ok(()),
+        Ok(said) | Err(said) => Err(said),
+    });
+    set_day(&site, 2);
+    wait_for_row(&site, "group list", "1 serving");
+}
+
+#[test]
+fn without_tokens_a_retired_build_that_no_other_can_replace_fails_the_status() {
+    let site = Site::empty();
+    site.ok(&format!("init --address {} --tokens off", site.loopback.address()));
+    let _up = site.up();
+    site.ok("build publish --commit one");
+    wait_for_row(&site, "group list", "0 serving");
+    let ledger = Deployment::open(site.path("tally-local")).unwrap().ledger().unwrap();
     // The command would refuse to retire the only build that is left.
-    let retired = [Hash::of(&[&binary[..], b"!"].concat())].into();
-    let changes = ledger_client::Directory { retired, ..Default::default() };
+    let retired = [Hash::of(&fs::read(Binaries::beside(TALLY).aggregator).unwrap())].into();
+    let (changes, runtime) =
+        (ledger_client::Directory { retired, ..Default::default() }, tokio::runtime::Runtime::new().unwrap());
     eventually(|| runtime.block_on(ledger.amend(&changes)).map_err(|error| error.to_string()));
     eventually(|| match site.run("status") {
         Err(said) if said.contains("is retired, but phones are still offered it") => Ok(()),

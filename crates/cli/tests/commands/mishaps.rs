@@ -44,7 +44,10 @@ async fn a_deployment_whose_groups_are_all_drained_says_so_and_can_be_brought_ba
         persist(async || ledger.amend(&drain).await).await;
         stage.wait_for("status", "every group is drained");
         let said = stage.finish(stage.begin(line));
-        assert!(said.contains(&format!("Group {} is serving", group + 1)), "{said}");
+        assert!(said.contains(&format!("Group {} is ready", group + 1)), "{said}");
+        let noon = Day(DAY.0 + 2 * (group + 1)).slots().start.plus(12).time();
+        ClockPlan::starting_now(noon, 10.0).write(stage.site.path("clock.json")).unwrap();
+        stage.wait_for("group list", &format!("{} serving", group + 1));
     }
 }
 
@@ -74,10 +77,13 @@ fn a_group_that_is_added_while_an_upgrade_waits_is_upgraded_too() {
     upgrade.wait_for("Group 3 runs from");
     stage.finish(upgrade);
     let (list, new) = (stage.site.ok("group list"), Hash::of(&new_build()).short());
-    for row in ["0 draining", &format!("1 serving 3 {new} 50"), "2 draining", &format!("3 serving 3 {new} 7")]
-    {
+    for row in ["0 draining", &format!("1 ready 3 {new}"), "2 draining", &format!("3 ready 3 {new}")] {
         assert!(has_row(&list, row), "{list}");
     }
+    let noon = Day(DAY.0 + 2).slots().start.plus(12).time();
+    ClockPlan::starting_now(noon, 10.0).write(stage.site.path("clock.json")).unwrap();
+    stage.wait_for("group list", &format!("1 serving 3 {new} 50"));
+    stage.wait_for("group list", &format!("3 serving 3 {new} 7"));
 }
 
 #[test]

@@ -254,7 +254,6 @@ fn a_build_that_is_still_serving_is_retired_while_the_ledgers_leaders_die() {
             let mut survey = Survey::of(&deployment).await.unwrap();
             let upgrade = survey.begin_upgrade([&binary[..], b"!"].concat().into(), "two").await.unwrap();
             survey.wait_until_ready(&upgrade.new).await.unwrap();
-            survey.apply_now().await.unwrap();
         });
         let groups: serde_json::Value = serde_json::from_str(&insist(tally, "group list --json")).unwrap();
         assert_eq!(groups[0]["state"], "serving");

@@ -1,13 +1,10 @@
 //! A day's lineup: the groups that its offers name, in order and with their weights.
 //!
-//! A token picks its group from the lineup, and groups do not share the tokens that they have seen. An offer that was
-//! replaced still takes uploads, so each further lineup on one day would let a token count in one more group. With
-//! tokens on, a day therefore keeps the lineup of its first offer, unless the operator replaces it on purpose or
-//! retires a build.
+//! A token picks its group from the lineup, and groups do not share the tokens that they have seen. So with tokens on, a day
+//! keeps the lineup of its first offer, whatever happens. A group that must leave at once leaves its place vacant.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -21,26 +18,26 @@ const PATIENCE_SLOTS: u32 = 2;
 /// Until this many slots before a day begins, its first offer waits for as long as it takes.
 const LEAD_SLOTS: u32 = 12;
 
-/// The lineup that every further offer for `day` must have. `None` if no offer for that day needs tokens yet.
+/// The groups of the lineup of `day` that stay in their places. `None` if no offer for that day needs tokens yet.
 ///
-/// Retiring a build unsettles each day that names it, and the next offer settles that day again. So one change to the
-/// directory is all that a retirement takes, and no interruption can leave it half done.
+/// A retired build's groups leave, so one change to the directory is all that a retirement takes, and no interruption
+/// can leave it half done. Groups that were drained in a hurry leave too, unless no other would be left.
 pub fn settled_lineup(catalog: &Catalog, directory: &Directory, day: Day) -> Option<Lineup> {
-    let offers = || catalog.offers_during(day.slots()).filter(|offer| offer.needs_token());
-    offers().next()?;
-    let runs_retired = |(group, _): &(GroupId, Weight)| {
-        catalog.keys().any(|key| key.group == *group && directory.retired.contains(&key.build()))
+    let (first, latest) = (catalog.first_token_offer(day)?, catalog.offers_during(day.slots()).next_back()?);
+    let runs_retired =
+        |group| catalog.keys().any(|key| key.group == group && directory.retired.contains(&key.build()));
+    // It stays out, even if the ledger has forgotten the hurry.
+    let has_left = |group| {
+        directory.drained.contains(&group)
+            && latest.offer().keys.iter().any(|place| place.vacated_by() == Some(group))
     };
-    let replaced = directory.lineups.get(&day).map(|replacement| &replacement.lineup);
-    replaced.filter(|lineup| !lineup.iter().any(runs_retired)).cloned().or_else(|| {
-        let since_retirement = || offers().rev().take_while(|offer| retired_in(offer, directory).is_none());
-        // Drained groups that have left the day stay out, even if the ledger has lost the replacement that took them out.
-        let is_undrained =
-            |offer: &&Arc<CheckedOffer>| offer.weights().all(|(id, _)| !directory.drained.contains(&id));
-        let first =
-            since_retirement().take_while(is_undrained).last().or_else(|| since_retirement().last())?;
-        Some(first.weights().collect())
-    })
+    let mut staying: Lineup =
+        first.weights().filter(|(id, _)| !runs_retired(*id) && !has_left(*id)).collect();
+    let is_unhurried = |(group, _): &(GroupId, Weight)| !directory.hurried.contains(group);
+    if staying.iter().any(is_unhurried) {
+        staying.retain(is_unhurried);
+    }
+    Some(staying)
 }
 
 /// A retired build to which phones send in some of `slots`, by the offers that are current for them.
