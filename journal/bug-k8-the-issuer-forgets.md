@@ -11,7 +11,7 @@ If an unanswered request is lost and turns up later beside another of the same a
 
 **Tests.** `issuing::an_issuer_whose_disk_is_empty_old_or_damaged_gives_no_account_a_second_token` in `commands`, and the tests of `host::registers` and `issuer::register`. The planted bug is `issuer-does-not-catch-up`.
 
-**Cost.** The issuer signs nothing while most of the ledger's replicas are down; phones hold tokens for at least two days, but a new installation cannot upload until the ledger is back. Its request gets 503 after 5 s. Each signature waits for a second sync, which was not measured.
+**Cost.** The issuer signs nothing while most of the ledger's replicas are down; phones hold tokens for at least two days, but a new installation cannot upload until the ledger is back. Its request gets 503 after 5 s. ([K8d](bug-k8d-no-tokens-while-the-ledger-was-down.md) has since ended that.) Each signature waits for a second sync, which was not measured.
 Each ledger replica needs 1.3 GB more disk for 40 million accounts. The register's files have new names, and the ledger has three new routes. Accounts are still forgotten if the issuer's disk and most of the ledger's are lost together.
 
 ## The attempt to break it

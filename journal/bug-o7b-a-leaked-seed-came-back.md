@@ -23,3 +23,4 @@ A second review attacked it by reading, and ran nothing. A stale read of the dir
 It found one gap. The issuer reported only its first seed, so a loss of the ledger's disks and of every front's copy of the directory made the leaked seed unknown, and an old `issuer.toml` could then count as the newest.
 The issuer now reports its later seeds too, as older ones, for as long as they are listed. `a_directory_that_has_forgotten_a_replaced_seed_learns_of_it_from_the_issuer` fails without that. A review of that change, by reading, found that seeds listed in the wrong order while the directory was lost
 could mark the new one as old for good. A true time now outranks that mark. A spare seed that is listed behind a new first one still counts as replaced.
+That is right, and [tokens.md](../docs/tokens.md#keys) says so: it cannot be told from a replaced seed that the directory has forgotten, and it leaks with the same file. Promoting one makes `tally status` fail, and a new seed mends that.

@@ -342,7 +342,13 @@ impl<'a> Writer<'a, '_> {
         folder: &MachineFolder,
     ) -> Result<issuer::Config> {
         let seed = self.secrets.accounts.clone().expect("it was made for this issuer");
+        let (log, addresses) = (witness::LogKey::new(&self.secrets.log), self.witnesses(node));
+        let witnesses = self.secrets.trust.ledger.witnesses.iter().map(|key| {
+            let (address, token) = (addresses[key.name()].clone(), log.issuer_token_for(key));
+            (key.name().to_owned(), issuer::WitnessLink { address, token })
+        });
         Ok(issuer::Config {
+            witnesses: witnesses.collect(),
             listen: listen(Service::Main),
             listen_status: listen(Service::Status),
             folder: MachineFolder::relative_data(node.role),

@@ -76,6 +76,11 @@ impl Registers {
         lines.iter().map_while(|line| line.first_chunk().filter(|record| Self::line(record) == *line))
     }
 
+    /// Whether `lines` has nothing but whole lines.
+    pub fn are_whole(lines: &[u8]) -> bool {
+        Self::records(lines).count() * LINE_BYTES == lines.len()
+    }
+
     /// Each file's length in bytes.
     pub fn lengths(&self) -> BTreeMap<RegisterName, u64> {
         self.held().clone()
@@ -162,7 +167,7 @@ fn whole_length(file: &File) -> io::Result<u64> {
 }
 
 fn require_whole(lines: &[u8]) -> io::Result<()> {
-    match Registers::records(lines).count() * LINE_BYTES == lines.len() {
+    match Registers::are_whole(lines) {
         true => Ok(()),
         false => Err(io::Error::new(ErrorKind::InvalidData, "a line of the register is damaged")),
     }

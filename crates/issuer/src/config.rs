@@ -1,12 +1,12 @@
 //! An issuer's configuration.
 
-use std::path::PathBuf;
+use std::{collections::BTreeMap, path::PathBuf};
 
 use host::Seed;
 use protocol::Trust;
 use serde::{Deserialize, Serialize};
 use serving::Certificate;
-use transport::{Callers, RoleToken};
+use transport::{BearerToken, Callers, RoleToken};
 
 use crate::Accounts;
 
@@ -22,6 +22,8 @@ pub struct Config {
     pub folder: PathBuf,
     /// The ledger's replicas.
     pub ledger: Vec<String>,
+    /// The witnesses, by name. They keep the lines of the register that the ledger cannot take in time.
+    pub witnesses: BTreeMap<String, WitnessLink>,
     /// The issuer's own token, for calling the ledger.
     pub token: RoleToken,
     /// Who may call `listen_status`.
@@ -37,4 +39,14 @@ pub struct Config {
     pub trust: Trust,
     /// Its PEM files, in order of preference. They are read again when they change.
     pub certificates: Vec<Certificate>,
+}
+
+/// How the issuer calls one witness.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WitnessLink {
+    /// `host:port`, or `host:port/prefix`.
+    pub address: String,
+    /// No other witness accepts it, so one cannot pass for two.
+    pub token: BearerToken,
 }

@@ -7,6 +7,10 @@
 //! issuer starts from only once an issuer has *filled* it: given it everything. Without such a majority, any one
 //! replica may be the last to hold a line, and the issuer waits for all that have not been declared lost.
 //!
+//! While the replicas are down or slow, a line is also written to a *spare* file, and is answered once a quorum of the
+//! witnesses have that. So an issuer that starts reads a quorum of them too. Two quorums share two witnesses, of which one
+//! may have forgotten. Witnesses keep only spare files, have no `PUT /v1/registers`, and list nothing but the lengths.
+//!
 //! | Request | Answer |
 //! |---|---|
 //! | `GET /v1/registers` | Whether it has been filled since it started, which machines it knows to be lost, and each file's length |
@@ -15,7 +19,16 @@
 //! | `PUT /v1/registers/{name}/{at}` | Answers once those lines are on that replica's disk |
 //! | `DELETE /v1/registers-before/{day}` | Removes the files of earlier runs |
 
-use std::{collections::BTreeMap, convert::Infallible, io, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use anyhow::Result;
 use futures_util::future::{join_all, select_all};
@@ -26,29 +39,59 @@ use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep, timeout_at},
 };
-use transport::{Bytes, Method, Replicas};
+use transport::{Bytes, Client, Method, Replicas};
+
+use crate::WitnessLink;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A replica that has lost its disk says so in no way.
 const CHECK_EVERY: Duration = Duration::from_secs(5);
 
+/// This bit of a file's writer marks it as a spare one.
+pub const SPARE: u64 = 1;
+
 type Lengths = BTreeMap<RegisterName, u64>;
 
 pub struct Copies {
     pub files: Arc<Registers>,
-    replicas: Replicas,
+    pub ledger: Keepers,
+    pub witnesses: Keepers,
     /// The number of the last commit to our own disk, and the first day that it keeps. The files that we started with
     /// are commit 1.
     own: watch::Sender<(u64, Day)>,
-    /// For each replica, the last commit that it holds, or 0 if its last call failed.
-    theirs: watch::Sender<Vec<u64>>,
+}
+
+/// The ledger's replicas, or the witnesses.
+pub struct Keepers {
+    all: Vec<Keeper>,
+    /// How many must hold a line.
+    quorum: usize,
+    /// For each, the last commit that it holds, or 0 if its last call failed.
+    held: watch::Sender<Vec<u64>>,
+    /// Whether a quorum has ever held the files that we started with.
+    were_filled: AtomicBool,
+}
+
+struct Keeper {
+    client: Client,
+    address: String,
+    prefix: String,
+    is_witness: bool,
 }
 
 impl Copies {
-    pub fn new(files: Registers, replicas: Replicas) -> Self {
-        let theirs = watch::Sender::new(vec![0; replicas.addresses().len()]);
-        Self { files: files.into(), replicas, own: watch::Sender::new((1, Day(0))), theirs }
+    pub fn new(files: Registers, replicas: &Replicas, witnesses: Vec<&WitnessLink>, quorum: usize) -> Self {
+        let ledger = replicas.addresses().iter().map(|at| Keeper::new(replicas.client().clone(), at, false));
+        let witness = |link: &WitnessLink| {
+            Keeper::new(Client::plain().with_token(link.token.clone()), &link.address, true)
+        };
+        Self {
+            files: files.into(),
+            ledger: Keepers::new(ledger.collect(), replicas.addresses().len() / 2 + 1),
+            witnesses: Keepers::new(witnesses.into_iter().map(witness).collect(), quorum),
+            own: watch::Sender::new((1, Day(0))),
+        }
     }
 
     /// Notes a commit to our own disk, and returns its number.
@@ -57,62 +100,78 @@ impl Copies {
         self.own.borrow().0
     }
 
-    /// Resolves once a majority of the replicas hold that commit.
-    pub async fn hold(&self, commit: u64) {
-        _ = self.theirs.subscribe().wait_for(|theirs| majority_holds(theirs, commit)).await;
-    }
-
-    /// Whether we have caught up, and a majority of the replicas take our lines.
+    /// Whether we have caught up and filled the replicas, and they or the witnesses take our lines.
     pub fn are_kept(&self) -> bool {
-        majority_holds(&self.theirs.borrow(), 1)
+        self.ledger.hold_now(1) || self.ledger.have_failed() && self.witnesses.hold_now(1)
     }
 
-    /// Takes what we lack from every replica that answers, until all have that are not lost, or a majority that are
-    /// filled. It fails only if our own disk does.
+    /// Takes what we lack from the others. It fails only if our own disk does.
     pub async fn catch_up(&self) -> io::Result<()> {
+        self.read_ledger().await?;
+        self.read_witnesses().await
+    }
+
+    /// Keeps every replica and witness supplied. Each has its own loop, so a frozen one delays nothing.
+    pub async fn supply(&self) -> Infallible {
+        let supply_one = async |(keepers, index): (&Keepers, usize)| loop {
+            let Err(why) = self.supply_until_failure(keepers, index).await;
+            if keepers.held.borrow()[index] > 0 {
+                tracing::warn!("{} takes no copy of the register: {why:#}", keepers.all[index].address);
+            }
+            keepers.note(index, 0);
+            sleep(RETRY_PAUSE).await;
+        };
+        let all = [&self.ledger, &self.witnesses].into_iter();
+        let all = all.flat_map(|keepers| (0..keepers.all.len()).map(move |index| (keepers, index)));
+        select_all(Vec::from_iter(all).into_iter().map(|it| Box::pin(supply_one(it)))).await.0
+    }
+
+    /// Reads every replica that answers, until all have that are not lost, or a majority that are filled.
+    async fn read_ledger(&self) -> io::Result<()> {
         loop {
-            let (addresses, mut read, mut filled) = (self.replicas.addresses(), 0, 0);
-            let lengths = join_all(addresses.iter().map(|address| self.lengths_at(address))).await;
-            let answered =
-                addresses.iter().zip(lengths).filter_map(|(at, lengths)| Some((at, lengths.ok()?)));
+            let (replicas, mut read, mut filled) = (&self.ledger.all, 0, 0);
+            let lengths = join_all(replicas.iter().map(Keeper::lengths)).await;
+            let answered = replicas.iter().zip(lengths).filter_map(|(at, lengths)| Some((at, lengths.ok()?)));
             // As in a cold start, a machine is lost only if all who answer say so. None of them names itself.
             let mut lost_by_all: Option<Vec<String>> = None;
-            for (address, (is_filled, lost, lengths)) in answered {
-                if self.take(address, lengths).await? {
+            for (replica, (is_filled, lost, lengths)) in answered {
+                if self.take(replica, lengths).await? {
                     read += 1;
                     filled += usize::from(is_filled);
                     lost_by_all.get_or_insert_with(|| lost.clone()).retain(|machine| lost.contains(machine));
                 }
             }
-            let has_read_all = read + lost_by_all.map_or(0, |lost| lost.len()) >= addresses.len();
-            if (has_read_all && 2 * read > addresses.len()) || 2 * filled > addresses.len() {
+            let has_read_all = read + lost_by_all.map_or(0, |lost| lost.len()) >= replicas.len();
+            if (has_read_all && 2 * read > replicas.len()) || 2 * filled > replicas.len() {
                 return Ok(());
             }
             sleep(RETRY_PAUSE).await;
         }
     }
 
-    /// Keeps every replica supplied. Each has its own loop, so a frozen one delays nothing.
-    pub async fn supply(&self) -> Infallible {
-        let supply_one = async |(index, address): (usize, &String)| loop {
-            let Err(why) = self.supply_until_failure(index, address).await;
-            if self.theirs.borrow()[index] > 0 {
-                tracing::warn!("the ledger's replica at {address} takes no copy of the register: {why:#}");
+    /// Reads them in the order in which they answer, until a quorum has.
+    async fn read_witnesses(&self) -> io::Result<()> {
+        let mut asking = Vec::from_iter(self.witnesses.all.iter().map(|it| Box::pin(it.insist())));
+        while self.witnesses.all.len() - asking.len() < self.witnesses.quorum {
+            let (witness, lengths);
+            ((witness, lengths), _, asking) = select_all(asking).await;
+            if !self.take(witness, lengths).await? {
+                sleep(RETRY_PAUSE).await;
+                asking.push(Box::pin(witness.insist()));
             }
-            self.theirs.send_modify(|theirs| theirs[index] = 0);
-            sleep(RETRY_PAUSE).await;
-        };
-        select_all(self.replicas.addresses().iter().enumerate().map(|it| Box::pin(supply_one(it)))).await.0
+        }
+        Ok(())
     }
 
-    /// Returns whether that replica gave all that it had.
-    async fn take(&self, address: &str, theirs: Lengths) -> io::Result<bool> {
+    /// Returns whether that keeper gave all that it had.
+    async fn take(&self, keeper: &Keeper, theirs: Lengths) -> io::Result<bool> {
         for (name, length) in theirs {
             while self.files.length(name) < length {
                 let (files, at) = (self.files.clone(), self.files.length(name));
                 let path = format!("/v1/registers/{name}/{at}");
-                let lines = self.call(Method::GET, address, &path, Bytes::new());
-                let Some(lines) = lines.await.ok().filter(|lines| !lines.is_empty()) else {
+                let lines = keeper.call(Method::GET, &path, Bytes::new()).await.ok();
+                let Some(lines) = lines.filter(|lines| Registers::are_whole(lines) && !lines.is_empty())
+                else {
                     return Ok(false);
                 };
                 spawn_blocking(move || files.append(name, at, &lines)).await??;
@@ -121,30 +180,30 @@ impl Copies {
         Ok(true)
     }
 
-    async fn supply_until_failure(&self, index: usize, address: &str) -> Result<Infallible> {
-        let mut commits = self.own.subscribe();
+    async fn supply_until_failure(&self, keepers: &Keepers, index: usize) -> Result<Infallible> {
+        let (keeper, mut commits) = (&keepers.all[index], self.own.subscribe());
         loop {
-            let (mut is_filled, _, mut theirs) = self.lengths_at(address).await?;
+            let (mut is_filled, _, mut theirs) = keeper.lengths().await?;
             let next_check = Instant::now() + CHECK_EVERY;
             loop {
                 // The number is read before the lengths, so these cover that commit.
                 let (commit, first_day) = *commits.borrow_and_update();
                 if theirs.keys().any(|name| name.day < first_day.0) {
                     let path = format!("/v1/registers-before/{}", first_day.0);
-                    self.call(Method::DELETE, address, &path, Bytes::new()).await?;
+                    keeper.call(Method::DELETE, &path, Bytes::new()).await?;
                     theirs.retain(|name, _| name.day >= first_day.0);
                 }
                 let ours = self.files.lengths();
-                for (&name, &length) in &ours {
+                for (&name, &length) in ours.iter().filter(|(name, _)| keeper.keeps(name)) {
                     let at = theirs.entry(name).or_default();
                     while *at < length {
-                        *at += self.give(address, name, *at).await?;
+                        *at += self.give(keeper, name, *at).await?;
                     }
                 }
                 if !std::mem::replace(&mut is_filled, true) {
-                    self.call(Method::PUT, address, "/v1/registers", encode(&ours).into()).await?;
+                    keeper.call(Method::PUT, "/v1/registers", encode(&ours).into()).await?;
                 }
-                self.theirs.send_modify(|theirs| theirs[index] = commit);
+                keepers.note(index, commit);
                 if Instant::now() >= next_check || timeout_at(next_check, commits.changed()).await.is_err() {
                     break;
                 }
@@ -153,25 +212,90 @@ impl Copies {
     }
 
     /// Sends one page, and returns its length.
-    async fn give(&self, address: &str, name: RegisterName, at: u64) -> Result<u64> {
+    async fn give(&self, keeper: &Keeper, name: RegisterName, at: u64) -> Result<u64> {
         let files = self.files.clone();
         let lines = spawn_blocking(move || files.read(name, at)).await??;
         let length = lines.len() as u64;
         anyhow::ensure!(length > 0, "{name} has just been dropped");
-        self.call(Method::PUT, address, &format!("/v1/registers/{name}/{at}"), lines.into()).await?;
+        keeper.call(Method::PUT, &format!("/v1/registers/{name}/{at}"), lines.into()).await?;
         Ok(length)
-    }
-
-    /// With whether that replica is filled, and the machines that it knows to be lost.
-    async fn lengths_at(&self, address: &str) -> Result<(bool, Vec<String>, Lengths)> {
-        Ok(decode(&self.call(Method::GET, address, "/v1/registers", Bytes::new()).await?)?)
-    }
-
-    async fn call(&self, method: Method, address: &str, path: &str, body: Bytes) -> Result<Bytes> {
-        Ok(self.replicas.client().call(method, address, path, body, CALL_TIMEOUT).await?.ok()?.body)
     }
 }
 
-fn majority_holds(theirs: &[u64], commit: u64) -> bool {
-    2 * theirs.iter().filter(|held| **held >= commit).count() > theirs.len()
+impl Keepers {
+    fn new(all: Vec<Keeper>, quorum: usize) -> Self {
+        Self {
+            held: watch::Sender::new(vec![0; all.len()]),
+            all,
+            quorum,
+            were_filled: AtomicBool::new(false),
+        }
+    }
+
+    /// Resolves once a quorum of them hold that commit.
+    pub async fn hold(&self, commit: u64) {
+        _ = self.held.subscribe().wait_for(|held| self.is_quorum(held, commit)).await;
+    }
+
+    /// Whether a quorum of them took our lines once, and no longer does.
+    pub fn have_failed(&self) -> bool {
+        self.were_filled.load(Relaxed) && !self.hold_now(1)
+    }
+
+    fn hold_now(&self, commit: u64) -> bool {
+        self.is_quorum(&self.held.borrow(), commit)
+    }
+
+    fn is_quorum(&self, held: &[u64], commit: u64) -> bool {
+        held.iter().filter(|held| **held >= commit).count() >= self.quorum
+    }
+
+    fn note(&self, index: usize, commit: u64) {
+        self.held.send_modify(|held| held[index] = commit);
+        self.were_filled.fetch_or(self.hold_now(1), Relaxed);
+    }
+}
+
+impl Keeper {
+    fn new(client: Client, address: &str, is_witness: bool) -> Self {
+        let (address, prefix) = address.split_at(address.find('/').unwrap_or(address.len()));
+        Self { client, address: address.into(), prefix: prefix.trim_end_matches('/').into(), is_witness }
+    }
+
+    fn keeps(&self, name: &RegisterName) -> bool {
+        !self.is_witness || name.writer & SPARE != 0
+    }
+
+    /// With whether it needs no filling, and the machines that it knows to be lost.
+    async fn lengths(&self) -> Result<(bool, Vec<String>, Lengths)> {
+        let answer = self.call(Method::GET, "/v1/registers", Bytes::new()).await?;
+        if !self.is_witness {
+            return Ok(decode(&answer)?);
+        }
+        // A witness may be another party's, and must not be able to fill our disk or write in the main files.
+        let lengths: Lengths = decode(&answer)?;
+        let bytes = lengths.values().copied().fold(0, u64::saturating_add);
+        let is_sound =
+            lengths.len() <= witness::MAX_ISSUER_FILES && lengths.keys().all(|name| self.keeps(name));
+        anyhow::ensure!(
+            is_sound && bytes <= witness::MAX_ISSUER_BYTES,
+            "it lists files that it was never given"
+        );
+        Ok((true, Vec::new(), lengths))
+    }
+
+    /// Asks for its lengths until it gives them.
+    async fn insist(&self) -> (&Self, Lengths) {
+        loop {
+            match self.lengths().await {
+                Ok((.., lengths)) => return (self, lengths),
+                Err(_) => sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    async fn call(&self, method: Method, path: &str, body: Bytes) -> Result<Bytes> {
+        let path = format!("{}{path}", self.prefix);
+        Ok(self.client.call(method, &self.address, &path, body, CALL_TIMEOUT).await?.ok()?.body)
+    }
 }

@@ -17,6 +17,6 @@ mod server;
 
 pub use accounts::{Accounts, credential};
 pub use calendar::days_published_ahead;
-pub use config::Config;
+pub use config::{Config, WitnessLink};
 pub use run_key::RunKey;
 pub use server::run;

@@ -13,6 +13,7 @@
 //! | `GET /entries/{from}` | Our addition: a page of those entries, for a log that has lost them |
 //! | `GET /proposal` | Our addition: the [`Proposal`] that came with the last of those entries, or nothing |
 //! | `POST /watermark` | Our addition: keeps how far a group of aggregators has got, and answers with what it then holds |
+//! | `/v1/registers…` | Our addition: keeps the lines of the issuer's register that the ledger could not, for the holder of [its token](LogKey::issuer_token_for) |
 //! | `GET /status` | A [`Status`] as JSON |
 //!
 //! The three routes for entries and proposals need the log's [token](LogKey::token_for). Anyone may call the others, but strangers'
@@ -22,6 +23,7 @@ pub mod client;
 mod config;
 mod copy;
 mod cosigner;
+mod issuer_lines;
 mod judge;
 mod log_key;
 mod report;
@@ -31,6 +33,7 @@ mod watermarks;
 pub use config::Config;
 pub use copy::{AddEntries, Held, LogCopy, PAGE_ENTRIES, Proven};
 pub use cosigner::Status;
+pub use issuer_lines::{MAX_ISSUER_BYTES, MAX_ISSUER_FILES};
 pub use judge::{Approved, Judge, Refusal};
 pub use log_key::{LogKey, Proposal};
 pub use server::{run, serve};

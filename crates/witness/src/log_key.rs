@@ -36,6 +36,11 @@ impl LogKey {
         hex::encode(self.0.sign(token_message(witness).as_bytes())).parse().expect("hex is printable")
     }
 
+    /// The same for the issuer. It opens only the routes for the issuer's register.
+    pub fn issuer_token_for(&self, witness: &VerifierKey) -> BearerToken {
+        hex::encode(self.0.sign(issuer_token_message(witness).as_bytes())).parse().expect("hex is printable")
+    }
+
     /// Signs a [`Proposal`] with these fields.
     pub fn propose(&self, size: u64, root: Hash, settled: u64) -> Proposal {
         let mut proposal = Proposal { size, root, settled, signature: Default::default() };
@@ -63,10 +68,23 @@ impl Proposal {
 
 /// Whether a request to `witness` carries the token of `log`.
 pub(crate) fn is_from_the_log(headers: &HeaderMap, log: &VerifierKey, witness: &VerifierKey) -> bool {
+    carries_signature(headers, log, &token_message(witness))
+}
+
+/// Whether it carries the token that `log` gave its issuer.
+pub(crate) fn is_from_the_issuer(headers: &HeaderMap, log: &VerifierKey, witness: &VerifierKey) -> bool {
+    carries_signature(headers, log, &issuer_token_message(witness))
+}
+
+fn carries_signature(headers: &HeaderMap, log: &VerifierKey, message: &str) -> bool {
     let token = headers.get("authorization").and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-    token.and_then(|token| hex::decode(token).ok()).is_some_and(|signature| {
-        Ed25519.is_valid(log.public_key(), token_message(witness).as_bytes(), &signature)
-    })
+    token
+        .and_then(|token| hex::decode(token).ok())
+        .is_some_and(|signature| Ed25519.is_valid(log.public_key(), message.as_bytes(), &signature))
+}
+
+fn issuer_token_message(witness: &VerifierKey) -> String {
+    format!("tally/issuer-token/v1\nwitness {witness}\n")
 }
 
 fn token_message(witness: &VerifierKey) -> String {

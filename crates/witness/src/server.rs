@@ -25,6 +25,7 @@ use crate::{
     client::Witness,
     copy::{LogCopy, MAX_PAGE_BYTES},
     cosigner::{Cosigner, Shown},
+    issuer_lines,
     log_key::is_from_the_log,
     watermarks::{MAX_MESSAGE_BYTES, Registers},
 };
@@ -80,6 +81,7 @@ pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
     };
     let (cosigner, copy, registers) = spawn_blocking(open).await??;
     let (own, shown, cosigner) = (cosigner.key(), cosigner.shown(), Arc::new(Mutex::new(cosigner)));
+    let issuer_lines = issuer_lines::router(cosigner.lock().await.folder(), log.clone(), own.clone());
     let size = shown.status().size;
     tracing::info!("witnessing {} on {}, with size {size} on disk", log.name(), listener.local_addr()?);
 
@@ -96,6 +98,7 @@ pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
         .route("/watermark", post(watermark).with_state(registers))
         .route("/status", get(status))
         .with_state(shared.clone())
+        .merge(issuer_lines)
         .merge(health_routes(Arc::new(shared), None));
     let limits = Limits { connections: MAX_CONNECTIONS, ..Limits::default() };
     match transport::serve_within(listener, router, limits).await {}

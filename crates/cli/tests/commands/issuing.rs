@@ -1,6 +1,12 @@
 //! The issuer of a real deployment: one token for each account and run of days, whatever happens to it.
 
-use std::{collections::BTreeMap, fs, path::Path, sync::Mutex, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::Path,
+    sync::Mutex,
+    time::Duration,
+};
 
 use deployment::{Binaries, Cluster, Options, Process, Role, Service, Shape, Topology, init, read_toml};
 use fleet::VolatileDisks;
@@ -166,9 +172,11 @@ async fn a_power_cut_just_after_a_signature_gives_no_account_a_second_token() {
     const AT_ONCE: usize = 8;
     let office = Office::open().await;
     let (keys, issuer) = (office.keys().await, office.issuer());
-    // The ledger's power goes too, or its copies would make good whatever the issuer had not synced.
+    // The ledger's and the witnesses' power goes too, or their copies would make good whatever the issuer had not synced.
     let replicas: Vec<_> = office.cluster.with_role(Role::Ledger).collect();
-    let all = [&[issuer], &replicas[..]].concat();
+    let witnesses: Vec<_> = office.cluster.with_role(Role::Witness).collect();
+    let all = [&[issuer], &replicas[..], &witnesses[..]].concat();
+    let both_quorums = [&replicas[1..], &witnesses[2..]].concat();
     all.iter().for_each(|node| node.kill());
     fs::remove_dir_all(issuer.data_folder()).unwrap();
     let disks = VolatileDisks::of(all.iter().copied()).unwrap();
@@ -194,12 +202,14 @@ async fn a_power_cut_just_after_a_signature_gives_no_account_a_second_token() {
         };
         signed.extend(join_all((0..AT_ONCE).map(apply)).await);
     }
-    for (sick, syncs) in [(&all[..1], Syncs::Hang), (&all[..1], Syncs::Fail), (&replicas[1..], Syncs::Hang)] {
+    for (sick, syncs) in
+        [(&all[..1], Syncs::Hang), (&all[..1], Syncs::Fail), (&both_quorums[..], Syncs::Hang)]
+    {
         let (account, first) =
             (format!("account-{}-{syncs:?}", sick[0].node().name), request(&keys[&DAY], 0));
         office.ask(&format!("{account}-before"), DAY, &first).await.unwrap();
         sick.iter().for_each(|node| disks.of_node(node).unwrap().set_syncs(syncs));
-        let answer = timeout(Duration::from_secs(1), office.ask(&account, DAY, &first)).await;
+        let answer = timeout(Duration::from_secs(2), office.ask(&account, DAY, &first)).await;
         assert!(!matches!(answer, Ok(Ok(_))), "it signed for {account}, with no sync");
         cut_power(Survivors::Nothing);
     }
@@ -424,14 +434,16 @@ async fn an_issuer_whose_disk_is_empty_old_or_damaged_gives_no_account_a_second_
             );
             assert_eq!(office.ask(account, DAY, &first).await.as_ref(), Ok(signature));
         }
-        let is_refilled =
-            || register_in(&replica.data_folder().join("issuer"), DAY).len() == 16 * signed.len();
+        // A line that went to the witnesses too is in two files.
+        let copy = || register_in(&replica.data_folder().join("issuer"), DAY);
+        let is_refilled = || BTreeSet::from_iter(copy().chunks(16)).len() == signed.len();
         until(async || is_refilled().then_some(())).await;
         office.cluster.wait_until_ready(PATIENCE).await.unwrap();
     }
 
     // What only a minority could keep is not signed.
     replicas[1..].iter().for_each(|replica| replica.kill());
+    office.cluster.with_role(Role::Witness).skip(2).for_each(|witness| witness.kill());
     let credential = office.cluster.deployment().credential("late").unwrap();
     assert_eq!(office.post(credential, DAY, first.clone()).await, Err(503));
     replicas[1].start().unwrap();
@@ -470,5 +482,38 @@ async fn an_issuer_that_loses_its_disk_with_one_of_the_ledgers_waits_for_the_las
     issuer.start().unwrap();
     for account in ["zoe", "ann"] {
         assert_eq!(office.ask(account, DAY, &second).await, Err(409));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_issuer_signs_while_the_ledger_is_down_and_forgets_nobody_if_it_then_loses_its_disk() {
+    let office = Office::open().await;
+    let (keys, issuer) = (office.keys().await, office.issuer());
+    let [first, second] = [0, 1].map(|which| request(&keys[&DAY], which));
+    let [replicas, witnesses] =
+        [Role::Ledger, Role::Witness].map(|it| Vec::from_iter(office.cluster.with_role(it)));
+    let [absent, harmed, slow, slower] = witnesses[..] else { panic!("there are four witnesses") };
+    let stranger = Client::plain().with_token(BearerToken::generate());
+    let address = slow.node().address(Service::Main);
+    let answer = stranger.call(Method::GET, &address, "/v1/registers", Bytes::new(), PATIENCE).await.unwrap();
+    assert_eq!(answer.ok().err().map(|problem| problem.status.as_u16()), Some(401));
+
+    replicas.iter().chain([&absent]).for_each(|node| node.kill());
+    let signature = office.ask("zoe", DAY, &first).await.expect("it signs while the ledger is down");
+
+    [issuer, harmed, slow, slower].iter().for_each(|node| node.kill());
+    fs::remove_dir_all(issuer.data_folder()).unwrap();
+    fs::remove_dir_all(harmed.data_folder().join("issuer")).unwrap();
+    // The two witnesses that answer know nothing of the account.
+    replicas.iter().chain(&[absent, harmed, issuer]).for_each(|node| node.start().unwrap());
+    let meanwhile = timeout(Duration::from_secs(3), office.ask("zoe", DAY, &second)).await;
+    assert!(!matches!(meanwhile, Ok(Ok(_))), "a second token, while the last copies were away");
+    [slow, slower].iter().for_each(|node| node.start().unwrap());
+    assert_eq!(office.ask("zoe", DAY, &second).await.err(), Some(409), "a second token");
+    assert_eq!(office.ask("zoe", DAY, &first).await, Ok(signature));
+    assert!(office.ask("ann", DAY, &first).await.is_ok());
+    for node in replicas.iter().chain(&witnesses) {
+        until(async || (!register_in(&node.data_folder().join("issuer"), DAY).is_empty()).then_some(()))
+            .await;
     }
 }
