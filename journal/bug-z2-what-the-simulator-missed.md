@@ -12,7 +12,20 @@ No machine was replaced or declared lost, no chip was unendorsed, and no deploym
 - `replaced-machine` has a minority die as the others restart. It is declared lost, may return on its old disks, and is replaced.
 - `unendorsed-chip` restarts the others in turn beside a replacement that waits for its endorsers.
 
-One seed in a hundred plays a *long deployment*, of three to six days. It plays the last four of those rounds, where service means receipts from every group, and releases. An ordinary deployment is too short to show a stall of a minute.
+One seed in a hundred plays a *long deployment*, of three to six days. It plays the last four of those rounds and [`sick-at-a-restart`](bug-r4b-a-restart-beside-a-hung-disk.md). There service means receipts from every group, and releases. An ordinary deployment is too short to show a stall of a minute.
+
+## With each fix taken out
+Each patch was applied in turn at `4fadce7`, and the replicas scenario played its default rounds from seed 1. Each of these seeds passes without its patch. Any change of the code or of its features gives other numbers.
+
+| Fix | Planted bug | First seed that failed | How |
+|---|---|---|---|
+| R1 | `majority-goes-on-without-a-member` | 439 | Four acknowledged notes are missing |
+| R2 | `winner-that-cannot-dial` | 4 | No service after the healthy replicas restart |
+| R3 | `stuck-leader-stays` | 12 | No service after a restart beside an unendorsed chip |
+| R4 | `hung-disk-not-noticed` | 37 | No service after a restart beside a hung disk |
+| R5 | `restore-holds-up-raft` | 19 | Restores of 130 s never end |
+
+R1 is the rarest, so its header names 2,000 seeds. `long-chain` alone caught it in 15 seeds of 60. The other half of R2's fix, which has a group remember over 256 generations, is beyond the default rounds, and only its own test catches `old-generations-forgotten`.
 
 ## The check that was wrong
 About one seed in 150 of `lost-majority` failed in the replicas scenario. Seed 730040 empties two disks of three, and gives one of them an old copy before any cold start. The third lacks one note that the other two had acknowledged.

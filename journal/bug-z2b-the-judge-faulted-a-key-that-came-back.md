@@ -9,6 +9,6 @@ But the judge excused an early `closed` only where the group had logged the slot
 **Fix.** It is also excused if the ledger has that very key's slot as `unused`, and the key's group lost most of its disks after the key was logged, before the slot began, and before both the close and the answer. `docs/promises.md` lists the case.
 
 **Test.** `a_key_that_was_lost_and_came_back_may_call_closed_the_slots_that_were_logged_as_unused`, in `checker`. It also demands a failure for another group's loss, for no loss, for another slot, for a key that is newer than the loss, and for a slot that had begun.
-Seed 39 failed without the change and passed with it.
+That test passes, but was not run without the change. Seed 39 passes too, which shows little, since its run differed in the new build.
 
 **Cost.** None to the system.
