@@ -290,6 +290,49 @@ fn a_leader_does_not_try_to_remove_one_machine_while_the_disk_of_the_other_hangs
     });
 }
 
+/// Of five machines, the one whose disk hangs has heard that another is lost, and has the only good copy of some notes.
+#[test]
+fn a_cold_start_goes_on_beside_a_hung_disk_and_a_machine_that_was_declared_lost() {
+    among_machines_with_a_disk_that_can_hang(5, async |group, disk| {
+        give_the_lead_to(group, 0).await;
+        let set_sick =
+            |is| _ = [1, 2].map(|it| group.ailments[it].takes_no_command.store(is, Ordering::Relaxed));
+        set_sick(true);
+        group.write(0, 5).await;
+        group.kill(&[1, 2, 3, 4]).await;
+        set_sick(false);
+        group.wipe(3);
+        group.replica(0).declare_lost(&group.name(4)).await.unwrap();
+        disk.set_syncs(Syncs::Hang);
+        for machine in [1, 2, 3] {
+            group.start(machine).await;
+        }
+        group.until_waiting_for(1, 4).await;
+        group.replica(1).declare_lost(&group.name(4)).await.unwrap();
+        demand_service(group, 1).await;
+        let acknowledged = group.acknowledged.lock().unwrap().clone();
+        assert_eq!(group.read(1, |it| it.lacks(&acknowledged)).await, BTreeSet::new());
+    });
+}
+
+#[test]
+fn a_machine_whose_disk_hangs_can_be_told_that_another_is_lost() {
+    among_machines_with_a_disk_that_can_hang(5, async |group, disk| {
+        give_the_lead_to(group, 1).await;
+        disk.set_syncs(Syncs::Hang);
+        group.kill(&[3, 4]).await;
+        group.start(3).await;
+        let hangs = || group.status(0).waiting_for.is_some_and(|what| what.contains("its disk, which hangs"));
+        group.until("it withdraws", hangs).await;
+        group.until_waiting_for(1, 4).await;
+        group.replica(1).declare_lost(&group.name(4)).await.unwrap();
+        demand_service(group, 1).await;
+        // `tally machine lost` also tells each machine directly.
+        let told = timeout(Duration::from_secs(45), group.replica(0).declare_lost(&group.name(4))).await;
+        told.expect("it waits for its disk").unwrap();
+    });
+}
+
 #[test]
 #[ignore = "known issue R4b"]
 #[should_panic(expected = "two healthy replicas saved nothing")]
@@ -337,14 +380,18 @@ async fn give_the_lead_to(group: &Group, machine: usize) {
 
 /// Runs `test` on a group of three in which all vote. The disk is that of machine 0.
 fn on_a_disk_that_can_hang(test: impl AsyncFnOnce(&Group, &Disk)) {
+    among_machines_with_a_disk_that_can_hang(3, test);
+}
+
+fn among_machines_with_a_disk_that_can_hang(size: usize, test: impl AsyncFnOnce(&Group, &Disk)) {
     let runtime = Runtime::new().unwrap();
-    let group = runtime.block_on(Group::new(3, RARELY));
+    let group = runtime.block_on(Group::new(size, RARELY));
     let disk = Disk::holding(&group.folder(0)).unwrap();
     start_on(&disk, &group);
     runtime.block_on(async {
         group.start_all().await;
         group.write(1, 5).await;
-        group.until_voters(&[0, 1, 2]).await;
+        group.until_voters(&Vec::from_iter(0..size)).await;
         test(&group, &disk).await;
     });
 }
