@@ -1,14 +1,21 @@
 //! Power cuts, and machines that never come back.
 
-use std::{cell::Cell, fs, process::Command, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    fs,
+    process::Command,
+    time::Duration,
+};
 
 use anyhow::ensure;
 use deployment::{Process, Role, Service};
 use futures_util::future::join_all;
+use ledger_client::Shelf;
 use phone::Verdict;
 use power_cut::Syncs;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{sleep, timeout};
+use transport::Bytes;
 
 use crate::stage::{Stage, cut_power, eventually, hours, job, slot};
 
@@ -242,6 +249,75 @@ async fn uploads_are_saved_although_the_machine_with_the_only_good_log_cannot_di
     stage.save_some().await;
     stage.go_to(4).await;
     assert_eq!(stage.counted(stage.hourly, hours(1, 1)).await, stage.acknowledged(hours(1, 1)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_ledger_goes_on_after_a_restart_just_as_its_leaders_disk_hangs() {
+    let stage = Stage::on_volatile_disks().await;
+    stage.recover().await;
+    let [hung, restarted, _] = ledger_replicas(&stage).await;
+    with_the_ledger_under_load(&stage, async || {
+        stage.disks.of_node(hung).unwrap().set_syncs(Syncs::Hang);
+        restarted.restart().unwrap();
+    })
+    .await;
+}
+
+/// The disk of B is empty, and C lacks entries.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_ledger_goes_on_although_the_machine_with_its_only_good_log_cannot_dial() {
+    let stage = Stage::start().await;
+    stage.recover().await;
+    let [a, b, c] = ledger_replicas(&stage).await;
+    c.kill();
+    with_the_ledger_under_load(&stage, async || {
+        cut_power([a, b]);
+        fs::remove_dir_all(b.data_folder()).unwrap();
+        stage.block(&[a], [b, c].map(|peer| peer.node().address(Service::Peers)));
+        stage.cluster.start_all().unwrap();
+    })
+    .await;
+}
+
+/// The leader first.
+async fn ledger_replicas(stage: &Stage) -> [&Process; 3] {
+    let leader =
+        eventually("a leader", async || stage.cluster.leader(None).await.ok_or("there is none")).await;
+    let mut all = stage.all(Role::Ledger);
+    all.sort_by_key(|other| other.node() != leader.node());
+    [all[0], all[1], all[2]]
+}
+
+/// Stores blobs before, during and after `fault`. No entry names them, so no front has a spare copy to give back.
+async fn with_the_ledger_under_load(stage: &Stage, fault: impl AsyncFnOnce()) {
+    let (ledger, stored) = (stage.cluster.deployment().ledger().unwrap(), RefCell::new(Vec::new()));
+    let (serial, over) = (Cell::new(0), Cell::new(false));
+    let store = async || {
+        let blob = Bytes::from(format!("blob {}", serial.replace(serial.get() + 1)));
+        let name = eventually("storing a blob", async || ledger.put_blob(Shelf::Public, blob.clone()).await);
+        let name = name.await;
+        stored.borrow_mut().push((name, blob));
+    };
+    let load = async |_| {
+        while !over.get() {
+            store().await;
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::join!(join_all((0..4).map(load)), async {
+        stage.save_some().await;
+        store().await;
+        fault().await;
+        stage.publish(&job(22, 8, 1)).await;
+        over.set(true);
+    });
+    for (name, blob) in stored.take() {
+        let found = eventually("reading a blob", async || ledger.blob(Shelf::Public, &name).await).await;
+        assert_eq!(found, Some(blob));
+    }
+    stage.save_some().await;
+    stage.go_to(3).await;
+    stage.assert_whole(1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
