@@ -36,6 +36,8 @@ pub struct Group {
     pub acknowledged: Log,
     /// Whether a commit left out an acknowledged entry, without saying that it might have.
     pub lost_silently: bool,
+    /// The last generation that was founded without a disk that hangs.
+    founded_without_a_disk: Option<Generation>,
     /// How many ids each machine has used. Real ones are random.
     incarnations: [u64; SIZE],
 }
@@ -79,6 +81,10 @@ impl Group {
 
     pub fn machine(&self, machine: MachineId) -> &Machine {
         &self.machines[usize::from(machine)]
+    }
+
+    pub fn has_committed_without_a_hung_disk(&self) -> bool {
+        self.acknowledged.iter().any(|entry| Some(entry.at.generation) == self.founded_without_a_disk)
     }
 
     fn machine_mut(&mut self, machine: MachineId) -> &mut Machine {
@@ -272,6 +278,9 @@ impl Group {
             }
         } else if begun.len() + 1 == promised.len() {
             self.cold_starts.remove(start);
+            if promised.values().any(|report| report.withdrawn) {
+                self.founded_without_a_disk = Some(*generation);
+            }
             let seat = |machine| {
                 id(machine).filter(|_| !promised[&machine].withdrawn).unwrap_or(NodeId::empty_seat(machine))
             };

@@ -225,9 +225,11 @@ impl Model for Restarts {
                 "every event happens, and then all catch up whose disks do not hang",
                 |_, state: &Self::State| {
                     let (group, budget) = state;
+                    let one_hangs = budget.contains_key(&Event::HungColdStart);
                     budget.values().all(|left| *left == 0)
+                        && one_hangs == group.has_committed_without_a_hung_disk()
                         && group.machines.iter().filter(|machine| machine.is_caught_up()).count()
-                            >= MACHINES.len() - usize::from(budget.contains_key(&Event::HungColdStart))
+                            >= MACHINES.len() - usize::from(one_hangs)
                 },
             ),
         ]
