@@ -22,3 +22,13 @@ The simulator has a new round, `sick-at-a-restart`, and `sick-minority` no longe
 `a_cold_start_waits_and_adds_nothing_while_nobody_can_copy_the_best_log` demands the same wait where the copy fails.
 
 **Cost.** The group saves nothing while the copy lasts, which is as long as a refill if a checkpoint is needed. The peers' protocol has a new kind of connection, and a checkpoint's first message is now two.
+
+## The attempt to break it
+
+It found no fault. [R4b](bug-r4b-a-restart-beside-a-hung-disk.md#the-attempt-to-break-it) lists the runs, which struck in the middle of copies of logs and of checkpoints.
+
+**Read.** The four claims above match `net/copy.rs`, `Node::copy_log` and the store. A copied checkpoint is durable before the log gives way to it, and a restart between the two is mended as after a leader's transfer.
+An empty disk that has copied everything still counts as empty until it holds its own admission.
+
+**The replaced test.** Its two successors are together as strict about safety. Each keeps its story, its check that nothing is lost and its bound on cold starts, and one keeps its wait.
+With `reaches_a_majority` made to answer yes always, as the planted bug `winner-that-cannot-dial` does, `the_only_good_log_is_copied_from_a_machine_that_cannot_dial` fails. The change to `sick-minority` only removes an excuse.

@@ -39,7 +39,25 @@ In `model`, `going_on_without_a_hung_disk_loses_nothing` searches three machines
 Longer runs of this fix and R2b's together lost nothing. 80,000 walks with new seeds, half of three machines and half of five, had 310,000 cold starts without a hung disk and 220,000 copied logs.
 One exhaustive search, with a removal, a rollback and two cold starts, had 1.8 million states. The simulator passed 250 seeds of `sick-at-a-restart`, and new seeds of the `replicas` scenario: 250 with the default rounds, 40 of `sick-minority` and 60 of `long-chain`.
 The models have no checkpoints. On real aggregators, `uploads_are_saved_after_a_restart_just_as_the_leaders_disk_hangs` and `uploads_are_saved_although_the_machine_with_the_only_good_log_cannot_dial`, in `accidents`, pass.
-They were not run without the fixes, and neither fix has been played on the ledger. The planted bugs `best-log-passed-over` and `removed-machine-stands-in` were applied by hand, and both were caught.
+The planted bugs `best-log-passed-over` and `removed-machine-stands-in` were applied by hand, and both were caught.
 
 **Cost.** The group still stops until the machine withdraws, which takes 10 s when nothing can be committed without it. Dropping a voter takes two more syncs on each of the others.
 A `Report` has a new field, and the peers' protocol a new kind of connection.
+
+## The attempt to break it
+
+It found no lost entry, and no two generations that commit. It found one needless wait, [R4d](bug-r4d-a-hung-disk-never-heard-of-a-loss.md), and one check that had become too weak.
+
+**Run.**
+- A round was written for the simulator, and not kept. It makes a sick minority hold the best log, and strikes when a machine promises, copies a log or a checkpoint, or begins. The blows are crashes at a write, power cuts, pauses, emptied or old disks,
+  and hangs that end just before or after the machine withdraws. Then the power fails, the bad disks go bad again, and some good ones return late. All 120 seeds passed, of three machines and of five, with eight such stories in each.
+  Three longer seeds passed too. Their logs showed 43 finished copies, 23 copies of a checkpoint of which 3 broke off, and 43 changes of seat that were given up.
+  With `keepers` made to count every machine, one of 100 seeds lost acknowledged notes. So the round can find such a loss, but seldom does.
+- On the ledger, with real processes and under load: `the_ledger_goes_on_after_a_restart_just_as_its_leaders_disk_hangs` and `the_ledger_goes_on_although_the_machine_with_its_only_good_log_cannot_dial`, in `accidents`.
+  With the reports of withdrawn machines and the copy switched off, both fail, and so do the two tests on aggregators.
+- `a_cold_start_goes_on_beside_a_hung_disk_and_a_machine_that_was_declared_lost`, in `group`, has five machines, of which only the hung one still holds some notes.
+
+**The model's check of reachability** had come to ask only that some two machines be caught up. That can hold although no cold start has finished. It now also demands a commit in a generation that was founded without the hung disk.
+
+**Read.** The three steps of the proof match the code. A write that ends late keeps its place in the writer's queue, and can acknowledge only to an id that has stopped.
+The argument that the rest has no safe fix holds for any rule that goes by the group's own disks and processes: A and B cannot tell its two stories apart. It does not rule out a record kept outside the group, which `replica` does not have.
