@@ -53,6 +53,7 @@ It found no lost entry, and no two generations that commit. It found one needles
   and hangs that end just before or after the machine withdraws. Then the power fails, the bad disks go bad again, and some good ones return late. All 120 seeds passed, of three machines and of five, with eight such stories in each.
   Three longer seeds passed too. Their logs showed 43 finished copies, 23 copies of a checkpoint of which 3 broke off, and 43 changes of seat that were given up.
   With `keepers` made to count every machine, one of 100 seeds lost acknowledged notes. So the round can find such a loss, but seldom does.
+- 60 new seeds of `sick-at-a-restart` passed.
 - On the ledger, with real processes and under load: `the_ledger_goes_on_after_a_restart_just_as_its_leaders_disk_hangs` and `the_ledger_goes_on_although_the_machine_with_its_only_good_log_cannot_dial`, in `accidents`.
   With the reports of withdrawn machines and the copy switched off, both fail, and so do the two tests on aggregators.
 - `a_cold_start_goes_on_beside_a_hung_disk_and_a_machine_that_was_declared_lost`, in `group`, has five machines, of which only the hung one still holds some notes.
