@@ -13,3 +13,7 @@ schema to a real cluster, and looks for the mark in six forms of a release. "eac
 
 **Cost.** Exports have one more column, `caveats`. The mark is on the whole release, also on one from before the schema grew, and also if the job's own bounds were wide enough. The schema comes from a front, so the mark is the operator's word,
 as is the app that ships the schema.
+
+## The attempt to break it
+
+An independent review had a front serve an old schema, which hid the mark: see [H12d](bug-h12d-a-front-hid-outgrown.md). By reading, the test that replaced the one expecting 15 is as strict as a mark allows: it covers both ends of a range and five aggregates, and the real cluster's test covers six forms of a release.

@@ -21,3 +21,8 @@ We replayed made-up logs of three years, in the tests' build on a busy machine. 
 and 49 MB, and took 6.3 s. `tally release list` now needs `trust.toml` and `endorsers.toml`.
 
 **What it does not show.** Each hour's number of uploads is in `close` entries, which no quote covers. Whoever can write to the ledger can forge it, as he can add phones of his own.
+
+## The attempt to break it
+
+An independent review read the readers' code, and ran the attacks again. It found no way to hide `hours_missed` or `hours_uneven`, but a front could hide a caveat ([H12d](bug-h12d-a-front-hid-outgrown.md)).
+`a_front_cannot_hide_the_marks_of_a_release` is stricter than the test that it replaced: a real lying front denies both marks, to the command line and to the local console.

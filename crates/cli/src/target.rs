@@ -65,6 +65,7 @@ impl Target {
             deployment.endorsers()?,
         )
         .await?
-        .distrusting(deployment.distrusted()?))
+        .distrusting(deployment.distrusted()?)
+        .knowing(deployment.schema()))
     }
 }

@@ -41,12 +41,18 @@ pub(super) fn router(deployment: &Deployment, token: BearerToken) -> Result<Rout
         distrusted: deployment.distrusted()?,
     };
     Ok(Router::new()
+        .route("/api/schema", get(schema))
         .route("/api/jobs/{job}", get(job))
         .route("/api/jobs/{job}/releases", get(releases))
         .route("/api/jobs/{job}/releases/{start}/{end}", get(release))
         .route("/api/jobs/{job}/held-back/{end}", get(held_back))
         .route("/api/jobs/{job}/export/{format}", get(export))
         .with_state(Arc::new(reader)))
+}
+
+/// The pages mark a sum of cohorts if the schema has values that the job lacks.
+async fn schema(State(reader): State<Arc<Reader>>) -> Result<Json<Schema>, Problem> {
+    reader.client.schema_or(reader.schema.as_ref()).await.map(Json).map_err(as_problem)
 }
 
 /// True numbers would still mislead under another job's question.
@@ -110,7 +116,7 @@ async fn export(
 impl Reader {
     async fn verifying(&self) -> Result<VerifyingClient, Error> {
         let client = VerifyingClient::new(self.client.clone(), self.log.clone(), self.endorsers.clone());
-        Ok(client.await?.distrusting(self.distrusted.clone()))
+        Ok(client.await?.distrusting(self.distrusted.clone()).knowing(self.schema.clone()))
     }
 }
 

@@ -501,6 +501,44 @@ fn a_front_cannot_hide_the_marks_of_a_release() {
 }
 
 #[test]
+fn a_front_cannot_hide_that_the_readers_own_schema_has_outgrown_a_job() {
+    let ranges = [("score".into(), (5, 9))].into();
+    let job = edited(|job| job.notes = question::Notes { ranges, ..Default::default() }.text());
+    let operator = released(std::slice::from_ref(&job));
+    let (api, liar) =
+        (operator.cluster.deployment().api(api::Role::Reader).unwrap(), LyingFront::start(&operator));
+    let file = liar.engineers_folder.path().join("release");
+    fs::write(&file, wait(api.raw_release(id(&job), job.slots)).unwrap()).unwrap();
+    let marked = |own: &str, served: &str| {
+        fs::write(liar.engineers_folder.schema_path(), own).unwrap();
+        liar.lie("/api/schema.toml", served.to_owned());
+        liar.lie("/api/schema", json!(served.parse::<query::Schema>().unwrap()).to_string());
+        let door = wait(Door::open(&liar.engineers_folder, 0)).unwrap();
+        let release = format!("/api/jobs/census/releases/{}/{}", job.slots.start.0, job.slots.end.0);
+        [
+            (liar.run(&["release", "get", "census"]), "Outgrown"),
+            (liar.run(&["release", "export", "census"]), "outgrown:score"),
+            (through(&door, &release), "\"outgrown\""),
+            (through(&door, "/api/jobs/census/export/csv"), "outgrown:score"),
+            // The pages go by this for sums of cohorts.
+            (through(&door, "/api/schema"), "{\"from\":5,\"to\":15}"),
+            (liar.run(&["audit", "release", file.to_str().unwrap()]), "Outgrown"),
+        ]
+        .map(|((is_shown, text), mark)| {
+            assert!(is_shown, "{text}");
+            text.contains(mark)
+        })
+    };
+    let (old, wider) =
+        (query::Schema::EXAMPLE, query::Schema::EXAMPLE.replace("from = 5\nto = 9", "from = 5\nto = 15"));
+    assert_eq!(marked(old, old), [false; 6]);
+    assert_eq!(marked(&wider, old), [true; 6]);
+    assert_eq!(marked(&wider, &old.replace("\"score\"", "\"renamed\"")), [true; 6]);
+    // A reader whose copy is old still learns of it from an honest front. The audit asks no front for a schema.
+    assert_eq!(marked(old, &wider), [true, true, true, true, true, false]);
+}
+
+#[test]
 fn a_reader_fetches_the_old_part_of_the_log_once_and_checks_it_every_time() {
     let operator = Operator::start();
     let nonces: Vec<_> = (0..=u8::MAX).map(|number| Entry::Nonce(Hash::of(&[number]))).collect();

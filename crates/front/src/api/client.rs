@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, fmt::Display, path::Path, sync::Arc, time::Dura
 use bytes::Bytes;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use protocol::{Endorsement, Hash, Job, Model, Slot, Slots, decode, encode};
+use query::Schema;
 use rustls::{ClientConfig, crypto::aws_lc_rs::default_provider};
 use serde::{Serialize, de::DeserializeOwned};
 use transport::{BearerToken, CallError, Method, Problem, Replicas};
@@ -134,6 +135,14 @@ impl Client {
     pub async fn schema(&self) -> Result<String, Error> {
         let text = self.call(Method::GET, "/api/schema.toml", Bytes::new()).await?;
         String::from_utf8(text.into()).map_err(|error| Error::Garbled(error.to_string()))
+    }
+
+    /// The front's schema if it has all that the reader's `own` has, or else that one. A schema only grows, so a front that
+    /// lacks something is behind, or lies.
+    pub async fn schema_or(&self, own: Option<&Schema>) -> Result<Schema, Error> {
+        let served = self.schema().await?.parse::<Schema>();
+        let served = served.map_err(|_| Error::Garbled("the schema cannot be read".into()))?;
+        Ok(own.filter(|own| served.additions_to(own).is_err()).cloned().unwrap_or(served))
     }
 
     /// Logs a calibrated job, unless it is logged already.

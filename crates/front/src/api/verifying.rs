@@ -44,6 +44,7 @@ pub struct VerifyingClient {
     endorsers: Endorsers,
     endorsements: Vec<CheckedEndorsement>,
     distrusted: BTreeSet<Hash>,
+    own_schema: Option<Schema>,
 }
 
 /// A job that has the id which was asked for, and its domains with any lists fetched.
@@ -78,13 +79,18 @@ impl VerifyingClient {
     pub async fn new(client: Client, log: VerifiedLog, endorsers: Endorsers) -> Result<Self, Error> {
         let (digest, served) = (log.trust.digest(), client.endorsements().await?);
         let endorsements = served.into_iter().filter_map(|it| it.check(&digest, &Ed25519).ok()).collect();
-        Ok(Self { client, log, endorsers, endorsements, distrusted: BTreeSet::new() })
+        Ok(Self { client, log, endorsers, endorsements, distrusted: BTreeSet::new(), own_schema: None })
     }
 
     /// Also refuses whatever rests on these builds and chips. One that was once endorsed could otherwise forge the releases
     /// of those days for ever.
     pub fn distrusting(self, distrusted: BTreeSet<Hash>) -> Self {
         Self { distrusted, ..self }
+    }
+
+    /// With the reader's own copy of the schema, so that a front cannot deny what it says.
+    pub fn knowing(self, own_schema: Option<Schema>) -> Self {
+        Self { own_schema, ..self }
     }
 
     /// The job `id`, which the front has said is one of `series`: a name, or that same id.
@@ -102,10 +108,9 @@ impl VerifyingClient {
                 domain => domain.clone(),
             });
         }
-        // The schema is the operator's word in any case, as is the app that ships it.
+        // Beyond the reader's own copy, the schema is the operator's word, as is the app that ships it.
         let outgrown = if Caveat::can_be_outgrown(&job) {
-            let schema = self.client.schema().await?.parse();
-            Caveat::outgrown(&job, &schema.map_err(|_| Error::Garbled("the schema cannot be read".into()))?)
+            Caveat::outgrown(&job, &self.client.schema_or(self.own_schema.as_ref()).await?)
         } else {
             Vec::new()
         };
