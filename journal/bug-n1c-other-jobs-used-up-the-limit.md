@@ -13,3 +13,7 @@ Keeping a reserve in the meter would not be enough, since a job can be created a
 `a_release_is_marked_once_other_jobs_could_have_used_up_a_phone_s_limit` looks for it in a real cluster.
 
 **Cost.** The caveat says what is possible, and not what happened. Beside a large job with less noise that renews, most releases of the other jobs have it. A retired job counts as if it had run. It assumes phones with the default limits.
+
+## The attempt to break it
+
+An independent review ran the meter over releases of several days, and found answers held back with no mark: see [N1d](bug-n1d-the-dear-end-of-a-long-release.md). By reading, an older checkpoint cannot hide the caveat, since any job that could have spent the limit was logged before the release was charged.

@@ -130,7 +130,7 @@ fn a_wave_makes_phones_hold_back_only_from_a_job_that_asked_for_less_noise_and_i
             );
             let (_, truth) = estimate_and_truth(&sql, &wave);
             assert_eq!(truth > 0.0, is_marked, "{truth} was held back: {sql}");
-            assert_eq!(Caveat::of(&job(&sql).0) == [Caveat::MayHoldBack], is_marked, "{sql}");
+            assert_eq!(Caveat::of(&job(&sql).0).contains(&Caveat::MayHoldBack), is_marked, "{sql}");
         }
     }
 }
@@ -183,4 +183,38 @@ fn a_job_is_marked_on_the_days_when_what_other_jobs_spent_can_make_phones_hold_b
         _ = pay(&terms[day as usize / 28]);
     }
     assert!(held > 0);
+}
+
+#[test]
+fn a_job_is_marked_if_the_dear_end_of_a_long_release_can_make_phones_hold_back_from_it() {
+    let counting = |options: &str| {
+        let sql = format!(
+            "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 3.9, delta = 9e-10, {options}) COUNT(*) AS n FROM warnings"
+        );
+        job(&sql).0
+    };
+    // Each job has noise for the worst case, and nearly all that a phone allows. The second follows the first.
+    for (first, second, holds_back) in [
+        ("4w", "1d", true),
+        ("1w", "1d", true),
+        ("1d", "4w", false),
+        ("1w", "1w", false),
+        ("1d", "1d", false),
+    ] {
+        let jobs = [(first, "1970-01-01"), (second, "1970-01-29")]
+            .map(|(length, start)| counting(&format!("releases = '{length}', start = '{start}'")));
+        let (mut meter, limits, mut held, mut marked) = (Meter::default(), Limits::default(), 0, 0);
+        limits.would_accept(&jobs[1], [&*jobs[0]]).unwrap();
+        for day in 0..56 {
+            let (job, slots) = (&jobs[day as usize / 28], Slots::starting(Slot(24 * day), 24));
+            let paid = meter.pay(&Tariff::of(job, slots.start).unwrap(), &at_every_bound(job), &limits);
+            let is_marked = Caveat::shared_limit(job, slots, jobs.iter()).is_some();
+            assert!(
+                paid.is_ok() || is_marked,
+                "{first}, {second}: {paid:?} on day {day}, and it has no mark"
+            );
+            (held, marked) = (held + u32::from(paid.is_err()), marked + u32::from(is_marked));
+        }
+        assert_eq!([held > 0, marked > 0], [holds_back; 2], "{first}, {second}");
+    }
 }

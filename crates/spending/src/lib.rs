@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use phone::Limits;
 use privacy::{Budget, Calibration, Fraction, METER_DAYS};
-use protocol::{CheckedJob, Day, Job, Slot, Slots};
+use protocol::{CheckedJob, Day, Job, Scheduled, Slot, Slots};
 use serde::{Deserialize, Serialize};
 
 const PERIOD: f64 = METER_DAYS as f64;
@@ -107,7 +107,35 @@ pub fn loss_until(jobs: &[&CheckedJob], last: Day) -> Loss {
 /// Whether `jobs` can cost a phone more than it allows all jobs together, in 28 days that end on a day of `slots`.
 pub fn can_pass_the_limit(jobs: &[&CheckedJob], slots: Slots) -> bool {
     let mut days = (0..slots.days_touched()).map(|number| Day(slots.start.day().0 + number));
-    days.any(|day| sums_until(jobs, day).metered > Limits::default().max_rho())
+    days.any(|day| {
+        let period = period_until(day);
+        let running = jobs.iter().filter(|job| job.slots.overlaps(period));
+        running.map(|job| most_charged(job, period)).sum::<f64>() > Limits::default().max_rho()
+    })
+}
+
+/// The most that a meter can charge `job` in the 28 days of `period`.
+///
+/// The i-th upload in a release costs 2i − 1 times the first. So if the period begins or ends a days into a release of m, the
+/// days after that cost a(m − a) first uploads more than their even share, and the days before cost as much less.
+fn most_charged(job: &CheckedJob, period: Slots) -> f64 {
+    let Some(budget) = job.budget else { return 0.0 };
+    let uneven_at = |cut: Slot, counts: fn(Slots) -> bool| -> f64 {
+        if !job.slots.contains(cut) {
+            return 0.0;
+        }
+        let around = job.schedule_during(Slots::starting(cut, 1)).into_iter().filter(|it| counts(it.slots));
+        let excess = |it: Scheduled<'_>| {
+            let before = Slots { start: it.slots.start, end: cut }.days_touched();
+            f64::from(before * (it.slots.days_touched() - before)) * at_bounds(job, 1, it.calibration)
+        };
+        around.map(excess).sum()
+    };
+    // A release that begins within a day shares that day's upload with the one before it, and so may save less.
+    let saved = uneven_at(period.end, |release| release.start == release.start.day().slots().start);
+    let even = f64::from(job.slots.within(period).days_touched()) * daily_rho_at_bounds(job);
+    let pace = budget.rho() * PERIOD / f64::from(job.slots.days_touched()).max(PERIOD);
+    (even + uneven_at(period.start, |_| true) - saved).min(pace)
 }
 
 /// The loss in the costliest 28 days, past or to come. Each figure is at its own worst.
@@ -141,10 +169,12 @@ pub fn together<'a>(jobs: impl IntoIterator<Item = &'a Job>) -> Together {
     Together { loss: Loss { epsilon, ..loss }, epsilon_reserved, share_of_limit }
 }
 
+fn period_until(last: Day) -> Slots {
+    Slots { start: Day((last.0 + 1).saturating_sub(METER_DAYS)).slots().start, end: last.slots().end }
+}
+
 fn sums_until(jobs: &[&CheckedJob], last: Day) -> Sums {
-    let period =
-        Slots { start: Day((last.0 + 1).saturating_sub(METER_DAYS)).slots().start, end: last.slots().end };
-    let mut sums = Sums::default();
+    let (period, mut sums) = (period_until(last), Sums::default());
     for job in jobs.iter().filter(|job| job.slots.overlaps(period)) {
         sums.add(job, job.slots.within(period).days_touched().into(), 1.0);
     }

@@ -50,7 +50,7 @@ export const HOLDING_BACK = {
   may_hold_back:
     "This job asked for less noise than the worst case needs, so phones that have used up its budget hold their answers back. In a wave that can be a third of them or more, and no interval covers it.",
   shared_limit:
-    "Other jobs, which asked for less noise, could have brought the phones with most events to their limit for all jobs together. Those hold back from this job too.",
+    "Other jobs could have brought the phones with most events to their limit for all jobs together. Those hold back from this job too.",
 };
 
 /** The mark of a job whose bounds were set for a narrower column than the schema now has. See `caveats.rs`. */
