@@ -13,3 +13,8 @@ Three things need nothing, because skipping would make a right number short: a j
 **Test.** `a_rate_that_covers_new_values_without_naming_them_is_skipped_by_an_old_app` compiles thirteen questions against a grown schema, and gives each to an old app and a new one. The first is the case that showed the bug, and fails if the compiler leaves `needs` out.
 
 **Cost.** The protocol has the new member, which `docs/protocol.md`, its vectors and `outside/` follow. The counts beside such a rate leave out old apps too. The caveat is there even if the schema has never grown, since it follows from the job alone.
+
+## The attempt to break it
+
+An independent review gave more questions to an old app. It found counts that left out old apps with no mark ([H12e](bug-h12e-old-apps-left-out-unmarked.md)), and a share of updated phones that read 100% ([H12f](bug-h12f-every-phone-seemed-updated.md)).
+That `needs` leaves out a `WHERE`, a `GROUP BY` and a single counter does no harm in itself: an old app that answers counts all that it recorded.

@@ -7,7 +7,7 @@ use protocol::{CheckedJob, Slot};
 use question::{CHECK_INS, Expr, Question};
 
 use crate::{
-    Config, Excess, Schema, Tariff, Values, pace::counting_time, price::affords_the_worst_case,
+    Config, Excess, Schema, Subject, Tariff, Values, pace::counting_time, price::affords_the_worst_case,
     reading::Verified, state::State,
 };
 
@@ -134,6 +134,9 @@ fn asks_for_newer_values(test: &Expr, schema: &Schema, table: &str) -> bool {
     let Some(column) = schema.columns(table).find(|column| column.name == *name) else { return false };
     let (least, most) = column.values.ends();
     match (test, &column.values) {
+        // A number that describes the phone, such as the app's version, is truly low on an old app. If that app skipped
+        // the job, every phone would seem to have the new version.
+        (_, Values::Range { .. }) if column.of == Subject::Phone => false,
         (Expr::In(_, values), Values::Names(_) | Values::Range { .. }) => {
             values.iter().any(|value| column.values.number(value).is_none_or(|it| it < least || it > most))
         }

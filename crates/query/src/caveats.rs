@@ -2,14 +2,17 @@
 
 use std::fmt;
 
+use phone::HOURS_AGO;
 use protocol::{CheckedJob, Job, Slots};
-use question::{Notes, Question};
+use question::{Expr, Notes, Question};
 use serde::{Deserialize, Serialize};
 
 use crate::{Schema, Values, noise::can_run_out};
 
 /// An export repeats them in each row.
 const MAX_OUTGROWN: usize = 16;
+/// The columns that the library works out, whatever the schema.
+const IN_EVERY_APP: [&str; 2] = [HOURS_AGO, "warnings_seen"];
 
 /// One such thing. `Display` gives its name in exports.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -19,7 +22,7 @@ pub enum Caveat {
     MayHoldBack,
     /// Other jobs can bring a phone to its limit for all jobs together, and it then holds back from this one too.
     SharedLimit,
-    /// The job's counters cover values that they do not name, so apps from before the schema had them skip it.
+    /// An app that lacks a column or a value which the job tests skips it, and so keeps from it rows that it would count.
     OlderApps,
     /// The schema has widened a column that the job sums, averages or takes a percentile of.
     Outgrown {
@@ -35,11 +38,11 @@ pub enum Caveat {
 impl Caveat {
     /// Those that follow from `job` alone.
     pub fn of(job: &Job) -> Vec<Self> {
-        let has_needs = job.question.parse().is_ok_and(|question: Question| !question.needs.is_empty());
+        let loses_rows = job.question.parse().is_ok_and(|question| loses_rows_of_old_apps(job, &question));
         can_run_out(job)
             .then_some(Self::MayHoldBack)
             .into_iter()
-            .chain(has_needs.then_some(Self::OlderApps))
+            .chain(loses_rows.then_some(Self::OlderApps))
             .collect()
     }
 
@@ -79,11 +82,11 @@ impl Caveat {
                                   that have used up its budget hold their answers back. In a wave that can be a third \
                                   of them or more, and no interval covers it."
                 .into(),
-            Self::SharedLimit => "May be too low: other jobs, which asked for less noise, could have brought the phones \
+            Self::SharedLimit => "May be too low: other jobs could have brought the phones \
                                   with most events to their limit for all jobs together. Those hold back from this job too."
                 .into(),
             Self::OlderApps => {
-                "If the schema gained values that this job counts, phones whose app lacks them are left \
+                "If the schema gained columns or values that this job reads, phones whose app lacks them are left \
                  out, until it is updated."
                     .into()
             }
@@ -93,6 +96,15 @@ impl Caveat {
             ),
         }
     }
+}
+
+/// A job does not say how old its columns and values are, so any that a schema declares may be new. A job that only groups
+/// by one loses nothing, since rows that lack it are in no cohort. They would be in its subtotals.
+fn loses_rows_of_old_apps(job: &Job, question: &Question) -> bool {
+    let read = question.filter.iter().chain(question.select.values()).flat_map(Expr::columns);
+    let mut columns = if question.rollup { question.columns(job) } else { read.collect() };
+    columns.retain(|column| !IN_EVERY_APP.contains(column));
+    !columns.is_empty()
 }
 
 impl fmt::Display for Caveat {

@@ -141,8 +141,8 @@ async fn exports_have_stable_columns_and_load_in_pandas_and_duckdb() {
     let id = site.deployment().api(api::Role::Reader).unwrap().jobs().await.unwrap()[0].id;
     let both_hours = format!(
         "{heading}\n\
-         {id},0,2030-01-01T00:00:00Z,2030-01-01T02:00:00Z,0,1,,2,NA,3,3,3,6,6,6,9,9,9\n\
-         {id},0,2030-01-01T00:00:00Z,2030-01-01T02:00:00Z,0,1,,2,\"a, \"\"b\"\"\",1,1,1,2,2,2,3,3,3\n"
+         {id},0,2030-01-01T00:00:00Z,2030-01-01T02:00:00Z,0,1,older_apps,2,NA,3,3,3,6,6,6,9,9,9\n\
+         {id},0,2030-01-01T00:00:00Z,2030-01-01T02:00:00Z,0,1,older_apps,2,\"a, \"\"b\"\"\",1,1,1,2,2,2,3,3,3\n"
     );
     assert_eq!(site.ok("release export sites --hours 2"), both_hours);
     assert_eq!(site.ok("release get sites 2 --format csv"), both_hours);

@@ -238,7 +238,7 @@ function cohorts({ job, release, metric, series, filter, by }) {
     unnamed > 0 && aside(chip("withheld"), ` ${unnamed === Infinity ? "every other domain" : count(unnamed, "other value")}`),
     aside(`${bounds(job, metric)} A phone keeps the cohorts in which most rows add to any of the job’s numbers. Phones that installed the app after the job began may be left out.`),
     caveats(release, "older_apps").length > 0 &&
-      aside("If the schema gained values that this job counts, phones whose app lacks them are left out, until it is updated."),
+      aside("If the schema gained columns or values that this job reads, phones whose app lacks them are left out, until it is updated."),
     aside(
       withheld !== 0 &&
         `A cohort with under about ${number(threshold)} uploads is withheld: its count is unknown, not zero. `,

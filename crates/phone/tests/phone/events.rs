@@ -169,6 +169,71 @@ fn a_rate_that_covers_new_values_without_naming_them_is_skipped_by_an_old_app() 
     }
 }
 
+/// What an app with `schema` adds to each counter of `what`, if it has one warning, and the job's caveats.
+fn answer_of(schema: &Schema, what: &str, compiled_for: &Schema) -> (Vec<u64>, Vec<query::Caveat>) {
+    let sql = format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) {what}");
+    let asked = query::compile("a", &sql, compiled_for, protocol::Slot(0)).unwrap();
+    let caveats = query::Caveat::of(&asked);
+    let mut world = World::new([job_with("a", |job| {
+        (job.question, job.counters, job.dimensions) = (asked.question, asked.counters, asked.dimensions);
+    })]);
+    let mut phone =
+        Phone::open(world.config().with_schema(schema.clone()), MemoryStorage::default()).unwrap();
+    phone.describe(Columns::default().integer("version", 9)).unwrap();
+    phone.record(Event::new(WARNINGS, Columns::default().name("kind", "other")).at(world.time)).unwrap();
+    (world.collect(&mut phone)[0].last().map(|cell| cell.1.clone()).unwrap_or_default(), caveats)
+}
+
+/// Before and after the app gained a value of each column, a column and a table.
+fn old_and_new() -> [Schema; 2] {
+    [
+        "column = [{ name = 'kind', of = 'warnings', values = ['download', 'other'] },
+                   { name = 'version', of = 'phone', from = 1, to = 9 }]",
+        "table = [{ name = 'scans' }]
+         column = [{ name = 'kind', of = 'warnings', values = ['download', 'other', 'qr_code'] },
+                   { name = 'version', of = 'phone', from = 1, to = 20 },
+                   { name = 'size', of = 'warnings', from = 1, to = 9 }]",
+    ]
+    .map(|text| text.parse().unwrap())
+}
+
+#[test]
+fn a_job_is_marked_if_an_old_app_keeps_from_it_rows_that_it_would_count() {
+    let [old, new] = old_and_new();
+    for what in [
+        "COUNT(*) AS n FROM warnings WHERE kind <> 'qr_code'",
+        "COUNT(*) AS n FROM warnings WHERE kind IN ('other', 'qr_code')",
+        "COUNT(*) AS n FROM warnings WHERE kind = 'other' OR size = 3",
+        "COUNTIF(kind <> 'qr_code') AS n FROM warnings",
+        "COUNT(*) AS n, COUNTIF(kind = 'qr_code') AS codes FROM warnings",
+        "COUNT(*) AS n, COUNTIF(size = 3) AS threes FROM warnings",
+        "COUNT(*) AS n, COUNTIF(scans_seen > 0) AS scanning FROM check_ins",
+        "IF(kind = 'qr_code', 1, 0) AS is_code, COUNT(*) AS n FROM warnings GROUP BY 1",
+        "size, COUNT(*) AS n FROM warnings GROUP BY ROLLUP (size)",
+    ] {
+        let ((sent, caveats), (recorded, _)) = (answer_of(&old, what, &new), answer_of(&new, what, &new));
+        assert_eq!(recorded[0], 1, "{what}");
+        assert!(sent == recorded || caveats == [query::Caveat::OlderApps], "{what} is short, and unmarked");
+    }
+    for what in [
+        "kind, COUNT(*) AS n FROM warnings GROUP BY kind",
+        "COUNT(*) AS n FROM warnings WHERE hours_ago <= 1",
+        "COUNTIF(warnings_seen > 0) / COUNT(*) AS warned FROM check_ins",
+    ] {
+        let (sent, caveats) = answer_of(&old, what, &new);
+        assert!(sent[0] == 1 && caveats.is_empty(), "{what}: {sent:?}, {caveats:?}");
+    }
+}
+
+#[test]
+fn an_old_app_is_in_the_denominator_of_the_share_of_phones_with_a_newer_version() {
+    let [old, new] = old_and_new();
+    for test in ["version >= 10", "version = 10"] {
+        let what = format!("COUNTIF({test}) / COUNT(*) AS updated FROM check_ins");
+        assert_eq!(answer_of(&old, &what, &new).0, [0, 1], "the share with {test} would read 100%");
+    }
+}
+
 #[test]
 fn a_domain_is_neither_kept_nor_named_until_the_app_turns_that_on() {
     let listed =
