@@ -12,8 +12,12 @@ rhythm and the uploads that an outage piles up do not raise it. Each day is judg
 `a_daily_release_stays_marked_although_it_is_like_the_days_before` does so for daily releases of a fleet that is busier by day. Both fail if full days are ignored.
 `a_fleet_may_shrink_slowly_and_piled_up_uploads_do_not_become_its_size` checks that marks end. `tests/lasting_outage.rs` replays a real log, with late closes and with jobs that begin during the outage.
 
-**Cost.** A fleet that really loses over 5% of its phones at once, or over about 1% a day, is marked until it grows back, and gets no estimates for each hour. The remedy is a job with a new name.
+**Cost.** A fleet that really loses over 5% of its phones at once, or over about 1% a day, is marked until it grows back, and gets no estimates for each hour. The remedy was a job with a new name, and is now the option `fleet_since`.
 
 **What cannot be told.** An outage that lasts and a smaller fleet log exactly the same entries, so something must say which fleet is meant. Here a new name does: a job's fleet is the one that has uploaded
 since a week before the first job of its name began. A name that is first used about a week or more into an outage therefore takes the phones that get through for the whole fleet. So does a deployment that has not
 yet had three full days. Without that rule, one real loss of phones would mark every release of a deployment for ever.
+
+## The attempt to break it
+
+An independent review ran both cases of the last paragraph. The new name was a wrong answer, and is fixed as [H1f](bug-h1f-a-new-name-hid-an-outage.md). The young deployment is open as H1g, with a fleet that grows fast.

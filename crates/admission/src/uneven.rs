@@ -7,7 +7,7 @@
 use std::{cell::RefCell, collections::BTreeMap};
 
 use phone::HOURS_AGO;
-use protocol::{Catalog, Day, Hash, Job, Slot, Slots};
+use protocol::{Catalog, Hash, Job, Slot, Slots};
 use question::{CHECK_INS, Formula, Notes, Question};
 
 use crate::{
@@ -24,14 +24,11 @@ const HOURS_COMPARED: usize = 72;
 /// A release has its usual uploads if it is within this share of what the same hours had on the days before it.
 const USUAL_WITHIN: f64 = 0.01;
 const DAYS_COMPARED: u32 = 3;
-/// A job's fleet is the one that uploaded from this many days before the first job of its name began. Uploads alone cannot
-/// tell an outage that lasts from a fleet that has shrunk for good, so only a new name takes a smaller fleet for the whole.
-const DAYS_BEFORE_A_JOB: u32 = 7;
 
-/// Works out [`hours_uneven`] for many releases. What those of one name have in common is worked out once.
+/// Works out [`hours_uneven`] for many releases. What they have in common is worked out once.
 pub struct Evenness<'a> {
     catalog: &'a Catalog,
-    full_days: RefCell<BTreeMap<&'a str, FullDays>>,
+    full_days: RefCell<BTreeMap<Slot, FullDays>>,
 }
 
 /// How many of the hours that the release of `job` over `slots` rests on were uneven. It is 0 until the release is
@@ -62,12 +59,10 @@ impl<'a> Evenness<'a> {
             return 0;
         };
         let mut full_days = self.full_days.borrow_mut();
-        let full_days = full_days.entry(&logged.job.name).or_insert_with(|| {
-            let namesakes = catalog.jobs().iter().filter(|(_, other)| other.job.name == logged.job.name);
-            let first =
-                namesakes.min_by_key(|(id, _)| catalog.index_of(id)).map_or(logged, |(_, first)| first);
-            let since = Day(first.job.slots.start.day().0.saturating_sub(DAYS_BEFORE_A_JOB));
-            FullDays::of(catalog.first_closes(since.slots().start), |slot, size| {
+        // Uploads alone cannot tell an outage that lasts from a fleet that has shrunk for good, so only a job can say that.
+        let since = Notes::of(&logged.job).fleet_since.unwrap_or(Slot(0));
+        let full_days = full_days.entry(since).or_insert_with(|| {
+            FullDays::of(catalog.first_closes(since), |slot, size| {
                 catalog.uploads_until(slot, size).next().filter(|it| it.0 == slot).map_or(0, |it| it.1)
             })
         });
@@ -162,6 +157,8 @@ pub(crate) fn by_chance(usual: u64) -> f64 {
 
 #[cfg(test)]
 mod tests {
+    use protocol::Day;
+
     use super::*;
 
     fn job(question: Question) -> Job {
@@ -287,6 +284,23 @@ mod tests {
                 assert!(marked.last() <= Some(&(end + 36)), "the marks end after the outage");
             }
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "half of the fleet is taken for the whole")]
+    fn known_issue_h1g_an_outage_that_begins_on_a_deployments_second_day_stays_marked() {
+        let marked = uneven(&[vec![1_000_000; 24], vec![500_000; 24 * 9]].concat());
+        assert!((24..240).all(|hour| marked.contains(&hour)), "half of the fleet is taken for the whole");
+    }
+
+    #[test]
+    #[should_panic(expected = "the size of some days before is taken for the whole")]
+    fn known_issue_h1g_an_outage_that_begins_while_the_fleet_grows_fast_stays_marked() {
+        let size = |day: u32| if day <= 10 { 1.1_f64.powi(day as i32 - 10) } else { 0.8 };
+        assert!(
+            marked_days(&busier_by_day(size)).contains(&20),
+            "the size of some days before is taken for the whole"
+        );
     }
 
     /// Each hour's uploads in 60 days of a fleet that is busier by day, if `size` is its size on each day.

@@ -7,7 +7,7 @@ mod fixtures;
 use admission::hours_uneven;
 use fixtures::{chip_entry, hours, job, kind, quoted, terms, trust};
 use protocol::{Catalog, Close, Closing, Entry, Hash, KeyTerms, ReleaseEntry, Slots, encode};
-use question::{CHECK_INS, Question};
+use question::{CHECK_INS, Notes, Question};
 
 fn day(number: u8) -> Slots {
     hours(24 * u32::from(number), 24 * u32::from(number) + 24)
@@ -32,6 +32,8 @@ impl Log {
     fn release(&mut self, name: &str, slots: Slots) -> (Hash, Slots) {
         let job = self.push(Entry::Job(job(|job| {
             (job.name, job.question) = (name.into(), Question::of(CHECK_INS).text());
+            let fleet_since = (name == "shrunk").then(|| day(10).start);
+            job.notes = Notes { fleet_since, ..Notes::default() }.text();
             (job.slots, job.releases) = (slots, vec![kind(24, "1/1")]);
         })));
         let (share, numbers) = (privacy::Fraction::ONE, Hash::default());
@@ -41,22 +43,22 @@ impl Log {
 }
 
 #[test]
-fn every_term_of_a_name_is_marked_and_only_a_much_later_name_takes_the_smaller_fleet_for_the_whole() {
+fn every_job_is_marked_unless_it_says_that_the_fleet_has_shrunk_for_good() {
     let (mut log, mut releases) = (Log(Catalog::new(trust().into())), Vec::new());
     log.push(chip_entry(1));
     for number in 0..30 {
         log.count(number, day(number), if number < 10 { 100_000 } else { 50_000 });
-        let names = [("old", 5), ("soon-after", 13), ("a-week-after", 17)];
+        let names = [("old", 5), ("soon-after", 13), ("a-week-after", 17), ("shrunk", 17)];
         for (name, _) in names.iter().filter(|(_, first)| [*first, 29].contains(&number)) {
             releases.push(log.release(name, day(number)));
         }
     }
     let marks = |log: &Log| releases.iter().map(|it| hours_uneven(&log.0, &it.0, it.1)).collect::<Vec<_>>();
-    assert_eq!(marks(&log), [0, 24, 0, 24, 24, 0]);
+    assert_eq!(marks(&log), [0, 24, 24, 0, 24, 24, 24, 0]);
 
     // Closes that come late would make the days of the outage full, and the last days before it larger.
     for number in 2..30 {
         log.count(100 + number, day(number), 50_000);
     }
-    assert_eq!(marks(&log), [0, 24, 0, 24, 24, 0], "a mark never changes");
+    assert_eq!(marks(&log), [0, 24, 24, 0, 24, 24, 24, 0], "a mark never changes");
 }

@@ -5,7 +5,7 @@ use std::{
     ops::Not,
 };
 
-use protocol::{Hash, Job};
+use protocol::{Hash, Job, Slot};
 use serde::{Deserialize, Serialize};
 
 /// A front works out every measure for every row, so these bound what one job can make it do.
@@ -32,6 +32,9 @@ pub struct Notes {
     /// The job that this one follows, if the ledger logged it as a renewal.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub renewal_of: Option<Hash>,
+    /// If the fleet has shrunk for good, the slot from which its uploads show its size. Earlier days mark no hour as uneven.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fleet_since: Option<Slot>,
     /// Numbers that are worked out from a cohort's noisy counters. They cost no further privacy.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub measures: Vec<Measure>,

@@ -1,0 +1,18 @@
+# H1f: a job with a new name took an outage for the whole fleet
+
+**How it showed.** Half of the fleet was shut out from day 10. A job that was first created on day 17 had no uneven hours, although the log showed the larger fleet. Someone who writes a new job to look into an outage would meet just that.
+
+**Cause.** [H1c](bug-h1c-a-long-outage-became-usual.md) let a new name mean that the fleet had shrunk for good. Most new names mean nothing of the kind.
+
+**Fix.** Every job goes by the deployment's whole log, and names have no part in it. A job that is meant for a smaller fleet says so, with the option `fleet_since`. That is in its notes, and so in the log, and the command line shows it with the job's question.
+It must be at least a week before the job starts, so that the fleet's size is known by then.
+
+**Test.** `every_job_is_marked_unless_it_says_that_the_fleet_has_shrunk_for_good` replaces the test that expected no mark on the later name. With the old code, that name's releases had none.
+
+**Cost.** After a real loss of phones, every later job must give `fleet_since`, or be marked as uneven.
+
+## Still open: H1g
+
+The whole fleet's size is the median of the last seven full days, and there must be three. So an outage that begins on a deployment's second day becomes the usual thing. So does one that takes a fast-growing fleet back to its size of a few days before.
+Both have a test named `known_issue_h1g_…`. The median is there because stalled time can pile two days' uploads into one, and one large day in the log does not show which it was. No fix has been tried.
+A fix could leave out days that precede a day with no uploads, and then go by the largest of the others.
