@@ -14,3 +14,8 @@ with and without their measures, through the phones' own code. Both fail with th
 
 **What the bounds still cut.** Two counts that are both selected share one choice of cohorts, and so do the rows of a phone whose own columns change between two uploads, as on the day when it gets a new model.
 Those jobs are not refused. The table and the console now say, under each result, by which rule a phone chooses.
+
+## The attempt to break it
+
+An independent review ran `tally job try` on two selected counts by `sender`. The bounds cut 18.6%, and the plan had forecast 19% and said how to cut less. That is the truth which the table and the console state beside the result, so it is not a wrong answer.
+By reading, the same holds for a phone that changes model between two uploads. The test that now expects a refusal has the first case in it, and demands equal counts of each job that is not refused, so it is as strict as the one that it replaced.

@@ -16,3 +16,9 @@ checks the caveat against the meter, for several lengths of job and release. `ph
 So do the three example jobs with rates or percentiles of events, two of the demo's jobs, and the console's first example. In return, new installations answer a job with the default noise.
 
 Phones can also hold back from a job for what other jobs spent. That is [N1c](bug-n1c-other-jobs-used-up-the-limit.md).
+
+## The attempt to break it
+
+An independent review ran the README's examples, and the plan and the trial in `docs/jobs.md`. Their printed figures still hold, apart from the noise. Ten example jobs now have the default noise, about 2.5 to 12 times what they had.
+By their plans, eight still release at least 96% of their warnings. `hijacked-contacts` falls from 88% to 73%, and `reports-by-region` from 91% to 76%. The simulated months of `tools/bars` were not run again, and `docs/jobs.md` says that their figures are from before.
+By reading, the demo's jobs on events, and the one job that `outside/` writes in SQL, have the noise that they had. `workloads/` and `promises/` have no SQL. The tests that now ask for typical noise demand what they did before.
