@@ -12,3 +12,7 @@ seals one token again and again. Both fail if every late upload is counted. `dep
 
 **Cost.** A replica remembers up to 65,536 hashes, a few megabytes. It then forgets them all, as it does at a restart, and each can count once more. In a deployment without tokens, copies count once, but anyone
 can pose as any number of phones, here as everywhere.
+
+## The attempt to break it
+`make oblivious` passes with this change to the enclave. Copies of saved uploads could still silence the alert, which is [N5c](bug-n5c-copies-could-hide-late-uploads.md).
+By reading, every verdict of `closed` passes through the new count, and the changed test is as strict: it demands exactly one where the old one allowed at most one.

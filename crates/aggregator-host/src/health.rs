@@ -42,6 +42,12 @@ impl Health for Node {
                 "Uploads for a closed hour, once for each token.",
             );
             metrics.sample("late_uploads_total", state.late_uploads());
+            metrics.describe(
+                "counted_uploads_total",
+                "counter",
+                "Uploads that were counted, without copies.",
+            );
+            metrics.sample("counted_uploads_total", state.counted_uploads());
             metrics.gauge(
                 "keys_made_today",
                 "Keys that the group has made today.",

@@ -67,6 +67,8 @@ pub(crate) struct State {
     grace: Grace,
     /// Something has been dropped whose files only a checkpoint will delete. This is not replicated.
     has_stale_files: bool,
+    /// How many uploads this replica has counted since it started or was restored. This is not replicated either.
+    counted_uploads: u64,
 }
 
 #[derive(Clone)]
@@ -210,6 +212,7 @@ impl StateMachine for State {
             history: History::default(),
             grace: Grace::default(),
             has_stale_files: false,
+            counted_uploads: 0,
         }
     }
 

@@ -45,6 +45,11 @@ impl State {
         self.inside.as_ref().map_or(0, |inside| inside.summary.late_uploads)
     }
 
+    /// How many uploads this replica has seen come in time, reckoned in the same way.
+    pub fn counted_uploads(&self) -> u64 {
+        self.counted_uploads
+    }
+
     /// Whether some closed slot has records that are not counted yet. Its releases wait for them.
     pub fn has_leftovers(&self) -> bool {
         self.inside.as_ref().is_some_and(|inside| inside.summary.has_leftovers)
@@ -64,6 +69,7 @@ impl State {
         let Counted { verdicts, new_uploads, summary } = inside.call(Request::Count(inside.id, records))?;
         inside.summary = summary;
         for (key, slot, count) in new_uploads {
+            self.counted_uploads += count as u64;
             self.keys.entry(key).and_modify(|key| *key.uploads.entry(slot).or_default() += count);
         }
         self.history.step();

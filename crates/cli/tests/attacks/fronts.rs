@@ -302,6 +302,19 @@ fn a_stranger_cannot_raise_the_count_of_late_uploads_at_will() {
     assert_eq!(late, 1, "one late upload counts as many");
 }
 
+/// Copies of an upload that was saved would otherwise drown the late ones, and silence TallyUploadsLate.
+#[test]
+fn a_stranger_cannot_raise_the_count_of_timely_uploads_at_will() {
+    let operator = Operator::start();
+    let saved = Request { path: "/v1/upload".into(), body: operator.uploads([1]).pop(), ..view() };
+    (0..20).for_each(|_| drop(find("a receipt", || operator.front(&saved))));
+    assert!(metric(&operator, Role::Front, r#"tally_uploads_total{outcome="receipt"}"#) >= 20);
+    let counted = find("a replica's count", || {
+        Some(metric(&operator, Role::Aggregator, "tally_counted_uploads_total")).filter(|it| *it > 0)
+    });
+    assert_eq!(counted, 1, "one upload counts as many");
+}
+
 /// A phone seals its upload, and the only relay is then down for three hours. A stranger polls as it did, and uploads.
 #[test]
 fn a_stranger_cannot_make_an_outage_of_the_relay_count_as_service() {
