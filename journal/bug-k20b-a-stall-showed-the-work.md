@@ -20,3 +20,12 @@ A slow phone spends a multiple of it.
 Two waits are not for the processor: that for the last rows to reach the disk, at the start of a task, and that for the phone's lock, if the app is flushing rows.
 Spinning cannot make up for a write that only some phones make. Every phone would have to make the same writes at each of those points, and that was not attempted.
 `known_issue_k20c_a_stall_does_not_show_whether_a_step_waited_for_a_write` shows it.
+
+## The attempt to break it
+The stopwatch was run against the real SDK while its phones' processes were stopped 871 times at random, for 50 to 150 ms each, by `SIGSTOP`. It found no difference: the largest of its ten statistics was 2.4, where 5.1 fails.
+With 48 phones that rules out only a large leak. The four tests of the SDK against a cluster also passed once at a load of 60 to 140 on 32 cores. The spinning is worth keeping: it is a few seconds of one core a day, and P7 outranks that.
+
+The replacement test is as strict. It has the same stalls and the same work, at more starting points, and the argument that no code could pass the old one holds.
+
+By reading, K20c is wider than was said. The write that measures the disk is timed by the clock, so a stall of 50 ms during it doubles the step. At that moment a phone with a warning may still be making its own write, and is not affected.
+The README now says so. A thread that counts only unstalled time would hide stalls of the app on an ordinary disk, but not a stall of the disk itself. It was not built.

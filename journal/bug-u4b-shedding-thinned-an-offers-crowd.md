@@ -12,3 +12,9 @@ The relay's bounds on connections, memory and links hold as ever.
 
 **Cost.** For a minute after each new offer, and after a relay starts, an overload is refused as uploads and not as views. Those phones have sealed, and must send again before their hour closes.
 The benchmark `overload` runs within a relay's first minute, so it now measures that case. It was not run again.
+
+## The attempt to break it
+By reading, shedding before an offer's first read gains the operator nothing, since the minute begins only with a view that is served. He can still fill the relay's connections, as anyone can, and the threat model says so. That was not run.
+The bar `overload` will probably be missed now. Its load is no longer refused as views, and an upload may wait 250 ms for room, where the bar wants refusals within 100 ms. `docs/benchmarks.md` now says so. It needs a quiet machine, and was not run.
+
+The changed test is as strict about the relay. It gives up only the front's refusals, which the operator controls anyway. If it takes over a minute it passes without showing anything, since the relay may then rightly shed load.

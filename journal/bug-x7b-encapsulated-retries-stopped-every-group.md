@@ -10,3 +10,7 @@ The relay sheds load for its encapsulated backlog only within a second of such a
 **Tests**, in `attacks`: `fronts::a_group_that_is_down_holds_up_only_its_own_phones_if_they_encapsulate`, which saw 3 of 20 views refused without the fix, and `a_relay_sheds_load_if_encapsulated_uploads_wait_for_every_group` for the opposite case.
 
 **Cost.** One more member in one refusal. If only some groups, or the fronts themselves, are overloaded with encapsulated uploads, the excess is refused as uploads and not as views.
+
+## The attempt to break it
+By reading, a front that lies with `every_group` can only bring back the old shedding, and not during an offer's minute. While the relay sheds, few uploads reach a front, so its word can lapse after a second, and views
+are then served until the next refusal. Both tests of X7 still demand that none of 40 views is refused, under the same load, and letting the minute pass keeps them from passing for the wrong reason.
