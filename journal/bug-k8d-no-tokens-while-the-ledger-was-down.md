@@ -15,4 +15,4 @@ The test has not been run on the code before the fix, nor with the planted bug. 
 Two tests demanded that nothing be signed without the ledger. They now take two witnesses away as well, and the power cuts strike the witnesses too.
 
 **Cost.** An issuer that starts waits for three witnesses, and still for the ledger. `issuer.toml` has the witnesses' addresses, with a token for each. A witness has four more routes, and keeps up to 256 MiB of keyed hashes,
-from which it learns how many tokens were signed while the ledger was away, and when. Its answers are not signed: like the ledger's copies, they guard against accidents.
+from which it learns how many tokens were signed while the ledger was away, and when. Its answers were not authenticated, which was [K8e](bug-k8e-a-lying-witness-misled-the-issuer.md).

@@ -39,6 +39,8 @@ pub struct Registers {
 impl Registers {
     /// What a line holds.
     pub const RECORD_BYTES: usize = 14;
+    /// How long a line is.
+    pub const LINE_BYTES: usize = LINE_BYTES;
     /// The most that is read at once.
     pub const PAGE_BYTES: usize = 1 << 20;
 

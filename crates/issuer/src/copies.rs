@@ -9,7 +9,8 @@
 //!
 //! While the replicas are down or slow, a line is also written to a *spare* file, and is answered once a quorum of the
 //! witnesses have that. So an issuer that starts reads a quorum of them too. Two quorums share two witnesses, of which one
-//! may have forgotten. Witnesses keep only spare files, have no `PUT /v1/registers`, and list nothing but the lengths.
+//! may have forgotten, or lie. Witnesses keep only spare files, with a [tag](crate::tags) after each line. They have no
+//! `PUT /v1/registers`, and list nothing but the lengths.
 //!
 //! | Request | Answer |
 //! |---|---|
@@ -31,17 +32,21 @@ use std::{
 };
 
 use anyhow::Result;
-use futures_util::future::{join_all, select_all};
+use futures_util::{
+    TryStreamExt,
+    future::{join_all, select_all},
+    stream::FuturesUnordered,
+};
 use host::{RegisterName, Registers};
 use protocol::{Day, decode, encode};
 use tokio::{
-    sync::watch,
+    sync::{Mutex, watch},
     task::spawn_blocking,
     time::{Instant, sleep, timeout_at},
 };
 use transport::{Bytes, Client, Method, Replicas};
 
-use crate::WitnessLink;
+use crate::{WitnessLink, tags::Tags};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -60,6 +65,8 @@ pub struct Copies {
     /// The number of the last commit to our own disk, and the first day that it keeps. The files that we started with
     /// are commit 1.
     own: watch::Sender<(u64, Day)>,
+    /// Held while lines from another are added to our files.
+    taking: Arc<Mutex<()>>,
 }
 
 /// The ledger's replicas, or the witnesses.
@@ -77,20 +84,25 @@ struct Keeper {
     client: Client,
     address: String,
     prefix: String,
-    is_witness: bool,
+    /// Only for a witness, which may be another party's.
+    tags: Option<Tags>,
 }
 
 impl Copies {
     pub fn new(files: Registers, replicas: &Replicas, witnesses: Vec<&WitnessLink>, quorum: usize) -> Self {
-        let ledger = replicas.addresses().iter().map(|at| Keeper::new(replicas.client().clone(), at, false));
+        let ledger = replicas.addresses().iter().map(|at| Keeper::new(replicas.client().clone(), at, None));
+        let tags = Tags::new(&witnesses);
         let witness = |link: &WitnessLink| {
-            Keeper::new(Client::plain().with_token(link.token.clone()), &link.address, true)
+            let client =
+                Client::plain().with_token(link.token.clone()).with_response_limit(Registers::PAGE_BYTES);
+            Keeper::new(client, &link.address, Some(tags.clone()))
         };
         Self {
             files: files.into(),
             ledger: Keepers::new(ledger.collect(), replicas.addresses().len() / 2 + 1),
             witnesses: Keepers::new(witnesses.into_iter().map(witness).collect(), quorum),
             own: watch::Sender::new((1, Day(0))),
+            taking: Arc::default(),
         }
     }
 
@@ -149,17 +161,23 @@ impl Copies {
         }
     }
 
-    /// Reads them in the order in which they answer, until a quorum has.
+    /// Reads them all at once, so that a slow one delays nothing, until a quorum have given all that they have.
     async fn read_witnesses(&self) -> io::Result<()> {
-        let mut asking = Vec::from_iter(self.witnesses.all.iter().map(|it| Box::pin(it.insist())));
-        while self.witnesses.all.len() - asking.len() < self.witnesses.quorum {
-            let (witness, lengths);
-            ((witness, lengths), _, asking) = select_all(asking).await;
-            if !self.take(witness, lengths).await? {
-                sleep(RETRY_PAUSE).await;
-                asking.push(Box::pin(witness.insist()));
+        let read_one = async |witness: &Keeper| loop {
+            if let Ok((.., lengths)) = witness.lengths().await
+                && self.take(witness, lengths).await?
+            {
+                return io::Result::Ok(());
             }
+            sleep(RETRY_PAUSE).await;
+        };
+        let mut reading = FuturesUnordered::from_iter(self.witnesses.all.iter().map(read_one));
+        for _ in 0..self.witnesses.quorum {
+            reading.try_next().await?;
         }
+        // One of the others may have left a write under way.
+        drop(reading);
+        drop(self.taking.lock().await);
         Ok(())
     }
 
@@ -168,13 +186,13 @@ impl Copies {
         for (name, length) in theirs {
             while self.files.length(name) < length {
                 let (files, at) = (self.files.clone(), self.files.length(name));
-                let path = format!("/v1/registers/{name}/{at}");
-                let lines = keeper.call(Method::GET, &path, Bytes::new()).await.ok();
-                let Some(lines) = lines.filter(|lines| Registers::are_whole(lines) && !lines.is_empty())
-                else {
-                    return Ok(false);
-                };
-                spawn_blocking(move || files.append(name, at, &lines)).await??;
+                let Some(lines) = keeper.read(name, at).await else { return Ok(false) };
+                let turn = self.taking.clone().lock_owned().await;
+                spawn_blocking(move || {
+                    let _turn = turn;
+                    files.append(name, at, &lines)
+                })
+                .await??;
             }
         }
         Ok(true)
@@ -215,9 +233,13 @@ impl Copies {
     async fn give(&self, keeper: &Keeper, name: RegisterName, at: u64) -> Result<u64> {
         let files = self.files.clone();
         let lines = spawn_blocking(move || files.read(name, at)).await??;
-        let length = lines.len() as u64;
-        anyhow::ensure!(length > 0, "{name} has just been dropped");
-        keeper.call(Method::PUT, &format!("/v1/registers/{name}/{at}"), lines.into()).await?;
+        anyhow::ensure!(!lines.is_empty(), "{name} has just been dropped");
+        let page = match &keeper.tags {
+            Some(tags) => tags.add(name, at, &lines),
+            None => lines,
+        };
+        let length = page.len() as u64 / keeper.scale();
+        keeper.call(Method::PUT, &keeper.path(name, at), page.into()).await?;
         Ok(length)
     }
 }
@@ -257,22 +279,31 @@ impl Keepers {
 }
 
 impl Keeper {
-    fn new(client: Client, address: &str, is_witness: bool) -> Self {
+    fn new(client: Client, address: &str, tags: Option<Tags>) -> Self {
         let (address, prefix) = address.split_at(address.find('/').unwrap_or(address.len()));
-        Self { client, address: address.into(), prefix: prefix.trim_end_matches('/').into(), is_witness }
+        Self { client, address: address.into(), prefix: prefix.trim_end_matches('/').into(), tags }
     }
 
     fn keeps(&self, name: &RegisterName) -> bool {
-        !self.is_witness || name.writer & SPARE != 0
+        self.tags.is_none() || name.writer & SPARE != 0
+    }
+
+    /// How many bytes it keeps for each of ours.
+    fn scale(&self) -> u64 {
+        if self.tags.is_some() { Tags::SCALE } else { 1 }
+    }
+
+    /// Where it keeps byte `at` of our file.
+    fn path(&self, name: RegisterName, at: u64) -> String {
+        format!("/v1/registers/{name}/{}", at * self.scale())
     }
 
     /// With whether it needs no filling, and the machines that it knows to be lost.
     async fn lengths(&self) -> Result<(bool, Vec<String>, Lengths)> {
         let answer = self.call(Method::GET, "/v1/registers", Bytes::new()).await?;
-        if !self.is_witness {
+        if self.tags.is_none() {
             return Ok(decode(&answer)?);
         }
-        // A witness may be another party's, and must not be able to fill our disk or write in the main files.
         let lengths: Lengths = decode(&answer)?;
         let bytes = lengths.values().copied().fold(0, u64::saturating_add);
         let is_sound =
@@ -281,17 +312,21 @@ impl Keeper {
             is_sound && bytes <= witness::MAX_ISSUER_BYTES,
             "it lists files that it was never given"
         );
-        Ok((true, Vec::new(), lengths))
+        Ok((
+            true,
+            Vec::new(),
+            lengths.into_iter().map(|(name, it)| (name, Tags::length_without(it))).collect(),
+        ))
     }
 
-    /// Asks for its lengths until it gives them.
-    async fn insist(&self) -> (&Self, Lengths) {
-        loop {
-            match self.lengths().await {
-                Ok((.., lengths)) => return (self, lengths),
-                Err(_) => sleep(RETRY_PAUSE).await,
-            }
-        }
+    /// At least one of the lines from byte `at` on, unless it fails or makes them up.
+    async fn read(&self, name: RegisterName, at: u64) -> Option<Vec<u8>> {
+        let page = self.call(Method::GET, &self.path(name, at), Bytes::new()).await.ok()?;
+        let lines = match &self.tags {
+            Some(tags) => tags.remove(name, at, &page)?,
+            None => page.into(),
+        };
+        (Registers::are_whole(&lines) && !lines.is_empty()).then_some(lines)
     }
 
     async fn call(&self, method: Method, path: &str, body: Bytes) -> Result<Bytes> {

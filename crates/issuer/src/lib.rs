@@ -14,6 +14,7 @@ mod register;
 mod rsa;
 mod run_key;
 mod server;
+mod tags;
 
 pub use accounts::{Accounts, credential};
 pub use calendar::days_published_ahead;

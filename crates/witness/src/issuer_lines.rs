@@ -23,7 +23,7 @@ use transport::{HeaderMap, Problem, StatusCode, read_body};
 
 use crate::log_key::is_from_the_issuer;
 
-/// Bounds what the issuer can make a witness keep: 16 million lines, or five days of the fetches of 40 million phones.
+/// Bounds what the issuer can make a witness keep: 8 million lines with their tags, or three days of the fetches of 40 million phones.
 pub const MAX_ISSUER_BYTES: u64 = 256 << 20;
 /// The issuer begins at most one for each run of days and each start of its process.
 pub const MAX_ISSUER_FILES: usize = 4096;

@@ -11,10 +11,13 @@ use std::{
 use deployment::{Binaries, Cluster, Options, Process, Role, Service, Shape, Topology, init, read_toml};
 use fleet::VolatileDisks;
 use futures_util::future::join_all;
-use host::{ClockPlan, Seed};
+use host::{ClockPlan, RegisterName, Registers, Seed};
 use power_cut::{Survivors, Syncs};
 use protocol::{Day, IssuerKey, LogPosition, RSA_BYTES, RunLength, TokenRequest};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::mpsc,
+    time::{sleep, timeout},
+};
 use transport::{BearerToken, Bytes, Client, Method};
 
 use crate::site::{PATIENCE, Site, TALLY};
@@ -516,4 +519,52 @@ async fn an_issuer_signs_while_the_ledger_is_down_and_forgets_nobody_if_it_then_
         until(async || (!register_in(&node.data_folder().join("issuer"), DAY).is_empty()).then_some(()))
             .await;
     }
+}
+
+/// The issuer signs while the ledger is down, and loses its disk. The first witness that it then hears from says that each
+/// of its files, and one for a day that never ends, has `length` bytes, and makes them up a few at a time.
+async fn a_witness_lies_to_an_issuer_with_an_empty_disk(length: u64) {
+    let office = Office::open().await;
+    let (keys, issuer) = (office.keys().await, office.issuer());
+    let [first, second] = [0, 1].map(|which| request(&keys[&DAY], which));
+    let [replicas, witnesses] =
+        [Role::Ledger, Role::Witness].map(|it| Vec::from_iter(office.cluster.with_role(it)));
+    replicas.iter().for_each(|node| node.kill());
+    let signature = office.ask("zoe", DAY, &first).await.unwrap();
+
+    witnesses.iter().chain([&issuer]).for_each(|node| node.kill());
+    let files = fs::read_dir(issuer.data_folder()).unwrap().flatten();
+    let names = files.filter_map(|file| RegisterName::parse(file.file_name().to_str()?));
+    let spare = names.max_by_key(|name| name.writer).unwrap();
+    fs::remove_dir_all(issuer.data_folder()).unwrap();
+    let endless = RegisterName { day: u32::MAX, ..spare };
+    let listing = protocol::encode(&BTreeMap::from([(spare, length), (endless, length)]));
+    let (asked, mut was_asked) = mpsc::unbounded_channel();
+    let made_up = async move || {
+        _ = asked.send(());
+        sleep(Duration::from_millis(100)).await;
+        [1, 2].map(|byte| Registers::line(&[byte; _])).concat()
+    };
+    let liar = axum::Router::new()
+        .route("/v1/registers", axum::routing::get(async move || listing))
+        .route("/v1/registers/{name}/{at}", axum::routing::get(made_up));
+    let address = witnesses[0].node().address(Service::Main);
+    tokio::spawn(transport::serve(transport::listen(&address).await.unwrap(), liar));
+    replicas.iter().chain([&issuer]).for_each(|node| node.start().unwrap());
+    timeout(PATIENCE, was_asked.recv()).await.unwrap();
+
+    witnesses[1..].iter().for_each(|node| node.start().unwrap());
+    assert_eq!(office.ask("zoe", DAY, &second).await.err(), Some(409), "a second token");
+    assert_eq!(office.ask("zoe", DAY, &first).await, Ok(signature));
+    assert!(register_in(&issuer.data_folder(), Day(endless.day)).is_empty(), "it keeps what was made up");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_witness_that_makes_up_lines_hides_no_account_from_the_issuer() {
+    a_witness_lies_to_an_issuer_with_an_empty_disk(32).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_witness_that_never_finishes_does_not_keep_the_issuer_from_starting() {
+    a_witness_lies_to_an_issuer_with_an_empty_disk(witness::MAX_ISSUER_BYTES / 2).await;
 }
