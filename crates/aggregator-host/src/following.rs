@@ -109,7 +109,7 @@ async fn step(node: &Node, steadiness: &mut Steadiness, last_look: &mut LastLook
         node.replica.read(|state| (state.unlogged_closes(node.group), state.watermark()))?;
     if !closes.is_empty() {
         // Commit point. Another copy of the group may have taken over the register, and saved uploads in these slots.
-        if !node.register.store(watermark).await {
+        if !node.register.confirm(watermark).await {
             return Err(
                 format!("too few witnesses have stored its watermark{}", node.register.troubles()).into()
             );

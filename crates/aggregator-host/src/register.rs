@@ -20,7 +20,7 @@ use futures_util::future::join_all;
 use protocol::{Generation, GroupId, Trust, Watermark};
 use tokio::{
     sync::watch,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use transport::Client;
 use witness::{WatermarkKey, WatermarkWriter, client::Witness};
@@ -54,6 +54,8 @@ pub(crate) struct Register {
 struct Heard {
     /// What it held when it last answered.
     held: Option<Watermark>,
+    /// When the call began that it last answered.
+    asked_at: Option<Instant>,
     /// Why the last call failed, or why the witness will store nothing of ours.
     trouble: Option<String>,
 }
@@ -91,7 +93,18 @@ impl Register {
         timeout(PATIENCE, self.heard.subscribe().wait_for(is_stored)).await.is_ok_and(|it| it.is_ok())
     }
 
-    /// The same, without waiting.
+    /// The same, but only answers to new calls count, so the register was still ours after this was called. A watermark that
+    /// has not moved is otherwise taken to be stored for as long as the witnesses are out of reach.
+    pub async fn confirm(&self, watermark: Watermark) -> bool {
+        let since = Some(Instant::now());
+        self.send(watermark);
+        self.wanted.send_modify(|_| {});
+        let confirms = |it: &&Heard| it.asked_at >= since && it.held.is_some_and(|it| it.covers(watermark));
+        let is_confirmed = |heard: &Vec<Heard>| heard.iter().filter(confirms).count() >= self.quorum;
+        timeout(PATIENCE, self.heard.subscribe().wait_for(is_confirmed)).await.is_ok_and(|it| it.is_ok())
+    }
+
+    /// Has `watermark` sent to every witness, and does not wait.
     pub fn send(&self, watermark: Watermark) {
         self.wanted.send_if_modified(|wanted| {
             let is_news = !wanted.is_some_and(|wanted| wanted.covers(watermark));
@@ -162,6 +175,7 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
             (wanted.filter(|wanted| wanted.covers(ours)).unwrap_or(ours), replaces)
         }
     };
+    let asked_at = Instant::now();
     let write = register.witnesses[witness].write_watermark(&register.writer, sent(ours), replaces.map(sent));
     let answer = write.await.map(received);
     let foreign = answer.as_ref().ok().copied().filter(|held| held.generation != ours.generation);
@@ -172,6 +186,7 @@ async fn exchange(node: &Node, witness: usize, wanted: Option<Watermark>) -> Res
         heard.trouble =
             answer.as_ref().err().map(ToString::to_string).or(is_later.then(|| TAKEN_OVER.into()));
         heard.held = answer.as_ref().ok().copied().or(heard.held);
+        heard.asked_at = answer.is_ok().then_some(asked_at).or(heard.asked_at);
     });
     let held = answer?;
     if is_later {

@@ -1,7 +1,8 @@
 //! Getting two answers for the price of one, from a group that was rolled back or cloned.
 
 use front::api::ReleaseStanding;
-use protocol::{Entry, Hash, encode};
+use protocol::{Entry, Hash, encode, service::KeyRequest};
+use transport::{Bytes, Client, StatusCode};
 
 use crate::toolkit::{jobs::*, *};
 
@@ -157,6 +158,58 @@ fn f13_a_group_that_a_running_copy_has_shut_out_gives_no_receipt_and_closes_noth
     group.kill();
     group.start();
     assert_eq!(operator.census().err(), Some(ReleaseStanding::Lost));
+}
+
+/// An accident too. The witnesses last told the group that they held its watermark, and it never hears from them again.
+#[test]
+fn f13_a_group_that_cannot_hear_that_it_is_shut_out_gives_up_nothing_of_the_later_copy() {
+    let operator = Operator::start();
+    let (group, sealed) = (operator.group(), operator.uploads([1, 2]));
+    group.kill();
+    let (copy, host) = (group.duplicate(), group.replicas[0].host());
+    let link = |witness: String| {
+        let client = Client::plain();
+        impostor(move |method, path, body| {
+            let (client, witness) = (client.clone(), witness.clone());
+            async move {
+                let answer = client.call(method, &witness, &path, body, TIMEOUT).await;
+                answer.map_or((StatusCode::BAD_GATEWAY, Bytes::new()), |answer| (answer.status, answer.body))
+            }
+        })
+    };
+    let links: Vec<_> = host.witnesses.values().cloned().map(link).collect();
+    for replica in &group.replicas {
+        replica.edit_host(|host| {
+            host.witnesses.values_mut().zip(&links).for_each(|(to, link)| *to = link.address.clone())
+        });
+    }
+    group.start();
+    group.save(&sealed[..1]);
+    group.holds(1);
+
+    group.replicas.iter().for_each(|replica| replica.process.pause());
+    for (to, from) in copy.replicas.iter().zip(&group.replicas) {
+        to.set_disk(&from.disk());
+        to.edit_host(|its| its.watermark_key = host.watermark_key.clone());
+    }
+    drop(links);
+    copy.start();
+    copy.save(&sealed[1..]);
+    let key = copy.replicas[0].key(&KeyRequest { slots: hours(0, 12), readers: [].into() });
+    let public = key.terms.public;
+    operator.append(&[Entry::Key(key)]);
+
+    group.replicas.iter().for_each(|replica| replica.process.resume());
+    until("the earlier copy to be stopped", || {
+        let closing = operator.catalog().closing(&public, hours(0, 12).start.plus(11));
+        assert_eq!(closing, None, "a copy that is shut out has closed the other's key");
+        let said =
+            |replica: &Replica| replica.output().contains("too few witnesses have stored its watermark");
+        group.replicas.iter().any(said)
+    });
+    // No grace lasts as long as this.
+    operator.advance_to(26);
+    assert_eq!(operator.census().map(|release| uploads(&release)), Ok(once_each([1, 2])));
 }
 
 /// Clones `group`, and starts both. Nothing that the clone logs gets through.
