@@ -3,7 +3,7 @@
 import math
 
 from . import losses, truth
-from .record import grouped
+from .record import grouped, window_of
 from .rules import EXCUSED, rule
 
 # Honest noise goes beyond this less than once in 10^15 draws.
@@ -127,7 +127,8 @@ def releases_arrive(record):
                 if outcomes == {"lost"}:
                     is_right = losses.took_release(record, window, answers[0].at) and EXCUSED
                 elif not outcomes:
-                    is_right = losses.took_numbers(record, window) and EXCUSED
+                    pending = (a.at for a in record.events["asked"] if (window_of(a), a.answer) == (window, "pending"))
+                    is_right = losses.took_numbers(record, window, max(pending, default=0)) and EXCUSED
                 elif outcomes == {"not_collected"}:
                     is_right = not any(told(record, window))
                 else:

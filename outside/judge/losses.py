@@ -6,23 +6,35 @@ def due(end):
     return (end + 1) * 3600
 
 
-def took_slot(record, group, slot, by):
-    """Whether the slot had begun when its group recovered from a disaster, and the group logged it as lost."""
+def reports(record, group, slots, by):
+    """Where the group logged as lost one of these slots, if that had begun when it recovered from a disaster."""
     keys = {key.value.terms.public for key in record.entries("key") if key.value.terms.group == group}
-    was_held = any(d.group == group and d.began < by and slot <= d.slot for d in record.disasters)
-    return was_held and any("lost" in record.closes[key, slot] for key in keys)
+    held = {slot for d in record.disasters if d.group == group and d.began < by for slot in slots if slot <= d.slot}
+    lost = (close for close in record.entries("close") if close.value.closing.kind == "lost")
+    return [close.index for close in lost if close.value.key in keys and not held.isdisjoint(close.value.slots)]
+
+
+def took_slot(record, group, slot, by):
+    return bool(reports(record, group, [slot], by))
+
+
+def first_entry(record, window):
+    """Where the log first has a `release` entry for it. That charges it, unless one of its slots was lost by then."""
+    its = (entry for entry in record.entries("release") if (entry.value.job.hex(), entry.value.slots) == window)
+    return min((entry.index for entry in its), default=float("inf"))
 
 
 def took_release(record, window, by):
-    """Whether a group's disaster took the counts of one of its slots."""
-    groups = {disaster.group for disaster in record.disasters if disaster.group is not None and disaster.began < by}
-    return any(took_slot(record, group, slot, by) for group in groups for slot in window.slots)
+    """Whether a group's disaster took the counts of one of its slots before it was charged."""
+    groups, entry = {d.group for d in record.disasters if d.group is not None}, first_entry(record, window)
+    return any(index < entry for group in groups for index in reports(record, group, window.slots, by))
 
 
-def took_numbers(record, window):
-    """Whether a group's disaster may have taken its numbers after they had been charged. It then stays pending."""
-    charged = {(entry.value.job.hex(), entry.value.slots) for entry in record.entries("release")}
-    return window in charged and took_noise(record, window)
+def took_numbers(record, window, by):
+    """Whether a group said, after the charge, that a disaster had taken its slots. It may then stay pending."""
+    struck = (d for d in record.disasters if d.group is not None and due(window.slots.stop) <= d.clock and d.began < by)
+    entry = first_entry(record, window)
+    return any(index > entry for d in struck for index in reports(record, d.group, window.slots, by))
 
 
 def took_noise(record, window):

@@ -134,6 +134,14 @@ def lose(f, wanted):
     return window
 
 
+def uncharge(f, window):
+    def rename(release):
+        if (release.job.hex(), release.slots) == window:
+            release.job = bytes(32)
+
+    f.relog("release", rename)
+
+
 def is_to(f, upload, group):
     return upload.kind == "honest" and f.good.group(upload) == group
 
@@ -141,9 +149,9 @@ def is_to(f, upload, group):
 def log_as_lost(f, window):
     """In the name of the group whose disk was old."""
     group = f.one("fault", action="old", role="aggregator").group
-    upload = next(it for it in f.good.uploads.values() if it.slot in window.slots and is_to(f, it, group))
+    key = next(key.value.terms for key in f.good.entries("key") if key.value.terms.group == group)
     close = copy.copy(f.good.entries("close")[0].value)
-    close.key, close.slots, close.closing = f.good.logged[upload.key].value.terms.public, window.slots, LOST
+    close.key, close.slots, close.closing = key.public, window.slots, LOST
     f.append_entry(Chosen("close", close))
 
 
@@ -162,19 +170,53 @@ def the_ledgers_lost_disks_are_blamed_for_numbers_that_their_group_still_has(f):
 @breaks("releases-arrive")
 def a_groups_lost_disks_are_blamed_for_an_hour_after_its_recovery(f):
     struck = disaster(f, "aggregator", "group")
-    log_as_lost(f, lose(f, lambda window: window.slots.start > struck.slot))
+    window = lose(f, lambda window: window.slots.start > struck.slot)
+    uncharge(f, window)
+    log_as_lost(f, window)
 
 
 @breaks("releases-arrive")
 def an_hour_is_lost_though_its_group_never_said_so(f):
     struck = disaster(f, "aggregator", "group")
-    lose(f, lambda window: window.slots.start >= struck.clock // 3600)
+    uncharge(f, lose(f, lambda window: window.slots.start >= struck.clock // 3600))
 
 
 def test_an_hour_that_lost_disks_held_is_excused_and_listed(tour, good):
     f = Forgery(tour, good)
     struck = disaster(f, "aggregator", "group")
     window = lose(f, lambda window: window.slots.start >= struck.clock // 3600)
+    uncharge(f, window)
+    log_as_lost(f, window)
+    verdict = judge(f.record(), "releases-arrive")
+    assert verdict.word == "held" and [str(window) in case for case in verdict.excused] == [True]
+
+
+def strand(f, struck, answer="pending", status=409):
+    """Has no front serve the first hour of the census, which was charged before the disaster. Returns that window."""
+    window = lose(f, lambda window: (window.slots.stop + 1) * 3600 <= struck.clock)
+    for asked in f.all("asked", status=410, answer="lost"):
+        asked.status, asked.answer = (status, answer) if asked.at > struck.began else (409, "pending")
+    return window
+
+
+@breaks("releases-arrive")
+def a_stuck_release_is_blamed_on_a_group_that_never_said_it_had_lost_that_hour(f):
+    strand(f, disaster(f, "aggregator", "group"))
+
+
+@breaks("releases-arrive")
+def a_release_that_no_front_answers_for_is_blamed_on_lost_disks(f):
+    log_as_lost(f, strand(f, disaster(f, "aggregator", "group"), "unavailable", 503))
+
+
+@breaks("releases-arrive")
+def a_charged_release_is_called_lost(f):
+    log_as_lost(f, strand(f, disaster(f, "aggregator", "group"), "lost", 410))
+
+
+def test_numbers_that_lost_disks_held_may_stay_pending(tour, good):
+    f = Forgery(tour, good)
+    window = strand(f, disaster(f, "aggregator", "group"))
     log_as_lost(f, window)
     verdict = judge(f.record(), "releases-arrive")
     assert verdict.word == "held" and [str(window) in case for case in verdict.excused] == [True]

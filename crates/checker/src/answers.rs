@@ -42,7 +42,7 @@ pub fn judge<'a>(evidence: &'a Evidence, losses: &Losses, findings: &mut Finding
                     released.push(Released { job, terms, numbers: &evidence.numbers[numbers], span });
                     None
                 }
-                Some(Reply::Lost) => match losses.of_release(terms.slots, to) {
+                Some(Reply::Lost) => match losses.of_release(job, terms.slots, to) {
                     Some(loss) => {
                         findings.excuse(format!("{} was reported lost, since {loss}", name()));
                         None
@@ -61,7 +61,7 @@ pub fn judge<'a>(evidence: &'a Evidence, losses: &Losses, findings: &mut Finding
                     findings.excuse_beyond_repair(format!("{} never came", name()));
                     None
                 }
-                _ => match losses.of_numbers(job, terms.slots, last_asked_ms(evidence, job, terms.slots)) {
+                _ => match losses.of_numbers(job, terms.slots, last_pending_ms(evidence, job, terms.slots)) {
                     Some(loss) => {
                         findings.excuse(format!("{} was charged and never came, since {loss}", name()));
                         None
@@ -77,9 +77,9 @@ pub fn judge<'a>(evidence: &'a Evidence, losses: &Losses, findings: &mut Finding
     released
 }
 
-fn last_asked_ms(evidence: &Evidence, job: &Job, slots: Slots) -> u64 {
+fn last_pending_ms(evidence: &Evidence, job: &Job, slots: Slots) -> u64 {
     let its = evidence.asked.iter().filter(|asked| (asked.job, asked.slots) == (job.job, slots));
-    its.map(|asked| asked.done_ms).max().unwrap_or(0)
+    its.filter(|asked| asked.reply == Reply::Pending).map(|asked| asked.done_ms).max().unwrap_or(0)
 }
 
 /// Holds every later final answer to the first. "Not yet" may follow numbers, from a server that is cut off.

@@ -59,7 +59,7 @@ pub fn judge(
     let lists = lists.flat_map(|job| job.releases.iter().map(move |terms| (job, terms.slots)));
     let lost: Vec<_> = lists
         .filter(|(job, slots)| {
-            losses.of_release(*slots, u64::MAX).or(losses.of_numbers(job, *slots, u64::MAX)).is_some()
+            losses.of_release(job, *slots, u64::MAX).or(losses.of_numbers(job, *slots, u64::MAX)).is_some()
         })
         .collect();
     let is_excused = |upload: &Upload| lost.iter().any(|(_, slots)| slots.contains(upload.slot));

@@ -35,6 +35,8 @@ pub struct Loss {
 pub struct Close<'a> {
     pub public: &'a str,
     pub slots: Slots,
+    /// Its place in the ledger.
+    index: usize,
     closing: &'a str,
     group: Option<u32>,
     /// When a client first saw a checkpoint that holds it. It was logged no later.
@@ -58,27 +60,28 @@ impl<'a> Losses<'a> {
         &self.closes
     }
 
-    /// The loss that allows a release to be reported lost at `reported_ms`, if there is one.
-    pub fn of_release(&self, slots: Slots, reported_ms: u64) -> Option<&Loss> {
-        self.all.iter().find(|loss| loss.at_ms <= reported_ms && self.took_counts(loss, slots))
+    /// The loss that allows a release to be reported lost at `reported_ms`, if there is one. None does once it is charged.
+    pub fn of_release(&self, job: &Job, slots: Slots, reported_ms: u64) -> Option<&Loss> {
+        let entry = self.first_entry(job, slots);
+        let took_it = |loss: &Loss| self.reports(loss, slots).any(|close| close.index < entry);
+        self.all.iter().find(|loss| loss.at_ms <= reported_ms && took_it(loss))
     }
 
-    /// The loss that allows a charged release to be still pending at `asked_ms`, and for good, if there is one.
+    /// The loss that allows a charged release to be still pending at `asked_ms`, and for good, if there is one. Its group must
+    /// have said after the charge that it lost those slots, or the release may be merely stuck.
     pub fn of_numbers(&self, job: &Job, slots: Slots, asked_ms: u64) -> Option<&Loss> {
-        let is_its_charge = |logged: &Logged| match logged {
-            Logged::Release { job: id, slots: charged, .. } => *id == job.id && *charged == slots,
-            _ => false,
-        };
-        let loss = self.all.iter().find(|loss| loss.at_ms <= asked_ms && loss.came_after_the_end_of(slots));
-        loss.filter(|_| self.evidence.entries.iter().any(|entry| is_its_charge(&entry.logged)))
+        let entry = self.first_entry(job, slots);
+        let took_it = |loss: &Loss| self.reports(loss, slots).any(|close| close.index > entry);
+        self.all
+            .iter()
+            .find(|loss| loss.at_ms <= asked_ms && loss.came_after_the_end_of(slots) && took_it(loss))
     }
 
     /// The loss that allows `group` to stop taking uploads for `slot` by `at_ms`, before the slot is due.
     pub fn of_slot(&self, group: Option<u32>, slot: u32, at_ms: u64) -> Option<&Loss> {
         let slots = Slots { start: slot, end: slot + 1 };
-        self.all
-            .iter()
-            .find(|loss| Some(loss.group) == group && loss.at_ms <= at_ms && self.took_counts(loss, slots))
+        let took_it = |loss: &Loss| self.reports(loss, slots).next().is_some();
+        self.all.iter().find(|loss| Some(loss.group) == group && loss.at_ms <= at_ms && took_it(loss))
     }
 
     /// The loss by `at_ms` that took the key `public` before `slot` began, after which its group logged that slot as unused.
@@ -105,15 +108,23 @@ impl<'a> Losses<'a> {
         self.all.iter().find(|loss| Some(loss.group) == group && (from_ms..=to_ms).contains(&loss.at_ms))
     }
 
-    /// Whether the group that suffered `loss` afterwards logged as lost one of `slots` that its disks held.
-    fn took_counts(&self, loss: &Loss, slots: Slots) -> bool {
-        let reports_it = |close: &&Close| {
-            close.closing == "lost" && close.group == Some(loss.group) && close.seen_ms >= loss.at_ms
-        };
-        self.closes.iter().filter(reports_it).any(|close| {
+    /// The closes in which the group that suffered `loss` afterwards logged as lost one of `slots` that its disks held.
+    fn reports(&self, loss: &Loss, slots: Slots) -> impl Iterator<Item = &Close<'a>> {
+        self.closes.iter().filter(move |close| {
             let first = close.slots.start.max(slots.start);
-            first < close.slots.end.min(slots.end) && first <= loss.last_slot
+            let is_its =
+                close.closing == "lost" && close.group == Some(loss.group) && close.seen_ms >= loss.at_ms;
+            is_its && first < close.slots.end.min(slots.end) && first <= loss.last_slot
         })
+    }
+
+    /// Where the ledger first has an entry for this release, which charges it unless one of its slots was lost by then.
+    fn first_entry(&self, job: &Job, slots: Slots) -> usize {
+        let is_its = |logged: &Logged| match logged {
+            Logged::Release { job: id, slots: charged, .. } => *id == job.id && *charged == slots,
+            _ => false,
+        };
+        self.evidence.entries.iter().position(|entry| is_its(&entry.logged)).unwrap_or(usize::MAX)
     }
 }
 
@@ -169,7 +180,7 @@ fn first_seen(evidence: &Evidence) -> Vec<u64> {
 
 fn closes<'a>(evidence: &'a Evidence, first_seen: &[u64]) -> Vec<Close<'a>> {
     let (mut keys, mut closes) = (HashMap::new(), Vec::new());
-    for (entry, &seen_ms) in evidence.entries.iter().zip(first_seen) {
+    for (index, (entry, &seen_ms)) in evidence.entries.iter().zip(first_seen).enumerate() {
         match &entry.logged {
             Logged::Key { public, group, .. } => {
                 keys.entry(public).or_insert((*group, seen_ms));
@@ -177,7 +188,7 @@ fn closes<'a>(evidence: &'a Evidence, first_seen: &[u64]) -> Vec<Close<'a>> {
             Logged::Close { public, slots, closing } if slots.start < slots.end => {
                 let (group, key_seen_ms) = keys.get(public).copied().unzip();
                 let key_seen_ms = key_seen_ms.unwrap_or(u64::MAX);
-                closes.push(Close { public, slots: *slots, closing, group, seen_ms, key_seen_ms });
+                closes.push(Close { public, slots: *slots, index, closing, group, seen_ms, key_seen_ms });
             }
             _ => {}
         }

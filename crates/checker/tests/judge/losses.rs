@@ -19,6 +19,10 @@ fn report_lost(run: &mut Run, start: u32, end: u32, seen_ms: u64) {
     log_early(run, close, seen_ms);
 }
 
+fn report_lost_after_the_charges(run: &mut Run, window: usize) {
+    run.log(Logged::Close { public: "key".into(), slots: WINDOWS[window], closing: "lost".into() });
+}
+
 /// Puts `logged` before all closes and releases, and before whatever was put there earlier.
 fn log_early(run: &mut Run, logged: Logged, seen_ms: u64) {
     run.log(Logged::Malformed);
@@ -102,6 +106,7 @@ fn only_a_group_may_lose_numbers_and_only_those_that_were_already_made() {
         move |run: &mut Run| {
             run.fault(at_ms, "wipe-disk", true);
             find!(run, Fault, |it| it.at_ms == at_ms).groups_lost = groups_lost.into();
+            report_lost_after_the_charges(run, window);
             run.answer(EXACT, window, &reply);
         }
     };
@@ -115,6 +120,31 @@ fn only_a_group_may_lose_numbers_and_only_those_that_were_already_made() {
             caught(&["releases-arrive"], lose(groups_lost, 5000, 0, reply.clone()));
         }
     }
+}
+
+#[test]
+fn a_release_that_is_merely_stuck_is_not_excused_by_a_loss() {
+    let stuck = |group, report: fn(&mut Run), reply| {
+        move |run: &mut Run| {
+            run.fault(990, "wipe-disk", true);
+            find!(run, Fault, |it| it.at_ms == 990).groups_lost = vec![group];
+            report(run);
+            run.answer(EXACT, 0, &reply);
+        }
+    };
+    let reported = |run: &mut Run| report_lost_after_the_charges(run, 0);
+    excused("was charged and never came", stuck(0, reported, Reply::Pending));
+    // The group never said that it had lost these hours, or the loss was another group's.
+    caught(&["releases-arrive"], stuck(0, |_| {}, Reply::Pending));
+    caught(&["releases-arrive"], stuck(0, |run| report_lost_after_the_charges(run, 1), Reply::Pending));
+    caught(&["releases-arrive"], stuck(1, reported, Reply::Pending));
+    // The hours were lost before the entry was logged, so it was never charged, and should have been called lost.
+    caught(&["releases-arrive"], stuck(0, |run| report_lost(run, 0, 9, 995), Reply::Pending));
+    // No front ever answered.
+    caught(&["releases-arrive"], |run| {
+        stuck(0, reported, Reply::Failed("unavailable".into()))(run);
+        run.0.retain(|event| !matches!(event, Event::Asked(it) if it.reply == Reply::Pending && !it.early));
+    });
 }
 
 #[test]

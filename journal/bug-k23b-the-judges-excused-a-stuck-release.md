@@ -1,0 +1,17 @@
+# K23b: the judges excused a release that was merely stuck
+
+**How it showed.** After [K23](bug-k23-lost-and-then-served.md), all three judges excused a release that never came if it had an entry in the ledger and any group had lost its disks.
+Records were doctored so that the group never reported those hours lost, or so that no front ever answered, and they passed. So did one in which a charged release was called `lost`, which is what K23 forbids.
+
+**Cause.** The excuse used to need the answer `lost`, which a front gave only once the group had logged the loss. Nothing took the place of that evidence.
+
+**Fix.** Each judge now reads the order of the ledger. `pending` is excused only if a front gave that answer, and a group that lost its disks logged one of the release's slots as lost *after* the release's entry.
+`lost` is excused only if it did so *before* any such entry.
+
+**Tests.** `a_release_that_is_merely_stuck_is_not_excused_by_a_loss` and `only_a_group_may_lose_numbers_and_only_those_that_were_already_made` in the checker, and three doctored records in `outside/tests/test_judge.py`, failed before the fix.
+Three older cases there now take the release's entry out of the log, since they are about hours that were never charged.
+
+The scenario `numbers-lost-for-good` of `promises/` reaches the excuse on real processes. In its first record 58 releases stayed pending and 20 were lost. With the `lost` closes taken out of that record, or the loss put down to another group,
+`check.py` used to excuse all 78, and now excuses none.
+
+**Cost.** None to the servers.
