@@ -28,3 +28,11 @@ These checks expected receipts from two witnesses, and were replaced:
 
 **Cost.** The witnesses' half of F9 is given up: no receipt is given while two witnesses are down. Phones retry, and slots keep their grace for up to 24 hours. Uploads still go on while the ledger is down.
 Each round of receipts waits for the third fastest witness, where it waited for the second. That was not timed. A witness that is not Tally's own program keeps no register, so beside one of those no other may be down.
+
+## The attempt to break it
+Nothing was found. These were run on real processes, and held: `witnesses-and-receipts`; the `rollbacks` and `slots` tests of `accidents`; and a scenario in which the group cold-started twice while the ledger was down,
+went on and released with one witness frozen, cold-started again, and then needed that witness while another was frozen. It gave up no slot.
+In the simulator's deployment 120 new seeds passed, 60 of them with `lost-majority`, and 40 more of those with the fixes of K2d and K23b.
+
+The table above was read against the diff. Each replacement is as strict about safety, and gives up only the receipts that the cost names. `f13_no_release_is_short_though_all_four_witnesses_fail_in_turn` demands `lost` only
+if a receipt was given, which is right, since none now is.

@@ -14,3 +14,12 @@ The three judges excused `lost` for a release that was charged before its group 
 
 **Cost.** If a group loses most of its disks in the moment between a release's charge and the storing of its numbers, that release stays `pending` for ever, where it was rightly called lost before.
 To tell the two cases apart, the log would need a second entry for each release, to say that its numbers were stored, and no front could serve them before it.
+
+## The attempt to break it
+The servers held. In the new scenario `numbers-lost-for-good` of `promises/`, releases are charged while no front runs, and then the group and the ledger lose their disks. The charged ones stayed `pending`, and the others were `lost`.
+The same faults under the harness of `outside/` left releases pending too, and its judge excused them.
+
+The judges' new excuse was too wide, and let a stuck release pass. That is fixed as [K23b](bug-k23b-the-judges-excused-a-stuck-release.md).
+
+Two things were only read, and are left as they are. `releases()` in `promises/play.py` still demands a final answer, which is the stricter rule. And `crates/checker/src/answers.rs` still excuses an answer that changes between
+`lost` and numbers, but only after *every* server has lost its disk, the witnesses too. The log can then lose the charge itself, so this fix does not make that excuse needless. The loss of the ledger's disks excuses no such change.

@@ -23,3 +23,12 @@ The planted bugs are `earlier-copy-takes-the-register-back` and `close-before-th
 
 **Cost.** The earlier copy refuses uploads until all its replicas are restarted, even if the later one has gone. `tally status` says so, and TallyTooFewWitnesses pages. It does not restart by itself, since two live copies would then take turns to lose hours.
 Each close waits for one round of syncs at the witnesses, and an idle group logs one watermark an hour. Recovery from a rollback takes one more entry in the ledger. Snapshots change their format.
+
+## The attempt to break it
+A copy that is shut out and cannot hear the witnesses still logged the other's new keys as lost and unused. That was shown on real processes, and is fixed as [K2d](bug-k2d-a-shut-out-copy-closed-the-others-keys.md).
+The other runs are on [K22's page](bug-k22-one-forgetful-witness-hid-a-rollback.md). The rest was only read.
+
+- The rewritten test is stricter than the old one. It demands that the earlier copy never gets the register back, that the shared hour is lost, and that a later hour is whole. Its register is a model, and the tests in `attacks` use the real one.
+- A copy that starts from empty disks holds no key of the other's, and reports those keys only after it has taken over the register and read a later time.
+- A witness that holds a generation which the ledger lacks is taken to hold a later one, and is neither judged nor replaced. A generation writes only after a witnessed checkpoint holds it, so this needs the ledger
+  and at least two witnesses to lose their disks together. The log itself does not survive that (P4).
