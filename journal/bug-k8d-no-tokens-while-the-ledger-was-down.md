@@ -11,8 +11,16 @@ Two simpler ways were weighed, and not built. To need the ledger only at the sta
 shows that lines were lost but not whose, so that the issuer would have to refuse everyone for the rest of the run.
 
 **Test.** `issuing::an_issuer_signs_while_the_ledger_is_down_and_forgets_nobody_if_it_then_loses_its_disk` in `commands`. The planted bug is `issuer-does-not-read-witnesses`.
-The test has not been run on the code before the fix, nor with the planted bug. The scenario `api`, which failed before, held with the fix, on a debug build.
+The test was not run on the code before the fix; see below for what was. The scenario `api`, which failed before, held with the fix, on a debug build.
 Two tests demanded that nothing be signed without the ledger. They now take two witnesses away as well, and the power cuts strike the witnesses too.
 
 **Cost.** An issuer that starts waits for three witnesses, and still for the ledger. `issuer.toml` has the witnesses' addresses, with a token for each. A witness has four more routes, and keeps up to 256 MiB of keyed hashes,
 from which it learns how many tokens were signed while the ledger was away, and when. Its answers were not authenticated, which was [K8e](bug-k8e-a-lying-witness-misled-the-issuer.md).
+
+## The attempt to break it
+- **Run: a lying witness.** It got an account a second token, and could keep the issuer from starting. That is [K8e](bug-k8e-a-lying-witness-misled-the-issuer.md), and is fixed.
+- **Run: the test with the planted bug.** It fails with "a second token". It also starts the issuer while two witnesses are down, and K8e's tests do so with three. The issuer signs once they return.
+- **Read: what a witness learns.** Both parts of a line are keyed with the run's own secret, so a line names no account and no request, and cannot be matched with another run's.
+- **Read: what a witness holds.** The token is checked before a body is read. Bodies fall under the server's bound on memory, and the files under their own two bounds.
+- **Read: the changed tests.** They take two witnesses away as well before they demand that nothing is signed, which is the new promise. Waiting two seconds and not one for a signature that must not come is stricter.
+  The check of the refill now counts distinct lines, and still demands one for each account.

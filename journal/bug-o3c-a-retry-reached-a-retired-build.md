@@ -16,3 +16,7 @@ so nothing is counted twice and its budget holds. An upload that was saved befor
 Fronts count their retries as `unknown_offer` for an hour or two. The catalog is measured code, so the build changes.
 
 The retired build still coordinates the releases that it began, and reads other groups' partial aggregates for them, as the command says. Only it can read what it has saved.
+
+## The attempt to break it
+Nothing was found. The checks in the front and in the group's host were read. The scenario `every-place-vacant` of `promises/changes.py` was run: it retires a build under load, and then empties every disk of the ledger.
+Nothing more was saved until the new groups served, and each of its 447 saved uploads counted once.

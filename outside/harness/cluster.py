@@ -48,8 +48,8 @@ class Cluster:
             if time.monotonic() > deadline:
                 raise Stuck(f"tally {words[0]} {words[1]}: {result.stderr}")
             time.sleep(0.5)
-        if "--now" in words:
-            self.site.record("hurried", began_slot=began_slot, slot=self.site.clock.slot())
+        if "--now" in words and words[:2] == ("group", "drain"):
+            self.site.record("hurried", group=int(words[2]), began_slot=began_slot, slot=self.site.clock.slot())
         return result.stdout
 
     def tend(self):

@@ -52,7 +52,11 @@ def drawn(seed, length=12):
     if seed % 4 == 0:
         disaster = f"{chance.choice(['empty', 'old'])} {chance.choice(['group', 'group', 'ledgers'])}"
         episodes.insert(chance.randrange(2, length), Episode([disaster], hours=chance.randrange(2)))
-    return Schedule(seed, shape, chance.randrange(6, 22), episodes)
+    start_hour = chance.randrange(6, 22)
+    if shape["tokens"] == "on":
+        # New groups serve only from the day after tomorrow, and must meet faults too.
+        episodes += [episode(chance, shape)._replace(hours=hours) for hours in (24, 24, 1)]
+    return Schedule(seed, shape, start_hour, episodes)
 
 
 def episode(chance, shape):

@@ -66,8 +66,13 @@ def a_weight_holds_all_day(record):
 
 @rule("tokens")
 def a_lineup_holds_all_day(record):
-    """A group that leaves a day leaves its place vacant, so no token moves."""
+    """A group that leaves a day leaves its place vacant, so no token moves. Only one that is told to may leave."""
     offers = [entry.value for entry in record.entries("offer") if entry.value.issuers]
     for day, its_offers in grouped(offers, lambda offer: offer.slots.start // 24).items():
         lineups = {tuple(weights(record, offer).items()) for offer in its_offers}
         yield len(lineups) == 1, f"day {day} had the lineups {lineups}"
+        # Witnessed time may still be in the slot before the harness's.
+        hurries = (it for it in record.events["hurried"] if (it.began_slot - 1) // 24 <= day <= it.slot // 24 + 1)
+        vacated = {vacated_by(key) for offer in its_offers for key in offer.keys} - {None}
+        unasked = vacated - {hurry.group for hurry in hurries}
+        yield not unasked, f"the groups {unasked} left day {day}, though nobody drained them with `--now`"

@@ -391,6 +391,11 @@ def a_blob_is_swapped(f):
     f.one("blob", status=200).got = "00" * 32
 
 
+@breaks("a-lineup-holds-all-day")
+def a_place_is_vacated_that_nobody_gave_up(f):
+    f.one("hurried").group = 1
+
+
 @breaks("no-honest-view-is-refused")
 def a_phone_sees_a_fork(f):
     f.one("refusal").code = "inconsistent"

@@ -25,7 +25,7 @@ pub enum Command {
         #[command(flatten)]
         target: Target,
     },
-    /// Drain a build's groups, and never offer phones a key of it again
+    /// Drain a build's groups, and never offer phones a key of it again. With tokens, their phones then send nothing for up to two days, which is every phone if no other build serves yet
     Retire {
         /// The start of its measurement, as in `tally group list`
         build: String,
