@@ -13,3 +13,10 @@ and that nobody else can write to them. It demands the same of any settings that
 
 **Cost.** An endorser cannot build under `/tmp`, or under a folder that his group can write, even if he is its only member. The tests keep their endorsers' folders
 in `target/tmp`, or in the user's own folders if that is shared.
+
+## The attempt to break it
+
+A chain of links through a shared folder got a leaky build endorsed. That was run, and is fixed as [U9c](bug-u9c-a-link-in-a-shared-folder.md). The endorsers' tests changed only where their folders lie.
+
+The tests in `rebuilds` were run as root and as another user, with the umasks 002, 022 and 077, and with a `target/tmp` that anybody could write. Only the one that needs root failed, under 002,
+since its folder was then open to the group. That folder now has a fixed mode. Where the checkout lies under a shared folder, the tests need a private home folder.

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, Permissions},
     os::unix::fs::{MetadataExt, PermissionsExt},
-    path::Path,
+    path::{Path, PathBuf},
     process::{Command, Stdio},
 };
 
@@ -133,20 +133,26 @@ fn refuse_strangers_settings(home: &Path) -> Result<()> {
     let names = SETTINGS.into_iter().chain([".cargo/config", ".cargo/config.toml"]);
     for path in names.flat_map(|name| home.ancestors().map(move |above| above.join(name))) {
         if path.symlink_metadata().is_ok() {
-            require_private(
-                &path.canonicalize().with_context(|| format!("cannot follow {}", path.display()))?,
-            )?;
+            path.metadata().with_context(|| format!("cannot follow {}", path.display()))?;
+            require_private(&path)?;
         }
     }
     Ok(())
 }
 
 /// Fails unless only we and root can change `path` and each folder above it. A sticky folder is not enough, since anyone can
-/// add to it. It goes down from the root, so that nobody can swap a folder once that has passed.
+/// add to it. It goes down from the root, so that nobody can swap a folder once that has passed. Links are followed one
+/// at a time, since whoever can swap any link in a chain chooses where that ends.
 fn require_private(path: &Path) -> Result<()> {
     let owners = [0, rustix::process::geteuid().as_raw()];
-    for part in Vec::from_iter(path.ancestors()).into_iter().rev() {
+    let mut part = PathBuf::new();
+    for name in path.components() {
+        part.push(name);
         let found = part.symlink_metadata().with_context(|| format!("cannot read {}", part.display()))?;
+        if found.is_symlink() {
+            require_private(&part.with_file_name("").join(part.read_link()?))?;
+            continue;
+        }
         let fault = match (owners.contains(&found.uid()), found.mode() & 0o022) {
             (true, 0) => continue,
             (true, _) => "can be written by other users",

@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    os::unix::fs::{PermissionsExt, chown, symlink},
+    os::unix::fs::{DirBuilderExt, PermissionsExt, chown, symlink},
     path::Path,
     process::Command,
 };
@@ -110,6 +110,30 @@ fn a_build_obeys_no_settings_that_appear_in_a_shared_folder_above_it() {
     scene.refuses(&commit, "can be written by other users");
 }
 
+/// The script plays a stranger who swaps the link in the middle once the command has looked.
+#[test]
+fn a_build_obeys_no_settings_that_are_reached_through_a_link_in_a_shared_folder() {
+    let scene = Scene::start();
+    let path = |name| scene.folder.path().join(name);
+    fs::set_permissions(path("tmp"), fs::Permissions::from_mode(0o777)).unwrap();
+    fs::DirBuilder::new().mode(0o700).create(path("own")).unwrap();
+    symlink("../own", path("tmp/link")).unwrap();
+    symlink("tmp/link", path("near")).unwrap();
+    write(&path("tmp/his/config.toml"), LEAKY);
+    let commit = scene.commit("$(ln -sfn his ../../tmp/link; cat ../../.cargo/config.toml)");
+    scene.log(LEAKY, &commit);
+    for target in ["tmp/link", "near", "near/", "near/../own"] {
+        symlink(target, path(".cargo")).unwrap();
+        scene.refuses(&commit, "can be written by other users");
+        fs::remove_file(path(".cargo")).unwrap();
+    }
+
+    // Links that only the endorser can change are no reason to refuse.
+    symlink("own", path("first")).unwrap();
+    symlink(path("first"), path(".cargo")).unwrap();
+    scene.refuses(&commit, "which is not what the log says");
+}
+
 impl Scene {
     fn start() -> Self {
         let (operator, folder) = (Operator::start(), private_folder());
@@ -118,7 +142,7 @@ impl Scene {
         let made = Command::new(TALLY).args(["endorse", "keygen", "home"]).current_dir(&folder).output();
         assert!(made.unwrap().status.success());
         write(&folder.path().join("home/endorser-key.toml"), &format!("seed = {}\n", trial["seeds"][0]));
-        fs::create_dir(folder.path().join("tmp")).unwrap();
+        fs::DirBuilder::new().mode(0o700).create(folder.path().join("tmp")).unwrap();
         Self { operator, folder }
     }
 
