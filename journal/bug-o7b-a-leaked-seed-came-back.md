@@ -24,3 +24,6 @@ It found one gap. The issuer reported only its first seed, so a loss of the ledg
 The issuer now reports its later seeds too, as older ones, for as long as they are listed. `a_directory_that_has_forgotten_a_replaced_seed_learns_of_it_from_the_issuer` fails without that. A review of that change, by reading, found that seeds listed in the wrong order while the directory was lost
 could mark the new one as old for good. A true time now outranks that mark. A spare seed that is listed behind a new first one still counts as replaced.
 That is right, and [tokens.md](../docs/tokens.md#keys) says so: it cannot be told from a replaced seed that the directory has forgotten, and it leaks with the same file. Promoting one makes `tally status` fail, and a new seed mends that.
+
+The rule that a true time outranks zero was read by a second reviewer. It gives the same result in any order. But it let a stale read revive a seed, which is fixed as [O7f](bug-o7f-a-stale-read-revived-a-seed.md).
+By reading, a seed that is marked with zero also becomes the newest if it is started first while the directory is lost a second time and no front has given it back. The operator must then put a new seed first.

@@ -21,3 +21,12 @@ and every front its copy, and a running issuer then reports its own `accounts` a
 
 A front's and a ledger replica's own settings still go back unnoticed, such as a grant or an endorser that was taken out only on the machine. The same fix was not tried for them. A front must serve
 while the ledger is down, and fronts share one token, so whoever broke into one could declare the others' settings replaced. A ledger replica must start before there is a directory to ask.
+
+## The attempt to break it
+
+Trial accounts that had been replaced before the issuer's first start still came back. That was run, and is fixed as [O7e](bug-o7e-trial-accounts-that-never-ran-came-back.md).
+By reading, an issuer that starts with replaced `accounts` while the ledger has lost its directory and every front is down honours them, until a front gives the directory back.
+
+The changed test now demands a refusal at every try and a reason in `tally status`, which is stricter. The outage test changed only how it mends its fault.
+
+O7d was not attempted. The one way seen to close it is for servers to refuse settings that the operator's copy has not signed, which changes how every setting is made.

@@ -347,6 +347,7 @@ impl<'a> Writer<'a, '_> {
             let (address, token) = (addresses[key.name()].clone(), log.issuer_token_for(key));
             (key.name().to_owned(), issuer::WitnessLink { address, token })
         });
+        let accounts = issuer::Accounts::Signed { seed };
         Ok(issuer::Config {
             witnesses: witnesses.collect(),
             listen: listen(Service::Main),
@@ -356,8 +357,9 @@ impl<'a> Writer<'a, '_> {
             token: self.secrets.operator.for_role(Party::Issuer),
             callers: self.secrets.operator.callers_of(Party::Issuer),
             seeds: vec![Seed::generate()],
+            first_accounts: accounts.hash(0),
             accounts_revision: 0,
-            accounts: issuer::Accounts::Signed { seed },
+            accounts,
             trust: self.secrets.trust.clone(),
             certificates: self.secrets.authority.issue(node, folder)?,
         })

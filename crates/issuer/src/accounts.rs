@@ -38,6 +38,13 @@ pub enum Accounts {
     },
 }
 
+impl Accounts {
+    /// What the ledger knows them by, under that `accounts_revision`.
+    pub fn hash(&self, revision: u32) -> protocol::Hash {
+        protocol::Hash::of(&protocol::encode(&("tally issuer accounts", self, revision)))
+    }
+}
+
 /// [`Accounts`], ready to be asked.
 pub(crate) enum Doorman {
     Signed(Seed),

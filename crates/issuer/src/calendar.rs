@@ -33,6 +33,14 @@ pub struct Calendar {
     accounts_are_replaced: watch::Sender<Option<bool>>,
 }
 
+/// Which `accounts` the issuer has.
+#[derive(Clone, Copy, Default)]
+pub struct AccountsId {
+    pub hash: Hash,
+    /// Whether the deployment was made with them. They are then older than all others, even if the ledger hears of them last.
+    pub are_first: bool,
+}
+
 /// A run whose key the ledger has.
 #[derive(Clone)]
 enum Published {
@@ -117,12 +125,12 @@ impl Calendar {
         }
     }
 
-    /// Publishes keys and forgets old runs, whenever a day begins. `accounts` is a hash of that setting.
+    /// Publishes keys and forgets old runs, whenever a day begins.
     pub async fn turn_pages(
         &self,
         ledger: &Ledger,
         seeds: &[Seed],
-        accounts: Hash,
+        accounts: AccountsId,
         clerk: &Clerk,
     ) -> Infallible {
         let (mut positions, mut complained) = (self.position.subscribe(), false);
@@ -147,16 +155,16 @@ impl Calendar {
 
     /// Tells the ledger of `accounts`, and learns whether others have taken their place. A machine that is replaced is made
     /// from the operator's copy of its folder, which may still honour the credentials of a trial.
-    async fn check_accounts(&self, ledger: &Ledger, accounts: Hash, read: &Directory) -> Result<()> {
-        let mut known = read.issuer_accounts.clone();
+    async fn check_accounts(&self, ledger: &Ledger, accounts: AccountsId, read: &Directory) -> Result<()> {
+        let (AccountsId { hash: accounts, are_first }, mut known) = (accounts, read.issuer_accounts.clone());
         if self.accounts_are_replaced.borrow().is_none() || !known.contains_key(&accounts) {
             // The answer to a change is current, and that to a read may not be.
             known = ledger.amend(&Directory::default()).await?.directory.issuer_accounts;
         }
         if !known.contains_key(&accounts) {
             let later = known.values().map(|since| since.saturating_add(1));
-            let issuer_accounts = [(accounts, later.fold(self.position.borrow().time(), u64::max))].into();
-            let changes = Directory { issuer_accounts, ..Directory::default() };
+            let since = if are_first { 0 } else { later.fold(self.position.borrow().time(), u64::max) };
+            let changes = Directory { issuer_accounts: [(accounts, since)].into(), ..Directory::default() };
             known = ledger.amend(&changes).await?.directory.issuer_accounts;
         }
         if *self.accounts_are_replaced.borrow() != Some(true) {
@@ -173,13 +181,17 @@ impl Calendar {
         &self,
         ledger: &Ledger,
         ring: &mut KeyRing<'_>,
-        accounts: Hash,
+        accounts: AccountsId,
         runs: &[Day],
     ) -> Result<()> {
-        let name = |seed: &Seed| Hash::of(&[b"tally issuer seed\n", &seed.bytes()[..]].concat());
-        let (first, replaced) = (name(&ring.seeds[0]), Vec::from_iter(ring.seeds[1..].iter().map(name)));
+        let (first, replaced) =
+            (name_of(&ring.seeds[0]), Vec::from_iter(ring.seeds[1..].iter().map(name_of)));
         let own = ring.keys(runs).await?;
         let mut directory = ledger.directory().await?;
+        if !directory.issuer_seeds.contains_key(&first) {
+            // The read may be stale, and a time that we gave the seed would outrank the zero that marks it as replaced.
+            directory = ledger.amend(&Directory::default()).await?.directory;
+        }
         self.check_accounts(ledger, accounts, &directory).await?;
         let lacks_keys = own.keys().any(|day| !directory.issuers.contains_key(day));
         if !is_replaced(&directory.issuer_seeds, first)
@@ -248,6 +260,11 @@ impl KeyRing<'_> {
     }
 }
 
+/// What the directory calls `seed`.
+fn name_of(seed: &Seed) -> Hash {
+    Hash::of(&[b"tally issuer seed\n", &seed.bytes()[..]].concat())
+}
+
 /// Whether `history` has a later setting than this one. A seed or a source of accounts is replaced because it is no longer
 /// trusted. So it must stay out, even if an old copy of the configuration comes back.
 fn is_replaced(history: &BTreeMap<Hash, u64>, setting: Hash) -> bool {
@@ -261,4 +278,41 @@ fn day_at(time: u64) -> Day {
 /// Yesterday is among them, since its last slot takes uploads for an hour of today.
 fn days_around(today: Day, ahead: u32) -> RangeInclusive<u32> {
     today.0.saturating_sub(1)..=today.0.saturating_add(ahead)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Mutex;
+
+    use axum::{Router, routing::get};
+    use ledger_client::DirectoryCopy;
+    use protocol::{decode, encode};
+    use transport::{Bytes, RoleToken};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_stale_read_does_not_make_a_seed_whose_time_was_forgotten_the_newest() {
+        let (leaked, accounts) = (Seed::generate(), AccountsId::default());
+        let with_seeds = |issuer_seeds| Directory { issuer_seeds, ..Directory::default() };
+        let copy =
+            |directory: &Directory| encode(&DirectoryCopy { directory: directory.clone(), tag: Vec::new() });
+        let stale = copy(&with_seeds([(Hash([1; 32]), 5)].into()));
+        let current = [(Hash([1; 32]), 5), (name_of(&leaked), 0), (Hash([2; 32]), 6)];
+        let current = Arc::new(Mutex::new(with_seeds(current.into())));
+        let amend = async move |changes: Bytes| {
+            let mut current = current.lock().unwrap();
+            current.merge(decode(&changes).unwrap());
+            copy(&current)
+        };
+        let listener = transport::listen("127.0.0.1:0").await.unwrap();
+        let ledger = Ledger::new(vec![listener.local_addr().unwrap().to_string()], &RoleToken::generate());
+        let routes = Router::new().route("/v1/directory", get(async move || stale).post(amend));
+        tokio::spawn(transport::serve(listener, routes));
+
+        let calendar = Calendar::new(RunLength::ONE_DAY);
+        let mut ring = KeyRing { seeds: &[leaked], derived: BTreeMap::new() };
+        calendar.publish(&ledger, &mut ring, accounts, &[]).await.unwrap();
+        assert_eq!(Vec::from_iter(calendar.problems()), [SEED_IS_REPLACED]);
+    }
 }

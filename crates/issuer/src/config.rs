@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, path::PathBuf};
 
 use host::Seed;
-use protocol::Trust;
+use protocol::{Hash, Trust};
 use serde::{Deserialize, Serialize};
 use serving::Certificate;
 use transport::{BearerToken, Callers, RoleToken};
@@ -30,6 +30,8 @@ pub struct Config {
     pub callers: Callers,
     /// Each run's key follows from one of these. New runs take the first; the others are for keys already published.
     pub seeds: Vec<Seed>,
+    /// The [hash](Accounts::hash) of the `accounts` that the deployment was made with. Leave it as it is.
+    pub first_accounts: Hash,
     /// To go back on purpose to `accounts` that were replaced, give this a number that it has not had with them.
     #[serde(default)]
     pub accounts_revision: u32,

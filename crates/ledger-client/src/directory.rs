@@ -36,6 +36,7 @@ pub struct Directory {
     /// Zero stands for a time that was forgotten, and gives way to a true one.
     pub issuer_seeds: BTreeMap<Hash, u64>,
     /// A hash of each `accounts` setting that the issuer has had, and since when. Only the newest may earn tokens.
+    /// The one that the deployment was made with has the time zero.
     pub issuer_accounts: BTreeMap<Hash, u64>,
     /// The newest schema, if it has changed since the fronts were configured. Only fronts read this.
     pub schema: Option<SchemaVersion>,

@@ -36,6 +36,13 @@ impl Office {
     }
 
     async fn with_runs_of(days_per_token: RunLength) -> Self {
+        let office = Self::made(days_per_token);
+        office.start().await;
+        office
+    }
+
+    /// Nothing is started.
+    fn made(days_per_token: RunLength) -> Self {
         let site = Site::empty();
         ClockPlan::starting_now(DAY.slots().start.time(), 10.0).write(site.path("clock.json")).unwrap();
         let topology = Topology::local(Shape { tokens: true, ..Shape::default() }, &site.loopback.address());
@@ -43,9 +50,12 @@ impl Office {
             Options { clock_plan: Some(site.path("clock.json")), days_per_token, ..Options::default() };
         let deployment = init(&topology, site.path("tally-local"), options).unwrap();
         let https = Client::tls(deployment.tls().unwrap());
-        let cluster = Cluster::start(deployment, Binaries::beside(TALLY)).unwrap();
-        cluster.wait_until_ready(PATIENCE).await.unwrap();
-        Self { cluster, https, site }
+        Self { cluster: Cluster::new(deployment, Binaries::beside(TALLY)).unwrap(), https, site }
+    }
+
+    async fn start(&self) {
+        self.cluster.start_all().unwrap();
+        self.cluster.wait_until_ready(PATIENCE).await.unwrap();
     }
 
     fn issuer(&self) -> &Process {
@@ -73,6 +83,19 @@ impl Office {
             (!matches!(answer, Err(0 | 503))).then_some(answer)
         })
         .await
+    }
+
+    /// Sends `request` with a trial credential until `tally status` says that the issuer's accounts have been replaced.
+    async fn refuses_replaced_accounts(&self, request: &[u8]) {
+        let credential = self.cluster.deployment().credential("zoe").unwrap();
+        until(async || {
+            let said =
+                self.site.run("status").err().filter(|said| said.contains("`accounts` have been replaced"));
+            let answer = self.post(credential.clone(), DAY, request.to_vec()).await;
+            assert!(matches!(answer, Err(0 | 503)), "the old credentials work again");
+            said
+        })
+        .await;
     }
 
     async fn metrics(&self) -> String {
@@ -388,21 +411,35 @@ async fn accounts_that_were_replaced_earn_no_token_when_an_old_configuration_com
     fs::write(&path, operators_copy).unwrap();
     office.site.ok("machine replace issuer-1");
     office.issuer().start().unwrap();
-    let credential = office.cluster.deployment().credential("zoe").unwrap();
-    until(async || {
-        let said =
-            office.site.run("status").err().filter(|said| said.contains("`accounts` have been replaced"));
-        let answer = office.post(credential.clone(), DAY, first.clone()).await;
-        assert!(matches!(answer, Err(0 | 503)), "the old credentials work again");
-        said
-    })
-    .await;
+    office.refuses_replaced_accounts(&first).await;
 
     // The operator can go back to them on purpose.
     let config = issuer::Config { accounts_revision: 1, ..read_toml(&path).unwrap() };
     fs::write(&path, toml::to_string(&config).unwrap()).unwrap();
     office.issuer().restart().unwrap();
     assert!(office.ask("zoe", DAY, &first).await.is_ok());
+}
+
+/// The operator names his own accounts on the machine before its first start, so the ledger never hears of the trial's.
+#[tokio::test(flavor = "multi_thread")]
+async fn trial_accounts_that_never_ran_earn_no_token_when_the_first_configuration_comes_back() {
+    let office = Office::made(RunLength::ONE_DAY);
+    let path = office.cluster.deployment().machine("issuer-1").config(Role::Issuer);
+    let (operators_copy, accounts) =
+        (fs::read(&path).unwrap(), issuer::Accounts::Signed { seed: Seed::generate() });
+    let own = toml::to_string(&issuer::Config { accounts, ..read_toml(&path).unwrap() }).unwrap();
+    fs::write(&path, &own).unwrap();
+    office.start().await;
+    let first = request(&office.keys().await[&DAY], 0);
+    assert_eq!(office.ask("zoe", DAY, &first).await, Err(401));
+
+    fs::write(&path, operators_copy).unwrap();
+    office.issuer().restart().unwrap();
+    office.refuses_replaced_accounts(&first).await;
+
+    fs::write(&path, own).unwrap();
+    office.issuer().restart().unwrap();
+    assert_eq!(office.ask("zoe", DAY, &first).await, Err(401));
 }
 
 #[tokio::test(flavor = "multi_thread")]
