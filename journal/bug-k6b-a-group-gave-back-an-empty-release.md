@@ -11,3 +11,7 @@ No pieces at all match the hash of an empty file. The attack failed only when su
 **Test.** `a_group_gives_back_no_release_that_it_never_kept` in `attacks` waits for the look, so it fails every time without the fix. The attack itself is unchanged, and passed 48 of 48 runs, with twelve at a time.
 
 **Cost.** None.
+
+## The attempt to break it
+
+By reading, and by running its test again. Nothing was found. A true release is never empty, so the new condition keeps none back.

@@ -11,3 +11,8 @@ mistake might do anything. The marker guards against mistakes only. Endorsers gu
 `/bin/true` for a build that never serves, and now uses an aggregator whose machines are not started.
 
 **Cost.** Two lines of measured code. A build from before the marker cannot be upgraded to.
+
+## The attempt to break it
+
+The marker is in the stripped release build of `tally-aggregator`, and is not in that of `tally`. The changed test still shows that a build which never served gets no successor.
+By reading, `tally init --aggregator` does not look for the marker.

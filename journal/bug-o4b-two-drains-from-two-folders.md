@@ -11,3 +11,7 @@ A group whose build is retired no longer counts as one that remains, since the c
 **Test.** `mishaps::of_two_drains_from_two_copies_of_the_folder_the_second_is_refused`, in `commands`.
 
 **Cost.** The ledger has one more command, and one more route for the operator, `POST /v1/withdrawals/{count}`.
+
+## The attempt to break it
+
+By reading, and by running its test again. No order of drains, retirements and upgrades was found that leaves no group. A refused command checks again against the ledger's current directory, and the count of withdrawals only grows.

@@ -11,3 +11,8 @@ folders for the same new number. The ledger dialled only the first group, but th
 
 **Cost.** The directory has a new member, and each new group takes one more write. A command that is killed between its claim and its folders leaves a number unused.
 Each copy of `admin/` still lists only the groups that were added from it.
+
+## The attempt to break it
+
+By reading, and by running its test again. After the ledger has lost its directory, the log still shows every number that has given a key, and fronts give back the claims. A number could be given twice only if its first group
+has given no key, was made from another copy of `admin/`, and no front has given the claim back. Two groups that are added at once from two copies get the same ports, so only one of them can start.

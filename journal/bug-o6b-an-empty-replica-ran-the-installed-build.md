@@ -11,3 +11,7 @@ operator's copy too, from which a replacement is made. The replica could not kee
 now take that file out first.
 
 **Cost.** The first build is chosen by `tally init`, which has the new option `--aggregator`, and no longer at the first start. Each aggregator's folder holds a copy of it.
+
+## The attempt to break it
+
+By reading, and by running its test again. Nothing was found. The three tests that take the folder's build out first assert what they did. The two changes to the tests in `operating` only name a process more exactly, and wait for ports to be free.
