@@ -44,7 +44,7 @@ pub(crate) async fn reconcile(
         let Some(reason) = gate.refusal() else {
             // One witness cannot shut the gate. But if we went on without what it cosigned, it would refuse us for good.
             if was != Gate::Open
-                && (copies.refill(node, witnesses, &lacking).await?
+                && (copies.refill(node, witnesses, &lacking, signed).await?
                     || take_back_deposits(node, witnesses, quorum, signed).await?)
             {
                 continue;
@@ -52,7 +52,7 @@ pub(crate) async fn reconcile(
             return set_gate().await.map(|()| signed);
         };
         set_gate().await?;
-        if copies.refill(node, witnesses, &lacking).await? {
+        if copies.refill(node, witnesses, &lacking, signed).await? {
             continue;
         }
         if !std::mem::replace(&mut complained, true) {
@@ -82,7 +82,10 @@ async fn judge(
     }
     if node.replica.read(|state| state.gate != Gate::Open)? {
         while let Ok(Some(report)) = timeout(LAST_WITNESS_WAIT, reports.next()).await {
-            objections.extend(report?.err());
+            match report? {
+                Ok(size) => signed = signed.max(size),
+                Err(objection) => objections.push(objection),
+            }
         }
     }
     let (mut objections, lacking): (Vec<_>, _) = objections.into_iter().unzip();

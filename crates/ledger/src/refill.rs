@@ -14,7 +14,12 @@ use tlog::{Checkpoint, Hash, Tree};
 use transport::{Client, Method, Replicas};
 use witness::client::Witness;
 
-use crate::{Config, node::Node, reconcile::ASK_AGAIN_AFTER, state::Command};
+use crate::{
+    Config,
+    node::Node,
+    reconcile::ASK_AGAIN_AFTER,
+    state::{Command, State},
+};
 
 /// For each of a group's replicas.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -35,14 +40,17 @@ impl Copies {
         Self(config.aggregator_client())
     }
 
-    /// Extends the log to one of the checkpoints in `wanted`. False if nobody has the entries.
+    /// Brings the log to one of the checkpoints in `wanted`, even in place of its unsigned end. False if nobody has the
+    /// entries. A checkpoint of the first `signed` entries has been seen, and those stay.
     pub async fn refill(
         &self,
         node: &Node,
         witnesses: &[Witness],
         wanted: &[Checkpoint],
+        signed: u64,
     ) -> Result<bool, Unavailable> {
-        let (groups, tree) = node.replica.read(|state| (node.groups(state), state.tree.clone()))?;
+        let (groups, end) = node.replica.read(|state| (node.groups(state), End::of(state, signed)))?;
+        let tree = &end.settled;
         let groups =
             groups.into_iter().map(|group| Holder::Group(Replicas::new(self.0.clone(), group.addresses)));
         let holders = witnesses.iter().map(Holder::Witness).chain(groups);
@@ -57,7 +65,38 @@ impl Copies {
             best = max_by_key(best, entries.unwrap_or_default(), Vec::len);
         }
         drop(searches);
-        put_back(node, tree.size(), &best).await
+        end.bring_to(node, &best).await
+    }
+}
+
+/// The log's last entries, of which no checkpoint is known. A backup may end with some that were never signed.
+struct End {
+    /// The entries before them.
+    settled: Tree,
+    entries: Vec<Bytes>,
+    root: Hash,
+}
+
+impl End {
+    fn of(state: &State, signed: u64) -> Self {
+        let size = state.published_size().max(signed);
+        let settled: Tree = (0..size).filter_map(|index| state.tree.leaf(index)).collect();
+        let entries = state.catalog.entries()[settled.size() as usize..].to_vec();
+        Self { settled, entries, root: state.head().root }
+    }
+
+    /// Makes `theirs` follow the settled entries. False if they do already.
+    async fn bring_to(self, node: &Node, theirs: &[Bytes]) -> Result<bool, Unavailable> {
+        let shared = self.entries.iter().zip(theirs).take_while(|(ours, theirs)| ours == theirs).count();
+        let from = self.settled.size() + shared as u64;
+        if shared < self.entries.len().min(theirs.len()) {
+            let count = self.entries.len() - shared;
+            tracing::warn!(
+                "the log's last {count} entries were never witnessed, and give way to those that witnesses keep"
+            );
+            node.replica.propose(Command::DropEnd { from, root: self.root }).await?;
+        }
+        put_back(node, from, &theirs[shared..]).await
     }
 }
 
@@ -73,34 +112,20 @@ pub(crate) async fn take_back_deposits(
     quorum: usize,
     signed: u64,
 ) -> Result<bool, Unavailable> {
-    let (settled, ours, root) = node.replica.read(|state| {
-        let size = state.published_size().max(signed);
-        let settled: Tree = (0..size).filter_map(|index| state.tree.leaf(index)).collect();
-        let ours = state.catalog.entries()[settled.size() as usize..].to_vec();
-        (settled, ours, state.head().root)
-    })?;
+    let end = node.replica.read(|state| End::of(state, signed))?;
     let mut asking: FuturesUnordered<_> =
-        witnesses.iter().map(|witness| deposit_at(witness, &settled)).collect();
+        witnesses.iter().map(|witness| deposit_at(witness, &end.settled)).collect();
     let (mut deposits, mut best) = (Vec::new(), Vec::new());
     while let Some(deposit) = asking.next().await {
         deposits.push(deposit);
         let is_clear;
-        (best, is_clear) = most_held(&deposits, &ours);
+        (best, is_clear) = most_held(&deposits, &end.entries);
         if deposits.len() >= quorum && is_clear {
             break;
         }
     }
     drop(asking);
-    let shared = ours.iter().zip(&best).take_while(|(ours, theirs)| ours == theirs).count();
-    let from = settled.size() + shared as u64;
-    if shared < ours.len().min(best.len()) {
-        let count = ours.len() - shared;
-        tracing::warn!(
-            "the log's last {count} entries were never witnessed, and give way to those that witnesses keep"
-        );
-        node.replica.propose(Command::DropEnd { from, root }).await?;
-    }
-    put_back(node, from, &best[shared..]).await
+    end.bring_to(node, &best).await
 }
 
 /// What `witness` holds beyond `tree`. Nothing, if its entries are of another history.

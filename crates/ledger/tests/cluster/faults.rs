@@ -331,9 +331,9 @@ async fn f10_a_refilled_ledger_goes_on_with_three_witnesses_though_one_keeps_ent
     cluster.assert_serves(0, &entries([0, 2, 3])).await;
 }
 
-/// Leaves one second entry with the first two witnesses, and restores a backup that has another, which the last one keeps. The
-/// last two are not running.
-async fn restore_two_backups_in_turn() -> Cluster {
+/// Makes the backup `newer`, whose second entry only the last witness keeps, and restores one from before that entry. The last
+/// witness is not running.
+async fn restore_the_older_of_two_backups() -> Cluster {
     let (mut cluster, older) = backed_up().await;
     let newer = cluster.path("newer");
     cluster.witnesses[..3].fill_with(|| None);
@@ -346,10 +346,18 @@ async fn restore_two_backups_in_turn() -> Cluster {
     (0..3).for_each(|n| cluster.start_witness(n));
     cluster.set_clock(START + 7_200, 1.0);
     cluster.log(&cluster.ledger(), |log| log.position().time() >= START + 7_200).await;
+    cluster
+}
+
+/// Leaves one second entry with the first two witnesses, and restores a backup that has another, which the last one keeps. The
+/// last two are not running.
+async fn restore_two_backups_in_turn() -> Cluster {
+    let mut cluster = restore_the_older_of_two_backups().await;
     cluster.witnesses[2] = None;
     leave_with(&cluster, 0, 2).await;
     eventually("another deposit", async || cluster.kept_by(1).await.filter(|size| *size == 2)).await;
 
+    let newer = cluster.path("newer");
     cluster.power_cut(|disks| copy_folder(&newer, disks));
     cluster
 }
@@ -389,6 +397,20 @@ async fn f10_the_unsigned_end_of_a_backup_gives_way_to_the_entries_that_more_wit
         cluster.assert_serves(n, &entries([0, 2, 3, 1])).await;
     }
     eventually("the last witness", async || cluster.witnessed_by(3).await.filter(|size| *size == 4)).await;
+}
+
+#[tokio::test]
+async fn f10_the_unsigned_end_of_a_backup_gives_way_to_the_entries_that_were_signed_in_its_place() {
+    let mut cluster = restore_the_older_of_two_backups().await;
+    cluster.append(&entries([2])).await;
+    let newer = cluster.path("newer");
+    cluster.power_cut(|disks| copy_folder(&newer, disks));
+    cluster.start_witness(3);
+    cluster.append(&entries([3])).await;
+    for n in 0..3 {
+        cluster.assert_serves(n, &entries([0, 2, 3])).await;
+    }
+    eventually("the last witness", async || cluster.witnessed_by(3).await.filter(|size| *size == 3)).await;
 }
 
 #[tokio::test]
