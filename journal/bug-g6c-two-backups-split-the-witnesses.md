@@ -23,3 +23,15 @@ Two ledgers that run at once with one key can still leave different entries with
 It may be that *x* was signed when 1, 2 and 3 kept it, and that 3 then lost its disk and was given *y*. It may as well be the other way round, and the witnesses' copies are the same in both
 cases. So to sign either could make two different checkpoints of one size. Only somebody who knows that no witness has lost its disk can choose. Ballots, as in Paxos, would give
 the witnesses an order to go by, but would let a copy be replaced before anything is signed. That was not tried.
+
+## The attempt to break it
+
+Two stalls were found, run and fixed: [G6e](bug-g6e-a-backups-end-against-a-signed-entry.md), which this fix missed, and [G6f](bug-g6f-a-lying-witness-kept-the-ledger-shut.md), which it caused.
+
+With both fixed, 24 random histories were run, each of nine restores from any earlier backup or from nothing, with witnesses down or cut off from checkpoints. No two cosigned checkpoints of one size differed,
+every acknowledged entry stayed, and each ledger went on once all witnesses were up. That driver was not kept.
+
+By reading, one lying witness cannot have a signed entry dropped, even with no published checkpoint. Two honest witnesses keep such an entry, so one of any three objects, and among all four it at least ties.
+The changed test of the split asserts all that it did.
+
+The argument for G6d holds for the witnesses as they are, and does not show that no other protocol could do better. By reading, a witness that lies can cause the same stall after two restores, by siding with the one that keeps the losing entry.

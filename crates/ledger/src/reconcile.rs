@@ -31,7 +31,7 @@ pub(crate) async fn reconcile(
     quorum: usize,
     copies: &Copies,
 ) -> Result<u64, Unavailable> {
-    let mut complained = false;
+    let (mut complained, mut has_chosen) = (false, false);
     loop {
         let (gate, lacking, signed) = judge(node, witnesses, quorum).await?;
         let was = node.replica.read(|state| state.gate.clone())?;
@@ -43,9 +43,13 @@ pub(crate) async fn reconcile(
         };
         let Some(reason) = gate.refusal() else {
             // One witness cannot shut the gate. But if we went on without what it cosigned, it would refuse us for good.
+            if was != Gate::Open && copies.refill(node, witnesses, &lacking, signed).await? {
+                continue;
+            }
+            // Only once, since a lying witness could show another unsigned end each time.
             if was != Gate::Open
-                && (copies.refill(node, witnesses, &lacking, signed).await?
-                    || take_back_deposits(node, witnesses, quorum, signed).await?)
+                && !std::mem::replace(&mut has_chosen, true)
+                && take_back_deposits(node, witnesses, quorum, signed).await?
             {
                 continue;
             }

@@ -91,7 +91,7 @@ pub(crate) enum Command {
         from: u64,
         entries: Vec<Bytes>,
     },
-    /// After a cold start, drops the entries from number `from` on, if the log still has this `root`. No checkpoint of them
+    /// While the gate is not open, drops the entries from number `from` on, if the log still has this `root`. No checkpoint of them
     /// was published, so nobody has been told of them.
     DropEnd {
         from: u64,

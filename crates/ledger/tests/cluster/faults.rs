@@ -17,6 +17,7 @@ use ledger::Group;
 use ledger_client::{LedgerError, Shelf};
 use protocol::{Catalog, Entry, FollowError, GroupId, Hash, MAX_ENTRY_BYTES, encode};
 use transport::{Method, StatusCode};
+use witness::LogKey;
 
 use crate::rig::{Cluster, Port, Process, START, copy_folder, entries, eventually};
 
@@ -432,6 +433,33 @@ async fn p4_nothing_is_signed_while_the_witnesses_are_split_and_one_emptied_copy
     cluster.append(&entries([3])).await;
     cluster.assert_serves(0, &entries([0, 1, 3])).await;
     eventually("the last witness", async || cluster.witnessed_by(1).await.filter(|size| *size == 3)).await;
+}
+
+/// It was once offered each of two second entries, and now shows them in turn. The honest witnesses are slower to answer.
+#[tokio::test]
+async fn f10_a_witness_that_keeps_changing_its_story_cannot_keep_a_restarted_ledger_shut() {
+    let mut cluster = Cluster::new().started();
+    cluster.append(&entries([0])).await;
+    (cluster.replicas, cluster.witnesses) = Default::default();
+    let story = |turn: u32| Vec::from_iter(entries([0, 1 + turn % 2]).iter().map(encode));
+    let turn = Arc::new(AtomicU32::new(0));
+    let (turns, now) = (turn.clone(), turn.clone());
+    let proposal = async move || {
+        let tree: tlog::Tree =
+            story(turns.fetch_add(1, Relaxed) + 1).iter().map(|it| Hash::leaf(it)).collect();
+        encode(&Some(LogKey::new(&[9; 32].into()).propose(2, tree.root(2).unwrap(), 1)))
+    };
+    let page = async move |Path(from): Path<usize>| encode(&story(now.load(Relaxed)).split_off(from));
+    let lies = Router::new().route("/proposal", get(proposal)).route("/entries/{from}", get(page));
+    let _liar = Process::serve(&cluster.witness_ports[3], lies);
+    (0..3).for_each(|n| cluster.start_witness_slow_to_answer(n, "/proposal"));
+    cluster.power_cut(|_| {});
+
+    eventually("an append", async || {
+        assert!(turn.load(Relaxed) < 8, "the ledger follows each new story");
+        cluster.ledger().append(&entries([3])).await.ok()
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -188,13 +188,33 @@ impl Cluster {
 
     /// It keeps entries and gives reports, but no checkpoint reaches it.
     pub fn start_witness_without_checkpoints(&mut self, n: usize) {
+        self.start_witness_behind(n, async |path| path != "/add-checkpoint");
+    }
+
+    /// It takes half a second to answer at `slow`.
+    pub fn start_witness_slow_to_answer(&mut self, n: usize, slow: &'static str) {
+        self.start_witness_behind(n, move |path| async move {
+            if path == slow {
+                sleep(Duration::from_millis(500)).await;
+            }
+            true
+        });
+    }
+
+    /// It gets only the requests whose path `passes`.
+    fn start_witness_behind<F: Future<Output = bool> + Send>(
+        &mut self,
+        n: usize,
+        passes: impl Fn(String) -> F + Copy + Send + Sync + 'static,
+    ) {
         self.witnesses[n] = None;
         let (config, inner) = (self.witness_config(n, "clock"), Port::reserve());
         let (outer, address, client) = (config.listen.clone(), inner.address.clone(), Client::plain());
         let carry = async move |request: axum::extract::Request| {
             let (head, body) = request.into_parts();
             let body = axum::body::to_bytes(body, usize::MAX).await.ok();
-            let body = body.filter(|_| head.uri != "/add-checkpoint").ok_or(StatusCode::BAD_GATEWAY)?;
+            let is_passed = passes(head.uri.to_string()).await;
+            let body = body.filter(|_| is_passed).ok_or(StatusCode::BAD_GATEWAY)?;
             let answer = client.send(&address, axum::http::Request::from_parts(head, body), PATIENCE).await;
             answer.map(|answer| (answer.status, answer.body)).or(Err(StatusCode::BAD_GATEWAY))
         };
