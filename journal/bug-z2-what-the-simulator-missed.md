@@ -45,3 +45,23 @@ With each of the three bugs switched on, the judge then found an account with tw
 **Tests.** In `tests/seeds.rs`, one for each of the five rounds, `a_deployment_of_several_days_serves_while_its_faults_last` and `a_loss_of_most_disks_is_reported_unless_old_copies_hide_it`.
 
 **Cost.** A long deployment costs about six ordinary ones. `fleet` counts receipts and releases for whoever watches a run.
+
+## The attempt to break it
+**The changed check stands.** The old one demanded a report that no replica could make, as seed 730040 shows: it still fails with the excuse switched off.
+No planted bug is aimed at this round of the replicas scenario, so one was made for the trial, in which a cold start never reports `Loss::Anything`. Of seeds 730001 to 730100, 53 caught it with the excuse, and 54 without. The only difference was 730040 itself.
+
+Reading found three places where the check is looser than it could be. None was changed.
+- The excuse covers all notes since the oldest copy, even those that the untouched disk holds. That the best log wins is left to the rounds that spoil only a minority.
+- It lasts for the round, even if the old copy is emptied again.
+- As before the change, a missing note is noticed by the reads after a round, and not at its end. So a loss in a run's last round can pass. A trial that checked the receipts at each round's end failed none of the first 66 of those seeds.
+
+The planted bug `loss-reported-twice` belongs to this round of the *deployment*. It has slots logged as `lost`, to which neither this excuse nor [Z2b's](bug-z2b-the-judge-faulted-a-key-that-came-back.md) applies.
+It was not caught in the 80 or so seeds that there was time for, so whether the 400 seeds of its header still catch it is not known.
+
+**The new rounds reach their faults.** The logs of seeds 1 to 3 of `long-deployment` were read. They last three or six days, and all passed.
+- `unendorsed-chip` came six times. In the one that was followed, the replacement said that it got no keys, and both others restarted before it was endorsed. Receipts and a release are demanded after each step, and the round fails if the replacement serves.
+- `replaced-machine` came once for a group and once for the ledger. The group's machine was declared lost, returned on its old disk and was replaced, with service demanded after each step.
+- `slow-restore` came twice, and both rounds were over in five seconds, so neither was much of a trial. It can slow nothing in a run that makes no snapshot, which is about one in three.
+- `sick-minority` did not come. It needs 160 s of load, so it can begin only in about the first fifth of a long deployment. `--round` selects it, and the replicas scenario plays it by default.
+
+A demand for service ends without a verdict when the load ends. A round begins only if there is load for its usual length and one stall of 60 s.

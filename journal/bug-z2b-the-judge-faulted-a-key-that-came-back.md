@@ -9,6 +9,18 @@ But the judge excused an early `closed` only where the group had logged the slot
 **Fix.** It is also excused if the ledger has that very key's slot as `unused`, and the key's group lost most of its disks after the key was logged, before the slot began, and before both the close and the answer. `docs/promises.md` lists the case.
 
 **Test.** `a_key_that_was_lost_and_came_back_may_call_closed_the_slots_that_were_logged_as_unused`, in `checker`. It also demands a failure for another group's loss, for no loss, for another slot, for a key that is newer than the loss, and for a slot that had begun.
-That test passes, but was not run without the change. Seed 39 passes too, which shows little, since its run differed in the new build.
+It fails without the change, and passes with it. Seed 39 passes too, which shows little, since its run differed in the new build.
 
 **Cost.** None to the system.
+
+## The attempt to break it
+The judge was wrong, and the new excuse stands.
+
+**Read.** The protocol says of `closed` only that the slot takes no more, and so does D20. The check `closed-is-true` in `promises/` demands a close on the ledger and no later upload that is saved, and it is unchanged.
+A phone also lets an upload expire under any `Close` that covers its slot. Nor could the group do better. A release may be made without a key whose slots are `unused`, and an aggregator says `closed` here only after it has read that close in the ledger.
+If the key that came back holds uploads of such a slot, the slot becomes `lost`. The excuse touches only the demand that the slot be due. The close must still be on the ledger, and every `saved` upload must still count.
+
+**Run.** With the call of `Losses::of_key` taken out, the test fails on `closed-was-true`. Three of the excuse's conditions had no test: that the close is `unused`, that the loss came before the answer, and that it came before the close.
+Each now has a case, and the test fails with each of the three taken out in turn. Seed 39's first run was not repeated.
+
+**What it still allows.** The judge knows only when a client first saw a close, so it cannot demand that the close was logged before the answer. It does not demand that an old disk came back either, but only a holder of the key can write the receipt.

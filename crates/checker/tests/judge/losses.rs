@@ -216,17 +216,18 @@ fn closed_is_said_only_once_the_grace_is_over_or_the_slot_is_lost() {
 
 #[test]
 fn a_key_that_was_lost_and_came_back_may_call_closed_the_slots_that_were_logged_as_unused() {
-    let give_up = |groups_lost: Vec<u32>, lost_ms, unused: u32| {
+    let close = |closing: &'static str, logged_ms, groups_lost: Vec<u32>, lost_ms, slot: u32| {
         move |run: &mut Run| {
             run.fault(lost_ms, "wipe-disk", true);
             find!(run, Fault, |it| it.at_ms == lost_ms).groups_lost = groups_lost.clone();
-            let slots = Slots { start: unused, end: unused + 1 };
-            log_early(run, Logged::Close { public: "key".into(), slots, closing: "unused".into() }, 110);
+            let slots = Slots { start: slot, end: slot + 1 };
+            log_early(run, Logged::Close { public: "key".into(), slots, closing: closing.into() }, logged_ms);
             let serial = find!(run, Attempt, |it| it.answer == Answer::Closed).serial;
             find!(run, Sealed, |it| it.serial == serial).slot = 1;
             told_closed_at(run, 100);
         }
     };
+    let give_up = |groups_lost, lost_ms, slot| close("unused", 110, groups_lost, lost_ms, slot);
     excused("slot 1 closed before it was due", give_up(vec![0], 20, 1));
     // Another group's loss, no group's, and another slot.
     caught(&["closed-was-true"], give_up(vec![1], 20, 1));
@@ -235,6 +236,14 @@ fn a_key_that_was_lost_and_came_back_may_call_closed_the_slots_that_were_logged_
     // The key was logged after the loss, and the slot had begun before it.
     caught(&["closed-was-true"], give_up(vec![0], 2, 1));
     caught(&["closed-was-true"], give_up(vec![0], HOUR_MS + 1, 1));
+    // The loss came after the answer, or after the close.
+    caught(&["closed-was-true"], |run| {
+        give_up(vec![0], 50, 1)(run);
+        told_closed_at(run, 40);
+    });
+    caught(&["closed-was-true"], close("unused", 40, vec![0], 50, 1));
+    // The group kept the key, and froze the slot early.
+    caught(&["closed-was-true"], close("frozen", 110, vec![0], 20, 1));
 }
 
 #[test]
