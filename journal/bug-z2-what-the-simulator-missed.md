@@ -56,7 +56,7 @@ Reading found three places where the check is looser than it could be. None was 
 - As before the change, a missing note is noticed by the reads after a round, and not at its end. So a loss in a run's last round can pass. A trial that checked the receipts at each round's end failed none of the first 66 of those seeds.
 
 The planted bug `loss-reported-twice` belongs to this round of the *deployment*. It has slots logged as `lost`, to which neither this excuse nor [Z2b's](bug-z2b-the-judge-faulted-a-key-that-came-back.md) applies.
-It was not caught in the 80 or so seeds that there was time for, so whether the 400 seeds of its header still catch it is not known.
+It is still caught: seed 120 breaks `closed-was-true` with it, and passes without it. Some 140 other seeds did not catch it.
 
 **The new rounds reach their faults.** The logs of seeds 1 to 3 of `long-deployment` were read. They last three or six days, and all passed.
 - `unendorsed-chip` came six times. In the one that was followed, the replacement said that it got no keys, and both others restarted before it was endorsed. Receipts and a release are demanded after each step, and the round fails if the replacement serves.
