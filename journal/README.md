@@ -158,6 +158,9 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [G5, K21: one endorser could fill the log, and past 1 GiB no front could start](bug-g5-one-endorser-could-fill-the-log.md)
 - [G6, K19: a restored ledger signed a second checkpoint of the same size](bug-g6-a-restored-ledger-signed-twice.md)
 - [G6b: a refilled ledger could not go on with three witnesses](bug-g6b-a-refilled-ledger-needed-all-four-witnesses.md)
+- [G6c: two backups that were restored in turn split the witnesses](bug-g6c-two-backups-split-the-witnesses.md)
+- [G6e: a backup's unsigned end stopped the ledger, once another entry had been signed in its place](bug-g6e-a-backups-end-against-a-signed-entry.md)
+- [G6f: one lying witness could keep a restarted ledger shut](bug-g6f-a-lying-witness-kept-the-ledger-shut.md)
 - [G7: the audit passed a log with withheld entries if no witness answered](bug-g7-silent-witnesses-passed-an-audit.md)
 - [G8: replacing an endorser made an honest log fail every audit](bug-g8-a-replaced-endorser-failed-the-past.md)
 - [G9: a later job crowded out a renewal](bug-g9-a-later-job-crowded-out-a-renewal.md)
@@ -170,6 +173,10 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [G17: retiring a job's successor ended the job's own renewals](bug-g17-a-retired-successor-ended-renewals.md)
 - [H1: an outage was released as a wave of scams](bug-h1-an-outage-looked-like-a-wave.md)
 - [H1b: the day after an outage was released as a wave](bug-h1b-the-day-after-an-outage.md)
+- [H1c: a long outage of part of the fleet became the usual thing](bug-h1c-a-long-outage-became-usual.md)
+- [H1d: a lying front could hide a release's marks](bug-h1d-a-front-hid-the-marks.md)
+- [H1e: a release that had only just come out was shown without its marks](bug-h1e-marks-from-an-earlier-list.md)
+- [H1f: a job with a new name took an outage for the whole fleet](bug-h1f-a-new-name-hid-an-outage.md)
 - [H2: most quotients were biased](bug-h2-quotients-of-different-rows.md)
 - [H4: a model that did not fit filled the disk, and the phone could then neither upload nor opt out](bug-h4-a-model-filled-the-disk.md)
 - [H5, K20: an offer, or a slow phone, made the time of an upload show its warnings](bug-h5-an-offer-stretches-the-fixed-time.md)
@@ -179,9 +186,15 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [H10: a damaged file stopped the SDK, and a missing one reset its protection](bug-h10-a-damaged-or-missing-file.md)
 - [H11: a slow server held a check-in without end](bug-h11-a-slow-server-held-a-check-in.md)
 - [H12: changes that the schema allows made rates and averages wrong](bug-h12-schema-changes-biased-rates.md)
+- [H12b: a running job cut the values of a widened range, with no mark](bug-h12b-a-widened-range-was-cut.md)
+- [H12c: an old app answered a rate that covered new values without naming them](bug-h12c-old-apps-answered-about-new-values.md)
+- [H12d: a front could hide the caveat `outgrown` from a reader who knew the wider schema](bug-h12d-a-front-hid-outgrown.md)
+- [H12e: old apps were left out of a count, with no mark](bug-h12e-old-apps-left-out-unmarked.md)
+- [H12f: the share of phones with a new version read 100%](bug-h12f-every-phone-seemed-updated.md)
 - [H13: rows whose group was NULL vanished](bug-h13-null-groups-vanished.md)
 - [H13b: the console's totals left out new values](bug-h13b-a-sum-that-lacked-new-values.md)
 - [H14: selecting a rate lowered a count beside it](bug-h14-a-rate-lowered-a-count.md)
+- [H14b: a rate chose the cohorts for which a count was kept](bug-h14b-a-rate-chose-the-cohorts-of-a-count.md)
 - [H15: a domain was still sent after the user had turned domains off](bug-h15-a-domain-in-a-pending-upload.md)
 - [H16: `hours_ago` mixed the phone's clock with witnessed time](bug-h16-ages-mixed-two-clocks.md)
 - [H17: lists that admission allows took a phone to 530 MB](bug-h17-long-lists-took-too-much-memory.md)
@@ -196,33 +209,50 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [K1, T2: any watermark was believed](bug-k1-any-watermark-was-believed.md)
 - [K2: a rollback could go unseen, and the release was short](bug-k2-a-rollback-went-unseen.md)
 - [K2b: a leader that was cut off from the witnesses stopped its group](bug-k2b-a-leader-cut-off-from-the-witnesses.md)
-- [K2c: two running copies of a group can release a short hour](bug-k2c-two-running-twins.md)
+- [K2c: two running copies of a group could release a short hour](bug-k2c-two-running-twins.md)
+- [K2d: a copy that was shut out could still close the other copy's keys](bug-k2d-a-shut-out-copy-closed-the-others-keys.md)
 - [K3, E2: a chip whose endorsements ended a year ago was given today's keys](bug-k3-a-retired-chip-got-todays-keys.md)
 - [K3b: a host that swapped two states had today's counts given to a retired chip](bug-k3b-a-swapped-state-gave-a-partial.md)
 - [K3c: after 45 days, a restart needed the ledger](bug-k3c-renewals-did-not-outlast-a-restart.md)
 - [K3d: a long renewal could not be shown to peers, and nothing said so](bug-k3d-a-renewal-too-long-to-show.md)
 - [K3e: after an outage, a group saved nothing on its last endorsed day](bug-k3e-no-sealing-key-on-the-last-day.md)
 - [K4, E6: installing the app again gave a running job a second budget](bug-k4-a-reinstall-gave-a-second-budget.md)
+- [K4b: a folder that was restored from a backup gave a running job a second budget](bug-k4b-a-restored-folder-gave-a-second-budget.md)
+- [K4d: a folder that had been closed stayed locked while the app started a child process](bug-k4d-a-closed-folder-stayed-locked.md)
+- [K4e: without times of creation, as on Android, many restored folders were not noticed](bug-k4e-android-missed-most-restores.md)
 - [K5, R7: a good disk that proved a loss was set aside, and the release was short](bug-k5-a-good-disk-was-set-aside.md)
 - [K6, V9, X14: a release was called lost although its group was healthy](bug-k6-a-release-was-called-lost.md)
+- [K6b: a group gave the ledger an empty release that it had never kept](bug-k6b-a-group-gave-back-an-empty-release.md)
 - [K7: one start with clocks a year ahead stopped a deployment for a year, and one early view a phone](bug-k7-a-start-with-wrong-clocks.md)
 - [K8, V7, X13: the issuer forgot whom it had served](bug-k8-the-issuer-forgets.md)
 - [K8b: an empty copy of the register counted towards the issuer's majority](bug-k8b-an-empty-copy-made-a-majority.md)
 - [K8c: the issuer waited for a machine that had been declared lost](bug-k8c-the-issuer-waited-for-a-lost-machine.md)
+- [K8d: the issuer gave no tokens while the ledger was down](bug-k8d-no-tokens-while-the-ledger-was-down.md)
+- [K8e: one lying witness could get an account a second token, or keep the issuer from starting](bug-k8e-a-lying-witness-misled-the-issuer.md)
 - [K10: after a few seconds of failed writes, a replica crashed at every start](bug-k10-a-block-that-could-not-be-read.md)
+- [K11: a token counted in two groups on a day whose lineup was replaced](bug-k11-a-token-counted-in-two-groups.md)
 - [K13: one enclave that ran on with an old time made old disks open expired uploads](bug-k13-an-old-time-vouched-for-old-disks.md)
 - [K14: checks and promises had been made more lenient](bug-k14-checks-were-made-lenient.md)
 - [K15: a sealing key that was proposed two days late held up a follower](bug-k15-a-late-sealing-key.md)
 - [K17: a job that was created in an hour's last minute was short in its first hour](bug-k17-a-short-first-hour.md)
 - [K17b: a job that came late in the hour after midnight was not marked](bug-k17b-late-in-the-hour-after-midnight.md)
 - [K18: a loss of the ledger's disks undid drains, retirements and revocations](bug-k18-withdrawals-were-not-logged.md)
+- [K20b: a stall in the middle of a step showed how long its work took](bug-k20b-a-stall-showed-the-work.md)
+- [K22: one witness that lost its disk could hide a rollback](bug-k22-one-forgetful-witness-hid-a-rollback.md)
+- [K23: a release was called lost, and then came](bug-k23-lost-and-then-served.md)
+- [K23b: the judges excused a release that was merely stuck](bug-k23b-the-judges-excused-a-stuck-release.md)
 - [M2: a machine that was declared lost came back on its old disk, and counted](bug-m2-a-lost-machine-came-back.md)
 - [M4: five machines reported a loss with only two bad disks](bug-m4-a-replacement-still-counted-as-lost.md)
 - [N1: the measured share of answers held back was wrong in both directions](bug-n1-held-back-mismeasured.md)
+- [N1b: in a wave, phones held back a third of a job's answers, and nothing warned of it](bug-n1b-a-wave-was-held-back-unmarked.md)
+- [N1c: phones held back from a job with noise for the worst case, with no mark](bug-n1c-other-jobs-used-up-the-limit.md)
+- [N1d: phones held back after a long release, with no mark](bug-n1d-the-dear-end-of-a-long-release.md)
 - [N2: the console showed equal models as different](bug-n2-equal-models-looked-different.md)
 - [N3: the plan said that bounds cut nothing when they cut a third](bug-n3-plan-missed-what-bounds-cut.md)
 - [N4: `tally job retire ID` said that a renewing job was retired, and it went on](bug-n4-retiring-one-term.md)
 - [N5: uploads that came too late counted as saved in the alerts](bug-n5-late-uploads-counted-as-saved.md)
+- [N5b: a stranger could make TallyUploadsLate page](bug-n5b-a-stranger-could-page-for-late-uploads.md)
+- [N5c: a stranger could silence TallyUploadsLate](bug-n5c-copies-could-hide-late-uploads.md)
 - [N6: a company's certificate that named any IP address stopped uploads](bug-n6-a-certificate-that-names-an-address.md)
 - [N7: the console did not say which releases were partial](bug-n7-partial-releases-unmarked.md)
 - [N8: the console showed an old job's numbers under a new job's question](bug-n8-old-numbers-under-a-new-question.md)
@@ -234,13 +264,21 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [O1, M3: the old process of a replaced machine still spoke for it](bug-o1-a-replaced-machine-woke-up.md)
 - [O2: replacing an endorser after an upgrade left a release with no coordinator](bug-o2-release-with-no-coordinator.md)
 - [O2b: a release could still be left with no coordinator, and was then pending for ever](bug-o2b-no-coordinator-after-a-lower-quorum.md)
+- [O2c: an offer that no phone had accepted stopped all later ones](bug-o2c-a-needless-reader-stopped-offers.md)
 - [O3: phones went on sending to a retired build](bug-o3-a-retired-build-stayed-on-offer.md)
 - [O3b: a silent front was taken to know of a retirement](bug-o3b-a-silent-front-was-taken-to-know-of-a-retirement.md)
+- [O3c: a retry reached a retired build](bug-o3c-a-retry-reached-a-retired-build.md)
 - [O4: two drains at once drained every group, for good](bug-o4-two-drains-at-once.md)
+- [O4b: two drains from two copies of `admin/` drained every group](bug-o4b-two-drains-from-two-folders.md)
+- [O4c: two copies of `admin/` could make two groups with one number](bug-o4c-two-groups-with-one-number.md)
 - [O5: a running chip's endorsements lapsed unseen](bug-o5-a-chips-endorsements-lapsed-unseen.md)
 - [O6: installing a new aggregator stopped the deployment at its next start](bug-o6-installed-build-stops-the-start.md)
+- [O6b: a replica that had lost its disk ran the installed build](bug-o6b-an-empty-replica-ran-the-installed-build.md)
 - [O7: rotating the roles' tokens undid a machine's settings](bug-o7-rotation-undoes-settings.md)
 - [O7b: an old copy of the issuer's folder brought a leaked seed back](bug-o7b-a-leaked-seed-came-back.md)
+- [O7c: a replaced issuer honoured the trial credentials again](bug-o7c-old-credentials-came-back.md)
+- [O7e: trial accounts that had never run counted as the newest](bug-o7e-trial-accounts-that-never-ran-came-back.md)
+- [O7f: a stale read could make a replaced seed the newest](bug-o7f-a-stale-read-revived-a-seed.md)
 - [O8: `tally status` passed while a group refused all its uploads](bug-o8-a-group-behind-the-ledger.md)
 - [O9: an interrupted `tally group add` made a second group](bug-o9-interrupted-group-add.md)
 - [O10: while an endorser was being replaced, an upgrade drained the old groups too soon](bug-o10-upgrade-drains-too-soon.md)
@@ -252,6 +290,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [O16: a ledger that had lost its directory could not be told that a first group was removed](bug-o16-removed-first-group.md)
 - [O17: `tally upgrade` ignored `TALLY_TOKEN`](bug-o17-upgrade-ignores-the-token.md)
 - [O18: `tally upgrade` logged any file, and waited without end](bug-o18-upgrade-to-any-file.md)
+- [O18b: `tally upgrade` logged a program that was no aggregator](bug-o18b-upgrade-to-any-program.md)
 - [O19: a front with an empty, full disk did not start](bug-o19-a-front-on-a-full-disk.md)
 - [O20: `tally status` passed while a witness or the only front could not write](bug-o20-a-disk-that-fails-unseen.md)
 - [Q1: a group whose disks were sized by its weight filled them with a sort, again and again](bug-q1-a-sort-filled-the-disk.md)
@@ -261,9 +300,12 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [Q5: many large jobs took over a gigabyte that admission did not count](bug-q5-large-jobs-memory-was-not-counted.md)
 - [R1, V1, M1: one lost disk lost acknowledged uploads, after a cut had moved](bug-r1-a-moving-cut-and-one-lost-disk.md)
 - [R2, O13: a cold start looped, and the group then gave up whole slots](bug-r2-a-cold-start-that-looped.md)
+- [R2b: a cold start waited for ever, if the machine with the best log could not dial](bug-r2b-the-best-log-could-not-dial.md)
 - [R3: a replacement that waited for its endorsers got a vote, and a rolling restart stopped the group](bug-r3-a-voter-that-took-no-entries.md)
 - [R4, V2: one replica whose disk hung stopped its group](bug-r4-a-disk-that-hangs.md)
+- [R4b: a restart just as another machine's disk began to hang stopped the group](bug-r4b-a-restart-beside-a-hung-disk.md)
 - [R4c: one very slow disk made every cold start fail](bug-r4c-a-slow-disk-stopped-every-cold-start.md)
+- [R4d: a machine whose disk hangs could not be told that another was lost](bug-r4d-a-hung-disk-never-heard-of-a-loss.md)
 - [R5: a replica whose checkpoint was slow to restore never caught up, and held up cold starts](bug-r5-a-slow-restore.md)
 - [R6: each cold start put off the watermark](bug-r6-cold-starts-put-off-the-watermark.md)
 - [R8: after a wipe and a slow clock, one disk of an abandoned history beat two good ones](bug-r8-an-abandoned-history-won.md)
@@ -276,12 +318,16 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [U1: an endorser built and signed another commit than the one that it reviewed](bug-u1-another-commit-endorsed.md)
 - [U3: the issuer's next key tied uploads to accounts](bug-u3-an-issuer-key-as-a-cookie.md)
 - [U4: a front could cut short the relay's hold on an offer](bug-u4-the-hold-on-an-offer.md)
+- [U4b: the operator could thin the crowd that reads an offer, by making the relay shed load](bug-u4b-shedding-thinned-an-offers-crowd.md)
 - [U5: another job's numbers passed for those of the job that was asked for](bug-u5-another-jobs-numbers.md)
+- [U5b: a lying front got a namesake's rows into an export](bug-u5b-a-namesakes-hours-called-missed.md)
 - [U6: one lying witness kept an auditor on an old log for ever](bug-u6-an-old-log-kept-fresh.md)
 - [U7: what an endorser vouched for in one deployment was signed for every other](bug-u7-one-list-for-every-deployment.md)
 - [U8, X17: a front's errors and jobs' names could redraw the terminal](bug-u8-drawing-on-the-terminal.md)
 - [U8b: a front could scroll its error off the screen](bug-u8b-an-error-scrolled-away.md)
 - [U9: cargo's settings could swap a library under an endorser's build](bug-u9-cargo-settings.md)
+- [U9b: an endorser's build obeyed settings that appeared after the check](bug-u9b-settings-that-appeared-later.md)
+- [U9c: an endorser's build obeyed settings behind a link that a stranger could swap](bug-u9c-a-link-in-a-shared-folder.md)
 - [U10: a withdrawn build could forge past releases for ever](bug-u10-a-withdrawn-build-forged-past-releases.md)
 - [U11: a stalling issuer chose the moment of an account's upload](bug-u11-a-stalling-issuer.md)
 - [V3: with two of five replicas gone, every restart stopped the group](bug-v3-two-of-five-gone.md)
@@ -294,16 +340,19 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [X1b: a reader's plans could take both of a front's turns](bug-x1b-plans-took-both-turns.md)
 - [X2: a stranger could use up a relay's or a front's memory](bug-x2-untaken-answers.md)
 - [X3, U2: a lying front showed invented numbers through `tally console`](bug-x3-invented-numbers-in-the-local-console.md)
+- [X3b: a lying front could invent the share that phones held back](bug-x3b-an-invented-share-held-back.md)
 - [X4: listing a job's releases froze the front for phones](bug-x4-a-slow-reader-of-the-mirror.md)
 - [X5, H7: a front that was cut off from the ledger made phones destroy their warnings](bug-x5-a-front-cut-off-from-the-ledger.md)
 - [X6: one front that did not answer stopped a relay's views](bug-x6-a-silent-front.md)
 - [X7: while one group was down, the other groups' phones were refused too](bug-x7-one-group-down.md)
+- [X7b: encapsulated retries for one group that was down made a relay refuse every group's phones](bug-x7b-encapsulated-retries-stopped-every-group.md)
 - [X8: a stranger made an outage of the relay count as service](bug-x8-a-stranger-vouches-for-the-relay.md)
 - [X9: strangers could flood the ledger with a logged endorsement](bug-x9-endorsements-sent-again.md)
 - [X10: two models could be logged under one version](bug-x10-two-models-of-one-version.md)
 - [X11, G12: creating a retired job or model again succeeded, and did nothing](bug-x11-creating-what-was-retired.md)
 - [X12: one job's notes stopped the engineers' API](bug-x12-notes-that-stopped-the-api.md)
 - [X15: eight requests from strangers blocked all sign-ins](bug-x15-strangers-block-sign-in.md)
+- [X15b: one stranger could fill the queue for signing in](bug-x15b-one-stranger-filled-the-queue-for-sign-in.md)
 - [X16: `tally console` did not try the next front](bug-x16-console-stays-with-one-front.md)
 - [Y1: through `tally console`, a front got the user's tokens for another application](bug-y1-tokens-for-another-application.md)
 - [Y2: the console's link held a lasting token](bug-y2-lasting-token-in-the-link.md)
@@ -314,5 +363,6 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [Y7: another site could swap the console's token for its own](bug-y7-token-swapped-by-another-site.md)
 - [Z1: `make planted-bugs` stopped after 14 of its 54 bugs](bug-z1-planted-bugs-stopped-early.md)
 - [Z2: the simulator could not find R1 to R5](bug-z2-what-the-simulator-missed.md)
+- [Z2b: the judge faulted a true `closed` from a key that had come back](bug-z2b-the-judge-faulted-a-key-that-came-back.md)
 - [Z3: four sentences in the documents were false](bug-z3-four-false-sentences.md)
 - [Z4: words that were false](bug-z4-words-that-were-false.md)
