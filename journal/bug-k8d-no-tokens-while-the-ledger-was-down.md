@@ -19,7 +19,7 @@ from which it learns how many tokens were signed while the ledger was away, and 
 
 ## The attempt to break it
 - **Run: a lying witness.** It got an account a second token, and could keep the issuer from starting. That is [K8e](bug-k8e-a-lying-witness-misled-the-issuer.md), and is fixed.
-- **Run: the test with the planted bug.** It fails with "a second token". It also starts the issuer while two witnesses are down, and K8e's tests do so with three. The issuer signs once they return.
+- **Run: the test without each half of the fix.** If no line goes to the witnesses, it times out waiting for a signature. With the planted bug it fails with "a second token". It also starts the issuer while two witnesses are down, and K8e's tests do so with three. The issuer signs once they return.
 - **Read: what a witness learns.** Both parts of a line are keyed with the run's own secret, so a line names no account and no request, and cannot be matched with another run's.
 - **Read: what a witness holds.** The token is checked before a body is read. Bodies fall under the server's bound on memory, and the files under their own two bounds.
 - **Read: the changed tests.** They take two witnesses away as well before they demand that nothing is signed, which is the new promise. Waiting two seconds and not one for a signature that must not come is stricter.
