@@ -44,6 +44,8 @@ impl Blobs {
     pub fn start(ledger: Ledger, spares: Spares, mirror: &Mirror) -> Self {
         let blobs = Self { ledger, spares, kept: Arc::default(), held: Budget::new(MAX_HELD_BYTES) };
         let mut contact = mirror.contact();
+        // The mirror may have reached the ledger already.
+        contact.mark_changed();
         tokio::spawn(blobs.clone().collect(mirror.clone()));
         let keeper = blobs.clone();
         tokio::spawn(async move {

@@ -167,9 +167,10 @@ mod tests {
     use bytes::Bytes;
     use protocol::{Hash, LogUpdate};
     use tlog::{Checkpoint, Signer, Tree};
+    use tokio::{io::AsyncReadExt, net::TcpListener, time::timeout};
 
     use super::*;
-    use crate::test_trust;
+    use crate::{blobs::Blobs, spares::Spares, test_trust};
 
     /// Has `mirror` hear of the log's entry number `size`, counting from 1.
     fn grow(mirror: &Mirror, size: u8) {
@@ -202,5 +203,27 @@ mod tests {
             assert_eq!(reports.recv_timeout(Duration::from_secs(30)), Ok(Some(2)));
             assert_eq!(slowly_read.tree.size(), 1);
         });
+    }
+
+    #[tokio::test]
+    async fn spare_copies_are_offered_to_a_ledger_that_was_reached_before_they_were_opened() {
+        let listen = async || {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let address = listener.local_addr().unwrap().to_string();
+            (Ledger::new(vec![address], &transport::RoleToken::generate()), listener)
+        };
+        let ((silent, _kept_open), (ledger, listener)) = (listen().await, listen().await);
+        let mirror = Mirror::follow(silent, test_trust().into(), Clock::system());
+        let (folder, hash) = (tempfile::tempdir().unwrap(), Hash::of(b"numbers"));
+        let spares = Spares::open(folder.path(), "test").unwrap();
+        spares.store((ledger_client::Shelf::Private, hash), Bytes::from("numbers")).await.unwrap();
+        mirror.0.contact.send_replace(Some(Instant::now()));
+        let _blobs = Blobs::start(ledger, spares, &mirror);
+
+        let call = timeout(Duration::from_secs(30), listener.accept()).await;
+        let (mut connection, _) = call.expect("the ledger is never asked whether it has the copy").unwrap();
+        let mut request = [0; 15];
+        connection.read_exact(&mut request).await.unwrap();
+        assert_eq!(&request, b"HEAD /v1/blobs/");
     }
 }
