@@ -229,6 +229,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [K8c: the issuer waited for a machine that had been declared lost](bug-k8c-the-issuer-waited-for-a-lost-machine.md)
 - [K8d: the issuer gave no tokens while the ledger was down](bug-k8d-no-tokens-while-the-ledger-was-down.md)
 - [K8e: one lying witness could get an account a second token, or keep the issuer from starting](bug-k8e-a-lying-witness-misled-the-issuer.md)
+- [K8f: after a power cut, the issuer waits for a replica that the ledger has dropped](bug-k8f-the-issuer-waits-for-a-dropped-replica.md)
 - [K10: after a few seconds of failed writes, a replica crashed at every start](bug-k10-a-block-that-could-not-be-read.md)
 - [K11: a token counted in two groups on a day whose lineup was replaced](bug-k11-a-token-counted-in-two-groups.md)
 - [K13: one enclave that ran on with an old time made old disks open expired uploads](bug-k13-an-old-time-vouched-for-old-disks.md)
