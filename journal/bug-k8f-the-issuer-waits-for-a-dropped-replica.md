@@ -12,4 +12,4 @@ The copies of its register are kept outside Raft, so it takes no account of whic
 and the ledger drops it without asking whether the third has that line. If the issuer and the other then lose their disks, the account gets a second token, as in K8b.
 A fix could leave every line with three witnesses, as [K8d](bug-k8d-no-tokens-while-the-ledger-was-down.md) does during an outage, and start from those alone.
 
-**Test.** `promises/known-issue-k8f` is expected to fail. It plays `gone-for-good`, which is unchanged.
+**Test.** `tools/known-issues/k8f-the-issuer-waits-for-a-dropped-replica` is expected to fail. It plays `gone-for-good`, which is unchanged.
