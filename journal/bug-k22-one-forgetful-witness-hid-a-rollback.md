@@ -27,7 +27,10 @@ These checks expected receipts from two witnesses, and were replaced:
 | `registers` and `witnesses-and-receipts` in `promises/` | Nothing may be saved with two witnesses out, and uploads must be saved with one out |
 
 **Cost.** The witnesses' half of F9 is given up: no receipt is given while two witnesses are down. Phones retry, and slots keep their grace for up to 24 hours. Uploads still go on while the ledger is down.
-Each round of receipts waits for the third fastest witness, where it waited for the second. That was not timed. A witness that is not Tally's own program keeps no register, so beside one of those no other may be down.
+Each round of receipts waits for the third fastest witness, where it waited for the second. That was not timed alone.
+The headline benchmark gave 1,158 check-ins a second for each core at `986704a`, which has this fix and others (runs of 879, 1,158 and 1,384), and 1,171 at `fcad096`, before it (1,299, 1,076 and 1,171).
+The median latency was 54 ms against 59. So no cost showed, but the two were measured on separate virtual machines, and runs that vary this much could hide one. `docs/benchmarks.md` has every run.
+A witness that is not Tally's own program keeps no register, so beside one of those no other may be down.
 
 ## The attempt to break it
 Nothing was found. These were run on real processes, and held: `witnesses-and-receipts`; the `rollbacks` and `slots` tests of `accidents`; and a scenario in which the group cold-started twice while the ledger was down,
