@@ -242,6 +242,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [K22: one witness that lost its disk could hide a rollback](bug-k22-one-forgetful-witness-hid-a-rollback.md)
 - [K23: a release was called lost, and then came](bug-k23-lost-and-then-served.md)
 - [K23b: the judges excused a release that was merely stuck](bug-k23b-the-judges-excused-a-stuck-release.md)
+- [K23c: a front that started did not always give the ledger its releases back](bug-k23c-a-front-kept-its-copies-to-itself.md)
 - [M2: a machine that was declared lost came back on its old disk, and counted](bug-m2-a-lost-machine-came-back.md)
 - [M4: five machines reported a loss with only two bad disks](bug-m4-a-replacement-still-counted-as-lost.md)
 - [N1: the measured share of answers held back was wrong in both directions](bug-n1-held-back-mismeasured.md)
