@@ -307,10 +307,17 @@ pub fn files(folder: &Path) -> Vec<PathBuf> {
     files
 }
 
+/// A running replica may rename a draft between the listing and the copy. Then the copy begins again.
 fn copy(from: &Path, to: &Path) {
     for file in files(from) {
         let target = to.join(file.strip_prefix(from).unwrap());
         fs::create_dir_all(target.parent().unwrap()).unwrap();
-        fs::copy(file, target).unwrap();
+        match fs::copy(file, target) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => {
+                files(to).into_iter().for_each(|copied| fs::remove_file(copied).unwrap());
+                return copy(from, to);
+            }
+            outcome => outcome.unwrap(),
+        };
     }
 }
