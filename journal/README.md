@@ -317,6 +317,7 @@ Each page says how one bug showed, what caused it, how it was fixed and what tha
 - [T3: one closed port on the leader stopped the whole group at midnight](bug-t3-one-closed-port-stopped-the-group.md)
 - [T4: a group that waited for its chips' endorsers filled its leader's disk](bug-t4-a-waiting-group-filled-its-disk.md)
 - [T5, R9: the simulator did not always repeat](bug-t5-the-simulator-did-not-repeat.md)
+- [T6: a test's backup raced the replica that it copied](bug-t6-a-tests-backup-raced-the-replica.md)
 - [U1: an endorser built and signed another commit than the one that it reviewed](bug-u1-another-commit-endorsed.md)
 - [U3: the issuer's next key tied uploads to accounts](bug-u3-an-issuer-key-as-a-cookie.md)
 - [U4: a front could cut short the relay's hold on an offer](bug-u4-the-hold-on-an-offer.md)
