@@ -67,6 +67,8 @@ enum Scenario {
     Deployment,
     /// The same for several days, in which it must serve while a minority is sick, lost or replaced
     LongDeployment,
+    /// A deployment with tokens that is upgraded, and goes on until the new group serves. Some ordinary seeds draw this too
+    Upgrade,
     /// One group of replicas, which costs a tenth as much
     Replicas,
     /// A deployment in which one aggregator runs the wrong build. It has no faults
@@ -97,8 +99,9 @@ fn play(Replay { seed, choices, quiet, log }: Replay) {
         _ => Scenario::Deployment,
     };
     conclude(match choices.scenario.unwrap_or(usual) {
-        Scenario::Deployment => deployment::play(false, choices.round, &mut random),
-        Scenario::LongDeployment => deployment::play(true, choices.round, &mut random),
+        scenario @ (Scenario::Deployment | Scenario::LongDeployment | Scenario::Upgrade) => {
+            deployment::play(scenario, choices.round, &mut random)
+        }
         Scenario::Replicas => replicas::play(choices.round, &mut random),
         Scenario::AnotherBuild => deployment::play_with_another_build(&mut random),
     })

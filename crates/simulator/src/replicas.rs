@@ -4,7 +4,13 @@
 //! older than its process or its barrier, a loss is reported only after most disks were lost, and the group recovers.
 
 use std::{
-    cell::RefCell, collections::BTreeSet, env, fs, path::PathBuf, rc::Rc, thread::sleep, time::Duration,
+    cell::RefCell,
+    collections::{BTreeSet, VecDeque},
+    env, fs,
+    path::PathBuf,
+    rc::Rc,
+    thread::sleep,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -22,6 +28,8 @@ use crate::{
 const ROUNDS: usize = 4;
 const FIRST_PORT: usize = 7000;
 const LOOK_EVERY: Duration = Duration::from_millis(25);
+/// A replica may apply a note before it has written it. This many looks later it has, unless it still waits for a sync.
+const WRITTEN_WITHIN_LOOKS: usize = 8;
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The group's settings, and all that its processes have seen.
@@ -53,6 +61,10 @@ struct Seen {
     lost_majority: Option<LostMajority>,
     /// The report of a loss that the group had made by the end of the last round.
     reported_loss: Option<Generation>,
+    /// By machine: how many notes its disk has been seen to hold since receipts were last voided.
+    on_disk: Vec<usize>,
+    /// When the faults were last repaired.
+    repaired_at: Duration,
     /// By machine: its latest status.
     statuses: Vec<Option<Status>>,
     /// By machine: its state after a barrier. A process fills in its own whenever it is missing.
@@ -63,10 +75,19 @@ struct Seen {
 struct LostMajority {
     /// The last note that had been sent by then.
     last_note: u64,
+    /// By machine: how many notes its disk held by then, at least.
+    on_disk: Vec<usize>,
     /// Set if old copies took the place of the emptied disks before the group had acknowledged another note. The disks then
-    /// look just as if the notes since this time had never been acknowledged, and only a minority had been emptied. No replica
+    /// look just as if the latest notes had never been acknowledged, and only a minority had been emptied. No replica
     /// can see such a rollback, and this scenario has no witnesses. So those notes may go unreported, but no others.
-    rolled_back_to: Option<Duration>,
+    rollback: Option<Rollback>,
+}
+
+struct Rollback {
+    /// When the oldest of the copies was taken. Every note that had been acknowledged by then must survive.
+    to: Duration,
+    /// So must this many of the first notes, which are on every intact disk. A cold start must hear one of those.
+    kept: usize,
 }
 
 /// The receipts that had been given by some moment. They are void if a loss is reported later.
@@ -93,7 +114,12 @@ pub fn play(only_round: Option<Round>, random: &mut Random) -> Result<String> {
 impl Group {
     fn new(size: usize, random: &mut Random) -> Rc<Self> {
         let checkpoint_every_bytes = pick(random, &[4 << 10, 32 << 10, 1 << 30]);
-        let seen = Seen { statuses: vec![None; size], states: vec![None; size], ..Seen::default() };
+        let seen = Seen {
+            statuses: vec![None; size],
+            states: vec![None; size],
+            on_disk: vec![0; size],
+            ..Seen::default()
+        };
         Rc::new(Self {
             size,
             checkpoint_every_bytes,
@@ -174,8 +200,23 @@ impl Group {
         }
     }
 
+    /// `applied` has the number of losses, and of notes that this process had applied, at each of its latest looks.
+    fn watch_disk(&self, replica: &Replica<Notebook>, me: usize, applied: &mut VecDeque<(u32, usize)>) {
+        let Ok(notes) = replica.read(|notebook| notebook.notes.len()) else { return };
+        let is_synced = kernel().unsynced_under(&folder(me).join("data")).is_empty();
+        let seen = &mut *self.seen.borrow_mut();
+        applied.push_back((seen.losses, notes));
+        if applied.len() > WRITTEN_WITHIN_LOOKS
+            && let Some((losses, notes)) = applied.pop_front()
+            && losses == seen.losses
+            && is_synced
+        {
+            seen.on_disk[me] = notes;
+        }
+    }
+
     async fn read(&self, replica: &Replica<Notebook>, me: usize, receipts_at_start: Owed) {
-        let mut receipts_at_start = Some(receipts_at_start);
+        let (mut receipts_at_start, mut applied) = (Some(receipts_at_start), VecDeque::new());
         let demand = |notebook: &Notebook, owed: Owed, when: &str| {
             let seen = self.seen.borrow();
             let is_void = seen.lost_majority.is_some() || seen.losses != owed.losses;
@@ -191,6 +232,7 @@ impl Group {
             {
                 self.seen.borrow_mut().declarations.remove(&(me, lost));
             }
+            self.watch_disk(replica, me, &mut applied);
             let status = replica.status();
             let is_asked = self.seen.borrow().states[me].is_none() && status.is_serving();
             self.seen.borrow_mut().statuses[me] = Some(status);
@@ -297,18 +339,28 @@ impl System for Rc<Group> {
 
     fn expect_loss(&self) {
         let seen = &mut *self.seen.borrow_mut();
-        seen.lost_majority = Some(LostMajority { last_note: seen.notes_sent, rolled_back_to: None });
+        seen.lost_majority =
+            Some(LostMajority { last_note: seen.notes_sent, on_disk: seen.on_disk.clone(), rollback: None });
     }
 
-    fn expect_rollback(&self, to: Duration) {
+    fn expect_rollback(&self, to: Duration, intact: &[&Server]) {
         let Seen { lost_majority: Some(lost), receipts, .. } = &mut *self.seen.borrow_mut() else { return };
         if receipts.iter().all(|receipt| receipt.note <= lost.last_note) {
-            lost.rolled_back_to = Some(to);
+            let kept = intact.iter().map(|server| lost.on_disk[self.machine_of(server)]).min();
+            lost.rollback = Some(Rollback { to, kept: kept.unwrap_or(0) });
+        }
+    }
+
+    fn expect_no_rollback(&self) {
+        if let Some(lost) = &mut self.seen.borrow_mut().lost_majority {
+            lost.rollback = None;
         }
     }
 
     fn begin_recovery(&self) {
-        self.seen.borrow_mut().states.fill(None);
+        let seen = &mut *self.seen.borrow_mut();
+        seen.states.fill(None);
+        seen.repaired_at = kernel().now;
     }
 
     fn complaint(&self) -> Option<String> {
@@ -329,18 +381,25 @@ impl System for Rc<Group> {
         seen.reported_loss = longest.reported_loss;
         match seen.lost_majority.take() {
             None => ensure!(!reports_a_loss, "a loss was reported, although most disks were intact"),
-            Some(_) if reports_a_loss => {
-                seen.receipts.clear();
+            Some(lost) if reports_a_loss => {
+                seen.receipts.retain(|receipt| receipt.note > lost.last_note);
+                seen.on_disk.fill(0);
                 seen.losses += 1;
             }
-            Some(LostMajority { last_note, rolled_back_to: Some(to) }) => {
-                let is_rolled_back = |receipt: &Receipt| receipt.given_at > to && receipt.note <= last_note;
+            Some(LostMajority { last_note, rollback: Some(Rollback { to, kept }), .. }) => {
+                let is_rolled_back = |receipt: &Receipt| {
+                    receipt.given_at > to && receipt.position >= kept && receipt.note <= last_note
+                };
                 seen.receipts.retain(|receipt| longest.honours(receipt) || !is_rolled_back(receipt));
+                seen.on_disk.fill(0);
                 seen.losses += 1;
             }
             Some(_) => {}
         }
-        Ok(())
+        // Every state was read after the repair. Later reads would notice too, but the last round is followed by none.
+        let owed: Vec<_> =
+            seen.receipts.iter().copied().filter(|it| it.given_at < seen.repaired_at).collect();
+        states.iter().try_for_each(|state| state.check(&owed)).context("at the end of a round")
     }
 }
 

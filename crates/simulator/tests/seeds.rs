@@ -64,6 +64,12 @@ fn a_deployment_of_several_days_serves_while_its_faults_last() {
 }
 
 #[test]
+fn an_upgrade_with_tokens_meets_traffic_and_keeps_the_promises() {
+    let output = simulator("run 1 2 --scenario upgrade --verbose");
+    assert!(output.ends_with("2 passed, 0 failed\n") && output.contains("from the new build"), "{output}");
+}
+
+#[test]
 fn a_cold_start_does_not_wait_for_a_machine_that_lost_power_in_it() {
     passes("1 40 --scenario replicas --round interrupted-cold-start");
 }

@@ -15,10 +15,12 @@ use anyhow::{Context, Result, bail, ensure};
 use fleet::Served;
 use host::ClockPlan;
 use protocol::GroupId;
+use rand::seq::SliceRandom;
 use tokio::runtime::{Builder, Runtime};
 
-use self::workload::Setting;
+use self::workload::{NO_CHECKPOINTS, Setting};
 use crate::{
+    Scenario,
     faults::{Faults, Peers, Round, Server, Service, System},
     kernel::{Image, MachineId, Random, kernel, wait_for_line},
 };
@@ -57,8 +59,9 @@ struct Cluster {
 /// Plays rounds of faults for as long as phones check in, waits for the last releases, and judges the history.
 ///
 /// A long deployment lasts several days, and spends most of them in rounds that demand service while a fault lasts.
-pub fn play(is_long: bool, only_round: Option<Round>, random: &mut Random) -> Result<String> {
-    let setting = Setting::draw(is_long, only_round, random)?;
+pub fn play(scenario: Scenario, only_round: Option<Round>, random: &mut Random) -> Result<String> {
+    let (setting, is_long) =
+        (Setting::draw(scenario, only_round, random)?, scenario == Scenario::LongDeployment);
     eprintln!("{setting}");
     let start_s = host::real_ms() / 1000 + SET_UP_S;
     let until_start = Duration::from_millis(start_s * 1000 - host::real_ms());
@@ -74,8 +77,12 @@ pub fn play(is_long: bool, only_round: Option<Round>, random: &mut Random) -> Re
     if is_long {
         faults.play_round(began + PRELUDE)?;
     }
+    // These take the longest, so they come first. A run without checkpoints has no snapshot to restore.
+    let mut agenda = vec![Round::SickMinority];
+    agenda.extend((setting.checkpoint_every_bytes != NO_CHECKPOINTS).then_some(Round::SlowRestore));
+    agenda.shuffle(random);
     while kernel().now < calm && report.borrow().is_none() {
-        if !(is_long && faults.play_lasting_round()?) {
+        if !(is_long && faults.play_lasting_round(agenda.pop())?) {
             faults.play_round(calm)?;
         }
     }
@@ -98,12 +105,23 @@ pub fn play(is_long: bool, only_round: Option<Round>, random: &mut Random) -> Re
         faults.check_gap_in_receipts(Peers::Group(gap.group.0), at(gap.from_s), at(gap.to_s))?;
     }
     let (saved, offered) = (report.check_ins.acknowledged, report.check_ins.offered);
-    Ok(format!("{setting}; {saved} of {offered} check-ins saved; releases {:?}; {faults}", report.releases))
+    let by_new_build = match cluster.served.receipts(GroupId(cluster.groups.into())) {
+        0 => String::new(),
+        receipts => format!(", with {receipts} receipts from the new build"),
+    };
+    Ok(format!(
+        "{setting}; {saved} of {offered} check-ins saved{by_new_build}; releases {:?}; {faults}",
+        report.releases
+    ))
 }
 
 /// Starts a group in which one replica runs another build. It cannot begin, and the others must say why.
 pub fn play_with_another_build(random: &mut Random) -> Result<String> {
-    let cluster = Cluster::new(&Setting::draw(false, None, random)?, host::real_ms() / 1000, Duration::ZERO)?;
+    let cluster = Cluster::new(
+        &Setting::draw(Scenario::AnotherBuild, None, random)?,
+        host::real_ms() / 1000,
+        Duration::ZERO,
+    )?;
     fs::write(cluster.deployment.machine("aggregator-0-1").own_build(), "another aggregator")?;
     for server in cluster.servers()? {
         let machine = kernel().add_machine(&server.name);

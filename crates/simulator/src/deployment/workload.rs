@@ -7,13 +7,19 @@ use deployment::Shape;
 use fleet::Workload;
 use rand::RngExt;
 
-use crate::{faults::Round, kernel::Random, pick};
+use crate::{Scenario, faults::Round, kernel::Random, pick};
 
 /// How long phones check in, in simulated seconds.
 const LOAD_S: u32 = 32;
 
-/// The same in a long deployment, which has time to keep a minority sick.
-const LONG_LOAD_S: u32 = 200;
+/// The same in a long deployment, which has time for a sick minority, a slow restore and some shorter rounds.
+const LONG_LOAD_S: u32 = 400;
+
+/// The same if a deployment with tokens is upgraded. Its new group serves only from the day after tomorrow.
+const UPGRADE_LOAD_S: u32 = 96;
+
+/// A run with checkpoints this far apart writes none.
+pub const NO_CHECKPOINTS: u64 = 64 << 20;
 
 /// What one run deploys and plays.
 pub struct Setting {
@@ -25,29 +31,35 @@ pub struct Setting {
 }
 
 impl Setting {
-    pub fn draw(is_long: bool, only_round: Option<Round>, random: &mut Random) -> Result<Self> {
+    pub fn draw(scenario: Scenario, only_round: Option<Round>, random: &mut Random) -> Result<Self> {
+        let (is_long, must_upgrade) = (scenario == Scenario::LongDeployment, scenario == Scenario::Upgrade);
         let shape = Shape {
-            groups: pick(random, &[1, 1, 2]),
+            groups: if must_upgrade { 1 } else { pick(random, &[1, 1, 2]) },
             replicas: pick(random, &[3, 3, 3, 5]),
             fronts: pick(random, &[1, 2]),
-            tokens: random.random_ratio(1, 4) || only_round == Some(Round::IssuerPowerCuts),
+            tokens: random.random_ratio(1, 4) || must_upgrade || only_round == Some(Round::IssuerPowerCuts),
             relays: pick(random, &[0, 1]),
         };
         // From a checkpoint every few commands, so that whoever returns is sent one, to none in the whole run.
-        let checkpoint_every_bytes = pick(random, &[2 << 10, 16 << 10, 64 << 20]);
+        let checkpoint_every_bytes = pick(random, &[2 << 10, 16 << 10, NO_CHECKPOINTS]);
         // From slots that outlast a restart, to runs that cross midnight. A long run sees keys erased and logs purged.
         let days = pick(random, if is_long { &[3.0, 4.0, 6.0][..] } else { &[0.1, 0.25, 0.5, 1.25] });
+        // A long run demands receipts of every group, so it drains none.
+        let upgrades = !is_long && shape.groups == 1 && (random.random_ratio(1, 6) || must_upgrade);
+        let (days, load_s) = match is_long {
+            true => (days, LONG_LOAD_S),
+            false if upgrades && shape.tokens => (3.75, UPGRADE_LOAD_S),
+            false => (days, LOAD_S),
+        };
         let window_h = match days {
             ..1.0 => 1,
             _ if is_long => pick(random, &[3, 24, 48]),
             _ => 3,
         };
         // So many for each group that two seconds never pass without one by chance.
-        let (load_s, rate) = (if is_long { LONG_LOAD_S } else { LOAD_S }, 10 * u32::from(shape.groups));
+        let rate = 10 * u32::from(shape.groups);
         // In a long run, each phone comes back on most days.
         let phones = if is_long { (1.25 * f64::from(rate * load_s) / days) as u32 } else { 2000 };
-        // A long run demands receipts of every group, so it drains none.
-        let upgrades = !is_long && shape.groups == 1 && random.random_ratio(1, 6);
         let upgrade = format!("{{ at_s = {}, kind = 'aggregator' }}", random.random_range(1..LOAD_S / 2));
         let workload = Workload::parse(&format!(
             "seed = {seed}

@@ -248,12 +248,23 @@ impl Faults<'_> {
         kernel().restore(machine, &data, &image);
 
         self.hosts[victim].disk = disk;
-        let disks: Vec<_> =
-            self.hosts.iter().filter(|it| Some(it.server.peers) == peers).map(|it| it.disk).collect();
-        let most_are_empty = 2 * disks.iter().filter(|disk| **disk == Disk::Empty).count() > disks.len();
-        let oldest = disks.iter().filter_map(|disk| disk.rolled_back_to()).min();
-        if let Some(oldest) = oldest.filter(|_| adds_to_a_loss && !most_are_empty) {
-            self.system.expect_rollback(oldest);
+        if adds_to_a_loss {
+            self.note_rollback(&self.among(self.hosts[victim].server.peers));
+        }
+    }
+
+    /// Tells the system whether old copies now hide that most of these peers' disks were lost.
+    fn note_rollback(&mut self, peers: &[usize]) {
+        let hosts: Vec<_> = peers.iter().map(|peer| &self.hosts[*peer]).collect();
+        let promises = self.count_lines(peers, "promised a new generation");
+        if 2 * hosts.iter().filter(|host| host.disk == Disk::Empty).count() > hosts.len() {
+            if self.promises_before_rollback.take_if(|before| *before == promises).is_some() {
+                self.system.expect_no_rollback();
+            }
+        } else if let Some(oldest) = hosts.iter().filter_map(|host| host.disk.rolled_back_to()).min() {
+            let intact = hosts.iter().filter(|host| host.disk == Disk::Untouched && !host.may_lose_its_disk);
+            self.system.expect_rollback(oldest, &intact.map(|host| &host.server).collect::<Vec<_>>());
+            self.promises_before_rollback.get_or_insert(promises);
         }
     }
 

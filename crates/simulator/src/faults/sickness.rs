@@ -60,7 +60,7 @@ impl Faults<'_> {
         self.demand_service(&format!("a healthy replica restarted beside {count} that are {sickness:?}"))?;
 
         // A sick replica that kept its vote may now have the best log. The group must then copy it, and not loop.
-        let (before, healthy) = (self.cold_starts(&replicas), &replicas[count..]);
+        let (before, healthy) = (self.count_lines(&replicas, COLD_START), &replicas[count..]);
         if sickness == Sickness::CannotDial && random.random() {
             self.lose_the_last_writes(healthy)?;
         } else {
@@ -70,7 +70,7 @@ impl Faults<'_> {
             "every healthy replica restarted beside {count} that are {sickness:?}"
         ))?;
         sleep(pick_ms(random, &[5_000, 30_000]));
-        let cold_starts = self.cold_starts(&replicas) - before;
+        let cold_starts = self.count_lines(&replicas, COLD_START) - before;
         ensure!(cold_starts <= MOST_COLD_STARTS, "one restart led to {cold_starts} cold starts");
         Ok(())
     }
@@ -192,13 +192,5 @@ impl Faults<'_> {
             }
         }
         Ok(())
-    }
-
-    fn cold_starts(&self, replicas: &[usize]) -> usize {
-        let count = |replica: &usize| {
-            let log = &kernel().machines[self.hosts[*replica].machine].log;
-            log.iter().filter(|line| line.contains(COLD_START)).count()
-        };
-        replicas.iter().map(count).sum()
     }
 }
