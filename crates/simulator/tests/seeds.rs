@@ -34,6 +34,11 @@ fn a_loss_of_most_disks_is_reported_unless_old_copies_hide_it() {
 }
 
 #[test]
+fn one_disk_from_an_abandoned_history_loses_nothing_further() {
+    passes("1 4 --scenario deployment --round abandoned-disk");
+}
+
+#[test]
 fn a_group_serves_and_restarts_while_a_minority_stays_sick() {
     passes("1 16 --scenario replicas --round sick-minority");
 }

@@ -227,6 +227,7 @@ impl System for Cluster {
             UnsyncedWrites,
             DroppedWrites,
             LostMajority,
+            AbandonedDisk,
             StalledRelease,
             IssuerPowerCuts,
             LongChain,

@@ -217,7 +217,6 @@ impl Faults<'_> {
     /// Stops the server, and changes its data.
     pub(super) fn replace_disk(&mut self, fault: Fault, victim: usize, random: &mut Random) {
         let host = &self.hosts[victim];
-        let (machine, data) = (host.machine, host.server.data.clone());
         let (action, what, image, disk) = match fault {
             Fault::OldDisk if !host.backups.is_empty() => {
                 let age = random.random_range(0..host.backups.len()).min(pick(random, &[1, 3, 100]));
@@ -230,22 +229,34 @@ impl Faults<'_> {
                 )
             }
             Fault::DamagedDisk => {
-                let mut image = kernel().back_up(&data);
+                let mut image = kernel().back_up(&host.server.data);
                 let file = image.flip_a_bit(random).unwrap_or_default();
                 ("wipe-disk", format!("has a bit flipped in {file}"), image, host.disk)
             }
             _ => ("wipe-disk", "gets an empty disk".to_owned(), Image::empty(), Disk::Empty),
         };
+        self.hosts[victim].may_find_damage |= fault == Fault::DamagedDisk;
+        self.put_disk(victim, action, &what, &image, disk);
+    }
+
+    /// Stops the server, and gives it the copy of its data that has this place among its backups.
+    pub(super) fn restore_backup(&mut self, victim: usize, backup: usize, what: &str) {
+        let (time, image) = self.hosts[victim].backups[backup].clone();
+        self.put_disk(victim, "restore-old-disk", what, &image, Disk::CopyFrom(time));
+    }
+
+    fn put_disk(&mut self, victim: usize, action: &'static str, what: &str, image: &Image, disk: Disk) {
+        let host = &self.hosts[victim];
+        let (machine, data) = (host.machine, host.server.data.clone());
         // Until the round is over, we cannot tell whether a majority that was lost in it has caught up again.
         let peers = Some(host.server.peers);
         let adds_to_a_loss =
             self.records.iter().any(|record| record.undone.is_none() && record.majority_lost == peers);
-        self.record(action, &[victim], &what);
+        self.record(action, &[victim], what);
         self.records.last_mut().expect("it was just recorded").majority_lost =
             peers.filter(|_| adds_to_a_loss);
-        self.hosts[victim].may_find_damage |= fault == Fault::DamagedDisk;
         kernel().stop(machine, Stop::Kill);
-        kernel().restore(machine, &data, &image);
+        kernel().restore(machine, &data, image);
 
         self.hosts[victim].disk = disk;
         if adds_to_a_loss {
