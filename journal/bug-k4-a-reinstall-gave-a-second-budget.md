@@ -9,7 +9,7 @@ installations, and so hid it.
 unless that job's budget pays for every bound on every day, which it works out in the meter's own integers. It answers such a job from the next day on.
 Simulated phones are marked as first installations, and an app's tests can call `test_backdate_installation`.
 
-P2 and P3 have the brief's strength again. The outside judge has its rule `noise-affords-the-budget` back, for every job but the one that
+P2 and P3 are as strong as the requirements again. The outside judge has its rule `noise-affords-the-budget` back, for every job but the one that
 chooses its own noise. A workload's job can now choose its noise too, so that meters run under the fleet's faults
 (`meters_keep_a_job_within_its_budget_while_receipts_are_lost_and_servers_fail`).
 
