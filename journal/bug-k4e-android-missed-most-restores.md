@@ -12,3 +12,8 @@ K4b's test now runs with and without times of creation. All this ran on Linux wi
 
 **Cost.** On such a system each write of the state makes three more syncs. A change of the files' owner, mode or security label, or a backup by hard links, is taken for a restore there,
 so that phone sends empty uploads for 28 days and leaves the running jobs. An update of Android that relabels an app's files would do that to every phone which takes it.
+
+## The attempt to break it
+That cost was a new bug, and running `chmod -R` showed it. It is fixed as [K4f](bug-k4f-a-relabel-looked-like-a-restore.md), which replaces this stamp. The restores that are listed there were run against the new stamp, and on tmpfs, where it still goes by the time of last change.
+
+By reading, a process that is killed between the rename and the removal of the old stamp leaves the old state able to come back. That frees no budget, since the write had not returned, and an upload is written again before it is sent.
