@@ -16,10 +16,10 @@ thread's running time, as a real one does. The stopwatch against the real SDK pa
 **Cost.** Each such step takes twice as long, and keeps a core busy for half of that. In a check-in that is 0.4 s or more for counting, and 125 ms for each write of the state.
 A slow phone spends a multiple of it.
 
-## What is left: K20c
+## What was left: K20c
 Two waits are not for the processor: that for the last rows to reach the disk, at the start of a task, and that for the phone's lock, if the app is flushing rows.
 Spinning cannot make up for a write that only some phones make. Every phone would have to make the same writes at each of those points, and that was not attempted.
-`known_issue_k20c_a_stall_does_not_show_whether_a_step_waited_for_a_write` shows it.
+It has [since been fixed](bug-k20c-a-stall-showed-a-write.md).
 
 ## The attempt to break it
 The stopwatch was run against the real SDK while its phones' processes were stopped 871 times at random, for 50 to 150 ms each, by `SIGSTOP`. It found no difference: the largest of its ten statistics was 2.4, where 5.1 fails.
@@ -28,4 +28,4 @@ With 48 phones that rules out only a large leak. The four tests of the SDK again
 The replacement test is as strict. It has the same stalls and the same work, at more starting points, and the argument that no code could pass the old one holds.
 
 By reading, K20c is wider than was said. The write that measures the disk is timed by the clock, so a stall of 50 ms during it doubles the step. At that moment a phone with a warning may still be making its own write, and is not affected.
-The README now says so. A thread that counts only unstalled time would hide stalls of the app on an ordinary disk, but not a stall of the disk itself. It was not built.
+A thread that counts only unstalled time would hide stalls of the app on an ordinary disk, but not a stall of the disk itself. It was not built.

@@ -4,7 +4,7 @@
 //! every write replaces a whole file or fills one block of the change log. A write that failed may have landed, but
 //! the phone acted on neither version, so a restart may find either.
 
-use std::{mem, sync::Arc};
+use std::{mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use protocol::{Day, Slot};
@@ -18,7 +18,7 @@ use crate::{
     evidence,
     head::Head,
     known::{Known, Sources},
-    pace::{STATE_TIME, WIPE_TIME},
+    pace::{CHANGES_TIME, STATE_TIME, WIPE_TIME},
     state::State,
 };
 
@@ -120,6 +120,15 @@ impl<S: Storage> Phone<S> {
             self.state = state;
         }
         Ok(())
+    }
+
+    /// The same as [`apply`](Self::apply), for when a request waits. It writes the whole state, even if there are no changes.
+    pub fn apply_in_fixed_time(&mut self, changes: &[Change]) -> Result<(), StorageError> {
+        if self.state.opted_out {
+            return Ok(());
+        }
+        let config = self.config.clone();
+        self.commit_within(CHANGES_TIME, |_| Ok(()), |state| state.apply(changes.to_vec(), &config))
     }
 
     /// The events that wait for the next upload, oldest first.
@@ -246,7 +255,16 @@ impl<S: Storage> Phone<S> {
         check: impl FnOnce(&Config) -> Result<(), E>,
         change: impl FnOnce(&mut State),
     ) -> Result<(), E> {
-        let (mut state, padded) = self.config.in_fixed_time(STATE_TIME, |_| self.changed(change));
+        self.commit_within(STATE_TIME, check, change)
+    }
+
+    fn commit_within<E: From<StorageError>>(
+        &mut self,
+        time: Duration,
+        check: impl FnOnce(&Config) -> Result<(), E>,
+        change: impl FnOnce(&mut State),
+    ) -> Result<(), E> {
+        let (mut state, padded) = self.config.in_fixed_time(time, |_| self.changed(change));
         let written = check(&self.config).and_then(|()| Ok(self.replace_file(&state, padded)?));
         if written.is_ok() {
             mem::swap(&mut self.state, &mut state);

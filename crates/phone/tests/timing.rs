@@ -267,6 +267,25 @@ fn a_slow_processor_does_not_overrun_only_when_it_has_many_warnings() {
 }
 
 #[test]
+fn the_last_warnings_are_written_at_the_same_time_and_in_the_same_size_as_none() {
+    let config = World::new([]).config().with_clock(Arc::new(Ticking));
+    let [_, none, most] = [Vec::new(), Vec::new(), many(0)].map(|warnings| {
+        let record = |warning: Warning| phone::Change::Record(phone::WarningId(0), warning.into());
+        let changes: Vec<_> = warnings.into_iter().map(record).collect();
+        let mut phone = Phone::open(config.clone(), Disk(MemoryStorage::default())).unwrap();
+        SEEN.take();
+        NOW.set(Duration::ZERO);
+        TICK.set(Duration::from_micros(1));
+        phone.apply_in_fixed_time(&changes).unwrap();
+        see("written", 0);
+        TICK.set(Duration::ZERO);
+        assert_eq!(phone.events().count(), changes.len());
+        SEEN.take()
+    });
+    assert_eq!(none, most);
+}
+
+#[test]
 fn a_slow_disk_does_not_show_whether_there_were_warnings_to_write() {
     let config = World::new([]).config().with_clock(Arc::new(Ticking));
     for write in [10, 90, 200, 900, 3000].map(Duration::from_millis) {
@@ -348,11 +367,29 @@ fn a_real_phone_keeps_its_thread_running_for_the_whole_of_a_fixed_time() {
     assert!(ran() - before >= time);
 }
 
-/// Here the work is another thread's write of a warning, for which the step waits.
+/// Another thread is writing a warning as the step begins, or is not. A wait for it uses none of this thread's time.
 #[test]
-#[should_panic(expected = "the stall showed the work")]
-fn known_issue_k20c_a_stall_does_not_show_whether_a_step_waited_for_a_write() {
-    assert_stalls_show_nothing(|config, write| config.after_fixed_wait(Duration::from_millis(150), write));
+fn a_stall_of_the_app_or_the_disk_does_not_show_whether_a_write_was_under_way() {
+    let (config, ms) = (World::new([]).config(), Duration::from_millis);
+    let stalls =
+        [0, 10, 50, 150].into_iter().flat_map(|at| (0..6400).step_by(10).map(move |it| ms(at)..ms(at + it)));
+    for (stall, stops_app) in stalls.flat_map(|stall| [(stall.clone(), true), (stall, false)]) {
+        let end_of_write = |start: Duration, length: Duration| {
+            let is_held_up = start < stall.end && stall.start < start + length;
+            start + length + if is_held_up { stall.end - stall.start.max(start) } else { Duration::ZERO }
+        };
+        let ends = [0, 1, 20, 90].map(|left_to_write| {
+            let stall = if stops_app { stall.clone() } else { Duration::ZERO..Duration::ZERO };
+            let clock = Arc::new(Stalling { stall, times: Mutex::default() });
+            config.clone().with_clock(clock.clone()).in_fixed_time_on_disk(
+                ms(400),
+                || clock.sleep_until(end_of_write(Duration::ZERO, ms(left_to_write))),
+                || clock.sleep_until(end_of_write(clock.now(), ms(20))),
+            );
+            clock.now()
+        });
+        assert_eq!(ends, [ends[0]; 4], "the stall showed the write: {stall:?}, of the app: {stops_app}");
+    }
 }
 
 #[test]

@@ -45,6 +45,7 @@ pub enum Syncs {
 struct State {
     platter: Platter,
     syncs: Syncs,
+    syncs_asked: usize,
     /// What a power cut could have left just before each sync, if that is being recorded.
     crash_points: Option<Vec<Image>>,
 }
@@ -52,7 +53,8 @@ struct State {
 impl Disk {
     /// A disk for `folder`, which need not exist yet. Whatever is in it now counts as synced.
     pub fn holding(folder: &Path) -> io::Result<Self> {
-        let state = State { platter: Platter::new(folder)?, syncs: Syncs::Work, crash_points: None };
+        let state =
+            State { platter: Platter::new(folder)?, syncs: Syncs::Work, syncs_asked: 0, crash_points: None };
         Ok(Self(Arc::new(Mutex::new(state))))
     }
 
@@ -72,6 +74,11 @@ impl Disk {
     /// Decides what becomes of later syncs, until the next power cut.
     pub fn set_syncs(&self, syncs: Syncs) {
         self.state().syncs = syncs;
+    }
+
+    /// How many syncs the disk has been asked for.
+    pub fn syncs_asked(&self) -> usize {
+        self.state().syncs_asked
     }
 
     /// Leaves the folder as a power cut would. The programs that use it must be dead.
@@ -109,7 +116,8 @@ impl Disk {
     }
 
     fn sync(&self, file: File) -> io::Result<Reply> {
-        let State { platter, syncs, crash_points } = &mut *self.state();
+        let State { platter, syncs, syncs_asked, crash_points } = &mut *self.state();
+        *syncs_asked += 1;
         if let Some(images) = crash_points {
             for survivors in Survivors::ALL {
                 let image = platter.image(survivors)?;

@@ -61,8 +61,7 @@ impl Tally {
 
 impl Tally {
     pub(crate) fn upload(&self, session: &Session) -> Result<phone::Outcome, Refusal> {
-        // There is a write here only if something was recorded, so its failure must not change what the check-in does (P7).
-        // The rows then stay in the queue, for a later upload.
+        // If this write fails, the rows stay in the queue, for a later upload.
         let was_pending = self.flush_in_fixed_time().0.pending().is_some();
         session.has_flushed.set(true);
         let result = self.exchange(session, None, Phone::check_in);
@@ -91,7 +90,7 @@ impl Tally {
             Destination::Issuer => session.send_through(issuer?, request),
         };
         if !session.has_flushed.replace(true) {
-            // On a slow disk, a write that is under way would outlast the fixed time of the first step.
+            // The fixed time of the first step would not hide a write that is under way.
             drop(self.flush_in_fixed_time());
         }
         let mut step = self.step(|phone| begin(phone, now()))?;

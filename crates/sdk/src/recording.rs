@@ -77,9 +77,10 @@ impl Tally {
     }
 
     /// Returns once everything that was recorded before the call would survive a power cut. A thread of Tally's own
-    /// begins to write each row at once, so only an app that is about to exit needs this.
+    /// begins to write each row at once, so only an app that is about to exit needs this. If a row waits while Tally
+    /// talks to a server, this waits until that has ended. So never call it from within `Https.send`.
     pub fn flush(&self) -> Result<(), TallyError> {
-        Ok(self.store.flush(&mut self.store.phone())?)
+        Ok(self.store.flush_after_pauses()?)
     }
 
     /// What has gone wrong in recording since the folder was opened. **Never send it anywhere**, nor log it where a

@@ -6,7 +6,7 @@
 //!
 //! **Timing (P7).** The operator can send the user a link in the middle of a check-in, and time the phone's next request.
 //! A write of the resulting warning would hold up that request, so the thread is [paused](Store::pause_writer) for as
-//! long as the phone talks to a server.
+//! long as the phone talks to a server, and the app's own flush waits too.
 
 use std::{
     io,
@@ -15,12 +15,14 @@ use std::{
     time::Duration,
 };
 
-use phone::{Phone, StorageError};
+use phone::{Config, Phone, StorageError};
 
 use crate::{folder::Folder, queue::Queue};
 
 /// How long the writer waits after a write has failed.
 const RETRY_AFTER: Duration = Duration::from_secs(10);
+/// For freeing the changes of a full queue, or putting them back.
+const TIDYING_TIME: Duration = Duration::from_millis(25);
 
 /// Dropping it writes what is left in the queue, and closes the phone.
 pub(crate) struct Store {
@@ -70,13 +72,48 @@ impl Store {
     /// Reads or changes the queue, and wakes the writer. It never waits for the disk.
     pub fn with_queue<T>(&self, visit: impl FnOnce(&mut Queue) -> T) -> T {
         let result = visit(&mut lock(&self.shared.work).queue);
-        self.shared.work_changed.notify_one();
+        self.shared.work_changed.notify_all();
         result
     }
 
     /// Writes everything that is in the queue now.
     pub fn flush(&self, phone: &mut Phone<Folder>) -> Result<(), StorageError> {
         self.shared.flush(phone)
+    }
+
+    /// The same, with writes and a time that do not depend on what is in the queue.
+    pub fn flush_in_fixed_time(
+        &self,
+        phone: &mut Phone<Folder>,
+        config: &Config,
+    ) -> Result<(), StorageError> {
+        let changes = lock(&self.shared.work).queue.take();
+        let written = phone.apply_in_fixed_time(&changes);
+        config.in_fixed_time(TIDYING_TIME, |_| match &written {
+            Err(why) if !changes.is_empty() => {
+                lock(&self.shared.work).queue.put_back(changes, why.to_string())
+            }
+            _ => drop(changes),
+        });
+        written
+    }
+
+    /// Returns once everything that is in the queue now has been written, but begins no write while the writer is paused.
+    pub fn flush_after_pauses(&self) -> Result<(), StorageError> {
+        let must_wait = |work: &mut Work| work.pauses > 0 && !work.queue.is_empty();
+        loop {
+            drop(self.shared.work_changed.wait_while(lock(&self.shared.work), must_wait));
+            // Whoever has taken changes from the queue holds this until they are written, or put back.
+            let mut phone = self.phone();
+            let work = lock(&self.shared.work);
+            if work.queue.is_empty() {
+                return Ok(());
+            }
+            if work.pauses == 0 {
+                drop(work);
+                return self.flush(&mut phone);
+            }
+        }
     }
 
     /// A write that has begun is finished, and holds the phone's lock until then.
@@ -89,7 +126,7 @@ impl Store {
 impl Drop for Store {
     fn drop(&mut self) {
         lock(&self.shared.work).is_closing = true;
-        self.shared.work_changed.notify_one();
+        self.shared.work_changed.notify_all();
         // Waiting for the thread also means that the folder is free when this returns.
         self.writer.take().map(JoinHandle::join);
     }
@@ -98,7 +135,7 @@ impl Drop for Store {
 impl Drop for Pause<'_> {
     fn drop(&mut self) {
         lock(&self.0.work).pauses -= 1;
-        self.0.work_changed.notify_one();
+        self.0.work_changed.notify_all();
     }
 }
 

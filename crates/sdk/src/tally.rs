@@ -12,8 +12,10 @@ use crate::{
     withdrawals::Withdrawals,
 };
 
-/// How long a step of a check-in waits for the phone, which another thread may be using to write a warning.
+/// How long a step of a check-in waits for the phone, which another thread may be using to load a model.
 const HANDOVER_TIME: Duration = Duration::from_millis(150);
+/// How long a task waits for a write of warnings that may have been under way when it began.
+const WRITER_TIME: Duration = Duration::from_millis(400);
 /// A file that is written only to see how slow the disk is, and its size, which is that of a state file.
 const PROBE: &str = "probe";
 const PROBE_BYTES: usize = 3 * phone::MAX_WARNINGS_BYTES;
@@ -132,25 +134,23 @@ impl Tally {
 
 impl Tally {
     /// The phone, for a caller whose timing the operator can see. He can also send the user a link, so a pause for the
-    /// lock must not tell him whether that link was recorded as a warning.
+    /// lock must not tell him what the app did about it. During a session, no write of a warning holds that lock.
     pub(crate) fn phone_in_fixed_time(&self) -> MutexGuard<'_, Phone<Folder>> {
         self.config.after_fixed_wait(HANDOVER_TIME, || self.store.phone())
     }
 
-    /// The same, with everything that has been recorded written to it. The time allows for two writes: one that is under
-    /// way, and one of what was recorded during that.
+    /// The same, with everything that has been recorded written to it. It makes the same writes if nothing has been.
     pub(crate) fn flush_in_fixed_time(
         &self,
     ) -> (MutexGuard<'_, Phone<Folder>>, Result<(), phone::StorageError>) {
-        let flush = || {
-            let mut phone = self.store.phone();
-            let flushed = self.store.flush(&mut phone);
-            (phone, flushed)
-        };
-        self.config.in_fixed_time_on_disk(2 * HANDOVER_TIME, flush, || {
-            // Only its time matters, and the phone's lock is still held.
+        let _pause = self.store.pause_writer();
+        let probe = || {
+            // Only its time matters.
             self.folder.replace(PROBE, &vec![0; PROBE_BYTES]).ok();
             self.folder.remove(|name| name.starts_with(PROBE)).ok();
-        })
+        };
+        let mut phone = self.config.in_fixed_time_on_disk(WRITER_TIME, || self.store.phone(), probe);
+        let flushed = self.store.flush_in_fixed_time(&mut phone, &self.config);
+        (phone, flushed)
     }
 }

@@ -299,6 +299,48 @@ fn p7_a_check_in_first_writes_what_was_recorded_and_then_nothing_until_it_ends()
     wait_until(|| tally.store.phone().events().count() == 3);
 }
 
+/// A stall holds up whoever waits for the disk, so every phone must wait for it as often.
+#[test]
+fn p7_a_check_in_makes_the_same_writes_however_many_warnings_wait_for_the_disk() {
+    let [none, one, many] = [0, 1, 500].map(|warnings| {
+        let handset = Handset::new();
+        let tally = handset.open();
+        describe(&tally, "PT");
+        handset.run(|| tally.flush()).unwrap();
+        mem::forget(tally.store.pause_writer());
+        (0..warnings).for_each(|_| _ = warn(&tally, 5));
+        let before = handset.disk.syncs_asked();
+        handset.run(|| tally.check_in());
+        let syncs = handset.disk.syncs_asked() - before;
+        let mut sizes: Vec<_> = contents(&handset.folder()).iter().flatten().map(Vec::len).collect();
+        sizes.sort_unstable();
+        assert_eq!(handset.cut_power(tally).len(), warnings);
+        (syncs, sizes)
+    });
+    assert_eq!([&one, &many], [&none; 2]);
+}
+
+#[test]
+fn p7_a_flush_in_the_middle_of_a_check_in_writes_only_once_that_has_ended() {
+    let handset = Handset::new();
+    let tally = handset.open();
+    describe(&tally, "PT");
+    handset.run(|| tally.flush()).unwrap();
+    thread::scope(|threads| {
+        let session = tally.session();
+        let before = handset.disk.syncs_asked();
+        handset.run(|| tally.flush()).expect("with nothing to write, it returns at once");
+        warn(&tally, 5);
+        let flushing = threads.spawn(|| handset.run(|| tally.flush()));
+        // Only a flush that did not wait would use this time.
+        thread::sleep(Duration::from_millis(500));
+        assert_eq!((handset.disk.syncs_asked(), flushing.is_finished()), (before, false));
+        drop(session);
+        flushing.join().unwrap().unwrap();
+    });
+    assert_eq!(handset.cut_power(tally), [5]);
+}
+
 #[test]
 fn p7_a_warning_that_cannot_be_written_does_not_change_a_check_in() {
     let handset = Handset::new();
