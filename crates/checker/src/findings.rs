@@ -23,6 +23,7 @@ pub enum Check {
     ExactTotals,
     NoisyTotals,
     LargeCohortsAppear,
+    HeldBackOnlyIfNeeded,
     SameAnswer,
     EarlyRefused,
     ClosedBeforeRelease,
@@ -48,7 +49,7 @@ pub enum Check {
 }
 
 /// Each check with its promise and its name.
-const CHECKS: [(Check, &str, &str); 36] = [
+const CHECKS: [(Check, &str, &str); 37] = [
     (Check::AcknowledgedCounted, "P1", "acknowledged-counted"),
     (Check::NeverCountedTwice, "P1", "never-counted-twice"),
     (Check::OnlySentCounted, "P1", "only-sent-counted"),
@@ -63,6 +64,7 @@ const CHECKS: [(Check, &str, &str); 36] = [
     (Check::ExactTotals, "P1", "exact-totals"),
     (Check::NoisyTotals, "P1", "noisy-totals"),
     (Check::LargeCohortsAppear, "P1", "large-cohorts-appear"),
+    (Check::HeldBackOnlyIfNeeded, "P1", "held-back-only-if-needed"),
     (Check::SameAnswer, "P2", "same-answer"),
     (Check::EarlyRefused, "P2", "early-refused"),
     (Check::ClosedBeforeRelease, "P2", "closed-before-release"),

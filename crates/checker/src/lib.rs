@@ -12,6 +12,7 @@ mod evidence;
 mod fates;
 mod findings;
 pub mod history;
+mod holding_back;
 mod judgement;
 mod ledger;
 mod losses;
@@ -47,6 +48,7 @@ pub fn judge(events: impl Iterator<Item = io::Result<Event>>) -> io::Result<Judg
     noise::judge(&errors, &mut findings);
     budget::judge(&evidence, &mut findings);
     privacy_loss::judge(&evidence, &mut findings);
+    holding_back::judge(&evidence, &mut findings);
     spending::judge(&evidence, &released, &fates, &losses, &mut findings);
     phones::judge(&evidence, &ledger, &mut findings);
     tokens::judge(&evidence, &mut findings);

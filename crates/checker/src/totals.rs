@@ -48,10 +48,16 @@ impl<'a> Bounds<'a> {
 
     /// Fills `cells` with each cohort that `upload` names, and what it adds to the counter there.
     pub fn cells(&self, upload: &Upload, cells: &mut Vec<(u64, u64)>) {
-        cells.clear();
+        // `holding_back` judges whether the phone had to.
         if self.job.is_metered && upload.held_back.contains(&self.job.job) {
-            return;
+            return cells.clear();
         }
+        self.cells_before_the_meter(upload, cells);
+    }
+
+    /// The same, had its phone held nothing back.
+    pub fn cells_before_the_meter(&self, upload: &Upload, cells: &mut Vec<(u64, u64)>) {
+        cells.clear();
         match (self.evidence.inside(upload), self.job.max_count) {
             (Inside::Rows { phone, .. }, None) => cells.extend(self.cohort(upload, phone).map(|it| (it, 0))),
             (Inside::Rows { warnings: [], .. }, Some(_)) => {}

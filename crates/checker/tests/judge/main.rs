@@ -313,6 +313,27 @@ fn what_a_phone_sealed_must_fit_each_budget_and_its_own_limit() {
 }
 
 #[test]
+fn a_phone_may_hold_back_only_what_it_cannot_afford() {
+    const CHECK: &str = "held-back-only-if-needed";
+    let hold_back = |run: &mut Run, job| {
+        find!(run, Job, |it| it.job == job).is_metered = true;
+        let sealed = run.0.iter().position(|event| matches!(event, Event::Sealed(it) if it.serial == 9));
+        run.0.insert(sealed.unwrap() + 1, Event::HeldBack(HeldBack { serial: 9, job }));
+    };
+    // One upload is lost in the noise, so no other check sees it.
+    caught(&[CHECK], |run| hold_back(run, NOISY));
+    let is_faulted = |job, change: fn(&mut Run)| {
+        let mut run = Run::clean();
+        hold_back(&mut run, job);
+        change(&mut run);
+        broken(&run.judge(), |_| true).contains(CHECK)
+    };
+    assert!(is_faulted(EXACT, |_| ()), "a job without noise has no budget");
+    assert!(!is_faulted(NOISY, |run| find!(run, Job, |it| it.job == NOISY).budget = Some((0.01, 1e-6))));
+    assert!(!is_faulted(NOISY, |run| find!(run, Limit, |it| it.days == 28).epsilon = 0.01));
+}
+
+#[test]
 fn noise_must_have_the_published_shape() {
     let counters =
         |noise: fn(Place) -> i64| Run::with_noise(|at| if at.column == 1 { noise(at) } else { honest(at) });

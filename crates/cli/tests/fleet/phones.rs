@@ -98,6 +98,13 @@ fn meters_keep_a_job_within_its_budget_while_receipts_are_lost_and_servers_fail(
         }
     });
     assert!(broken.contains_key("phone-keeps-job-budget"), "{broken:?}");
+    // And so it would, had they held back what a larger budget could afford.
+    let broken = run.broken_once_edited(|event| {
+        if let Event::Job(job) = event {
+            job.budget.iter_mut().for_each(|(epsilon, _)| *epsilon *= 2.0);
+        }
+    });
+    assert!(broken.contains_key("held-back-only-if-needed"), "{broken:?}");
 }
 
 #[test]

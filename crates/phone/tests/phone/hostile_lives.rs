@@ -192,3 +192,51 @@ fn no_phone_passes_a_budget_under_hostile_jobs_crashes_and_opt_outs() {
     assert!(broken.is_empty(), "{} broken:\n{}", broken.len(), broken.join("\n"));
     assert!(cases.iter().all(|cases| *cases > LIVES), "{cases:?}");
 }
+
+/// The judge prices sections for itself. It must excuse each that the real meter holds back, and no other.
+#[test]
+fn the_judge_and_the_meter_agree_on_what_must_be_held_back() {
+    let mut reasons = BTreeSet::new();
+    for seed in 0..LIVES {
+        let mut dice = ChaCha8Rng::seed_from_u64(seed);
+        let world = World::new([]);
+        let jobs = (0..dice.random_range(1..4)).map(|number| hostile_job(number, &mut dice));
+        let jobs: Vec<_> = jobs.map(|job| job.check(&world.trust).unwrap()).collect();
+        // Odd lives have the phone's limit. The judge allows for wrong clocks there, so it may excuse too much.
+        let limits = [Limits::for_tests(), Limits::default()][seed as usize % 2];
+        let mut events = history(&world, &jobs);
+        events.retain(|event| seed % 2 == 1 || !matches!(event, Event::Limit(_)));
+        let (mut meter, mut sent) = (phone::Meter::default(), Vec::new());
+        for serial in 0..u64::from(DAYS) {
+            let slot = FIRST_DAY.slots().start.plus(24 * serial as u32 + dice.random_range(0..24));
+            let (mut cells, mut held) = (Vec::new(), Vec::new());
+            for (job, number) in jobs.iter().zip(0..).filter(|(job, _)| job.slots.contains(slot)) {
+                let (count, mut section) =
+                    (dice.random_range(1..=job.counters[0].cap), phone::Squares::default());
+                section.add(&[count.into()]);
+                cells.push((number, 0, count.into()));
+                let claim = Event::HeldBack(history::HeldBack { serial, job: number });
+                match meter.pay(&phone::Tariff::of(job, slot).unwrap(), &section, &limits) {
+                    Ok(_) => sent.push(claim),
+                    Err(reason) => {
+                        reasons.insert(format!("{reason:?}"));
+                        held.push(claim);
+                    }
+                }
+            }
+            let (at_ms, key, offer, checkpoint, hash, size) = Default::default();
+            let (phone, slot, contents) = (Some(0), slot.0, Contents::Cells(cells));
+            let sealed =
+                history::Sealed { serial, at_ms, phone, slot, key, offer, checkpoint, contents, hash, size };
+            events.extend([Event::Sealed(sealed)].into_iter().chain(held));
+        }
+        let violations = |lie: Option<&Event>| {
+            let judgement = checker::judge(events.iter().chain(lie).cloned().map(Ok)).unwrap();
+            let mut checks = judgement.promises.iter().flat_map(|promise| &promise.checks);
+            checks.find(|it| it.check == "held-back-only-if-needed").unwrap().violations
+        };
+        assert_eq!(violations(None), 0, "life {seed}");
+        assert!(seed % 2 == 1 || sent.is_empty() || violations(sent.last()) > 0, "life {seed}");
+    }
+    assert!(reasons.iter().eq(["Job", "Pace", "Phone"]), "{reasons:?}");
+}
