@@ -71,7 +71,7 @@ impl Meter {
     }
 
     /// Says on which day the next upload is sealed by the phone's own clock.
-    pub(crate) fn read_clock(&mut self, day: Day) {
+    pub fn read_clock(&mut self, day: Day) {
         self.clock = Some(day);
     }
 

@@ -187,9 +187,9 @@ fn a_job_is_marked_on_the_days_when_what_other_jobs_spent_can_make_phones_hold_b
 
 #[test]
 fn a_job_is_marked_if_the_dear_end_of_a_long_release_can_make_phones_hold_back_from_it() {
-    let counting = |options: &str| {
+    let counting = |epsilon: f64, options: &str| {
         let sql = format!(
-            "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 3.9, delta = 9e-10, {options}) COUNT(*) AS n FROM warnings"
+            "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = {epsilon}, delta = 9e-10, {options}) COUNT(*) AS n FROM warnings"
         );
         job(&sql).0
     };
@@ -201,8 +201,10 @@ fn a_job_is_marked_if_the_dear_end_of_a_long_release_can_make_phones_hold_back_f
         ("1w", "1w", false),
         ("1d", "1d", false),
     ] {
+        // Where there is to be no mark, the jobs leave room for the days that a wrong clock can add.
+        let epsilon = if holds_back { 3.9 } else { 3.6 };
         let jobs = [(first, "1970-01-01"), (second, "1970-01-29")]
-            .map(|(length, start)| counting(&format!("releases = '{length}', start = '{start}'")));
+            .map(|(length, start)| counting(epsilon, &format!("releases = '{length}', start = '{start}'")));
         let (mut meter, limits, mut held, mut marked) = (Meter::default(), Limits::default(), 0, 0);
         limits.would_accept(&jobs[1], [&*jobs[0]]).unwrap();
         for day in 0..56 {
@@ -216,5 +218,28 @@ fn a_job_is_marked_if_the_dear_end_of_a_long_release_can_make_phones_hold_back_f
             (held, marked) = (held + u32::from(paid.is_err()), marked + u32::from(is_marked));
         }
         assert_eq!([held > 0, marked > 0], [holds_back; 2], "{first}, {second}");
+    }
+}
+
+#[test]
+fn a_job_is_marked_if_a_clock_on_the_other_side_of_midnight_can_make_phones_hold_back_from_it() {
+    // How many days the phone's clock is past the witnessed day, in the first term and in the second.
+    for (epsilon, ahead) in [(3.98, [1, 0]), (3.98, [0, -1]), (3.9, [1, -1]), (3.8, [2, -2])] {
+        let terms = ["1970-01-01", "1970-01-29"].map(|start| {
+            let options = format!("epsilon = {epsilon}, delta = 9e-10, releases = '1d', start = '{start}'");
+            job(&format!("SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS ({options}) COUNT(*) AS n FROM warnings"))
+                .0
+        });
+        let (mut meter, limits, mut held) = (Meter::default(), Limits::default(), 0);
+        limits.would_accept(&terms[1], [&*terms[0]]).unwrap();
+        for day in 0..56u32 {
+            let (job, slots) = (&terms[day as usize / 28], Slots::starting(Slot(24 * day), 24));
+            meter.read_clock(protocol::Day(day.saturating_add_signed(ahead[day as usize / 28])));
+            let paid = meter.pay(&Tariff::of(job, slots.start).unwrap(), &at_every_bound(job), &limits);
+            let is_marked = Caveat::shared_limit(job, slots, terms.iter()).is_some();
+            assert!(paid.is_ok() || is_marked, "{ahead:?}: {paid:?} on day {day}, and it has no mark");
+            held += u32::from(paid.is_err());
+        }
+        assert!(held > 0, "{ahead:?}");
     }
 }

@@ -104,22 +104,27 @@ pub fn loss_until(jobs: &[&CheckedJob], last: Day) -> Loss {
     sums_until(jobs, last).loss()
 }
 
-/// Whether `jobs` can cost a phone more than it allows all jobs together, in 28 days that end on a day of `slots`.
+/// Whether `jobs` can cost a phone more than it allows all jobs together, in the days that its meter sums on a day of `slots`.
+///
+/// Those are more than 28 if the phone's clock and witnessed time are on different sides of a midnight, since the meter
+/// dates a charge by the later of the two, and forgets it by the earlier.
 pub fn can_pass_the_limit(jobs: &[&CheckedJob], slots: Slots) -> bool {
+    let limits = Limits::default();
+    let skews = [limits.max_staleness_seconds, limits.max_lead_seconds];
+    let summed = METER_DAYS + skews.iter().map(|seconds| seconds.div_ceil(24 * 3600) as u32).sum::<u32>();
     let mut days = (0..slots.days_touched()).map(|number| Day(slots.start.day().0 + number));
     days.any(|day| {
-        let period = period_until(day);
-        let running = jobs.iter().filter(|job| job.slots.overlaps(period));
-        running.map(|job| most_charged(job, period)).sum::<f64>() > Limits::default().max_rho()
+        let period = days_until(day, summed);
+        jobs.iter().map(|job| most_charged(job, period)).sum::<f64>() > limits.max_rho()
     })
 }
 
-/// The most that a meter can charge `job` in the 28 days of `period`.
+/// The most that a meter can charge `job` in the whole days of `period`.
 ///
 /// The i-th upload in a release costs 2i − 1 times the first. So if the period begins or ends a days into a release of m, the
 /// days after that cost a(m − a) first uploads more than their even share, and the days before cost as much less.
 fn most_charged(job: &CheckedJob, period: Slots) -> f64 {
-    let Some(budget) = job.budget else { return 0.0 };
+    let Some(budget) = job.budget.filter(|_| job.slots.overlaps(period)) else { return 0.0 };
     let uneven_at = |cut: Slot, counts: fn(Slots) -> bool| -> f64 {
         if !job.slots.contains(cut) {
             return 0.0;
@@ -134,8 +139,14 @@ fn most_charged(job: &CheckedJob, period: Slots) -> f64 {
     // A release that begins within a day shares that day's upload with the one before it, and so may save less.
     let saved = uneven_at(period.end, |release| release.start == release.start.day().slots().start);
     let even = f64::from(job.slots.within(period).days_touched()) * daily_rho_at_bounds(job);
-    let pace = budget.rho() * PERIOD / f64::from(job.slots.days_touched()).max(PERIOD);
-    (even + uneven_at(period.start, |_| true) - saved).min(pace)
+    let paced = days_until(Day(period.end.day().0 - 1), METER_DAYS);
+    let allowed = if period.start < paced.start {
+        let earlier = Slots { start: period.start, end: paced.start };
+        (most_charged(job, earlier) + most_charged(job, paced)).min(budget.rho())
+    } else {
+        budget.rho() * PERIOD / f64::from(job.slots.days_touched()).max(PERIOD)
+    };
+    (even + uneven_at(period.start, |_| true) - saved).min(allowed)
 }
 
 /// The loss in the costliest 28 days, past or to come. Each figure is at its own worst.
@@ -169,12 +180,12 @@ pub fn together<'a>(jobs: impl IntoIterator<Item = &'a Job>) -> Together {
     Together { loss: Loss { epsilon, ..loss }, epsilon_reserved, share_of_limit }
 }
 
-fn period_until(last: Day) -> Slots {
-    Slots { start: Day((last.0 + 1).saturating_sub(METER_DAYS)).slots().start, end: last.slots().end }
+fn days_until(last: Day, days: u32) -> Slots {
+    Slots { start: Day((last.0 + 1).saturating_sub(days)).slots().start, end: last.slots().end }
 }
 
 fn sums_until(jobs: &[&CheckedJob], last: Day) -> Sums {
-    let (period, mut sums) = (period_until(last), Sums::default());
+    let (period, mut sums) = (days_until(last, METER_DAYS), Sums::default());
     for job in jobs.iter().filter(|job| job.slots.overlaps(period)) {
         sums.add(job, job.slots.within(period).days_touched().into(), 1.0);
     }
@@ -259,6 +270,42 @@ mod tests {
         assert_rho(spent(&[], &[(0, 6), (0, 24), (24, 6)]), BUDGET.delta, BUDGET.rho() * 3.0 / 8.0);
         assert_rho(spent(&[8.0], &[(0, 6), (0, 24)]), BUDGET.delta, 1.0 / 128.0);
         assert_eq!(spent(&[8.0], &[(0, 6), (0, 24), (24, 6), (24, 24)]), BUDGET.epsilon);
+    }
+
+    #[test]
+    fn no_meter_charges_more_than_the_most_wherever_releases_and_uploads_fall_in_the_day() {
+        let kinds: [&[u32]; 6] = [&[24], &[36], &[6, 24], &[24, 168], &[60, 240], &[504]];
+        for (lengths, start) in kinds.into_iter().flat_map(|it| [0, 1, 13, 23].map(|start| (it, start))) {
+            let share = Fraction::new(1, lengths.len() as u32).unwrap();
+            let job = Job {
+                slots: Slots::starting(Slot(start), 2520),
+                releases: lengths.iter().map(|length| ReleaseKind::new(*length, share)).collect(),
+                ..Job::clone(&job(0, &[]))
+            };
+            let job = job.with_noise(&[]).unwrap().check_for(false).unwrap();
+            let mut section = phone::Squares::default();
+            section.add(&[]);
+            for (first, step) in [(0, 0), (23, 0), (0, 23), (5, 7), (12, 12)] {
+                let mut meter = phone::Meter::default();
+                let mut charge = |day: u32| {
+                    let slot = Slot(24 * day + (first + step * day) % 24);
+                    let tariff = job.slots.contains(slot).then(|| phone::Tariff::of(&job, slot).unwrap());
+                    let paid = tariff.and_then(|it| meter.pay(&it, &section, &Limits::default()).ok());
+                    paid.unwrap_or(0) as f64 / 2f64.powi(40)
+                };
+                let charges: Vec<_> = (0..140).map(&mut charge).collect();
+                for (last, days) in (0..140usize).flat_map(|last| [(last, 28), (last, 32)]) {
+                    let first = (last + 1).saturating_sub(days);
+                    let period = Slots { start: Slot(24 * first as u32), end: Slot(24 * (last as u32 + 1)) };
+                    let most = most_charged(&job, period);
+                    let charged: f64 = charges[first..=last].iter().sum();
+                    assert!(
+                        charged <= most + 1e-9,
+                        "{lengths:?} from {start}: {charged} in {period:?}, not {most}"
+                    );
+                }
+            }
+        }
     }
 
     #[test]
