@@ -10,3 +10,7 @@
 The two earlier tests of the alert gained the new series, and expect what they did.
 
 **Cost.** One more metric.
+
+## The attempt to break it
+`promtool` was given seven more histories: every upload late, one of two groups all late, no uploads, a replica that goes down, and three restarts with a replay of the log. One replay silenced the alert, which is [N5d](bug-n5d-a-replay-hid-late-uploads.md).
+By reading, the new count rises only for an upload whose id and token are both new, so sealing one token again does not raise it.
