@@ -1,5 +1,7 @@
 # K8b: an empty copy of the register counted towards the issuer's majority
 
+The fix of [K8f](bug-k8f-the-issuer-waits-for-a-dropped-replica.md) has since replaced the mechanism that is described here.
+
 **How it showed.** In the check of the promises, one of the ledger's replicas was down while an account was served. The issuer and one other replica then lost their disks, and the third booted last. The account got a second token, and uploaded twice in a day.
 
 **Cause.** An issuer that started read any majority of the copies. An emptied one and one that had missed the line made a majority, and nothing was ever taken from the third.

@@ -1,5 +1,7 @@
 # K8c: the issuer waited for a machine that had been declared lost
 
+The fix of [K8f](bug-k8f-the-issuer-waits-for-a-dropped-replica.md) has since replaced the mechanism that is described here.
+
 **How it showed.** Three servers lost power, and one never returned. After `tally machine lost`, the ledger and the group went on, but the issuer stayed `starting` and gave no token.
 
 **Cause.** Since the fix of [K8b](bug-k8b-an-empty-copy-made-a-majority.md), an issuer that restarts with the ledger waits for every replica's copy of its register. It never learnt of a declaration of loss.

@@ -1,5 +1,7 @@
 # K8d: the issuer gave no tokens while the ledger was down
 
+The fix of [K8f](bug-k8f-the-issuer-waits-for-a-dropped-replica.md) has since replaced the mechanism that is described here.
+
 **How it showed.** The scenario `api` of `promises/` stopped the ledger, and new phones could then not upload, against F9.
 
 **Cause.** Since the fix of [K8](bug-k8-the-issuer-forgets.md), a signature waited for most of the ledger's replicas to sync the account's line.

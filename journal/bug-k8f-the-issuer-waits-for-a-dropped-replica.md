@@ -1,15 +1,25 @@
-# K8f: after a power cut, the issuer waits for a replica that the ledger has dropped
-
-This bug is open.
+# K8f: after a power cut, the issuer waited for a replica that the ledger had dropped
 
 **How it showed.** In the run `gone-for-good` of `promises/`, one replica of the ledger never returns, and later all other nodes restart together. The ledger and the group came back by themselves.
-The issuer stayed `starting` until `tally machine lost` was given, so no phone got a token meanwhile. `tally status` said what it waited for. Nothing was lost or wrong.
+The issuer stayed `starting` until `tally machine lost` was given, so no phone got a token meanwhile. Nothing was lost or wrong.
 
-**Cause.** Since the fix of [K8b](bug-k8b-an-empty-copy-made-a-majority.md), an issuer that restarts with most of the ledger waits for every replica that has not been [declared lost](bug-k8c-the-issuer-waited-for-a-lost-machine.md).
-The copies of its register are kept outside Raft, so it takes no account of which replicas are still members.
+**Cause.** A line was answered once two of the three replicas had it. Two such majorities may share only a replica that has lost its disk, so since [K8b](bug-k8b-an-empty-copy-made-a-majority.md)
+an issuer that restarted with the ledger had to read all three.
 
-**Why it is not fixed yet.** No fix has been attempted. It would not be safe simply to do without a replica that the ledger has dropped. A line may be on that replica and on one other,
-and the ledger drops it without asking whether the third has that line. If the issuer and the other then lose their disks, the account gets a second token, as in K8b.
-A fix could leave every line with three witnesses, as [K8d](bug-k8d-no-tokens-while-the-ledger-was-down.md) does during an outage, and start from those alone.
+**Fix.** Every line goes to all the replicas and all the witnesses. It is answered once *all* the replicas have it, or three witnesses. An issuer starts from most of the replicas and three witnesses.
+Either way it reads a good copy of each answered line, though its own disk, a minority of the ledger's and one witness's are all bad. `issuer/src/copies.rs` has the argument.
+This one rule replaces the marks of K8b, the declarations of [K8c](bug-k8c-the-issuer-waited-for-a-lost-machine.md) and the spare files of [K8d](bug-k8d-no-tokens-while-the-ledger-was-down.md).
 
-**Test.** `tools/known-issues/k8f-the-issuer-waits-for-a-dropped-replica` is expected to fail. It plays `gone-for-good`, which is unchanged.
+The witnesses alone would be simpler still. But then two of them that are down would stop all tokens, and a new phone would lose its day.
+
+**Tests.** `issuing::after_a_power_cut_the_issuer_waits_for_no_minority_that_is_gone_and_forgets_nobody` in `commands` timed out without the fix, and passes with it.
+The planted bug `issuer-signs-on-most-copies` takes the place of `issuer-trusts-restarted-copies`. The test of K8b is unchanged but for its name.
+`an_issuer_whose_disk_is_empty_old_or_damaged_…` now demands that nothing is signed with one replica and two witnesses down, where it took two replicas away.
+The simulator's round `issuer-power-cuts` strikes the witnesses too, since their copies would otherwise hide a missing sync.
+
+**Cost.**
+- Nothing is signed while a replica and two witnesses are down together. Before, two replicas were enough.
+- A signature waits for the slowest replica, for half a second at most. That was not measured.
+- Each witness keeps the whole register, which is 2.6 GB for 40 million accounts, and syncs as often as the issuer. Its bound rose from 256 MiB to 8 GiB. It learns how many tokens are asked for, and when.
+- An issuer no longer waits for the last replica. If its own disk and most of the ledger's are lost together, it reads that replica only if it is up, and otherwise relies on the witnesses, who are now given every line.
+- `GET /v1/registers` lists only lengths, and `PUT /v1/registers` is gone.

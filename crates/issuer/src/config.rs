@@ -22,7 +22,7 @@ pub struct Config {
     pub folder: PathBuf,
     /// The ledger's replicas.
     pub ledger: Vec<String>,
-    /// The witnesses, by name. They keep the lines of the register that the ledger cannot take in time.
+    /// The witnesses, by name. They keep copies of the register, as the ledger's replicas do.
     pub witnesses: BTreeMap<String, WitnessLink>,
     /// The issuer's own token, for calling the ledger.
     pub token: RoleToken,

@@ -1,35 +1,26 @@
-//! The copies of the register that the ledger's replicas keep, so that the issuer can lose its disk and forget nobody.
+//! The copies of the register that the ledger's replicas and the witnesses keep, so that the issuer can lose its disk and
+//! forget nobody. Every line goes to all of them. The files only grow, so this needs no leader and no votes.
 //!
-//! Nothing is answered until a majority of the replicas have all that our own disk had when it was decided. An issuer that
-//! starts first takes from them whatever it lacks. The files only grow, so this needs no leader and no votes.
+//! **Invariant.** A request is answered only once its line is on our disk, and on those of *all* the replicas or of a quorum
+//! of the witnesses. An issuer that starts answers nothing until it has read most of the replicas *and* such a quorum.
 //!
-//! A replica that has restarted may have an old or empty disk, and cannot tell. So it counts towards the majority that an
-//! issuer starts from only once an issuer has *filled* it: given it everything. Without such a majority, any one
-//! replica may be the last to hold a line, and the issuer waits for all that have not been declared lost.
+//! So it reads every line that was ever answered, though its own disk, a minority of the replicas' and one witness's are all
+//! old or empty. If all the replicas had the line, the majority that it reads includes one with a good disk. Otherwise three
+//! witnesses had it, and the three that it reads include two of those, of which only one may have forgotten, or lie. A bad
+//! disk counts as good again once an issuer has refilled it, since that issuer had read every such line.
 //!
-//! While the replicas are down or slow, a line is also written to a *spare* file, and is answered once a quorum of the
-//! witnesses have that. So an issuer that starts reads a quorum of them too. Two quorums share two witnesses, of which one
-//! may have forgotten, or lie. Witnesses keep only spare files, with a [tag](crate::tags) after each line. They have no
-//! `PUT /v1/registers`, and list nothing but the lengths.
+//! A majority of the replicas would not do for an answer, since two majorities may share only the one that has forgotten.
+//!
+//! A witness keeps a [tag](crate::tags) after each line, so that it can make none up.
 //!
 //! | Request | Answer |
 //! |---|---|
-//! | `GET /v1/registers` | Whether it has been filled since it started, which machines it knows to be lost, and each file's length |
-//! | `PUT /v1/registers` | Counts as filled from now on, if its files are at least as long as these |
+//! | `GET /v1/registers` | Each file's length |
 //! | `GET /v1/registers/{name}/{at}` | A page of its lines, from byte `at` |
 //! | `PUT /v1/registers/{name}/{at}` | Answers once those lines are on that replica's disk |
 //! | `DELETE /v1/registers-before/{day}` | Removes the files of earlier runs |
 
-use std::{
-    collections::BTreeMap,
-    convert::Infallible,
-    io,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeMap, convert::Infallible, io, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use futures_util::{
@@ -38,7 +29,7 @@ use futures_util::{
     stream::FuturesUnordered,
 };
 use host::{RegisterName, Registers};
-use protocol::{Day, decode, encode};
+use protocol::{Day, decode};
 use tokio::{
     sync::{Mutex, watch},
     task::spawn_blocking,
@@ -52,16 +43,15 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A replica that has lost its disk says so in no way.
 const CHECK_EVERY: Duration = Duration::from_secs(5);
-
-/// This bit of a file's writer marks it as a spare one.
-pub const SPARE: u64 = 1;
+/// How long a line waits for the replicas before the witnesses will do. They are other parties' machines.
+const LEDGER_PATIENCE: Duration = Duration::from_millis(500);
 
 type Lengths = BTreeMap<RegisterName, u64>;
 
 pub struct Copies {
     pub files: Arc<Registers>,
-    pub ledger: Keepers,
-    pub witnesses: Keepers,
+    ledger: Keepers,
+    witnesses: Keepers,
     /// The number of the last commit to our own disk, and the first day that it keeps. The files that we started with
     /// are commit 1.
     own: watch::Sender<(u64, Day)>,
@@ -70,14 +60,12 @@ pub struct Copies {
 }
 
 /// The ledger's replicas, or the witnesses.
-pub struct Keepers {
+struct Keepers {
     all: Vec<Keeper>,
     /// How many must hold a line.
     quorum: usize,
     /// For each, the last commit that it holds, or 0 if its last call failed.
     held: watch::Sender<Vec<u64>>,
-    /// Whether a quorum has ever held the files that we started with.
-    were_filled: AtomicBool,
 }
 
 struct Keeper {
@@ -99,7 +87,7 @@ impl Copies {
         };
         Self {
             files: files.into(),
-            ledger: Keepers::new(ledger.collect(), replicas.addresses().len() / 2 + 1),
+            ledger: Keepers::new(ledger.collect(), replicas.addresses().len()),
             witnesses: Keepers::new(witnesses.into_iter().map(witness).collect(), quorum),
             own: watch::Sender::new((1, Day(0))),
             taking: Arc::default(),
@@ -112,9 +100,20 @@ impl Copies {
         self.own.borrow().0
     }
 
-    /// Whether we have caught up and filled the replicas, and they or the witnesses take our lines.
+    /// Resolves once all the replicas, or a quorum of the witnesses, hold that commit and all before it.
+    pub async fn hold(&self, commit: u64) {
+        let witnesses = async {
+            if self.ledger.take_lines() {
+                sleep(LEDGER_PATIENCE).await;
+            }
+            self.witnesses.hold(commit).await;
+        };
+        tokio::select! { () = self.ledger.hold(commit) => {}, () = witnesses => {} }
+    }
+
+    /// Whether we have caught up, and the replicas or the witnesses take our lines.
     pub fn are_kept(&self) -> bool {
-        self.ledger.hold_now(1) || self.ledger.have_failed() && self.witnesses.hold_now(1)
+        self.ledger.take_lines() || self.witnesses.take_lines()
     }
 
     /// Takes what we lack from the others. It fails only if our own disk does.
@@ -138,23 +137,18 @@ impl Copies {
         select_all(Vec::from_iter(all).into_iter().map(|it| Box::pin(supply_one(it)))).await.0
     }
 
-    /// Reads every replica that answers, until all have that are not lost, or a majority that are filled.
+    /// Reads every replica that answers, until those are a majority.
     async fn read_ledger(&self) -> io::Result<()> {
         loop {
-            let (replicas, mut read, mut filled) = (&self.ledger.all, 0, 0);
-            let lengths = join_all(replicas.iter().map(Keeper::lengths)).await;
-            let answered = replicas.iter().zip(lengths).filter_map(|(at, lengths)| Some((at, lengths.ok()?)));
-            // As in a cold start, a machine is lost only if all who answer say so. None of them names itself.
-            let mut lost_by_all: Option<Vec<String>> = None;
-            for (replica, (is_filled, lost, lengths)) in answered {
-                if self.take(replica, lengths).await? {
-                    read += 1;
-                    filled += usize::from(is_filled);
-                    lost_by_all.get_or_insert_with(|| lost.clone()).retain(|machine| lost.contains(machine));
+            let (replicas, mut read) = (&self.ledger.all, 0);
+            for (replica, lengths) in
+                replicas.iter().zip(join_all(replicas.iter().map(Keeper::lengths)).await)
+            {
+                if let Ok(lengths) = lengths {
+                    read += usize::from(self.take(replica, lengths).await?);
                 }
             }
-            let has_read_all = read + lost_by_all.map_or(0, |lost| lost.len()) >= replicas.len();
-            if (has_read_all && 2 * read > replicas.len()) || 2 * filled > replicas.len() {
+            if 2 * read > replicas.len() {
                 return Ok(());
             }
             sleep(RETRY_PAUSE).await;
@@ -164,7 +158,7 @@ impl Copies {
     /// Reads them all at once, so that a slow one delays nothing, until a quorum have given all that they have.
     async fn read_witnesses(&self) -> io::Result<()> {
         let read_one = async |witness: &Keeper| loop {
-            if let Ok((.., lengths)) = witness.lengths().await
+            if let Ok(lengths) = witness.lengths().await
                 && self.take(witness, lengths).await?
             {
                 return io::Result::Ok(());
@@ -201,7 +195,7 @@ impl Copies {
     async fn supply_until_failure(&self, keepers: &Keepers, index: usize) -> Result<Infallible> {
         let (keeper, mut commits) = (&keepers.all[index], self.own.subscribe());
         loop {
-            let (mut is_filled, _, mut theirs) = keeper.lengths().await?;
+            let mut theirs = keeper.lengths().await?;
             let next_check = Instant::now() + CHECK_EVERY;
             loop {
                 // The number is read before the lengths, so these cover that commit.
@@ -211,15 +205,11 @@ impl Copies {
                     keeper.call(Method::DELETE, &path, Bytes::new()).await?;
                     theirs.retain(|name, _| name.day >= first_day.0);
                 }
-                let ours = self.files.lengths();
-                for (&name, &length) in ours.iter().filter(|(name, _)| keeper.keeps(name)) {
+                for (name, length) in self.files.lengths() {
                     let at = theirs.entry(name).or_default();
                     while *at < length {
                         *at += self.give(keeper, name, *at).await?;
                     }
-                }
-                if !std::mem::replace(&mut is_filled, true) {
-                    keeper.call(Method::PUT, "/v1/registers", encode(&ours).into()).await?;
                 }
                 keepers.note(index, commit);
                 if Instant::now() >= next_check || timeout_at(next_check, commits.changed()).await.is_err() {
@@ -231,13 +221,16 @@ impl Copies {
 
     /// Sends one page, and returns its length.
     async fn give(&self, keeper: &Keeper, name: RegisterName, at: u64) -> Result<u64> {
-        let files = self.files.clone();
-        let lines = spawn_blocking(move || files.read(name, at)).await??;
-        anyhow::ensure!(!lines.is_empty(), "{name} has just been dropped");
-        let page = match &keeper.tags {
-            Some(tags) => tags.add(name, at, &lines),
-            None => lines,
-        };
+        let (files, tags) = (self.files.clone(), keeper.tags.clone());
+        // Tags are made there too, so that a witness that keeps asking for everything delays no other keeper.
+        let page = spawn_blocking(move || {
+            files.read(name, at).map(|lines| match tags {
+                Some(tags) => tags.add(name, at, &lines),
+                None => lines,
+            })
+        });
+        let page = page.await??;
+        anyhow::ensure!(!page.is_empty(), "{name} has just been dropped");
         let length = page.len() as u64 / keeper.scale();
         keeper.call(Method::PUT, &keeper.path(name, at), page.into()).await?;
         Ok(length)
@@ -246,26 +239,17 @@ impl Copies {
 
 impl Keepers {
     fn new(all: Vec<Keeper>, quorum: usize) -> Self {
-        Self {
-            held: watch::Sender::new(vec![0; all.len()]),
-            all,
-            quorum,
-            were_filled: AtomicBool::new(false),
-        }
+        Self { held: watch::Sender::new(vec![0; all.len()]), all, quorum }
     }
 
     /// Resolves once a quorum of them hold that commit.
-    pub async fn hold(&self, commit: u64) {
+    async fn hold(&self, commit: u64) {
         _ = self.held.subscribe().wait_for(|held| self.is_quorum(held, commit)).await;
     }
 
-    /// Whether a quorum of them took our lines once, and no longer does.
-    pub fn have_failed(&self) -> bool {
-        self.were_filled.load(Relaxed) && !self.hold_now(1)
-    }
-
-    fn hold_now(&self, commit: u64) -> bool {
-        self.is_quorum(&self.held.borrow(), commit)
+    /// Whether a quorum of them hold the files that we started with, and have failed no call since.
+    fn take_lines(&self) -> bool {
+        self.is_quorum(&self.held.borrow(), 1)
     }
 
     fn is_quorum(&self, held: &[u64], commit: u64) -> bool {
@@ -274,7 +258,6 @@ impl Keepers {
 
     fn note(&self, index: usize, commit: u64) {
         self.held.send_modify(|held| held[index] = commit);
-        self.were_filled.fetch_or(self.hold_now(1), Relaxed);
     }
 }
 
@@ -282,10 +265,6 @@ impl Keeper {
     fn new(client: Client, address: &str, tags: Option<Tags>) -> Self {
         let (address, prefix) = address.split_at(address.find('/').unwrap_or(address.len()));
         Self { client, address: address.into(), prefix: prefix.trim_end_matches('/').into(), tags }
-    }
-
-    fn keeps(&self, name: &RegisterName) -> bool {
-        self.tags.is_none() || name.writer & SPARE != 0
     }
 
     /// How many bytes it keeps for each of ours.
@@ -298,25 +277,17 @@ impl Keeper {
         format!("/v1/registers/{name}/{}", at * self.scale())
     }
 
-    /// With whether it needs no filling, and the machines that it knows to be lost.
-    async fn lengths(&self) -> Result<(bool, Vec<String>, Lengths)> {
-        let answer = self.call(Method::GET, "/v1/registers", Bytes::new()).await?;
+    async fn lengths(&self) -> Result<Lengths> {
+        let lengths: Lengths = decode(&self.call(Method::GET, "/v1/registers", Bytes::new()).await?)?;
         if self.tags.is_none() {
-            return Ok(decode(&answer)?);
+            return Ok(lengths);
         }
-        let lengths: Lengths = decode(&answer)?;
         let bytes = lengths.values().copied().fold(0, u64::saturating_add);
-        let is_sound =
-            lengths.len() <= witness::MAX_ISSUER_FILES && lengths.keys().all(|name| self.keeps(name));
         anyhow::ensure!(
-            is_sound && bytes <= witness::MAX_ISSUER_BYTES,
-            "it lists files that it was never given"
+            lengths.len() <= witness::MAX_ISSUER_FILES && bytes <= witness::MAX_ISSUER_BYTES,
+            "it lists more than a witness keeps"
         );
-        Ok((
-            true,
-            Vec::new(),
-            lengths.into_iter().map(|(name, it)| (name, Tags::length_without(it))).collect(),
-        ))
+        Ok(lengths.into_iter().map(|(name, it)| (name, Tags::length_without(it))).collect())
     }
 
     /// At least one of the lines from byte `at` on, unless it fails or makes them up.

@@ -33,11 +33,6 @@ impl Register {
         Ok(Self { table, disputed, own_file, unwritten: Vec::new() })
     }
 
-    /// One that knows of nothing but what is entered in it from now on.
-    pub fn empty(own_file: RegisterName) -> Self {
-        Self { table: IdTable::default(), disputed: BTreeSet::new(), own_file, unwritten: Vec::new() }
-    }
-
     /// Notes an account's request, unless it has made one. Whatever the answer, act on it only after
     /// [`commit`](Self::commit).
     pub fn enter(&mut self, request: Fingerprint) -> Use {

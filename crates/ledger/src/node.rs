@@ -84,11 +84,8 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
     };
     let health = transport::health_routes(node.clone(), Some(&config.callers));
     let routes = server::router(node.clone(), &config.callers).merge(health);
-    let routes =
-        routes.merge(config.callers.guard(
-            &[transport::Party::Issuer],
-            crate::registers::router(node.replica.clone(), &config.folder),
-        ));
+    let routes = routes
+        .merge(config.callers.guard(&[transport::Party::Issuer], crate::registers::router(&config.folder)));
     let limits = Limits { connections: MAX_CONNECTIONS, ..Limits::default() };
     let stopped = async {
         stop.await;

@@ -2,13 +2,9 @@
 //! to every replica, and fills one that has lost them (`issuer/src/copies.rs`).
 
 use std::{
-    collections::BTreeMap,
     io,
     path::{Path as Folder, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::Duration,
 };
 
@@ -19,58 +15,31 @@ use axum::{
     routing::{delete, get},
 };
 use host::{RegisterName, Registers};
-use protocol::{decode, encode};
-use replica::Replica;
+use protocol::encode;
 use tokio::{sync::Mutex, task::spawn_blocking};
 use transport::{Problem, read_body};
 
 /// Six times what 40 million accounts need. Whoever has the issuer's token must not be able to fill the disk.
 const MAX_BYTES: u64 = 8 << 30;
 const MAX_FILES: usize = 1 << 16;
-/// The most that a file's name and length take to encode.
-const LISTED_BYTES: usize = 32;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 struct Shared {
-    replica: Replica<crate::state::State>,
     /// They are opened at the first request.
     files: Arc<Mutex<(PathBuf, Option<Registers>)>>,
-    /// Whether an issuer has given us all that it had. It is kept only in memory, since a disk can be put back.
-    is_filled: Arc<AtomicBool>,
 }
 
-pub(crate) fn router(replica: Replica<crate::state::State>, data_folder: &Folder) -> Router {
+pub(crate) fn router(data_folder: &Folder) -> Router {
     Router::new()
-        .route("/v1/registers", get(lengths).put(mark_filled))
+        .route("/v1/registers", get(lengths))
         .route("/v1/registers/{name}/{at}", get(read).put(append))
         .route("/v1/registers-before/{day}", delete(forget))
-        .with_state(Shared {
-            replica,
-            files: Mutex::new((data_folder.join("issuer"), None)).into(),
-            is_filled: Arc::default(),
-        })
+        .with_state(Shared { files: Mutex::new((data_folder.join("issuer"), None)).into() })
 }
 
 async fn lengths(State(shared): State<Shared>) -> Result<Vec<u8>, Problem> {
-    let (is_filled, lost) = (shared.is_filled.load(Relaxed), shared.replica.declared_lost());
-    shared.on_disk(move |registers| Ok(encode(&(is_filled, lost, registers.lengths())))).await
-}
-
-/// The issuer says what it has given us, since we may have restarted meanwhile.
-async fn mark_filled(State(shared): State<Shared>, body: Body) -> Result<(), Problem> {
-    let body = read_body(body, MAX_FILES * LISTED_BYTES, BODY_TIMEOUT).await?;
-    let given: BTreeMap<RegisterName, u64> =
-        decode(&body).map_err(|why| Problem::bad_request("malformed", why))?;
-    let is_filled = shared.is_filled.clone();
-    let mark = move |registers: &Registers| {
-        if given.into_iter().any(|(name, length)| registers.length(name) < length) {
-            return Err(io::Error::other("some of its lines are missing"));
-        }
-        is_filled.store(true, Relaxed);
-        Ok(())
-    };
-    shared.on_disk(mark).await
+    shared.on_disk(|registers| Ok(encode(&registers.lengths()))).await
 }
 
 async fn read(

@@ -1,5 +1,5 @@
-//! The lines of the issuer's register that the ledger's replicas could not take in time. They let it sign while the ledger
-//! is down, and still forget nobody if it then loses its disk (`issuer/src/copies.rs`).
+//! This witness's copy of the issuer's register. It lets the issuer sign while any of the ledger's replicas are down, and
+//! still forget nobody if it then loses its disk (`issuer/src/copies.rs`).
 //!
 //! A line is a keyed hash, which tells a witness nothing of the account. Every route needs the issuer's token.
 
@@ -23,8 +23,8 @@ use transport::{HeaderMap, Problem, StatusCode, read_body};
 
 use crate::log_key::is_from_the_issuer;
 
-/// Bounds what the issuer can make a witness keep: 8 million lines with their tags, or three days of the fetches of 40 million phones.
-pub const MAX_ISSUER_BYTES: u64 = 256 << 20;
+/// Bounds what the issuer can make a witness keep: three times what 40 million accounts need, with their tags.
+pub const MAX_ISSUER_BYTES: u64 = 8 << 30;
 /// The issuer begins at most one for each run of days and each start of its process.
 pub const MAX_ISSUER_FILES: usize = 4096;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);

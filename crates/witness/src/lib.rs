@@ -13,7 +13,7 @@
 //! | `GET /entries/{from}` | Our addition: a page of those entries, for a log that has lost them |
 //! | `GET /proposal` | Our addition: the [`Proposal`] that came with the last of those entries, or nothing |
 //! | `POST /watermark` | Our addition: keeps how far a group of aggregators has got, and answers with what it then holds |
-//! | `/v1/registers…` | Our addition: keeps the lines of the issuer's register that the ledger could not, for the holder of [its token](LogKey::issuer_token_for) |
+//! | `/v1/registers…` | Our addition: keeps a copy of the issuer's register, for the holder of [its token](LogKey::issuer_token_for) |
 //! | `GET /status` | A [`Status`] as JSON |
 //!
 //! The three routes for entries and proposals need the log's [token](LogKey::token_for). Anyone may call the others, but strangers'

@@ -1,12 +1,6 @@
 //! The issuer of a real deployment: one token for each account and run of days, whatever happens to it.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fs,
-    path::Path,
-    sync::Mutex,
-    time::Duration,
-};
+use std::{collections::BTreeMap, fs, path::Path, sync::Mutex, time::Duration};
 
 use deployment::{Binaries, Cluster, Options, Process, Role, Service, Shape, Topology, init, read_toml};
 use fleet::VolatileDisks;
@@ -474,15 +468,14 @@ async fn an_issuer_whose_disk_is_empty_old_or_damaged_gives_no_account_a_second_
             );
             assert_eq!(office.ask(account, DAY, &first).await.as_ref(), Ok(signature));
         }
-        // A line that went to the witnesses too is in two files.
         let copy = || register_in(&replica.data_folder().join("issuer"), DAY);
-        let is_refilled = || BTreeSet::from_iter(copy().chunks(16)).len() == signed.len();
+        let is_refilled = || copy().len() == signed.len() * Registers::LINE_BYTES;
         until(async || is_refilled().then_some(())).await;
         office.cluster.wait_until_ready(PATIENCE).await.unwrap();
     }
 
-    // What only a minority could keep is not signed.
-    replicas[1..].iter().for_each(|replica| replica.kill());
+    // What neither all the replicas nor a quorum of the witnesses could keep is not signed.
+    replicas[1].kill();
     office.cluster.with_role(Role::Witness).skip(2).for_each(|witness| witness.kill());
     let credential = office.cluster.deployment().credential("late").unwrap();
     assert_eq!(office.post(credential, DAY, first.clone()).await, Err(503));
@@ -491,7 +484,7 @@ async fn an_issuer_whose_disk_is_empty_old_or_damaged_gives_no_account_a_second_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_issuer_that_loses_its_disk_with_one_of_the_ledgers_waits_for_the_last_copy() {
+async fn an_issuer_that_loses_its_disk_with_one_of_the_ledgers_forgets_nobody() {
     let office = Office::open().await;
     let (keys, issuer) = (office.keys().await, office.issuer());
     let [first, second] = [0, 1].map(|which| request(&keys[&DAY], which));
@@ -513,7 +506,7 @@ async fn an_issuer_that_loses_its_disk_with_one_of_the_ledgers_waits_for_the_las
     assert_eq!(office.ask("zoe", DAY, &second).await.err(), Some(409), "a second token");
     assert_eq!(office.ask("zoe", DAY, &first).await, Ok(signature));
 
-    // Replicas that have run on since they were filled are enough, so one that is down holds up no start.
+    // A replica that is down holds up no start.
     office.cluster.wait_until_ready(PATIENCE).await.unwrap();
     slow.kill();
     office.ask("ann", DAY, &first).await.unwrap();
@@ -523,6 +516,46 @@ async fn an_issuer_that_loses_its_disk_with_one_of_the_ledgers_waits_for_the_las
     for account in ["zoe", "ann"] {
         assert_eq!(office.ask(account, DAY, &second).await, Err(409));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_power_cut_the_issuer_waits_for_no_minority_that_is_gone_and_forgets_nobody() {
+    let office = Office::open().await;
+    let (keys, issuer) = (office.keys().await, office.issuer());
+    let [first, second] = [0, 1].map(|which| request(&keys[&DAY], which));
+    let [replicas, witnesses] =
+        [Role::Ledger, Role::Witness].map(|it| Vec::from_iter(office.cluster.with_role(it)));
+    // In each role the first misses the account, the second forgets it, and the third never returns.
+    [replicas[0], witnesses[0]].iter().for_each(|node| node.kill());
+    let signature = office.ask("zoe", DAY, &first).await.unwrap();
+    issuer.kill();
+    [replicas[0], witnesses[0]].iter().for_each(|node| node.start().unwrap());
+    office.cluster.wait_until_ready(PATIENCE).await.unwrap();
+    [replicas[2], witnesses[2]].iter().for_each(|node| node.kill());
+    let gone = &replicas[2].node().name;
+    for replica in &replicas[..2] {
+        let has_dropped_it = async || {
+            let status = office.cluster.status(replica).await.ok()?.replica?;
+            (status.is_serving() && status.voters.len() == 2 && !status.voters.contains(gone)).then_some(())
+        };
+        until(has_dropped_it).await;
+    }
+    // The ledger's disks show that the change was committed only once something follows it.
+    let ledger = office.cluster.deployment().ledger().unwrap();
+    for _ in 0..2 {
+        until(async || ledger.amend(&Default::default()).await.ok()).await;
+    }
+
+    let others = [replicas[0], replicas[1], witnesses[0], witnesses[1], witnesses[3]];
+    others.iter().for_each(|node| node.kill());
+    fs::remove_dir_all(issuer.data_folder()).unwrap();
+    for node in [replicas[1], witnesses[1]] {
+        fs::remove_dir_all(node.data_folder().join("issuer")).unwrap();
+    }
+    others.iter().chain([&issuer]).for_each(|node| node.start().unwrap());
+    assert_eq!(office.ask("zoe", DAY, &second).await.err(), Some(409), "a second token");
+    assert_eq!(office.ask("zoe", DAY, &first).await, Ok(signature));
+    assert!(office.ask("ann", DAY, &first).await.is_ok());
 }
 
 #[tokio::test(flavor = "multi_thread")]
