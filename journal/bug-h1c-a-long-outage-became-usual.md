@@ -20,4 +20,4 @@ yet had three full days. Without that rule, one real loss of phones would mark e
 
 ## The attempt to break it
 
-An independent review ran both cases of the last paragraph. The new name was a wrong answer, and is fixed as [H1f](bug-h1f-a-new-name-hid-an-outage.md). The young deployment is open as H1g, with a fleet that grows fast.
+An independent review ran both cases of the last paragraph. The new name was a wrong answer, and is fixed as [H1f](bug-h1f-a-new-name-hid-an-outage.md). The young deployment, and a fleet that grows fast, are fixed as [H1g](bug-h1g-a-young-or-growing-fleet-hid-an-outage.md).

@@ -11,8 +11,4 @@ It must be at least a week before the job starts, so that the fleet's size is kn
 
 **Cost.** After a real loss of phones, every later job must give `fleet_since`, or be marked as uneven.
 
-## Still open: H1g
-
-The whole fleet's size is the median of the last seven full days, and there must be three. So an outage that begins on a deployment's second day becomes the usual thing. So does one that takes a fast-growing fleet back to its size of a few days before.
-Both have a test named `known_issue_h1g_…`. The median is there because stalled time can pile two days' uploads into one, and one large day in the log does not show which it was. No fix has been tried.
-A fix could leave out days that precede a day with no uploads, and then go by the largest of the others.
+An outage of a young or growing fleet was still missed, which is [H1g](bug-h1g-a-young-or-growing-fleet-hid-an-outage.md).

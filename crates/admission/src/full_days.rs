@@ -3,6 +3,9 @@
 //! Comparing an hour with the last few days is not enough: an outage of part of the fleet that lasts would become the
 //! usual thing. So this remembers the last days on which the whole fleet uploaded, however long ago they were. A day with
 //! far fewer uploads is never one of them. The fleet may still grow at any pace, and shrink slowly.
+//!
+//! A phone uploads once a day, so one day is enough to show that the fleet is at least so large. The whole fleet is
+//! therefore the largest of those days. Their medians say only how it is spread over the hours.
 
 use std::collections::VecDeque;
 
@@ -10,22 +13,33 @@ use protocol::{Day, Slot, Slots};
 
 use crate::uneven::{EVEN_WITHIN, by_chance};
 
-/// Each hour's number is its median over this many full days.
+/// So many full days are remembered.
 const DAYS_KEPT: usize = 7;
-/// Fewer days say nothing, since an outage can pile uploads into one of them.
+/// Fewer days say nothing about each hour's share, since an outage can pile uploads into one of them.
 const LEAST_DAYS: usize = 3;
 /// A day's last closes come after midnight, so it counts only from this many days later.
 const KNOWN_AFTER_DAYS: u32 = 2;
 
-/// The whole fleet's uploads in each hour of the day, as that has changed. Oldest first.
-pub(crate) struct FullDays(Vec<Level>);
+/// The uploads in each hour of a day.
+type Hours = [u64; 24];
+
+/// The whole fleet's uploads in each hour of the day, as that has changed.
+pub(crate) struct FullDays {
+    /// Days before this one say nothing about the fleet.
+    first: Option<Day>,
+    /// Oldest first.
+    levels: Vec<Level>,
+}
 
 struct Level {
     /// The first day to which it applies.
     from: Day,
     /// It follows from the entries up to this index, so that later ones never change a release's mark.
     index: u64,
-    uploads: [u64; 24],
+    /// The most phones that uploaded on one of the full days.
+    phones: u64,
+    /// Each hour's median over the full days, once there are enough.
+    medians: Option<Hours>,
 }
 
 impl FullDays {
@@ -46,32 +60,65 @@ impl FullDays {
         for (at, (day, _)) in days.iter().enumerate() {
             let from = Day(day.0 + KNOWN_AFTER_DAYS);
             let Some(&(_, index)) = days.range(at..).find(|later| later.0 >= from) else { break };
-            let own: [u64; 24] =
-                std::array::from_fn(|hour| uploads(day.slots().start.plus(hour as u32), index));
-            if levels.last().is_some_and(|level| is_short(sum(own), sum(level.uploads))) {
+            let own = hours_of(*day, |slot| uploads(slot, index));
+            let whole = levels.last().map_or(0, |level| level.phones.max(level.medians.map_or(0, sum)));
+            // A day whose closes all came later than `index` must not change what was known by then.
+            if sum(own) == 0 || is_short(sum(own), whole) {
                 continue;
             }
             full.push_front(own);
             full.truncate(DAYS_KEPT);
-            if full.len() >= LEAST_DAYS {
-                let median = |hour: usize| {
-                    let mut counts: Vec<_> = full.iter().map(|day| day[hour]).collect();
-                    *counts.select_nth_unstable((full.len() - 1) / 2).1
-                };
-                levels.push(Level { from, index, uploads: std::array::from_fn(median) });
-            }
+            let median = |hour: usize| {
+                let mut counts: Vec<_> = full.iter().map(|day| day[hour]).collect();
+                *counts.select_nth_unstable((full.len() - 1) / 2).1
+            };
+            let medians = (full.len() >= LEAST_DAYS).then(|| std::array::from_fn(median));
+            levels.push(Level {
+                from,
+                index,
+                phones: full.iter().map(least_phones).fold(0, u64::max),
+                medians,
+            });
         }
-        Self(levels)
+        Self { first: days.front().map(|it| it.0), levels }
     }
 
-    /// Whether `uploads` are far fewer than the whole fleet makes in `slots`, by the log's first `size` entries.
-    pub fn lack_phones(&self, slots: Slots, uploads: u64, size: u64) -> bool {
-        let whole_fleet = |slot: Slot| {
-            let known = self.0.partition_point(|level| level.from <= slot.day() && level.index < size);
-            self.0[..known].last().map_or(0, |level| level.uploads[slot.0 as usize % 24])
-        };
-        is_short(uploads, sum(slots.iter().map(whole_fleet)))
+    /// Whether `slots` had far fewer uploads than the whole fleet makes, by the log's first `size` entries. `uploads` gives
+    /// a slot's number by those.
+    pub fn lack_phones(&self, slots: Slots, size: u64, uploads: impl Fn(Slot) -> u64) -> bool {
+        let mut whole_fleet = 0.0;
+        for day in (0..slots.days_touched()).map(|number| Day(slots.start.day().0 + number)) {
+            let known = self.levels.partition_point(|level| level.from <= day && level.index < size);
+            let (phones, medians) =
+                self.levels[..known].last().map_or((0, None), |it| (it.phones, it.medians));
+            // No level has the day before yet, and a fleet that grows fast was larger then.
+            let before =
+                day.0.checked_sub(1).map(Day).filter(|before| self.first.is_some_and(|it| it <= *before));
+            let before = before.map_or([0; 24], |before| hours_of(before, &uploads));
+            // Any hour may be the one that lacks the phones which the day before lacked.
+            if medians.is_none() && is_short(sum(before), phones) {
+                return true;
+            }
+            let phones = phones.max(least_phones(&before)).max(medians.map_or(0, sum));
+            let shares = medians.filter(|it| sum(*it) > 0).unwrap_or([1; 24]);
+            let share = sum(slots.within(day.slots()).iter().map(|slot| shares[slot.0 as usize % 24]));
+            whole_fleet += phones as f64 * share as f64 / sum(shares) as f64;
+        }
+        is_short(sum(slots.iter().map(uploads)), whole_fleet as u64)
     }
+}
+
+fn hours_of(day: Day, uploads: impl Fn(Slot) -> u64) -> Hours {
+    std::array::from_fn(|hour| uploads(day.slots().start.plus(hour as u32)))
+}
+
+/// How many different phones made a day's uploads, at least. If witnessed time stood still until after midnight, the day's
+/// last hour with more than a trickle holds later days' uploads too. So that one counts no more than the two before it.
+fn least_phones(day: &Hours) -> u64 {
+    let all = sum(*day);
+    let Some(last) = day.iter().rposition(|uploads| *uploads > all / 100) else { return all };
+    let before = |hours: usize| last.checked_sub(hours).map_or(0, |hour| day[hour]);
+    all - day[last].saturating_sub(before(1).min(before(2)))
 }
 
 fn is_short(own: u64, full: u64) -> bool {
@@ -79,6 +126,6 @@ fn is_short(own: u64, full: u64) -> bool {
 }
 
 /// The numbers come from the log, in which anything may be written.
-pub(crate) fn sum(counts: impl IntoIterator<Item = u64>) -> u64 {
+fn sum(counts: impl IntoIterator<Item = u64>) -> u64 {
     counts.into_iter().fold(0, u64::saturating_add)
 }

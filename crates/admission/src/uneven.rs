@@ -10,10 +10,7 @@ use phone::HOURS_AGO;
 use protocol::{Catalog, Hash, Job, Slot, Slots};
 use question::{CHECK_INS, Formula, Notes, Question};
 
-use crate::{
-    full_days::{FullDays, sum},
-    missed::charged_at,
-};
+use crate::{full_days::FullDays, missed::charged_at};
 
 /// An hour is even if its uploads are within this share of the usual number, apart from chance.
 pub const EVEN_WITHIN: f64 = 0.05;
@@ -61,30 +58,26 @@ impl<'a> Evenness<'a> {
         let mut full_days = self.full_days.borrow_mut();
         // Uploads alone cannot tell an outage that lasts from a fleet that has shrunk for good, so only a job can say that.
         let since = Notes::of(&logged.job).fleet_since.unwrap_or(Slot(0));
-        let full_days = full_days.entry(since).or_insert_with(|| {
-            FullDays::of(catalog.first_closes(since), |slot, size| {
-                catalog.uploads_until(slot, size).next().filter(|it| it.0 == slot).map_or(0, |it| it.1)
-            })
-        });
-        let lack_phones = |slots, uploads| full_days.lack_phones(slots, uploads, size);
+        let uploads = |slot, size| {
+            catalog.uploads_until(slot, size).next().filter(|it| it.0 == slot).map_or(0, |it| it.1)
+        };
+        let full_days =
+            full_days.entry(since).or_insert_with(|| FullDays::of(catalog.first_closes(since), uploads));
+        let lack_phones = |slots| full_days.lack_phones(slots, size, |slot| uploads(slot, size));
         count_uneven(&logged.job, slots, |last| catalog.uploads_until(last, size), lack_phones)
     }
 }
 
-/// `until` gives the uploads of the slots up to its argument that had any, latest first. `lack_phones` says whether so many
-/// uploads in some slots are far fewer than the whole fleet's.
+/// `until` gives the uploads of the slots up to its argument that had any, latest first. `are_short` says whether some
+/// slots had far fewer uploads than the whole fleet's.
 fn count_uneven<I: Iterator<Item = (Slot, u64)>>(
     job: &Job,
     slots: Slots,
     until: impl Fn(Slot) -> I,
-    lack_phones: impl Fn(Slots, u64) -> bool,
+    are_short: impl Fn(Slots) -> bool,
 ) -> u32 {
     let Ok(question) = job.question.parse::<Question>() else { return 0 };
     let columns = question.columns(job);
-    let are_short = |slots: Slots| {
-        let uploads = until(slots.end).take_while(|it| it.0 >= slots.start).filter(|it| it.0 < slots.end);
-        lack_phones(slots, sum(uploads.map(|it| it.1)))
-    };
     let is_uneven = |slot: &Slot| !is_even(*slot, until(*slot)) || are_short(Slots::starting(*slot, 1));
     let were_usual = |slots: Slots| is_usual(slots, until(slots.end)) && !are_short(slots);
     let own = match !columns.contains(HOURS_AGO) && were_usual(slots) {
@@ -184,9 +177,7 @@ mod tests {
         move |slots| {
             let until =
                 |last: Slot| (0..=last.0).rev().map(move |at| (Slot(at), of(Slot(at)))).filter(|it| it.1 > 0);
-            count_uneven(&job, slots, until, |own, uploads| {
-                full_days.lack_phones(own, uploads, slots.end.0.into())
-            })
+            count_uneven(&job, slots, until, |own| full_days.lack_phones(own, slots.end.0.into(), of))
         }
     }
 
@@ -287,20 +278,51 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "half of the fleet is taken for the whole")]
-    fn known_issue_h1g_an_outage_that_begins_on_a_deployments_second_day_stays_marked() {
-        let marked = uneven(&[vec![1_000_000; 24], vec![500_000; 24 * 9]].concat());
-        assert!((24..240).all(|hour| marked.contains(&hour)), "half of the fleet is taken for the whole");
+    fn an_outage_that_begins_in_a_deployments_first_days_stays_marked() {
+        const USUAL: u64 = 1_000_000;
+        // The phones whose moment has passed upload as soon as the deployment is there.
+        for launch in [0, 12, 20] {
+            let first_day = [vec![0; launch], vec![USUAL * (1 + launch as u64)], vec![USUAL; 23 - launch]];
+            let healthy = [first_day.concat(), vec![USUAL; 24 * 9]].concat();
+            assert_eq!(uneven(&healthy).iter().find(|hour| **hour >= 30), None, "a launch at {launch}");
+            for (start, left) in [(24, USUAL / 2), (24, USUAL * 94 / 100), (37, USUAL / 2), (48, USUAL / 2)] {
+                let marked = uneven(&[&healthy[..start], &vec![left; 240 - start]].concat());
+                let unmarked = (start as u32..240).find(|hour| !marked.contains(hour));
+                assert_eq!(unmarked, None, "a launch at {launch}, and {left} phones from hour {start}");
+            }
+        }
+        // Even what is left of a busy hour may be more than a 24th of the fleet.
+        let uploads = busier_by_day(|day| if day < 1 { 1.0 } else { 0.9 });
+        let mark = marker(job(Question::of(CHECK_INS)), &uploads);
+        assert_eq!((48..24 * 60).find(|hour| mark(Slots::starting(Slot(*hour), 1)) == 0), None);
     }
 
     #[test]
-    #[should_panic(expected = "the size of some days before is taken for the whole")]
-    fn known_issue_h1g_an_outage_that_begins_while_the_fleet_grows_fast_stays_marked() {
-        let size = |day: u32| if day <= 10 { 1.1_f64.powi(day as i32 - 10) } else { 0.8 };
-        assert!(
-            marked_days(&busier_by_day(size)).contains(&20),
-            "the size of some days before is taken for the whole"
-        );
+    fn an_outage_that_begins_while_the_fleet_grows_fast_stays_marked() {
+        for (growth, left) in [(1.1_f64, 0.8), (1.1, 0.91), (1.03, 0.94), (2.0, 0.5)] {
+            let size = |day: u32| if day <= 10 { growth.powi(day as i32 - 10) } else { left };
+            let mut marked = marked_days(&busier_by_day(size));
+            marked.retain(|day| *day > 10);
+            assert_eq!(marked, (11..60).collect::<Vec<_>>(), "{growth} times a day, and then {left}");
+            let marked = uneven(&(0..24 * 20).map(|hour| (1e6 * size(hour / 24)) as u64).collect::<Vec<_>>());
+            assert_eq!((24 * 11..24 * 20).find(|hour| !marked.contains(hour)), None, "{growth}, {left}");
+        }
+        let grown = marked_days(&busier_by_day(|day| 1.1_f64.powi(day.min(10) as i32)));
+        assert!(grown.last() < Some(&14), "growth alone is no outage: {grown:?}");
+    }
+
+    #[test]
+    fn time_that_stands_still_over_midnight_does_not_enlarge_the_fleet() {
+        for (first, hours, trickle) in
+            [(23, 2, 0), (20, 14, 0), (24, 50, 0), (47, 30, 0), (245, 40, 0), (260, 14, 900)]
+        {
+            let mut uploads = vec![1_000_000; 24 * 60];
+            uploads[first] += uploads[first + 1..][..hours].iter_mut().map(std::mem::take).sum::<u64>();
+            // Time may pass through the hours between too quickly for more than a few uploads.
+            uploads[first + 1..][..hours].fill(trickle);
+            let last = uneven(&uploads).pop().unwrap() as usize;
+            assert!(last <= first + hours + 48, "{hours} hours piled into hour {first} mark hour {last}");
+        }
     }
 
     /// Each hour's uploads in 60 days of a fleet that is busier by day, if `size` is its size on each day.

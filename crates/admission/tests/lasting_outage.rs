@@ -62,3 +62,22 @@ fn every_job_is_marked_unless_it_says_that_the_fleet_has_shrunk_for_good() {
     }
     assert_eq!(marks(&log), [0, 24, 24, 0, 24, 24, 24, 0], "a mark never changes");
 }
+
+#[test]
+fn an_outage_from_a_deployments_second_day_is_marked_whatever_is_logged_later() {
+    let (mut log, mut releases) = (Log(Catalog::new(trust().into())), Vec::new());
+    log.push(chip_entry(1));
+    for number in 11..20 {
+        log.count(number, day(number), if number == 11 || number >= 18 { 100_000 } else { 50_000 });
+        releases.push(log.release("young", day(number)));
+    }
+    let marks = |log: &Log| releases.iter().map(|it| hours_uneven(&log.0, &it.0, it.1)).collect::<Vec<_>>();
+    let at_first = marks(&log);
+    assert_eq!(at_first[1..7], [24; 6]);
+
+    // These would make the deployment older.
+    for number in 5..11 {
+        log.count(number, day(number), 200_000);
+    }
+    assert_eq!(marks(&log), at_first, "a mark never changes");
+}

@@ -180,7 +180,8 @@ pub fn bounds(job: &Job) -> String {
     format!(
         "The intervals are for what phones sent. Each day a phone adds to at most {cohorts} cohort(s){caps}.{measures} \
          A phone keeps the cohorts in which most rows add to any of the job's numbers. \
-         Phones that installed the app after the job began may be left out."
+         Phones that installed the app after the job began may be left out. \
+         So are phones that cannot reach the service, which is marked only if fewer upload than before."
     )
 }
 
