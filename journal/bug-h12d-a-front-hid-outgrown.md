@@ -13,3 +13,8 @@
 **Cost.** A reader who edits `public/schema.toml` and does not apply it sees marks that the deployment's schema would not give.
 
 **What it does not show.** A reader whose copy is old still depends on the front. Putting the schema in the log would not bind the operator, who can ship an app with any schema.
+
+## The attempt to break it
+
+An independent review ran the test again, and then the case of the last paragraph, in which the export had no mark. That is fixed as [H12g](bug-h12g-an-old-schema-on-both-sides.md).
+By reading, a reader's copy that is missing or cannot be parsed is the same case, and so is one that changes while `tally console` runs.

@@ -12,3 +12,11 @@ It must be at least a week before the job starts, so that the fleet's size is kn
 **Cost.** After a real loss of phones, every later job must give `fleet_since`, or be marked as uneven.
 
 An outage of a young or growing fleet was still missed, which is [H1g](bug-h1g-a-young-or-growing-fleet-hid-an-outage.md).
+
+## The attempt to break it
+
+An independent review ran outages of 6% to a half against young and growing fleets, and time that stands still over midnight, which are in H1g's tests. In a browser it found that the console did not show `fleet_since` ([H1h](bug-h1h-the-console-hid-a-smaller-fleet.md)).
+By reading, a job that is written by hand can give any `fleet_since`, even one in the future, and so lose these marks. The command line and the console show that day with its question.
+
+The changed test in `lasting_outage.rs` is stricter than before. Its log and its late closes are the same, and the four marks of the two older names are unchanged. The two releases of the later name went from no mark to 24 hours.
+The job that gives `fleet_since` takes over the demand that marks can end.

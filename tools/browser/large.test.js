@@ -174,15 +174,31 @@ browse("a sum of cohorts is marked once the schema has values that the job lacks
 });
 
 browse("each of a release's caveats is shown", async (page) => {
-  await serve(page, job, (start) => ({ ...report(start), caveats: [{ kind: "may_hold_back" }, { kind: "shared_limit" }, { kind: "older_apps" }, { kind: "outgrown", column: "score", from: 5, to: 9 }] }));
+  await serve(page, job, (start) => ({ ...report(start), caveats: [{ kind: "may_hold_back" }, { kind: "shared_limit" }, { kind: "older_apps" }, { kind: "may_be_outgrown" }, { kind: "outgrown", column: "score", from: 5, to: 9 }] }));
   await page.goto(link);
   await page.locator(".chart svg").waitFor();
   await see(page.locator(".legend"), "score outgrown");
   await see(page, "made when score ran from 5 to 9");
   await see(page, "phones whose app lacks them are left out");
+  await see(page, "cuts the newer values");
   await see(page, "may be too low This job asked for less noise");
   await see(page, "may be too low Other jobs");
   await inspect(page, "widened");
+});
+
+browse("a sum of cohorts says what it may lack, whatever schema the front serves", async (page) => {
+  await serve(page, { ...job, question: JSON.stringify({ from: "warnings" }) }, report);
+  await page.goto(link);
+  await see(page, "A sum of cohorts has only the values that this job lists");
+});
+
+browse("a job that goes by a smaller fleet says so, and shares no chart with one that does not", async (page) => {
+  await serve(page, { ...job, notes: JSON.stringify({ fleet_since: START - 24 * 10 }) }, report);
+  await page.route("**/api/jobs/earlier", (route) => route.fulfill({ json: { job } }));
+  await page.goto(link);
+  await see(page, "It takes the phones that have uploaded since 24 Sep 2024 for the whole fleet");
+  await see(page.locator(".legend"), "another job’s");
+  await inspect(page, "smaller-fleet");
 });
 
 browse("a term's last week is marked if it is short", async (page) => {

@@ -73,7 +73,15 @@ export function question(job) {
   const column = ({ column, domain }) => spaced(column) + (domain === "opaque" ? " (any registrable domain)" : "");
   const by = job.dimensions.length > 0 ? `, by ${list(job.dimensions.map(column))}` : "";
   const schedule = list(job.releases.map(({ length }) => every(length)));
-  return `Counts ${rows}${where ? ` where ${expression(where)}` : ""}${by}, ${schedule}.`;
+  return `Counts ${rows}${where ? ` where ${expression(where)}` : ""}${by}, ${schedule}.${smallerFleet(job)}`;
+}
+
+/** A job with `fleet_since` is not marked for the phones that were lost before that day. */
+function smallerFleet(job) {
+  const slot = parsed(job.notes).fleet_since;
+  if (typeof slot !== "number") return "";
+  const since = isDated(slot * HOUR) ? `${day(slot * HOUR)} ${year(slot * HOUR)}` : "the far future";
+  return ` It takes the phones that have uploaded since ${since} for the whole fleet.`;
 }
 
 /** All that one phone gives the job, and what protects it: a sentence each. */

@@ -24,6 +24,9 @@ pub enum Caveat {
     SharedLimit,
     /// An app that lacks a column or a value which the job tests skips it, and so keeps from it rows that it would count.
     OlderApps,
+    /// The job's bounds were set for the ranges that some columns had. The schema is not in the log, so no reader can be
+    /// sure that those are still the whole ranges.
+    MayBeOutgrown,
     /// The schema has widened a column that the job sums, averages or takes a percentile of.
     Outgrown {
         /// Its name.
@@ -43,6 +46,7 @@ impl Caveat {
             .then_some(Self::MayHoldBack)
             .into_iter()
             .chain(loses_rows.then_some(Self::OlderApps))
+            .chain(Self::can_be_outgrown(job).then_some(Self::MayBeOutgrown))
             .collect()
     }
 
@@ -87,7 +91,12 @@ impl Caveat {
                 .into(),
             Self::OlderApps => {
                 "If the schema gained columns or values that this job reads, phones whose app lacks them are left \
-                 out, until it is updated."
+                 out, or count as having none of the new values, until it is updated."
+                    .into()
+            }
+            Self::MayBeOutgrown => {
+                "If the schema has widened a column that this job sums, averages or takes a percentile of, the job \
+                 cuts the newer values."
                     .into()
             }
             Self::Outgrown { column, from, to } => format!(
@@ -113,6 +122,7 @@ impl fmt::Display for Caveat {
             Self::MayHoldBack => f.write_str("may_hold_back"),
             Self::SharedLimit => f.write_str("shared_limit"),
             Self::OlderApps => f.write_str("older_apps"),
+            Self::MayBeOutgrown => f.write_str("may_be_outgrown"),
             Self::Outgrown { column, .. } => write!(f, "outgrown:{column}"),
         }
     }

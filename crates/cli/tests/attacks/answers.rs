@@ -536,6 +536,21 @@ fn a_front_cannot_hide_that_the_readers_own_schema_has_outgrown_a_job() {
     assert_eq!(marked(&wider, &old.replace("\"score\"", "\"renamed\"")), [true; 6]);
     // A reader whose copy is old still learns of it from an honest front. The audit asks no front for a schema.
     assert_eq!(marked(old, &wider), [true, true, true, true, true, false]);
+
+    // If both are old, the reader cannot know of a wider schema, and says that there may be one.
+    marked(old, old);
+    let door = wait(Door::open(&liar.engineers_folder, 0)).unwrap();
+    let release = format!("/api/jobs/census/releases/{}/{}", job.slots.start.0, job.slots.end.0);
+    for ((is_shown, text), mark) in [
+        (liar.run(&["release", "export", "census"]), "may_be_outgrown"),
+        (liar.run(&["release", "get", "census", "--json"]), "may_be_outgrown"),
+        (liar.run(&["release", "get", "census"]), "cuts the newer values"),
+        (through(&door, &release), "may_be_outgrown"),
+        (through(&door, "/api/jobs/census/export/csv"), "may_be_outgrown"),
+        (liar.run(&["audit", "release", file.to_str().unwrap()]), "cuts the newer values"),
+    ] {
+        assert!(is_shown && text.contains(mark), "{mark:?} is not in {text}");
+    }
 }
 
 #[test]

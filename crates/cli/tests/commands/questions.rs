@@ -110,7 +110,8 @@ async fn an_engineer_reads_rates_subtotals_percentiles_and_domains() {
     let scores = get("scores");
     assert!(has_row(&scores, "80 ± 0 716 ± 0 8.95 (") && scores.contains("(9.0000 to 9.0000)"), "{scores}");
     assert!(scores.contains("phones whose app lacks them are left out"), "{scores}");
-    assert!(stage.site.ok("release export scores").contains(",older_apps,") && csv.contains(",older_apps,"));
+    assert!(stage.site.ok("release export scores").contains(",older_apps may_be_outgrown,"));
+    assert!(csv.contains(",older_apps,"));
     let reports = get("reports");
     assert!(!stage.site.ok("release export reports").contains("older_apps"));
     // Nothing shows what share of the fleet uploads in a deployment's first hour. `uneven_hours.rs` has later ones.

@@ -16,7 +16,7 @@ const STATES = {
     "Some of its uploads were lost. It will never be released, rather than released short.",
   ],
   not_collected: ["absent", "not collected", "Phones were not offered the job in these hours."],
-  other_job: ["absent", "another job’s", "Another job had this name then, with another question or other bounds. The CSV has it."],
+  other_job: ["absent", "another job’s", "Another job had this name then, with another question, other bounds or another fleet. The CSV has it."],
   unaffordable: ["lost", "unaffordable", "Entries outside the job’s schedule have used up its share of the budget."],
   too_large: ["lost", "too large", "It had more uploads than a job with so many cohorts has room for."],
   unattested: ["lost", "refused", "Its budget was spent on numbers that no endorsed build produced, so they are not shown."],

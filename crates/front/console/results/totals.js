@@ -35,9 +35,10 @@ export const isOfLength = ({ slots: life, releases }, { slots: { start, end } },
   (start - life.start) % length === 0 &&
   end === Math.min(start + length, life.end);
 
-/** Whether two jobs of one name ask the same question with the same bounds, so that their releases can share a chart. */
+/** Whether two jobs of one name ask the same question of the same fleet with the same bounds, so that they can share a chart. */
 export function isComparable(first, second) {
-  const asked = (job) => JSON.stringify([job.question, job.dimensions, job.counters, job.max_cohorts, metrics(job)]);
+  const asked = (job) =>
+    JSON.stringify([job.question, job.dimensions, job.counters, job.max_cohorts, metrics(job), parsed(job.notes).fleet_since]);
   return asked(first) === asked(second);
 }
 

@@ -234,6 +234,17 @@ fn an_old_app_is_in_the_denominator_of_the_share_of_phones_with_a_newer_version(
     }
 }
 
+/// An app cannot give a number beyond its own range, so a phone with much memory leaves that column unknown.
+#[test]
+fn the_caveat_says_that_an_old_app_may_be_counted_without_its_new_value() {
+    let [old, new] = [8, 16].map(|most| {
+        format!("column = [{{ name = 'memory', of = 'phone', from = 1, to = {most} }}]").parse().unwrap()
+    });
+    let (sent, caveats) = answer_of(&old, "COUNTIF(memory >= 10) / COUNT(*) AS large FROM check_ins", &new);
+    assert_eq!(sent, [0, 1]);
+    assert!(caveats[0].explanation().contains("count as having none of the new values"), "{caveats:?}");
+}
+
 #[test]
 fn a_domain_is_neither_kept_nor_named_until_the_app_turns_that_on() {
     let listed =
