@@ -6,6 +6,14 @@
 
 **Fix.** The harness begins the copy again if a listed file has gone (`replica/tests/group/harness.rs`). The test's faults, timing and checks are unchanged.
 
-**Test.** The same test then passed 600 of 600 runs, with twenty at a time. The change has had no second reader.
+**Test.** The same test then passed 600 of 600 runs, with twenty at a time.
 
 **Cost.** None.
+
+## The attempt to break it
+
+The retry had no bound. A name that is listed and can never be opened, such as a dangling link, would have made the copy call itself until the stack overflowed. It is now a loop that fails at the harness's deadline, and names the file.
+The comment on `back_up` still said that the machine is down, and is corrected.
+
+By reading, the change is as strict as before. It repeats only the harness's own copy, and only for a file that has gone, and it first removes what it had copied. No fault, seed or check of any test changed.
+A copy of a running replica is not of one instant, but it was not before either. The tests of `group` were run again with the bounded loop, and pass.

@@ -138,7 +138,7 @@ impl Group {
         fs::remove_dir_all(self.folder(machine)).unwrap();
     }
 
-    /// Copies the disk of a machine that is down.
+    /// Copies the disk of a machine, which may be running. Its files are then copied one by one, and not at one instant.
     pub fn back_up(&self, machine: usize) -> TempDir {
         let backup = TempDir::new().unwrap();
         copy(&self.folder(machine), backup.path());
@@ -307,17 +307,17 @@ pub fn files(folder: &Path) -> Vec<PathBuf> {
     files
 }
 
-/// A running replica may rename a draft between the listing and the copy. Then the copy begins again.
+/// A running replica may rename a draft between the listing and the copy. Then the copy begins again, until the deadline.
 fn copy(from: &Path, to: &Path) {
-    for file in files(from) {
+    let copy_file = |file: PathBuf| {
         let target = to.join(file.strip_prefix(from).unwrap());
         fs::create_dir_all(target.parent().unwrap()).unwrap();
-        match fs::copy(file, target) {
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => {
-                files(to).into_iter().for_each(|copied| fs::remove_file(copied).unwrap());
-                return copy(from, to);
-            }
-            outcome => outcome.unwrap(),
-        };
+        fs::copy(&file, target).map(drop).map_err(|error| (file, error))
+    };
+    let began = Instant::now();
+    while let Err((file, error)) = files(from).into_iter().try_for_each(copy_file) {
+        let may_pass = error.kind() == std::io::ErrorKind::NotFound && began.elapsed() < DEADLINE;
+        assert!(may_pass, "cannot copy {}: {error}", file.display());
+        files(to).into_iter().for_each(|copied| fs::remove_file(copied).unwrap());
     }
 }
