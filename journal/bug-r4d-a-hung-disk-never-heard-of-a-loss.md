@@ -12,3 +12,12 @@ A declaration is safe because all who report have run ever since they heard it, 
 **Test.** `a_machine_whose_disk_hangs_can_be_told_that_another_is_lost`, in `replica`'s `group`. Without the fix it fails at its demand for service, and so never reaches its last check, which tells the hung machine directly.
 
 **Cost.** None.
+
+## The attempt to break it
+
+It found no fault in this fix. One more story was run on five machines, and not kept. Two disks hang, and those machines and a third hold some notes that the other two lack. The third is declared lost.
+The two healthy machines rightly saved nothing. Once it was replaced by an empty one they went on, with every note. Then all three restarted, one of them on an empty disk and the replacement last.
+The hung machines had been told that it was lost, and the others still waited for it, and lost nothing.
+
+By reading, a hung machine may keep a declaration after a replacement has joined, since it applies no entries. That is harmless, because a declaration counts only if all who report hold it.
+Two hung disks did show a needless wait elsewhere, which is [R4e](bug-r4e-a-hung-machine-was-never-asked.md).

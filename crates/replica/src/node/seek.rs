@@ -201,11 +201,13 @@ async fn with_the_withdrawn<S: StateMachine>(
     failures: &BTreeMap<MachineId, io::Error>,
 ) -> Reports {
     let size = node.peers.machines.len();
-    let Decision::Wait(missing) = decide(size, &reports) else { return reports };
-    let has_withdrawn =
-        |it: &MachineId| failures.get(it).is_some_and(|it| it.kind() == io::ErrorKind::ResourceBusy);
+    let is_busy = |(_, error): &(_, &io::Error)| error.kind() == io::ErrorKind::ResourceBusy;
+    let mut unasked: Machines = failures.iter().filter(is_busy).map(|(machine, _)| *machine).collect();
     let mut all = reports.clone();
-    for machine in missing.into_iter().filter(has_withdrawn) {
+    // One's report may name another that nobody awaited before.
+    while let Decision::Wait(missing) = decide(size, &all)
+        && let Some(machine) = missing.iter().find_map(|machine| unasked.take(machine))
+    {
         if let Ok(Answer::Report { report, .. }) =
             node.call_as(true, machine, Request::Poll, POLL_TIMEOUT).await
         {

@@ -154,7 +154,7 @@ fn a_refilled_replica_has_not_caught_up_until_its_disk_has_the_entries() {
         group.until_voters(&[1, 2]).await;
         group.write(1, 5).await;
         group.network.isolate(0);
-        start_on(disk, group);
+        start_on(disk, group, 0);
         group.until_waiting_for(0, 1).await;
 
         disk.set_syncs(Syncs::Hang);
@@ -258,8 +258,7 @@ fn a_cold_start_goes_on_although_the_disk_with_the_best_log_hangs() {
         group.ailments[1].takes_no_command.store(false, Ordering::Relaxed);
         group.start_all().await;
         demand_service(group, 1).await;
-        let acknowledged = group.acknowledged.lock().unwrap().clone();
-        assert_eq!(group.read(1, |it| it.lacks(&acknowledged)).await, BTreeSet::new());
+        demand_every_note(group, 1).await;
     });
 }
 
@@ -310,8 +309,7 @@ fn a_cold_start_goes_on_beside_a_hung_disk_and_a_machine_that_was_declared_lost(
         group.until_waiting_for(1, 4).await;
         group.replica(1).declare_lost(&group.name(4)).await.unwrap();
         demand_service(group, 1).await;
-        let acknowledged = group.acknowledged.lock().unwrap().clone();
-        assert_eq!(group.read(1, |it| it.lacks(&acknowledged)).await, BTreeSet::new());
+        demand_every_note(group, 1).await;
     });
 }
 
@@ -330,6 +328,62 @@ fn a_machine_whose_disk_hangs_can_be_told_that_another_is_lost() {
         // `tally machine lost` also tells each machine directly.
         let told = timeout(Duration::from_secs(45), group.replica(0).declare_lost(&group.name(4))).await;
         told.expect("it waits for its disk").unwrap();
+    });
+}
+
+#[test]
+fn three_of_five_go_on_when_two_disks_hang_at_once_and_one_of_them_may_then_restart() {
+    among_five_with_two_disks_that_can_hang(async |group, disks| {
+        give_the_lead_to(group, 0).await;
+        disks.iter().for_each(|disk| disk.set_syncs(Syncs::Hang));
+        demand_service(group, 3).await;
+        group.kill(&[2]).await;
+        group.start(2).await;
+        demand_service(group, 3).await;
+        demand_every_note(group, 2).await;
+    });
+}
+
+#[test]
+fn one_of_five_may_restart_just_as_two_disks_hang() {
+    among_five_with_two_disks_that_can_hang(async |group, disks| {
+        give_the_lead_to(group, 0).await;
+        disks.iter().for_each(|disk| disk.set_syncs(Syncs::Hang));
+        group.kill(&[2]).await;
+        group.start(2).await;
+        demand_service(group, 3).await;
+        demand_every_note(group, 2).await;
+    });
+}
+
+/// The healthy machines await only machine 1. Its report alone says that machine 0 may be a member again.
+#[test]
+fn a_cold_start_hears_a_hung_machine_that_only_another_hung_machine_names() {
+    among_five_with_two_disks_that_can_hang(async |group, disks| {
+        let set_sick =
+            |is| _ = [2, 3, 4].map(|it| group.ailments[it].takes_no_command.store(is, Ordering::Relaxed));
+        give_the_lead_to(group, 1).await;
+        group.kill(&[0]).await;
+        group.until_voters(&[1, 2, 3, 4]).await;
+        group.write(1, 5).await;
+        // Nothing after this note reaches the others, so only the leader's log admits machine 0.
+        set_sick(true);
+        _ = timeout(Duration::from_millis(200), group.try_write(1, 100)).await;
+        let on_disk = || Vec::from_iter(files(&group.folder(1)).iter().flat_map(std::fs::read));
+        let before = on_disk();
+        start_on(&disks[0], group, 0);
+        group.until("the leader has written its admission", || on_disk() != before).await;
+        group.kill(&[2, 3, 4]).await;
+        set_sick(false);
+
+        disks.iter().for_each(|disk| disk.set_syncs(Syncs::Hang));
+        // This gives both of them something to write.
+        group.replica(1).declare_lost(&group.name(4)).await.unwrap();
+        let hangs = |it| group.status(it).waiting_for.is_some_and(|it| it.contains("its disk, which hangs"));
+        group.until("both withdraw", || hangs(0) && hangs(1)).await;
+        group.start_all().await;
+        demand_service(group, 3).await;
+        demand_every_note(group, 2).await;
     });
 }
 
@@ -369,6 +423,11 @@ async fn demand_service(group: &Group, machine: usize) {
     written.expect("two healthy replicas saved nothing");
 }
 
+async fn demand_every_note(group: &Group, machine: usize) {
+    let acknowledged = group.acknowledged.lock().unwrap().clone();
+    assert_eq!(group.read(machine, |it| it.lacks(&acknowledged)).await, BTreeSet::new());
+}
+
 async fn give_the_lead_to(group: &Group, machine: usize) {
     while let [leader] = group.by_role().await
         && leader != machine
@@ -384,19 +443,28 @@ fn on_a_disk_that_can_hang(test: impl AsyncFnOnce(&Group, &Disk)) {
 }
 
 fn among_machines_with_a_disk_that_can_hang(size: usize, test: impl AsyncFnOnce(&Group, &Disk)) {
+    on_disks_that_can_hang(size, 1, async |group, disks| test(group, &disks[0]).await);
+}
+
+fn among_five_with_two_disks_that_can_hang(test: impl AsyncFnOnce(&Group, &[Disk])) {
+    on_disks_that_can_hang(5, 2, test);
+}
+
+/// The disks are those of the first `count` machines.
+fn on_disks_that_can_hang(size: usize, count: usize, test: impl AsyncFnOnce(&Group, &[Disk])) {
     let runtime = Runtime::new().unwrap();
     let group = runtime.block_on(Group::new(size, RARELY));
-    let disk = Disk::holding(&group.folder(0)).unwrap();
-    start_on(&disk, &group);
+    let disks: Vec<_> = (0..count).map(|machine| Disk::holding(&group.folder(machine)).unwrap()).collect();
+    disks.iter().enumerate().for_each(|(machine, disk)| start_on(disk, &group, machine));
     runtime.block_on(async {
         group.start_all().await;
         group.write(1, 5).await;
         group.until_voters(&Vec::from_iter(0..size)).await;
-        test(&group, &disk).await;
+        test(&group, &disks).await;
     });
 }
 
 /// Its threads must be started from the one that uses the disk.
-fn start_on(disk: &Disk, group: &Group) {
-    disk.run(|| Runtime::new().unwrap().block_on(group.start(0))).unwrap();
+fn start_on(disk: &Disk, group: &Group, machine: usize) {
+    disk.run(|| Runtime::new().unwrap().block_on(group.start(machine))).unwrap();
 }
