@@ -19,7 +19,7 @@ A cold start hears from the same machines as before. It waits for fewer *durable
    and each of them is in the newest membership that is known to be committed and in every later one that any report holds (`keepers`, in `cold_start.rs`). All who may be members have reported, so the true last committed membership is one of those.
    The generation was thus promised by a majority of all machines, every one of which is in the last committed membership. That is the invariant, word for word.
 
-## What is left, and why it has no safe fix
+## What is left, and why the group cannot fix it alone
 C is dropped, so the members are A and B. A's disk hangs, and C returns. B and C are healthy, and must still wait. Compare two stories, in each of which at most one disk is bad.
 
 - B and C go on, and acknowledge an upload. A's disk takes no write, so it cannot learn of this. The power fails, B's disk is put back to a copy from before C returned, and A and B start while C is slow to.
@@ -28,6 +28,21 @@ C is dropped, so the members are A and B. A's disk hangs, and C returns. B and C
 A and B have the same disks in both. In the second story they start without an operator, which is what dropping a dead machine is for (F8). So they start in the first too, and lose the upload.
 A rule that lets B and C go on must therefore make A and B wait for a dead C after every restart, which is the same stop in a far commoner case. This part stays in the README as R4b, with the test
 `known_issue_r4b_a_machine_that_was_removed_returns_while_the_disk_of_another_hangs`. In `model`, `an_entry_is_lost_if_a_machine_that_was_removed_stands_in_for_a_hung_disk` plays the first story.
+
+### A record outside the group
+Aggregators now keep [a register](bug-k2-a-rollback-went-unseen.md) at the witnesses, which could tell the two stories apart. This was reasoned through, and not built.
+
+**As it stands, the register does not make the fix safe.** It is read only after a generation has been founded, through that generation's own log. In the first story A and B would start, find a watermark that they lack, and report those hours lost.
+C would then return, find that the group went on without its entries, and set its disk aside. So one bad disk would lose acknowledged uploads, which P1 forbids, where today the group waits and loses nothing.
+
+**To be safe it would have to be part of the cold start.** B and C would record their generation at three witnesses before they committed anything. Every cold start that does without a machine would first read three witnesses,
+and wait for all machines if they named a generation that no report holds. That may well be sound, but it is not simple.
+
+- A and B cannot know that they are in the second story, so they too must ask. Every restart beside a dead machine (F8) would wait for three witnesses before Raft had even formed, and after a real rollback it would wait for that machine as well.
+- The same code runs the ledger, which has no register, and which acknowledges blobs and changes to its directory without asking any witness.
+- The invariant would rest on the witnesses' disks too. Reading the record races with writing it, so it needs a fence of its own, and the model and the walks would have to cover all that before anyone could trust it.
+
+What is left loses nothing, `tally status` names the disk, and one command ends the wait. A mistake in the new rule would lose data. So it stays open.
 
 If the hung machine's process has itself restarted, or what only it holds cannot be read, then nobody can know what it acknowledged. That is [V8](bug-v8-one-replica-does-not-return.md).
 
