@@ -6,6 +6,7 @@ use anyhow::ensure;
 use deployment::{Process, Role, Service};
 use futures_util::future::join_all;
 use phone::Verdict;
+use protocol::GRACE_SECONDS;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
@@ -132,6 +133,25 @@ async fn f9_without_the_ledger_slots_stay_open_and_releases_wait() {
     stage.assert_whole(1).await;
 }
 
+/// The outage is too short to lengthen any grace, so the clock need not move again.
+#[tokio::test(flavor = "multi_thread")]
+async fn f9_without_two_witnesses_a_release_waits_and_comes_as_soon_as_they_return() {
+    let stage = Stage::start().await;
+    let saved = stage.save_some().await;
+    cut_power(stage.all(Role::Witness)[..2].to_vec());
+    stage.set_clock(4);
+    let began = Instant::now();
+    while began.elapsed() < OUTAGE {
+        assert_eq!(stage.send(&saved[0]).await, None);
+        assert_not_out(&stage, 1).await;
+    }
+
+    stage.recover().await;
+    stage.assert_whole(1).await;
+    stage.go_to(4).await;
+    stage.save_some().await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn f9_without_two_witnesses_uploads_are_refused_and_their_slot_waits_for_them() {
     let stage = Stage::with_short_outages().await;
@@ -152,9 +172,17 @@ async fn f9_without_two_witnesses_uploads_are_refused_and_their_slot_waits_for_t
         assert_eq!(stage.deliver(upload).await, Verdict::Saved);
     }
     stage.save_some().await;
-    // No grace lasts as long as this.
-    stage.set_clock(30);
+    eventually("the group to be back in service", async || {
+        let status = stage.cluster.status(stage.aggregators().await[0]).await?;
+        ensure!(status.in_service == Some(true), "it is not");
+        Ok(())
+    })
+    .await;
+
+    // Each hour is due after one hour in service, and no later.
+    stage.set_time(stage.log().await.unwrap().position().time() + GRACE_SECONDS);
     stage.assert_whole(1).await;
+    stage.set_clock(6);
     stage.assert_whole(4).await;
 }
 
