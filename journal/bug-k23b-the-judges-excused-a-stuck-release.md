@@ -15,3 +15,14 @@ The scenario `numbers-lost-for-good` of `promises/` reaches the excuse on real p
 `check.py` used to excuse all 78, and now excuses none.
 
 **Cost.** None to the servers.
+
+## The attempt to break it
+
+The checker's tests of losses were run again. The three older cases in `outside/tests/test_judge.py` that the fix changed were read, and still expect the same verdicts.
+The servers were attacked on real processes, as [K2d's page](bug-k2d-a-shut-out-copy-closed-the-others-keys.md) and [K23c's](bug-k23c-a-front-kept-its-copies-to-itself.md) say. No release was called lost and then served, or served with two sets of numbers.
+
+One more doctored record passed the checker. Its group reported a slot lost both before and after the release's entry, so the entry was never charged, and a front that said `pending` for ever was wrong.
+The checker now goes by the group's first report after that loss. The case is in `a_release_that_is_merely_stuck_is_not_excused_by_a_loss`, which failed before the change.
+
+Two limits were only read, and remain. The judges of `outside/` and `promises/` still accept any report after the entry. And no judge asks whether the group that lost its disks was the one that drew the numbers.
+Each could excuse a release that is stuck beside a real loss of a majority. Neither excuses wrong numbers, or `lost` for a release that was charged.

@@ -68,10 +68,10 @@ impl<'a> Losses<'a> {
     }
 
     /// The loss that allows a charged release to be still pending at `asked_ms`, and for good, if there is one. Its group must
-    /// have said after the charge that it lost those slots, or the release may be merely stuck.
+    /// have said, and only after the charge, that it lost those slots, or the release may be merely stuck.
     pub fn of_numbers(&self, job: &Job, slots: Slots, asked_ms: u64) -> Option<&Loss> {
         let entry = self.first_entry(job, slots);
-        let took_it = |loss: &Loss| self.reports(loss, slots).any(|close| close.index > entry);
+        let took_it = |loss: &Loss| self.reports(loss, slots).next().is_some_and(|first| first.index > entry);
         self.all
             .iter()
             .find(|loss| loss.at_ms <= asked_ms && loss.came_after_the_end_of(slots) && took_it(loss))

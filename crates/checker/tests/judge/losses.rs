@@ -140,6 +140,12 @@ fn a_release_that_is_merely_stuck_is_not_excused_by_a_loss() {
     caught(&["releases-arrive"], stuck(1, reported, Reply::Pending));
     // The hours were lost before the entry was logged, so it was never charged, and should have been called lost.
     caught(&["releases-arrive"], stuck(0, |run| report_lost(run, 0, 9, 995), Reply::Pending));
+    // A second report does not make that entry a charge.
+    let reported_twice = |run: &mut Run| {
+        report_lost(run, 0, 9, 995);
+        report_lost_after_the_charges(run, 0);
+    };
+    caught(&["releases-arrive"], stuck(0, reported_twice, Reply::Pending));
     // No front ever answered.
     caught(&["releases-arrive"], |run| {
         stuck(0, reported, Reply::Failed("unavailable".into()))(run);
@@ -150,17 +156,27 @@ fn a_release_that_is_merely_stuck_is_not_excused_by_a_loss() {
 #[test]
 fn no_rollback_excuses_an_acknowledged_upload_that_is_missing_from_a_release() {
     for action in ["restore-old-disk", "wipe-disk"] {
-        let mut run = Run::clean();
-        run.rows(SERIAL, 0).retain(|(serial, _)| *serial != 100);
-        run.fault(31, "kill", false);
-        find!(run, Fault, |it| it.at_ms == 31).nodes = vec!["front-1".into()];
-        run.fault(30, action, true);
-        find!(run, Fault, |it| it.at_ms == 30).groups_lost = vec![0];
-        let entry = find!(run, Entry, |it| matches!(it.logged, Logged::Close { .. }));
-        entry.logged =
-            Logged::Close { public: "key".into(), slots: WINDOWS[0], closing: "unconfirmed".into() };
-        let mut checks = run.judge().promises.into_iter().flat_map(|promise| promise.checks);
-        assert!(checks.any(|it| it.check == "acknowledged-counted" && it.violations > 0), "{action}");
+        let is_caught_by = |check, spoil: fn(&mut Run)| {
+            let mut run = Run::clean();
+            spoil(&mut run);
+            run.fault(31, "kill", false);
+            find!(run, Fault, |it| it.at_ms == 31).nodes = vec!["front-1".into()];
+            run.fault(30, action, true);
+            find!(run, Fault, |it| it.at_ms == 30).groups_lost = vec![0];
+            let entry = find!(run, Entry, |it| matches!(it.logged, Logged::Close { .. }));
+            entry.logged =
+                Logged::Close { public: "key".into(), slots: WINDOWS[0], closing: "unconfirmed".into() };
+            let mut checks = run.judge().promises.into_iter().flat_map(|promise| promise.checks);
+            checks.any(|it| it.check == check && it.violations > 0)
+        };
+        let unlist = |run: &mut Run| run.rows(SERIAL, 0).retain(|(serial, _)| *serial != 100);
+        assert!(is_caught_by("acknowledged-counted", unlist), "{action}");
+
+        // The other jobs' totals must hold every acknowledged upload, and agree with the list about the rest.
+        assert!(!is_caught_by("exact-totals", |_| {}), "{action}");
+        assert!(is_caught_by("exact-totals", |run| run.rows(EXACT, 0)[7].1[0] -= 1), "{action}");
+        let unlist = |run: &mut Run| run.rows(SERIAL, 0).retain(|(serial, _)| *serial != UNSURE_COUNTED);
+        assert!(is_caught_by("exact-totals", unlist), "{action}");
     }
 }
 
