@@ -11,3 +11,8 @@ If the ledger answered before the disk did, the news was missed, and nothing was
 **Test.** `spare_copies_are_offered_to_a_ledger_that_was_reached_before_they_were_opened` in `front` failed without the fix, and passes with it.
 
 **Cost.** None.
+
+## The attempt to break it
+
+`f10_a_release_that_was_served_is_not_called_lost_after_its_group_is_wiped_too` was run again on a busy machine, and passed both times. The fix closes its own race, but giving back still hung on seeing a break in contact.
+A front that was frozen through the whole outage saw none. That was shown on real processes, and is fixed as [K23d](bug-k23d-a-frozen-front-gave-nothing-back.md). Neither fault let a release be called lost.

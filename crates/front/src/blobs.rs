@@ -23,6 +23,7 @@ const MAX_KEPT_BYTES: usize = 256 << 20;
 const MAX_KEPT_BLOBS: usize = 4096;
 /// With those that have been dropped, but are still on their way to slow callers.
 const MAX_HELD_BYTES: usize = 2 * MAX_KEPT_BYTES;
+const LOOK_FOR_LOSSES_EVERY: Duration = Duration::from_secs(15);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A release's numbers are stored just after it is logged, and some never are. So the pause between two looks for a
 /// blob starts short, and grows by half.
@@ -39,8 +40,8 @@ pub struct Blobs {
 }
 
 impl Blobs {
-    /// Starts two tasks. One fetches blobs as the log comes to name them. The other, each time `mirror` regains the
-    /// ledger, stores again whatever is missing there.
+    /// Starts three tasks. One fetches blobs as the log comes to name them. The others store again whatever the ledger lacks:
+    /// each time `mirror` regains it, and every so often.
     pub fn start(ledger: Ledger, spares: Spares, mirror: &Mirror) -> Self {
         let blobs = Self { ledger, spares, kept: Arc::default(), held: Budget::new(MAX_HELD_BYTES) };
         let mut contact = mirror.contact();
@@ -51,11 +52,12 @@ impl Blobs {
         tokio::spawn(async move {
             while contact.changed().await.is_ok() {
                 let regained = contact.borrow_and_update().is_some();
-                while regained && keeper.give_back().await.is_err() {
+                while regained && keeper.give_back(|_| true).await.is_err() {
                     sleep(RETRY_PAUSE).await;
                 }
             }
         });
+        tokio::spawn(blobs.clone().look_for_losses());
         blobs
     }
 
@@ -135,11 +137,22 @@ impl Blobs {
         }
     }
 
-    async fn give_back(&self) -> Result<(), LedgerError> {
+    /// A front that was frozen while the ledger lost its disks sees no break in contact.
+    async fn look_for_losses(self) {
+        loop {
+            sleep(LOOK_FOR_LOSSES_EVERY).await;
+            // Releases are too many to ask about one by one.
+            let Ok(unstored) = self.ledger.unstored_releases().await else { continue };
+            let unstored: HashSet<_> = unstored.into_iter().collect();
+            _ = self.give_back(|(shelf, hash)| *shelf == Shelf::Public || unstored.contains(hash)).await;
+        }
+    }
+
+    async fn give_back(&self, may_be_lost: impl FnMut(&Name) -> bool) -> Result<(), LedgerError> {
         let mut names: BTreeSet<_> = self.spares.names().await.unwrap_or_default().into_iter().collect();
         names.extend(self.kept().keys());
         // Releases first: they are small, and cannot be published again.
-        for name @ (shelf, hash) in names.into_iter().rev() {
+        for name @ (shelf, hash) in names.into_iter().rev().filter(may_be_lost) {
             if !self.ledger.has_blob(shelf, &hash).await?
                 && let Some(blob) = self.spares.load(name).await.or_else(|| self.kept_copy(shelf, &hash))
             {

@@ -101,6 +101,28 @@ fn f10_a_release_that_was_served_is_not_called_lost_after_its_group_is_wiped_too
     assert_eq!(operator.census().map(|release| uploads(&release)), Ok(once_each(0..10)));
 }
 
+/// No call of that front's fails, so it cannot tell that the ledger was ever away.
+#[test]
+fn f10_a_front_that_was_frozen_while_the_ledger_lost_its_disks_gives_its_copies_back() {
+    let operator = Setup { shape: Shape { fronts: 2, ..Shape::default() }, ..Setup::default() }.start();
+    let [first, second] = operator.cluster.with_role(Role::Front).collect::<Vec<_>>()[..] else { panic!() };
+    let ledger = operator.cluster.deployment().ledger().unwrap();
+    operator.group().save(&operator.uploads(0..10));
+    release_while_away(&operator, first);
+    assert!(operator.census().is_ok());
+
+    second.pause();
+    operator.group().kill();
+    wipe_the_ledger(&operator);
+    let numbers = operator.group().gateway.draft().numbers;
+    until("the ledger to miss them", || wait(ledger.unstored_releases()).is_ok_and(|it| it == [numbers]));
+    operator.cluster.with_role(Role::Ledger).for_each(|it| {
+        until("it to serve", || wait(operator.cluster.status(it)).is_ok_and(|it| it.log_size.is_some()))
+    });
+    second.resume();
+    until("the numbers", || wait(ledger.has_blob(Shelf::Private, &numbers)).unwrap_or(false));
+}
+
 /// Has the census released while `front` is down, and waits until the group has handed it over.
 fn release_while_away(operator: &Operator, front: &Process) {
     operator.group().gateway.hold(Held::Releases);
