@@ -13,3 +13,12 @@ so it went out at once on answers from before the cut.
 The planted bug is `stale-answers-let-a-close-through`.
 
 **Cost.** Each attempt to log closes waits for one round of calls to the witnesses. A group that reaches fewer than three cannot report a loss until it reaches them.
+
+## The attempt to break it
+
+Its test was run again, and passes. The fix checks and then acts, so the attack held a close up between the two, on real processes. That gave a short release, which is fixed as [K2e](bug-k2e-a-late-close-left-uploads-out.md).
+
+The rest was only read. `confirm` counts only calls that began after it did, and the closes are chosen before that. A late `lost` cannot make a release short, and the log refuses a charge that follows it, so nothing that was called lost is served.
+The log charges a range once, whichever copy asks. No existing test was changed by the fix.
+
+A copy that is shut out still makes a key if the ledger asks it for one, and the later copy then logs that key as gone. That can cost slots, which are reported lost, for as long as the ledger is left to dial both copies. It gives no wrong numbers.

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use protocol::{Entry, Hash, MAX_ENTRY_BYTES, Slot, Watermark};
+use protocol::{Closing, Entry, Hash, MAX_ENTRY_BYTES, Slot, Watermark};
 
 use crate::{
     node::{Node, Setback},
@@ -105,8 +105,9 @@ async fn step(node: &Node, steadiness: &mut Steadiness, last_look: &mut LastLook
     while node.replica.read(|state| state.has_leftovers())? {
         node.replica.propose(Command::CountLeftovers).await?;
     }
-    let (closes, watermark) =
-        node.replica.read(|state| (state.unlogged_closes(node.group), state.watermark()))?;
+    let (closes, watermark, read) = node.replica.read(|state| {
+        (state.unlogged_closes(node.group), state.watermark(), state.catalog().position().size())
+    })?;
     if !closes.is_empty() {
         // Commit point. Another copy of the group may have taken over the register, and saved uploads in these slots.
         if !node.register.confirm(watermark).await {
@@ -114,7 +115,15 @@ async fn step(node: &Node, steadiness: &mut Steadiness, last_look: &mut LastLook
                 format!("too few witnesses have stored its watermark{}", node.register.troubles()).into()
             );
         }
-        node.ledger.append(&closes.into_iter().map(Entry::Close).collect::<Vec<_>>()).await?;
+        let has_unused = closes.iter().any(|close| close.closing == Closing::Unused);
+        let entries: Vec<_> = closes.into_iter().map(Entry::Close).collect();
+        if has_unused {
+            // Releases leave such slots out. However late this arrives, it must not follow the watermark that a later start
+            // reads back before it counts, since that start may hold the key.
+            node.ledger.append_fenced(&entries, node.group, read).await?;
+        } else {
+            node.ledger.append(&entries).await?;
+        }
     }
     Ok(())
 }

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `GET /v1/follow/{size}/{time}` | A [`LogUpdate`], as soon as there is a witnessed checkpoint with more entries or a later time, or else after [`FOLLOW_WAIT`]. It may hold only the first of the new entries |
 //! | `POST /v1/entries` | The body is a list of encoded entries, appended in order unless already logged. Answers once a witnessed checkpoint holds them all |
+//! | `POST /v1/entries/{group}/{read}` | The same for a group, but only if none of its watermarks comes after the first `read` entries |
 //! | `POST /v1/jobs/{count}` | The body is a job's entry. As above, but only if the log holds exactly `count` jobs' entries |
 //! | `PUT /v1/blobs/{public or private}` | Answers once the body is on a majority of disks |
 //! | `GET` or `HEAD /v1/blobs/{public or private}/{hash}` | The blob, or 404 |
@@ -28,7 +29,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::{Method, StatusCode};
 use protocol::{
-    Advance, Endorsement, Endorsers, Entry, FollowError, LogPosition, LogUpdate, Malformed, decode, encode,
+    Advance, Endorsement, Endorsers, Entry, FollowError, GroupId, LogPosition, LogUpdate, Malformed, decode,
+    encode,
 };
 use serde::{Deserialize, Serialize};
 use tlog::{Ed25519, Hash, MAX_ENTRY_BYTES, Policy, Witnessed};
@@ -136,8 +138,17 @@ impl Ledger {
 
     /// Logs `entries`, and returns once the ledger says that they are witnessed.
     pub async fn append(&self, entries: &[Entry]) -> Result<(), LedgerError> {
-        let entries: Vec<Bytes> = entries.iter().map(|entry| encode(entry).into()).collect();
-        self.post("/v1/entries", encode(&entries)).await.map(drop)
+        self.post_entries("/v1/entries", entries).await
+    }
+
+    /// The same, unless a watermark of `group` has been logged after the first `read` entries.
+    pub async fn append_fenced(
+        &self,
+        entries: &[Entry],
+        group: GroupId,
+        read: u64,
+    ) -> Result<(), LedgerError> {
+        self.post_entries(&format!("/v1/entries/{}/{read}", group.0), entries).await
     }
 
     /// Logs the job `entry` as [`append`](Self::append) does, but only while the log holds exactly `count` jobs' entries.
@@ -235,6 +246,11 @@ impl Ledger {
     /// Says that `time` has come, after a deployment was off for over a day. Only the operator may.
     pub async fn confirm_time(&self, time: u64) -> Result<(), LedgerError> {
         self.post(&format!("/v1/time/{time}"), Vec::new()).await.map(drop)
+    }
+
+    async fn post_entries(&self, path: &str, entries: &[Entry]) -> Result<(), LedgerError> {
+        let entries: Vec<Bytes> = entries.iter().map(|entry| encode(entry).into()).collect();
+        self.post(path, encode(&entries)).await.map(drop)
     }
 
     async fn post(&self, path: &str, body: Vec<u8>) -> Result<Bytes, LedgerError> {

@@ -16,7 +16,7 @@ use axum::{
 };
 use bytes::Bytes;
 use ledger_client::{APPEND_WAIT, BLOB_SIZE_HEADER, Directory, FOLLOW_WAIT, MAX_BLOB_BYTES, Shelf};
-use protocol::{LogUpdate, MAX_ENTRY_BYTES, decode, encode, service::STATUS_PATH};
+use protocol::{GroupId, LogUpdate, MAX_ENTRY_BYTES, decode, encode, service::STATUS_PATH};
 use replica::Unavailable;
 use tlog::Hash;
 use tokio::{task::spawn_blocking, time::timeout};
@@ -56,6 +56,7 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
         .route("/v1/endorsers", get(async |node: Shared| encode(&node.endorsers)))
         .route("/v1/chips/{id}", get(chip_standing))
         .route("/v1/directory", get(directory).post(amend));
+    let for_groups = Router::new().route("/v1/entries/{group}/{read}", post(append_fenced));
     let for_fronts = Router::new()
         .route("/v1/jobs/{count}", post(append_job))
         .route("/v1/blobs/{shelf}/{hash}", get(get_blob).head(head_blob))
@@ -68,6 +69,7 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
         .route("/v1/backlog", get(missing_releases));
     callers
         .guard(&[Front, Aggregator, Issuer], for_followers)
+        .merge(callers.guard(&[Aggregator], for_groups))
         .merge(callers.guard(&[Front], for_fronts))
         .merge(callers.guard(&[], for_the_operator))
         .route_layer(map_request_with_state(node.clone(), count))
@@ -109,7 +111,8 @@ fn page(state: &State, from: u64) -> Result<LogUpdate, Problem> {
     Ok(LogUpdate { checkpoint: published.note.clone(), size: published.size, entries })
 }
 
-async fn append(node: Shared, Extension(caller): Caller, body: Body) -> Result<(), Problem> {
+/// The entries in `body`, if `caller` may append them all.
+async fn entries_of(caller: Party, body: Body) -> Result<Vec<Bytes>, Problem> {
     let body = read_body(body, MAX_APPEND_BYTES, APPEND_BODY_TIMEOUT).await?;
     let entries: Vec<Bytes> = decode(&body)
         .map_err(|_| Problem::bad_request("malformed", "the body must be an encoded list of entries"))?;
@@ -120,6 +123,11 @@ async fn append(node: Shared, Extension(caller): Caller, body: Body) -> Result<(
     if !entries.iter().all(|entry| may_append(caller, entry)) {
         return Err(caller.may_not("append that kind of entry"));
     }
+    Ok(entries)
+}
+
+async fn append(node: Shared, Extension(caller): Caller, body: Body) -> Result<(), Problem> {
+    let entries = entries_of(caller, body).await?;
     let ids = entries.iter().map(|entry| Hash::leaf(entry)).collect();
     let charged = |entry: Bytes| (Account::of(&entry, &node.endorsers), entry);
     let command = match caller {
@@ -127,6 +135,17 @@ async fn append(node: Shared, Extension(caller): Caller, body: Body) -> Result<(
         _ => Command::Append(entries),
     };
     commit(&node, ids, command).await
+}
+
+async fn append_fenced(
+    node: Shared,
+    Extension(caller): Caller,
+    Path((group, read)): Path<(u32, u64)>,
+    body: Body,
+) -> Result<(), Problem> {
+    let entries = entries_of(caller, body).await?;
+    let ids = entries.iter().map(|entry| Hash::leaf(entry)).collect();
+    commit(&node, ids, Command::AppendFenced { group: GroupId(group), read, entries }).await
 }
 
 async fn append_job(node: Shared, Path(jobs): Path<u64>, body: Body) -> Result<(), Problem> {

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, io, sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use ledger_client::Directory;
-use protocol::{Catalog, Entry, MAX_ENTRY_BYTES, Slot, Slots, Trust, decode, encode};
+use protocol::{Catalog, Entry, GroupId, MAX_ENTRY_BYTES, Slot, Slots, Trust, decode, encode};
 use replica::{Part, StateMachine};
 use serde::{Deserialize, Serialize};
 use tlog::{Checkpoint, Hash, Tree, Witnessed};
@@ -79,6 +79,12 @@ pub(crate) enum Command {
     AppendJob {
         jobs: u64,
         entry: Bytes,
+    },
+    /// Appends what `group` decided when it had read so many entries, unless one of its watermarks has been logged since.
+    AppendFenced {
+        group: GroupId,
+        read: u64,
+        entries: Vec<Bytes>,
     },
     /// Appends entries planned in the slot `now`, unless witnessed time has left it meanwhile, or another offer
     /// has got ahead of theirs.
@@ -225,6 +231,12 @@ impl State {
         entries.iter().any(|entry| matches!(decode(entry), Ok(Entry::Offer(offer)) if offer.serial != next))
     }
 
+    /// Whether a watermark of `group` comes after the first `read` entries. Another start of that group may have logged it.
+    fn has_watermark_since(&self, group: GroupId, read: u64) -> bool {
+        let mut later = self.catalog.entries().iter().skip(read as usize);
+        later.any(|entry| matches!(decode(entry), Ok(Entry::Watermark(it)) if it.group == group))
+    }
+
     /// Whether `new` makes a slot due, and leaves out an offer for it that was logged while it was being cosigned.
     /// Readers would take that slot's keys for final. The next round covers the offer.
     fn would_outrun_an_offer(&self, new: &Published) -> bool {
@@ -261,6 +273,12 @@ impl State {
                 return false;
             }
             Command::AppendJob { entry, .. } => self.append(vec![entry]),
+            Command::AppendFenced { group, read, .. }
+                if self.gate != Gate::Open || self.has_watermark_since(group, read) =>
+            {
+                return false;
+            }
+            Command::AppendFenced { entries, .. } => self.append(entries),
             Command::AppendPlanned { now, .. } if self.slot() != Some(now) => return false,
             Command::AppendPlanned { entries, .. } if self.is_overtaken(&entries) => return false,
             Command::Append(entries) | Command::AppendPlanned { entries, .. } => self.append(entries),

@@ -46,11 +46,11 @@ pub(super) struct History {
     logged: (Watermark, u64),
 }
 
-/// Whether another copy of the group may have gone on giving receipts after this generation started.
+/// Whether another copy of the group may have gone on giving receipts, or closing our keys, after this generation started.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 enum Overlap {
     None,
-    /// We have seen a watermark that we lack, and have yet to take over the register.
+    /// We have seen a watermark that we lack, or have made a key, and have yet to take over the register.
     Possible,
     /// We have taken it over. A checkpoint that holds this watermark has a time that is later than the other copy's last receipt.
     EndedBefore(Watermark),
@@ -226,6 +226,14 @@ impl History {
             // So that the watermark is one which the ledger cannot hold yet.
             self.step();
             self.overlap = Overlap::EndedBefore(self.now);
+        }
+    }
+
+    /// Until we have the register, a copy of the generation that we inherited may still run. It lacks the key, and may log that its
+    /// slots are unused.
+    pub fn note_new_key(&mut self) {
+        if !self.has_register && self.past.back() != Some(&Watermark::default()) {
+            self.overlap = Overlap::Possible;
         }
     }
 

@@ -1,5 +1,6 @@
 //! Getting two answers for the price of one, from a group that was rolled back or cloned.
 
+use deployment::Shape;
 use front::api::ReleaseStanding;
 use protocol::{Entry, Hash, encode, service::KeyRequest};
 use transport::{Bytes, Client, StatusCode};
@@ -210,6 +211,46 @@ fn f13_a_group_that_cannot_hear_that_it_is_shut_out_gives_up_nothing_of_the_late
     // No grace lasts as long as this.
     operator.advance_to(26);
     assert_eq!(operator.census().map(|release| uploads(&release)), Ok(once_each([1, 2])));
+}
+
+/// An accident too. A group starts on empty disks and calls its key's later slots unused, but that request is held up on its way.
+/// Its good disks come back, and it saves an upload in one of those slots. Then it goes down, and the request arrives.
+#[test]
+fn f13_a_late_close_from_an_earlier_start_leaves_no_upload_out_of_a_release() {
+    let job = edited(|job| job.slots = hours(2, 3));
+    let shape = Shape { groups: 2, ..Shape::default() };
+    let operator = Setup { shape, jobs: vec![job.clone()], ..Setup::default() }.start();
+    let (group, other) = (&operator.groups[0], &operator.groups[1]);
+    let offered = || {
+        let catalog = operator.catalog();
+        let keys = catalog.current_offer(job.slots.start).unwrap().keys();
+        keys.iter().find(|key| key.group.0 == 0).map(|key| key.public)
+    };
+    let (key, good_disks) = (offered().unwrap(), group.back_up());
+    group.replicas.iter().for_each(|replica| replica.set_disk(&files::Files::new()));
+    group.gateway.hold(Held::Closes);
+    group.launch();
+    let arrive = group.gateway.unused_close();
+
+    group.kill();
+    group.replicas.iter().zip(&good_disks).for_each(|(replica, disk)| replica.set_disk(disk));
+    group.gateway.hold(Held::Nothing);
+    group.start();
+    until("its key to be on offer", || offered() == Some(key));
+    let log = operator.advance_to(2);
+    operator.groups.iter().for_each(|group| group.follow(&log));
+    group.save(&operator.uploads_to(0, [vec![1]]));
+    other.save(&operator.uploads_to(1, [vec![2]]));
+
+    group.kill();
+    arrive();
+    // No grace lasts as long as this.
+    operator.advance_to(28);
+    if operator.catalog().closing(&key, job.slots.start).is_none() {
+        // The release waits for the group.
+        group.start();
+    }
+    assert_eq!(operator.release(&job, job.slots).map(|release| uploads(&release)), Ok(once_each([1, 2])));
 }
 
 /// Clones `group`, and starts both. Nothing that the clone logs gets through.

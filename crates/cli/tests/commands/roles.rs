@@ -164,6 +164,8 @@ async fn cases(site: &Site) -> Vec<Case> {
         append(&[&build], &[Front]),
         append(&[&Entry::Model(Model { version: 1, files: [].into() })], &[Front]),
         append(&[&close], &[Aggregator]),
+        post(Ledger, "/v1/entries/0/0", encode(&vec![encode(&close)]), &[Aggregator]),
+        post(Ledger, "/v1/entries/0/0", encode(&vec![encode(&build)]), &[]),
         append(&[&release], &[Aggregator]),
         append(&[first(|entry| matches!(entry, Entry::Watermark(_)))], &[Aggregator]),
         append(&[first(|entry| matches!(entry, Entry::Key(_)))], &[]),

@@ -329,6 +329,25 @@ fn f13_a_later_copy_saves_nothing_in_a_slot_that_the_earlier_is_closing() {
     assert_eq!(twin.send(&late), Closed);
 }
 
+/// The later copy lacks nothing, and makes a key before it reaches the witnesses. Until then the earlier may call that key gone.
+#[test]
+fn f13_a_copy_that_made_a_key_before_it_took_over_counts_nothing_until_it_has_read_the_ledger_again() {
+    let (mut world, [mut group], _) = World::collecting(job(DENSE));
+    group.cold_start(false);
+    group.catch_up(&mut world);
+    let mut twin = group.copy();
+    twin.cold_start(false);
+    twin.read_ledger(&mut world);
+    twin.mint(protocol::Slots::starting(slot(0), 12), &[]).unwrap();
+
+    assert!(store(&mut group.state.watermark(), &mut twin));
+    twin.apply(Command::TookOverRegister(twin.state.watermark().generation));
+    twin.follow(&world);
+    assert!(!twin.state.is_current(), "it may not have read all the closes of the earlier copy");
+    twin.read_ledger(&mut world);
+    twin.save(&world, 0, &[(0, 1)]);
+}
+
 /// Two copies start together. The one with the lower number reaches the ledger second, so it is the later.
 #[test]
 fn f13_copies_that_start_together_are_ordered_by_the_ledger_and_not_by_their_numbers() {

@@ -8,7 +8,7 @@ use std::{
 use protocol::{Close, Closing, Entry, Release, ReleaseEntry, decode, encode};
 use transport::{Bytes, Method, Replicas, StatusCode};
 
-use super::{Log, TIMEOUT, find, impostor, network::Impostor};
+use super::{Log, TIMEOUT, find, impostor, network::Impostor, wait};
 
 /// Keeps a group from spinning on a ledger that answers at once.
 const PAUSE: Duration = Duration::from_millis(50);
@@ -16,6 +16,7 @@ const UNAVAILABLE: (StatusCode, Bytes) = (StatusCode::SERVICE_UNAVAILABLE, Bytes
 
 pub struct Gateway {
     state: Arc<Mutex<State>>,
+    ledger: Replicas,
     server: Impostor,
 }
 
@@ -25,6 +26,7 @@ pub enum Held {
     #[default]
     Nothing,
     Releases,
+    Closes,
     /// All but the nonces of a cold start, without which a group takes no uploads.
     Everything,
 }
@@ -36,16 +38,17 @@ struct State {
     times_shown: usize,
     looks_for_losses: usize,
     entries: Vec<Entry>,
+    /// The path and body of the last request that called slots unused.
+    unused: Option<(String, Bytes)>,
     numbers: Vec<Release>,
 }
 
 impl Gateway {
     pub fn to(ledger: Replicas) -> Self {
         let state = Arc::<Mutex<State>>::default();
-        let shared = state.clone();
-        let server =
-            impostor(move |method, path, body| pass(shared.clone(), ledger.clone(), method, path, body));
-        Self { state, server }
+        let (shared, to) = (state.clone(), ledger.clone());
+        let server = impostor(move |method, path, body| pass(shared.clone(), to.clone(), method, path, body));
+        Self { state, ledger, server }
     }
 
     pub fn address(&self) -> String {
@@ -85,6 +88,13 @@ impl Gateway {
     /// Waits for the group to try to log that it has lost some slots.
     pub fn lost_close(&self) -> Close {
         self.close("a lost close", |closing| closing == Closing::Lost)
+    }
+
+    /// Waits for the group to try to log some slots as unused. What is returned gives the ledger that very request.
+    pub fn unused_close(&self) -> impl FnOnce() + use<> {
+        let ((path, body), ledger) =
+            (find("an unused close", || self.state().unused.clone()), self.ledger.clone());
+        move || _ = wait(ledger.call(Method::POST, &path, body, TIMEOUT)).unwrap()
     }
 
     /// The distinct `release` entries that the group has tried to log.
@@ -133,10 +143,14 @@ impl State {
             );
         }
         let entries: Vec<Bytes> =
-            if path == "/v1/entries" { decode(body).unwrap_or_default() } else { vec![] };
+            if path.starts_with("/v1/entries") { decode(body).unwrap_or_default() } else { vec![] };
         let entries: Vec<Entry> = entries.iter().map(|entry| decode(entry).unwrap()).collect();
         entries.iter().for_each(|entry| add(&mut self.entries, entry.clone()));
+        if entries.iter().any(|entry| matches!(entry, Entry::Close(it) if it.closing == Closing::Unused)) {
+            self.unused = Some((path.into(), Bytes::copy_from_slice(body)));
+        }
         match self.held {
+            Held::Closes => !entries.iter().any(|entry| matches!(entry, Entry::Close(_))),
             Held::Nothing => true,
             Held::Releases => !entries.iter().any(|entry| matches!(entry, Entry::Release(_))),
             Held::Everything => entries.iter().all(is_nonce),
