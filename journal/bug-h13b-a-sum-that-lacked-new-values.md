@@ -13,3 +13,5 @@
 ## The attempt to break it
 
 A second review attacked it by reading, and ran nothing. It tried negated and nested filters, optional columns, ranges that grew at either end, and subtotals that phones count themselves. It found no fault beyond the `CASE` that is named above.
+
+Later, the mark was taken out of `totals.js`, and in a browser the test failed, alone in its file. A sum now also says what it may lack without any schema ([H12g](bug-h12g-an-old-schema-on-both-sides.md)).

@@ -13,3 +13,6 @@
 ## The attempt to break it
 
 Only its test's name and description were read. The demo was run for the console's tests, but its estimates were not examined again.
+
+Later, each half of the fix was taken out in turn, and the test failed both times. With links spread over the 24 hours before an upload, age 9 read 42,990 for a true 40,000.
+With more phones by day than by night, age 33 read 36,506.

@@ -15,3 +15,4 @@ and the release had no caveat.
 
 An independent review ran the real meter against 6,000 random sets of up to six jobs, each taking nearly all the room that admission left. They had ten schedules, lasted 3 to 84 days, and began at odd hours or as another ended.
 A phone at every bound uploaded early, late, by turns or at random. It held back 2,174 times, and each time the release had the caveat. The search took a minute, and was not kept as a test.
+It ran before the fix of [N1e](bug-n1e-a-clock-across-midnight.md), with right clocks. After that fix, this test's five pairs of jobs at epsilon 3.9 were run with clocks from two days behind to two days ahead, and no phone held back without the caveat.

@@ -25,3 +25,4 @@ The code was right, so only the words changed. They have no test.
 ## The attempt to break it
 
 By reading only, the console's new words for H19 and the plan's fields for N13 and N14 match what the code does.
+With the plan made to print the guess about warnings again (N13), its test failed on "2% record scam reports".
