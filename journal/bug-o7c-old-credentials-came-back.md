@@ -17,10 +17,11 @@ A setting that existed only on a lost machine cannot be brought back, since the 
 the new setting `accounts_revision`. The outage test of the account service now does that when it mends its fault. The record is lost only if the ledger loses all its disks
 and every front its copy, and a running issuer then reports its own `accounts` again.
 
-## What is left: O7d
+## What was left: O7d
 
-A front's and a ledger replica's own settings still go back unnoticed, such as a grant or an endorser that was taken out only on the machine. The same fix was not tried for them. A front must serve
+A front's and a ledger replica's own settings still went back unnoticed, such as a grant or an endorser that was taken out only on the machine. The same fix was not tried for them. A front must serve
 while the ledger is down, and fronts share one token, so whoever broke into one could declare the others' settings replaced. A ledger replica must start before there is a directory to ask.
+That has since been [fixed](bug-o7d-a-power-that-was-taken-out-came-back.md).
 
 ## The attempt to break it
 
@@ -28,5 +29,3 @@ Trial accounts that had been replaced before the issuer's first start still came
 By reading, an issuer that starts with replaced `accounts` while the ledger has lost its directory and every front is down honours them, until a front gives the directory back.
 
 The changed test now demands a refusal at every try and a reason in `tally status`, which is stricter. The outage test changed only how it mends its fault.
-
-O7d was not attempted. The one way seen to close it is for servers to refuse settings that the operator's copy has not signed, which changes how every setting is made.

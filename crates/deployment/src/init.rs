@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use chip::Vendor;
 use front::api::{self, TokenGrant};
 use host::Seed;
+use ledger_client::{Power, PowersConfig};
 use protocol::{Endorsers, GroupId, RunLength, Trust};
 use tlog::{Policy, Signer};
 use transport::{BearerToken, Party, RoleToken};
@@ -255,6 +256,7 @@ impl<'a> Writer<'a, '_> {
             token: self.secrets.operator.for_role(Party::Ledger),
             callers: self.secrets.operator.callers_of(Party::Ledger),
             endorsers: self.secrets.endorsers.clone(),
+            powers: self.powers(node, Power::of_endorsers(&self.secrets.endorsers)),
             trial_endorsers: self.secrets.trial_endorsers.seeds.clone(),
             log_seed: self.secrets.log.clone(),
             peer_seed: self.secrets.ledger_peers.clone(),
@@ -314,7 +316,7 @@ impl<'a> Writer<'a, '_> {
     ) -> Result<front::Config> {
         let certificates = self.secrets.authority.issue(node, folder)?;
         let groups = self.groups(node, Service::Main).into_iter();
-        Ok(front::Config {
+        let config = front::Config {
             listen: listen(Service::Main),
             listen_status: listen(Service::Status),
             folder: MachineFolder::relative_data(node.role),
@@ -332,7 +334,15 @@ impl<'a> Writer<'a, '_> {
             callers: self.secrets.operator.callers_of(Party::Front),
             grants: self.secrets.tokens.iter().map(|(role, token)| TokenGrant::new(*role, token)).collect(),
             oidc: None,
-        })
+            powers: PowersConfig::default(),
+        };
+        Ok(front::Config { powers: self.powers(node, config.given_powers()), ..config })
+    }
+
+    fn powers(&self, node: &Node, first: impl IntoIterator<Item = Power>) -> PowersConfig {
+        let node = format!("{}/{}", node.machine, node.role);
+        let first = first.into_iter().map(|power| power.hash()).collect();
+        PowersConfig { revision: 0, key: ledger::powers_key(&self.secrets.ledger_peers, &node), node, first }
     }
 
     fn issuer(

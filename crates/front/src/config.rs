@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use host::Seed;
+use ledger_client::{Power, PowersConfig};
 use protocol::{Endorsers, GroupId, Hash, Trust};
 use serde::{Deserialize, Serialize};
 use serving::Certificate;
@@ -53,6 +54,27 @@ pub struct Config {
     pub grants: Vec<TokenGrant>,
     /// A provider whose people may use it too.
     pub oidc: Option<OidcConfig>,
+    /// By this the ledger remembers which grants, sign-in roles, endorsers and relay tokens were taken out here.
+    pub powers: PowersConfig,
+}
+
+impl Config {
+    /// All the powers that it gives.
+    pub fn given_powers(&self) -> Vec<Power> {
+        let roles =
+            self.oidc.iter().flat_map(|oidc| oidc.roles.iter().map(|(group, role)| oidc.power(group, *role)));
+        let tokens =
+            self.grants.iter().map(power_of_grant).chain(self.relay_tokens.iter().map(power_of_relay));
+        tokens.chain(roles).chain(Power::of_endorsers(&self.endorsers)).collect()
+    }
+}
+
+pub(crate) fn power_of_grant(grant: &TokenGrant) -> Power {
+    Power(format!("the {}'s grant {}", grant.role.name(), grant.sha256))
+}
+
+pub(crate) fn power_of_relay(token: &Hash) -> Power {
+    Power(format!("the relay token {token}"))
 }
 
 /// A group of aggregators.

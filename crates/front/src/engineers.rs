@@ -62,14 +62,15 @@ struct Shared {
     ledger: Ledger,
     blobs: Blobs,
     groups: Arc<Groups>,
-    endorsers: Arc<Endorsers>,
+    tokens: Arc<auth::Tokens>,
+    configured_endorsers: Arc<Endorsers>,
     /// The ids of the `release` entries whose numbers are known to be in the blob store, and to come from an endorsed build.
     released: Arc<Mutex<HashSet<Hash>>>,
     /// The text of the schema in the configuration, which the directory may have replaced.
     first_schema: Arc<str>,
     last_record: Arc<Mutex<Option<transparency::Kept>>>,
-    /// How many endorsements the log had when they were last listed, and that list.
-    last_endorsements: Arc<Mutex<Option<(usize, bytes::Bytes)>>>,
+    /// How many endorsements and endorsers there were when the endorsements were last listed, and that list.
+    last_endorsements: Arc<Mutex<Option<([usize; 2], bytes::Bytes)>>>,
     rendered: Arc<tokio::sync::Mutex<metrics::Rendered>>,
 }
 
@@ -127,7 +128,8 @@ pub fn router(
             ledger,
             blobs,
             groups,
-            endorsers: endorsers.into(),
+            tokens,
+            configured_endorsers: endorsers.into(),
             released: Arc::default(),
             first_schema: schema.into(),
             last_record: Arc::default(),
@@ -144,6 +146,10 @@ async fn time(State(shared): State<Shared>) -> Result<Json<Time>, Problem> {
 }
 
 impl Shared {
+    fn endorsers(&self) -> Endorsers {
+        self.groups.heeded(&self.configured_endorsers)
+    }
+
     fn read<T>(&self, look: impl FnOnce(&Catalog) -> Result<T, Problem>) -> Result<T, Problem> {
         self.mirror.read(look).ok_or_else(starting)?
     }

@@ -16,7 +16,7 @@ use protocol::{Hash, service::Reminder};
 
 use http::{HeaderMap, header::AUTHORIZATION};
 
-use crate::freshness::Freshness;
+use crate::{config::power_of_relay, freshness::Freshness, groups::Groups};
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// A relay asks the fronts in turn. It is enough that one of them has heard from it lately.
@@ -50,9 +50,10 @@ impl Entrance {
     }
 
     /// Only a relay with a token is believed. A stranger could otherwise have slots close while phones are shut out.
-    pub fn hear_relay(&self, headers: &HeaderMap) {
+    pub fn hear_relay(&self, headers: &HeaderMap, groups: &Groups) {
         let shown = headers.get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-        if shown.is_some_and(|token| self.relay_tokens.contains(&Hash::of(token))) {
+        let is_relays = |token| self.relay_tokens.contains(&token) && groups.heeds(&power_of_relay(&token));
+        if shown.map(Hash::of).is_some_and(is_relays) {
             *self.relay_heard.lock().expect("no holder panics") = Some(Instant::now());
         }
     }

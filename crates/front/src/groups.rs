@@ -6,8 +6,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use ledger_client::{Directory, DirectoryCopy, Ledger, LedgerError};
-use protocol::{CheckedJob, GroupId, service::GROUP_HEADER};
+use ledger_client::{Directory, DirectoryCopy, Ledger, LedgerError, Power, Powers};
+use protocol::{CheckedJob, Endorsers, GroupId, service::GROUP_HEADER};
 use tokio::time::timeout;
 use transport::{Client, Replicas};
 
@@ -25,6 +25,9 @@ pub struct Groups {
     copies: Mutex<Vec<DirectoryCopy>>,
     /// When the last read of it that succeeded began.
     read_at: Mutex<Option<Instant>>,
+    powers: Powers,
+    /// Why the ledger will not record those, if it will not.
+    refusal: Mutex<Option<String>>,
 }
 
 /// The ways to one group.
@@ -44,6 +47,7 @@ impl Groups {
         ledger: Ledger,
         mirror: Mirror,
         spares: Spares,
+        powers: Powers,
     ) -> Arc<Self> {
         let route = move |id: GroupId, addresses: &[String]| {
             let client = client.clone().with_header(GROUP_HEADER, id.0);
@@ -58,6 +62,8 @@ impl Groups {
             directory: Mutex::default(),
             copies: Mutex::default(),
             read_at: Mutex::default(),
+            powers,
+            refusal: Mutex::default(),
         });
         on_disk.iter().for_each(|copy| groups.learn(copy.clone()));
         let follower = groups.clone();
@@ -134,6 +140,28 @@ impl Groups {
         admission::is_retired(job, &self.directory().retired)
     }
 
+    /// Whether a `power` of the configuration holds. Until the directory has been read, one that was revoked may seem to.
+    pub fn heeds(&self, power: &Power) -> bool {
+        self.powers.heeds(power, &self.directory())
+    }
+
+    /// The same for endorsers.
+    pub fn heeded(&self, configured: &Endorsers) -> Endorsers {
+        self.powers.endorsers(configured, &self.directory())
+    }
+
+    /// For the status: why any of the configuration's powers are `given` in vain.
+    pub fn problems(&self, given: &[Power]) -> Vec<String> {
+        let refusal = self.refusal.lock().expect("no holder panics").clone();
+        let refusal =
+            refusal.map(|why| format!("its API is closed, since the ledger refuses its [powers]: {why}"));
+        given
+            .iter()
+            .filter_map(|power| self.powers.problem(power, &self.directory()))
+            .chain(refusal)
+            .collect()
+    }
+
     /// The directory holds every change that was committed much before this.
     pub fn read_at(&self) -> Option<Instant> {
         *self.read_at.lock().expect("no holder panics")
@@ -151,6 +179,15 @@ impl Groups {
         }
         let theirs = theirs?;
         self.learn(theirs.clone());
+        // Before any caller is judged by the configuration, so that what it has taken out cannot come back.
+        if self.powers.news_for(&theirs.directory).is_some() {
+            let recorded = ledger.record_powers(&self.powers).await;
+            *self.refusal.lock().expect("no holder panics") = match &recorded {
+                Err(LedgerError::Refused(why)) if why.status.is_client_error() => Some(why.to_string()),
+                _ => None,
+            };
+            self.learn(recorded?);
+        }
         *self.read_at.lock().expect("no holder panics") = Some(began);
         let copies = self.copies().clone();
         for lost in copies.iter().filter(|copy| !theirs.directory.includes(&copy.directory)) {
@@ -197,7 +234,9 @@ mod tests {
         let ledger = Ledger::new(Vec::new(), &transport::RoleToken::generate());
         let mirror = Mirror::follow(ledger.clone(), test_trust().into(), Clock::system());
         let batcher = |client, addresses| Batcher::start(Dispatcher::new(client, addresses));
-        let groups = Groups::follow(Vec::new(), Client::plain(), batcher, ledger, mirror, spares).await;
+        let groups =
+            Groups::follow(Vec::new(), Client::plain(), batcher, ledger, mirror, spares, Powers::default())
+                .await;
         assert!(*groups.directory() == directory);
     }
 }

@@ -10,6 +10,7 @@ mod turns;
 
 use std::{collections::BTreeMap, path::PathBuf};
 
+use ledger_client::Power;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{claims::Person, provider::Provider, routes::router};
@@ -37,4 +38,16 @@ pub struct OidcConfig {
     pub groups_claim: String,
     /// The role of each group. A person has the highest of theirs, and with none is refused.
     pub roles: BTreeMap<String, Role>,
+}
+
+impl OidcConfig {
+    /// The power that it gives to `group`. That is another if other tokens can show the group.
+    pub(crate) fn power(&self, group: &str, role: Role) -> Power {
+        let Self { issuer, client_id, api_audience, groups_claim, .. } = self;
+        let audiences = Vec::from_iter([client_id].into_iter().chain(api_audience));
+        Power(format!(
+            "the {}'s role for {group:?} in {groups_claim:?} of {issuer}'s tokens for {audiences:?}",
+            role.name()
+        ))
+    }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use host::Clock;
-use ledger_client::Ledger;
+use ledger_client::{Ledger, Powers};
 use serving::{Callers, Certificates, Threads, Tls};
 use transport::{Client, Limits, Party, health_routes, listen, serve};
 
@@ -19,6 +19,8 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let certificates = Certificates::watch(&config.certificates)?;
     let tls = Tls::new(&certificates, Callers::Relays)?;
     config.schema.parse::<query::Schema>().context("the schema in the front's configuration is unusable")?;
+    let given = config.given_powers();
+    let powers = Powers::new(config.powers, given.clone());
     let gateway = Gateway::new(&config.gateway_seeds)?;
     let threads = Arc::new(Threads::start()?);
     let listener = threads.listen(&config.listen).await?;
@@ -35,10 +37,18 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     // Here and not on the serving threads, where each step of a batch would wait for a round.
     let batcher =
         move |client, addresses| Batcher::start(Dispatcher::new(client, addresses).with_reminders(&vouching));
-    let groups =
-        Groups::follow(config.groups, client, batcher, ledger.clone(), mirror.clone(), spares.clone()).await;
+    let groups = Groups::follow(
+        config.groups,
+        client,
+        batcher,
+        ledger.clone(),
+        mirror.clone(),
+        spares.clone(),
+        powers,
+    )
+    .await;
     let blobs = Blobs::start(ledger.clone(), spares.clone(), &mirror);
-    let provider = config.oidc.map(Provider::follow).transpose()?;
+    let provider = config.oidc.map(|oidc| Provider::follow(oidc, groups.clone())).transpose()?;
     let signs_people_in = provider.is_some();
     let freshness = Freshness { mirror: mirror.clone(), groups: groups.clone(), clock };
     tokio::spawn(entrance.clone().shut_while_stale(freshness.clone()));
@@ -47,7 +57,7 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
             mirror.clone(),
             ledger,
             blobs,
-            groups,
+            groups.clone(),
             config.schema,
             engineers::Access { tokens: config.grants, provider },
             config.endorsers,
@@ -57,7 +67,9 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     let vitals = phones.vitals.clone();
 
     let health = health_routes(certificates.monitored_with(vitals.clone()), Some(&config.callers));
-    let status = status::router(mirror, vitals.clone(), phones.gateway.keys(), certificates, spares);
+    let status = status::router(mirror, vitals.clone(), phones.gateway.keys(), certificates, move || {
+        spares.problem().into_iter().chain(groups.problems(&given)).collect()
+    });
     tokio::spawn(serve(status_listener, config.callers.guard(&[], status).merge(health)));
     threads.first().spawn(serving::serve(listener, tls, phones, Limits::default(), threads.clone()));
     tracing::info!(listen = config.listen, "started");

@@ -12,7 +12,7 @@ use serde_json::json;
 use serving::Certificates;
 use tokio::time::{Instant, sleep};
 
-use crate::{mirror::Mirror, spares::Spares, vitals::Vitals};
+use crate::{mirror::Mirror, vitals::Vitals};
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(5);
 const HOUR: Duration = Duration::from_secs(3600);
@@ -25,7 +25,7 @@ pub fn router(
     vitals: Arc<Vitals>,
     gateway_keys: Vec<PublicKey>,
     certificates: Arc<Certificates>,
-    spares: Spares,
+    problems: impl Fn() -> Vec<String> + Clone + Send + Sync + 'static,
 ) -> Router {
     let receipts = Arc::new(Mutex::new(Receipts([(Instant::now(), 0)].into())));
     let (sampled, counted) = (receipts.clone(), vitals.clone());
@@ -43,7 +43,7 @@ pub fn router(
             "log_size": position.as_ref().map(|position| position.size()),
             "witnessed_time": position.as_ref().map(|position| position.time()),
             "gateway_keys": gateway_keys,
-            "problems": Vec::from_iter(certificates.problems().into_iter().chain(spares.problem())),
+            "problems": Vec::from_iter(certificates.problems().into_iter().chain(problems())),
             "front": {
                 "has_offer": vitals.has_offer(),
                 "follows_ledger": vitals.follows_ledger(),

@@ -28,8 +28,10 @@ pub struct Directory {
     pub retired: BTreeSet<Hash>,
     /// Bearer tokens for the fronts' API that came after the first ones, by their hashes. Only fronts read this.
     pub tokens: BTreeMap<Hash, Grant>,
-    /// The hashes of tokens that fronts no longer accept.
+    /// The hashes of tokens that fronts no longer accept, and of [powers](crate::Powers) that were taken out.
     pub revoked: BTreeSet<Hash>,
+    /// For each node whose [powers](crate::Powers) have changed, all that it has gained or lost.
+    pub powers: BTreeMap<String, BTreeSet<Hash>>,
     /// The issuer's key for each run of days, which it sends well ahead.
     pub issuers: BTreeMap<Day, IssuerKey>,
     /// A hash of each seed that the issuer has had as its first, and since when. Only the newest may make more keys.
@@ -134,6 +136,9 @@ impl Directory {
         self.retired.extend(other.retired);
         self.tokens.extend(other.tokens);
         self.revoked.extend(other.revoked);
+        for (node, powers) in other.powers {
+            self.powers.entry(node).or_default().extend(powers);
+        }
         self.schema = self.schema.take().max(other.schema);
         for (day, key) in other.issuers {
             self.issuers.entry(day).or_insert(key);

@@ -20,9 +20,11 @@
 //! | `GET /v1/directory` | A [`DirectoryCopy`], perhaps a moment old |
 //! | `POST /v1/directory` | Merges the body, a [`Directory`], into the directory, and answers as above once what it withdraws is witnessed |
 //! | `POST /v1/directory/copies` | Merges a [`DirectoryCopy`] that the ledger once gave out |
+//! | `POST /v1/powers` | Records a front's [`Powers`], and answers with a [`DirectoryCopy`] |
 //! | `/v1/registers` | One replica's copy of the issuer's register; see `issuer/src/copies.rs` |
 
 mod directory;
+mod powers;
 
 use std::time::Duration;
 
@@ -36,7 +38,10 @@ use serde::{Deserialize, Serialize};
 use tlog::{Ed25519, Hash, MAX_ENTRY_BYTES, Policy, Witnessed};
 use transport::{CallError, Client, Party, Problem, Replicas, RoleToken};
 
-pub use crate::directory::{Addresses, Directory, DirectoryCopy, Grant, Lineup, SchemaVersion, Weighing};
+pub use crate::{
+    directory::{Addresses, Directory, DirectoryCopy, Grant, Lineup, SchemaVersion, Weighing},
+    powers::{Power, Powers, PowersConfig},
+};
 
 /// How long a replica holds a follower's request when it has nothing new.
 pub const FOLLOW_WAIT: Duration = Duration::from_millis(500);
@@ -241,6 +246,11 @@ impl Ledger {
     /// Adds to the directory whatever it has lost since `copy` was made.
     pub async fn give_back(&self, copy: &DirectoryCopy) -> Result<(), LedgerError> {
         self.post("/v1/directory/copies", encode(copy)).await.map(drop)
+    }
+
+    /// Records the powers that a front gives, and returns a copy in which those that it used to give are revoked.
+    pub async fn record_powers(&self, powers: &Powers) -> Result<DirectoryCopy, LedgerError> {
+        Ok(decode(&self.post("/v1/powers", encode(powers)).await?)?)
     }
 
     /// Says that `time` has come, after a deployment was off for over a day. Only the operator may.

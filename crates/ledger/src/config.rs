@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use host::Seed;
+use ledger_client::PowersConfig;
 use protocol::{Endorsers, GroupId, PublicKey, Trust, Weight};
 use replica::Machine;
 use serde::{Deserialize, Serialize};
@@ -58,6 +59,8 @@ pub struct Config {
     pub trust: Trust,
     /// Whose endorsements a build needs before phones are offered it.
     pub endorsers: Endorsers,
+    /// By this the ledger remembers which of them were taken out here.
+    pub powers: PowersConfig,
 }
 
 /// A group of aggregators.

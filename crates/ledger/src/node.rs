@@ -7,7 +7,8 @@ use std::{
 };
 
 use anyhow::Result;
-use host::{Clock, SteadyClock};
+use host::{Clock, Seed, SteadyClock};
+use ledger_client::{Power, Powers};
 use protocol::{Endorsers, Hash, Weight};
 use replica::{Replica, Unavailable};
 use tokio::sync::watch;
@@ -39,7 +40,12 @@ pub(crate) struct Node {
     /// How fast it ran then. A simulation that slows down has still had its outage at that speed.
     pub first_speed: f64,
     pub copy_key: CopyKey,
-    pub endorsers: Endorsers,
+    /// Some of these may have been revoked: see [`Self::endorsers`].
+    pub configured_endorsers: Endorsers,
+    pub powers: Powers,
+    /// Held while any node's powers are recorded, so that their bound holds.
+    pub recording: tokio::sync::Mutex<()>,
+    pub peer_seed: Seed,
     pub first_groups: Vec<Group>,
     /// While this replica leads: what keeps its checkpoints from being witnessed.
     pub stalled: watch::Sender<Option<String>>,
@@ -68,7 +74,10 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
     let node = Arc::new(Node {
         changes: context.changes.clone(),
         replica: Replica::start(replica_config(&config), peers, context).await?,
-        endorsers: config.endorsers.clone(),
+        configured_endorsers: config.endorsers.clone(),
+        powers: Powers::new(config.powers.clone(), Power::of_endorsers(&config.endorsers)),
+        recording: tokio::sync::Mutex::default(),
+        peer_seed: config.peer_seed.clone(),
         first_groups: config.groups.clone(),
         started_at,
         first_speed,
@@ -96,6 +105,7 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
         never = transport::serve_within(clients, routes, limits) => match never {},
         never = node.replica.lead(lead) => match never {},
         never = clocks::keep_telling(&node, &config.machine) => match never {},
+        never = crate::powers::keep_recording(&node) => match never {},
         failure = node.replica.failed() => Err(failure.into()),
     }
 }
@@ -133,6 +143,11 @@ fn replica_config(config: &Config) -> replica::Config {
 }
 
 impl Node {
+    /// The endorsers whom this replica heeds.
+    pub fn endorsers(&self, state: &State) -> Endorsers {
+        self.powers.endorsers(&self.configured_endorsers, &state.directory)
+    }
+
     /// The groups that every day's first offer should name.
     pub fn groups(&self, state: &State) -> Vec<Group> {
         let mut groups = self.running_groups(state);

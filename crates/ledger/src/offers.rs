@@ -79,14 +79,15 @@ impl Offering {
 
     /// Asks and plans until the directory changes.
     async fn follow_directory(&self, node: &Node, desk: &Desk) -> Result<(), Unavailable> {
-        let (groups, directory) =
-            node.replica.read(|state| (node.running_groups(state), state.directory.clone()))?;
+        let look =
+            |state: &State| (node.running_groups(state), node.endorsers(state), state.directory.clone());
+        let (groups, endorsers, directory) = node.replica.read(look)?;
         let undrained = groups.iter().filter(|group| !directory.drained.contains(&group.id));
         let weighed: Vec<_> = undrained.map(|group| (group.id, group.weight)).collect();
         let admission = Admission {
             gateway: self.gateway,
             issuers: self.tokens.then_some(&directory.issuers),
-            endorsers: &node.endorsers,
+            endorsers: &endorsers,
             trial_endorsers: &self.trial_endorsers,
         };
         let replicas = groups.iter().flat_map(|group| group.addresses.clone());
@@ -139,7 +140,7 @@ impl Offering {
         let (mut key, place): (Key, _) = (decode(&answer.body)?, (day, id));
         let is_accepted = |key: &Key| {
             node.replica
-                .read(|state| may_quote(&state.catalog, &node.endorsers, key.chip, day))
+                .read(|state| may_quote(&state.catalog, &node.endorsers(state), key.chip, day))
                 .unwrap_or(false)
         };
         let known = desk.answers.borrow().get(&place).filter(|known| known.terms == key.terms).cloned();

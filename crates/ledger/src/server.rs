@@ -15,7 +15,7 @@ use axum::{
     routing::{get, post, put},
 };
 use bytes::Bytes;
-use ledger_client::{APPEND_WAIT, BLOB_SIZE_HEADER, Directory, FOLLOW_WAIT, MAX_BLOB_BYTES, Shelf};
+use ledger_client::{APPEND_WAIT, BLOB_SIZE_HEADER, Directory, FOLLOW_WAIT, MAX_BLOB_BYTES, Powers, Shelf};
 use protocol::{GroupId, LogUpdate, MAX_ENTRY_BYTES, decode, encode, service::STATUS_PATH};
 use replica::Unavailable;
 use tlog::Hash;
@@ -28,6 +28,7 @@ use crate::{
     blobs,
     node::Node,
     permissions::{may_amend, may_append, may_store},
+    powers::{self, powers_key},
     quotas::Account,
     state::{Command, Gate, State},
 };
@@ -53,7 +54,7 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
         .route("/v1/entries", post(append))
         .route("/v1/blobs/{shelf}", put(put_blob))
         .route("/v1/unstored", get(unstored_releases))
-        .route("/v1/endorsers", get(async |node: Shared| encode(&node.endorsers)))
+        .route("/v1/endorsers", get(endorsers))
         .route("/v1/chips/{id}", get(chip_standing))
         .route("/v1/directory", get(directory).post(amend));
     let for_groups = Router::new().route("/v1/entries/{group}/{read}", post(append_fenced));
@@ -61,6 +62,7 @@ pub(crate) fn router(node: Arc<Node>, callers: &Callers) -> Router {
         .route("/v1/jobs/{count}", post(append_job))
         .route("/v1/blobs/{shelf}/{hash}", get(get_blob).head(head_blob))
         .route("/v1/directory/copies", post(take_back))
+        .route("/v1/powers", post(record_powers))
         .route(STATUS_PATH, get(status));
     let for_the_operator = Router::new()
         .route("/v1/machines/{name}/lost", post(declare_lost))
@@ -129,7 +131,8 @@ async fn entries_of(caller: Party, body: Body) -> Result<Vec<Bytes>, Problem> {
 async fn append(node: Shared, Extension(caller): Caller, body: Body) -> Result<(), Problem> {
     let entries = entries_of(caller, body).await?;
     let ids = entries.iter().map(|entry| Hash::leaf(entry)).collect();
-    let charged = |entry: Bytes| (Account::of(&entry, &node.endorsers), entry);
+    let endorsers = node.replica.read(|state| node.endorsers(state)).map_err(unavailable)?;
+    let charged = |entry: Bytes| (Account::of(&entry, &endorsers), entry);
     let command = match caller {
         Party::Front => Command::AppendWithin(entries.into_iter().map(charged).collect()),
         _ => Command::Append(entries),
@@ -259,19 +262,41 @@ async fn chip_standing(node: Shared, Path(id): Path<String>) -> Result<Vec<u8>, 
     let id = id.parse().map_err(|_| Problem::bad_request("bad_hash", "a chip's id is 64 hex digits"))?;
     require_in_touch(&node)?;
     let look = |state: &State| {
-        Some(crate::chips::standing(&state.catalog, &node.endorsers, id, state.slot()?.day()))
+        Some(crate::chips::standing(&state.catalog, &node.endorsers(state), id, state.slot()?.day()))
     };
     let standing = node.replica.read(look).map_err(unavailable)?;
     Ok(encode(&standing.ok_or_else(|| unavailable(Unavailable::CatchingUp))?))
 }
 
+async fn endorsers(node: Shared) -> Result<Vec<u8>, Problem> {
+    require_withdrawals(&node)?;
+    node.replica.read(|state| encode(&node.endorsers(state))).map_err(unavailable)
+}
+
 async fn directory(node: Shared) -> Result<Vec<u8>, Problem> {
-    require_in_touch(&node)?;
-    // Until the log is known to be whole, it may lack withdrawals, and a front would accept a revoked token.
+    require_withdrawals(&node)?;
+    directory_copy(&node)
+}
+
+/// Until the log is known to be whole, it may lack withdrawals, and a front would accept a revoked token.
+fn require_withdrawals(node: &Node) -> Result<(), Problem> {
+    require_in_touch(node)?;
     match node.replica.read(|state| state.gate.refusal().map(str::to_owned)).map_err(unavailable)? {
         Some(reason) => Err(Problem::unavailable("unchecked", reason)),
-        None => directory_copy(&node),
+        None => Ok(()),
     }
+}
+
+async fn record_powers(node: Shared, Extension(caller): Caller, body: Body) -> Result<Vec<u8>, Problem> {
+    let powers: Powers = decode(&read_body(body, MAX_AMENDMENT_BYTES, APPEND_BODY_TIMEOUT).await?)
+        .map_err(|_| Problem::bad_request("malformed", "the body must be a node's encoded powers"))?;
+    // Hashes are compared, so the time taken says nothing of use about the key.
+    if Hash::of(&powers.config.key.0) != Hash::of(&powers_key(&node.peer_seed, &powers.config.node).0) {
+        return Err(caller.may_not("speak for that node without its `key`"));
+    }
+    require_withdrawals(&node)?;
+    powers::record(&node, &powers).await?;
+    directory_copy(&node)
 }
 
 fn directory_copy(node: &Node) -> Result<Vec<u8>, Problem> {
@@ -394,6 +419,6 @@ async fn in_background<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'sta
     spawn_blocking(work).await.map_err(|_| Problem::unavailable("stopping", "this replica is stopping"))
 }
 
-fn unavailable(error: Unavailable) -> Problem {
+pub(crate) fn unavailable(error: Unavailable) -> Problem {
     Problem::unavailable("unavailable", error)
 }

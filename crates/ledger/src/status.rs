@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use host::ClockReading;
+use ledger_client::Power;
 use protocol::{Endorsers, GroupId, Hash, Slot, Subject, Weight};
 use replica::Role;
 use serde::{Deserialize, Serialize};
@@ -48,7 +49,7 @@ impl Status {
         let stalled = refusal.or(stalled);
         let look = |state: &State| {
             let published = state.published.as_ref().map(|published| (published.size, published.time));
-            let lacks = || lacking(state, &node.groups(state), |_| true, &node.endorsers);
+            let lacks = || lacking(state, &node.groups(state), |_| true, &node.endorsers(state));
             (published, stalled.clone().or_else(lacks))
         };
         let (published, waiting_for) =
@@ -57,8 +58,8 @@ impl Status {
         let waiting_for =
             replica.waiting_for.as_ref().map(|what| format!("waits for {what}")).or(waiting_for);
         let is_whole = |state: &State| {
-            let is_due = |group: &GroupId| !only_waits(state, *group, &node.endorsers);
-            lacking(state, &node.groups(state), is_due, &node.endorsers).is_none()
+            let is_due = |group: &GroupId| !only_waits(state, *group, &node.endorsers(state));
+            lacking(state, &node.groups(state), is_due, &node.endorsers(state)).is_none()
         };
         let is_offer_whole =
             stalled.is_none() && replica.waiting_for.is_none() && node.replica.read(is_whole) == Ok(true);
@@ -69,7 +70,15 @@ impl Status {
         let drained = is_all_drained.then(|| ALL_DRAINED.to_owned());
         let expiring = first_to_expire(node).and_then(expiry_warning);
         let paused = node.replica.read(pause_warning).ok().flatten();
-        let problems = retired.into_iter().chain(paused).chain(drained).chain(expiring).collect();
+        let ignored = |state: &State| {
+            let configured = Power::of_endorsers(&node.configured_endorsers);
+            Vec::from_iter(configured.filter_map(|power| node.powers.problem(&power, &state.directory)))
+        };
+        let ignored = node.replica.read(ignored).unwrap_or_default();
+        let problems =
+            retired.into_iter().chain(paused).chain(drained).chain(expiring).chain(ignored).collect();
+        let endorsers = node.replica.read(|state| node.endorsers(state));
+        let endorsers = endorsers.unwrap_or_else(|_| node.configured_endorsers.clone());
         let stalled = stalled.filter(|_| replica.role == Role::Leader);
         Self {
             clock: node.clock.read(),
@@ -82,15 +91,16 @@ impl Status {
             witnessed_time,
             weights,
             first_groups: node.first_groups.iter().map(|group| group.id).collect(),
-            endorsers: node.endorsers.clone(),
+            endorsers,
         }
     }
 }
 
 /// Of all that the newest offer relies on, what will first lack endorsements, and in how many days.
 pub(crate) fn first_to_expire(node: &Node) -> Option<(Subject, u32)> {
-    let look =
-        |state: &State| endorsing::first_to_expire(&state.catalog, &node.endorsers, state.slot()?.day());
+    let look = |state: &State| {
+        endorsing::first_to_expire(&state.catalog, &node.endorsers(state), state.slot()?.day())
+    };
     node.replica.read(look).ok()?
 }
 

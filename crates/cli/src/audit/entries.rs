@@ -118,9 +118,7 @@ fn summary(entry: &Entry) -> (&'static str, String) {
         }
         Entry::Withdrawal(Withdrawal::Drained(group)) => ("withdrawal", format!("group {group} is drained")),
         Entry::Withdrawal(Withdrawal::Retired(id)) => ("withdrawal", format!("{} is retired", id.short())),
-        Entry::Withdrawal(Withdrawal::Revoked(id)) => {
-            ("withdrawal", format!("token {} is revoked", id.short()))
-        }
+        Entry::Withdrawal(Withdrawal::Revoked(id)) => ("withdrawal", format!("{} is revoked", id.short())),
         Entry::Nonce(nonce) => ("nonce", nonce.short()),
         Entry::Watermark(watermark) => ("watermark", format!("group {}", watermark.group)),
         Entry::Endorsement(Endorsement { terms, .. }) => {

@@ -6,7 +6,7 @@ use deployment::{Binaries, Cluster, Options, Phase, Role, Shape, Survey, Topolog
 use endorsing::Signer;
 use front::api;
 use host::{ClockPlan, Seed};
-use ledger_client::Directory;
+use ledger_client::{Directory, LedgerError, Powers, PowersConfig};
 use protocol::{Day, Endorsers, GroupId, Hash, Subject, chip_id};
 use rustix::process::Signal;
 use transport::Problem;
@@ -255,8 +255,7 @@ fn rotating_tokens_and_gateway_keys_keeps_what_was_set_on_a_machine() {
 }
 
 #[test]
-#[should_panic(expected = "the token works again")]
-fn known_issue_o7d_a_grant_that_was_taken_out_only_on_a_fronts_machine_stays_out_when_that_is_replaced() {
+fn a_grant_that_was_taken_out_only_on_a_fronts_machine_stays_out_when_that_is_replaced() {
     let stage = Stage::serving(1);
     let (site, front) = (&stage.site, stage.cluster.process("front-1").unwrap());
     let (path, token) = (
@@ -286,6 +285,83 @@ fn known_issue_o7d_a_grant_that_was_taken_out_only_on_a_fronts_machine_stays_out
     site.ok("machine replace front-1");
     front.start().unwrap();
     assert!(!is_accepted(), "the token works again");
+    stage.wait_for("status", "it ignores the reader's grant");
+
+    eventually(|| {
+        let entries = site.run("audit entries")?;
+        (entries.matches("is revoked").count() == 3).then_some(()).ok_or(entries)
+    });
+    stage.lose_the_directory();
+    front.start().unwrap();
+    assert!(!is_accepted(), "the token works again once the directory is lost");
+
+    edit(&path, |config| config["powers"]["revision"] = 1.into());
+    front.restart().unwrap();
+    assert!(is_accepted(), "the operator cannot give it again on purpose");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_endorser_that_was_taken_out_only_on_the_machines_stays_out_when_their_folders_are_copied_over() {
+    let stage = Stage::made(1, None);
+    let deployment = stage.site.deployment();
+    let ousted = deployment.trial_endorsers().unwrap().remove(0);
+    let mut operators_copies = Vec::new();
+    for process in [Role::Ledger, Role::Front].into_iter().flat_map(|role| stage.cluster.with_role(role)) {
+        let path = deployment.machine(&process.node().machine).config(process.node().role);
+        operators_copies.push((process, fs::read(&path).unwrap(), path.clone()));
+        edit(&path, |config| {
+            let keys = config["endorsers"]["keys"].as_table_mut().unwrap();
+            keys.retain(|_, key| key.as_str() != Some(&ousted.key().0.to_string()));
+        });
+    }
+    stage.cluster.start_all().unwrap();
+    let (api, ledger) = (deployment.api(api::Role::Reader).unwrap(), deployment.ledger().unwrap());
+    let signed = ousted.endorse(&deployment.trust().unwrap(), [Subject::Build(Hash::default())].into(), DAY);
+    let is_heeded_by_the_front = async || match api.log_endorsement(&signed).await {
+        Err(error) if error.is_transient() => Err(error),
+        outcome => Ok(outcome.is_ok()),
+    };
+    assert!(!persist(is_heeded_by_the_front).await);
+    persist(async || {
+        anyhow::ensure!(
+            ledger.directory().await?.powers.len() == operators_copies.len(),
+            "not all are recorded"
+        );
+        Ok(())
+    })
+    .await;
+
+    for (process, copy, path) in &operators_copies {
+        fs::write(path, copy).unwrap();
+        process.restart().unwrap();
+    }
+    assert!(
+        !persist(async || ledger.endorsers().await).await.includes(&ousted.key()),
+        "the ledger heeds it again"
+    );
+    assert!(!persist(is_heeded_by_the_front).await, "the front heeds it again");
+    stage.wait_for("status", "it ignores the endorser");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_broken_front_revokes_no_other_nodes_powers_and_only_so_many_of_its_own() {
+    let stage = Stage::serving(1);
+    let config: front::Config =
+        read_toml(&stage.site.deployment().machine("front-1").config(Role::Front)).unwrap();
+    let ledger = ledger_client::Ledger::new(config.ledger, &config.token);
+    let refusal = async |config| {
+        let powers = Powers::new(config, []);
+        persist(async || match ledger.record_powers(&powers).await {
+            Err(LedgerError::Refused(why)) if why.status.is_client_error() => Ok(why.status.as_u16()),
+            outcome => outcome.map(|_| 200),
+        })
+        .await
+    };
+    assert_eq!(refusal(PowersConfig { node: "ledger-1/ledger".into(), ..config.powers.clone() }).await, 403);
+    for (numbers, status) in [(0..1000u32, 200), (1000..1100, 409)] {
+        let first = numbers.map(|number| Hash::of(&number.to_be_bytes())).collect();
+        assert_eq!(refusal(PowersConfig { first, ..config.powers.clone() }).await, status);
+    }
 }
 
 #[test]
@@ -441,6 +517,15 @@ impl Stage {
             assert!(command.current_dir(&self.site.folder).status().unwrap().success());
         }
         Survey::of(&deployment::Deployment::open(self.site.path("copy/tally-local")).unwrap()).await.unwrap()
+    }
+
+    /// Every disk of the ledger and of the front is emptied. The ledger starts again, and the front does not.
+    fn lose_the_directory(&self) {
+        for process in [Role::Front, Role::Ledger].into_iter().flat_map(|role| self.cluster.with_role(role)) {
+            process.kill();
+            fs::remove_dir_all(process.data_folder()).unwrap();
+        }
+        self.cluster.with_role(Role::Ledger).for_each(|process| process.start().unwrap());
     }
 
     fn groups(&self) -> Vec<u64> {

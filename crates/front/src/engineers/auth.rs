@@ -19,6 +19,7 @@ use transport::{HeaderMap, Problem, StatusCode};
 
 use crate::{
     api::{Role, TokenGrant},
+    config::power_of_grant,
     groups::Groups,
     oidc::{Person, Provider},
 };
@@ -83,6 +84,7 @@ impl Tokens {
         match &self.provider {
             // The provider's tokens have three parts with dots between them, and ours are in hex.
             Some(provider) if shown.contains('.') => {
+                self.learn_powers(in_doubt).await?;
                 let person = provider.identify(shown).await?;
                 if person.role < needed {
                     let (name, has, needed) = (&person.name, person.role.name(), needed.name());
@@ -125,7 +127,22 @@ impl Tokens {
 
     fn role(&self, token: &Hash) -> Option<Role> {
         let later = self.groups.directory().tokens.get(token).and_then(|grant| grant.role.parse().ok());
-        self.first.iter().filter(|grant| grant.sha256 == *token).map(|grant| grant.role).chain(later).max()
+        let is_its =
+            |grant: &&TokenGrant| grant.sha256 == *token && self.groups.heeds(&power_of_grant(grant));
+        self.first.iter().filter(is_its).map(|grant| grant.role).chain(later).max()
+    }
+
+    /// Waits until this front has learnt, once since it started, which powers of its configuration are revoked.
+    pub async fn learn_powers(&self, in_doubt: InDoubt) -> Result<(), Problem> {
+        if self.groups.read_at().is_none() {
+            timeout(CATCH_UP_TIMEOUT, self.catch_up()).await.ok();
+        }
+        if self.groups.read_at().is_none() && in_doubt == InDoubt::Refuse {
+            let detail = "this front has not reached the ledger since it started, so it does not know which of its \
+                          settings are revoked; `tally status` shows what is missing";
+            return Err(Problem::unavailable("ledger_unavailable", detail));
+        }
+        Ok(())
     }
 
     fn is_current(&self) -> bool {

@@ -13,7 +13,7 @@ use tokio::{
 };
 use transport::{Problem, StatusCode, read_body};
 
-use super::{BODY_TIMEOUT, Shared, ledger_down, read_document};
+use super::{BODY_TIMEOUT, Shared, auth::InDoubt, ledger_down, read_document};
 use crate::api::{NewBuild, Published, Stored};
 
 /// Long enough to outlast an election in the ledger.
@@ -47,7 +47,8 @@ pub(super) async fn endorsement(
     let bad = |why: &dyn Display| Problem::bad_request("bad_endorsement", why);
     let body = read_body(body, MAX_ENTRY_BYTES, BODY_TIMEOUT).await?;
     let endorsement: Endorsement = decode(&body).map_err(|why| bad(&why))?;
-    if !shared.endorsers.includes(&endorsement.terms.endorser) {
+    shared.tokens.learn_powers(InDoubt::Refuse).await?;
+    if !shared.endorsers().includes(&endorsement.terms.endorser) {
         let detail = "that key is not among this deployment's endorsers; ask its operator to add it";
         return Err(Problem::new(StatusCode::FORBIDDEN, "unknown_endorser", detail));
     }

@@ -163,7 +163,7 @@ impl Shared {
         let trust = self.read(|catalog| Ok(catalog.trust().clone()))?;
         let quoted = compute(move || Ok(QuotedRelease::check(&blob, &trust))).await?;
         let checked =
-            self.read(|catalog| Ok(quoted.and_then(|it| it.require_charged(catalog, &self.endorsers))))?;
+            self.read(|catalog| Ok(quoted.and_then(|it| it.require_charged(catalog, &self.endorsers()))))?;
         let is_attested =
             checked.is_ok_and(|it| (it.release().job, it.release().slots) == (entry.job, entry.slots));
         if is_attested {

@@ -41,7 +41,7 @@ pub(super) async fn record(State(shared): State<Shared>) -> Result<Response, Pro
         let review = last.take_if(|kept| kept.made.elapsed() > KEEP).map(|kept| kept.review);
         let work_out = || {
             let record =
-                shared.record(log, review.unwrap_or_else(|| Review::of(&log.catalog, &shared.endorsers)));
+                shared.record(log, review.unwrap_or_else(|| Review::of(&log.catalog, &shared.endorsers())));
             let json = serde_json::to_vec(&record).expect("the record has only plain values");
             Kept { note: log.note.clone(), made: Instant::now(), json: json.into(), review: record.review }
         };
@@ -56,16 +56,18 @@ pub(super) async fn endorsements(State(shared): State<Shared>) -> Result<Bytes, 
     shared.read(|catalog| {
         // Anyone can ask, so the list is made once for all.
         let mut last = shared.last_endorsements.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some((_, list)) = last.as_ref().filter(|(count, _)| *count == catalog.endorsements().len()) {
+        let endorsers = shared.endorsers();
+        let counts = [catalog.endorsements().len(), endorsers.keys.len()];
+        if let Some((_, list)) = last.as_ref().filter(|(then, _)| *then == counts) {
             return Ok(list.clone());
         }
-        let known = catalog.endorsements().iter().filter(|(_, it)| shared.endorsers.includes(&it.endorser));
+        let known = catalog.endorsements().iter().filter(|(_, it)| endorsers.includes(&it.endorser));
         let entries =
             known.filter_map(|(id, _)| match decode(&catalog.entries()[catalog.index_of(id)? as usize]) {
                 Ok(Entry::Endorsement(endorsement)) => Some(endorsement),
                 _ => None,
             });
-        Ok(last.insert((catalog.endorsements().len(), encode(&entries.collect::<Vec<_>>()).into())).1.clone())
+        Ok(last.insert((counts, encode(&entries.collect::<Vec<_>>()).into())).1.clone())
     })
 }
 
@@ -91,11 +93,12 @@ impl Shared {
         let offered = |id| offer.is_some_and(|offer| offer.builds.contains(id) || offer.models.contains(id));
         let root = log.tree.root(size).unwrap_or_default();
         let today = Slot::at(witnessed_time).day();
+        let endorsers = self.endorsers();
         let endorsed_days =
-            |build| endorsing::days_endorsed(catalog, &self.endorsers, Subject::Build(build), today);
+            |build| endorsing::days_endorsed(catalog, &endorsers, Subject::Build(build), today);
         PublicRecord {
-            endorsers: Endorser::all(catalog, &self.endorsers, today),
-            endorsers_needed: self.endorsers.quorum,
+            endorsers: Endorser::all(catalog, &endorsers, today),
+            endorsers_needed: endorsers.quorum,
             deployment: trust.deployment.clone(),
             no_noise_jobs: trust.no_noise_jobs,
             checkpoint: SignedCheckpoint { size, root, witnessed_time, note: log.note.clone() },

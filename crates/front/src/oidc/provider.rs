@@ -27,6 +27,7 @@ use super::{
     OidcConfig, Person,
     claims::{Keys, unauthorized, verify},
 };
+use crate::groups::Groups;
 
 /// So a key that the provider withdraws stops working within this time.
 const REFRESH_EVERY: Duration = Duration::from_secs(60);
@@ -40,6 +41,7 @@ const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b
 
 pub struct Provider {
     pub config: OidcConfig,
+    groups: Arc<Groups>,
     https: Client,
     published: Mutex<Option<Arc<Published>>>,
     /// When the last refresh began, and why it failed if it did.
@@ -82,7 +84,7 @@ struct KeySet {
 
 impl Provider {
     /// Starts a task that keeps the keys fresh. A provider that is down does not keep the front from starting.
-    pub fn follow(config: OidcConfig) -> Result<Arc<Self>> {
+    pub fn follow(config: OidcConfig, groups: Arc<Groups>) -> Result<Arc<Self>> {
         parse_https(&config.issuer).context("the `issuer` of [oidc] is unusable")?;
         let tls = ClientConfig::builder_with_provider(default_provider().into())
             .with_safe_default_protocol_versions()?
@@ -90,6 +92,7 @@ impl Provider {
             .with_no_client_auth();
         let provider = Arc::new(Self {
             config,
+            groups,
             https: Client::tls(tls.into()).with_response_limit(MAX_ANSWER_BYTES),
             published: Mutex::default(),
             last_refresh: watch::Sender::new(None),
@@ -109,7 +112,9 @@ impl Provider {
             None => self.refreshed().await?,
         };
         let unknown_key = || unauthorized("wrong_token", "the provider has no such key as signed that token");
-        verify(token, published.keys.get(&header.kid).ok_or_else(unknown_key)?, &self.config)
+        verify(token, published.keys.get(&header.kid).ok_or_else(unknown_key)?, &self.config, |role| {
+            self.groups.heeds(role)
+        })
     }
 
     pub(super) async fn published(&self) -> Result<Arc<Published>, Problem> {

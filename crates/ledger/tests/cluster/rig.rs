@@ -167,6 +167,7 @@ impl Cluster {
             trust: self.trust.clone(),
             endorsers: endorsing::policy_of(&endorsers()),
             trial_endorsers: Vec::new(),
+            powers: Default::default(),
         }
     }
 

@@ -1,0 +1,132 @@
+//! The settings of a front or a ledger replica that give somebody power, such as a token's grant or an endorser's key.
+//!
+//! A machine's configuration can go back to an old copy, as when the machine is replaced. So each node tells the ledger
+//! which powers it gives, and the ledger revokes in the log those that the node used to give. A node heeds no power that is
+//! revoked, whatever its file says.
+
+use std::collections::BTreeSet;
+
+use protocol::{EndorserKey, Endorsers};
+use serde::{Deserialize, Serialize};
+use tlog::Hash;
+
+use crate::Directory;
+
+/// One power, in words. The ledger knows it by their hash, so they must not be reworded.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Power(pub String);
+
+/// The `[powers]` of a configuration.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PowersConfig {
+    /// To give again on purpose what was once taken out, set this to a number that it has not had.
+    pub revision: u32,
+    /// Whose powers they are.
+    pub node: String,
+    /// That node's secret, so that no other can revoke its powers.
+    pub key: Hash,
+    /// The powers that the node was made with. These can be taken out even before it has first run.
+    pub first: BTreeSet<Hash>,
+}
+
+/// What a node tells the ledger.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Powers {
+    /// Whose they are.
+    pub config: PowersConfig,
+    /// All that its configuration gives.
+    given: BTreeSet<Hash>,
+}
+
+impl Power {
+    /// That of an endorser.
+    pub fn endorser(key: &EndorserKey) -> Self {
+        Self(format!("the endorser {}", key.0))
+    }
+
+    /// Those of all the `endorsers`.
+    pub fn of_endorsers(endorsers: &Endorsers) -> impl Iterator<Item = Self> {
+        endorsers.keys.values().map(Self::endorser)
+    }
+
+    /// As [`PowersConfig::first`] lists it.
+    pub fn hash(&self) -> Hash {
+        Hash::of(self.0.as_bytes())
+    }
+}
+
+impl Powers {
+    /// Those of a node whose configuration has the `given` ones.
+    pub fn new(config: PowersConfig, given: impl IntoIterator<Item = Power>) -> Self {
+        Self { config, given: given.into_iter().map(|power| power.hash()).collect() }
+    }
+
+    /// What `directory` must be told of these, if anything. A node that is as it was made has nothing to tell.
+    pub fn news_for(&self, directory: &Directory) -> Option<Directory> {
+        let PowersConfig { revision, node, first, .. } = &self.config;
+        let first: BTreeSet<_> = first.iter().map(|power| self.id(0, power)).collect();
+        let given: BTreeSet<_> = self.given.iter().map(|power| self.id(*revision, power)).collect();
+        let none = BTreeSet::new();
+        let recorded = directory.powers.get(node).unwrap_or(&none);
+        let revoked = &(&first | recorded) - &given;
+        let all = &(&given - &first) | &revoked;
+        let is_known = all.is_subset(recorded) && revoked.is_subset(&directory.revoked);
+        (!is_known).then(|| Directory {
+            powers: [(node.clone(), all)].into(),
+            revoked,
+            ..Directory::default()
+        })
+    }
+
+    /// Whether `power` has never been taken out of this node's configuration.
+    pub fn heeds(&self, power: &Power, directory: &Directory) -> bool {
+        !directory.revoked.contains(&self.id(self.config.revision, &power.hash()))
+    }
+
+    /// Those of the `configured` endorsers whom it [heeds](Self::heeds).
+    pub fn endorsers(&self, configured: &Endorsers, directory: &Directory) -> Endorsers {
+        let mut endorsers = configured.clone();
+        endorsers.keys.retain(|_, key| self.heeds(&Power::endorser(key), directory));
+        endorsers
+    }
+
+    /// For the status, if the configuration gives `power` in vain.
+    pub fn problem(&self, power: &Power, directory: &Directory) -> Option<String> {
+        (!self.heeds(power, directory)).then(|| {
+            format!(
+                "it ignores {}, which was once taken out of its configuration; take that out again, or raise `revision` \
+                 in its [powers] to heed all that the file gives",
+                power.0
+            )
+        })
+    }
+
+    /// What the log and the directory call a power. The key keeps the public from guessing what it is.
+    fn id(&self, revision: u32, power: &Hash) -> Hash {
+        Hash::of_parts(&[b"tally power v1\n", &self.config.key.0, &revision.to_be_bytes(), &power.0])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_power_that_was_taken_out_stays_out_of_every_later_file_until_the_revision_is_raised() {
+        let [a, b, c] = ["a", "b", "c"].map(|name| Power(name.into()));
+        let mut directory = Directory::default();
+        let mut run = |revision, given: &[&Power]| {
+            let config = PowersConfig { revision, first: [a.hash()].into(), ..PowersConfig::default() };
+            let powers = Powers::new(config, given.iter().copied().cloned());
+            directory.merge(powers.news_for(&directory).unwrap_or_default());
+            assert_eq!(powers.news_for(&directory), None);
+            String::from_iter(given.iter().filter(|it| powers.heeds(it, &directory)).map(|it| &*it.0))
+        };
+        assert_eq!(run(0, &[&b]), "b");
+        assert_eq!(run(0, &[&a, &c]), "c", "a first power needs no run of its own to be known");
+        assert_eq!(run(0, &[&a, &b, &c]), "c");
+        assert_eq!(run(1, &[&a, &c]), "ac");
+        assert_eq!(run(0, &[&a, &b, &c]), "");
+    }
+}

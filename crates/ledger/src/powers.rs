@@ -1,0 +1,65 @@
+//! Recording which [`Powers`] each front and each replica gives, and revoking those that it no longer does.
+
+use std::{convert::Infallible, time::Duration};
+
+use host::Seed;
+use ledger_client::{Directory, Powers};
+use protocol::{Entry, Hash, encode};
+use transport::{Problem, StatusCode};
+
+use crate::{
+    node::Node,
+    server::unavailable,
+    state::{Command, Gate, State},
+};
+
+/// For one node, in the deployment's whole life. It bounds what a broken front can add to the directory and the log.
+const MAX_POWERS: usize = 1024;
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// The `key` of `node`'s `[powers]`.
+pub fn powers_key(peer_seed: &Seed, node: &str) -> Hash {
+    Hash::of_parts(&[b"tally powers key v1\n", peer_seed.bytes(), node.as_bytes()])
+}
+
+/// It does not wait for the witnesses, so a front can start with new settings while they are down.
+pub(crate) async fn record(node: &Node, powers: &Powers) -> Result<(), Problem> {
+    let _one_at_a_time = node.recording.lock().await;
+    let look = |state: &State| {
+        let news = powers.news_for(&state.directory)?;
+        let name = &powers.config.node;
+        let recorded = state.directory.powers.get(name);
+        Some((recorded.map_or(news.powers[name].len(), |it| it.union(&news.powers[name]).count()), news))
+    };
+    let Some((count, news)) = node.replica.read(look).map_err(unavailable)? else { return Ok(()) };
+    if count > MAX_POWERS {
+        let detail = format!("a node may give at most {MAX_POWERS} powers in all");
+        return Err(Problem::new(StatusCode::CONFLICT, "too_many_powers", detail));
+    }
+    append_withdrawals(node, &news).await?;
+    node.replica.propose(Command::Amend(news)).await.map_err(unavailable)?;
+    node.replica.barrier().await.map_err(unavailable)
+}
+
+/// Appends what `changes` withdraw to the log. Some leader will have that witnessed.
+pub(crate) async fn append_withdrawals(node: &Node, changes: &Directory) -> Result<(), Problem> {
+    let entries = Vec::from_iter(changes.withdrawals().map(|it| encode(&Entry::Withdrawal(it)).into()));
+    if entries.is_empty() || node.replica.propose(Command::Append(entries)).await.map_err(unavailable)? {
+        return Ok(());
+    }
+    Err(Problem::unavailable("not_appending", "the log is not yet known to be whole"))
+}
+
+/// Records this replica's own, at its start and whenever the directory has lost them.
+pub(crate) async fn keep_recording(node: &Node) -> Infallible {
+    let has_news =
+        |state: &State| node.powers.news_for(&state.directory).filter(|_| state.gate == Gate::Open);
+    loop {
+        if node.wait_for(has_news).await.is_ok()
+            && let Err(why) = record(node, &node.powers).await
+        {
+            tracing::debug!("this replica's endorsers cannot be recorded just now: {why}");
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+}
