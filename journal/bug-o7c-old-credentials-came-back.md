@@ -29,3 +29,5 @@ Trial accounts that had been replaced before the issuer's first start still came
 By reading, an issuer that starts with replaced `accounts` while the ledger has lost its directory and every front is down honours them, until a front gives the directory back.
 
 The changed test now demands a refusal at every try and a reason in `tally status`, which is stricter. The outage test changed only how it mends its fault.
+
+The loss of the directory was later run, and is fixed as [O7g](bug-o7g-a-lost-directory-forgot-what-was-replaced.md).

@@ -37,8 +37,8 @@ pub struct Calendar {
 #[derive(Clone, Copy, Default)]
 pub struct AccountsId {
     pub hash: Hash,
-    /// Whether the deployment was made with them. They are then older than all others, even if the ledger hears of them last.
-    pub are_first: bool,
+    /// Those that the deployment was made with. They are older than all others, even if they never ran.
+    pub first: Hash,
 }
 
 /// A run whose key the ledger has.
@@ -156,19 +156,26 @@ impl Calendar {
     /// Tells the ledger of `accounts`, and learns whether others have taken their place. A machine that is replaced is made
     /// from the operator's copy of its folder, which may still honour the credentials of a trial.
     async fn check_accounts(&self, ledger: &Ledger, accounts: AccountsId, read: &Directory) -> Result<()> {
-        let (AccountsId { hash: accounts, are_first }, mut known) = (accounts, read.issuer_accounts.clone());
-        if self.accounts_are_replaced.borrow().is_none() || !known.contains_key(&accounts) {
-            // The answer to a change is current, and that to a read may not be.
-            known = ledger.amend(&Directory::default()).await?.directory.issuer_accounts;
+        let (AccountsId { hash: accounts, first }, mut known) = (accounts, read.clone());
+        let are_new = |known: &Directory| {
+            !known.issuer_accounts.contains_key(&accounts) && !known.are_replaced_accounts(accounts)
+        };
+        if self.accounts_are_replaced.borrow().is_none()
+            || are_new(&known)
+            || !known.unlogged_replacements().revoked.is_empty()
+        {
+            // The answer to a change is current, and that to a read may not be. The ledger also logs what is replaced.
+            known = ledger.amend(&Directory::default()).await?.directory;
         }
-        if !known.contains_key(&accounts) {
-            let later = known.values().map(|since| since.saturating_add(1));
-            let since = if are_first { 0 } else { later.fold(self.position.borrow().time(), u64::max) };
-            let changes = Directory { issuer_accounts: [(accounts, since)].into(), ..Directory::default() };
-            known = ledger.amend(&changes).await?.directory.issuer_accounts;
+        if are_new(&known) {
+            let later = known.issuer_accounts.values().map(|since| since.saturating_add(1));
+            let mut issuer_accounts =
+                BTreeMap::from([(accounts, later.fold(self.position.borrow().time(), u64::max))]);
+            issuer_accounts.insert(first, 0);
+            known = ledger.amend(&Directory { issuer_accounts, ..Directory::default() }).await?.directory;
         }
         if *self.accounts_are_replaced.borrow() != Some(true) {
-            let is_replaced = is_replaced(&known, accounts);
+            let is_replaced = known.are_replaced_accounts(accounts);
             self.accounts_are_replaced.send_replace(Some(is_replaced));
             if is_replaced {
                 tracing::error!("{ACCOUNTS_ARE_REPLACED}");
@@ -194,8 +201,7 @@ impl Calendar {
         }
         self.check_accounts(ledger, accounts, &directory).await?;
         let lacks_keys = own.keys().any(|day| !directory.issuers.contains_key(day));
-        if !is_replaced(&directory.issuer_seeds, first)
-            && (lacks_keys || !directory.issuer_seeds.contains_key(&first))
+        if !directory.is_replaced_seed(first) && (lacks_keys || !directory.issuer_seeds.contains_key(&first))
         {
             // A seed that is known keeps its earlier time. The answer to a change is current, and that to a read may not be.
             let later = directory.issuer_seeds.values().map(|since| since.saturating_add(1));
@@ -209,7 +215,7 @@ impl Calendar {
             }
             directory = ledger.amend(&Directory { issuer_seeds, ..Directory::default() }).await?.directory;
         }
-        let is_replaced = is_replaced(&directory.issuer_seeds, first);
+        let is_replaced = directory.is_replaced_seed(first);
         if !self.seed_is_replaced.send_replace(is_replaced) && is_replaced {
             tracing::error!("{SEED_IS_REPLACED}");
         }
@@ -263,12 +269,6 @@ impl KeyRing<'_> {
 /// What the directory calls `seed`.
 fn name_of(seed: &Seed) -> Hash {
     Hash::of(&[b"tally issuer seed\n", &seed.bytes()[..]].concat())
-}
-
-/// Whether `history` has a later setting than this one. A seed or a source of accounts is replaced because it is no longer
-/// trusted. So it must stay out, even if an old copy of the configuration comes back.
-fn is_replaced(history: &BTreeMap<Hash, u64>, setting: Hash) -> bool {
-    history.get(&setting).is_some_and(|own| history.values().any(|other| other > own))
 }
 
 fn day_at(time: u64) -> Day {

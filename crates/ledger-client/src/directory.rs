@@ -28,7 +28,8 @@ pub struct Directory {
     pub retired: BTreeSet<Hash>,
     /// Bearer tokens for the fronts' API that came after the first ones, by their hashes. Only fronts read this.
     pub tokens: BTreeMap<Hash, Grant>,
-    /// The hashes of tokens that fronts no longer accept, and of [powers](crate::Powers) that were taken out.
+    /// The hashes of tokens that fronts no longer accept, of [powers](crate::Powers) that were taken out, and of the
+    /// issuer's settings that were replaced.
     pub revoked: BTreeSet<Hash>,
     /// For each node whose [powers](crate::Powers) have changed, all that it has gained or lost.
     pub powers: BTreeMap<String, BTreeSet<Hash>>,
@@ -102,6 +103,31 @@ impl Directory {
         merged == *self
     }
 
+    /// Whether the issuer has had a later seed than this one.
+    pub fn is_replaced_seed(&self, seed: Hash) -> bool {
+        self.is_replaced(&self.issuer_seeds, seed)
+    }
+
+    /// Whether the issuer has had later `accounts` than these.
+    pub fn are_replaced_accounts(&self, accounts: Hash) -> bool {
+        self.is_replaced(&self.issuer_accounts, accounts)
+    }
+
+    /// A seed or a source of accounts is replaced because it is no longer trusted. So it must stay out, even if an old
+    /// copy of the configuration comes back after the directory was lost.
+    fn is_replaced(&self, history: &BTreeMap<Hash, u64>, setting: Hash) -> bool {
+        self.revoked.contains(&revocation_of(setting))
+            || history.get(&setting).is_some_and(|own| history.values().any(|other| other > own))
+    }
+
+    /// Revocations of the issuer's replaced seeds and `accounts` that are still to be logged.
+    pub fn unlogged_replacements(&self) -> Self {
+        let replaced = [&self.issuer_seeds, &self.issuer_accounts].into_iter().flat_map(|history| {
+            history.keys().filter(|setting| self.is_replaced(history, **setting)).map(|it| revocation_of(*it))
+        });
+        Self { revoked: replaced.filter(|it| !self.revoked.contains(it)).collect(), ..Self::default() }
+    }
+
     /// All that it takes out of use. These are logged too, since no loss of disks may undo them.
     pub fn withdrawals(&self) -> impl Iterator<Item = Withdrawal> {
         let drained = self.drained.iter().copied().map(Withdrawal::Drained);
@@ -152,6 +178,11 @@ impl Directory {
             *held = std::cmp::min_by_key(*held, since, |time| (*time == 0, *time));
         }
     }
+}
+
+/// The issuer chooses `setting`, and must not be able to revoke anything else with it.
+fn revocation_of(setting: Hash) -> Hash {
+    Hash::of_parts(&[b"tally replaced issuer setting v1\n", &setting.0])
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! The HTTP interface, as `ledger-client` documents it.
 
 use std::{
+    collections::BTreeMap,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -36,6 +37,8 @@ use crate::{
 /// The longest list of entries in one request.
 const MAX_APPEND_BYTES: usize = 4 << 20;
 const MAX_AMENDMENT_BYTES: usize = 1 << 20;
+/// Each that is replaced is logged, so this bounds what a broken issuer can add to the log.
+const MAX_ISSUER_SETTINGS: usize = 1024;
 const APPEND_BODY_TIMEOUT: Duration = Duration::from_secs(10);
 const BLOB_BODY_TIMEOUT: Duration = Duration::from_secs(120);
 /// An answer to a follower ends with the entry that takes it past this.
@@ -316,9 +319,25 @@ async fn amend(node: Shared, Extension(caller): Caller, body: Body) -> Result<Ve
     if !is_allowed()? {
         return Err(caller.may_not("make that change to the directory"));
     }
+    let has_room = |state: &State| {
+        let count = |held: &BTreeMap<Hash, u64>, new: &BTreeMap<Hash, u64>| {
+            held.len() + new.keys().filter(|it| !held.contains_key(it)).count()
+        };
+        count(&state.directory.issuer_seeds, &changes.issuer_seeds)
+            + count(&state.directory.issuer_accounts, &changes.issuer_accounts)
+            <= MAX_ISSUER_SETTINGS
+    };
+    let is_reporting = !(changes.issuer_seeds.is_empty() && changes.issuer_accounts.is_empty());
+    if is_reporting && !node.replica.read(has_room).map_err(unavailable)? {
+        return Err(caller.may_not("report that many seeds and `accounts`"));
+    }
     // First, so that a withdrawal takes effect even while the witnesses are down.
     merge(&node, changes.clone()).await?;
     log_withdrawals(&node, &changes).await?;
+    if caller == Party::Issuer {
+        let replaced = node.replica.read(|state| state.directory.unlogged_replacements());
+        powers::append_withdrawals(&node, &replaced.map_err(unavailable)?).await?;
+    }
     directory_copy(&node)
 }
 

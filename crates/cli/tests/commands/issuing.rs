@@ -56,6 +56,16 @@ impl Office {
         self.cluster.process("issuer-1").unwrap()
     }
 
+    /// Stops the issuer, the front and the ledger, and empties their disks.
+    fn lose_the_directory(&self) {
+        for process in
+            [Role::Issuer, Role::Front, Role::Ledger].into_iter().flat_map(|it| self.cluster.with_role(it))
+        {
+            process.kill();
+            fs::remove_dir_all(process.data_folder()).unwrap();
+        }
+    }
+
     async fn keys(&self) -> BTreeMap<Day, IssuerKey> {
         self.cluster.deployment().ledger().unwrap().directory().await.unwrap().issuers
     }
@@ -412,6 +422,58 @@ async fn accounts_that_were_replaced_earn_no_token_when_an_old_configuration_com
     fs::write(&path, toml::to_string(&config).unwrap()).unwrap();
     office.issuer().restart().unwrap();
     assert!(office.ask("zoe", DAY, &first).await.is_ok());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replaced_accounts_and_seeds_stay_out_after_every_copy_of_the_directory_is_lost() {
+    let office = Office::open().await;
+    let path = office.cluster.deployment().machine("issuer-1").config(Role::Issuer);
+    let (operators_copy, first) = (fs::read(&path).unwrap(), request(&office.keys().await[&DAY], 0));
+    let mut config: issuer::Config = read_toml(&path).unwrap();
+    config.accounts = issuer::Accounts::Signed { seed: Seed::generate() };
+    config.seeds.insert(0, Seed::generate());
+    fs::write(&path, toml::to_string(&config).unwrap()).unwrap();
+    office.issuer().restart().unwrap();
+    assert_eq!(office.ask("zoe", DAY, &first).await, Err(401));
+    until(async || {
+        office.site.run("audit entries").ok().filter(|all| all.matches("is revoked").count() == 2)
+    })
+    .await;
+
+    office.lose_the_directory();
+    fs::write(&path, operators_copy).unwrap();
+    office.cluster.start_all().unwrap();
+    office.refuses_replaced_accounts(&first).await;
+    until(async || office.site.run("status").err().filter(|said| said.contains("`seeds` has been replaced")))
+        .await;
+
+    fs::write(&path, toml::to_string(&config).unwrap()).unwrap();
+    office.issuer().restart().unwrap();
+    assert_eq!(office.ask("zoe", DAY, &first).await, Err(401));
+}
+
+/// The first seed and the trial's accounts are replaced before the issuer's first start.
+#[tokio::test(flavor = "multi_thread")]
+async fn settings_that_never_ran_stay_out_after_every_copy_of_the_directory_is_lost() {
+    let office = Office::made(RunLength::ONE_DAY);
+    let path = office.cluster.deployment().machine("issuer-1").config(Role::Issuer);
+    let (operators_copy, mut config) =
+        (fs::read(&path).unwrap(), read_toml::<issuer::Config>(&path).unwrap());
+    config.accounts = issuer::Accounts::Signed { seed: Seed::generate() };
+    config.seeds.insert(0, Seed::generate());
+    fs::write(&path, toml::to_string(&config).unwrap()).unwrap();
+    office.start().await;
+    let first = request(&office.keys().await[&DAY], 0);
+    // Whatever was appended before this is witnessed once it is.
+    let later = ledger_client::Directory { revoked: [Default::default()].into(), ..Default::default() };
+    until(async || office.cluster.deployment().ledger().unwrap().amend(&later).await.ok()).await;
+
+    office.lose_the_directory();
+    fs::write(&path, operators_copy).unwrap();
+    office.cluster.start_all().unwrap();
+    office.refuses_replaced_accounts(&first).await;
+    until(async || office.site.run("status").err().filter(|said| said.contains("`seeds` has been replaced")))
+        .await;
 }
 
 /// The operator names his own accounts on the machine before its first start, so the ledger never hears of the trial's.
