@@ -16,3 +16,5 @@ Each copy of `admin/` still lists only the groups that were added from it.
 
 By reading, and by running its test again. After the ledger has lost its directory, the log still shows every number that has given a key, and fronts give back the claims. A number could be given twice only if its first group
 has given no key, was made from another copy of `admin/`, and no front has given the claim back. Two groups that are added at once from two copies get the same ports, so only one of them can start.
+
+The loss of every claim was later run, and is fixed as [O4d](bug-o4d-a-lost-directory-forgot-a-groups-number.md).

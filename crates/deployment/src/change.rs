@@ -431,9 +431,13 @@ impl Survey {
             editing.with_group(id, Weight::default(), at, Hash::default())?;
             let claim = Directory { claimed: [(id, mark)].into(), ..Directory::default() };
             let current = persist(|| self.ledger.amend(&claim)).await?.directory;
-            let is_ours = current.claimed.get(&id) == Some(&mark) && !current.added.contains_key(&id);
+            let is_ours = current.claimed.get(&id) == Some(&mark)
+                && !current.added.contains_key(&id)
+                && !current.revoked.contains(&taken(id));
             self.directory.merge(current);
             if is_ours {
+                // The claim is lost with the directory, and the log is not.
+                self.amend(Directory { revoked: [taken(id)].into(), ..Directory::default() }).await?;
                 return Ok(id);
             }
         }
@@ -448,7 +452,11 @@ impl Survey {
             .chain(listed)
             .chain(self.directory.claimed.keys().copied());
         let last = used.chain(self.catalog.keys().map(|key| key.group)).max().map_or(0, |last| last.0);
-        Ok(GroupId(last.checked_add(1).context("no number is left for another group")?))
+        let mut later =
+            std::iter::successors(last.checked_add(1), |number| number.checked_add(1)).map(GroupId);
+        later
+            .find(|id| !self.directory.revoked.contains(&taken(*id)))
+            .context("no number is left for another group")
     }
 
     /// It holds the request for `group` from just before the group is made until it is ready.
@@ -482,6 +490,11 @@ impl Survey {
         self.directory.merge(changes);
         Ok(())
     }
+}
+
+/// What the log revokes when `group`'s number is given, so that it is never given again.
+fn taken(group: GroupId) -> Hash {
+    Hash::of_parts(&[b"tally group number v1\n", &group.0.to_be_bytes()])
 }
 
 impl Group {

@@ -28,8 +28,8 @@ pub struct Directory {
     pub retired: BTreeSet<Hash>,
     /// Bearer tokens for the fronts' API that came after the first ones, by their hashes. Only fronts read this.
     pub tokens: BTreeMap<Hash, Grant>,
-    /// The hashes of tokens that fronts no longer accept, of [powers](crate::Powers) that were taken out, and of the
-    /// issuer's settings that were replaced.
+    /// The hashes of tokens that fronts no longer accept, of [powers](crate::Powers) that were taken out, of the
+    /// issuer's settings that were replaced, and of the numbers that groups were given.
     pub revoked: BTreeSet<Hash>,
     /// For each node whose [powers](crate::Powers) have changed, all that it has gained or lost.
     pub powers: BTreeMap<String, BTreeSet<Hash>>,

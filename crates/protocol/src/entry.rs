@@ -54,7 +54,7 @@ pub enum Withdrawal {
     Drained(GroupId),
     /// A job or a model by its id, or a build by its measurement.
     Retired(Hash),
-    /// A token of the fronts' API, or a setting that must not come back, by its hash.
+    /// A token of the fronts' API, or a setting or a group's number that must not be used again, by its hash.
     Revoked(Hash),
 }
 

@@ -435,6 +435,20 @@ async fn groups_that_are_added_from_two_copies_of_the_folder_get_different_numbe
     assert_eq!(ids, [1, 2]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_groups_number_is_not_given_again_after_the_directory_is_lost_and_the_folder_restored() {
+    let stage = Stage::serving(1);
+    drop(stage.survey_from_a_copy().await);
+    // Its machines have not started, so the log has no key of it.
+    assert_eq!(stage.survey().await.add_group(&[], Default::default()).await.unwrap().id, GroupId(1));
+    stage.lose_the_directory();
+    stage.cluster.process("front-1").unwrap().start().unwrap();
+    eventually(|| stage.site.run("build publish --commit one"));
+    let restored = deployment::Deployment::open(stage.site.path("copy/tally-local")).unwrap();
+    let mut survey = persist(async || Survey::of(&restored).await).await;
+    assert_eq!(survey.add_group(&[], Default::default()).await.unwrap().id, GroupId(2));
+}
+
 #[test]
 fn an_upgrade_refuses_a_program_that_is_no_aggregator() {
     let stage = Stage::serving(1);
