@@ -15,4 +15,4 @@ mistake might do anything. The marker guards against mistakes only. Endorsers gu
 ## The attempt to break it
 
 The marker is in the stripped release build of `tally-aggregator`, and is not in that of `tally`. The changed test still shows that a build which never served gets no successor.
-By reading, `tally init --aggregator` does not look for the marker.
+`tally init --aggregator` did not look for the marker, which is fixed as [O18c](bug-o18c-init-with-any-program.md).

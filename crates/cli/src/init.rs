@@ -2,11 +2,13 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use deployment::{Binaries, Options, Shape, Topology, read_toml};
 use protocol::RunLength;
 
-use crate::{files, job_file::read_schema, output::say, switch::Switch, target::Folder};
+use crate::{
+    files, job_file::read_schema, output::say, switch::Switch, target::Folder, upgrade::is_aggregator,
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -76,9 +78,12 @@ pub fn run(
             (Topology::local(shape, &address), next)
         }
     };
-    let build = files::read(&aggregator.unwrap_or(Binaries::current()?.aggregator));
+    let aggregator = aggregator.unwrap_or(Binaries::current()?.aggregator);
+    let build =
+        files::read(&aggregator).context("the first groups need a build; name one with --aggregator")?;
+    ensure!(is_aggregator(&build), "{} is not a tally-aggregator, or is cut short", aggregator.display());
     let mut options = Options {
-        build: Some(build.context("the first groups need a build; name one with --aggregator")?),
+        build: Some(build),
         no_noise_jobs: test_clock.is_some(),
         outage_after_ms: if test_clock.is_some() {
             Options::SHORT_OUTAGE_MS

@@ -27,7 +27,7 @@ pub async fn run(Args { build, commit, when, target }: Args) -> Result<()> {
     let (binary, folder) = (Bytes::from(files::read(&build)?), &target.folder);
     let measurement = Hash::of(&binary);
     ensure!(
-        is_whole_program(&binary) && has_aggregators_marker(&binary),
+        is_aggregator(&binary),
         "{} is not a tally-aggregator, or is cut short. Nothing was logged",
         build.display()
     );
@@ -60,6 +60,11 @@ pub async fn run(Args { build, commit, when, target }: Args) -> Result<()> {
         false => say!("New uploads go to build {}.", measurement.short()),
     }
     Ok(())
+}
+
+/// It guards against mistakes only, and does not run the file.
+pub fn is_aggregator(file: &[u8]) -> bool {
+    is_whole_program(file) && has_aggregators_marker(file)
 }
 
 /// Whether `file` has the marker from the aggregator's `main.rs`. It is spelt otherwise here, so that `tally` does not have it.

@@ -450,6 +450,13 @@ async fn a_groups_number_is_not_given_again_after_the_directory_is_lost_and_the_
 }
 
 #[test]
+fn a_deployment_is_not_made_with_a_program_that_is_no_aggregator() {
+    let site = Site::empty();
+    site.fails("init --aggregator /bin/true", "is not a tally-aggregator");
+    assert!(!site.path("tally-local").exists());
+}
+
+#[test]
 fn an_upgrade_refuses_a_program_that_is_no_aggregator() {
     let stage = Stage::serving(1);
     let upgrade = stage.site.start("upgrade /bin/true --commit two");
