@@ -54,6 +54,8 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 static COMPUTING: Semaphore = Semaphore::const_new(2);
 /// How many of those may compile and plan. That takes seconds, and any reader can ask for it without end.
 static PLANNING: Semaphore = Semaphore::const_new(1);
+/// How many requests may be asking the ledger or the groups a short question. Each takes a connection there.
+static ASKING: Semaphore = Semaphore::const_new(16);
 
 /// What the handlers share.
 #[derive(Clone)]

@@ -12,9 +12,14 @@ use bytes::Bytes;
 use host::DataFolder;
 use ledger_client::{DirectoryCopy, Shelf};
 use protocol::{Hash, decode, encode};
-use tokio::{sync::watch, task::spawn_blocking};
+use tokio::{
+    sync::{Semaphore, watch},
+    task::spawn_blocking,
+};
 
 const DIRECTORY_FILE: &str = "directory";
+/// How many files may be read or written at once.
+const AT_ONCE: usize = 8;
 
 /// A blob's shelf and hash.
 pub type Name = (Shelf, Hash);
@@ -23,6 +28,7 @@ pub type Name = (Shelf, Hash);
 #[derive(Clone)]
 pub struct Spares {
     folder: Arc<Folder>,
+    turns: Arc<Semaphore>,
     /// Why the last write failed, if it did.
     failure: watch::Sender<Option<String>>,
 }
@@ -58,7 +64,11 @@ impl Spares {
             }
             tracing::warn!("serving with no spare copies until there is room: {why:#}");
         }
-        Ok(Self { folder: folder.into(), failure: watch::Sender::default() })
+        Ok(Self {
+            folder: folder.into(),
+            turns: Semaphore::new(AT_ONCE).into(),
+            failure: watch::Sender::default(),
+        })
     }
 
     /// Returns once the folder is ours.
@@ -119,7 +129,13 @@ impl Spares {
         work: impl FnOnce(&DataFolder) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let folder = self.folder.clone();
-        spawn_blocking(move || work(folder.claim()?)).await?
+        // The turn goes with the work, which carries on, and holds its blob, if the caller hangs up.
+        let turn = self.turns.clone().acquire_owned().await?;
+        spawn_blocking(move || {
+            let _turn = turn;
+            work(folder.claim()?)
+        })
+        .await?
     }
 }
 
@@ -137,6 +153,21 @@ mod tests {
     use std::{env, process::Command};
 
     use super::*;
+
+    #[tokio::test]
+    async fn callers_who_hang_up_leave_only_so_much_work_on_a_slow_disk() {
+        let folder = tempfile::tempdir().unwrap();
+        let (spares, disk) = (Spares::open(folder.path(), "test").unwrap(), Arc::new(Mutex::new(())));
+        let stalled = disk.lock().unwrap();
+        for _ in 0..100 {
+            let disk = disk.clone();
+            let work = spares.on_disk(move |_| Ok(disk.lock().is_ok()));
+            futures_util::FutureExt::now_or_never(tokio::task::unconstrained(work));
+        }
+        let under_way = Arc::strong_count(&disk) - 1;
+        drop(stalled);
+        assert_eq!(under_way, AT_ONCE);
+    }
 
     /// To mount a small disk, the test runs itself again in a namespace of its own.
     #[tokio::test]

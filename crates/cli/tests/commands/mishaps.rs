@@ -364,6 +364,31 @@ async fn a_broken_front_revokes_no_other_nodes_powers_and_only_so_many_of_its_ow
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn short_requests_that_name_a_large_file_take_only_so_much_of_a_fronts_memory() {
+    let stage = Stage::serving(1);
+    let deployment = stage.site.deployment();
+    let (ledger, file) = (deployment.ledger().unwrap(), transport::Bytes::from(vec![7; 16 << 20]));
+    let hash = persist(async || ledger.put_blob(ledger_client::Shelf::Public, file.clone()).await).await;
+    let status = format!("/proc/{}/status", stage.cluster.process("front-1").unwrap().pid().unwrap());
+    let peak_mib = || {
+        let status = fs::read_to_string(&status).unwrap();
+        status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap().parse::<u64>().unwrap()
+            >> 10
+    };
+    let (before, (client, front)) = (peak_mib(), crate::running::to_front(&stage.site));
+    let client = client.with_token(deployment.token(api::Role::Publisher).unwrap());
+    let body =
+        transport::Bytes::from(serde_json::json!({ "measurement": hash, "commit": "large" }).to_string());
+    let publish = async || {
+        let answer =
+            client.call(transport::Method::POST, &front, "/api/builds", body.clone(), crate::site::PATIENCE);
+        anyhow::Ok(answer.await?.ok()?)
+    };
+    futures_util::future::join_all((0..100).map(|_| persist(publish))).await;
+    assert!(peak_mib() - before < 500, "the front grew by {} MiB", peak_mib() - before);
+}
+
 #[test]
 fn an_update_brings_a_machine_the_endorsements_of_its_own_chip_and_of_no_other() {
     let (site, name) = (Site::initialised(), "aggregator-0-1");

@@ -149,7 +149,8 @@ impl Tokens {
         self.groups.read_at().is_some_and(|time| time.elapsed() < TRUSTED_FOR)
     }
 
-    async fn catch_up(&self) {
+    /// Reads the directory, unless a read has begun since this was called.
+    pub async fn catch_up(&self) {
         let asked = Instant::now();
         let ledger = self.ledger.lock().await;
         if self.groups.read_at() < Some(asked) {

@@ -32,7 +32,7 @@ const MAX_NAME_BYTES: usize = 100;
 const MAX_UNFINISHED_JOBS: usize = 4;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Bounds the memory that jobs on their way in can take.
-static ARRIVING: Semaphore = Semaphore::const_new(4);
+pub(super) static ARRIVING: Semaphore = Semaphore::const_new(4);
 
 /// What a job would join: the jobs that still count, as of one state of the log.
 pub(super) struct Neighbours {

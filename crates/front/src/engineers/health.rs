@@ -11,7 +11,7 @@ use serde::Deserialize;
 use tokio::join;
 use transport::{Client, Method, Replicas};
 
-use super::{Shared, transparency::witnesses};
+use super::{ASKING, Shared, transparency::witnesses};
 use crate::{
     api::{ClusterHealth, GroupHealth, ReplicaHealth, ReplicaState},
     mirror::Log,
@@ -39,6 +39,7 @@ struct Raft {
 
 /// Answers even when the front has no checkpoint, which is when it is wanted most.
 pub(super) async fn cluster(State(shared): State<Shared>) -> Json<ClusterHealth> {
+    let _turn = ASKING.acquire().await;
     let weights = &shared.mirror.look(weights).flatten().unwrap_or_default();
     let groups = shared.groups.all().into_iter();
     let groups = groups.map(async |(id, route)| GroupHealth {

@@ -8,6 +8,7 @@ use axum::{
 use protocol::{AttestedRelease, Catalog, CheckedJob, Job, Release, ReleaseEntry, Slot, Slots, decode};
 use query::{Fleet, FleetError, HeldBack, Schema, Total, Turnout};
 use question::Question;
+use tokio::sync::Semaphore;
 use transport::{Problem, StatusCode};
 
 use super::{Shared, compute, compute_plan, releases::unfit};
@@ -29,6 +30,9 @@ pub(crate) struct Sources {
     phones: Tiling,
 }
 
+/// How many estimates may hold whole releases.
+static MEASURING: Semaphore = Semaphore::const_new(2);
+
 /// For the job that ran in the slot before `end`, in its last whole period until then.
 pub(super) async fn estimate(
     State(shared): State<Shared>,
@@ -49,9 +53,11 @@ pub(super) async fn estimate(
         let Ok(blob) = shared.numbers(&entry).await? else { return Ok(None) };
         compute(move || decode(&blob).map(|it: AttestedRelease| Some(it.release)).map_err(|_| unfit())).await
     };
+    let turn = MEASURING.acquire().await;
     if let Some(measured) = measure(sources, numbers).await? {
         return Ok(Json(measured));
     }
+    drop(turn);
     let schema = shared.schema().await?;
     let unplannable = |why| Problem::new(StatusCode::CONFLICT, "no_estimate", why);
     compute_plan(move || forecast(&job, &schema).map_err(unplannable)).await.map(Json)

@@ -13,7 +13,7 @@ use tokio::{
 };
 use transport::{Problem, StatusCode, read_body};
 
-use super::{BODY_TIMEOUT, Shared, auth::InDoubt, ledger_down, read_document};
+use super::{ASKING, BODY_TIMEOUT, Shared, auth::InDoubt, ledger_down, read_document};
 use crate::api::{NewBuild, Published, Stored};
 
 /// Long enough to outlast an election in the ledger.
@@ -23,9 +23,13 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 static ENDORSING: Semaphore = Semaphore::const_new(4);
 /// The same for those who have a token. It is apart, so that strangers cannot hold them up.
 static PUBLISHING: Semaphore = Semaphore::const_new(16);
+/// How many files may be on their way to or from the ledger. A short request can name one of the largest size.
+static FILES: Semaphore = Semaphore::const_new(4);
 
 pub(super) async fn file(State(shared): State<Shared>, body: Body) -> Result<Json<Stored>, Problem> {
     let file = read_body(body, MAX_BLOB_BYTES, BODY_TIMEOUT).await?;
+    // Until now the body was only charged to its connection, so a slow sender holds no turn.
+    let _turn = FILES.acquire().await;
     let hash = shared.ledger.put_blob(Shelf::Public, file).await.map_err(ledger_down)?;
     Ok(Json(Stored { hash }))
 }
@@ -35,7 +39,9 @@ pub(super) async fn build(State(shared): State<Shared>, body: Body) -> Result<Js
     if commit.trim().is_empty() {
         return Err(Problem::bad_request("bad_build", "name the commit from which auditors can rebuild it"));
     }
+    let turn = FILES.acquire().await;
     let compilers = endorsing::compilers_of(&shared.stored_file(&measurement).await?);
+    drop(turn);
     shared.log(Entry::Build(Build { measurement, commit, compilers })).await.map(Json)
 }
 
@@ -73,6 +79,7 @@ pub(super) async fn model(State(shared): State<Shared>, body: Body) -> Result<Js
     })?;
     shared.require_unretired(&Entry::Model(model.clone()).id(), "this model; choose a new version").await?;
     for hash in model.files.values() {
+        let _turn = FILES.acquire().await;
         shared.stored_file(hash).await?;
     }
     shared.log(Entry::Model(model)).await.map(Json)
@@ -81,6 +88,7 @@ pub(super) async fn model(State(shared): State<Shared>, body: Body) -> Result<Js
 impl Shared {
     /// Takes in the ledger's directory, in which another front may just have retired something.
     pub(super) async fn read_directory(&self) -> Result<(), Problem> {
+        let _turn = ASKING.acquire().await;
         self.groups.learn(self.ledger.directory_copy().await.map_err(ledger_down)?);
         Ok(())
     }
@@ -93,6 +101,7 @@ impl Shared {
     }
 
     /// A file that an entry is about to name. The ledger is for good, so it must not name what is not there.
+    /// The caller must hold a turn of some kind, for as long as it holds the file.
     pub(super) async fn stored_file(&self, hash: &Hash) -> Result<Bytes, Problem> {
         self.ledger.blob(Shelf::Public, hash).await.map_err(ledger_down)?.ok_or_else(|| {
             Problem::bad_request(

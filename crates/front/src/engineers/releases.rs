@@ -20,6 +20,7 @@ use protocol::{
     decode,
 };
 use query::Caveat;
+use tokio::sync::Semaphore;
 use transport::{Problem, StatusCode};
 
 use super::{
@@ -32,6 +33,8 @@ use crate::api::{ReleaseReport, ReleaseStanding, ReleaseSummary};
 
 /// How many releases one listing looks for in the blob store at once.
 const PARALLEL_LOOKUPS: usize = 8;
+/// How many releases all requests together may be fetching and checking.
+static FETCHING: Semaphore = Semaphore::const_new(PARALLEL_LOOKUPS);
 
 /// A job's id or name, a first slot and the slot after the last.
 type ReleasePath = Path<(String, String, String)>;
@@ -144,7 +147,15 @@ impl Shared {
         &self,
         entry: &ReleaseEntry,
     ) -> Result<Result<Bytes, ReleaseStanding>, Problem> {
-        Ok(match self.blobs.get(Shelf::Private, &entry.numbers).await.map_err(ledger_down)? {
+        // A copy that is kept in memory is shared, and has been counted already.
+        let (blob, _turn) = match self.blobs.kept_copy(Shelf::Private, &entry.numbers) {
+            Some(blob) => (Some(blob), None),
+            None => {
+                let turn = FETCHING.acquire().await;
+                (self.blobs.get(Shelf::Private, &entry.numbers).await.map_err(ledger_down)?, Some(turn))
+            }
+        };
+        Ok(match blob {
             // Never `lost`, whatever its group has logged. The numbers may be on the disk of a front or a replica that is down.
             None => Err(ReleaseStanding::Pending),
             Some(blob) if !self.is_attested(entry, blob.clone()).await? => Err(ReleaseStanding::Unattested),

@@ -18,7 +18,7 @@ pub(super) async fn described(State(shared): State<Shared>) -> Result<Json<Schem
 
 pub(super) async fn text(State(shared): State<Shared>) -> impl IntoResponse {
     // So that a schema which was applied a moment ago is not missed.
-    timeout(CATCH_UP_TIMEOUT, shared.groups.exchange(&shared.ledger)).await.ok();
+    timeout(CATCH_UP_TIMEOUT, shared.tokens.catch_up()).await.ok();
     ([(CONTENT_TYPE, "application/toml")], shared.schema_text())
 }
 

@@ -34,6 +34,7 @@ pub(super) async fn create(
     body: Body,
 ) -> Result<Json<JobReport>, Problem> {
     let job = admitted(shared.prospect(read_document(body).await?, caller.clone()).await?)?;
+    let _turn = create::ARRIVING.acquire().await;
     create::log(&shared, job, &caller).await
 }
 
