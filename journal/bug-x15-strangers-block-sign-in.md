@@ -12,3 +12,4 @@
 
 ## The attempt to break it
 Two thousand strangers at a slow provider outlast a person's 20 s in the queue. A test shows that, and it is [X15b](bug-x15b-one-stranger-filled-the-queue-for-sign-in.md).
+The route and its queue were [later removed](bug-x15c-many-strangers-filled-the-queue-for-sign-in.md).

@@ -23,3 +23,5 @@ The new test has the old one's requests, provider and time limit. The old one ha
 The argument for X15c holds for any order of service, but it does not show that there is no fix. If the browser redeemed its code at the provider itself, the front would only check a signature, and have no queue.
 That needs a provider which allows cross-origin requests and clients without a secret, which the present design avoids. It was not attempted.
 X15c's test was run, and fails as expected.
+
+That fix [was made later](bug-x15c-many-strangers-filled-the-queue-for-sign-in.md). The route, the queue and their tests are gone.

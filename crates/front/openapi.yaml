@@ -38,47 +38,12 @@ paths:
                 properties:
                   oidc:
                     type: [object, "null"]
-                    required: [client_id, scope, provider]
+                    required: [client_id, scope, name_claim, provider]
                     properties:
                       client_id: { type: string }
                       scope: { type: string }
+                      name_claim: { type: string }
                       provider: { type: object, description: Part of its discovery document }
-        "503": { $ref: "#/components/responses/Unavailable" }
-
-  /api/sign-in/token:
-    post:
-      operationId: redeemCode
-      summary: Exchange the provider's authorization code for a token
-      description: For the console. A code works only once, so this is the one request that cannot be repeated.
-      security: []
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [code, code_verifier, redirect_uri]
-              additionalProperties: false
-              properties:
-                code: { type: string }
-                code_verifier: { type: string }
-                redirect_uri: { type: string }
-      responses:
-        "200":
-          description: The ID token, under both names, and whose it is
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [token_type, access_token, id_token, name]
-                additionalProperties: { type: string }
-        "400": { $ref: "#/components/responses/BadRequest" }
-        "401": { $ref: "#/components/responses/Unauthorized" }
-        "403": { $ref: "#/components/responses/Forbidden" }
-        "404":
-          description: "`no_provider`"
-          content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
-        "413": { $ref: "#/components/responses/TooLarge" }
         "503": { $ref: "#/components/responses/Unavailable" }
 
   /api/metrics:

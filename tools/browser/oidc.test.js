@@ -82,6 +82,19 @@ withProvider("an engineer signs in, and owns the job that she creates", async (p
   assert.equal(await outcome(hers, "builds", {}), "wrong_role");
 });
 
+withProvider("strangers with thousands of made-up codes get no place ahead of a person", async (page) => {
+  const before = provider.tokenRequests();
+  const madeUp = { code: "made-up", code_verifier: "v".repeat(43), redirect_uri: `${origin}/` };
+  async function stranger() {
+    for (let sent = 0; sent < 20; sent += 1) await outcome("none", "sign-in/token", madeUp);
+  }
+  const strangers = Promise.all(Array.from({ length: 100 }, stranger));
+  await signInAs(page, "ravi");
+  await see(page, "Sign out ravi@example.com");
+  await strangers;
+  assert.equal(provider.tokenRequests() - before, 1, "the provider was asked about the strangers' codes");
+});
+
 withProvider("someone in no group with a role is told so", async (page) => {
   await signInAs(page, "sam");
   await see(page, "is in no group that has a role here");

@@ -17,26 +17,31 @@ export function newKey(type) {
 
 /** Serves `issuer` with the company's certificate. `useKeys` replaces its signing keys. */
 export async function startProvider(issuer, consoleOrigin, keys) {
-  let [handle, keySetsServed] = [null, 0];
+  let [handle, keySetsServed, tokenRequests] = [null, 0, 0];
   const useKeys = (keys) => (handle = new Provider(issuer, configuration(consoleOrigin, keys)).callback());
   useKeys(keys);
   const tls = { cert: readFileSync(process.env.PROVIDER_CHAIN), key: readFileSync(process.env.PROVIDER_KEY) };
   const server = createServer(tls, (request, response) => {
     keySetsServed += request.url === "/jwks";
+    tokenRequests += request.method === "POST" && request.url === "/token";
     handle(request, response);
   });
   const { hostname, port } = new URL(issuer);
   await new Promise((listening) => server.listen(port, hostname, listening));
   const stop = () => server.close().closeAllConnections();
-  return { useKeys, stop, keySetsServed: () => keySetsServed };
+  return { useKeys, stop, keySetsServed: () => keySetsServed, tokenRequests: () => tokenRequests };
 }
 
 function configuration(consoleOrigin, keys) {
-  const client = (client_id, more) => ({ client_id, client_secret: SECRET, ...more });
+  const browser = { token_endpoint_auth_method: "none", redirect_uris: [`${consoleOrigin}/`] };
   const script = { grant_types: ["client_credentials"], response_types: [], redirect_uris: [] };
   return {
     jwks: { keys },
-    clients: [client("tally-console", { redirect_uris: [`${consoleOrigin}/`] }), client("nightly-report", script)],
+    clients: [
+      { client_id: "tally-console", ...browser },
+      { client_id: "nightly-report", client_secret: SECRET, ...script },
+    ],
+    clientBasedCORS: (_, origin) => origin === consoleOrigin,
     pkce: { required: () => true },
     claims: { email: ["email", "email_verified"], groups: ["groups"] },
     conformIdTokenClaims: false,

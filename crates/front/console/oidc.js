@@ -1,10 +1,11 @@
 // Signing in with the company's OpenID Connect provider: the authorization code flow, with PKCE.
 // The library is large, so this module is loaded only by someone who signs in this way.
 
-import { Problem, get, post, session } from "./api.js";
+import { Problem, get, session } from "./api.js";
 import * as oauth from "./vendor/oauth4webapi.js";
 
 const ATTEMPT = "sign-in attempt";
+const TIMEOUT_MS = 30_000;
 const redirectUri = `${location.origin}/`;
 
 /** Sends the browser to the provider. `oidc` is what the front's `sign-in` route gave. */
@@ -39,30 +40,26 @@ export async function finish() {
   // Otherwise another site could send someone here with its own code, and so sign them in as somebody else.
   if (!attempt) throw new Problem(400, "that sign-in was not begun in this tab. Try again");
 
-  const { provider, client_id } = (await get("sign-in")).oidc;
+  const { provider, client_id, name_claim } = (await get("sign-in")).oidc;
   const client = { client_id };
   try {
     const parameters = oauth.validateAuthResponse(provider, client, answer, attempt.state);
-    const response = await oauth.authorizationCodeGrantRequest(
-      provider,
-      client,
-      oauth.None(),
-      parameters,
-      redirectUri,
-      attempt.verifier,
-      { [oauth.customFetch]: redeemThroughFront },
-    );
+    const response = await oauth
+      .authorizationCodeGrantRequest(provider, client, oauth.None(), parameters, redirectUri, attempt.verifier, {
+        signal: AbortSignal.timeout(TIMEOUT_MS),
+      })
+      .catch(() => {
+        throw new Problem(0, `the provider does not answer, or does not allow requests from ${location.origin}`);
+      });
     const tokens = await oauth.processAuthorizationCodeResponse(provider, client, response, {
       expectedNonce: attempt.nonce,
     });
-    session.start(tokens.id_token, tokens.name);
+    // The front says here if it refuses this person. Only the ID token is kept.
+    await get("time", tokens.id_token);
+    session.start(tokens.id_token, oauth.getValidatedIdTokenClaims(tokens)[name_claim]);
   } catch (error) {
     if (error instanceof Problem) throw error;
-    throw new Problem(400, `the sign-in failed: ${error.error_description ?? error.error ?? error.message}`);
+    const what = error.error ? "the provider refused the sign-in" : "the sign-in failed";
+    throw new Problem(400, `${what}: ${error.error_description ?? error.error ?? error.message}`);
   }
-}
-
-async function redeemThroughFront(_tokenEndpoint, { body }) {
-  const { code, code_verifier, redirect_uri } = Object.fromEntries(body);
-  return Response.json(await post("sign-in/token", JSON.stringify({ code, code_verifier, redirect_uri })));
 }

@@ -2,8 +2,11 @@
 //!
 //! [`api`]: crate::api
 
+use std::sync::Arc;
+
 use axum::{
     Router,
+    middleware::map_response,
     response::{IntoResponse, Response},
     routing::get,
 };
@@ -14,6 +17,8 @@ use http::{
     },
 };
 use protocol::Hash;
+
+use crate::oidc::Provider;
 
 /// The browser itself holds the pages to making no outside request. The charts set styles inline.
 const POLICY: &str = "default-src 'self'; style-src 'self' 'unsafe-inline'; base-uri 'none'; \
@@ -61,6 +66,19 @@ pub fn router() -> Router {
         let tag = format!("\"{}\"", Hash::of(bytes));
         router.route(&path, get(async move |request: HeaderMap| answer(name, bytes, &tag, &request)))
     })
+}
+
+/// The same, with pages that may also call the `provider` to redeem a code.
+pub(crate) fn router_for(provider: Option<Arc<Provider>>) -> Router {
+    let allow = move |mut answer: Response| {
+        let origin = provider.as_ref().and_then(|provider| provider.token_origin());
+        if let Some(policy) = origin.and_then(|it| format!("{POLICY}; connect-src 'self' {it}").parse().ok())
+        {
+            answer.headers_mut().insert(CONTENT_SECURITY_POLICY, policy);
+        }
+        std::future::ready(answer)
+    };
+    router().route_layer(map_response(allow))
 }
 
 /// What `/` serves, with `banner`, which is HTML, above the page. The demo says there that it is one.

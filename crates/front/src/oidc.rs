@@ -6,7 +6,6 @@
 mod claims;
 mod provider;
 mod routes;
-mod turns;
 
 use std::{collections::BTreeMap, path::PathBuf};
 
@@ -26,8 +25,6 @@ pub struct OidcConfig {
     pub ca: Option<PathBuf>,
     /// The console's name at the provider, and so the audience of its ID tokens.
     pub client_id: String,
-    /// If the provider has given the console one. It never reaches a browser.
-    pub client_secret: Option<String>,
     /// What the console asks for. It must bring the two claims below into the ID token.
     pub scope: String,
     /// If scripts use the provider's access tokens: the audience that marks those meant for this API.

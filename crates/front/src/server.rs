@@ -49,11 +49,11 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
     .await;
     let blobs = Blobs::start(ledger.clone(), spares.clone(), &mirror);
     let provider = config.oidc.map(|oidc| Provider::follow(oidc, groups.clone())).transpose()?;
-    let signs_people_in = provider.is_some();
     let freshness = Freshness { mirror: mirror.clone(), groups: groups.clone(), clock };
     tokio::spawn(entrance.clone().shut_while_stale(freshness.clone()));
-    let others = public::router(freshness.clone(), blobs.clone(), entrance).merge(console::router()).merge(
-        engineers::router(
+    let others = public::router(freshness.clone(), blobs.clone(), entrance)
+        .merge(console::router_for(provider.clone()))
+        .merge(engineers::router(
             mirror.clone(),
             ledger,
             blobs,
@@ -61,9 +61,8 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
             config.schema,
             engineers::Access { tokens: config.grants, provider },
             config.endorsers,
-        ),
-    );
-    let phones = Arc::new(Phones::new(freshness, gateway, others, signs_people_in));
+        ));
+    let phones = Arc::new(Phones::new(freshness, gateway, others));
     let vitals = phones.vitals.clone();
 
     let health = health_routes(certificates.monitored_with(vitals.clone()), Some(&config.callers));

@@ -2,7 +2,6 @@
 
 use std::{
     io::{self, ErrorKind},
-    net::IpAddr,
     pin::Pin,
     sync::{Arc, Weak},
     task::{Context, Poll, ready},
@@ -25,7 +24,6 @@ pub struct RequestBody {
     source: Source,
     is_first: bool,
     claim: Arc<Claim>,
-    pub(crate) caller: Option<IpAddr>,
 }
 
 enum Source {
@@ -55,7 +53,7 @@ impl AwaitedBodies {
     pub fn open(&self, stream: RecvStream, is_first: bool, claim: Claim, unread: Arc<()>) -> RequestBody {
         let (connection, unread) = (Arc::downgrade(&self.0), (!stream.is_end_stream()).then_some(unread));
         let body = Http2Body { stream, connection, counted: None, checks: None, unread };
-        RequestBody { source: Source::Http2(body), is_first, claim: claim.into(), caller: None }
+        RequestBody { source: Source::Http2(body), is_first, claim: claim.into() }
     }
 
     pub fn count(&self) -> usize {
@@ -65,18 +63,13 @@ impl AwaitedBodies {
 
 impl RequestBody {
     pub(crate) fn http1(body: transport::RequestBody, is_first: bool, claim: Claim) -> Self {
-        Self { source: Source::Http1(body), is_first, claim: claim.into(), caller: None }
+        Self { source: Source::Http1(body), is_first, claim: claim.into() }
     }
 
     /// What the request is charged to its connection, until it is answered. A handler that will need more than a few
     /// kilobytes besides the body adds that first.
     pub fn claim(&self) -> Arc<Claim> {
         self.claim.clone()
-    }
-
-    /// Where the connection comes from, if the site [needs to know](crate::Site::needs_addresses).
-    pub fn caller(&self) -> Option<IpAddr> {
-        self.caller
     }
 
     /// Whether the calling thread is so far behind that this request should be refused, if it begins new work. Ask once.

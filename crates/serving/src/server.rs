@@ -1,14 +1,11 @@
 //! From an accepted socket to a conversation, on the thread that suits it.
 
-use std::{
-    cell::Cell, convert::Infallible, future::poll_fn, net::SocketAddr, sync::Arc, task::Poll, time::Duration,
-};
+use std::{cell::Cell, convert::Infallible, future::poll_fn, sync::Arc, task::Poll, time::Duration};
 
 use futures_util::FutureExt;
 use http::{Request, header::CONNECTION};
 use http_body_util::Full;
 use hyper::service::service_fn;
-use rustix::net::getpeername;
 use tokio::{net::TcpListener, task::JoinSet, time::timeout};
 use transport::{Activity, Handler, Limits, Watched, converse};
 
@@ -18,7 +15,6 @@ use crate::{
     charges::{outgoing, request_bytes},
     multiplexed,
     permits::Permits,
-    site::Called,
     socket::{Ending, Socket},
     threads::is_swamped,
 };
@@ -42,9 +38,7 @@ pub async fn serve(
         let (shared, permits) = (shared.clone(), permits.clone());
         tokio::spawn(async move {
             let ((tls, site, threads), ending) = (&*shared, Ending::default());
-            let address = site.needs_addresses().then(|| getpeername(&socket).ok()?).flatten();
-            let caller = address.and_then(|it| SocketAddr::try_from(it).ok()).map(|it| it.ip());
-            let site = Arc::new(Called { site: site.clone(), caller });
+            let site = site.clone();
             let socket = Watched::new(Socket::new(socket, ending.clone()), activity.clone());
             // Each stage is boxed, so that a connection is as small as the one that it is in.
             let Ok(stream) = Box::pin(tls.accept(socket, is_swamped)).await else { return };

@@ -1,7 +1,5 @@
 //! What is served, whichever version of HTTP carries it.
 
-use std::{net::IpAddr, sync::Arc};
-
 use bytes::Bytes;
 use http::{HeaderValue, Request, Response, StatusCode, header::RETRY_AFTER};
 use transport::Problem;
@@ -17,28 +15,6 @@ pub trait Site: Send + Sync + 'static {
     /// keeping a future, and is not always tried.
     fn answer_at_once(&self, _: &Request<RequestBody>) -> Option<Response<Bytes>> {
         None
-    }
-
-    /// Whether it needs [`RequestBody::caller`]. If not, the kernel is never asked for a caller's address.
-    fn needs_addresses(&self) -> bool {
-        false
-    }
-}
-
-/// A site, as one connection calls it.
-pub(crate) struct Called<S> {
-    pub site: Arc<S>,
-    pub caller: Option<IpAddr>,
-}
-
-impl<S: Site> Site for Called<S> {
-    fn answer(&self, mut request: Request<RequestBody>) -> impl Future<Output = Response<Bytes>> + Send {
-        request.body_mut().caller = self.caller;
-        self.site.answer(request)
-    }
-
-    fn answer_at_once(&self, request: &Request<RequestBody>) -> Option<Response<Bytes>> {
-        self.site.answer_at_once(request)
     }
 }
 

@@ -75,8 +75,9 @@ async fn a_company_brings_its_own_certificates_sign_in_and_prometheus() {
     let phones = Newcomers::of(site.deployment());
 
     certificates_are_chosen_by_name_and_renewed(&site, &cluster, &company, &phones).await;
-    people_sign_in(&site);
+    with_the_provider(&site, "oidc.test.js");
     prometheus_sees_a_spike(&site, &phones).await;
+    a_role_that_was_taken_out_stays_out(&site, &cluster);
 }
 
 /// Edits the configurations as the document says, with its own examples.
@@ -91,9 +92,7 @@ fn configure(site: &Site) {
         let mut config: toml::Table = read_toml(&path).unwrap();
         config["certificates"].as_array_mut().unwrap().insert(0, examples["certificates"][0].clone());
         if node.role == Role::Front {
-            let mut oidc = examples["oidc"].clone();
-            oidc["client_secret"] = "a secret: with & odd + characters".into();
-            config.insert("oidc".into(), oidc);
+            config.insert("oidc".into(), examples["oidc"].clone());
         }
         fs::write(path, config.to_string()).unwrap();
     }
@@ -135,7 +134,20 @@ async fn certificates_are_chosen_by_name_and_renewed(
     persist(async || phones.check_in("", START.time()).await).await;
 }
 
-fn people_sign_in(site: &Site) {
+fn a_role_that_was_taken_out_stays_out(site: &Site, cluster: &Cluster) {
+    let path = site.deployment().machine("front-1").config(Role::Front);
+    let old: toml::Table = read_toml(&path).unwrap();
+    let mut new = old.clone();
+    new["oidc"]["roles"].as_table_mut().unwrap().remove("dashboards").unwrap();
+    for config in [new, old] {
+        fs::write(&path, config.to_string()).unwrap();
+        cluster.process("front-1").unwrap().restart().unwrap();
+        eventually(|| site.run("job list"));
+    }
+    with_the_provider(site, "old-roles.test.js");
+}
+
+fn with_the_provider(site: &Site, tests: &str) {
     let token = site.deployment().token(api::Role::Reader).unwrap();
     let link = format!("https://{}/#token={}", site.node("front-1").address(Service::Main), token.reveal());
     let [root, chain, key] =
@@ -147,7 +159,7 @@ fn people_sign_in(site: &Site) {
         ("PROVIDER_KEY", &key),
         ("NODE_EXTRA_CA_CERTS", &root),
     ];
-    in_a_browser("oidc.test.js", &settings);
+    in_a_browser(tests, &settings);
 }
 
 async fn prometheus_sees_a_spike(site: &Site, phones: &Newcomers) {

@@ -1,4 +1,4 @@
-//! Calling the provider: for its discovery document and keys, and to redeem the console's authorization codes.
+//! Calling the provider for its discovery document and its keys.
 
 use std::{
     sync::{Arc, Mutex},
@@ -6,14 +6,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use base64::{Engine, engine::general_purpose::STANDARD};
 use bytes::Bytes;
-use http::{
-    Request, Uri,
-    header::{AUTHORIZATION, CONTENT_TYPE, HOST},
-    request::Builder,
-};
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use http::{Request, Uri, header::HOST};
 use rustls::{ClientConfig, crypto::aws_lc_rs::default_provider};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::Value;
@@ -21,7 +15,7 @@ use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout},
 };
-use transport::{Client, Problem, Response};
+use transport::{Client, Problem};
 
 use super::{
     OidcConfig, Person,
@@ -37,7 +31,6 @@ const LEAST_PAUSE: Duration = Duration::from_secs(1);
 const KEYS_GOOD_FOR: Duration = Duration::from_secs(3600);
 const TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_ANSWER_BYTES: usize = 1 << 20;
-const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_');
 
 pub struct Provider {
     pub config: OidcConfig,
@@ -66,15 +59,6 @@ pub(super) struct Discovery {
     #[serde(default)]
     authorization_response_iss_parameter_supported: bool,
     id_token_signing_alg_values_supported: Vec<String>,
-}
-
-/// What the console was given when the provider sent the browser back, and the secret with which it began (RFC 7636).
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(super) struct Authorization {
-    code: String,
-    code_verifier: String,
-    redirect_uri: String,
 }
 
 #[derive(Deserialize)]
@@ -124,31 +108,10 @@ impl Provider {
         }
     }
 
-    /// Exchanges an authorization code for an ID token.
-    pub(super) async fn redeem(&self, authorization: &Authorization) -> Result<String, Problem> {
-        let OidcConfig { client_id, client_secret, .. } = &self.config;
-        let encode = |text| utf8_percent_encode(text, RESERVED);
-        let form = format!(
-            "grant_type=authorization_code&client_id={}&code={}&code_verifier={}&redirect_uri={}",
-            encode(client_id),
-            encode(&authorization.code),
-            encode(&authorization.code_verifier),
-            encode(&authorization.redirect_uri),
-        );
-        let mut request = Request::post("/").header(CONTENT_TYPE, "application/x-www-form-urlencoded");
-        if let Some(secret) = client_secret {
-            let credentials = STANDARD.encode(format!("{}:{}", encode(client_id), encode(secret)));
-            request = request.header(AUTHORIZATION, format!("Basic {credentials}"));
-        }
-        let published = self.published().await?;
-        let answer = self.send(&published.discovery.token_endpoint, request, form.into()).await;
-        let answer = answer.map_err(|error| unreachable(&format!("{error:#}")))?;
-        let document: Value = serde_json::from_slice(&answer.body).unwrap_or_default();
-        document["id_token"].as_str().map(str::to_owned).ok_or_else(|| {
-            let why = document["error_description"].as_str().or(document["error"].as_str());
-            let why = why.map_or(format!("it answered {} with no ID token", answer.status), str::to_owned);
-            unauthorized("sign_in_refused", format!("the provider refused the sign-in: {why}"))
-        })
+    /// The origin at which browsers redeem their codes, as last published. It waits for nothing.
+    pub fn token_origin(&self) -> Option<String> {
+        let published = self.published.lock().expect("no holder panics").clone();
+        origin_of(published.as_ref().map_or(&self.config.issuer, |it| &it.discovery.token_endpoint)).ok()
     }
 
     fn current(&self) -> Option<Arc<Published>> {
@@ -192,23 +155,30 @@ impl Provider {
         ensure!(discovery.issuer == *issuer, "it calls itself {}; give that as `issuer`", discovery.issuer);
         // The console sends browsers there.
         parse_https(&discovery.authorization_endpoint)?;
+        origin_of(&discovery.token_endpoint)?;
         let KeySet { keys } = self.get(&discovery.jwks_uri).await?;
         Ok(Published { discovery, keys: Keys::of(keys), fetched: Instant::now() })
     }
 
     async fn get<T: DeserializeOwned>(&self, url: &str) -> Result<T> {
-        let answer = self.send(url, Request::get("/"), Bytes::new()).await?;
+        let url = parse_https(url)?;
+        let (server, path) = url.authority().zip(url.path_and_query()).context("a URL has no host")?;
+        let request = Request::get(path.as_str()).header(HOST, server.as_str()).body(Bytes::new())?;
+        let address = format!("{}:{}", server.host(), server.port_u16().unwrap_or(443));
+        let answer = self.https.send(&address, request, TIMEOUT).await?;
         ensure!(answer.status.is_success(), "{url} answers {}", answer.status);
         serde_json::from_slice(&answer.body).with_context(|| format!("cannot understand {url}"))
     }
+}
 
-    async fn send(&self, url: &str, request: Builder, body: Bytes) -> Result<Response> {
-        let url = parse_https(url)?;
-        let (server, path) = url.authority().zip(url.path_and_query()).context("a URL has no host")?;
-        let request = request.uri(path.as_str()).header(HOST, server.as_str()).body(body)?;
-        let address = format!("{}:{}", server.host(), server.port_u16().unwrap_or(443));
-        Ok(self.https.send(&address, request, TIMEOUT).await?)
-    }
+/// It goes into a content security policy, so it must be nothing more than a host and a port.
+fn origin_of(url: &str) -> Result<String> {
+    let server = parse_https(url)?.authority().context("a URL has no host")?.to_string();
+    ensure!(
+        server.chars().all(|it| it.is_ascii_alphanumeric() || ".-:[]".contains(it)),
+        "{url} has an unusable host"
+    );
+    Ok(format!("https://{server}"))
 }
 
 fn parse_https(url: &str) -> Result<Uri> {
