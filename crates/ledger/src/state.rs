@@ -206,8 +206,15 @@ impl State {
             // No witness would keep an entry of another length, and the log could never be signed again.
             if self.catalog.index_of(&id).is_none() && (1..=MAX_ENTRY_BYTES).contains(&entry.len()) {
                 self.tree.push(id);
-                if let Ok(Entry::Withdrawal(withdrawal)) = decode(&entry) {
-                    self.directory.withdraw(withdrawal);
+                match decode(&entry) {
+                    Ok(Entry::Withdrawal(withdrawal)) => self.directory.withdraw(withdrawal),
+                    // Once the directory has been lost, an issuer with a newer seed would give these runs a second key.
+                    Ok(Entry::Offer(offer)) => {
+                        for (run, key) in offer.issuer_keys(self.catalog.trust().days_per_token) {
+                            self.directory.issuers.entry(run).or_insert_with(|| key.clone());
+                        }
+                    }
+                    _ => {}
                 }
                 if let Err(reason) = self.catalog.push(entry) {
                     tracing::debug!("entry {} is logged, and has no effect: {reason}", id.short());

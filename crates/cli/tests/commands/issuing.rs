@@ -427,6 +427,9 @@ async fn accounts_that_were_replaced_earn_no_token_when_an_old_configuration_com
 #[tokio::test(flavor = "multi_thread")]
 async fn replaced_accounts_and_seeds_stay_out_after_every_copy_of_the_directory_is_lost() {
     let office = Office::open().await;
+    // So that the log has an offer, which names today's key.
+    until(async || office.site.run("build publish --commit one").ok()).await;
+    until(async || office.site.run("audit entries").ok().filter(|all| all.contains("offer"))).await;
     let path = office.cluster.deployment().machine("issuer-1").config(Role::Issuer);
     let (operators_copy, first) = (fs::read(&path).unwrap(), request(&office.keys().await[&DAY], 0));
     let mut config: issuer::Config = read_toml(&path).unwrap();
