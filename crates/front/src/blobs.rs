@@ -85,8 +85,10 @@ impl Blobs {
         {
             kept.clear();
         }
-        // A copy, since a small body may be a slice of a connection's much larger buffer.
-        Ok(Some(match self.held.hold(blob.to_vec()) {
+        // A small body may be a slice of a connection's much larger buffer. A large one is not copied.
+        let mut blob = Vec::from(blob);
+        blob.shrink_to_fit();
+        Ok(Some(match self.held.hold(blob) {
             Ok(copy) => kept.entry(name).or_insert(copy).clone(),
             // Nobody shares this one, so its caller's connection is charged for it.
             Err(copy) => copy.into(),

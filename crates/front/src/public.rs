@@ -26,8 +26,9 @@ use crate::{
     mirror::{Log, Mirror},
 };
 
-/// Blobs being fetched from the ledger. Anyone can ask for one, and each costs a connection and up to a whole blob.
-const MAX_FETCHES: usize = 8;
+/// Blobs being loaded from the disk or the ledger. Anyone can ask for one, and each can take a whole blob of memory here,
+/// which no connection is charged for, and two at the ledger.
+const MAX_FETCHES: usize = 2;
 const FETCH_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]

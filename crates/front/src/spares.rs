@@ -19,7 +19,7 @@ use tokio::{
 
 const DIRECTORY_FILE: &str = "directory";
 /// How many files may be read or written at once.
-const AT_ONCE: usize = 8;
+const AT_ONCE: usize = 4;
 
 /// A blob's shelf and hash.
 pub type Name = (Shelf, Hash);

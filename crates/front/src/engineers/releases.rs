@@ -34,7 +34,7 @@ use crate::api::{ReleaseReport, ReleaseStanding, ReleaseSummary};
 /// How many releases one listing looks for in the blob store at once.
 const PARALLEL_LOOKUPS: usize = 8;
 /// How many releases all requests together may be fetching and checking.
-static FETCHING: Semaphore = Semaphore::const_new(PARALLEL_LOOKUPS);
+static FETCHING: Semaphore = Semaphore::const_new(4);
 
 /// A job's id or name, a first slot and the slot after the last.
 type ReleasePath = Path<(String, String, String)>;
