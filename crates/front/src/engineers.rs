@@ -71,8 +71,7 @@ struct Shared {
     /// The text of the schema in the configuration, which the directory may have replaced.
     first_schema: Arc<str>,
     last_record: Arc<Mutex<Option<transparency::Kept>>>,
-    /// How many endorsements and endorsers there were when the endorsements were last listed, and that list.
-    last_endorsements: Arc<Mutex<Option<([usize; 2], bytes::Bytes)>>>,
+    last_endorsements: Arc<Mutex<Option<transparency::Listed>>>,
     rendered: Arc<tokio::sync::Mutex<metrics::Rendered>>,
 }
 

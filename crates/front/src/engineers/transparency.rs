@@ -25,6 +25,9 @@ use crate::{
 /// Anyone can ask, so a record serves for this long, or until the next checkpoint. A retirement makes no checkpoint.
 const KEEP: Duration = Duration::from_secs(1);
 
+/// How many endorsements and endorsers there were when the endorsements were last listed, and that list.
+pub(super) type Listed = ([usize; 2], Bytes);
+
 /// The last record that was worked out.
 pub(super) struct Kept {
     note: String,
