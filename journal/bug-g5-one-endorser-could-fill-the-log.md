@@ -21,3 +21,4 @@ formats.
 
 By reading: sending a logged endorsement again takes nothing from its endorser's quota, a refused command charges nothing, and the quotas are in the snapshot.
 Nothing was found beyond the costs above.
+Blobs in flight were not bounded, which is fixed as [G5b](bug-g5b-callers-with-a-token-held-any-number-of-blobs.md).

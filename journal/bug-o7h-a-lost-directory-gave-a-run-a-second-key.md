@@ -7,6 +7,6 @@ since it had published another key for today. By reading, the ledger would then 
 
 **Fix.** When the ledger appends an offer, as it does when it refills its log from the witnesses, it puts the offer's issuer keys into the directory. The first key for a run holds, as before.
 
-**Test.** The last step of `issuing::replaced_accounts_and_seeds_stay_out_after_every_copy_of_the_directory_is_lost`, in `commands`.
+**Test.** The last step of `issuing::replaced_accounts_and_seeds_stay_out_after_every_copy_of_the_directory_is_lost`, in `commands`. It failed with the 422 before the fix.
 
 **Cost.** None.

@@ -1,0 +1,14 @@
+# G5b: callers with a token could have any number of blobs in flight
+
+**How it showed.** It was found by reading. A short request to `/api/builds` or `/api/models` makes the front fetch a file of up to 64 MiB, and nothing limited how many did so at once.
+The same held for a reader's requests for releases that were not in memory, for estimates of what was held back, and for jobs in SQL with long lists. A caller who hung up left his read of the disk running, and could start another.
+Each request for the cluster's health, the schema or a retirement also took connections to the ledger.
+
+**Cause.** The [quotas](bug-g5-one-endorser-could-fill-the-log.md) bound what is kept, and a connection is charged only for its requests and answers. Nothing counted what a handler fetched.
+
+**Fix.** Each of these takes a turn: four for files, four for releases, four for arriving jobs, two for estimates, and sixteen for short questions. Four reads or writes of the disk run at once, and the turn stays with the work if its caller hangs up.
+Requests for the schema share one read of the directory.
+
+**Tests.** `mishaps::short_requests_that_name_a_large_file_take_only_so_much_of_a_fronts_memory` in `commands`, and `callers_who_hang_up_leave_only_so_much_work_on_a_slow_disk` in `front`. The other turns have no test of their own.
+
+**Cost.** Such requests wait for each other, in order. So one caller with a token can slow the others down, and can no longer make the front or the ledger grow.
