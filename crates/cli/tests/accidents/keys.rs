@@ -21,6 +21,9 @@ async fn a_leader_whose_peers_cannot_fetch_its_keys_stops_nothing_at_midnight() 
     }
     stage.go_to(51).await;
     assert_eq!(stage.counted(job, hours(48, 1)).await, stage.acknowledged(hours(48, 1)));
+    // A group that stalls also recovers, but only once its leader has given way.
+    let log = std::fs::read_to_string(leader.log_path()).unwrap();
+    assert!(!log.contains("it can commit nothing"), "the group stalled:\n{log}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -122,11 +122,27 @@ fn a_build_obeys_no_settings_that_are_reached_through_a_link_in_a_shared_folder(
     write(&path("tmp/his/config.toml"), LEAKY);
     let commit = scene.commit("$(ln -sfn his ../../tmp/link; cat ../../.cargo/config.toml)");
     scene.log(LEAKY, &commit);
-    for target in ["tmp/link", "near", "near/", "near/../own"] {
+    for target in ["tmp/link", "near", "near/", "near/../own", "own/../tmp/link", "./near/."] {
         symlink(target, path(".cargo")).unwrap();
         scene.refuses(&commit, "can be written by other users");
         fs::remove_file(path(".cargo")).unwrap();
     }
+
+    // The same for a file of settings in a folder of his own, and for a link that leads nowhere yet, or in a circle.
+    fs::DirBuilder::new().mode(0o700).create(path(".cargo")).unwrap();
+    write(&path("own/file"), "");
+    for name in [".cargo/config.toml", ".cargo/config", "rust-toolchain.toml"] {
+        for (target, why) in [
+            (path("near/file"), "can be written by other users"),
+            (path("tmp/later"), "cannot follow"),
+            (path(name), "cannot follow"),
+        ] {
+            symlink(target, path(name)).unwrap();
+            scene.refuses(&commit, why);
+            fs::remove_file(path(name)).unwrap();
+        }
+    }
+    fs::remove_dir(path(".cargo")).unwrap();
 
     // Links that only the endorser can change are no reason to refuse.
     symlink("own", path("first")).unwrap();
