@@ -14,3 +14,5 @@ A reader who has not been told of the bad build is still exposed, unless he uses
 ## The attempt to break it
 
 By reading only. A malformed list stops the command rather than being ignored. The console reads the list when it starts, so restart it after adding a line.
+
+A later review found two gaps, which are fixed as [U10b](bug-u10b-any-endorsed-build-forged-an-uncharged-release.md).

@@ -43,8 +43,13 @@ impl Deployment {
     }
 
     /// The builds and chips whose releases this folder's owner refuses, though they were once endorsed.
-    pub fn distrusted(&self) -> Result<std::collections::BTreeSet<Hash>> {
-        let path = self.path.join("public/distrusted.txt");
+    pub fn distrusted(&self) -> Result<BTreeSet<Hash>> {
+        Self::distrusted_beside(&self.path.join(crate::folder::TRUST))
+    }
+
+    /// The same for a reader who names only his `trust.toml`.
+    pub fn distrusted_beside(trust: &std::path::Path) -> Result<BTreeSet<Hash>> {
+        let path = trust.with_file_name("distrusted.txt");
         let text = if path.try_exists()? { std::fs::read_to_string(&path)? } else { String::new() };
         let bad =
             |word| anyhow::anyhow!("{word:?} in {} is not a whole measurement or chip's id", path.display());

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 
 use attest::{Report, Requirements};
 use protocol::{
-    AttestedRelease, Catalog, CheckedEndorsement, Endorsers, Hash, Release, Slots, Subject, Trust,
-    Unendorsed, chip_id, decode, encode,
+    AttestedRelease, Catalog, CheckedEndorsement, Endorsers, Hash, Release, ReleaseEntry, Slots, Subject,
+    Trust, Unendorsed, chip_id, decode, encode,
 };
 
 /// A release that some build has quoted on a genuine chip. That build may still be the operator's own.
@@ -114,14 +114,23 @@ impl QuotedRelease {
             Some(_) => Err(ReleaseError::NotCharged("the log charged its job and hours for other numbers"))?,
             None => Err(ReleaseError::NotCharged("the log has charged its job nothing for its hours"))?,
         };
-        let expected = catalog.drafter(entry).map(|key| key.build()).zip(catalog.keys_summed(entry));
         let checked = self.require_endorsed(endorsers, catalog.endorsements().values())?;
-        let is_expected = expected == Some((checked.build(), terms.keys));
-        if is_expected { Ok(checked) } else { Err(ReleaseError::NotTheCoordinators) }
+        checked.require_the_coordinators(catalog, entry).map(|()| checked)
     }
 }
 
 impl CheckedRelease {
+    /// Demands that the build which the log names as the coordinator of `entry` quoted it, and summed every key.
+    pub fn require_the_coordinators(
+        &self,
+        catalog: &Catalog,
+        entry: &ReleaseEntry,
+    ) -> Result<(), ReleaseError> {
+        let expected = catalog.drafter(entry).map(|key| key.build()).zip(catalog.keys_summed(entry));
+        let is_expected = expected == Some((self.build(), self.0.attested.attestation.terms.keys));
+        is_expected.then_some(()).ok_or(ReleaseError::NotTheCoordinators)
+    }
+
     /// Its numbers. If it is too large, it has no rows.
     pub fn release(&self) -> &Release {
         &self.0.attested.release

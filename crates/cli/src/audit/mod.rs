@@ -160,6 +160,10 @@ async fn check_release(args: &Args, file: &Path, printer: &Printer) -> Result<Ve
     let (bytes, mut auditor) = (read(file)?, args.auditor(printer.spinner())?);
     let (job, checked) = auditor.check_release(&bytes).await?;
     let (release, build) = (checked.release(), checked.build());
+    if checked.rests_on_any(&deployment::Deployment::distrusted_beside(&args.policy())?) {
+        let text = "The release is logged, but rests on a build or a chip that you distrust.";
+        return Ok(printer.conclude(Verdict::Failed, text, json!({ "distrusted": true })));
+    }
     if checked.is_too_large() {
         let text = format!("Passed: the endorsed build {} found this release too large.", build.short());
         return Ok(printer.conclude(Verdict::Passed, &text, json!({ "too_large": true, "build": build })));

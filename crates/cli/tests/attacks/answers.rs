@@ -16,7 +16,7 @@ use ledger_client::Shelf;
 use phone::{Expr, Question, Value, WARNINGS};
 use protocol::{
     Attestation, AttestationTerms, AttestedRelease, Build, Close, Closing, Entry, GroupId, Hash, Job, Key,
-    KeyTerms, PublicKey, Release, ReleaseEntry, Row, encode, keys_digest,
+    KeyTerms, PublicKey, Release, ReleaseEntry, Row, Slots, encode, keys_digest,
 };
 use rustls::crypto::aws_lc_rs::default_provider;
 use serde_json::json;
@@ -93,6 +93,7 @@ fn a25_a_forged_release_spends_the_budget_and_nobody_is_shown_its_numbers() {
 
     let (api, files) =
         (operator.cluster.deployment().api(api::Role::Reader).unwrap(), TempDir::new().unwrap());
+    let liar = LyingFront::start(&operator);
     for (job, (forged, blob)) in forged_jobs.iter().zip(&forgeries) {
         // Whether a quote holds never changes which entry is charged.
         assert_eq!(catalog.jobs()[&id(job)].releases[&job.slots], *forged);
@@ -104,6 +105,15 @@ fn a25_a_forged_release_spends_the_budget_and_nobody_is_shown_its_numbers() {
         }
         let exported = wait(api.export(id(job), Default::default(), api::Format::Csv)).unwrap();
         assert_eq!(String::from_utf8_lossy(&exported).lines().count(), 1, "only the heading");
+
+        // A front that serves it all the same fools no reader.
+        let mut listed = wait(api.releases(id(job))).unwrap();
+        listed[0].standing = ReleaseStanding::Released;
+        liar.lie(&format!("/api/jobs/{}/releases", job.name.replace('-', "%2D")), json!(listed).to_string());
+        let Slots { start, end } = job.slots;
+        liar.lie(&format!("/api/jobs/{}/releases/{}/{}/raw", id(job), start.0, end.0), blob.clone());
+        let (is_shown, text) = liar.run(&["release", "get", &job.name]);
+        assert!(!is_shown && text.contains("no numbers for"), "{}: {text}", job.name);
 
         let file = files.path().join(&job.name);
         fs::write(&file, blob).unwrap();
@@ -132,6 +142,17 @@ fn a_build_that_was_once_endorsed_forges_no_release_for_a_reader_who_distrusts_i
     liar.lie(&path, quoted(&operator, bad, invented(&census()), terms));
     let output = get();
     assert!(String::from_utf8_lossy(&output.stderr).contains("that you distrust"), "{output:?}");
+
+    // An audit heeds the list too, even for the build that the log names as the release's coordinator.
+    let file = liar.engineers_folder.path().join("release");
+    fs::write(&file, encode(&operator.raw_census())).unwrap();
+    let audit = || tally(operator.cluster.deployment(), &["audit", "release", file.to_str().unwrap()]);
+    assert!(audit().status.success());
+    let list = operator.cluster.deployment().path().join("public/distrusted.txt");
+    fs::write(list, operator.build.measurement.to_string()).unwrap();
+    let output = audit();
+    let is_refused = String::from_utf8_lossy(&output.stdout).contains("that you distrust");
+    assert!(is_refused && !output.status.success(), "{output:?}");
 }
 
 #[test]

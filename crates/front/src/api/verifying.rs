@@ -224,9 +224,10 @@ impl VerifyingClient {
             return Err(refused("it is another release than was asked for"));
         }
         let catalog = self.catalog_with(|catalog| charged(catalog, job, slots).is_some()).await?;
-        if charged(&catalog, job, slots).is_none_or(|entry| entry.numbers != checked.hash()) {
-            return Err(refused("the log charged its job and hours for other numbers"));
-        }
+        let entry = charged(&catalog, job, slots).filter(|entry| entry.numbers == checked.hash());
+        let entry = entry.ok_or_else(|| refused("the log charged its job and hours for other numbers"))?;
+        // Or else any build that was ever endorsed could forge a release that has not been charged yet.
+        checked.require_the_coordinators(&catalog, entry)?;
         Ok((checked, raw))
     }
 
