@@ -167,7 +167,12 @@ impl Cluster {
             trust: self.trust.clone(),
             endorsers: endorsing::policy_of(&endorsers()),
             trial_endorsers: Vec::new(),
-            powers: Default::default(),
+            powers: ledger_client::PowersConfig {
+                first: ledger_client::Power::of_endorsers(&endorsing::policy_of(&endorsers()))
+                    .map(|it| it.hash())
+                    .collect(),
+                ..Default::default()
+            },
         }
     }
 
