@@ -18,3 +18,5 @@ Both failed without the fix, and pass with it. The second shows only the missing
 
 **Cost.** The ledger has a new route, `POST /v1/entries/{group}/{read}`, and a new command, which changes the format of its Raft log. A close that meets one of its group's own watermarks is sent again.
 A cold start that makes a key before it has the register logs one more entry before it counts.
+
+**Other runs.** With the fix, the tests of `attacks` passed, as did 30 new seeds of the simulator's deployment with `lost-majority`. The planted bug was not run through `planted-bugs/run`.
