@@ -15,3 +15,5 @@ they have an effect, so replicas of two versions append the same entries even if
 ## The attempt to break it
 
 A job on the edge could still be offered to phones of another make: see [G4b](bug-g4b-a-job-on-the-edge-was-offered.md). The ledger's state machine was not attacked.
+
+A later review searched the crates that judge jobs for the system's logarithms and powers, and ran nothing. Outside tests it found only squares. The jobs of [G4b](bug-g4b-a-job-on-the-edge-was-offered.md) were the one gap.

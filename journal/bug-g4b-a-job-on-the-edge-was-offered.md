@@ -13,3 +13,6 @@
 ## The attempt to break it
 
 A second review attacked it by reading, and ran nothing. The gate is a whole number that no logarithm enters, and the step in delta moves the margin by far more than a last bit and far less than the check forgives. It found no fault.
+
+The fix was later taken out, and the test failed, but only on the reason for the refusal: its job on the edge was then left out as one that phones would decline for its noise.
+So the test shows that the rule works. It does not show that such a job was ever offered.

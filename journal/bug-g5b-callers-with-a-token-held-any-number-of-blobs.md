@@ -9,6 +9,7 @@ Each request for the cluster's health, the schema or a retirement also took conn
 **Fix.** Each of these takes a turn: four for files, four for releases, four for arriving jobs, two for estimates, and sixteen for short questions. Four reads or writes of the disk run at once, and the turn stays with the work if its caller hangs up.
 Requests for the schema share one read of the directory.
 
-**Tests.** `mishaps::short_requests_that_name_a_large_file_take_only_so_much_of_a_fronts_memory` in `commands`, and `callers_who_hang_up_leave_only_so_much_work_on_a_slow_disk` in `front`. The other turns have no test of their own.
+**Tests.** `mishaps::short_requests_that_name_a_large_file_take_only_so_much_of_a_fronts_memory` in `commands`, and `callers_who_hang_up_leave_only_so_much_work_on_a_slow_disk` in `front`. Without the turns for files, the first failed: 100 requests that named a file of 16 MiB grew the front by 1,662 MiB.
+The second was not run without its fix. The other turns have no test of their own.
 
 **Cost.** Such requests wait for each other, in order. So one caller with a token can slow the others down, and can no longer make the front or the ledger grow.

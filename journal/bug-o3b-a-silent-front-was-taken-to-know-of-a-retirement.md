@@ -14,3 +14,5 @@ the operator and the ledger, but not from phones, goes on showing the old offer.
 ## The attempt to break it
 
 A second review attacked it by reading, and ran nothing. A front or relay that is silent or behind now fails the command. One that answers with an empty log is passed, and has no offer to show. It found no fault.
+
+The fix was later taken out, so that a silent node was passed over. The test then failed, since the command said that no upload would reach the build.

@@ -14,6 +14,7 @@ Having servers refuse settings that the operator's folder had not signed was rej
 **Tests.** In `mishaps`, in `commands`: `a_grant_that_was_taken_out_only_on_a_fronts_machine_stays_out_when_that_is_replaced`, which was the known issue's test and now also empties every disk of the ledger and the front;
 `an_endorser_that_was_taken_out_only_on_the_machines_stays_out_when_their_folders_are_copied_over`; and `a_broken_front_revokes_no_other_nodes_powers_and_only_so_many_of_its_own`.
 `tools/browser/old-roles.test.js`, which the test in `company` runs, does the same for a sign-in role.
+With revoked powers heeded again, the tests of the grant, the endorser and the role all failed. No test covers a relay token.
 
 **Cost.** `front.toml` and `ledger.toml` must have `[powers]`, the directory has a new member, and the ledger has a new route. A node whose file is as `tally init` made it writes nothing.
 Each power that is taken out adds an entry to the log for each node. To give it again, the operator must raise `revision`. That is also so for a power that an old file lacked, since a node cannot tell that from a removal.

@@ -15,3 +15,4 @@ Rotation is a duty of its own: while it fails, the group goes on under the old k
 
 The fix was taken out, so that a key was proposed before any peer had it. `a_key_that_no_peer_can_be_given_holds_up_no_other_entry`, which then made no end in 170 seconds, depends on the fix.
 The other test still passed, presumably because a leader that commits nothing now gives way.
+That test now also demands that the leader never gives way for that reason. With the fix out again it failed, and the leader's log said "it can commit nothing". With the fix it passes.

@@ -8,5 +8,6 @@
 **Fix.** They make the auditor's check too: the build that the log names as coordinator must have quoted the release, and summed every key. `tally audit release` heeds the `distrusted.txt` beside its policy.
 
 **Tests.** In `attacks`, `a25_a_forged_release_spends_the_budget_and_nobody_is_shown_its_numbers` now also serves each forgery through a lying front, and `a_build_that_was_once_endorsed_forges_no_release_for_a_reader_who_distrusts_it` also runs an audit.
+With the fix taken out, `tally release get` showed the forgery `not-the-coordinator`, and the audit passed a distrusted build.
 
 **Cost.** None. A reader who has not been told that a coordinator's own build is bad still believes it.

@@ -10,6 +10,7 @@ The console's content security policy allows requests to one more origin, that o
 **Test.** "strangers with thousands of made-up codes get no place ahead of a person", in `tools/browser/oidc.test.js`, which the test in `company` runs with Chromium and a real provider.
 A person signs in while strangers at the same address send 2,000 codes, and the provider must be asked about the person's code alone.
 It replaces the three tests of the queue. They demanded that a person get a turn among 2,000 strangers' calls to the provider, and this demands that there be no such call.
+It passes, and was not run against the old route.
 
 **Cost.** `client_secret` is gone. The provider must accept a public client, and cross-origin requests from the console. One that demands a secret can no longer be used.
 The provider's access token now reaches the page, which drops it. The front no longer logs each sign-in, though it still logs who created each job.
