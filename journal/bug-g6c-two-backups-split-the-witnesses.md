@@ -19,6 +19,8 @@ asserts what it did, but now makes its split by copying one witness's entries to
 
 ## What is left: G6d
 
+[G6d](bug-g6d-two-ledgers-split-the-witnesses.md) has since been fixed with ballots, which replace the choice by majority that is described here.
+
 Two ledgers that run at once with one key can still leave different entries with two witnesses each. No choice is safe then. Say that witnesses 1 and 2 keep *x*, and 3 and 4 keep *y*.
 It may be that *x* was signed when 1, 2 and 3 kept it, and that 3 then lost its disk and was given *y*. It may as well be the other way round, and the witnesses' copies are the same in both
 cases. So to sign either could make two different checkpoints of one size. Only somebody who knows that no witness has lost its disk can choose. Ballots, as in Paxos, would give

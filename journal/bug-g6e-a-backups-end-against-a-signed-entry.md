@@ -12,3 +12,9 @@ Entries that lead from there to a checkpoint which a witness has cosigned replac
 **Test.** `f10_the_unsigned_end_of_a_backup_gives_way_to_the_entries_that_were_signed_in_its_place` in `ledger` failed without the fix, and passes with it.
 
 **Cost.** A ledger that was rolled back reads its own unsigned end again from each copy. If it has published nothing since it last took entries back, and no witness shows a checkpoint that it holds, that is the whole log.
+
+## The attempt to break it
+
+The code was read as this fix left it, and no fault was found. A withdrawal in a dropped end stays in effect without being logged, as it does while the witnesses are down, and its command has failed.
+`End` is unchanged by the fix of [G6d](bug-g6d-two-ledgers-split-the-witnesses.md), after which the ten random histories described there were run against it. They restore backups whose unsigned ends are up to two pages long,
+with witnesses down and one that forgets. Nothing forked, was lost or stalled. The test of this fix passes, with the change to its setting that G6d needed.

@@ -10,3 +10,9 @@ The ledger dropped each for the other, again and again, and took no entries.
 **Test.** `f10_a_witness_that_keeps_changing_its_story_cannot_keep_a_restarted_ledger_shut` in `ledger`. Without the fix the ledger asked for an eighth story.
 
 **Cost.** None.
+
+## The attempt to break it
+
+By reading, the fix ended the loop, but its one choice could follow the liar and split the witnesses, which was [G6d](bug-g6d-two-ledgers-split-the-witnesses.md). That fix replaced this one.
+A leader now gives up entries that it has taken only for those of a higher ballot, and a liar can show only ballots that the log has signed.
+The test was run with a liar that shows two votes in turn, both higher than any honest witness's, and it passes with the same limit on stories.

@@ -5,7 +5,7 @@ use std::{fs, path::Path, sync::LazyLock};
 use bytes::Bytes;
 use protocol::encode;
 use tlog::*;
-use witness::{AddEntries, Judge, LogCopy, LogKey, Proposal};
+use witness::{AddEntries, Ballot, Judge, LogCopy, LogKey, Proposal};
 
 use crate::{
     numbered,
@@ -131,13 +131,13 @@ pub fn witness_seeds() -> Vec<Vec<u8>> {
 /// history and holds them. It keeps those six whatever the log signs, and what it says that it holds is in its file.
 pub fn entries(input: &[u8]) -> bool {
     let cosigned: Vec<_> = (0..6).map(|n| entry(0, n)).collect();
-    fs::write("entries", []).unwrap();
+    ["entries", "ballot"].iter().for_each(|file| fs::write(file, []).unwrap());
     let open = || LogCopy::open(Path::new("."), &LOG.vkey()).unwrap();
     let (mut copy, mut taken) = (open(), false);
     copy.add(add_entries((0, 0, 6)).prove().unwrap(), &head(&TREES[0], 0)).unwrap();
     for (mut request, from) in script::<(AddEntries, usize)>(input) {
-        let Proposal { size, root, settled, .. } = request.proposal;
-        request.proposal = log_key().propose(size, root, settled);
+        let Proposal { size, root, ballot, .. } = request.proposal;
+        request.proposal = log_key().propose(size, root, ballot);
         let Ok(proven) = request.prove() else { break };
         taken = true;
         let (held, kept) = (copy.add(proven, &head(&TREES[0], 6)).unwrap(), open());
@@ -155,7 +155,9 @@ fn log_key() -> LogKey {
 
 fn add_entries((history, from, size): (usize, u64, u64)) -> AddEntries {
     let (tree, entries): (_, Vec<_>) = (&TREES[history], (from..size).map(|n| entry(history, n)).collect());
-    AddEntries::new(log_key().propose(size, head(tree, size).root, size), tree, &entries).unwrap()
+    let root = head(tree, size).root;
+    AddEntries::new(log_key().propose(size, root, Ballot { number: size, size, root }), tree, &entries)
+        .unwrap()
 }
 
 pub fn entry_seeds() -> Vec<Vec<u8>> {

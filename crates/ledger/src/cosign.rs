@@ -19,15 +19,16 @@ use tokio::{
     time::{sleep, timeout},
 };
 use witness::{
-    LogKey,
+    Ballot, LogKey,
     client::{Error, Witness},
 };
 
 use crate::{
+    ballots::{Ballots, Lost},
     clocks::{latest_credible, reached_by_most},
     deposit::Deposit,
     node::Node,
-    reconcile::reconcile,
+    reconcile::{ASK_AGAIN_AFTER, reconcile},
     refill::Copies,
     state::{Command, Published, State},
     timekeeping::{Answer, Reckoning, Reference, WrongClocks},
@@ -46,8 +47,7 @@ const SECOND_CHANCE: Duration = Duration::from_secs(1);
 /// The pause after a failure. For a witness that goes on failing, it doubles up to the longest.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-const KEEPS_NOTHING: &str =
-    "it will not keep our entries, because it holds others, is full or is not Tally's witness";
+const KEEPS_NOTHING: &str = "it will not keep our entries, because another ledger has asked it since, or it has cosigned others, is full or is not Tally's witness";
 
 /// What it takes to get a checkpoint witnessed.
 pub(crate) struct Cosigning {
@@ -63,8 +63,8 @@ pub(crate) struct Cosigning {
 /// One request to all the witnesses, and their verified answers so far.
 struct Round {
     head: Checkpoint,
-    /// How many of its entries a checkpoint is known to have been signed for.
-    settled: u64,
+    /// It names the same tree.
+    ballot: Ballot,
     /// The witnesses that have said that they keep its entries.
     holders: watch::Sender<BTreeSet<String>>,
     /// `None` until those are a quorum.
@@ -81,6 +81,8 @@ type Rounds = watch::Sender<Option<Arc<Round>>>;
 enum Stall {
     #[error("only {have} witnesses cosign, and {need} are needed{silent}")]
     NoQuorum { have: usize, need: usize, silent: String },
+    #[error("another ledger with this key has left entries with the witnesses: see that only one runs")]
+    Overtaken,
     #[error(transparent)]
     Clocks(#[from] WrongClocks),
     #[error(transparent)]
@@ -96,9 +98,15 @@ impl Cosigning {
             join_all(self.witnesses.iter().map(|witness| call(node, &self.key, witness, rounds.subscribe())));
         let sign = async {
             let mut reckoning = None;
+            let mut ballots = Ballots::new(&self.key, &self.witnesses, self.policy.quorum);
             loop {
-                let Err(stall) = self.publish_until_stalled(node, &rounds, &mut reckoning).await;
-                let pause = if matches!(stall, Stall::Clocks(_)) { LONGEST_PAUSE } else { SHORTEST_PAUSE };
+                let Err(stall) =
+                    self.publish_until_stalled(node, &rounds, &mut ballots, &mut reckoning).await;
+                let pause = match stall {
+                    Stall::Clocks(_) => LONGEST_PAUSE,
+                    Stall::NoQuorum { .. } => ASK_AGAIN_AFTER,
+                    _ => SHORTEST_PAUSE,
+                };
                 let stall = stall.to_string();
                 if node.stalled.send_replace(Some(stall.clone())).as_ref() != Some(&stall) {
                     tracing::warn!("{stall}");
@@ -113,20 +121,24 @@ impl Cosigning {
         &self,
         node: &Node,
         rounds: &Rounds,
+        ballots: &mut Ballots<'_>,
         reckoning: &mut Option<Reckoning>,
     ) -> Result<Infallible, Stall> {
-        let reconciled = reconcile(node, &self.witnesses, self.policy.quorum, &self.copies);
-        tokio::pin!(reconciled);
-        let cosigned = match timeout(ROUND_TIMEOUT, &mut reconciled).await {
-            Ok(outcome) => outcome?,
+        let mut reconciled =
+            Box::pin(reconcile(node, &self.witnesses, self.policy.quorum, &self.copies, ballots));
+        let outcome = match timeout(ROUND_TIMEOUT, &mut reconciled).await {
+            Ok(outcome) => outcome,
             Err(_) => {
                 let stall = "too few witnesses confirm what the log holds: see that they are up";
                 node.stalled.send_replace(Some(stall.to_owned()));
-                reconciled.await?
+                reconciled.as_mut().await
             }
         };
+        drop(reconciled);
+        let cosigned = outcome.map_err(|lost| self.stall_of(lost))?;
         loop {
-            let witnessed = self.publish(node, rounds, cosigned, reckoning).await?;
+            let ballot = ballots.keep_or_win(node, cosigned).await.map_err(|lost| self.stall_of(lost))?;
+            let witnessed = self.publish(node, rounds, ballot, cosigned, reckoning).await?;
             if node.stalled.send_replace(None).is_some() {
                 tracing::info!("checkpoints are being witnessed again");
             }
@@ -176,32 +188,36 @@ impl Cosigning {
         answers.iter().filter(is_there).count() >= self.policy.quorum
     }
 
-    /// One round, for everything that is committed. A witness has shown a checkpoint of `cosigned` entries, which may never
+    /// One round, for a `ballot` that has been won. A witness has shown a checkpoint of `cosigned` entries, which may never
     /// have been published, or only before a rollback.
     async fn publish(
         &self,
         node: &Node,
         rounds: &Rounds,
+        ballot: Ballot,
         cosigned: u64,
         reckoning: &mut Option<Reckoning>,
     ) -> Result<Witnessed, Stall> {
         let (head, settled, last_witnessed) = node.replica.read(|state| {
             let published = state.published.as_ref().map_or(0, |it| it.size);
-            (state.head(), published.max(cosigned), state.catalog.position().time())
+            let head = Checkpoint { size: ballot.size, root: ballot.root, ..state.head() };
+            // If the log has been cut back since, what it has published says nothing of this tree.
+            let settled = if state.holds(&head) { published.max(cosigned) } else { 0 };
+            (head, settled, state.catalog.position().time())
         })?;
         let inherited = node.replica.read(|state| inherited_reckoning(node, state))?;
         let reckoning = reckoning.get_or_insert(inherited);
         let (holders, signed, answers, failures) = Default::default();
-        let round = Arc::new(Round { head, settled, holders, signed, answers, failures });
+        let round = Arc::new(Round { head, ballot, holders, signed, answers, failures });
         rounds.send_replace(Some(round.clone()));
         if round.head.size > settled {
             let mut holders = round.holders.subscribe();
             if timeout(ROUND_TIMEOUT, holders.wait_for(|all| all.len() >= self.policy.quorum)).await.is_err()
             {
-                return Err(self.no_quorum(&round, round.holders.borrow().iter().collect()));
+                return Err(self.no_quorum(&round.failures.borrow(), round.holders.borrow().iter().collect()));
             }
         }
-        // Commit point. A quorum keeps these entries, so no others of this size can ever get this far.
+        // Commit point. A quorum has voted for these entries, so no others of this size can ever get this far.
         let signed = Signed::verify(&self.signer.sign(&round.head), &self.policy.log, &Ed25519);
         let signed = signed.expect("the seed was checked against the log's key");
         round.signed.send_replace(Some(signed.clone()));
@@ -231,9 +247,10 @@ impl Cosigning {
             Reference { last_witnessed, clock: self.clock(node), reckoned, credible }.choose(answers, need)
         };
         if !wait_for_answers(&mut answers, need, ROUND_TIMEOUT).await {
-            return Err(
-                self.no_quorum(round, answers.borrow().iter().map(|answer| &answer.witness).collect())
-            );
+            return Err(self.no_quorum(
+                &round.failures.borrow(),
+                answers.borrow().iter().map(|answer| &answer.witness).collect(),
+            ));
         }
         let mut choice = choose();
         if !choice.as_ref().is_ok_and(|choice| choice.is_best) {
@@ -250,9 +267,16 @@ impl Cosigning {
         ClockReading { time: own.time.max(most), ..own }
     }
 
-    /// Only the witnesses that are `done` have done their part in `round`.
-    fn no_quorum(&self, round: &Round, done: Vec<&String>) -> Stall {
-        let failures = round.failures.borrow();
+    fn stall_of(&self, lost: Lost) -> Stall {
+        match lost {
+            Lost::NoQuorum { promised, failures } => self.no_quorum(&failures, promised.iter().collect()),
+            Lost::Overtaken => Stall::Overtaken,
+            Lost::Raft(why) => why.into(),
+        }
+    }
+
+    /// Only the witnesses that are `done` have done their part.
+    fn no_quorum(&self, failures: &BTreeMap<String, String>, done: Vec<&String>) -> Stall {
         let names = self.witnesses.iter().map(|witness| witness.key().name());
         let silent = names.filter(|name| done.iter().all(|done| done != name));
         let why = |name| format!("; {name}: {}", failures.get(name).map_or("no answer", |why| why));
@@ -287,7 +311,7 @@ async fn call(node: &Node, key: &LogKey, witness: &Witness, mut rounds: watch::R
         let (size, mut later_rounds) = (round.head.size, rounds.clone());
         let prove = |old| node.replica.read(|state| state.tree.consistency(old, size)).ok()?;
         let cosigned = async {
-            let is_held = deposit.fill(&round.head, round.settled).await?;
+            let is_held = deposit.fill(round.ballot).await?;
             if is_held {
                 round.holders.send_modify(|all| _ = all.insert(name.to_owned()));
             } else {
@@ -300,10 +324,6 @@ async fn call(node: &Node, key: &LogKey, witness: &Witness, mut rounds: watch::R
                 _ = later_rounds.changed() => {}
             }
             let Some(signed) = round.signed.borrow().clone() else { return Ok(None) };
-            if !is_held && round.settled < size {
-                // Any other entries that it holds have lost the race now.
-                deposit.fill(&round.head, size).await?;
-            }
             witness.cosign(&signed, prove).await.map(Some)
         };
         match cosigned.await {

@@ -1,11 +1,10 @@
 //! Leaving the entries with a quorum of witnesses before the log's key signs a checkpoint of them.
 //!
-//! A witness keeps one history, so whatever happens to the ledger's own disks, it can never gather a quorum for other
-//! entries of the same size (P4). The witnesses can also give a rolled-back log its entries again (`refill`).
+//! This is the second phase of Paxos (`ballots`). So whatever happens to the ledger's own disks, it can never gather a quorum
+//! for other entries of the same size (P4). The witnesses can also give a rolled-back log its entries again (`refill`).
 
-use tlog::Checkpoint;
 use witness::{
-    AddEntries, Held, LogKey, PAGE_ENTRIES,
+    AddEntries, Ballot, Held, LogKey, PAGE_ENTRIES,
     client::{Error, Witness},
 };
 
@@ -25,19 +24,19 @@ impl<'a> Deposit<'a> {
         Self { node, key, witness, size: None }
     }
 
-    /// True once the witness has every entry of `head` on its disk, and false if it will not keep them. A checkpoint has
-    /// been signed for the first `settled`.
+    /// True once the witness has every entry of `ballot` on its disk, and has so voted for it. False if it will not keep
+    /// them. The ballot must have been won.
     ///
     /// It is asked even if the log has not grown, since it may have lost its disk.
-    pub async fn fill(&mut self, head: &Checkpoint, settled: u64) -> Result<bool, Error> {
-        let (goal, mut steps_back) = (head.size, 0);
+    pub async fn fill(&mut self, ballot: Ballot) -> Result<bool, Error> {
+        let (head, goal, mut steps_back) = (&ballot.head(), ballot.size, 0);
         loop {
             let from = self.size.unwrap_or(goal).min(goal);
             let request = |state: &State| {
                 let end = goal.min(from + PAGE_ENTRIES as u64);
                 let root = state.tree.root(end).filter(|_| state.holds(head))?;
                 let entries = &state.catalog.entries()[from as usize..end as usize];
-                AddEntries::new(self.key.propose(end, root, settled), &state.tree, entries)
+                AddEntries::new(self.key.propose(end, root, ballot), &state.tree, entries)
             };
             let request = self.node.replica.read(request).ok().flatten().ok_or(Error::NoProof(from))?;
             let Some(Held { size, root }) = self.witness.add_entries(&request).await? else {
@@ -46,7 +45,8 @@ impl<'a> Deposit<'a> {
             let is_ours = |state: &State| state.holds(head) && state.tree.root(size) == Some(root);
             let is_ours = self.node.replica.read(is_ours) == Ok(true);
             let size = *self.size.insert(if is_ours { size } else { 0 });
-            if size >= goal {
+            // Only a request that reaches the goal is a vote, whatever more the witness may say that it holds.
+            if size >= goal && request.proposal.is_whole() {
                 return Ok(true);
             }
             // An honest witness sends us back once if it is behind, and once more if it holds another history.

@@ -12,6 +12,7 @@
 //! (`reconcile`, `deposit`, `cosign`) and keeps offers logged ahead of time (`plan`, `offers`).
 
 mod backlog;
+mod ballots;
 mod blobs;
 mod chips;
 mod clocks;

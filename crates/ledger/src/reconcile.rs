@@ -2,7 +2,7 @@
 //!
 //! Any two quorums of witnesses share an honest one. So if a quorum holds nothing that the log lacks, the
 //! log holds every checkpoint that was ever witnessed, and what it signs next can contradict none of them.
-//! It then takes back what was left with the witnesses and not cosigned yet, since it may have signed that too.
+//! It then wins a ballot, which takes back what was left with the witnesses and not cosigned yet: it may have signed that too.
 
 use std::time::Duration;
 
@@ -13,8 +13,9 @@ use tokio::time::{sleep, timeout};
 use witness::client::Witness;
 
 use crate::{
+    ballots::{Ballots, Lost},
     node::Node,
-    refill::{Copies, take_back_deposits},
+    refill::Copies,
     state::{Command, Gate},
 };
 
@@ -30,8 +31,9 @@ pub(crate) async fn reconcile(
     witnesses: &[Witness],
     quorum: usize,
     copies: &Copies,
-) -> Result<u64, Unavailable> {
-    let (mut complained, mut has_chosen) = (false, false);
+    ballots: &mut Ballots<'_>,
+) -> Result<u64, Lost> {
+    let mut complained = false;
     loop {
         let (gate, lacking, signed) = judge(node, witnesses, quorum).await?;
         let was = node.replica.read(|state| state.gate.clone())?;
@@ -39,20 +41,20 @@ pub(crate) async fn reconcile(
             if was != gate {
                 node.replica.propose(Command::SetGate(gate.clone())).await?;
             }
-            Ok(())
+            Ok::<_, Lost>(())
         };
         let Some(reason) = gate.refusal() else {
             // One witness cannot shut the gate. But if we went on without what it cosigned, it would refuse us for good.
             if was != Gate::Open && copies.refill(node, witnesses, &lacking, signed).await? {
                 continue;
             }
-            // Only once, since a lying witness could show another unsigned end each time.
-            if was != Gate::Open
-                && !std::mem::replace(&mut has_chosen, true)
-                && take_back_deposits(node, witnesses, quorum, signed).await?
-            {
-                continue;
-            }
+            match ballots.win(node, signed).await {
+                Err(Lost::Overtaken) => {
+                    node.replica.propose(Command::SetGate(Gate::Unchecked)).await?;
+                    continue;
+                }
+                won => won?,
+            };
             return set_gate().await.map(|()| signed);
         };
         set_gate().await?;

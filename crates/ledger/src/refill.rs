@@ -12,12 +12,11 @@ use protocol::{MAX_ENTRY_BYTES, decode, service::LOG_PATH};
 use replica::Unavailable;
 use tlog::{Checkpoint, Hash, Tree};
 use transport::{Client, Method, Replicas};
-use witness::client::Witness;
+use witness::{Ballot, client::Witness};
 
 use crate::{
     Config,
     node::Node,
-    reconcile::ASK_AGAIN_AFTER,
     state::{Command, State},
 };
 
@@ -100,65 +99,28 @@ impl End {
     }
 }
 
-/// Brings the log's end in line with what was left with the witnesses. False if it is already. A checkpoint of the first
-/// `signed` entries has been seen, and those stay.
-///
-/// If a checkpoint of more was signed, a quorum holds them, and so do most of any other quorum. If not, they are taken all
-/// the same, even in place of an end that came from a backup: two witnesses that hold them would keep any others from a
-/// quorum. The choice cannot fork the log, since nothing is signed before a quorum keeps it.
-pub(crate) async fn take_back_deposits(
-    node: &Node,
-    witnesses: &[Witness],
-    quorum: usize,
-    signed: u64,
-) -> Result<bool, Unavailable> {
-    let end = node.replica.read(|state| End::of(state, signed))?;
-    let mut asking: FuturesUnordered<_> =
-        witnesses.iter().map(|witness| deposit_at(witness, &end.settled)).collect();
-    let (mut deposits, mut best) = (Vec::new(), Vec::new());
-    while let Some(deposit) = asking.next().await {
-        deposits.push(deposit);
-        let is_clear;
-        (best, is_clear) = most_held(&deposits, &end.entries);
-        if deposits.len() >= quorum && is_clear {
-            break;
-        }
-    }
-    drop(asking);
-    end.bring_to(node, &best).await
+/// The entries of a ballot that a witness voted for, and that the log lacks.
+pub(crate) struct VotedFor {
+    pub vote: Ballot,
+    /// All of them, from the log's first.
+    pub tree: Tree,
+    end: End,
+    entries: Vec<Bytes>,
 }
 
-/// What `witness` holds beyond `tree`. Nothing, if its entries are of another history.
-async fn deposit_at(witness: &Witness, tree: &Tree) -> Vec<Bytes> {
-    let fetch = async || {
-        let Some(proposal) = witness.proposal().await.ok()?.filter(|it| it.size > tree.size()) else {
-            return Some(Vec::new());
-        };
-        Holder::Witness(witness).proven_entries(tree.clone(), &[proposal.head()]).await
-    };
-    loop {
-        match fetch().await {
-            Some(entries) => return entries,
-            None => tokio::time::sleep(ASK_AGAIN_AFTER).await,
-        }
+impl VotedFor {
+    /// `None` if `witness` does not give them, or they do not follow the first `signed` entries and all that are published.
+    pub async fn fetch(node: &Node, witness: &Witness, vote: Ballot, signed: u64) -> Option<Self> {
+        let end = node.replica.read(|state| End::of(state, signed)).ok()?;
+        let entries = Holder::Witness(witness).proven_entries(end.settled.clone(), &[vote.head()]).await?;
+        let mut tree = end.settled.clone();
+        entries.iter().for_each(|entry| tree.push(Hash::leaf(entry)));
+        (!entries.is_empty()).then_some(Self { vote, tree, end, entries })
     }
-}
 
-/// Where `deposits` differ, it follows the entry that most of them have, and in a tie that of `ours`. Also says whether that
-/// was never a tie, and never went against an entry of ours that some witness keeps.
-fn most_held(deposits: &[Vec<Bytes>], ours: &[Bytes]) -> (Vec<Bytes>, bool) {
-    let (mut left, mut best, mut is_clear): (Vec<_>, _, _) = (deposits.iter().collect(), Vec::new(), true);
-    loop {
-        let next: Vec<_> = left.iter().filter_map(|deposit| deposit.get(best.len())).collect();
-        let votes = |entry: &Bytes| next.iter().filter(|other| **other == entry).count();
-        let is_ours = |entry: &Bytes| ours.get(best.len()) == Some(entry);
-        let Some(&winner) = next.iter().max_by_key(|entry| (votes(entry), is_ours(entry))) else {
-            return (best, is_clear);
-        };
-        is_clear &=
-            next.iter().all(|entry| *entry == winner || votes(entry) < votes(winner) && !is_ours(entry));
-        left.retain(|deposit| deposit.get(best.len()) == Some(winner));
-        best.push(winner.clone());
+    /// Puts them in the log, even in place of its unsigned end.
+    pub async fn take(self, node: &Node) -> Result<bool, Unavailable> {
+        self.end.bring_to(node, &self.entries).await
     }
 }
 
@@ -205,22 +167,5 @@ impl Holder<'_> {
                 decode(&answer.ok()?.ok().ok()?.body).ok()
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_history_that_most_witnesses_keep_is_taken_back_and_not_the_longest() {
-        let choose = |deposits: [&str; 3]| {
-            let letters = |deposit: &str| deposit.bytes().map(|letter| vec![letter].into()).collect();
-            let (best, is_clear) = most_held(&deposits.map(letters), &[]);
-            is_clear.then(|| String::from_utf8(best.concat()).unwrap())
-        };
-        assert_eq!(choose(["ab", "axyz", "abc"]).unwrap(), "abc");
-        assert_eq!(choose(["", "a", ""]).unwrap(), "a");
-        assert_eq!(choose(["a", "x", ""]), None);
     }
 }

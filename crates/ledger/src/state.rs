@@ -58,7 +58,7 @@ pub(crate) struct Published {
 /// was rolled back would fork it.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Gate {
-    /// There was a cold start, and too few witnesses have been heard since.
+    /// There was a cold start, or another ledger has left entries with the witnesses, and too few witnesses have been heard since.
     Unchecked,
     /// A quorum of witnesses held nothing that the log lacks.
     Open,

@@ -14,8 +14,8 @@ use tlog::{AddCheckpoint, Ed25519, Hash, MAX_NOTE_BYTES, Signed, VerifierKey};
 use transport::{Bytes, CallError, Client, Method, Problem, Response, StatusCode};
 
 use crate::{
-    AddEntries, Held, Proposal, Status, Watermark, WatermarkWriter, copy::MAX_PAGE_BYTES, report::Report,
-    watermarks::Answer,
+    AddEntries, Held, Proposal, Standing, Status, Watermark, WatermarkWriter, copy::MAX_PAGE_BYTES,
+    report::Report, watermarks::Answer,
 };
 
 /// For each request. It covers one synced write on a slow disk.
@@ -135,14 +135,14 @@ impl Witness {
         postcard::from_bytes(&response.ok()?.body).map_err(bad_answer)
     }
 
-    /// The log's proposal of all the entries that the witness keeps, or `None` if it keeps none.
-    pub async fn proposal(&self) -> Result<Option<Proposal>, Error> {
-        let answer = self.call(Method::GET, "proposal", Bytes::new()).await?.ok()?;
-        match postcard::from_bytes::<Option<Proposal>>(&answer.body).map_err(bad_answer)? {
-            Some(proposal) if !proposal.is_by(&self.log) => {
-                Err(bad_answer("the log did not sign that proposal"))
-            }
-            proposal => Ok(proposal),
+    /// Asks the witness to heed no lower ballot than that of `request`. It has promised so if the answer names no higher one.
+    pub async fn promise(&self, request: &Proposal) -> Result<Standing, Error> {
+        let body = postcard::to_stdvec(request).expect("bytes and numbers always encode");
+        let answer = self.call(Method::POST, "promise", body.into()).await?.ok()?;
+        let standing: Standing = postcard::from_bytes(&answer.body).map_err(bad_answer)?;
+        match standing.is_by(&self.log) {
+            true => Ok(standing),
+            false => Err(bad_answer("the log did not sign what it shows")),
         }
     }
 

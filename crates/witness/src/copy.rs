@@ -3,15 +3,15 @@
 //! A signed checkpoint binds the log to its entries for good. If the log then lost them, it would sign others in their
 //! place. So it leaves them with a quorum of witnesses first, under a [`Proposal`].
 //!
-//! A copy only grows, and any two quorums share a witness, so no two histories can both reach a quorum. The one exception
-//! is for entries that lost that race: they give way to those that the log says it has since signed for. Even then,
-//! entries that are known to be cosigned are never replaced, since the log's key may be in a cheat's hands.
+//! The witness is an acceptor, as in Paxos (`ledger/src/ballots.rs`). It *promises* to heed no lower [`Ballot`] than the highest
+//! that it has seen, and *votes* for a ballot by keeping all its entries. Both are on its disk before it answers. Other entries
+//! give way to those of a higher ballot, but never if they are known to be cosigned, since the log's key may be in a cheat's hands.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{self, BufReader, Read},
     os::unix::fs::FileExt,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use serde::{Deserialize, Serialize};
@@ -20,12 +20,15 @@ use tlog::{
 };
 use transport::Bytes;
 
-use crate::Proposal;
+use crate::{Ballot, Proposal};
 
 /// Each entry in turn, after its length in four bytes. The last of each request has [`SEALED`] set in its length, and is
-/// followed by its proposal's `settled` and signature.
+/// followed by its proposal's ballot and signature.
 const FILE: &str = "entries";
+/// A [`Standing`]. A later vote may be in the last seal of the entries, which saves a second sync.
+const STANDING_FILE: &str = "ballot";
 const LENGTH_BYTES: usize = 4;
+const SEAL_BYTES: usize = 8 + 8 + 32 + 64;
 const SEALED: u32 = 1 << 31;
 
 /// The most disk that a log can take from a witness. It is far more than the log's other roles can hold in memory.
@@ -57,6 +60,15 @@ pub struct Held {
     pub root: Hash,
 }
 
+/// What a witness has promised and voted for. It can make up neither, since the log signed both.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// One of the highest ballot that it has seen.
+    pub promise: Option<Proposal>,
+    /// The whole proposal of the highest ballot whose entries it has kept.
+    pub vote: Option<Proposal>,
+}
+
 /// A request whose entries are all in a proposal of the log.
 pub struct Proven {
     proposal: Proposal,
@@ -70,14 +82,35 @@ pub struct LogCopy {
     tree: Tree,
     /// Where in the file each entry's record ends.
     ends: Vec<u64>,
-    /// The one that came with the last entries.
-    proposal: Option<Proposal>,
+    standing: Standing,
+    standing_file: PathBuf,
     /// How many entries have been seen to hash to a root that this witness cosigned.
     firm: u64,
 }
 
-/// A proposal's `settled` and signature. Its other fields follow from the entries.
-type Seal = (u64, [[u8; 32]; 2]);
+/// A proposal's ballot and signature. Its other fields follow from the entries.
+type Seal = (Ballot, [[u8; 32]; 2]);
+
+impl Standing {
+    /// Whether `log` signed both, and the vote is for a whole proposal.
+    pub fn is_by(&self, log: &VerifierKey) -> bool {
+        self.promise.is_none_or(|it| it.is_by(log))
+            && self.vote.is_none_or(|it| it.is_whole() && it.is_by(log))
+    }
+
+    fn after_seeing(self, proposal: Proposal) -> Self {
+        Self { promise: higher(self.promise, proposal), ..self }
+    }
+
+    fn after_keeping(self, proposal: Proposal) -> Self {
+        let vote = if proposal.is_whole() { higher(self.vote, proposal) } else { self.vote };
+        Self { vote, ..self.after_seeing(proposal) }
+    }
+}
+
+fn higher(old: Option<Proposal>, new: Proposal) -> Option<Proposal> {
+    old.filter(|old| old.ballot >= new.ballot).or(Some(new))
+}
 
 impl AddEntries {
     /// The request for `entries`, which are the last that `proposal` covers in `tree`.
@@ -112,22 +145,41 @@ impl LogCopy {
         file.sync_all()?;
         File::open(folder)?.sync_all()?;
         let (mut reader, mut seals) = (BufReader::new(file.try_clone()?), Vec::new());
-        let mut copy = Self { file, tree: Tree::default(), ends: Vec::new(), proposal: None, firm: 0 };
+        let standing_file = folder.join(STANDING_FILE);
+        let stored = match fs::read(&standing_file) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            read => read?,
+        };
+        let standing =
+            postcard::from_bytes(&stored).ok().filter(|it: &Standing| it.is_by(log)).unwrap_or_default();
+        let mut copy =
+            Self { file, tree: Tree::default(), ends: Vec::new(), standing, standing_file, firm: 0 };
         while let Some((entry, seal)) = next_record(&mut reader) {
             copy.note(&entry, seal);
             seals.extend(seal.map(|seal| (copy.tree.size(), seal)));
         }
-        copy.proposal = seals.into_iter().rev().find_map(|(size, (settled, signature))| {
-            Some(Proposal { size, root: copy.tree.root(size)?, settled, signature })
-                .filter(|it| it.is_by(log))
+        let last = seals.into_iter().rev().find_map(|(size, (ballot, signature))| {
+            Some(Proposal { size, root: copy.tree.root(size)?, ballot, signature }).filter(|it| it.is_by(log))
         });
-        copy.truncate(copy.proposal.map_or(0, |proposal| proposal.size));
+        copy.truncate(last.map_or(0, |proposal| proposal.size));
+        copy.standing = last.map_or(standing, |last| standing.after_keeping(last));
         Ok(copy)
     }
 
-    /// Blocks on the disk, unless nothing is new. `None` if the copy is full, or holds other entries that must stay.
+    /// Heeds no lower ballot than that of `request` from now on. Blocks on the disk, unless it has promised as much.
+    pub fn promise(&mut self, request: Proposal) -> io::Result<Standing> {
+        self.store(self.standing.after_seeing(request))?;
+        Ok(self.standing)
+    }
+
+    /// Blocks on the disk, unless nothing is new. `None` if it has promised a higher ballot, is full, or has cosigned other
+    /// entries.
     pub fn add(&mut self, request: Proven, cosigned: &Checkpoint) -> io::Result<Option<Held>> {
         let Proven { proposal, consistency, entries } = request;
+        // This also stores the last vote, so that it outlives the seal that may be cut off below.
+        if self.promise(proposal)?.promise.is_some_and(|it| it.ballot > proposal.ballot) {
+            return Ok(None);
+        }
         if self.tree.root(cosigned.size) == Some(cosigned.root) {
             self.firm = self.firm.max(cosigned.size);
         }
@@ -141,12 +193,11 @@ impl LogCopy {
         let (first, new) = (from + held as u64, &entries[held..]);
         if follows && !new.is_empty() {
             let start = self.start_of(first as usize);
-            let must_stay = first < self.tree.size() && (first < self.firm || first >= proposal.settled);
-            if must_stay || start >= MAX_COPY_BYTES || first >= MAX_COPY_ENTRIES {
+            if first < self.firm || start >= MAX_COPY_BYTES || first >= MAX_COPY_ENTRIES {
                 return Ok(None);
             }
             self.truncate(first);
-            let seal = Some((proposal.settled, proposal.signature));
+            let seal = Some((proposal.ballot, proposal.signature));
             let records =
                 || new.iter().zip(first + 1..).map(|(it, end)| (it, seal.filter(|_| end == proposal.size)));
             self.file.set_len(start)?;
@@ -156,15 +207,13 @@ impl LogCopy {
             )?;
             self.file.sync_data()?;
             records().for_each(|(entry, seal)| self.note(entry, seal));
-            self.proposal = Some(proposal);
+            self.standing = self.standing.after_keeping(proposal);
+        }
+        if self.tree.root(proposal.size) == Some(proposal.root) {
+            self.store(self.standing.after_keeping(proposal))?;
         }
         let size = self.tree.size().min(proposal.size);
         Ok(self.tree.root(size).map(|root| Held { size, root }))
-    }
-
-    /// The log's proposal of all that is held.
-    pub fn proposal(&self) -> Option<Proposal> {
-        self.proposal.filter(|proposal| proposal.size == self.tree.size())
     }
 
     /// The first entries from number `from` on.
@@ -178,8 +227,18 @@ impl LogCopy {
         (from..self.ends.len()).take(PAGE_ENTRIES).map(read).collect()
     }
 
+    fn store(&mut self, standing: Standing) -> io::Result<()> {
+        if standing != self.standing {
+            let bytes = postcard::to_stdvec(&standing).expect("bytes and numbers always encode");
+            host::replace_file(&self.standing_file, &bytes)
+                .map_err(|why| io::Error::other(format!("{why:#}")))?;
+            self.standing = standing;
+        }
+        Ok(())
+    }
+
     fn note(&mut self, entry: &[u8], seal: Option<Seal>) {
-        let length = LENGTH_BYTES + entry.len() + seal.map_or(0, |_| size_of::<Seal>());
+        let length = LENGTH_BYTES + entry.len() + seal.map_or(0, |_| SEAL_BYTES);
         self.tree.push(Hash::leaf(entry));
         self.ends.push(self.start_of(self.ends.len()) + length as u64);
     }
@@ -199,7 +258,9 @@ impl LogCopy {
 
 fn record(entry: &[u8], seal: Option<Seal>) -> Vec<u8> {
     let length = entry.len() as u32 | seal.map_or(0, |_| SEALED);
-    let seal = seal.map(|(settled, signature)| [&settled.to_le_bytes(), signature.as_flattened()].concat());
+    let seal = seal.map(|(Ballot { number, size, root }, signature)| {
+        [&number.to_le_bytes()[..], &size.to_le_bytes(), &root.0, signature.as_flattened()].concat()
+    });
     [&length.to_le_bytes(), entry, &seal.unwrap_or_default()].concat()
 }
 
@@ -212,9 +273,12 @@ fn next_record(reader: &mut impl Read) -> Option<(Vec<u8>, Option<Seal>)> {
     if length & SEALED == 0 {
         return Some((entry, None));
     }
-    let (mut settled, mut signature) = ([0; 8], [[0; 32]; 2]);
-    reader.read_exact(&mut settled).and_then(|()| reader.read_exact(signature.as_flattened_mut())).ok()?;
-    Some((entry, Some((u64::from_le_bytes(settled), signature))))
+    let (mut number, mut size, mut root, mut signature) = ([0; 8], [0; 8], Hash::default(), [[0; 32]; 2]);
+    for field in [&mut number[..], &mut size, &mut root.0, signature.as_flattened_mut()] {
+        reader.read_exact(field).ok()?;
+    }
+    let ballot = Ballot { number: u64::from_le_bytes(number), size: u64::from_le_bytes(size), root };
+    Some((entry, Some((ballot, signature))))
 }
 
 fn is_entry_length(length: usize) -> bool {
@@ -234,14 +298,17 @@ mod tests {
         LogCopy::open(folder.path(), &Signer::log("log", &SEED).vkey()).unwrap()
     }
 
-    /// Each letter of `log` is an entry, and each capital a settled one. The request is for those from number `from` on.
+    /// `log` is a ballot's number and then a letter for each entry. The request is for those from number `from` on, and leaves
+    /// out any capitals at the end.
     fn request(log: &str, from: usize) -> AddEntries {
+        let (number, log) = log.split_at(1);
         let entries: Vec<Bytes> =
             log.bytes().map(|letter| vec![letter.to_ascii_lowercase()].into()).collect();
         let tree: Tree = entries.iter().map(|entry| Hash::leaf(entry)).collect();
-        let (size, settled) = (tree.size(), log.bytes().filter(u8::is_ascii_uppercase).count() as u64);
-        let proposal = LogKey::new(&SEED.into()).propose(size, tree.root(size).unwrap(), settled);
-        AddEntries::new(proposal, &tree, &entries[from..]).unwrap()
+        let (size, end) = (tree.size(), log.bytes().filter(u8::is_ascii_lowercase).count());
+        let ballot = Ballot { number: number.parse().unwrap(), size, root: tree.root(size).unwrap() };
+        let proposal = LogKey::new(&SEED.into()).propose(end as u64, tree.root(end as u64).unwrap(), ballot);
+        AddEntries::new(proposal, &tree, &entries[from..end]).unwrap()
     }
 
     /// Whether the copy says that it now holds `log`, and the letters that it does hold.
@@ -255,40 +322,57 @@ mod tests {
 
     #[test]
     fn only_entries_that_the_log_signed_are_taken() {
-        assert!(AddEntries { proposal: request("abd", 1).proposal, ..request("abc", 1) }.prove().is_err());
-        let mut longer = request("abc", 3);
+        assert!(AddEntries { proposal: request("1abd", 1).proposal, ..request("1abc", 1) }.prove().is_err());
+        let mut longer = request("1abc", 3);
         longer.entries.push((vec![b'd'].into(), Vec::new()));
         assert!(longer.prove().is_err());
     }
 
     #[test]
-    fn a_replay_or_a_gap_changes_nothing_and_only_a_settled_history_replaces_the_end() {
+    fn a_replay_or_a_gap_changes_nothing_and_only_a_higher_ballot_replaces_the_end() {
         let folder = tempfile::tempdir().unwrap();
         let mut copy = open(&folder);
-        assert_eq!(add(&mut copy, "abcd", 0), (true, "abcd".into()));
-        assert_eq!(add(&mut copy, "ab", 0), (true, "abcd".into()));
-        assert_eq!(add(&mut copy, "abcdef", 5), (false, "abcd".into()));
-        assert_eq!(add(&mut copy, "ABX", 3), (false, "abcd".into()));
-        assert_eq!(add(&mut copy, "ABXDE", 4), (false, "abcd".into()));
-        assert_eq!(add(&mut copy, "ABx", 0), (false, "abcd".into()));
-        assert_eq!(add(&mut copy, "ABX", 0), (true, "abx".into()));
-        assert_eq!(add(&mut open(&folder), "abx", 3), (true, "abx".into()));
-        assert_eq!(open(&folder).proposal(), Some(request("ABX", 0).proposal));
+        assert_eq!(add(&mut copy, "2abcd", 0), (true, "abcd".into()));
+        assert_eq!(add(&mut copy, "2abCD", 0), (true, "abcd".into()));
+        assert_eq!(add(&mut copy, "1abx", 0), (false, "abcd".into()));
+        assert_eq!(add(&mut copy, "1abcd", 4), (false, "abcd".into()));
+        assert_eq!(add(&mut copy, "3abcdef", 5), (false, "abcd".into()));
+        assert_eq!(add(&mut copy, "4abx", 3), (false, "abcd".into()));
+        assert_eq!(add(&mut copy, "5abxde", 4), (false, "abcd".into()));
+        assert_eq!(add(&mut open(&folder), "4abx", 0), (false, "abcd".into()));
+        assert_eq!(add(&mut copy, "6abx", 0), (true, "abx".into()));
+        assert_eq!(add(&mut open(&folder), "6abx", 3), (true, "abx".into()));
+    }
+
+    #[test]
+    fn a_vote_is_only_for_a_whole_proposal_that_is_kept_and_outlives_its_entries() {
+        let folder = tempfile::tempdir().unwrap();
+        let vote_after = |log, from| {
+            add(&mut open(&folder), log, from);
+            open(&folder).standing.vote.map(|vote| vote.ballot.number)
+        };
+        assert_eq!(vote_after("1abC", 0), None);
+        assert_eq!(vote_after("1abc", 2), Some(1));
+        assert_eq!(vote_after("2abx", 3), Some(1));
+        assert_eq!(vote_after("3ab", 2), Some(3));
+        assert_eq!(vote_after("4abcd", 3), Some(4));
+        assert_eq!(vote_after("5abxY", 2), Some(4));
+        assert_eq!(vote_after("5abxy", 3), Some(5));
     }
 
     #[test]
     fn a_file_that_is_torn_or_damaged_anywhere_is_not_said_to_be_whole_and_is_mended() {
         let folder = tempfile::tempdir().unwrap();
         let (path, open) = (folder.path().join(FILE), || open(&folder));
-        add(&mut open(), "abc", 0);
+        add(&mut open(), "1abc", 0);
         let whole = std::fs::read(&path).unwrap();
         for at in 0..whole.len() {
             let mut flipped = whole.clone();
             flipped[at] ^= 2;
             for file in [&whole[..at], &flipped] {
                 std::fs::write(&path, file).unwrap();
-                assert!(!add(&mut open(), "abc", 3).0);
-                assert!(add(&mut open(), "abc", 0).0);
+                assert!(!add(&mut open(), "1abc", 3).0);
+                assert!(add(&mut open(), "1abc", 0).0);
                 assert_eq!(std::fs::read(&path).unwrap(), whole);
             }
         }

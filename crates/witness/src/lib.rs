@@ -11,12 +11,12 @@
 //! | `GET /report/{nonce}` | Our addition: what is stored, even nothing, signed with the nonce |
 //! | `POST /add-entries` | Our addition: keeps the entries of an [`AddEntries`], and answers [`Held`], or nothing if it will not |
 //! | `GET /entries/{from}` | Our addition: a page of those entries, for a log that has lost them |
-//! | `GET /proposal` | Our addition: the [`Proposal`] that came with the last of those entries, or nothing |
+//! | `POST /promise` | Our addition: promises to heed no lower [`Ballot`] than that of a [`Proposal`], and answers with its [`Standing`] |
 //! | `POST /watermark` | Our addition: keeps how far a group of aggregators has got, and answers with what it then holds |
 //! | `/v1/registers…` | Our addition: keeps a copy of the issuer's register, for the holder of [its token](LogKey::issuer_token_for) |
 //! | `GET /status` | A [`Status`] as JSON |
 //!
-//! The three routes for entries and proposals need the log's [token](LogKey::token_for). Anyone may call the others, but strangers'
+//! The three routes for entries and promises need the log's [token](LogKey::token_for). Anyone may call the others, but strangers'
 //! checkpoints wait in a short queue of their own, so that the log's never waits behind more than one of them.
 
 pub mod client;
@@ -31,10 +31,10 @@ mod server;
 mod watermarks;
 
 pub use config::Config;
-pub use copy::{AddEntries, Held, LogCopy, PAGE_ENTRIES, Proven};
+pub use copy::{AddEntries, Held, LogCopy, PAGE_ENTRIES, Proven, Standing};
 pub use cosigner::Status;
 pub use issuer_lines::{MAX_ISSUER_BYTES, MAX_ISSUER_FILES};
 pub use judge::{Approved, Judge, Refusal};
-pub use log_key::{LogKey, Proposal};
+pub use log_key::{Ballot, LogKey, Proposal};
 pub use server::{run, serve};
 pub use watermarks::{Watermark, WatermarkKey, WatermarkWriter};

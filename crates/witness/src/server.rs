@@ -21,7 +21,7 @@ use tokio::{
 use transport::{HeaderMap, Health, Limits, Metrics, Problem, StatusCode, health_routes};
 
 use crate::{
-    AddEntries, Config, Refusal,
+    AddEntries, Config, Proposal, Refusal,
     client::Witness,
     copy::{LogCopy, MAX_PAGE_BYTES},
     cosigner::{Cosigner, Shown},
@@ -94,7 +94,7 @@ pub async fn serve(config: Config, listener: TcpListener) -> Result<()> {
         .route("/report/{nonce}", get(report))
         .route("/add-entries", post(add_entries))
         .route("/entries/{from}", get(entries))
-        .route("/proposal", get(proposal))
+        .route("/promise", post(promise))
         .route("/watermark", post(watermark).with_state(registers))
         .route("/status", get(status))
         .with_state(shared.clone())
@@ -109,6 +109,12 @@ impl Shared {
     fn require_the_log(&self, headers: &HeaderMap) -> Result<(), Problem> {
         let refusal = || Problem::new(StatusCode::UNAUTHORIZED, "wrong_token", "this needs the log's token");
         is_from_the_log(headers, &self.log, &self.own).then_some(()).ok_or_else(refusal)
+    }
+
+    fn require_signed(&self, proposal: &Proposal) -> Result<(), Problem> {
+        let refusal =
+            || Problem::new(StatusCode::FORBIDDEN, "unsigned", "the log did not sign this proposal");
+        proposal.is_by(&self.log).then_some(()).ok_or_else(refusal)
     }
 
     fn verify(&self, note: &str) -> Result<Signed, Problem> {
@@ -204,9 +210,7 @@ async fn add_entries(
     let body = transport::read_body(body, MAX_PAGE_BYTES, BODY_TIMEOUT).await?;
     let request: AddEntries =
         postcard::from_bytes(&body).map_err(|error| Problem::bad_request("malformed", error))?;
-    if !request.proposal.is_by(&shared.log) {
-        return Err(Problem::new(StatusCode::FORBIDDEN, "unsigned", "the log did not sign this proposal"));
-    }
+    shared.require_signed(&request.proposal)?;
     let proven = request.prove().map_err(|error| Problem::bad_request("unproven", error))?;
     let cosigned = shared.cosigner.lock().await.judge.checkpoint().clone();
     let shown = shared.shown.clone();
@@ -222,9 +226,13 @@ async fn entries(
     shared.with_copy(move |copy| copy.page(from)).await
 }
 
-async fn proposal(State(shared): State<Shared>, headers: HeaderMap) -> Result<Vec<u8>, Problem> {
+async fn promise(State(shared): State<Shared>, headers: HeaderMap, body: Body) -> Result<Vec<u8>, Problem> {
     shared.require_the_log(&headers)?;
-    shared.with_copy(|copy| Ok(copy.proposal())).await
+    let body = transport::read_body(body, MAX_REQUEST_BYTES, BODY_TIMEOUT).await?;
+    let request = postcard::from_bytes(&body).map_err(|error| Problem::bad_request("malformed", error))?;
+    shared.require_signed(&request)?;
+    let shown = shared.shown.clone();
+    shared.with_copy(move |copy| shown.note_write("entries", copy.promise(request))).await
 }
 
 async fn watermark(State(registers): State<Arc<Registers>>, body: Body) -> Result<Vec<u8>, Problem> {

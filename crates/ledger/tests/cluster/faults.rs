@@ -10,14 +10,18 @@ use std::{
     },
 };
 
-use axum::{Router, extract::Path, routing::get};
+use axum::{
+    Router,
+    extract::Path,
+    routing::{get, post},
+};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use ledger::Group;
 use ledger_client::{LedgerError, Shelf};
 use protocol::{Catalog, Entry, FollowError, GroupId, Hash, MAX_ENTRY_BYTES, encode};
 use transport::{Method, StatusCode};
-use witness::LogKey;
+use witness::{Ballot, LogKey, Standing};
 
 use crate::rig::{Cluster, Port, Process, START, copy_folder, entries, eventually};
 
@@ -286,20 +290,25 @@ async fn p4_a_restored_ledger_keeps_to_a_checkpoint_that_only_an_absent_witness_
     eventually("its next", async || cluster.witnessed_by(3).await.filter(|size| *size == 3)).await;
 }
 
-/// Offers the ledger `entry` as its second, while too few witnesses are up to sign for it, until witness `n` keeps it.
-async fn leave_with(cluster: &Cluster, n: usize, entry: u32) {
-    eventually("a deposit", async || {
-        assert!(cluster.ledger().append(&entries([entry])).await.is_err());
-        cluster.kept_by(n).await.filter(|size| *size == 2)
-    })
-    .await;
+/// Offers the ledger `entry` as its second, until `keepers` have it. The others that run get no entries, and are then stopped.
+async fn leave_with(cluster: &mut Cluster, keepers: &[usize], entry: u32) {
+    let others = Vec::from_iter((0..4).filter(|n| !keepers.contains(n) && cluster.witnesses[*n].is_some()));
+    others.iter().for_each(|n| cluster.start_witness_without_entries(*n));
+    let (ledger, entries) = (cluster.ledger(), entries([entry]));
+    let offer = eventually("no answer", async || ledger.append(&entries).await.ok());
+    let are_kept = async {
+        for n in keepers {
+            eventually("a deposit", async || cluster.kept_by(*n).await.filter(|size| *size == 2)).await;
+        }
+    };
+    tokio::select! { _ = offer => panic!("too few witnesses keep what was acknowledged"), () = are_kept => {} }
+    others.iter().for_each(|n| cluster.witnesses[*n] = None);
 }
 
 #[tokio::test]
 async fn p4_entries_that_reached_only_one_witness_were_never_signed_and_give_way_after_a_restore() {
     let (mut cluster, backup) = backed_up().await;
-    cluster.witnesses[..3].fill_with(|| None);
-    leave_with(&cluster, 3, 1).await;
+    leave_with(&mut cluster, &[3], 1).await;
     cluster.is_waiting_for("witnesses").await;
     assert_eq!(cluster.witnessed_by(3).await, Some(1), "a checkpoint was signed that a restore can undo");
     cluster.witnesses[3] = None;
@@ -318,8 +327,7 @@ async fn p4_entries_that_reached_only_one_witness_were_never_signed_and_give_way
 #[tokio::test]
 async fn f10_a_refilled_ledger_goes_on_with_three_witnesses_though_one_keeps_entries_that_lost() {
     let (mut cluster, backup) = backed_up().await;
-    cluster.witnesses[..3].fill_with(|| None);
-    leave_with(&cluster, 3, 1).await;
+    leave_with(&mut cluster, &[3], 1).await;
     cluster.witnesses[3] = None;
     cluster.power_cut(|disks| copy_folder(&backup, disks));
     (0..3).for_each(|n| cluster.start_witness(n));
@@ -337,8 +345,7 @@ async fn f10_a_refilled_ledger_goes_on_with_three_witnesses_though_one_keeps_ent
 async fn restore_the_older_of_two_backups() -> Cluster {
     let (mut cluster, older) = backed_up().await;
     let newer = cluster.path("newer");
-    cluster.witnesses[..3].fill_with(|| None);
-    leave_with(&cluster, 3, 1).await;
+    leave_with(&mut cluster, &[3], 1).await;
     cluster.witnesses[3] = None;
     cluster.power_cut(|disks| {
         copy_folder(disks, &newer);
@@ -354,43 +361,25 @@ async fn restore_the_older_of_two_backups() -> Cluster {
 /// last two are not running.
 async fn restore_two_backups_in_turn() -> Cluster {
     let mut cluster = restore_the_older_of_two_backups().await;
-    cluster.witnesses[2] = None;
-    leave_with(&cluster, 0, 2).await;
-    eventually("another deposit", async || cluster.kept_by(1).await.filter(|size| *size == 2)).await;
+    leave_with(&mut cluster, &[0, 1], 2).await;
 
     let newer = cluster.path("newer");
     cluster.power_cut(|disks| copy_folder(&newer, disks));
     cluster
 }
 
-/// The third witness keeps the backup's entry too, as if a second ledger with the same key had left it there.
-async fn split_the_witnesses() -> (Cluster, bool) {
-    let mut cluster = restore_two_backups_in_turn().await;
-    fs::copy(cluster.path("witness-3/entries"), cluster.path("witness-2/entries")).unwrap();
-    (2..4).for_each(|n| cluster.start_witness(n));
-    let went_on = goes_on(&cluster).await;
-    (cluster, went_on)
-}
-
-/// Whether a second entry is witnessed, or else two witnesses refuse it.
-async fn goes_on(cluster: &Cluster) -> bool {
-    eventually("an outcome", async || {
-        for n in 0..3 {
-            let status = cluster.status(n).await?;
-            if status.stalled.is_some_and(|why| why.matches("it will not keep our entries").count() == 2) {
-                return Some(false);
-            }
-        }
-        (cluster.status(0).await?.log_size > Some(1)).then_some(true)
-    })
-    .await
+/// Gives one witness the entries and the vote of another.
+fn copy_entries(cluster: &Cluster, from: usize, to: usize) {
+    for file in ["entries", "ballot"] {
+        let [from, to] = [from, to].map(|n| cluster.path(&format!("witness-{n}/{file}")));
+        fs::copy(from, to).unwrap();
+    }
 }
 
 #[tokio::test]
 async fn f10_the_unsigned_end_of_a_backup_gives_way_to_the_entries_that_more_witnesses_keep() {
     let mut cluster = restore_two_backups_in_turn().await;
     (2..4).for_each(|n| cluster.start_witness(n));
-    assert!(goes_on(&cluster).await, "the ledger is stuck");
     cluster.append(&entries([3])).await;
     cluster.power_cut(|_| {});
     cluster.append(&entries([1])).await;
@@ -414,25 +403,58 @@ async fn f10_the_unsigned_end_of_a_backup_gives_way_to_the_entries_that_were_sig
     eventually("the last witness", async || cluster.witnessed_by(3).await.filter(|size| *size == 3)).await;
 }
 
+/// The third witness keeps the backup's entry too, as if a second ledger with the same key had left it there.
 #[tokio::test]
-#[should_panic(expected = "the ledger is stuck")]
-async fn known_issue_g6d_the_ledger_goes_on_by_itself_when_the_witnesses_are_split_two_and_two() {
-    assert!(split_the_witnesses().await.1, "the ledger is stuck");
+async fn f10_the_ledger_goes_on_by_itself_when_the_witnesses_are_split_two_and_two() {
+    let mut cluster = restore_two_backups_in_turn().await;
+    copy_entries(&cluster, 3, 2);
+    (2..4).for_each(|n| cluster.start_witness(n));
+    cluster.append(&entries([3])).await;
+    cluster.assert_serves(0, &entries([0, 2, 3])).await;
+    for n in 0..4 {
+        eventually("every witness", async || cluster.kept_by(n).await.filter(|size| *size == 3)).await;
+    }
+}
+
+/// The same split, but the entry was signed: the third witness had it, and has gone back to one that lost.
+#[tokio::test]
+async fn p4_a_split_ends_with_the_entry_that_was_signed_though_no_witness_has_seen_its_checkpoint() {
+    let mut cluster = restore_the_older_of_two_backups().await;
+    (0..3).for_each(|n| cluster.start_witness_without_checkpoints(n));
+    eventually("a signed checkpoint", async || {
+        assert!(cluster.ledger().append(&entries([2])).await.is_err());
+        let sizes = join_all((0..3).map(|n| cluster.kept_by(n))).await;
+        (sizes == [Some(2); 3]).then_some(())
+    })
+    .await;
+    (cluster.replicas, cluster.witnesses) = Default::default();
+    copy_entries(&cluster, 3, 2);
+    // Of the three that answer, two keep the entry that lost, and so does the ledger's own disk.
+    (1..4).for_each(|n| cluster.start_witness(n));
+    let newer = cluster.path("newer");
+    cluster.power_cut(|disks| copy_folder(&newer, disks));
+    cluster.append(&entries([3])).await;
+    cluster.assert_serves(0, &entries([0, 2, 3])).await;
 }
 
 #[tokio::test]
-async fn p4_nothing_is_signed_while_the_witnesses_are_split_and_one_emptied_copy_ends_that() {
-    let (mut cluster, _) = split_the_witnesses().await;
-    for n in 0..4 {
-        let cosigned = eventually("a report", async || cluster.witness(n).last_cosigned().await.ok()).await;
-        assert!(cosigned.is_none_or(|it| it.checkpoint().size < 2));
+async fn p4_two_ledgers_with_one_key_race_and_what_either_acknowledges_is_in_one_history() {
+    let (cluster, mut twin) = (Cluster::new().started(), Cluster::new());
+    for (port, shared) in twin.witness_ports.iter_mut().zip(&cluster.witness_ports) {
+        port.address = shared.address.clone();
     }
-    cluster.witnesses[0] = None;
-    fs::remove_file(cluster.path("witness-0/entries")).unwrap();
-    cluster.start_witness(0);
-    cluster.append(&entries([3])).await;
-    cluster.assert_serves(0, &entries([0, 1, 3])).await;
-    eventually("the last witness", async || cluster.witnessed_by(1).await.filter(|size| *size == 3)).await;
+    (0..3).for_each(|n| twin.start_replica(n));
+    let race = async |cluster: &Cluster, first: u32| {
+        for number in first..first + 2 {
+            cluster.append(&entries([number])).await;
+        }
+        cluster.log(&cluster.ledger(), |log| log.index_of(&entries([first + 1])[0].id()).is_some()).await.0
+    };
+    let logs = <[_; 2]>::from(tokio::join!(race(&cluster, 0), race(&twin, 2)));
+    drop(twin);
+    cluster.append(&entries([4])).await;
+    let (last, _) = cluster.log(&cluster.ledger(), |log| log.entries().len() == 5).await;
+    assert!(logs.iter().all(|log| last.entries().starts_with(log.entries())));
 }
 
 /// It was once offered each of two second entries, and now shows them in turn. The honest witnesses are slower to answer.
@@ -447,12 +469,14 @@ async fn f10_a_witness_that_keeps_changing_its_story_cannot_keep_a_restarted_led
     let proposal = async move || {
         let tree: tlog::Tree =
             story(turns.fetch_add(1, Relaxed) + 1).iter().map(|it| Hash::leaf(it)).collect();
-        encode(&Some(LogKey::new(&[9; 32].into()).propose(2, tree.root(2).unwrap(), 1)))
+        let (number, root) = (1_000, tree.root(2).unwrap());
+        let vote = Some(LogKey::new(&[9; 32].into()).propose(2, root, Ballot { number, size: 2, root }));
+        encode(&Standing { promise: vote, vote })
     };
     let page = async move |Path(from): Path<usize>| encode(&story(now.load(Relaxed)).split_off(from));
-    let lies = Router::new().route("/proposal", get(proposal)).route("/entries/{from}", get(page));
+    let lies = Router::new().route("/promise", post(proposal)).route("/entries/{from}", get(page));
     let _liar = Process::serve(&cluster.witness_ports[3], lies);
-    (0..3).for_each(|n| cluster.start_witness_slow_to_answer(n, "/proposal"));
+    (0..3).for_each(|n| cluster.start_witness_slow_to_answer(n, "/promise"));
     cluster.power_cut(|_| {});
 
     eventually("an append", async || {

@@ -18,7 +18,7 @@ use tempfile::TempDir;
 use tlog::{Policy, Signer, Witnessed};
 use tokio::{net::TcpSocket, runtime::Runtime, time::sleep};
 use transport::{Client, Method, Party, Response, RoleToken, StatusCode};
-use witness::{LogKey, client::Witness};
+use witness::{Ballot, LogKey, client::Witness};
 
 /// Far longer than anything should take.
 const PATIENCE: Duration = Duration::from_secs(90);
@@ -197,6 +197,11 @@ impl Cluster {
         self.start_witness_behind(n, async |path| path != "/add-checkpoint");
     }
 
+    /// It promises and gives reports, but no entries reach it.
+    pub fn start_witness_without_entries(&mut self, n: usize) {
+        self.start_witness_behind(n, async |path| path != "/add-entries");
+    }
+
     /// It takes half a second to answer at `slow`.
     pub fn start_witness_slow_to_answer(&mut self, n: usize, slow: &'static str) {
         self.start_witness_behind(n, move |path| async move {
@@ -352,9 +357,10 @@ impl Cluster {
         Some(self.witness(n).last_cosigned().await.ok()??.checkpoint().size)
     }
 
-    /// How many entries witness `n` keeps, if it answers.
+    /// How many entries witness `n` has last voted for, if it answers.
     pub async fn kept_by(&self, n: usize) -> Option<u64> {
-        Some(self.witness(n).proposal().await.ok()??.size)
+        let lowest = Ballot { number: 0, size: 0, root: Hash::default() };
+        Some(self.witness(n).promise(&LogKey::new(&[9; 32].into()).prepare(lowest)).await.ok()?.vote?.size)
     }
 
     pub fn witness(&self, n: usize) -> Witness {

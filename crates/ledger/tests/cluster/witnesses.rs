@@ -64,12 +64,14 @@ async fn any_three_witnesses_are_enough_and_the_fourth_is_brought_along_later() 
 async fn with_two_witnesses_down_nothing_new_is_shown_until_one_is_back() {
     let mut cluster = Cluster::new().started();
     cluster.append(&entries([0])).await;
-    (cluster.witnesses[0], cluster.witnesses[1]) = (None, None);
+    // They go down after they have promised, so that the other two are given the entry.
+    (0..2).for_each(|n| cluster.start_witness_without_entries(n));
     eventually("a commit without a quorum", async || {
         assert!(cluster.ledger().append(&entries([1])).await.is_err());
         cluster.kept_by(2).await.filter(|size| *size == 2)
     })
     .await;
+    (cluster.witnesses[0], cluster.witnesses[1]) = (None, None);
     cluster.is_waiting_for("see that").await;
     assert!(cluster.witnessed_by(2).await <= Some(1), "what only two witnesses keep is not signed");
     for n in 0..3 {

@@ -1,8 +1,10 @@
 //! The copy of the log's entries, against an operator who signs what he likes.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use tlog::{Hash, Tree};
 use transport::Bytes;
-use witness::{AddEntries, PAGE_ENTRIES, client::Error};
+use witness::{AddEntries, Ballot, PAGE_ENTRIES, client::Error};
 
 use crate::{
     common::Branch,
@@ -17,9 +19,11 @@ fn entries(common: u64, size: u64) -> Vec<Bytes> {
 
 fn request(entries: &[Bytes]) -> AddEntries {
     let tree: Tree = entries.iter().map(|entry| Hash::leaf(entry)).collect();
-    let size = tree.size();
-    // He calls them all settled, so that they replace whatever can be replaced.
-    AddEntries::new(log_key().propose(size, tree.root(size).unwrap(), size), &tree, entries).unwrap()
+    let (size, root) = (tree.size(), tree.root(tree.size()).unwrap());
+    // Each ballot is higher than the last, so that its entries replace whatever can be replaced.
+    static NUMBER: AtomicU64 = AtomicU64::new(0);
+    let ballot = Ballot { number: NUMBER.fetch_add(1, Relaxed), size, root };
+    AddEntries::new(log_key().propose(size, root, ballot), &tree, entries).unwrap()
 }
 
 #[tokio::test]

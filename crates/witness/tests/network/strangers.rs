@@ -55,7 +55,7 @@ async fn pages_of_entries_are_only_for_the_log_and_its_token_for_this_witness() 
     let anothers = Client::plain().with_token(log_key().token_for(&signer(1).vkey()));
     for client in [Client::plain(), anothers] {
         for (method, path) in
-            [(Method::POST, "/add-entries"), (Method::GET, "/entries/0"), (Method::GET, "/proposal")]
+            [(Method::POST, "/add-entries"), (Method::GET, "/entries/0"), (Method::POST, "/promise")]
         {
             let answer = client.call(method, &address(&rig), path, Bytes::new(), DEADLINE).await.unwrap();
             assert_eq!(answer.status, StatusCode::UNAUTHORIZED, "{path}");
