@@ -13,3 +13,13 @@ A liar can still withhold lines, as one that has lost its disk does, and any two
 **Tests.** `issuing::a_witness_that_makes_up_lines_hides_no_account_from_the_issuer` and `issuing::a_witness_that_never_finishes_does_not_keep_the_issuer_from_starting` in `commands`. Both failed before the fix, and pass with it.
 
 **Cost.** A witness's files are twice as long, so its 256 MiB hold eight million lines and not sixteen. Whoever can read the issuer's links to all four witnesses can make tags, as he could already delete their lines.
+
+## The attempt to break it
+
+This was done after the fix of [K8f](bug-k8f-the-issuer-waits-for-a-dropped-replica.md), which keeps the tags and gives the witnesses every line, up to 8 GiB. No second token was found.
+
+- **Run: real lines in false places.** Accounts were served while the ledger and one witness were down, and the issuer lost its disk. The first witness to answer had its tagged lines reversed, swapped between files,
+  cut off within a pair, or one of them repeated. Every account was refused a second token, and signed again for its first request. That test was not kept.
+- **Run: a witness that keeps failing.** It could fill the issuer's log. That is [K8g](bug-k8g-a-witness-filled-the-issuers-log.md), and is fixed.
+- **Read: a witness that keeps asking for everything.** Its tags were made in the task that supplies all the keepers, and could delay them. They are now made beside the read from the disk.
+- **Read: old files.** A witness can give a starting issuer real files of runs that have ended. They decide nothing, and are dropped again.

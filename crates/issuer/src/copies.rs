@@ -45,6 +45,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const CHECK_EVERY: Duration = Duration::from_secs(5);
 /// How long a line waits for the replicas before the witnesses will do. They are other parties' machines.
 const LEDGER_PATIENCE: Duration = Duration::from_millis(500);
+const WARN_EVERY: Duration = Duration::from_secs(60);
+/// How many characters of a keeper's error are logged.
+const MAX_QUOTED: usize = 300;
 
 type Lengths = BTreeMap<RegisterName, u64>;
 
@@ -124,13 +127,19 @@ impl Copies {
 
     /// Keeps every replica and witness supplied. Each has its own loop, so a frozen one delays nothing.
     pub async fn supply(&self) -> Infallible {
-        let supply_one = async |(keepers, index): (&Keepers, usize)| loop {
-            let Err(why) = self.supply_until_failure(keepers, index).await;
-            if keepers.held.borrow()[index] > 0 {
-                tracing::warn!("{} takes no copy of the register: {why:#}", keepers.all[index].address);
+        let supply_one = async |(keepers, index): (&Keepers, usize)| {
+            let mut quiet_until = Instant::now();
+            loop {
+                let Err(why) = self.supply_until_failure(keepers, index).await;
+                // A witness chooses how often it fails, and with what words. It must not fill our disk with them.
+                if keepers.held.borrow()[index] > 0 && Instant::now() >= quiet_until {
+                    quiet_until = Instant::now() + WARN_EVERY;
+                    let (address, why) = (&keepers.all[index].address, format!("{why:#}"));
+                    tracing::warn!("{address} takes no copy of the register: {why:.MAX_QUOTED$}");
+                }
+                keepers.note(index, 0);
+                sleep(RETRY_PAUSE).await;
             }
-            keepers.note(index, 0);
-            sleep(RETRY_PAUSE).await;
         };
         let all = [&self.ledger, &self.witnesses].into_iter();
         let all = all.flat_map(|keepers| (0..keepers.all.len()).map(move |index| (keepers, index)));

@@ -1,6 +1,15 @@
 //! The issuer of a real deployment: one token for each account and run of days, whatever happens to it.
 
-use std::{collections::BTreeMap, fs, path::Path, sync::Mutex, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::Path,
+    sync::{
+        Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use deployment::{Binaries, Cluster, Options, Process, Role, Service, Shape, Topology, init, read_toml};
 use fleet::VolatileDisks;
@@ -702,4 +711,33 @@ async fn a_witness_that_makes_up_lines_hides_no_account_from_the_issuer() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_witness_that_never_finishes_does_not_keep_the_issuer_from_starting() {
     a_witness_lies_to_an_issuer_with_an_empty_disk(witness::MAX_ISSUER_BYTES / 2).await;
+}
+
+/// It refuses every other page, at great length.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_witness_that_keeps_failing_cannot_fill_the_issuers_log() {
+    const COMPLAINT_BYTES: usize = 500_000;
+    let office = Office::open().await;
+    let first = request(&office.keys().await[&DAY], 0);
+    let witness = office.cluster.with_role(Role::Witness).next().unwrap();
+    witness.kill();
+    static PAGES: AtomicUsize = AtomicUsize::new(0);
+    let take = async |_: Bytes| match PAGES.fetch_add(1, Relaxed) % 2 {
+        0 => Ok(()),
+        _ => Err(transport::Problem::unavailable("disk", "x".repeat(COMPLAINT_BYTES))),
+    };
+    let nothing = protocol::encode(&BTreeMap::<RegisterName, u64>::new());
+    let liar = axum::Router::new()
+        .route("/v1/registers", axum::routing::get(async move || nothing))
+        .route("/v1/registers/{name}/{at}", axum::routing::put(take));
+    let address = witness.node().address(Service::Main);
+    tokio::spawn(transport::serve(transport::listen(&address).await.unwrap(), liar));
+    let accounts = AtomicUsize::new(0);
+    until(async || {
+        office.ask(&accounts.fetch_add(1, Relaxed).to_string(), DAY, &first).await.unwrap();
+        (PAGES.load(Relaxed) > 10).then_some(())
+    })
+    .await;
+    let log = fs::read_to_string(office.issuer().log_path()).unwrap();
+    assert!(log.len() < COMPLAINT_BYTES, "the log has {} bytes", log.len());
 }
