@@ -20,7 +20,7 @@ Three details keep P4 as strong as it was:
 No entry now reaches a witness unless three have promised. So the tests that leave one with too few witnesses let the others promise before they go down, and assert what they did.
 The runs `ledger-ends` of `promises/` are unchanged, and for the same reason their backups now end with entries that no witness keeps.
 
-Ten random histories were run with a driver that was not kept. Each had seven restarts of the ledger from any earlier backup or from nothing, with witnesses down or deaf to entries or checkpoints, one witness that
+`accidents`, the attacks on the ledger and on clones, the simulator's deployments 1 to 40 and `ledger-ends-1` passed with the fix. Ten random histories were run with a driver that was not kept. Each had seven restarts of the ledger from any earlier backup or from nothing, with witnesses down or deaf to entries or checkpoints, one witness that
 was emptied or put back at random, and appends of up to two pages. Every checkpoint that the ledger sent was recorded, and all were of the final log. Every acknowledged entry stayed, and each ledger went on once all witnesses were up.
 
 **Cost.** A round that adds entries takes one more request to each witness, and two more syncs there. That was not measured. A new leader needs three witnesses that can write to their disks, even if the log has not grown.

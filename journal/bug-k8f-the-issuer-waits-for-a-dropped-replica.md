@@ -17,6 +17,8 @@ The planted bug `issuer-signs-on-most-copies` takes the place of `issuer-trusts-
 `an_issuer_whose_disk_is_empty_old_or_damaged_…` now demands that nothing is signed with one replica and two witnesses down, where it took two replicas away.
 The simulator's round `issuer-power-cuts` strikes the witnesses too, since their copies would otherwise hide a missing sync.
 
+`gone-for-good`, `v7-issuer-forgets`, `issuer-down`, `issuer-copies`, `issuer-and-one-copy`, `registers-1` and `two-witnesses-down` all held, unchanged, on a debug build.
+
 **Cost.**
 - Nothing is signed while a replica and two witnesses are down together. Before, two replicas were enough.
 - A signature waits for the slowest replica, for half a second at most. That was not measured.
