@@ -155,6 +155,7 @@ impl Health for Counter {
             && self.calendar.is_complete()
             && self.calendar.accounts_are_current()
             && self.clerk.can_record()
+            && !self.clerk.disk_hangs()
     }
 
     fn measure(&self, metrics: &mut Metrics) {

@@ -35,6 +35,7 @@ impl<'a> Findings<'a> {
         [
             Vec::from_iter(self.wrong_clocks()),
             Vec::from_iter(self.full_disks()),
+            Vec::from_iter(self.hung_disks()),
             self.mixed_builds(),
             self.no_leaders(),
             Vec::from_iter(self.too_few_witnesses()),
@@ -63,6 +64,15 @@ impl<'a> Findings<'a> {
     fn full_disks(&self) -> Option<String> {
         let names = list(self.all().filter(|(_, answer)| has_full_disk(answer)).map(|(node, _)| &node.name))?;
         Some(see("TallyDiskFull", format!("the disk is full on {names}")))
+    }
+
+    fn hung_disks(&self) -> Option<String> {
+        let hangs = |status: &NodeStatus| {
+            status.waiting_for().is_some_and(|it| it.starts_with("its disk, which hangs"))
+        };
+        let hung = self.all().filter(|(_, answer)| answer.as_ref().is_ok_and(hangs));
+        let names = list(hung.map(|(node, _)| &node.name))?;
+        Some(format!("the disk hangs on {names}; a node goes on by itself once its write ends"))
     }
 
     fn mixed_builds(&self) -> Vec<String> {

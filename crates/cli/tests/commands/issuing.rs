@@ -21,9 +21,12 @@ use tokio::{
     sync::mpsc,
     time::{sleep, timeout},
 };
-use transport::{BearerToken, Bytes, Client, Method};
+use transport::{BearerToken, Bytes, Client, Method, StatusCode};
 
-use crate::site::{PATIENCE, Site, TALLY};
+use crate::{
+    monitoring::until_answers,
+    site::{PATIENCE, Site, TALLY},
+};
 
 const DAY: Day = Day(21_000);
 
@@ -258,6 +261,29 @@ async fn a_power_cut_just_after_a_signature_gives_no_account_a_second_token() {
         assert_eq!(office.ask(&account, day, &first).await, Ok(signature));
     };
     join_all(signed.into_iter().map(ask_again)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_issuer_whose_disk_hangs_is_not_ready_and_status_names_hung_disks_first() {
+    let office = Office::made(RunLength::ONE_DAY);
+    let sick =
+        ["issuer-1", "aggregator-0-1", "aggregator-0-2"].map(|name| office.cluster.process(name).unwrap());
+    let disks = VolatileDisks::of(sick.iter().copied()).unwrap();
+    office.start().await;
+    let first = request(&office.keys().await[&DAY], 0);
+    office.ask("ann", DAY, &first).await.unwrap();
+    until_answers(office.issuer().node(), "/readyz", StatusCode::OK).await;
+
+    sick.iter().for_each(|node| disks.of_node(node).unwrap().set_syncs(Syncs::Hang));
+    let credential = office.cluster.deployment().credential("zoe").unwrap();
+    until(async || {
+        assert!(office.post(credential.clone(), DAY, first.clone()).await.is_err());
+        let said = office.site.run("status").err()?;
+        let (_, hung) = said.lines().next()?.split_once("the disk hangs on")?;
+        sick.iter().all(|node| hung.contains(&node.node().name)).then_some(())
+    })
+    .await;
+    until_answers(office.issuer().node(), "/readyz", StatusCode::SERVICE_UNAVAILABLE).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -44,7 +44,7 @@ pub async fn get(client: &Client, node: &Node, path: &str) -> anyhow::Result<(St
     Ok((answer.status, String::from_utf8(answer.body.into())?))
 }
 
-async fn until_answers(node: &Node, path: &str, wanted: StatusCode) {
+pub async fn until_answers(node: &Node, path: &str, wanted: StatusCode) {
     persist(async || {
         let (status, _) = get(&Client::plain(), node, path).await?;
         ensure!(status == wanted, "{} answers {status} to {path}", node.name);
