@@ -5,7 +5,7 @@
 **Cause.** An offer that starts at midnight may have been made the day before, so its start did not show that it was late.
 
 **Fix.** The hour from 22:00 cannot close before midnight. An offer that follows that close in the log was therefore not there when the day began.
-An offer that comes between midnight and that close, or after an hour with no uploads, still rests on the ten minutes' notice alone.
+An offer that comes between midnight and that close, or after an hour with no uploads, was still not marked, which is [K17c](bug-k17c-a-late-job-before-the-days-first-close.md).
 
 **Test.** `a_job_that_comes_late_in_the_hour_after_midnight_has_missed_it`.
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use protocol::{Catalog, CheckedJob, CheckedOffer, Entry, GRACE_SECONDS, Hash, Slot, Slots};
+use protocol::{Catalog, CheckedJob, CheckedOffer, Entry, GRACE_SECONDS, Hash, Offer, Slot, Slots};
 use question::Question;
 
 use crate::{expected_limits, size::check_offer};
@@ -28,26 +28,34 @@ pub(crate) fn charged_at(catalog: &Catalog, job: &Hash, slots: Slots) -> Option<
 }
 
 /// Whether `job` was put on offer only after `slot` had begun. An offer for the rest of a day starts with the hour in
-/// which it was made. One that starts at midnight may have been made the day before, unless it follows the close of an
-/// hour whose grace lasted until then.
+/// which it was made. One for a whole day may have been made the day before, unless it follows the close of an hour whose
+/// grace lasted until midnight. So the ledger [dates](needs_dating) its own.
 fn came_late(catalog: &Catalog, size: u64, job: &Hash, slot: Slot) -> bool {
     // A test deployment's phones wait for their jobs.
     if catalog.trust().no_noise_jobs {
         return false;
     }
     let closed_at_its_start = Slot(slot.0.saturating_sub(1 + Slot::at(GRACE_SECONDS).0));
-    let precedes_that_close = |index| {
-        catalog
-            .uploads_until(closed_at_its_start, index)
-            .next()
-            .is_none_or(|(it, _)| it < closed_at_its_start)
+    let follows_that_close = |index| {
+        catalog.uploads_until(closed_at_its_start, index).next().is_some_and(|it| it.0 == closed_at_its_start)
     };
-    let at_the_start = offers(catalog, size, slot).find(|offer| {
-        offer.slots().start < slot
-            || slot == slot.day().slots().start
-                && catalog.index_of(&offer.id()).is_some_and(precedes_that_close)
-    });
-    at_the_start.is_some_and(|offer| !offer.offer().jobs.contains(job))
+    let was_made_in_it = |offer: &CheckedOffer| {
+        offer.slots().start == slot
+            && (offer.slots() != slot.day().slots()
+                || catalog.index_of(&offer.id()).is_some_and(follows_that_close))
+    };
+    let mut replacements = offers(catalog, size, slot).zip(offers(catalog, size, slot).skip(1));
+    replacements.any(|(new, old)| was_made_in_it(new) && !old.offer().jobs.contains(job))
+}
+
+/// Whether `offer`, if it is logged in the slot `now`, would bring a job late and not show it. It must then follow a copy
+/// of itself that is for that slot alone.
+pub fn needs_dating(catalog: &Catalog, offer: &Offer, now: Slot) -> bool {
+    let is_late = |job: &Hash| {
+        catalog.jobs().get(job).is_some_and(|it| it.job.slots.contains(now))
+            && catalog.current_offer(now).is_some_and(|current| !current.offer().jobs.contains(job))
+    };
+    !catalog.trust().no_noise_jobs && offer.slots == now.day().slots() && offer.jobs.iter().any(is_late)
 }
 
 /// How many of `slots` have begun and were missed by `job`. An hour is missed if the job came late, or if its last

@@ -231,11 +231,14 @@ impl State {
         self.catalog.witness(time);
     }
 
-    /// Whether any of `entries` is an offer that was planned without knowing of the newest. That one may have settled
+    /// Whether the offers among `entries` were planned without knowing of the newest. That one may have settled
     /// its day's weights.
     fn is_overtaken(&self, entries: &[Bytes]) -> bool {
-        let next = self.catalog.offer_entries();
-        entries.iter().any(|entry| matches!(decode(entry), Ok(Entry::Offer(offer)) if offer.serial != next))
+        let serial = |entry: &Bytes| match decode(entry) {
+            Ok(Entry::Offer(offer)) => Some(offer.serial),
+            _ => None,
+        };
+        entries.iter().find_map(serial).is_some_and(|first| first != self.catalog.offer_entries())
     }
 
     /// Whether a watermark of `group` comes after the first `read` entries. Another start of that group may have logged it.

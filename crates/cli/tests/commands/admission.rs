@@ -220,6 +220,38 @@ async fn a_job_that_comes_late_in_the_hour_after_midnight_has_missed_it() {
     assert_eq!([missed(&hasty, 0).await, missed(&timely, 2).await], [[1, 0], [0, 0]]);
 }
 
+/// Nobody uploads, so no close shows that the day has begun.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_that_comes_late_after_midnight_has_missed_that_hour_though_nothing_has_closed() {
+    let stage = Stage::start(Options::default()).await;
+    let midnight = START;
+    let [timely, hasty] = ["timely", "hasty"].map(|name| {
+        let sql = "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 0.1, days = 1, releases = '1h', start = 'next hour') \
+                   COUNT(*) AS uploads FROM check_ins";
+        query::compile(name, sql, &query::Schema::EXAMPLE.parse().unwrap(), midnight).unwrap()
+    });
+    persist(async || stage.api.create_job(&timely).await).await;
+    let (trust, ledger) =
+        (stage.site.deployment().trust().unwrap(), stage.site.deployment().ledger().unwrap());
+    let mut catalog = protocol::Catalog::new(trust.clone().into());
+    let deadline = std::time::Instant::now() + PATIENCE;
+    while catalog.current_offer(midnight).is_none_or(|it| it.offer().jobs.is_empty()) {
+        assert!(std::time::Instant::now() < deadline, "tomorrow's offer never had the job");
+        catalog.advance(
+            persist(async || ledger.follow(catalog.position().clone(), &trust.ledger).await).await.0,
+        );
+    }
+    stage.advance_to(midnight).await;
+    wait_until_offered(&stage.site, id(&timely)).await;
+    log(&stage.site, &[Entry::Job(hasty.clone())]).await;
+    wait_until_offered(&stage.site, id(&hasty)).await;
+    stage.advance_to(midnight.plus(1)).await;
+    let missed = async |job| {
+        stage.api.releases(id(job)).await.unwrap()[..2].iter().map(|it| it.hours_missed).collect::<Vec<_>>()
+    };
+    assert_eq!([missed(&hasty).await, missed(&timely).await], [[1, 0], [0, 0]]);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn two_fronts_that_race_for_the_last_room_admit_one_job() {
     let stage = Stage::start(Options::default()).await;
