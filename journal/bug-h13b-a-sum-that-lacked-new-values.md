@@ -4,7 +4,7 @@
 
 **Cause.** The console took a job's dimensions to list every value that a row can have.
 
-**Fix.** It compares each dimension with the current schema, allowing for the job's filter, and marks a sum over one that lacks values as *outgrown*. A dimension that is a `CASE` is not compared.
+**Fix.** It compares each dimension with the current schema, allowing for the job's filter, and marks a sum over one that lacks values as *outgrown*. A dimension that is a `CASE` was not compared, which is [H13c](bug-h13c-a-case-was-never-outgrown.md).
 
 **Test.** "a sum of cohorts is marked once the schema has values that the job lacks", in `tools/browser/large.test.js`.
 

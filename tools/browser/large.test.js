@@ -173,6 +173,34 @@ browse("a sum of cohorts is marked once the schema has values that the job lacks
   await inspect(page, "outgrown");
 });
 
+browse("a sum over a CASE or a test is marked once the schema lets it come out as something that the job lacks", async (page) => {
+  const [platform, score, always] = [{ column: "platform" }, { column: "score" }, { value: { integer: 1 } }];
+  const named = (...names) => ({ name: "platform", values: { names } });
+  const upTo = (to, optional = false) => ({ name: "score", values: { range: { from: 5, to } }, optional });
+  const isMarked = async (bucket, domain, columns, where) => {
+    const question = JSON.stringify({ from: "warnings", where, select: { bucket } });
+    await serve(page, { ...job, question, dimensions: job.dimensions.with(2, { column: "bucket", domain }) }, report, columns);
+    await page.goto("about:blank");
+    await page.goto(link);
+    await page.locator(".chart svg").waitFor();
+    return (await page.locator(".legend").textContent()).includes("outgrown");
+  };
+  const choice = (test, result, otherwise) => ({ case: [[test, result], [always, otherwise]] });
+  const [isHigh, other] = [{ between: [score, 8, null] }, { value: { name: "other" } }];
+  const [names, numbers] = [{ names: ["android", "ios", "other"] }, { range: { first: 0, count: 10 } }];
+  const wider = [named("android", "ios", "web"), upTo(20)];
+  assert.equal(await isMarked(choice(isHigh, platform, other), names, [named("android", "ios"), upTo(20, true)]), false);
+  assert.equal(await isMarked(choice(isHigh, platform, other), names, wider), true);
+  assert.equal(await isMarked(choice(isHigh, other, choice(always, platform, other)), names, wider), true);
+  assert.equal(await isMarked(choice({ in: [platform, [{ name: "ios" }]] }, platform, other), names, wider), false);
+  assert.equal(await isMarked(choice(isHigh, always, score), numbers, wider), false);
+  assert.equal(await isMarked(choice(isHigh, always, score), numbers, [upTo(9, true)]), true);
+  assert.equal(await isMarked(isHigh, numbers, wider), false);
+  assert.equal(await isMarked(isHigh, numbers, [upTo(9, true)]), true);
+  // Neither end of the new values passes this filter, but some between them do.
+  assert.equal(await isMarked(score, numbers, wider, { or: [{ not: isHigh }, { between: [score, 12, 13] }] }), true);
+});
+
 browse("each of a release's caveats is shown", async (page) => {
   await serve(page, job, (start) => ({ ...report(start), caveats: [{ kind: "may_hold_back" }, { kind: "shared_limit" }, { kind: "older_apps" }, { kind: "may_be_outgrown" }, { kind: "outgrown", column: "score", from: 5, to: 9 }] }));
   await page.goto(link);
