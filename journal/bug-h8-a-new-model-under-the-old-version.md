@@ -10,7 +10,7 @@ model that the app's schema can name, so the phone goes on recording. It takes a
 **Tests.** `a_refused_description_does_not_leave_later_rows_with_the_old_one` in the SDK, and
 `test_an_app_keeps_to_the_newest_model_that_its_schema_can_name` in `crates/sdk/tests/phones.py`.
 
-**Cost.** An old app gets a model beyond its range only with an update, or once the older models are retired. In that last case it records no rows, and totals leave it out.
+**Cost.** An old app gets a model beyond its range only with an update, or once the older models are retired. In that last case it recorded no rows, which is [H8b](bug-h8b-a-phone-that-recorded-nothing.md).
 
 ## The attempt to break it
 

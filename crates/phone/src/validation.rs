@@ -53,6 +53,25 @@ impl Schema {
         self.table(table).ok_or_else(|| ColumnError::Table(table.into()))?;
         check(self.columns(table).filter(|column| !column.is_built_in()), given, Some(description))
     }
+
+    /// As [`check_event`](Self::check_event), but the row goes without those of the phone's columns for which neither
+    /// `given` nor `description` has a value that is allowed. The phone's row in `check_ins` lacks them too.
+    pub fn allowed_event(
+        &self,
+        table: &str,
+        given: &[(String, Value)],
+        description: &Columns,
+    ) -> Result<Columns, ColumnError> {
+        self.table(table).ok_or_else(|| ColumnError::Table(table.into()))?;
+        let own = self.allowed_description(given);
+        let is_unknown = |column: &&Column| {
+            column.of == Subject::Phone && own.get(&column.name).or(description.get(&column.name)).is_none()
+        };
+        let mut given = given.to_vec();
+        given.retain(|(name, _)| !self.columns(table).filter(is_unknown).any(|column| column.name == *name));
+        let declared = self.columns(table).filter(|column| !column.is_built_in() && !is_unknown(column));
+        check(declared, &given, Some(description))
+    }
 }
 
 fn check<'a>(

@@ -13,6 +13,7 @@ use crate::{Schema, Values, noise::can_run_out};
 const MAX_OUTGROWN: usize = 16;
 /// The columns that the library works out, whatever the schema.
 const IN_EVERY_APP: [&str; 2] = [HOURS_AGO, "warnings_seen"];
+const MODEL_VERSION: &str = "model_version";
 
 /// One such thing. `Display` gives its name in exports.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -108,12 +109,13 @@ impl Caveat {
 }
 
 /// A job does not say how old its columns and values are, so any that a schema declares may be new. A job that only groups
-/// by one loses nothing, since rows that lack it are in no cohort. They would be in its subtotals.
+/// by one loses nothing, since rows that lack it are in no cohort. They would be in its subtotals. The model's version
+/// is the exception: an old app can run a model that it cannot name, and its rows belong in that model's cohort.
 fn loses_rows_of_old_apps(job: &Job, question: &Question) -> bool {
     let read = question.filter.iter().chain(question.select.values()).flat_map(Expr::columns);
     let mut columns = if question.rollup { question.columns(job) } else { read.collect() };
     columns.retain(|column| !IN_EVERY_APP.contains(column));
-    !columns.is_empty()
+    !columns.is_empty() || question.columns(job).contains(MODEL_VERSION)
 }
 
 impl fmt::Display for Caveat {

@@ -24,7 +24,8 @@ pub struct RecordingError {
 /// What became of a row that could not be recorded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, uniffi::Enum)]
 pub enum RecordingErrorKind {
-    /// The schema does not allow the row, so it was dropped. This is a mistake in the app.
+    /// The schema does not allow the row, so it was dropped, or else kept without the columns that the phone's description
+    /// lacks. This is a mistake in the app, or the app is too old for its model.
     Refused,
     /// Too many rows were waiting for the disk, so it was dropped.
     QueueFull,

@@ -51,17 +51,16 @@ impl Tally {
     /// are unknown until the next.
     pub fn describe(&self, columns: HashMap<String, Value>) {
         let given = to_pairs(columns);
-        let described = self.schema.check_description(&given);
-        if described.is_err() {
+        self.enqueue("the phone's description", |_| {
+            let checked = self.schema.check_description(&given).map(Change::Describe);
             // The old description is no longer true, and later rows must not be labelled with it.
-            let allowed = Change::Describe(self.schema.allowed_description(&given));
-            self.store.with_queue(|queue| queue.push(allowed));
-        }
-        self.enqueue("the phone's description", |_| described.map(Change::Describe));
+            checked.map_err(|why| (why, Some(Change::Describe(self.schema.allowed_description(&given)))))
+        });
     }
 
     /// Keeps a warning for the next upload, and returns a number for it that never leaves the phone.
-    /// A row that the schema does not allow is dropped, and counted among the recording errors.
+    /// A row that the schema does not allow is counted among the recording errors. It is dropped, unless all that it lacks
+    /// is what the phone's description lacks.
     pub fn record_warning(&self, columns: HashMap<String, Value>) -> u64 {
         self.record(WARNINGS, columns).0
     }
@@ -119,22 +118,35 @@ impl Tally {
 impl Tally {
     fn record(&self, table: &str, columns: HashMap<String, Value>) -> WarningId {
         let (id, given) = (WarningId(self.next_id.fetch_add(1, Relaxed)), to_pairs(columns));
-        self.enqueue(&format!("a row of {table}"), |description| {
-            let columns = self.schema.check_event(table, &given, description)?;
+        let change = |columns| {
             let event =
                 if table == WARNINGS { Warning::new(columns).into() } else { Event::new(table, columns) };
-            Ok(Change::Record(id, event.at(now())))
+            Change::Record(id, event.at(now()))
+        };
+        self.enqueue(&format!("a row of {table}"), |description| {
+            let checked = self.schema.check_event(table, &given, description).map(change);
+            // A phone that is not fully described still checks in, and must not pass for one that saw nothing.
+            checked
+                .map_err(|why| (why, self.schema.allowed_event(table, &given, description).ok().map(change)))
         });
         id
     }
 
-    /// Queues the change that `check` makes, given the phone's description, or counts why it could make none.
-    fn enqueue(&self, what: &str, check: impl FnOnce(&Columns) -> Result<Change, ColumnError>) {
+    /// Queues the change that `check` makes, given the phone's description, or else counts why that was refused, and queues
+    /// whatever part of it is allowed.
+    fn enqueue(
+        &self,
+        what: &str,
+        check: impl FnOnce(&Columns) -> Result<Change, (ColumnError, Option<Change>)>,
+    ) {
         self.store.with_queue(|queue| match check(queue.description()) {
             Ok(change) => queue.push(change),
             // A phone that has opted out keeps no description, and no trace of what the app tried to record.
             Err(_) if queue.is_opted_out() => {}
-            Err(why) => queue.count_error(RecordingErrorKind::Refused, format!("{what} was refused: {why}")),
+            Err((why, allowed)) => {
+                queue.count_error(RecordingErrorKind::Refused, format!("{what} was refused: {why}"));
+                allowed.into_iter().for_each(|change| queue.push(change));
+            }
         });
     }
 

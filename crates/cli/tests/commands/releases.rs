@@ -168,7 +168,7 @@ async fn phones_are_counted_and_an_engineer_reads_the_release() {
     let when = "2030-01-01T00:00:00Z,2030-01-01T02:00:00Z,0,2";
     assert!(
         csv.starts_with(&format!(
-            "{heading}\n{job},0,{when},,2,9999.example,{},{},",
+            "{heading}\n{job},0,{when},older_apps,2,9999.example,{},{},",
             uploads.value, uploads.low
         )),
         "{csv}"

@@ -197,6 +197,21 @@ fn old_and_new() -> [Schema; 2] {
     .map(|text| text.parse().unwrap())
 }
 
+/// An old app can be left with only models that it cannot name, and its rows are then missing from those models' cohorts.
+#[test]
+fn a_job_that_groups_by_the_models_version_is_marked_for_older_apps() {
+    for group in ["model_version", "IF(model_version > 9, 'new', 'old')"] {
+        let sql = format!(
+            "SELECT WITH DIFFERENTIAL_PRIVACY OPTIONS (epsilon = 1) {group} AS model, COUNT(*) AS n FROM warnings GROUP BY 1"
+        );
+        let job = query::compile("a", &sql, &Schema::EXAMPLE.parse().unwrap(), protocol::Slot(0)).unwrap();
+        assert!(query::Caveat::of(&job).contains(&query::Caveat::OlderApps), "{group}");
+    }
+    let sql = include_str!("../../../../examples/jobs/warning-rate.sql");
+    let job = query::compile("a", sql, &Schema::EXAMPLE.parse().unwrap(), protocol::Slot(0)).unwrap();
+    assert!(query::Caveat::of(&job).contains(&query::Caveat::OlderApps));
+}
+
 #[test]
 fn a_job_is_marked_if_an_old_app_keeps_from_it_rows_that_it_would_count() {
     let [old, new] = old_and_new();

@@ -385,11 +385,41 @@ fn a_refused_description_does_not_leave_later_rows_with_the_old_one() {
     warn(&tally, 5);
     drop(tally);
     let tally = handset.open();
-    assert_eq!(scores(&tally), [0; 0]);
+    assert!(
+        tally
+            .test_rows(WARNINGS.into())
+            .unwrap()
+            .iter()
+            .all(|row| !row.columns.contains_key("model_version"))
+    );
     assert_eq!(
         tally.test_description().unwrap(),
         columns("app_version=6 platform=ios language=pt region=BR")
     );
+}
+
+/// Such a phone still checks in, so without its rows it would pass for one that saw nothing.
+#[test]
+fn a_phone_that_the_schema_cannot_describe_keeps_its_rows_without_the_unknown_columns() {
+    let handset = Handset::new();
+    let tally = handset.open();
+    warn(&tally, 5);
+    tally.describe(columns("model_version=17 app_version=6 platform=ios language=pt region=BR"));
+    warn(&tally, 6);
+    tally.record_warning(columns("model_version=17 link_category=download sender=group score=7"));
+    // The row's own column is wrong.
+    warn(&tally, 99);
+    // This one would be given the description's version.
+    describe(&tally, "PT");
+    tally.record_warning(columns("model_version=17 link_category=download sender=group score=8"));
+    assert_eq!(errors(&tally).iter().map(|it| it.1).sum::<u64>(), 6);
+    drop(tally);
+
+    let tally = handset.open();
+    assert_eq!(scores(&tally), [5, 6, 7]);
+    let rows = tally.test_rows(WARNINGS.into()).unwrap();
+    assert!(rows.iter().all(|row| !row.columns.contains_key("model_version")));
+    assert_eq!(rows[2].columns["region"], Value::Name { name: "BR".into() });
 }
 
 #[test]
