@@ -284,7 +284,11 @@ paths:
                 type: object
                 required: [share, margin, measured_in, is_large]
                 properties:
-                  share: { type: number, minimum: 0, maximum: 1 }
+                  share:
+                    description: If measured, it includes the answers that are missing for new installations and withheld cohorts
+                    type: number
+                    minimum: 0
+                    maximum: 1
                   margin: { type: number, description: Of a 95% interval }
                   measured_in:
                     description: The period measured, or null if this is only the plan's forecast

@@ -91,16 +91,16 @@ browse("the share held back is shown beside a release, and is a warning when it 
   const day = { start: START + 24, end: START + 48 };
   const estimates = {
     [START + 6 * 109]: { share: 0.02, measured_in: null, is_large: false },
-    [START + 6 * 110]: { share: 0.03, measured_in: day, is_large: false },
-    [START + 6 * 111]: { share: 0.25, measured_in: day, is_large: true },
+    [START + 6 * 110]: { share: 0.03, margin: 0.012, measured_in: day, is_large: false },
+    [START + 6 * 111]: { share: 0.25, margin: 0.04, measured_in: day, is_large: true },
   };
   await page.route("**/api/jobs/large/held-back/*", (route) =>
     route.fulfill({ json: estimates[route.request().url().split("/").at(-1)] }),
   );
   await page.goto(link);
-  await see(page.getByRole("alert"), /These counts are too low.* Phones held back about 25% of their answers in/);
+  await see(page.getByRole("alert"), /These counts are too low.* Phones held back about 25\.0% ± 4\.0 of their answers in/);
   for (const [release, words] of [
-    [109, "Phones held back about 3% of their answers in"],
+    [109, "Phones held back about 3.0% ± 1.2 of their answers in"],
     [108, "The plan expects phones to hold back 2% of their answers."],
   ]) {
     await page.getByLabel("Release", { exact: true }).selectOption(String(START + 6 * release));

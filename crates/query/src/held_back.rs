@@ -19,7 +19,8 @@ const NEARLY_ALL: f64 = 0.9;
 /// How many of a job's answers were held back.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HeldBack {
-    /// From 0 to 1.
+    /// From 0 to 1. If it is measured, it includes the answers that are missing because the app was newly installed, or
+    /// because their cohorts were withheld. Releases cannot tell these apart.
     pub share: f64,
     /// Noise, chance and withheld cohorts move it by less than this, 19 times in 20.
     pub margin: f64,
@@ -34,8 +35,10 @@ pub struct HeldBack {
 pub struct Turnout {
     /// The job's `uploads`, over all its cohorts.
     pub answers: Total,
-    /// The phones that had any rows in its table.
+    /// The phones that had any rows in its table, as another job counted them.
     pub phones: Total,
+    /// The uploads that are in none of that other job's released cohorts. Any of them may have had rows too.
+    pub uncounted: Total,
     /// How many cohorts `answers` is the sum of.
     pub cohorts: usize,
 }
@@ -68,16 +71,23 @@ impl HeldBack {
         if missing_at_first > 1.0 - NEARLY_ALL || has_shrunk && later.cohorts < first.cohorts {
             return None;
         }
-        let expected = first.answers.value / first.phones.value * later.phones.value;
+        // More answers than phones show only that the other job missed some.
+        let expected = (1.0 - missing_at_first) * later.phones.value;
         let answered = later.answers.value / expected;
         // A count varies by chance as well, with a variance of about its size.
         let variance = |total: Total| total.variance + total.value.max(0.0);
         let relative: f64 = totals.map(|total| variance(total) / total.value.powi(2)).iter().sum();
+        let relative = relative + later.uncounted.variance / later.phones.value.powi(2);
         let margin = Z_95 * (answered.powi(2) * relative + variance(later.answers) / expected.powi(2)).sqrt();
         // Those who were missing at first may be in cohorts that have since grown enough to appear.
         let margin = margin + missing_at_first;
         let share = (1.0 - answered).clamp(0.0, 1.0);
-        Some(Self { share, margin, measured_in: Some(slots), is_large: share > LARGE_SHARE.max(margin) })
+        let is_large = share > LARGE_SHARE.max(margin);
+        // If the phones that were not counted had rows too, the share is higher. They cannot make it lower.
+        let answered_among = |phones: f64| later.answers.value.max(0.0) / phones;
+        let if_all_had_rows =
+            answered_among(later.phones.value) - answered_among(later.phones.value + later.uncounted.value);
+        Some(Self { share, margin: margin + if_all_had_rows, measured_in: Some(slots), is_large })
     }
 
     /// For a job that cannot be measured.

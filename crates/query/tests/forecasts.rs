@@ -69,7 +69,12 @@ fn estimate_and_truth(sql: &str, days: &[(f64, f64)]) -> (Option<HeldBack>, f64)
             }
         }
         let exact = |value| Total { value, variance: 0.0, cap: 1.0 };
-        turnouts.push(Turnout { answers: exact(answers), phones: exact(phones), cohorts: 2 });
+        turnouts.push(Turnout {
+            answers: exact(answers),
+            phones: exact(phones),
+            uncounted: exact(0.0),
+            cohorts: 2,
+        });
         truth = held / (held + answers);
     }
     let last = Slots::starting(Slot(24 * (days.len() as u32 - 1)), 24);
@@ -108,11 +113,35 @@ fn a_share_held_back_that_is_called_measured_is_right_in_a_wave_and_after_one() 
 #[test]
 fn cohorts_that_fall_below_the_threshold_are_not_taken_for_answers_held_back() {
     let exact = |value| Total { value, variance: 0.0, cap: 1.0 };
-    let turnout =
-        |answers, phones, cohorts| Turnout { answers: exact(answers), phones: exact(phones), cohorts };
+    let turnout = |answers, phones, cohorts| Turnout {
+        answers: exact(answers),
+        phones: exact(phones),
+        uncounted: exact(0.0),
+        cohorts,
+    };
     let measured = |first, later| HeldBack::measured(first, later, Slots::starting(Slot(24), 24));
     assert_eq!(measured(turnout(9000.0, 9000.0, 40), turnout(2000.0, 4000.0, 10)), None);
     assert_eq!(measured(turnout(5000.0, 9000.0, 10), turnout(20_000.0, 36_000.0, 40)), None);
+}
+
+#[test]
+fn the_margin_of_a_measured_share_allows_for_phones_that_the_other_job_did_not_count() {
+    let exact = |value| Total { value, variance: 0.0, cap: 1.0 };
+    // A million phones are warned each day. So many of them hold back, and so many are in no cohort of the other job.
+    let day = |(held, uncounted): (f64, f64)| Turnout {
+        answers: exact(1e6 - held),
+        phones: exact(1e6 - uncounted),
+        uncounted: exact(uncounted),
+        cohorts: 2,
+    };
+    let cases =
+        [0.0, 4e4, 8e4].into_iter().flat_map(|held| [0.0, 4e4, 8e4].map(|uncounted| (held, uncounted)));
+    for (first, later) in cases.clone().flat_map(|first| cases.clone().map(move |later| (first, later))) {
+        let found = HeldBack::measured(day(first), day(later), Slots::starting(Slot(24), 24)).unwrap();
+        let truth = later.0 / 1e6;
+        assert!((found.share - truth).abs() <= found.margin, "{first:?}, then {later:?}: {found:?}");
+        assert!(truth > 0.05 || !found.is_large, "{first:?}, then {later:?}: {found:?}");
+    }
 }
 
 #[test]

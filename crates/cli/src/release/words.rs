@@ -194,7 +194,8 @@ pub fn held_back(query::HeldBack { share, margin, measured_in, is_large }: query
     let (share, margin) = (100.0 * share, 100.0 * margin);
     let estimate = match measured_in {
         Some(slots) => format!(
-            "Phones held back about {share:.1}% ± {margin:.1} of their answers in {}.",
+            "Phones held back about {share:.1}% ± {margin:.1} of their answers in {}. That includes any that are \
+             missing because the app was newly installed, or because their cohorts were withheld.",
             crate::output::period(slots)
         ),
         None => format!(
@@ -202,7 +203,7 @@ pub fn held_back(query::HeldBack { share, margin, measured_in, is_large }: query
              it can be far more."
         ),
     };
-    let warning = "Warning: these counts are too low, because phones have run out of privacy budget. Raise the job's noise.";
+    let warning = "Warning: these counts are too low, probably because phones have run out of privacy budget. Raise the job's noise.";
     if is_large { format!("{warning}\n{estimate}") } else { estimate }
 }
 

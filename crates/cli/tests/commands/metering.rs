@@ -80,6 +80,7 @@ async fn phones_that_have_spent_a_job_s_budget_are_left_out_and_the_results_warn
         said.contains(&format!("about {:.1}%", 100.0 * estimate.share)),
         "the reader's own measure: {said}"
     );
+    assert!(said.contains("missing because the app was newly installed"), "{said}");
     // The mark follows from the job, so it needs no measurement.
     assert!(said.contains("May be too low"), "{said}");
     for command in ["export sharp", "get sharp --json", "get sharp --format jsonl"] {

@@ -211,15 +211,15 @@ function inOneRelease(view, choose) {
   );
 }
 
-function heldBack(job, { share, measured_in: measured, is_large: isLarge, whyUnknown }) {
+function heldBack(job, { share, margin, measured_in: measured, is_large: isLarge, whyUnknown }) {
   if (whyUnknown !== undefined) {
     const unknown = `These counts may be too low. How many answers phones held back is not known. ${whyUnknown}`;
     return parsed(job.question).from !== "check_ins" && aside(unknown);
   }
   const estimate = measured
-    ? `Phones held back about ${percent(share)} of their answers in ${span(measured)}.`
+    ? `Phones held back about ${(100 * share).toFixed(1)}% ± ${(100 * margin).toFixed(1)} of their answers in ${span(measured)}. That includes any that are missing because the app was newly installed, or because their cohorts were withheld.`
     : `The plan expects phones to hold back ${percent(share)} of their answers. That is not measured here, and in a wave it can be far more.`;
-  if (isLarge) return complaint(`These counts are too low, because phones have run out of privacy budget. ${estimate}`);
+  if (isLarge) return complaint(`These counts are too low, probably because phones have run out of privacy budget. ${estimate}`);
   // A job on check-ins is never held back. Any other can be in a wave, even if the plan expects none of that.
   return (share > 0 || parsed(job.question).from !== "check_ins") && aside(estimate);
 }

@@ -28,6 +28,10 @@ pub(crate) struct Sources {
     slots: Slots,
     answers: Tiling,
     phones: Tiling,
+    /// The column `uploads` of the same releases as `phones`.
+    counted: Tiling,
+    /// All the period's uploads, by the log.
+    uploads: f64,
 }
 
 /// How many estimates may hold whole releases.
@@ -76,9 +80,13 @@ pub(crate) fn sources(catalog: &Catalog, job: &CheckedJob, end: Slot) -> Option<
         running.filter_map(|it| Some((it, HeldBack::column_of_phones(it, &table)?))).collect();
     // The job with fewest cohorts withholds least.
     references.sort_by_key(|(job, _)| (job.cohorts(), job.id()));
-    let of = |slots| {
-        let phones = references.iter().find_map(|(job, column)| tiling(catalog, job, *column, slots))?;
-        Some(Sources { slots, answers: tiling(catalog, job, 0, slots)?, phones })
+    let of = |slots: Slots| {
+        let (phones, counted) = references.iter().find_map(|(job, column)| {
+            tiling(catalog, job, *column, slots).zip(tiling(catalog, job, 0, slots))
+        })?;
+        let hours = catalog.uploads_until(slots.end, u64::MAX).take_while(|it| it.0 >= slots.start);
+        let uploads = hours.filter(|it| it.0 < slots.end).map(|it| it.1 as f64).sum();
+        Some(Sources { slots, answers: tiling(catalog, job, 0, slots)?, phones, counted, uploads })
     };
     let mut periods = HeldBack::periods(job, end);
     Some([of(periods.next()?)?, periods.rev().take(PERIODS_TRIED).find_map(of)?])
@@ -106,10 +114,12 @@ pub(crate) async fn measure<E, F: Future<Output = Result<Option<Release>, E>>>(
 ) -> Result<Option<HeldBack>, E> {
     let Some(sources) = sources else { return Ok(None) };
     let mut turnouts = Vec::new();
-    for Sources { answers, phones, .. } in &sources {
-        let totals = total(answers, &numbers).await?.zip(total(phones, &numbers).await?);
-        let Some(((answers, cohorts), (phones, _))) = totals else { return Ok(None) };
-        turnouts.push(Turnout { answers, phones, cohorts });
+    for Sources { answers, phones, counted, uploads, .. } in &sources {
+        let Some((answers, cohorts)) = total(answers, &numbers).await? else { return Ok(None) };
+        let totals = total(phones, &numbers).await?.zip(total(counted, &numbers).await?);
+        let Some(((phones, _), (counted, _))) = totals else { return Ok(None) };
+        let uncounted = Total { value: (uploads - counted.value).max(0.0), ..counted };
+        turnouts.push(Turnout { answers, phones, uncounted, cohorts });
     }
     Ok(HeldBack::measured(turnouts[0], turnouts[1], sources[1].slots))
 }

@@ -158,6 +158,7 @@ fn print_estimates(kind: &ReleaseKind, releases: &[Release], world: &World, held
             cohorts: uploads.clone().count(),
             answers: Total { value: uploads.sum(), variance, cap: 1.0 },
             phones: Total { value: warned, variance: 0.0, cap: 1.0 },
+            uncounted: Total { value: 0.0, variance: 0.0, cap: 1.0 },
         }
     };
     let weekly = releases.iter().skip(6).step_by(7).filter_map(|release| {
