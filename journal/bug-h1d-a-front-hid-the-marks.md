@@ -26,3 +26,9 @@ and 49 MB, and took 6.3 s. `tally release list` now needs `trust.toml` and `endo
 
 An independent review read the readers' code, and ran the attacks again. It found no way to hide `hours_missed` or `hours_uneven`, but a front could hide a caveat ([H12d](bug-h12d-a-front-hid-outgrown.md)).
 `a_front_cannot_hide_the_marks_of_a_release` is stricter than the test that it replaced: a real lying front denies both marks, to the command line and to the local console.
+
+A later review asked whether a front can change an hour's number of uploads, since no quote covers it. By reading, it cannot. The ledger takes a `close` from no front (`commands/roles.rs` tries it), a reader takes the number only from
+entries under a witnessed checkpoint, and a mark goes by the entries before the release's charge, which the reader must have. A front that drops uploads changes the true number, and so adds marks. No page or command shows the number itself.
+
+The operator's hosts can forge it, and a quote would not stop the operator: he can fill an hour up with empty uploads from phones of his own. But `docs/endorsing.md` said that a reader's checks hold against the operator, and
+`tally audit release` said "Passed" under a table whose marks rest on that number. Both now say what is not covered, and `a_front_cannot_hide_the_marks_of_a_release` demands that of the audit.

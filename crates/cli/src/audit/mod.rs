@@ -189,7 +189,8 @@ async fn check_release(args: &Args, file: &Path, printer: &Printer) -> Result<Ve
         ));
     };
     let text = format!(
-        "{}, {}\n\n{}\n{}\n\nPassed: the ledger's entry names these numbers, and the endorsed build {} produced them.",
+        "{}, {}\n\n{}\n{}\n\nPassed: the ledger's entry names these numbers, and the endorsed build {} produced them.\n\
+         Whether an hour was uneven goes by the number of uploads that the operator's hosts logged, which no quote covers.",
         job.name,
         period(release.slots),
         release::as_table(&report),

@@ -512,6 +512,7 @@ fn a_front_cannot_hide_the_marks_of_a_release() {
     fs::write(&file, wait(api.raw_release(id(&late), late.slots)).unwrap()).unwrap();
     let audit = tally(folder, &["audit", "release", file.to_str().unwrap()]);
     assert!(String::from_utf8_lossy(&audit.stdout).contains("Partial: for 1 of these 2 hours"), "{audit:?}");
+    assert!(String::from_utf8_lossy(&audit.stdout).contains("which no quote covers"), "{audit:?}");
 
     // A log from before the release has no marks for it, and neither has one that nobody cosigned.
     for (note, why) in [(before, "does not have it"), (String::new(), "not witnessed")] {
