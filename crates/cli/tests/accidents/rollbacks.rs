@@ -290,6 +290,24 @@ async fn f13_no_release_is_short_though_all_four_witnesses_fail_in_turn() {
     stage.assert_whole(2).await;
 }
 
+/// Three witnesses hold the watermark. Two of those lose it, and the third is silent when the group comes back.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "hour 1 was released with")]
+async fn known_issue_k22b_a_rollback_is_reported_though_two_witnesses_forget_and_the_third_is_silent() {
+    let stage = Stage::start().await;
+    let witnesses = stage.all(Role::Witness);
+    cut_power(witnesses[..1].to_vec());
+    snapshot(&stage, "empty");
+    save_some_unseen_by_the_ledger(&stage).await;
+    forget_watermarks(&witnesses[1..3]);
+    witnesses[3].pause();
+    cut_power(stage.all(Role::Front));
+    restore(&stage, Role::Aggregator, "empty");
+    stage.deliver(&stage.seal().await).await;
+    stage.go_to(3).await;
+    assert_lost(&stage, 1).await;
+}
+
 /// Backs up the aggregators without a restart, which would by itself leave a trace at three witnesses.
 fn snapshot(stage: &Stage, name: &str) {
     let aggregators = stage.all(Role::Aggregator);
