@@ -3,11 +3,14 @@
 //! A call that records checks its row against the schema and puts it in the queue. It does no I/O and cannot fail, so
 //! an app can make it from any thread. What goes wrong is counted instead.
 
-use std::{collections::HashMap, sync::atomic::Ordering::Relaxed};
+use std::{collections::HashMap, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use phone::{Change, ColumnError, Columns, Event, WARNINGS, Warning, WarningId};
 
 use crate::{RecordingError, RecordingErrorKind, Tally, TallyError, schedule::now};
+
+/// How long a flush waits for a task to end. It is less than a request is given, since the request may be waiting for the flush.
+const FLUSH_PATIENCE: Duration = Duration::from_secs(20);
 
 /// What one column holds.
 #[derive(Debug, PartialEq, uniffi::Enum)]
@@ -76,10 +79,10 @@ impl Tally {
     }
 
     /// Returns once everything that was recorded before the call would survive a power cut. A thread of Tally's own
-    /// begins to write each row at once, so only an app that is about to exit needs this. If a row waits while Tally
-    /// talks to a server, this waits until that has ended. So never call it from within `Https.send`.
+    /// begins to write each row at once, so only an app that is about to exit needs this. If a row waits while another
+    /// thread has Tally talk to a server, this waits until that has ended. It throws if that takes 20 seconds.
     pub fn flush(&self) -> Result<(), TallyError> {
-        Ok(self.store.flush_after_pauses()?)
+        self.flush_within(FLUSH_PATIENCE)
     }
 
     /// What has gone wrong in recording since the folder was opened. **Never send it anywhere**, nor log it where a
@@ -116,6 +119,15 @@ impl Tally {
 }
 
 impl Tally {
+    fn flush_within(&self, patience: Duration) -> Result<(), TallyError> {
+        if self.store.is_paused_by_caller() {
+            // The call comes from within `Https.send`, so the operator sees how long it takes.
+            return Ok(self.flush_in_fixed_time().1?);
+        }
+        let busy = "Tally is talking to a server, and will write the rows when that has ended";
+        Ok(self.store.flush_after_pauses(patience).ok_or_else(|| TallyError::Storage(busy.into()))??)
+    }
+
     fn record(&self, table: &str, columns: HashMap<String, Value>) -> WarningId {
         let (id, given) = (WarningId(self.next_id.fetch_add(1, Relaxed)), to_pairs(columns));
         let change = |columns| {

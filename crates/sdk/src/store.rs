@@ -6,13 +6,13 @@
 //!
 //! **Timing (P7).** The operator can send the user a link in the middle of a check-in, and time the phone's next request.
 //! A write of the resulting warning would hold up that request, so the thread is [paused](Store::pause_writer) for as
-//! long as the phone talks to a server, and the app's own flush waits too.
+//! long as the phone talks to a server, and a flush by another of the app's threads waits too.
 
 use std::{
     io,
     sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError},
-    thread::{self, JoinHandle},
-    time::Duration,
+    thread::{self, JoinHandle, ThreadId},
+    time::{Duration, Instant},
 };
 
 use phone::{Config, Phone, StorageError};
@@ -31,7 +31,7 @@ pub(crate) struct Store {
 }
 
 /// The writer writes nothing while one of these exists.
-pub(crate) struct Pause<'a>(&'a Shared);
+pub(crate) struct Pause<'a>(&'a Shared, ThreadId);
 
 struct Shared {
     phone: Mutex<Phone<Folder>>,
@@ -44,14 +44,15 @@ struct Shared {
 /// All that the writer waits on.
 struct Work {
     queue: Queue,
-    pauses: usize,
+    /// The thread of each [`Pause`].
+    paused_by: Vec<ThreadId>,
     is_closing: bool,
 }
 
 impl Store {
     pub fn open(phone: Phone<Folder>) -> io::Result<Self> {
         let queue = Queue::new(phone.description().clone(), phone.is_opted_out());
-        let work = Mutex::new(Work { queue, pauses: 0, is_closing: false });
+        let work = Mutex::new(Work { queue, paused_by: Vec::new(), is_closing: false });
         let shared = Arc::new(Shared {
             phone: phone.into(),
             turn: Mutex::new(()),
@@ -99,27 +100,45 @@ impl Store {
     }
 
     /// Returns once everything that is in the queue now has been written, but begins no write while the writer is paused.
-    pub fn flush_after_pauses(&self) -> Result<(), StorageError> {
-        let must_wait = |work: &mut Work| work.pauses > 0 && !work.queue.is_empty();
+    /// Whoever paused it may be waiting for this thread, so after `patience` this gives up, and returns `None`.
+    pub fn flush_after_pauses(&self, patience: Duration) -> Option<Result<(), StorageError>> {
+        let deadline = Instant::now() + patience;
+        let must_wait = |work: &mut Work| work.is_paused() && !work.queue.is_empty();
         loop {
-            drop(self.shared.work_changed.wait_while(lock(&self.shared.work), must_wait));
+            let left = deadline.checked_duration_since(Instant::now())?;
+            drop(self.shared.work_changed.wait_timeout_while(lock(&self.shared.work), left, must_wait));
+            if must_wait(&mut lock(&self.shared.work)) {
+                continue;
+            }
             // Whoever has taken changes from the queue holds this until they are written, or put back.
             let mut phone = self.phone();
             let work = lock(&self.shared.work);
             if work.queue.is_empty() {
-                return Ok(());
+                return Some(Ok(()));
             }
-            if work.pauses == 0 {
+            if !work.is_paused() {
                 drop(work);
-                return self.flush(&mut phone);
+                return Some(self.flush(&mut phone));
             }
         }
     }
 
     /// A write that has begun is finished, and holds the phone's lock until then.
     pub fn pause_writer(&self) -> Pause<'_> {
-        lock(&self.shared.work).pauses += 1;
-        Pause(&self.shared)
+        let thread = thread::current().id();
+        lock(&self.shared.work).paused_by.push(thread);
+        Pause(&self.shared, thread)
+    }
+
+    /// Whether the calling thread has paused the writer.
+    pub fn is_paused_by_caller(&self) -> bool {
+        lock(&self.shared.work).paused_by.contains(&thread::current().id())
+    }
+}
+
+impl Work {
+    fn is_paused(&self) -> bool {
+        !self.paused_by.is_empty()
     }
 }
 
@@ -134,7 +153,10 @@ impl Drop for Store {
 
 impl Drop for Pause<'_> {
     fn drop(&mut self) {
-        lock(&self.0.work).pauses -= 1;
+        let mut work = lock(&self.0.work);
+        if let Some(place) = work.paused_by.iter().position(|thread| *thread == self.1) {
+            work.paused_by.swap_remove(place);
+        }
         self.0.work_changed.notify_all();
     }
 }
@@ -171,7 +193,7 @@ impl Shared {
 
     /// Returns false when the store is closing.
     fn wait_for_work(&self) -> bool {
-        let is_idle = |work: &mut Work| !work.is_closing && (work.queue.is_empty() || work.pauses > 0);
+        let is_idle = |work: &mut Work| !work.is_closing && (work.queue.is_empty() || work.is_paused());
         !self
             .work_changed
             .wait_while(lock(&self.work), is_idle)
@@ -182,7 +204,7 @@ impl Shared {
     fn flush_unless_paused(&self) -> Result<(), StorageError> {
         let mut phone = self.phone();
         // A check-in may have begun while this thread waited for the phone.
-        let is_paused = lock(&self.work).pauses > 0;
+        let is_paused = lock(&self.work).is_paused();
         if is_paused { Ok(()) } else { self.flush(&mut phone) }
     }
 }

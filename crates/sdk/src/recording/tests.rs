@@ -341,6 +341,48 @@ fn p7_a_flush_in_the_middle_of_a_check_in_writes_only_once_that_has_ended() {
     assert_eq!(handset.cut_power(tally), [5]);
 }
 
+/// Checks in, and calls `during` from within `Https.send`. Returns how many syncs that made, and the warnings that outlast a power cut.
+fn check_in_with(during: impl Fn(&Tally) + Send + Sync + 'static) -> (usize, Vec<i64>) {
+    let (handset, app) = (Handset::new(), Arc::new(OnceLock::<Weak<Tally>>::new()));
+    let app_in_request = app.clone();
+    let tally =
+        Arc::new(handset.open_with(move || during(&app_in_request.get().unwrap().upgrade().unwrap())));
+    app.set(Arc::downgrade(&tally)).unwrap();
+    describe(&tally, "PT");
+    handset.run(|| tally.flush()).unwrap();
+    let checking_in = thread::spawn(move || {
+        // Only the check-in may write.
+        mem::forget(tally.store.pause_writer());
+        let before = handset.disk.syncs_asked();
+        handset.run(|| tally.check_in());
+        (handset.disk.syncs_asked() - before, handset.cut_power(Arc::into_inner(tally).unwrap()))
+    });
+    wait_until(|| checking_in.is_finished());
+    checking_in.join().unwrap()
+}
+
+#[test]
+fn p7_a_flush_from_within_a_request_returns_and_makes_the_same_writes_with_a_warning_as_without() {
+    let (syncs, _) = check_in_with(|tally| tally.flush().unwrap());
+    let warned = check_in_with(|tally| {
+        warn(tally, 5);
+        tally.flush().unwrap();
+    });
+    assert_eq!(warned, (syncs, vec![5]));
+}
+
+#[test]
+fn a_flush_for_which_a_request_waits_on_another_thread_gives_up_and_writes_nothing() {
+    let ended = check_in_with(|tally| {
+        warn(tally, 5);
+        let flush = || tally.flush_within(Duration::from_millis(50));
+        let flushed = thread::scope(|threads| threads.spawn(flush).join().unwrap());
+        assert!(matches!(flushed, Err(TallyError::Storage(_))));
+        assert!(!tally.store.with_queue(|queue| queue.is_empty()), "the row must wait for the writer");
+    });
+    assert_eq!(ended, check_in_with(|_| ()));
+}
+
 #[test]
 fn p7_a_warning_that_cannot_be_written_does_not_change_a_check_in() {
     let handset = Handset::new();
