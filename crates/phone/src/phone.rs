@@ -281,10 +281,15 @@ impl<S: Storage> Phone<S> {
     fn replace_file(&mut self, state: &State, padded: Bytes) -> Result<(), StorageError> {
         let (file, free_blocks) = state.to_file(padded, &self.config);
         // After a failure the disk may hold either file, so the next change must not be logged in it.
-        self.free_blocks = FreeBlocks::default();
-        File::State.write(&mut self.storage, file)?;
-        self.free_blocks = free_blocks;
-        Ok(())
+        let old_blocks = mem::take(&mut self.free_blocks);
+        let written = File::State.write(&mut self.storage, file);
+        match &written {
+            Ok(()) => self.free_blocks = free_blocks,
+            // The old file is there for certain, and its log needs no room.
+            Err(why) if why.is_for_lack_of_room() => self.free_blocks = old_blocks,
+            Err(_) => {}
+        }
+        written
     }
 
     fn changed(&self, change: impl FnOnce(&mut State)) -> (State, Bytes) {

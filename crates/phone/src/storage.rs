@@ -15,7 +15,7 @@ pub trait Storage {
     fn read(&mut self, file: File) -> io::Result<Option<Bytes>>;
 
     /// Replaces the file atomically. After `Ok` the new bytes survive a power cut. After an error or a crash,
-    /// the file holds either all the old bytes or all the new.
+    /// the file holds either all the old bytes or all the new. After an error of the kind `StorageFull`, it must hold the old.
     fn write(&mut self, file: File, bytes: Bytes) -> io::Result<()>;
 
     /// Replaces some bytes inside a file that exists, and leaves its length as it is. After `Ok` the file survives a power
@@ -59,6 +59,12 @@ pub enum StorageError {
     /// The phone recovers from the loss of any one file. Past that, it will not guess what it has seen.
     #[error("the phone's {} file and its copy are damaged or missing; delete all its files, and ask for the user's consent again", .0.name())]
     Damaged(File),
+}
+
+impl StorageError {
+    pub(crate) fn is_for_lack_of_room(&self) -> bool {
+        matches!(self, Self::Failed(_, why) if why.kind() == io::ErrorKind::StorageFull)
+    }
 }
 
 impl File {
