@@ -368,12 +368,12 @@ fn a_real_phone_keeps_its_thread_running_for_the_whole_of_a_fixed_time() {
 }
 
 /// Another thread is writing a warning as the step begins, or is not. A wait for it uses none of this thread's time.
-#[test]
-fn a_stall_of_the_app_or_the_disk_does_not_show_whether_a_write_was_under_way() {
+/// The disk stalls, and with `stops_app` so does the app. With `takes_turns`, the disk makes one write at a time.
+fn assert_stalls_hide_a_write(stops_app: bool, takes_turns: bool) {
     let (config, ms) = (World::new([]).config(), Duration::from_millis);
     let stalls =
         [0, 10, 50, 150].into_iter().flat_map(|at| (0..6400).step_by(10).map(move |it| ms(at)..ms(at + it)));
-    for (stall, stops_app) in stalls.flat_map(|stall| [(stall.clone(), true), (stall, false)]) {
+    for stall in stalls {
         let end_of_write = |start: Duration, length: Duration| {
             let is_held_up = start < stall.end && stall.start < start + length;
             start + length + if is_held_up { stall.end - stall.start.max(start) } else { Duration::ZERO }
@@ -381,15 +381,30 @@ fn a_stall_of_the_app_or_the_disk_does_not_show_whether_a_write_was_under_way() 
         let ends = [0, 1, 20, 90].map(|left_to_write| {
             let stall = if stops_app { stall.clone() } else { Duration::ZERO..Duration::ZERO };
             let clock = Arc::new(Stalling { stall, times: Mutex::default() });
+            let written = end_of_write(Duration::ZERO, ms(left_to_write));
+            let free = if takes_turns { written } else { Duration::ZERO };
             config.clone().with_clock(clock.clone()).in_fixed_time_on_disk(
                 ms(400),
-                || clock.sleep_until(end_of_write(Duration::ZERO, ms(left_to_write))),
-                || clock.sleep_until(end_of_write(clock.now(), ms(20))),
+                || clock.sleep_until(written),
+                || clock.sleep_until(end_of_write(clock.now().max(free), ms(20))),
             );
             clock.now()
         });
         assert_eq!(ends, [ends[0]; 4], "the stall showed the write: {stall:?}, of the app: {stops_app}");
     }
+}
+
+#[test]
+fn a_stall_of_the_app_or_the_disk_does_not_show_whether_a_write_was_under_way() {
+    for (stops_app, takes_turns) in [(true, false), (false, false), (true, true)] {
+        assert_stalls_hide_a_write(stops_app, takes_turns);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the stall showed the write")]
+fn known_issue_k20d_a_stall_of_a_disk_on_which_writes_take_turns_does_not_show_one_that_was_under_way() {
+    assert_stalls_hide_a_write(false, true);
 }
 
 #[test]
