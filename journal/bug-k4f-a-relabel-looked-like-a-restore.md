@@ -20,3 +20,13 @@ Seven ways of restoring with `cp`, `tar` and hard links were also run 30 times e
 
 **Cost.** Where there is a stamp, each write of the state also makes and removes 16 empty files, and the stamp takes 12 KiB. Such a write of a tiny state took 6 ms in all. The last 24 bytes of the state file have a new layout.
 A check of the disk that compacts directories is taken for a restore. So, still, is a relabel on a file system that shrinks directories and tells no time of creation, such as tmpfs or XFS with musl.
+
+## The attempt to break it
+With times of creation withheld, 14 ways of restoring were run five times each on ext4 (with blocks of 1 KiB, and of 4 KiB with inline data), XFS, btrfs, tmpfs and overlayfs. They used `cp`, `tar`, `rsync` and hard links, in place and by rename.
+No ordinary one was believed, even with the old inode number forced. A backup that caught a stamp while it was full was believed, which is [K4g](bug-k4g-a-backup-could-catch-a-full-stamp.md).
+So was a state that was given its old inode by a hard link, if the present stamp was also renamed by hand to the old one's name. With times of creation, the hard link and a copy into it are enough. That brings back the very file, as K4c brings back the very folder.
+
+No phone was silenced by being read, backed up or moved, nor by a remount with `e2fsck -f` or `xfs_repair`. `e2fsck -D` did silence it, and so did `chmod` and `chown` on XFS, btrfs and tmpfs, as is said above.
+Each of those errs towards privacy. f2fs was not run, since the kernel at hand lacks it. The time of creation is already used wherever the standard library tells it, so the stamp stays.
+
+The test that finds the stamp by its new name is as strict: at every power cut, the stamp that the state names must exist.
