@@ -15,3 +15,8 @@ holds `most_charged` against the real meter for six schedules, four starting hou
 In [N1d](bug-n1d-the-dear-end-of-a-long-release.md)'s test, the three cases that demand no mark now have epsilon 3.6, since at 3.9 the new test shows that a phone can hold back. Those that demand a mark are unchanged.
 
 **Cost.** Jobs that together reserve more than seven eighths of the limit have the caveat once they have run for about four weeks, though few phones are affected.
+
+## The attempt to break it
+The real meter lived 400 lives for each of five pairs of schedules and seven epsilons from 3.5 to 3.9, with its clock up to two days from witnessed time either way, and some days missed. It never held back on a day without a mark.
+In each of the 35 cases there was a mark only if some life held back. So all three of N1d's cases do need a mark at 3.9, and none does at 3.6.
+But that test no longer demanded that a phone with a right clock holds nothing back at 3.9. It now has those three cases at both epsilons.

@@ -223,15 +223,17 @@ fn a_job_is_marked_if_the_dear_end_of_a_long_release_can_make_phones_hold_back_f
         job(&sql).0
     };
     // Each job has noise for the worst case, and nearly all that a phone allows. The second follows the first.
-    for (first, second, holds_back) in [
-        ("4w", "1d", true),
-        ("1w", "1d", true),
-        ("1d", "4w", false),
-        ("1w", "1w", false),
-        ("1d", "1d", false),
+    // At 3.9, the days that a wrong clock can add earn a mark, though this phone holds nothing back.
+    for (first, second, epsilon, holds_back, has_mark) in [
+        ("4w", "1d", 3.9, true, true),
+        ("1w", "1d", 3.9, true, true),
+        ("1d", "4w", 3.9, false, true),
+        ("1w", "1w", 3.9, false, true),
+        ("1d", "1d", 3.9, false, true),
+        ("1d", "4w", 3.6, false, false),
+        ("1w", "1w", 3.6, false, false),
+        ("1d", "1d", 3.6, false, false),
     ] {
-        // Where there is to be no mark, the jobs leave room for the days that a wrong clock can add.
-        let epsilon = if holds_back { 3.9 } else { 3.6 };
         let jobs = [(first, "1970-01-01"), (second, "1970-01-29")]
             .map(|(length, start)| counting(epsilon, &format!("releases = '{length}', start = '{start}'")));
         let (mut meter, limits, mut held, mut marked) = (Meter::default(), Limits::default(), 0, 0);
@@ -246,7 +248,7 @@ fn a_job_is_marked_if_the_dear_end_of_a_long_release_can_make_phones_hold_back_f
             );
             (held, marked) = (held + u32::from(paid.is_err()), marked + u32::from(is_marked));
         }
-        assert_eq!([held > 0, marked > 0], [holds_back; 2], "{first}, {second}");
+        assert_eq!([held > 0, marked > 0], [holds_back, has_mark], "{first}, {second}, {epsilon}");
     }
 }
 
