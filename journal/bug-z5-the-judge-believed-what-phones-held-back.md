@@ -13,3 +13,9 @@ The other two judges have no such hole, by reading. The one in `outside/` takes 
 `meters_keep_a_job_within_its_budget_while_receipts_are_lost_and_servers_fail` passes with a real fleet, and now also demands that its history fails once the budget is doubled.
 
 **Cost.** None to the system.
+
+## The attempt to break it
+The metered fleet test was run once more. So was a workload of eight days with three metered jobs, releases of 6, 24 and 48 hours, wrong clocks, lost requests and receipts, hostile uploads and three kills. The rule had 193 cases in it, and found no violation.
+
+By reading, an honest run could fail only if a phone were charged for an upload that the history lacks, and a fleet's phone records each upload before anything can cut its visit short.
+A fleet's phones have no limit on all jobs, so their clocks do not matter to the rule. The simulator has no metered job.
