@@ -128,6 +128,30 @@ fn a22_a_cold_start_from_the_disks_of_two_clones_counts_nothing_twice() {
     assert!(group.gateway.numbers().is_empty());
 }
 
+/// The clone's disk then looks like one from an abandoned history, which must cost two good disks nothing. So it is passed over.
+#[test]
+fn a22_a_disk_of_a_clone_that_started_later_adds_nothing_to_the_count() {
+    let operator = Operator::start();
+    let (group, sealed) = (operator.group(), operator.uploads([1, 2, 3, 4]));
+    let clone = split(group);
+    clone.kill();
+    clone.start();
+    group.save(&sealed[..2]);
+    clone.save(&[sealed[0].clone(), sealed[2].clone(), sealed[3].clone()]);
+    group.holds(2);
+    clone.holds(3);
+
+    let mut spliced = group.back_up();
+    spliced[0] = clone.back_up().remove(0);
+    operator.roll_back(&spliced);
+    group.start();
+    assert_eq!(group.replicas[0].disks_refused(), 1);
+    group.holds(2);
+    group.deliver(&sealed[..3]);
+    operator.end_first_hour();
+    assert_eq!(operator.census().map(|release| uploads(&release)), Ok(once_each([1, 2, 3])));
+}
+
 /// This is an accident: the copy uses the group's own register at the witnesses, and lacks none of its uploads.
 #[test]
 fn f13_a_group_that_a_running_copy_has_shut_out_gives_no_receipt_and_closes_nothing() {
@@ -253,14 +277,13 @@ fn f13_a_late_close_from_an_earlier_start_leaves_no_upload_out_of_a_release() {
     assert_eq!(operator.release(&job, job.slots).map(|release| uploads(&release)), Ok(once_each([1, 2])));
 }
 
-/// Clones `group`, and starts both. Nothing that the clone logs gets through.
+/// Clones `group`, and starts both, so that `group` has the later generation. Nothing that the clone logs gets through.
 fn split(group: &Group) -> Group {
     group.kill();
     let clone = group.duplicate();
     clone.gateway.hold(Held::Everything);
-    clone.launch();
-    group.start();
     clone.start();
+    group.start();
     clone
 }
 
