@@ -30,7 +30,7 @@ No way was found to count a token twice, or to lose an acknowledged upload. Seve
   from its phones unasked would have passed. Both now demand a command that asked for it on that day, and `outside/` that it named that group. A doctored record shows the latter.
 - **Upgrades no longer met traffic.** In `workloads/upgrade.toml` the second new build would never have served, so no release spanned three builds. It keeps its seed and faults, and gains two days, a four-day job and faults
   around the hand-overs. Drawn schedules of `outside/` with tokens mostly ended before a new group served, and now go on for two days. `site-restore` waits for its new group. Two gaps remain: the group that the fixed tour adds never serves,
-  nor does an upgrade in the quarter of the simulator's short runs that have tokens.
+  nor did an upgrade in the quarter of the simulator's short runs that have tokens, [until those were lengthened](bug-z2-what-the-simulator-missed.md#the-gaps-that-were-closed).
 - **`tally build retire --help` did not say that it can stop every upload**, and `docs/changing.md` made `upgrade --now` sound as if it hurried an ordinary upgrade. Both are corrected.
 
 Run, on a debug build: the new scenario `every-place-vacant` (a retirement before the successors serve, and then the loss of every disk of the ledger), `site-restore`, 70 seconds each of `storm-41` and `tempest-1`, in which no place became vacant,

@@ -17,4 +17,17 @@ It now names `noisy-totals`, which it broke in 72 of 93 cases.
 ## The attempt to break it
 
 `planted-bugs/run --simulator` planted and removed six bugs in a row, beginning with `inherited-frame-not-synced`, whose removal used to spoil the copy. It caught all six.
-**The whole of `make planted-bugs` has not been run since.** Most of the newer bugs were planted once by hand.
+
+## The full run
+
+Every patch has since been run, in batches side by side. [The list of batches](../docs/accidents.md#the-last-full-run) gives their commits. No control failed.
+
+**One was missed.** With `receipt-before-fsync` planted, the workload `power-cuts` broke no promise. By our reading, [the watermark](bug-k2-a-rollback-went-unseen.md) hides the bug there: a receipt now waits for the witnesses' syncs,
+and that workload hangs their disks together with the aggregators'. The patch is unchanged. Its new workload, `group-power-cuts`, cuts the power of the aggregators alone. The group then finds that it lacks what the witnesses hold,
+and reports a loss for which there is no excuse. That broke `releases-arrive` in three runs of three, and two runs without the bug passed. The simulator had caught the bug all along.
+
+**One was caught only by luck.** About one seed in 140 of `lost-majority` caught `loss-reported-twice`. The new round `abandoned-disk`, which is among a deployment's defaults, rolls every disk back, lets the group recover,
+and then brings back one disk of the abandoned history. It caught the bug in 16 seeds of 20.
+
+**Eight were lacking.** T5 had none, and nor had V6, V6b, K18, K23c, O2b and R6, which concern lost data. They are `locks-depend-on-addresses`, `grace-runs-for-an-unread-offer`, `grace-runs-without-witnesses`, `withdrawals-not-read-back`,
+`front-keeps-its-copies`, `past-readers-need-a-high-quorum` and `cold-starts-put-off-the-watermark`. The eighth, `loss-never-reported`, is aimed at the check of a lost majority in the replicas scenario.

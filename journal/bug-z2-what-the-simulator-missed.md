@@ -50,7 +50,7 @@ With each of the three bugs switched on, the judge then found an account with tw
 **The changed check stands.** The old one demanded a report that no replica could make, as seed 730040 shows: it still fails with the excuse switched off.
 No planted bug is aimed at this round of the replicas scenario, so one was made for the trial, in which a cold start never reports `Loss::Anything`. Of seeds 730001 to 730100, 53 caught it with the excuse, and 54 without. The only difference was 730040 itself.
 
-Reading found three places where the check is looser than it could be. None was changed.
+Reading found three places where the check was looser than it could be. They have [since been closed](#the-gaps-that-were-closed).
 - The excuse covers all notes since the oldest copy, even those that the untouched disk holds. That the best log wins is left to the rounds that spoil only a minority.
 - It lasts for the round, even if the old copy is emptied again.
 - As before the change, a missing note is noticed by the reads after a round, and not at its end. So a loss in a run's last round can pass. A trial that checked the receipts at each round's end failed none of the first 66 of those seeds.
@@ -65,3 +65,21 @@ It is still caught: seed 120 breaks `closed-was-true` with it, and passes withou
 - `sick-minority` did not come. It needs 160 s of load, so it can begin only in about the first fifth of a long deployment. `--round` selects it, and the replicas scenario plays it by default.
 
 A demand for service ends without a verdict when the load ends. A round begins only if there is load for its usual length and one stall of 60 s.
+
+## The gaps that were closed
+**The issuer's round** had become weaker: only a third of its turns crashed the issuer during a slow sync, and a deadline could end it early. It again begins with three such crashes whatever the deadline, as at `998b8ca`. The other power cuts follow.
+
+**Upgrades with tokens** met no traffic after [K11](bug-k11-a-token-counted-in-two-groups.md). Such a run now lasts 96 seconds and 3.75 days. In seeds 1 to 6 of `--scenario upgrade`, the new build gave 356 to 500 receipts, for about 950 check-ins.
+`an_upgrade_with_tokens_meets_traffic_and_keeps_the_promises` demands some.
+
+**A long deployment** now lasts 400 seconds. Its first lasting rounds are `sick-minority` and, if it writes checkpoints, `slow-restore`. The added time leaves the other rounds about as much room as they had. Seeds 1 to 6 passed.
+
+**The check of a lost majority** demands four things more. Seeds 730001 to 730150 of that round passed, and `loss-never-reported` fails it.
+- Old copies excuse no note that every intact disk held.
+- The excuse ends if most disks are empty again before any replica has promised a new generation.
+- A reported loss excuses only the notes that were sent before it. It used to excuse the whole round.
+- Every replica's state is compared with the receipts at the end of each round, of any kind.
+
+With each fix of R1 to R5 taken out in turn at `e41508c`, the default rounds failed at the same seeds as in the table above. Seeds 1 to 2,000 of the replicas scenario passed with all of them in.
+
+**Cost.** By estimate, the mean seed takes about 15% longer.
