@@ -18,3 +18,20 @@ So the only fix is that no write's time follows from a row. Either rows would st
 **What it gives the operator.** He must know when the task began, and `do_daily_work` picks that moment at random. He must also have a row recorded just before it, and know when a stall of the disk ended.
 
 **Test.** `known_issue_k20d_a_stall_of_a_disk_on_which_writes_take_turns_does_not_show_one_that_was_under_way`.
+
+## A second reading
+Nothing was run for this.
+
+**The argument holds**, and it covers random waits too: their distribution would have to be the same for every T, though none can end before T. It assumes that a stall can last for any time, and that an upload waits for a write.
+The upload must, since a phone that sent it first could forget what it had spent. A phone that gives up at a deadline shows the row at that deadline.
+
+**It rules out hiding the write always, and not showing it less often.** The write shows only if it carries the wait past one of the moments at which that can end, and these are 400 ms apart. If they were ten seconds apart,
+no stall of much under ten seconds would show anything, and a write of 20 ms would show at one longer stall in 500, where it now shows at one in 20. The added time could be spent asleep, but it would lengthen every task. That is no fix, and was not built.
+
+**Neither fix is practical, and we found no third.**
+- Rows that stay in memory are lost whenever the system ends the app, which on a phone is usual.
+- A write every five seconds is up to 17,280 syncs a day. The change log has 64 blocks, so every five minutes or so the whole state would be written too. A row would still be lost if the app ended before its turn.
+- A row that is written and not synced outlasts the app, but not a power cut. And the kernel writes it back later, at a time that follows from the row.
+- A write for each message that is scanned, with or without a row, would hide the verdict. But it would show the message, and the SDK is not told of such messages.
+
+No change to the SDK could hide what the app itself writes to the same disk when it warns.

@@ -77,3 +77,12 @@ It found no lost entry, and no two generations that commit. It found one needles
 
 **Read.** The three steps of the proof match the code. A write that ends late keeps its place in the writer's queue, and can acknowledge only to an id that has stopped.
 The argument that the rest has no safe fix holds for any rule that goes by the group's own disks and processes: A and B cannot tell its two stories apart. It does not rule out a record kept outside the group, which `replica` does not have.
+
+## A second reading of the record outside the group
+Nothing was run for this. The section was read against `cold_start.rs`, the aggregator's `register.rs` and the ledger's `server.rs`, and its conclusion holds.
+
+- `decide` goes by the machines' reports alone, and a generation judges the register only once it runs. So in the first story A and B would already have founded a history without C's entries. The register would turn a silent loss into a reported one, and P1 forbids both.
+- The ledger waits for the witnesses when a change to its directory logs a withdrawal. It acknowledges other changes without them, so the objection stands.
+- For aggregators, the first objection costs less than it seems to. A new generation already counts and closes nothing until three witnesses have answered. The other two objections are the weighty ones.
+
+So this shows that no rule over the group's own disks can end the wait, and that the register as it stands cannot. It does not show that no fix is possible. A record that the cold start itself reads has not been tried.
