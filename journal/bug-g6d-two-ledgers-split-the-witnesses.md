@@ -26,5 +26,23 @@ was emptied or put back at random, and appends of up to two pages. Every checkpo
 **Cost.** A round that adds entries takes one more request to each witness, and two more syncs there. That was not measured. A new leader needs three witnesses that can write to their disks, even if the log has not grown.
 `GET /proposal` has become `POST /promise`, and proposals and the file `entries` have new formats. Two ledgers that run at once take turns, and slow each other down.
 
-**A limit, found by reading.** A vote outlives its entries if a ledger dies between two pages that replace them. One such witness is outvoted by the other three. If it happens at two witnesses, by two ledgers that are then both
-replaced by a third backup, that one waits until it is started on either's disks. It takes unsigned ends of more than 16 entries.
+**A limit.** A vote can outlive its entries, and two such votes stop the ledger. That is the known issue [G6h](bug-g6h-votes-that-outlive-their-entries.md).
+
+## The attempt to break it
+
+**No fork was found.** The argument was read against `is_safe`, `Ballots::ask`, `Deposit::fill`, `LogCopy::add` and `LogCopy::open`, and holds.
+
+**Run.** `ledger/src/ballots/model.rs` plays 300 random histories of the real `is_safe` and three real `LogCopy`s. Any number of ledgers bid at once, each from any earlier log. Requests are lost, late or repeated,
+and the power fails at any byte of a write of entries. The fourth witness hides its votes and agrees to everything. All that was signed was one history. The same histories fork if a ballot takes one promise fewer.
+The model leaves out the network code and Raft, and takes the replacement of the file `ballot` to be atomic.
+
+It found two stalls:
+- [G6g](bug-g6g-a-liar-kept-the-ledger-bidding.md), which is fixed: a lying witness could keep a new leader bidding, and the status hid why a restored ledger was stalled.
+- [G6h](bug-g6h-votes-that-outlive-their-entries.md), which is open. It takes more faults than G6d did and has as simple a remedy, so the fix stays.
+
+**Only read.** A witness cannot name a huge ballot, since the log's key signs each. Of two ledgers that race, the one whose entries are refused waits five seconds, which lets the other finish.
+One witness with a slow disk delays no ballot. While appends come faster than it syncs, it may refuse each page for a newer promise, and it catches up at the next pause.
+
+**The changed tests are as strict.** The test that demanded the stall guarded against signing the wrong side of a split. Its successor sets the signed side against both the majority and the ledger's own disk, and checks what is served.
+The setups that let witnesses promise first reach the same state as before, and keep every assertion about what is signed. The witness's unit tests still refuse gaps, replays and unproven entries, and its network test still
+demands that cosigned entries never give way. The old test's other half, that an operator can end a stall, is back as a test of G6h's remedy.

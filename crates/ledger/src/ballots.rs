@@ -102,7 +102,7 @@ impl<'a> Ballots<'a> {
         let mut asking: FuturesUnordered<_> = self.witnesses.iter().map(ask).collect();
         let mut fetching = FuturesUnordered::new();
         let (mut names, mut votes, mut failures) = (Vec::new(), Vec::new(), BTreeMap::new());
-        let mut others: Vec<VotedFor> = Vec::new();
+        let (mut others, mut answers): (Vec<VotedFor>, _) = (Vec::new(), 0);
         loop {
             let is_won = |state: &State| {
                 state.holds(&ballot.head())
@@ -134,8 +134,13 @@ impl<'a> Ballots<'a> {
                     };
                     let shown = [standing.promise, standing.vote].map(|it| it.map(|it| it.ballot));
                     self.highest = self.highest.max(shown[0]).max(shown[1]);
+                    answers += 1;
                     if self.highest > Some(ballot) {
-                        return Ok(Outcome::Outbid);
+                        // A liar who answers first could show his old ballots one by one. A quorum knows the last that was won.
+                        if answers >= self.quorum {
+                            return Ok(Outcome::Outbid);
+                        }
+                        continue;
                     }
                     votes.push(shown[1]);
                     match shown[1] {
@@ -147,8 +152,12 @@ impl<'a> Ballots<'a> {
                     }
                 }
                 Some(other) = fetching.next() => others.extend(other),
-                else => return Err(Lost::NoQuorum { promised: names, failures }),
+                else => break,
             }
+        }
+        match self.highest > Some(ballot) {
+            true => Ok(Outcome::Outbid),
+            false => Err(Lost::NoQuorum { promised: names, failures }),
         }
     }
 }
@@ -166,6 +175,9 @@ fn is_safe(tree: &Tree, size: u64, known: Option<Ballot>, votes: &[Option<Ballot
     let highest = votes.iter().flatten().chain(&known).filter(is_extended).max().copied();
     votes.iter().filter(|vote| **vote <= highest).count() >= quorum
 }
+
+#[cfg(test)]
+mod model;
 
 #[cfg(test)]
 mod tests {

@@ -8,7 +8,12 @@ use protocol::{Endorsers, GroupId, Hash, Slot, Subject, Weight};
 use replica::Role;
 use serde::{Deserialize, Serialize};
 
-use crate::{Group, node::Node, retired_on_offer, settled_lineup, slots_ahead, state::State};
+use crate::{
+    Group,
+    node::Node,
+    retired_on_offer, settled_lineup, slots_ahead,
+    state::{Gate, State},
+};
 
 const ALL_DRAINED: &str =
     "every group is drained, so uploads stop when the logged offers end: run `tally group add`";
@@ -46,7 +51,12 @@ impl Status {
         let replica = node.replica.status();
         let stalled = node.stalled.borrow().clone().filter(|_| replica.role == Role::Leader);
         let refusal = node.replica.read(|state| state.gate.refusal().map(str::to_owned)).ok().flatten();
-        let stalled = refusal.or(stalled);
+        let is_unchecked = node.replica.read(|state| state.gate == Gate::Unchecked) == Ok(true);
+        let stalled = match (refusal, stalled) {
+            // Only the stall says which witnesses keep the gate from opening, and why.
+            (Some(refusal), Some(stall)) if is_unchecked => Some(format!("{refusal}; {stall}")),
+            (refusal, stall) => refusal.or(stall),
+        };
         let look = |state: &State| {
             let published = state.published.as_ref().map(|published| (published.size, published.time));
             let lacks = || lacking(state, &node.groups(state), |_| true, &node.endorsers(state));

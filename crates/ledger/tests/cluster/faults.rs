@@ -19,9 +19,9 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use ledger::Group;
 use ledger_client::{LedgerError, Shelf};
-use protocol::{Catalog, Entry, FollowError, GroupId, Hash, MAX_ENTRY_BYTES, encode};
+use protocol::{Catalog, Entry, FollowError, GroupId, Hash, MAX_ENTRY_BYTES, decode, encode};
 use transport::{Method, StatusCode};
-use witness::{Ballot, LogKey, Standing};
+use witness::{AddEntries, Ballot, LogKey, PAGE_ENTRIES, Proposal, Standing};
 
 use crate::rig::{Cluster, Port, Process, START, copy_folder, entries, eventually};
 
@@ -484,6 +484,90 @@ async fn f10_a_witness_that_keeps_changing_its_story_cannot_keep_a_restarted_led
         cluster.ledger().append(&entries([3])).await.ok()
     })
     .await;
+}
+
+/// It has kept the requests of a thousand earlier ballots, and always shows the next. The honest witnesses are slower to answer.
+#[tokio::test]
+async fn f10_a_witness_that_shows_old_ballots_one_by_one_cannot_keep_a_new_leader_bidding() {
+    const LAST: u64 = 1_000;
+    let mut cluster = Cluster::new().started();
+    cluster.append(&entries([0])).await;
+    (cluster.replicas, cluster.witnesses) = Default::default();
+    let old =
+        |number| LogKey::new(&[9; 32].into()).prepare(Ballot { number, size: 0, root: Hash::default() });
+    let turn = Arc::new(AtomicU32::new(0));
+    let turns = turn.clone();
+    let outbid = async move |request: Bytes| {
+        let next = decode::<Proposal>(&request).unwrap().ballot.number + 1;
+        turns.fetch_add(u32::from(next <= LAST), Relaxed);
+        encode(&Standing { promise: Some(old(next.min(LAST))), vote: None })
+    };
+    let _liar = Process::serve(&cluster.witness_ports[3], Router::new().route("/promise", post(outbid)));
+    for n in 0..3 {
+        cluster.start_witness_slow_to_answer(n, "/promise");
+        eventually("a promise", async || cluster.witness(n).promise(&old(LAST)).await.ok()).await;
+    }
+    cluster.power_cut(|_| {});
+
+    eventually("an append", async || {
+        assert!(turn.load(Relaxed) < 8, "the ledger bids against each old ballot in turn");
+        cluster.ledger().append(&entries([1])).await.ok()
+    })
+    .await;
+}
+
+/// Sends the witnesses what three ledgers would have, each restored after the last. The first left two entries with one witness.
+/// The second left two others with another, and died after a page that replaced the first's. The third had the first's entries,
+/// and died after a page that replaced the second's. Then a backup with none of them starts. Says whether it goes on.
+async fn cut_two_replacements_short() -> (Cluster, bool) {
+    let (mut cluster, page) = (Cluster::new().started(), PAGE_ENTRIES as u32);
+    cluster.append(&entries(0..page - 1)).await;
+    let (key, shared) = (LogKey::new(&[9; 32].into()), || 0..page - 1);
+    cluster.replicas = Default::default();
+    let send = async |n, number, end: [u32; 2], count: usize| {
+        let log = Vec::from_iter(entries(shared().chain(end)).iter().map(|it| Bytes::from(encode(it))));
+        let tree: tlog::Tree = log.iter().map(|it| Hash::leaf(it)).collect();
+        let ballot = Ballot { number, size: tree.size(), root: tree.root(tree.size()).unwrap() };
+        for entries in [0..PAGE_ENTRIES, PAGE_ENTRIES..log.len()].into_iter().take(count) {
+            let size = entries.end as u64;
+            let proposal = key.propose(size, tree.root(size).unwrap(), ballot);
+            let request = AddEntries::new(proposal, &tree, &log[entries]).unwrap();
+            let held = eventually("an answer", async || cluster.witness(n).add_entries(&request).await.ok());
+            assert_eq!(held.await.unwrap().root, proposal.root);
+        }
+    };
+    send(0, 1_001, [100, 101], 2).await;
+    send(1, 1_002, [200, 201], 2).await;
+    send(0, 1_002, [200, 201], 1).await;
+    send(1, 1_003, [100, 101], 1).await;
+    cluster.power_cut(|_| {});
+    let went_on = eventually("an outcome", async || {
+        for n in 0..3 {
+            let stalled = cluster.status(n).await?.stalled;
+            if stalled.is_some_and(|why| why.matches("voted for entries that the log lacks").count() == 2) {
+                return Some(false);
+            }
+        }
+        cluster.ledger().append(&entries([300])).await.ok().map(|_| true)
+    })
+    .await;
+    (cluster, went_on)
+}
+
+#[tokio::test]
+#[should_panic(expected = "the ledger is stuck")]
+async fn known_issue_g6h_the_ledger_goes_on_by_itself_when_two_votes_have_outlived_their_entries() {
+    assert!(cut_two_replacements_short().await.1, "the ledger is stuck");
+}
+
+#[tokio::test]
+async fn f10_when_two_votes_have_outlived_their_entries_the_ledger_goes_on_once_one_is_removed() {
+    let (mut cluster, _) = cut_two_replacements_short().await;
+    cluster.witnesses[0] = None;
+    fs::remove_file(cluster.path("witness-0/ballot")).unwrap();
+    cluster.start_witness(0);
+    cluster.append(&entries([300])).await;
+    cluster.assert_serves(0, &entries((0..PAGE_ENTRIES as u32 - 1).chain([300]))).await;
 }
 
 #[tokio::test]
