@@ -25,3 +25,17 @@ The simulator's round `issuer-power-cuts` strikes the witnesses too, since their
 - Each witness keeps the whole register, which is 2.6 GB for 40 million accounts, and syncs as often as the issuer. Its bound rose from 256 MiB to 8 GiB. It learns how many tokens are asked for, and when.
 - An issuer no longer waits for the last replica. If its own disk and most of the ledger's are lost together, it reads that replica only if it is up, and otherwise relies on the witnesses, who are now given every line.
 - `GET /v1/registers` lists only lengths, and `PUT /v1/registers` is gone.
+
+## The attempt to break it
+
+**With one issuer, no way to a second token was found.** This was mostly reading: the invariant against `Copies`, `Clerk`, `Register` and `Registers`. A repeated request waits for a commit that covers every file, so a line that was
+read from one keeper is spread before it is answered. An unanswered line that turns up later beside an answered one gets both refused. A keeper that has lost its disk refuses a page that would leave a gap, and is not counted.
+The test of the fix, and the changed one, were run again and passed. With two issuers, a test shows a second token: that is [K8h](bug-k8h-two-issuers-give-two-tokens.md).
+
+**The changed tests are as strict.** With one replica and two witnesses down, more keepers are up than before, and a refusal is still demanded. The test's count of refilled lines is now exact.
+`issuer-power-cuts` keeps its timing, and strikes more machines. That round was read and not run.
+
+**Privacy.** No promise is weaker. A line is a hash under a key that is new for each run, so a witness can neither name an account nor follow one from run to run. When a phone asks for a token does not depend on what it counted (P7).
+A witness does learn how many accounts ask, and when, which the ledger's replicas already did. The threat model now says so, as `docs/tokens.md` did.
+
+`Replica::declared_lost` had no caller left, and is gone.

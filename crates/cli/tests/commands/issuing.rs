@@ -4,6 +4,7 @@ use std::{
     collections::BTreeMap,
     fs,
     path::Path,
+    process::Command,
     sync::{
         Mutex,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -11,7 +12,9 @@ use std::{
     time::Duration,
 };
 
-use deployment::{Binaries, Cluster, Options, Process, Role, Service, Shape, Topology, init, read_toml};
+use deployment::{
+    Binaries, Cluster, MachineFolder, Options, Process, Role, Service, Shape, Topology, init, read_toml,
+};
 use fleet::VolatileDisks;
 use futures_util::future::join_all;
 use host::{ClockPlan, RegisterName, Registers, Seed};
@@ -656,6 +659,38 @@ async fn after_a_power_cut_the_issuer_waits_for_no_minority_that_is_gone_and_for
     assert_eq!(office.ask("zoe", DAY, &second).await.err(), Some(409), "a second token");
     assert_eq!(office.ask("zoe", DAY, &first).await, Ok(signature));
     assert!(office.ask("ann", DAY, &first).await.is_ok());
+}
+
+/// The issuer freezes, another starts from its configuration, and the first thaws.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a second token")]
+async fn known_issue_k8h_an_issuer_that_was_replaced_while_it_was_frozen_gives_no_second_token() {
+    let office = Office::open().await;
+    let (keys, old) = (office.keys().await, office.issuer());
+    let [first, second] = [0, 1].map(|which| request(&keys[&DAY], which));
+    office.ask("ann", DAY, &first).await.unwrap();
+    old.pause();
+
+    let (machine, copy) = (office.cluster.deployment().machine("issuer-1"), office.site.path("spare"));
+    assert!(Command::new("cp").arg("-a").args([machine.path(), &copy]).status().unwrap().success());
+    let spare = MachineFolder::at(copy).unwrap();
+    fs::remove_dir_all(spare.data(Role::Issuer)).unwrap();
+    let [listen, listen_status] =
+        [19_001, 19_002].map(|it| format!("{}:{it}", office.site.loopback.address()));
+    let config = read_toml(&spare.config(Role::Issuer)).unwrap();
+    let config = issuer::Config { listen: listen.clone(), listen_status, ..config };
+    fs::write(spare.config(Role::Issuer), toml::to_string(&config).unwrap()).unwrap();
+    let new = Process::new(old.node().clone(), spare, Binaries::beside(TALLY));
+    new.start().unwrap();
+    let credential = office.cluster.deployment().credential("zoe").unwrap();
+    let (client, path) = (office.https.clone().with_token(credential), format!("/v1/tokens/{}", DAY.0));
+    until(async || {
+        client.call(Method::POST, &listen, &path, first.clone().into(), PATIENCE).await.ok()?.ok().ok()
+    })
+    .await;
+
+    old.resume();
+    assert_eq!(office.ask("zoe", DAY, &second).await.err(), Some(409), "a second token");
 }
 
 #[tokio::test(flavor = "multi_thread")]
