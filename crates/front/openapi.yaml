@@ -38,11 +38,12 @@ paths:
                 properties:
                   oidc:
                     type: [object, "null"]
-                    required: [client_id, scope, name_claim, provider]
+                    required: [client_id, scope, name_claim, implicit_flow, provider]
                     properties:
                       client_id: { type: string }
                       scope: { type: string }
                       name_claim: { type: string }
+                      implicit_flow: { type: boolean, description: Whether to ask for the ID token in place of a code }
                       provider: { type: object, description: Part of its discovery document }
         "503": { $ref: "#/components/responses/Unavailable" }
 

@@ -8,7 +8,7 @@ import { after, test } from "node:test";
 import { SignJWT, UnsecuredJWT, importJWK } from "jose";
 
 import { browse, inspect, origin, see, token as apiToken } from "./browser.js";
-import { SECRET, newKey, startProvider } from "./provider.js";
+import { SECRET, newKey, signInAs, startProvider } from "./provider.js";
 
 const issuer = process.env.ISSUER;
 const [rsa, ec] = [newKey("rsa"), newKey("ec")];
@@ -43,17 +43,6 @@ async function scriptToken(resource) {
     body: new URLSearchParams({ grant_type: "client_credentials", resource }),
   });
   return (await answer.json()).access_token;
-}
-
-async function signInAs(page, account) {
-  // The provider's own pages ask for a font from the internet.
-  await page.route(/^https:\/\/fonts\./, (route) => route.abort());
-  await page.goto(`${origin}/#/jobs`);
-  await page.getByRole("button", { name: "Sign in with" }).click();
-  await page.locator("[name=login]").fill(account);
-  await page.locator("[name=password]").fill("anything");
-  await page.keyboard.press("Enter");
-  await page.getByRole("button", { name: "Continue" }).click();
 }
 
 const withProvider = (name, steps) => browse(name, steps, issuer);

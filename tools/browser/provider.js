@@ -6,6 +6,8 @@ import { createServer } from "node:https";
 
 import Provider from "oidc-provider";
 
+import { origin } from "./browser.js";
+
 /** The groups of each account. Any password will do. */
 const ACCOUNTS = { ada: ["everyone", "analysts"], ravi: ["everyone", "dashboards"], sam: ["everyone"] };
 export const SECRET = "a secret: with & odd + characters";
@@ -16,9 +18,10 @@ export function newKey(type) {
 }
 
 /** Serves `issuer` with the company's certificate. `useKeys` replaces its signing keys. */
-export async function startProvider(issuer, consoleOrigin, keys) {
+export async function startProvider(issuer, consoleOrigin, keys, { demandsSecret = false } = {}) {
   let [handle, keySetsServed, tokenRequests] = [null, 0, 0];
-  const useKeys = (keys) => (handle = new Provider(issuer, configuration(consoleOrigin, keys)).callback());
+  const useKeys = (keys) =>
+    (handle = new Provider(issuer, configuration(consoleOrigin, keys, demandsSecret)).callback());
   useKeys(keys);
   const tls = { cert: readFileSync(process.env.PROVIDER_CHAIN), key: readFileSync(process.env.PROVIDER_KEY) };
   const server = createServer(tls, (request, response) => {
@@ -32,16 +35,28 @@ export async function startProvider(issuer, consoleOrigin, keys) {
   return { useKeys, stop, keySetsServed: () => keySetsServed, tokenRequests: () => tokenRequests };
 }
 
-function configuration(consoleOrigin, keys) {
-  const browser = { token_endpoint_auth_method: "none", redirect_uris: [`${consoleOrigin}/`] };
+export async function signInAs(page, account) {
+  // The provider's own pages ask for a font from the internet.
+  await page.route(/^https:\/\/fonts\./, (route) => route.abort());
+  await page.goto(`${origin}/#/jobs`);
+  await page.getByRole("button", { name: "Sign in with" }).click();
+  await page.locator("[name=login]").fill(account);
+  await page.locator("[name=password]").fill("anything");
+  await page.keyboard.press("Enter");
+  await page.getByRole("button", { name: "Continue" }).click();
+}
+
+function configuration(consoleOrigin, keys, demandsSecret) {
+  const flows = { grant_types: ["authorization_code", "implicit"], response_types: ["code", "id_token"] };
+  const browser = demandsSecret ? { client_secret: SECRET, ...flows } : { token_endpoint_auth_method: "none" };
   const script = { grant_types: ["client_credentials"], response_types: [], redirect_uris: [] };
   return {
     jwks: { keys },
     clients: [
-      { client_id: "tally-console", ...browser },
+      { client_id: "tally-console", redirect_uris: [`${consoleOrigin}/`], ...browser },
       { client_id: "nightly-report", client_secret: SECRET, ...script },
     ],
-    clientBasedCORS: (_, origin) => origin === consoleOrigin,
+    clientBasedCORS: (_, caller) => caller === consoleOrigin && !demandsSecret,
     pkce: { required: () => true },
     claims: { email: ["email", "email_verified"], groups: ["groups"] },
     conformIdTokenClaims: false,

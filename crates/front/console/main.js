@@ -65,9 +65,12 @@ async function show() {
 
 /** Finishes a sign-in, if the provider has just sent the browser back. Gives the reason if that fails. */
 async function returnFromProvider() {
-  if (!new URLSearchParams(location.search).has("state")) return null;
+  // A code comes before the #, and an ID token after it. The address of a page starts with #/.
+  const places = [location.search, location.hash.startsWith("#/") ? "" : location.hash.slice(1)];
+  const answer = places.map((place) => new URLSearchParams(place)).find((place) => place.has("state"));
+  if (!answer) return null;
   try {
-    await (await import("./oidc.js")).finish();
+    await (await import("./oidc.js")).finish(answer);
     return null;
   } catch (error) {
     return error.message;

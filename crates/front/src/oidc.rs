@@ -25,6 +25,9 @@ pub struct OidcConfig {
     pub ca: Option<PathBuf>,
     /// The console's name at the provider, and so the audience of its ID tokens.
     pub client_id: String,
+    /// For a provider that redeems no code without a client secret: the console asks it for the ID token directly.
+    #[serde(default)]
+    pub implicit_flow: bool,
     /// What the console asks for. It must bring the two claims below into the ID token.
     pub scope: String,
     /// If scripts use the provider's access tokens: the audience that marks those meant for this API.

@@ -78,6 +78,7 @@ async fn a_company_brings_its_own_certificates_sign_in_and_prometheus() {
     with_the_provider(&site, "oidc.test.js");
     prometheus_sees_a_spike(&site, &phones).await;
     a_role_that_was_taken_out_stays_out(&site, &cluster);
+    a_provider_that_demands_a_secret_signs_people_in(&site, &cluster);
 }
 
 /// Edits the configurations as the document says, with its own examples.
@@ -145,6 +146,16 @@ fn a_role_that_was_taken_out_stays_out(site: &Site, cluster: &Cluster) {
         eventually(|| site.run("job list"));
     }
     with_the_provider(site, "old-roles.test.js");
+}
+
+fn a_provider_that_demands_a_secret_signs_people_in(site: &Site, cluster: &Cluster) {
+    let path = site.deployment().machine("front-1").config(Role::Front);
+    let mut config: toml::Table = read_toml(&path).unwrap();
+    config["oidc"].as_table_mut().unwrap().insert("implicit_flow".into(), true.into());
+    fs::write(&path, config.to_string()).unwrap();
+    cluster.process("front-1").unwrap().restart().unwrap();
+    eventually(|| site.run("job list"));
+    with_the_provider(site, "implicit-flow.test.js");
 }
 
 fn with_the_provider(site: &Site, tests: &str) {

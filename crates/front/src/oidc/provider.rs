@@ -108,8 +108,11 @@ impl Provider {
         }
     }
 
-    /// The origin at which browsers redeem their codes, as last published. It waits for nothing.
+    /// The origin at which browsers redeem their codes, if they do, as last published. It waits for nothing.
     pub fn token_origin(&self) -> Option<String> {
+        if self.config.implicit_flow {
+            return None;
+        }
         let published = self.published.lock().expect("no holder panics").clone();
         origin_of(published.as_ref().map_or(&self.config.issuer, |it| &it.discovery.token_endpoint)).ok()
     }

@@ -1,7 +1,7 @@
 //! The route that tells the console how to sign someone in. It needs no token.
 //!
-//! The browser runs the whole authorization code flow, and redeems its code at the provider itself. A front cannot tell a
-//! made-up code from a real one, so if it did that for its callers, strangers could queue up ahead of real people.
+//! The browser runs the whole flow, and gets its ID token from the provider itself. A front cannot tell a made-up code
+//! from a real one, so if it redeemed codes for its callers, strangers could queue up ahead of real people.
 
 use std::sync::Arc;
 
@@ -17,8 +17,14 @@ pub fn router(provider: Option<Arc<Provider>>) -> Router {
 
 async fn describe(State(provider): State<Option<Arc<Provider>>>) -> Result<Json<Value>, Problem> {
     let Some(provider) = provider else { return Ok(Json(json!({ "oidc": null }))) };
-    let (OidcConfig { client_id, scope, name_claim, .. }, published) =
+    let (OidcConfig { client_id, scope, name_claim, implicit_flow, .. }, published) =
         (&provider.config, provider.published().await?);
-    let oidc = json!({ "client_id": client_id, "scope": scope, "name_claim": name_claim, "provider": published.discovery });
+    let oidc = json!({
+        "client_id": client_id,
+        "scope": scope,
+        "name_claim": name_claim,
+        "implicit_flow": implicit_flow,
+        "provider": published.discovery,
+    });
     Ok(Json(json!({ "oidc": oidc })))
 }
