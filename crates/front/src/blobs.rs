@@ -37,13 +37,16 @@ pub struct Blobs {
     spares: Spares,
     kept: Arc<Mutex<HashMap<Name, Bytes>>>,
     held: Budget,
+    /// The public blobs that a model or a job in the log names.
+    for_phones: Arc<Mutex<HashSet<Hash>>>,
 }
 
 impl Blobs {
     /// Starts three tasks. One fetches blobs as the log comes to name them. The others store again whatever the ledger lacks:
     /// each time `mirror` regains it, and every so often.
     pub fn start(ledger: Ledger, spares: Spares, mirror: &Mirror) -> Self {
-        let blobs = Self { ledger, spares, kept: Arc::default(), held: Budget::new(MAX_HELD_BYTES) };
+        let held = Budget::new(MAX_HELD_BYTES);
+        let blobs = Self { ledger, spares, kept: Arc::default(), held, for_phones: Arc::default() };
         let mut contact = mirror.contact();
         // The mirror may have reached the ledger already.
         contact.mark_changed();
@@ -59,6 +62,11 @@ impl Blobs {
         });
         tokio::spawn(blobs.clone().look_for_losses());
         blobs
+    }
+
+    /// Whether a model or a job in the log names the public blob `hash`.
+    pub fn is_for_phones(&self, hash: &Hash) -> bool {
+        self.for_phones.lock().expect("no holder panics").contains(hash)
     }
 
     /// Without asking the ledger or the disk.
@@ -113,9 +121,11 @@ impl Blobs {
             let entries = mirror.read(|catalog| catalog.entries()[read..].to_vec()).unwrap_or_default();
             read += entries.len();
             let named = entries.iter().filter_map(|entry| decode(entry).ok()).flat_map(blobs_named_by);
-            wanted.extend(
-                named.filter(|name| known.insert(*name)).map(|name| (Instant::now(), SHORTEST_PAUSE, name)),
-            );
+            let named = Vec::from_iter(named);
+            let public = named.iter().filter(|(shelf, _)| *shelf == Shelf::Public).map(|(_, hash)| *hash);
+            self.for_phones.lock().expect("no holder panics").extend(public);
+            let new = named.into_iter().filter(|name| known.insert(*name));
+            wanted.extend(new.map(|name| (Instant::now(), SHORTEST_PAUSE, name)));
 
             let Some(&(due, pause, name)) = wanted.first() else {
                 changed.await;

@@ -26,9 +26,6 @@ use crate::{
     mirror::{Log, Mirror},
 };
 
-/// Blobs being loaded from the disk or the ledger. Anyone can ask for one, and each can take a whole blob of memory here,
-/// which no connection is charged for, and two at the ledger.
-const MAX_FETCHES: usize = 2;
 const FETCH_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
@@ -38,7 +35,15 @@ struct Shared {
     groups: Arc<Groups>,
     freshness: Freshness,
     entrance: Entrance,
-    fetches: Arc<Semaphore>,
+    turns: Arc<Turns>,
+}
+
+/// For loading a blob from the disk or the ledger, with one turn of each kind. Anyone can ask for a blob, and each load can
+/// take a whole one of memory here, which no connection is charged for, and two at the ledger.
+struct Turns {
+    /// It is apart, so that requests for made-up hashes or for builds keep no phone from a model or a list.
+    for_phones: Semaphore,
+    others: Semaphore,
 }
 
 pub fn router(freshness: Freshness, blobs: Blobs, entrance: Entrance) -> Router {
@@ -58,7 +63,7 @@ pub fn router(freshness: Freshness, blobs: Blobs, entrance: Entrance) -> Router 
             groups,
             freshness,
             entrance,
-            fetches: Semaphore::new(MAX_FETCHES).into(),
+            turns: Turns { for_phones: Semaphore::new(1), others: Semaphore::new(1) }.into(),
         })
 }
 
@@ -106,7 +111,9 @@ async fn blob(State(shared): State<Shared>, Path(hash): Path<Hash>) -> Result<Re
         return Ok(kept(blob));
     }
     let overloaded = |_| Problem::unavailable("overloaded", "too many blobs are being fetched; try again");
-    let _fetching = timeout(FETCH_WAIT, shared.fetches.acquire()).await.map_err(overloaded)?;
+    let turn =
+        if shared.blobs.is_for_phones(&hash) { &shared.turns.for_phones } else { &shared.turns.others };
+    let _fetching = timeout(FETCH_WAIT, turn.acquire()).await.map_err(overloaded)?;
     // A crowd waits for the same new model, and the first of them has brought it by now.
     let blob = shared.blobs.get(Shelf::Public, &hash).await;
     let blob = blob.map_err(|why| Problem::unavailable("ledger_unavailable", why))?;
