@@ -36,8 +36,10 @@ pub(crate) async fn record(node: &Node, powers: &Powers) -> Result<(), Problem> 
         let detail = format!("a node may give at most {MAX_POWERS} powers in all");
         return Err(Problem::new(StatusCode::CONFLICT, "too_many_powers", detail));
     }
+    // Counted before they are logged, since the caller can hang up in between. The log revokes them in the directory too.
+    let counted = Directory { powers: news.powers.clone(), ..Directory::default() };
+    node.replica.propose(Command::Amend(counted)).await.map_err(unavailable)?;
     append_withdrawals(node, &news).await?;
-    node.replica.propose(Command::Amend(news)).await.map_err(unavailable)?;
     node.replica.barrier().await.map_err(unavailable)
 }
 
