@@ -20,7 +20,7 @@ pub struct Power(pub String);
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PowersConfig {
-    /// To give again on purpose what was once taken out, set this to a number that it has not had.
+    /// To give again on purpose what was once taken out, raise this above what it was then.
     pub revision: u32,
     /// Whose powers they are.
     pub node: String,
@@ -69,7 +69,9 @@ impl Powers {
         let given: BTreeSet<_> = self.given.iter().map(|power| self.id(*revision, power)).collect();
         let none = BTreeSet::new();
         let recorded = directory.powers.get(node).unwrap_or(&none);
-        let revoked = &(&first | recorded) - &given;
+        // What the file gives has not been taken out, at whatever revision it was given before.
+        let is_gone = |id: &&Hash| !given.contains(&at_revision(**id, *revision));
+        let revoked: BTreeSet<_> = first.union(recorded).filter(is_gone).copied().collect();
         let all = &(&given - &first) | &revoked;
         let is_known = all.is_subset(recorded) && revoked.is_subset(&directory.revoked);
         (!is_known).then(|| Directory {
@@ -79,9 +81,16 @@ impl Powers {
         })
     }
 
-    /// Whether `power` has never been taken out of this node's configuration.
+    /// Whether `power` has never been taken out of this node's configuration, at its revision or a later one.
     pub fn heeds(&self, power: &Power, directory: &Directory) -> bool {
-        !directory.revoked.contains(&self.id(self.config.revision, &power.hash()))
+        self.last_taken_out(power, directory).is_none()
+    }
+
+    /// The highest revision at which `power` was taken out, unless that is below the configuration's.
+    fn last_taken_out(&self, power: &Power, directory: &Directory) -> Option<u32> {
+        let id = self.id(self.config.revision, &power.hash());
+        let last = directory.revoked.range(id..=at_revision(id, u32::MAX)).next_back()?;
+        last.0.last_chunk().copied().map(u32::from_be_bytes)
     }
 
     /// Those of the `configured` endorsers whom it [heeds](Self::heeds).
@@ -93,10 +102,10 @@ impl Powers {
 
     /// For the status, if the configuration gives `power` in vain.
     pub fn problem(&self, power: &Power, directory: &Directory) -> Option<String> {
-        (!self.heeds(power, directory)).then(|| {
+        self.last_taken_out(power, directory).map(|revision| {
             format!(
                 "it ignores {}, which was once taken out of its configuration; take that out again, or raise `revision` \
-                 in its [powers] to heed all that the file gives",
+                 in its [powers] above {revision} to heed all that the file gives",
                 power.0
             )
         })
@@ -104,8 +113,14 @@ impl Powers {
 
     /// What the log and the directory call a power. The key keeps the public from guessing what it is.
     fn id(&self, revision: u32, power: &Hash) -> Hash {
-        Hash::of_parts(&[b"tally power v1\n", &self.config.key.0, &revision.to_be_bytes(), &power.0])
+        at_revision(Hash::of_parts(&[b"tally power v2\n", &self.config.key.0, &power.0]), revision)
     }
+}
+
+/// A power's id ends in the revision, so that its ids at all revisions lie side by side, in order.
+fn at_revision(mut id: Hash, revision: u32) -> Hash {
+    id.0[28..].copy_from_slice(&revision.to_be_bytes());
+    id
 }
 
 #[cfg(test)]
@@ -127,6 +142,12 @@ mod tests {
         assert_eq!(run(0, &[&a, &c]), "c", "a first power needs no run of its own to be known");
         assert_eq!(run(0, &[&a, &b, &c]), "c");
         assert_eq!(run(1, &[&a, &c]), "ac");
-        assert_eq!(run(0, &[&a, &b, &c]), "");
+        assert_eq!(run(0, &[&a, &b, &c]), "c", "only c was never taken out");
+        assert_eq!(run(1, &[&a, &c]), "ac", "the older file took neither out");
+        assert_eq!(run(3, &[&a, &b, &c]), "abc");
+        assert_eq!(run(3, &[&b]), "b");
+        for revision in 0..=3 {
+            assert_eq!(run(revision, &[&a, &c]), "", "at revision {revision}");
+        }
     }
 }

@@ -1,18 +1,18 @@
 //! The commands of `docs/changing.md` when they are interrupted, given at the same time, or given the wrong thing.
 
-use std::{fs, path::Path, process::Command};
+use std::{fs, path::Path, process::Command, time::Duration};
 
 use deployment::{Binaries, Cluster, Options, Phase, Role, Shape, Survey, Topology, init, read_toml};
 use endorsing::Signer;
 use front::api;
 use host::{ClockPlan, Seed};
-use ledger_client::{Directory, LedgerError, Powers, PowersConfig};
-use protocol::{Day, Endorsers, GroupId, Hash, Subject, chip_id};
+use ledger_client::{Directory, LedgerError, Power, Powers, PowersConfig};
+use protocol::{Day, Endorsers, Entry, GroupId, Hash, Model, Subject, chip_id};
 use rustix::process::Signal;
 use transport::Problem;
 
 use crate::{
-    running::persist,
+    running::{fetch, persist},
     site::{Site, TALLY, Up, eventually, has_row},
 };
 
@@ -361,6 +361,97 @@ async fn a_broken_front_revokes_no_other_nodes_powers_and_only_so_many_of_its_ow
     for (numbers, status) in [(0..1000u32, 200), (1000..1100, 409)] {
         let first = numbers.map(|number| Hash::of(&number.to_be_bytes())).collect();
         assert_eq!(refusal(PowersConfig { first, ..config.powers.clone() }).await, status);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_broken_front_that_hangs_up_early_revokes_no_more_than_one_that_waits() {
+    let stage = Stage::serving(1);
+    let config: front::Config =
+        read_toml(&stage.site.deployment().machine("front-1").config(Role::Front)).unwrap();
+    let ledger = ledger_client::Ledger::new(config.ledger, &config.token);
+    // It waits a little longer each time, until it has had an answer.
+    let mut patience = Duration::from_micros(500);
+    for round in 0u32.. {
+        let first = (0..600u32).map(|it| Hash::of_parts(&[&round.to_be_bytes(), &it.to_be_bytes()]));
+        let powers = Powers::new(PowersConfig { first: first.collect(), ..config.powers.clone() }, []);
+        if tokio::time::timeout(patience, ledger.record_powers(&powers)).await.is_ok() {
+            break;
+        }
+        patience = patience.mul_f64(1.05);
+    }
+    let operator = stage.site.deployment().ledger().unwrap();
+    let Directory { revoked, powers, .. } =
+        persist(async || operator.amend(&Directory::default()).await).await.directory;
+    let uncounted = revoked.iter().filter(|id| !powers.values().any(|all| all.contains(id)));
+    assert_eq!(uncounted.count(), 0, "revocations were logged that its bound does not count");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_from_before_the_revision_was_raised_keeps_every_power_that_was_never_taken_out() {
+    let stage = Stage::serving(1);
+    let (site, front) = (&stage.site, stage.cluster.process("front-1").unwrap());
+    let path = site.deployment().machine("front-1").config(Role::Front);
+    let (operators_copy, config) = (fs::read(&path).unwrap(), read_toml::<front::Config>(&path).unwrap());
+    let ledger = site.deployment().ledger().unwrap();
+    let ignored = async || {
+        let config: front::Config = read_toml(&path).unwrap();
+        let powers = Powers::new(config.powers.clone(), config.given_powers());
+        let directory = persist(async || {
+            let directory = ledger.amend(&Directory::default()).await?.directory;
+            anyhow::ensure!(powers.news_for(&directory).is_none(), "its powers are not recorded yet");
+            Ok(directory)
+        })
+        .await;
+        Vec::from_iter(config.given_powers().into_iter().filter(|it| !powers.heeds(it, &directory)))
+    };
+    // The relay's token is left out by mistake, and put back as `tally status` says.
+    edit(&path, |config| config["relay_tokens"].as_array_mut().unwrap().clear());
+    front.restart().unwrap();
+    assert_eq!(ignored().await, []);
+    fs::write(&path, &operators_copy).unwrap();
+    front.restart().unwrap();
+    stage.wait_for("status", "it ignores the relay token");
+    edit(&path, |config| config["powers"]["revision"] = 1.into());
+    front.restart().unwrap();
+    assert_eq!(ignored().await, []);
+
+    fs::write(&path, &operators_copy).unwrap();
+    front.restart().unwrap();
+    assert_eq!(ignored().await, [Power(format!("the relay token {}", config.relay_tokens[0]))]);
+    eventually(|| site.run("job list"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn strangers_who_ask_for_made_up_blobs_keep_no_phone_from_a_model() {
+    let stage = Stage::serving(1);
+    let (site, deployment) = (&stage.site, stage.site.deployment());
+    let (ledger, weights) = (deployment.ledger().unwrap(), transport::Bytes::from_static(b"weights"));
+    let hash = persist(async || ledger.put_blob(ledger_client::Shelf::Public, weights.clone()).await).await;
+    let model = [Entry::Model(Model { version: 1, files: [("weights".into(), hash)].into() })];
+    persist(async || ledger.append(&model).await).await;
+    // It is on the front's disk, and not yet in its memory.
+    let spare = deployment.machine("front-1").data(Role::Front).join(format!("public-{hash}"));
+    persist(async || fs::metadata(&spare)).await;
+
+    // Each stranger now holds his turn for as long as he can.
+    stage.cluster.with_role(Role::Ledger).for_each(|process| process.pause());
+    let was_refused = tokio::sync::Notify::new();
+    let stranger = async |number: u32| {
+        loop {
+            let refusal = fetch(site, &format!("/v1/blobs/{number:064x}")).await.unwrap_err();
+            if refusal.to_string().contains("too many blobs") {
+                was_refused.notify_one();
+            }
+        }
+    };
+    let phone = async {
+        was_refused.notified().await;
+        fetch(site, &format!("/v1/blobs/{hash}")).await
+    };
+    tokio::select! {
+        _ = futures_util::future::join_all((0..20).map(stranger)) => unreachable!(),
+        fetched = phone => assert_eq!(fetched.expect("the strangers kept a phone from its model"), weights),
     }
 }
 

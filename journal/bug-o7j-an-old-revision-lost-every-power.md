@@ -1,0 +1,13 @@
+# O7j: a file from before `revision` was raised lost every power
+
+**How it showed.** A relay's token was left out of `front.toml` by mistake, and was put back with `revision = 1`, as `tally status` advised. Then the operator's copy came back, with `revision = 0`, as it does when a machine is replaced.
+The front ignored every grant and every endorser too, though nobody had taken those out. By reading, a ledger replica would have heeded no endorser.
+
+**Cause.** [O7d's fix](bug-o7d-a-power-that-was-taken-out-came-back.md) took the same power at two revisions for two powers. So each change of `revision` revoked all that the node had given before.
+
+**Fix.** A power is revoked only when a file lacks it. It is then ignored at that revision and at every lower one. `tally status` names the number that `revision` must pass.
+
+**Tests.** `mishaps::a_file_from_before_the_revision_was_raised_keeps_every_power_that_was_never_taken_out`, in `commands`, failed as above before the fix.
+The unit test in `ledger-client/src/powers.rs` expected the bug in its last line. It now expects the one power that was never taken out to be heeded, and also demands that a power stays out at lower revisions that never ran.
+
+**Cost.** The log shows the revision of each revoked power, and which revocations are of the same power. A change of `revision` no longer adds entries.
