@@ -13,3 +13,12 @@ Requests for the schema share one read of the directory.
 The second was not run without its fix. The other turns have no test of their own.
 
 **Cost.** Such requests wait for each other, in order. So one caller with a token can slow the others down, and can no longer make the front or the ledger grow.
+
+## The attempt to break it
+
+By reading only. Turns are given in order, so a caller with a token delays others and shuts nobody out. The task that copies releases to the disk takes only the disk's turns. Two slips were found and mended, and neither has a test that fails without it:
+
+- A retirement kept its turn while it resumed a job's renewals, which can take a second turn of the same kind. Sixteen of those at once could have waited for each other. It now gives the turn back first.
+- A job's lists were fetched for each request for a release, with no turn. Four are now fetched at a time.
+
+A job that is sent as JSON holds its turn while its body arrives, for up to a minute, as it did before. So four slow senders with an engineer's token now delay jobs in SQL too.

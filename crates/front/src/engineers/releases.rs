@@ -35,6 +35,8 @@ use crate::api::{ReleaseReport, ReleaseStanding, ReleaseSummary};
 const PARALLEL_LOOKUPS: usize = 8;
 /// How many releases all requests together may be fetching and checking.
 static FETCHING: Semaphore = Semaphore::const_new(4);
+/// How many of their jobs' lists they may be fetching and decoding.
+static LISTS: Semaphore = Semaphore::const_new(4);
 
 /// A job's id or name, a first slot and the slot after the last.
 type ReleasePath = Path<(String, String, String)>;
@@ -105,6 +107,7 @@ impl Shared {
         for dimension in &job.dimensions {
             domains.push(match &dimension.domain {
                 Domain::Listed { blob, .. } => {
+                    let _turn = LISTS.acquire().await;
                     let list = self.stored_file(blob).await?;
                     Domain::Names(compute(move || decode(&list).map_err(|_| unfit())).await?)
                 }
