@@ -15,4 +15,6 @@
 A second review attacked it by reading, and ran nothing. The gate is a whole number that no logarithm enters, and the step in delta moves the margin by far more than a last bit and far less than the check forgives. It found no fault.
 
 The fix was later taken out, and the test failed, but only on the reason for the refusal: its job on the edge was then left out as one that phones would decline for its noise.
-So the test shows that the rule works. It does not show that such a job was ever offered.
+So the test showed that the rule works, and not that such a job was ever offered.
+
+The test's job was then given epsilon to spare, and a twin whose delta is larger by a millionth, which must be offered. With the fix taken out, the test now fails because the job on the edge is offered.

@@ -9,3 +9,7 @@
 **Test.** `mishaps::a_deployment_is_not_made_with_a_program_that_is_no_aggregator`, in `commands`. It failed before the fix.
 
 **Cost.** None.
+
+## The attempt to break it
+
+By reading, and by running its test again. It found no fault.

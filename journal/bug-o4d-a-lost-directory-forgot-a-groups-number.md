@@ -9,3 +9,7 @@
 **Test.** `mishaps::a_groups_number_is_not_given_again_after_the_directory_is_lost_and_the_folder_restored`, in `commands`. Without the fix the second group got the number 1 too.
 
 **Cost.** One entry in the log for each new group. No group can be made while the witnesses have no quorum.
+
+## The attempt to break it
+
+By reading, and by running its test again. It found no fault. A command that is stopped after its claim wastes a number, and the log shows only that the number was given.

@@ -11,3 +11,8 @@ and `settings_that_never_ran_stay_out_after_every_copy_of_the_directory_is_lost`
 
 **Cost.** One entry in the log for each setting that is replaced. The ledger takes 1,024 seeds and `accounts` in all, so that a broken issuer cannot fill the log.
 A seed that is listed behind the first is now replaced for good, even if the order was a mistake. A new seed mends that.
+
+## The attempt to break it
+
+By reading, and by running its tests again. The issuer's settings are counted before their revocations are logged, so hanging up early gains nothing. Requests that arrive together can each pass the bound of 1,024, but only once.
+A revocation is a hash under a label of its own, so the issuer can revoke nothing else with it.

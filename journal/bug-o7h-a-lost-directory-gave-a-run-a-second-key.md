@@ -10,3 +10,7 @@ since it had published another key for today. By reading, the ledger would then 
 **Test.** The last step of `issuing::replaced_accounts_and_seeds_stay_out_after_every_copy_of_the_directory_is_lost`, in `commands`. It failed with the 422 before the fix.
 
 **Cost.** None.
+
+## The attempt to break it
+
+By reading, and by running its test again. It found no fault. Only the ledger's leader and the operator can log an offer, so no other role can plant a key this way.

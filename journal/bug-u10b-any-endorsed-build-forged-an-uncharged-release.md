@@ -11,3 +11,7 @@
 With the fix taken out, `tally release get` showed the forgery `not-the-coordinator`, and the audit passed a distrusted build.
 
 **Cost.** None. A reader who has not been told that a coordinator's own build is bad still believes it.
+
+## The attempt to break it
+
+By reading, and by running its tests again. It found no fault. The log fixes a release's coordinator and keys when it is charged, so later entries cannot make a reader refuse an honest release.

@@ -9,3 +9,7 @@
 **Test.** The same requests, against a development build with the fix, took the front's peak from 100 to 596 MB, and the ledger leader's from 217 to 333 MB. That was run by hand: `make test` has no test of it.
 
 **Cost.** While two large blobs are being loaded, a request for another that is not in memory waits, and after two seconds is told to try again.
+
+## The attempt to break it
+
+The same requests were run again, after the change below, and took the front's peak from 98 to 546 MB. Strangers could take both turns, which is fixed as [X2c](bug-x2c-strangers-kept-phones-from-a-model.md).
