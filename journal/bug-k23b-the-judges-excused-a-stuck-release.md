@@ -26,3 +26,10 @@ The checker now goes by the group's first report after that loss. The case is in
 
 Two limits were only read, and remain. The judges of `outside/` and `promises/` still accept any report after the entry. And no judge asks whether the group that lost its disks was the one that drew the numbers.
 Each could excuse a release that is stuck beside a real loss of a majority. Neither excuses wrong numbers, or `lost` for a release that was charged.
+
+## The second attempt
+
+The judge of `outside/` now goes by the first report too. A doctored tour, whose hour is reported lost both before and after its release's entry, passed it before the change and breaks it now.
+
+The tightened checks were read by someone who did not write them. Both only add demands. To fail an honest run, a group would have to report a slot lost under a key that the release does not sum,
+and then lose its disks a second time between that release's charge and the storing of its numbers.

@@ -31,10 +31,10 @@ def took_release(record, window, by):
 
 
 def took_numbers(record, window, by):
-    """Whether a group said, after the charge, that a disaster had taken its slots. It may then stay pending."""
+    """Whether a group first said after the charge that a disaster had taken its slots. It may then stay pending."""
     struck = (d for d in record.disasters if d.group is not None and due(window.slots.stop) <= d.clock and d.began < by)
     entry = first_entry(record, window)
-    return any(index > entry for d in struck for index in reports(record, d.group, window.slots, by))
+    return any(min(reports(record, d.group, window.slots, by), default=-1) > entry for d in struck)
 
 
 def took_noise(record, window):

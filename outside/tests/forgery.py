@@ -11,6 +11,7 @@ from phone.messages import ENTRY, RELEASE, sha256
 class Forgery:
     def __init__(self, events, good):
         self.events, self.good = list(map(copy.copy, events)), good
+        self.log_size = len(good.log)
 
     def record(self):
         return Record(self.events)
@@ -59,4 +60,5 @@ class Forgery:
             read.entries = [ENTRY.write(entry).hex() for entry in entries]
 
     def append_entry(self, entry):
-        self.add(self.one("entries"), first=len(self.good.log), entries=[ENTRY.write(entry).hex()])
+        self.add(self.one("entries"), first=self.log_size, entries=[ENTRY.write(entry).hex()])
+        self.log_size += 1

@@ -214,6 +214,16 @@ def a_charged_release_is_called_lost(f):
     log_as_lost(f, strand(f, disaster(f, "aggregator", "group"), "lost", 410))
 
 
+@breaks("releases-arrive")
+def a_release_stays_pending_though_its_hour_was_reported_lost_before_its_entry_as_well_as_after(f):
+    window = strand(f, disaster(f, "aggregator", "group"))
+    entry = next(it.value for it in f.good.entries("release") if (it.value.job.hex(), it.value.slots) == window)
+    uncharge(f, window)
+    log_as_lost(f, window)
+    f.append_entry(Chosen("release", entry))
+    log_as_lost(f, window)
+
+
 def test_numbers_that_lost_disks_held_may_stay_pending(tour, good):
     f = Forgery(tour, good)
     window = strand(f, disaster(f, "aggregator", "group"))
