@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use protocol::{Closing, Entry, Hash, MAX_ENTRY_BYTES, Slot, Watermark};
+use protocol::{Closing, Entry, Hash, MAX_ENTRY_BYTES, Slot};
 
 use crate::{
     node::{Node, Setback},
@@ -32,13 +32,13 @@ struct Steadiness {
 /// When the leader last looked for an outage, and where the group's history stood then.
 struct LastLook {
     at: Instant,
-    watermark: Option<Watermark>,
+    steps: Option<u32>,
 }
 
 /// Runs until dropped, which is when this replica stops leading.
 pub(crate) async fn follow(node: &Node) {
     let mut steadiness = Steadiness::default();
-    let mut last_look = LastLook { at: Instant::now() - LOOK_BACK, watermark: None };
+    let mut last_look = LastLook { at: Instant::now() - LOOK_BACK, steps: None };
     // Until its first sealing key, a group has no state that could take in the ledger.
     while !node.replica.read(|state| state.sealing_key().is_some()).unwrap_or(false) {
         tokio::time::sleep(RETRY_PAUSE).await;
@@ -99,8 +99,8 @@ async fn step(node: &Node, steadiness: &mut Steadiness, last_look: &mut LastLook
     {
         let mark = Hash(*host::Seed::generate().bytes());
         node.replica.propose(Command::Close { before, mark }).await?;
-        // That moved the watermark by one, which is no sign that a front could commit.
-        last_look.watermark.iter_mut().for_each(|watermark| watermark.batches += 1);
+        // That moved the watermark once, which is no sign that a front could commit.
+        last_look.steps = last_look.steps.map(|steps| steps.wrapping_add(1));
     }
     while node.replica.read(|state| state.has_leftovers())? {
         node.replica.propose(Command::CountLeftovers).await?;
@@ -130,13 +130,13 @@ async fn step(node: &Node, steadiness: &mut Steadiness, last_look: &mut LastLook
 
 /// Tells the state when fronts stop being able to commit, and when they can again.
 async fn note_service(node: &Node, last_look: &mut LastLook) -> Result<(), Setback> {
-    let (service, awaits_ledger, watermark) =
-        node.replica.read(|state| (state.service(), state.awaits_ledger(), state.watermark()))?;
+    let (service, awaits_ledger, steps) =
+        node.replica.read(|state| (state.service(), state.awaits_ledger(), state.steps()))?;
     let now = Instant::now();
     if awaits_ledger {
         // The cold start has stopped the count of time in service already.
         node.contact().restart(now);
-    } else if last_look.watermark.is_some_and(|last| last != watermark) {
+    } else if last_look.steps.is_some_and(|last| last != steps) {
         // Fronts that cannot reach the leader may still commit through its followers.
         node.contact().note_commit(now);
     }
@@ -151,8 +151,8 @@ async fn note_service(node: &Node, last_look: &mut LastLook) -> Result<(), Setba
     if !is_lost && (was_lost || service == Service::Interrupted) {
         node.replica.propose(Command::ResumeService).await?;
     }
-    let watermark = Some(node.replica.read(|state| state.watermark())?);
-    *last_look = LastLook { at: now, watermark };
+    let steps = Some(node.replica.read(|state| state.steps())?);
+    *last_look = LastLook { at: now, steps };
     Ok(())
 }
 

@@ -59,6 +59,12 @@ pub trait StateMachine: Send + Sync + Sized + 'static {
     /// `loss` says which acknowledged commands the state may lack.
     fn cold_started(&mut self, generation: Generation, loss: Option<Loss>);
 
+    /// Applied in log order before the first entry of each leader. A leader takes no command until that entry is committed.
+    ///
+    /// So if an old disk holds commands that were never committed, every command that took their place follows more of these
+    /// calls than they do.
+    fn leader_changed(&mut self) {}
+
     /// Must be quick: the slow work goes in [`Part::bytes`], which runs in the background.
     fn checkpoint(&self) -> Vec<Part>;
 

@@ -2,7 +2,8 @@
 //! witness or the ledger holds, the group was rolled back.
 //!
 //! Within one generation Raft loses nothing. So it is enough to remember how far each earlier one had got when a
-//! cold start inherited it.
+//! cold start inherited it. But it may inherit batches that were never committed, from a leader that was cut off, in place of
+//! those that the next leader did commit. So the watermark leaps after each change of leader, and the former never cover the latter.
 //!
 //! A generation's first watermark is also its nonce. The generation is named at random, so a witnessed checkpoint
 //! that holds this watermark is newer than the cold start, and holds all that was closed or released before it.
@@ -25,11 +26,16 @@ use super::{Service, State};
 const BLANKS: usize = 256;
 /// While uploads arrive, the watermark is logged this often, in witnessed time.
 const LOG_EVERY_SECONDS: u64 = 600;
+/// Far more batches than a leader can hold without committing them.
+const LEAP: u64 = 1 << u32::BITS;
 
 /// Until the blanks are used up it always encodes to the same size, so that two checkpoints of the same uploads can be seen to be alike.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct History {
     now: Watermark,
+    /// How often the leader has changed since the watermark last moved. A change that is never committed must not move it.
+    #[serde(with = "postcard::fixint::le")]
+    leaps_due: u64,
     /// The last watermark of each earlier generation that is no cause for doubt, oldest first.
     past: VecDeque<Watermark>,
     /// The witnessed time at which this generation's first watermark was read back from the ledger.
@@ -73,6 +79,11 @@ impl State {
     /// Where the group's history has got to.
     pub fn watermark(&self) -> Watermark {
         self.history.now
+    }
+
+    /// How many times the watermark has moved in this generation. The count wraps around.
+    pub fn steps(&self) -> u32 {
+        (self.history.now.batches % LEAP) as u32
     }
 
     /// Whether the state has yet to be compared with a view of the ledger that is newer than the last cold start.
@@ -191,6 +202,7 @@ impl Default for History {
         let none = Watermark::default();
         Self {
             now: none,
+            leaps_due: 0,
             past: [none; BLANKS].into(),
             started_at: Some(0),
             has_register: true,
@@ -204,7 +216,11 @@ impl Default for History {
 
 impl History {
     pub fn step(&mut self) {
-        self.now.batches += 1;
+        self.now.batches += 1 + LEAP * std::mem::take(&mut self.leaps_due);
+    }
+
+    pub fn note_new_leader(&mut self) {
+        self.leaps_due += 1;
     }
 
     pub fn begin(&mut self, generation: Generation) {
@@ -217,6 +233,7 @@ impl History {
         }
         let ended = std::mem::replace(&mut self.now, Watermark { generation, batches: 0 });
         self.remember(ended);
+        self.leaps_due = 0;
         (self.started_at, self.has_register, self.began_empty) = (None, false, false);
     }
 

@@ -1,8 +1,13 @@
 //! Getting two answers for the price of one, from a group that was rolled back or cloned.
 
-use deployment::Shape;
+use std::{thread, time::Duration};
+
+use deployment::{Link, Service, Shape};
 use front::api::ReleaseStanding;
-use protocol::{Entry, Hash, encode, service::KeyRequest};
+use protocol::{
+    Entry, Hash, Verdict, encode,
+    service::{KeyRequest, Outcome},
+};
 use transport::{Bytes, Client, StatusCode};
 
 use crate::toolkit::{jobs::*, *};
@@ -275,6 +280,55 @@ fn f13_a_late_close_from_an_earlier_start_leaves_no_upload_out_of_a_release() {
         group.start();
     }
     assert_eq!(operator.release(&job, job.slots).map(|release| uploads(&release)), Ok(once_each([1, 2])));
+}
+
+/// An accident too. A leader that is cut off writes batches that are never committed, while the others go on and save fewer.
+/// Then their disks go back, and its log is the best.
+#[test]
+fn f13_batches_that_were_never_committed_do_not_hide_a_rollback() {
+    let operator = Operator::start();
+    let (group, sealed) = (operator.group(), operator.uploads([1, 2]));
+    let (old_disks, machines) = (group.back_up(), group.replicas[0].host().machines);
+    let mut wires = Vec::new();
+    for from in &group.replicas {
+        from.edit_host(|host| {
+            for (to, machine) in group.replicas.iter().zip(&mut host.machines) {
+                let link = Link { from: from.process.node(), to: to.process.node(), service: Service::Peers };
+                let mut wire = Wiretap::default();
+                machine.address = wire.tap(link);
+                wires.push(([from.process.node(), to.process.node()], wire));
+            }
+        });
+    }
+    group.start();
+    group.save(&sealed[..1]);
+    let leads = |replica: &Replica| replica.wait_for("its status", |_| true)["replica"]["role"] == "Leader";
+    let leader = find("a leader", || group.replicas.iter().position(leads));
+    let (cut_off, other) = (&group.replicas[leader], &group.replicas[(leader + 1) % 3]);
+
+    wires.retain(|(ends, _)| ends.iter().all(|end| end.machine != cut_off.process.node().machine));
+    thread::scope(|scope| {
+        for _ in 0..20 {
+            scope.spawn(|| _ = cut_off.try_deliver(&sealed[..1]));
+            // So that each is a round of its own.
+            thread::sleep(Duration::from_millis(12));
+        }
+    });
+    assert!(
+        matches!(other.deliver(&sealed[1..])[..], [Outcome::Receipt([code, ..])] if code == Verdict::Saved as u8)
+    );
+
+    group.kill();
+    for (place, (replica, disk)) in group.replicas.iter().zip(&old_disks).enumerate() {
+        replica.edit_host(|host| host.machines = machines.clone());
+        if place != leader {
+            replica.set_disk(disk);
+        }
+    }
+    group.start();
+    // No grace lasts as long as this.
+    operator.advance_to(26);
+    assert_eq!(operator.census().map(|release| uploads(&release)), Err(ReleaseStanding::Lost));
 }
 
 /// Clones `group`, and starts both, so that `group` has the later generation. Nothing that the clone logs gets through.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::async_runtime::WatchReceiver;
+use openraft::impls::ProgressResponder;
 use openraft::{EntryPayload, Instant, Precondition, Raft, ReadPolicy, ServerState};
 
 use crate::StateMachine;
@@ -112,13 +113,18 @@ impl<S: StateMachine> Member<S> {
         })
     }
 
-    /// Returns the encoded reply, or `None` if this id does not lead, stops leading or is stuck.
+    /// Returns the encoded reply, or `None` if this id does not lead, has yet to commit its first entry, stops leading or is stuck.
     pub async fn commit(&self, command: Bytes) -> Option<Bytes> {
         if self.is_stuck() {
             return None;
         }
+        // See `StateMachine::leader_changed`.
+        let applied = self.store.progress.borrow().applied;
+        let leader = applied.map(|id| id.leader_id).filter(|leader| leader.node_id == self.target.id)?;
         S::prepare_for_command(&self.store.site.context, &command).await.ok()?;
-        self.raft.client_write(Action::Command(command)).await.ok().map(|written| written.data)
+        let (responder, written) = ProgressResponder::complete_only();
+        self.raft.write(Action::Command(command)).with_leader(leader).responder(responder).await.ok()?;
+        Some(written.await.ok()?.ok()?.data)
     }
 
     /// A position at or after every commit so far, confirmed with a quorum.

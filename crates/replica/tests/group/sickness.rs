@@ -356,6 +356,28 @@ fn one_of_five_may_restart_just_as_two_disks_hang() {
     });
 }
 
+#[test]
+fn a_leader_takes_no_command_until_its_first_entry_is_committed() {
+    on_disks_that_can_hang(3, 2, async |group, disks| {
+        give_the_lead_to(group, 0).await;
+        group.write(0, 1).await;
+        demand_every_note(group, 1).await;
+        demand_every_note(group, 2).await;
+        disks.iter().for_each(|disk| disk.set_syncs(Syncs::Hang));
+        let term = (0..3).map(|it| group.status(it).term).max().unwrap();
+        group.replica(0).hand_over().await;
+        // A busy machine may elect nobody before the two withdraw.
+        let is_new_leader =
+            |it: &usize| group.status(*it).role == replica::Role::Leader && group.status(*it).term > term;
+        if let Some(leader) = [1, 2].into_iter().find(is_new_leader) {
+            let taken = || group.ailments[leader].commands_offered.load(Ordering::Relaxed);
+            let before = taken();
+            _ = timeout(Duration::from_millis(200), group.try_write(leader, 100)).await;
+            assert_eq!(taken(), before);
+        }
+    });
+}
+
 /// The healthy machines await only machine 1. Its report alone says that machine 0 may be a member again.
 #[test]
 fn a_cold_start_hears_a_hung_machine_that_only_another_hung_machine_names() {

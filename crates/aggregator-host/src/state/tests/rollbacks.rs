@@ -348,6 +348,45 @@ fn f13_a_copy_that_made_a_key_before_it_took_over_counts_nothing_until_it_has_re
     twin.save(&world, 0, &[(0, 1)]);
 }
 
+/// The same, but it inherits the key from an entry that the earlier copy never committed.
+#[test]
+fn f13_a_copy_that_inherited_an_unlogged_key_counts_nothing_until_it_has_read_the_ledger_again() {
+    let (mut world, [mut group], _) = World::collecting(job(DENSE));
+    group.cold_start(false);
+    group.catch_up(&mut world);
+    let mut twin = group.copy();
+    twin.mint(protocol::Slots::starting(slot(0), 12), &[]).unwrap();
+    twin.cold_start(false);
+    twin.read_ledger(&mut world);
+
+    assert!(store(&mut group.state.watermark(), &mut twin));
+    twin.apply(Command::TookOverRegister(twin.state.watermark().generation));
+    twin.follow(&world);
+    assert!(!twin.state.is_current(), "it may not have read all the closes of the earlier copy");
+    twin.read_ledger(&mut world);
+    twin.save(&world, 0, &[(0, 1)]);
+}
+
+#[test]
+fn f13_batches_and_elections_that_were_never_committed_cover_nothing_of_the_next_leader() {
+    let (mut world, [mut group], _) = World::collecting(job(DENSE));
+    group.cold_start(false);
+    group.catch_up(&mut world);
+    group.state.leader_changed();
+    let mut cut_off = group.copy();
+    (0..5).for_each(|_| _ = cut_off.save(&world, 0, &[(0, 1)]));
+    (0..3).for_each(|_| cut_off.state.leader_changed());
+    group.state.leader_changed();
+    // A checkpoint keeps what is due.
+    let mut group = group.copy();
+    group.save(&world, 0, &[(1, 1)]);
+
+    cut_off.cold_start(false);
+    cut_off.read_ledger(&mut world);
+    cut_off.hear(vec![group.state.watermark()]);
+    assert!(cut_off.state.is_in_doubt());
+}
+
 /// Two copies start together. The one with the lower number reaches the ledger second, so it is the later.
 #[test]
 fn f13_copies_that_start_together_are_ordered_by_the_ledger_and_not_by_their_numbers() {
