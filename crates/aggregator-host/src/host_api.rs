@@ -141,6 +141,17 @@ async fn key(State(node): State<Arc<Node>>, body: Body) -> Result<Vec<u8>, Probl
         node.replica.barrier().await.map_err(unavailable)?;
     }
     let terms = held()?.ok_or_else(|| unavailable(Unavailable::CatchingUp))?;
+    // A copy of the group that has shut this one out would lack a new key, and would report its slots lost. A generation that has
+    // yet to read the ledger cannot ask the witnesses.
+    let unconfirmed = node.replica.read(|state| {
+        (!state.awaits_ledger() && state.catalog().key(&terms.public).is_none()).then(|| state.watermark())
+    });
+    if let Some(watermark) = unconfirmed.map_err(unavailable)?
+        && !node.register.confirm(watermark).await
+    {
+        let detail = format!("too few witnesses have stored its watermark{}", node.register.troubles());
+        return Err(Problem::unavailable("no_key", detail));
+    }
     let key: Key = node.enclave.call(Request::QuoteKey(terms.public)).await.map_err(failed)?;
     Ok(encode(&key))
 }

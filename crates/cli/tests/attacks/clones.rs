@@ -331,6 +331,30 @@ fn f13_batches_that_were_never_committed_do_not_hide_a_rollback() {
     assert_eq!(operator.census().map(|release| uploads(&release)), Err(ReleaseStanding::Lost));
 }
 
+/// An accident too. The later copy would lack the key, and would have to report its slots lost.
+#[test]
+fn f13_a_group_that_a_running_copy_has_shut_out_gives_the_ledger_no_new_key() {
+    let operator = Operator::start();
+    let group = operator.group();
+    group.replicas.iter().for_each(|replica| replica.process.pause());
+    let (copy, key) = (group.duplicate(), group.replicas[0].host().watermark_key);
+    copy.replicas.iter().for_each(|replica| replica.edit_host(|host| host.watermark_key = key.clone()));
+    copy.start();
+    group.replicas.iter().for_each(|replica| replica.process.resume());
+    let log = operator.advance_to(1);
+    group.follow(&log);
+
+    let request = KeyRequest { slots: hours(0, 12), readers: [].into() };
+    until("the earlier copy to refuse", || match group.replicas[0].try_key(&request) {
+        Ok(key) => {
+            operator.append(&[Entry::Key(key)]);
+            panic!("its key was logged, and then {:?}", copy.gateway.lost_close());
+        }
+        Err(why) => why.to_string().contains("too few witnesses"),
+    });
+    copy.replicas[0].key(&request);
+}
+
 /// Clones `group`, and starts both, so that `group` has the later generation. Nothing that the clone logs gets through.
 fn split(group: &Group) -> Group {
     group.kill();

@@ -276,7 +276,11 @@ impl Replica {
 
     /// The group's key for `request`, as this replica's chip quotes it.
     pub fn key(&self, request: &KeyRequest) -> Key {
-        decode(&persist("a key", || self.call(Method::POST, KEYS_PATH, encode(request)))).unwrap()
+        persist("a key", || self.try_key(request))
+    }
+
+    pub fn try_key(&self, request: &KeyRequest) -> Result<Key> {
+        Ok(decode(&self.call(Method::POST, KEYS_PATH, encode(request))?).unwrap())
     }
 
     fn call(&self, method: Method, path: &str, body: Vec<u8>) -> Result<Bytes> {
